@@ -6,6 +6,12 @@ cd "$(dirname "$0")"
 cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
 cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
 
+# Debian ships Python without the part that puts pip in a virtual environment.
+python3 -c 'import ensurepip' 2>/dev/null || { apt-get update && apt-get install -y python3-venv; }
+python3 -m venv target/venv
+export PATH="$PWD/target/venv/bin:$PATH"
+pip install --quiet --disable-pip-version-check --requirement test-requirements.txt
+
 cargo fmt --all --check
 cargo clippy --workspace --all-targets --locked -- -D warnings
 # The lab's tests start the `tallyport` binary, so it is built first.
