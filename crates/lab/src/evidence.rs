@@ -6,10 +6,10 @@ use anyhow::{Context, Result};
 
 use crate::{
     balances::{Balance, Opening},
-    faults::Absence,
+    faults::{Absence, Flood},
     history::Record,
     lines,
-    trace::Trace,
+    trace::{Operation, Trace},
 };
 
 const TRACE: &str = "trace.jsonl";
@@ -17,6 +17,7 @@ const HISTORY: &str = "history.jsonl";
 const BALANCES: &str = "balances.csv";
 const OPENING: &str = "opening.csv";
 const FAULTS: &str = "faults.jsonl";
+const FLOOD: &str = "flood.json";
 
 /// What clients sent and got back, and the balances on either side of it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +30,8 @@ pub struct Evidence {
     pub history: Vec<Record>,
     /// `faults.jsonl`. Without that file, no replica was ever out.
     pub absences: Vec<Absence>,
+    /// `flood.json`. Without that file, nobody flooded.
+    pub flood: Option<Flood>,
     /// `balances.csv`.
     pub balances: Vec<Balance>,
 }
@@ -49,24 +52,42 @@ impl Evidence {
         let optional = |name| Some(folder.join(name)).filter(|path| path.exists());
         let opening = optional(OPENING).map(|path| Opening::read(&path)).transpose()?;
         let absences = optional(FAULTS).map(|path| lines::read_json(&path)).transpose()?;
+        let flood = optional(FLOOD).map(|path| lines::read_json(&path)).transpose()?;
         Ok(Self {
             opening: opening.unwrap_or(Opening::Generated(*trace.size())),
             trace,
             history: history?,
             absences: absences.unwrap_or_default(),
+            flood: flood.and_then(|mut lines| lines.pop()),
             balances: balances?,
         })
     }
 
+    /// Adds operations that were not in the trace, and numbers everything again.
+    pub fn add(&mut self, played: Vec<(Operation, Record)>) -> Result<()> {
+        let known = self.trace.operations().len();
+        let (operations, records): (_, Vec<_>) = played.into_iter().unzip();
+        let numbers = self.trace.interleave(operations)?;
+        self.history.iter_mut().for_each(|record| record.op = numbers[record.op as usize]);
+        let added = records.into_iter().zip(&numbers[known..]);
+        self.history.extend(added.map(|(record, &op)| Record { op, ..record }));
+        Ok(())
+    }
+
     /// Writes a run's folder, in place of any earlier run's files.
     pub fn write(&self, folder: &Path) -> Result<()> {
-        let opening = folder.join(OPENING);
-        match (&self.opening, fs::remove_file(&opening)) {
-            (_, Err(error)) if error.kind() != io::ErrorKind::NotFound => {
-                return Err(error).with_context(|| format!("cannot replace {}", opening.display()));
+        for path in [OPENING, FLOOD].map(|name| folder.join(name)) {
+            if let Err(error) = fs::remove_file(&path)
+                && error.kind() != io::ErrorKind::NotFound
+            {
+                return Err(error).with_context(|| format!("cannot replace {}", path.display()));
             }
-            (Opening::Recorded(_), _) => self.opening.write(&opening)?,
-            (Opening::Generated(_), _) => {}
+        }
+        if let Opening::Recorded(_) = self.opening {
+            self.opening.write(&folder.join(OPENING))?;
+        }
+        if let Some(flood) = self.flood {
+            lines::write(&folder.join(FLOOD), |file| lines::write_json(file, &[flood]))?;
         }
         lines::write(&folder.join(FAULTS), |file| lines::write_json(file, &self.absences))?;
         let (trace, (history, balances)) = rayon::join(

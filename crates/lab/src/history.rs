@@ -126,6 +126,12 @@ impl Record {
         self.heights.iter().find(|entry| entry.0 == shard).map(|entry| entry.1)
     }
 
+    /// Whether it got what it asked for, or a true decline.
+    pub fn is_answered(&self) -> bool {
+        matches!(self.outcome, Outcome::Committed | Outcome::Read)
+            || self.reason.is_some_and(Reason::is_decline)
+    }
+
     /// Whether it is a certified commit or abort.
     pub fn is_decision(&self) -> bool {
         matches!(self.outcome, Outcome::Committed | Outcome::Aborted)

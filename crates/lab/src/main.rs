@@ -19,7 +19,7 @@ use tallyport::folder::{self, NetworkFolder};
 use tallyport_lab::{
     check::check,
     evidence::Evidence,
-    faults::Faults,
+    faults::{Faults, Flood},
     history::Outcome,
     puppet::Puppet,
     run::{Pace, Plan, Report, Run, Venue},
@@ -35,6 +35,8 @@ use tokio::{
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const MAX_IDLE_S: f64 = 86_400.0;
 
 #[derive(Clone, Copy)]
 enum Exit {
@@ -94,7 +96,7 @@ struct RunArgs {
     #[arg(long)]
     out: PathBuf,
     /// Play this trace
-    #[arg(long, value_name = "FILE", required_unless_present = "workload")]
+    #[arg(long, value_name = "FILE", required_unless_present_any = ["workload", "idle"])]
     #[arg(conflicts_with_all = ["workload", "rate", "seconds", "surge", "SizeArgs"])]
     trace: Option<PathBuf>,
     /// Generate a trace of this kind
@@ -109,6 +111,14 @@ struct RunArgs {
     /// Multiply the rate by this for the middle half of the run
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
     surge: f64,
+    /// For the middle half of the run, one cooperative of the busiest shard sends each replica there
+    /// this many transfers a second, and as many retries and reads, whatever it is answered
+    #[arg(long, value_name = "R", num_args = 0..=1, default_missing_value = "20000")]
+    #[arg(conflicts_with_all = ["faults", "idle"])]
+    flood: Option<u32>,
+    /// Send nothing for `--seconds`, and see what the replicas spend
+    #[arg(long, requires = "seconds", conflicts_with_all = ["trace", "workload", "rate", "surge"])]
+    idle: bool,
     /// What the workload and the faults are drawn from
     #[arg(long, value_name = "N", default_value_t = 0)]
     seed: u64,
@@ -175,13 +185,32 @@ impl RunArgs {
                 let size = self.size.resolve(self.dir.as_deref())?;
                 workload.generate_with_surge(size, rate, self.surge, seconds, seed)?
             }
+            (None, _, Some(seconds)) if self.idle => {
+                ensure!((0.0..=MAX_IDLE_S).contains(&seconds), "--idle is for a day at most");
+                Trace::new(self.size.resolve(self.dir.as_deref())?)?
+            }
             _ => Trace::read(&self.trace.context("a run needs --trace or --workload")?)?,
         };
         let duration_us = self.seconds.map_or(trace.last_us(), |seconds| (seconds * 1e6) as u64);
         let venue = self.dir.map_or(Venue::Fresh { pace, keep }, Venue::Running);
         let notices = !self.no_notices;
-        let plan =
-            Plan { out, binary, lab, venue, workload, duration_us, faults, seed, clients, notices };
+        let flood =
+            self.flood.map(|per_s| Flood::against(&trace, duration_us, per_s)).transpose()?;
+        let surges = self.surge > 1.0;
+        let plan = Plan {
+            out,
+            binary,
+            lab,
+            venue,
+            workload,
+            duration_us,
+            surges,
+            flood,
+            faults,
+            seed,
+            clients,
+            notices,
+        };
         Ok((plan, trace))
     }
 }

@@ -4,7 +4,7 @@
 //! commit or a true decline, and then counts in the percentiles as never answered. Retries and
 //! reads are not transfers, and are counted apart.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fmt};
 
 use rayon::slice::ParallelSliceMut;
 use serde::Serialize;
@@ -14,7 +14,7 @@ use crate::{
     trace::{Action, Trace},
 };
 
-const SECOND_US: u64 = 1_000_000;
+pub(crate) const SECOND_US: u64 = 1_000_000;
 const NEVER: u64 = u64::MAX;
 
 /// Percentiles in milliseconds. One is `None` if it lands on something that was never answered.
@@ -30,6 +30,30 @@ pub struct Latency {
     pub p999: Option<f64>,
     /// The longest wait for a certified answer, whatever it said.
     pub max: Option<f64>,
+}
+
+impl Latency {
+    /// That of some operations of a trace.
+    pub fn of<'a>(trace: &Trace, records: impl Iterator<Item = &'a Record>) -> Self {
+        let mut waits = Waits::default();
+        for record in records {
+            let (counted_us, certified_us) = waits_us(record, trace.due_us(record.op));
+            waits.add(counted_us, certified_us);
+        }
+        waits.latency()
+    }
+}
+
+/// Shows a time that may be "never".
+pub(crate) struct Milliseconds(pub Option<f64>);
+
+impl fmt::Display for Milliseconds {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            Some(ms) => write!(f, "{ms:.1} ms"),
+            None => f.write_str("never"),
+        }
+    }
 }
 
 /// One second of a run.
@@ -74,6 +98,8 @@ pub struct Service {
     pub latency_ms: Latency,
     /// The same, by the number of shards that they touch.
     pub latency_ms_by_shards: BTreeMap<usize, Latency>,
+    /// The same, of all that touch more than one.
+    pub cross_shard_latency_ms: Latency,
     /// The cooperative whose transfers had the worst p99, and their latency.
     pub worst_cooperative: Option<(u32, Latency)>,
     /// The latency of reads.
@@ -127,6 +153,7 @@ impl Service {
                 .into_iter()
                 .map(|(n, w)| (n, w.latency()))
                 .collect(),
+            cross_shard_latency_ms: tally.cross_shard.latency(),
             worst_cooperative: (tally.by_cooperative.into_iter())
                 .map(|(cooperative, waits)| (cooperative, waits.latency()))
                 .max_by_key(|(_, latency)| latency.p99.map_or(NEVER, |ms| (ms * 1e3) as u64)),
@@ -137,15 +164,11 @@ impl Service {
     }
 }
 
-/// The latency of the transfers that touch none of these shards.
-pub fn latency_avoiding(shards: &[u16], trace: &Trace, history: &[Record]) -> Latency {
-    let avoids = |record: &&Record| {
-        let touched = trace.transfer(record.op).map(|(_, transfer)| transfer.shards(trace.size()));
-        touched.is_some_and(|touched| !touched.iter().any(|shard| shards.contains(shard)))
-    };
-    let mut tally = Tally::default();
-    history.iter().filter(avoids).for_each(|record| tally.add(trace, record));
-    tally.transfers.latency()
+/// An operation's wait as percentiles count it, and its wait for a certified answer.
+fn waits_us(record: &Record, due_us: u64) -> (u64, Option<u64>) {
+    let wait_us = record.done_us.saturating_sub(due_us);
+    let is_certified = record.is_decision() || record.outcome == Outcome::Read;
+    (if record.is_answered() { wait_us } else { NEVER }, is_certified.then_some(wait_us))
 }
 
 #[derive(Default)]
@@ -159,6 +182,7 @@ struct Tally {
     refusals: BTreeMap<u64, usize>,
     transfers: Waits,
     by_shards: BTreeMap<usize, Waits>,
+    cross_shard: Waits,
     by_cooperative: BTreeMap<u32, Waits>,
     by_second: Vec<Waits>,
     read_waits: Waits,
@@ -168,12 +192,7 @@ struct Tally {
 impl Tally {
     fn add(&mut self, trace: &Trace, record: &Record) {
         let Some(operation) = trace.operations().get(record.op as usize) else { return };
-        let wait_us = record.done_us.saturating_sub(operation.at_us);
-        let answered = matches!(record.outcome, Outcome::Committed | Outcome::Read)
-            || record.reason.is_some_and(Reason::is_decline);
-        let certified = record.is_decision() || record.outcome == Outcome::Read;
-        let (counted_us, certified_us) =
-            (if answered { wait_us } else { NEVER }, certified.then_some(wait_us));
+        let (counted_us, certified_us) = waits_us(record, operation.at_us);
         let lag_us = record.sent_us.saturating_sub(operation.at_us);
         self.send_lags.add(lag_us, Some(lag_us));
         match &operation.action {
@@ -198,12 +217,14 @@ impl Tally {
                 }
                 let second = (operation.at_us / SECOND_US) as usize;
                 self.by_second.resize_with(self.by_second.len().max(second + 1), Waits::default);
-                let by_shards = self.by_shards.entry(transfer.shards(trace.size()).len());
+                let span = transfer.shards(trace.size()).len();
+                let by_shards = self.by_shards.entry(span);
+                let cross_shard = (span > 1).then_some(&mut self.cross_shard);
                 let by_cooperative =
                     transfer.submitter().map(|c| self.by_cooperative.entry(c).or_default());
                 let groups =
                     [&mut self.transfers, &mut self.by_second[second], by_shards.or_default()];
-                for waits in groups.into_iter().chain(by_cooperative) {
+                for waits in groups.into_iter().chain(by_cooperative).chain(cross_shard) {
                     waits.add(counted_us, certified_us);
                 }
             }

@@ -168,6 +168,27 @@ impl Trace {
         &self.operations
     }
 
+    /// When `op` is due. There must be such an operation.
+    pub fn due_us(&self, op: Op) -> u64 {
+        self.operations[op as usize].at_us
+    }
+
+    /// Puts transfers and reads, which are in order, among these operations. Returns the new
+    /// numbers: first of these, and then of those.
+    pub fn interleave(&mut self, more: Vec<Operation>) -> Result<Vec<Op>> {
+        let all = std::mem::take(&mut self.operations).into_iter().chain(more);
+        let mut all = Vec::from_iter(all.enumerate());
+        all.sort_by_key(|(_, operation)| operation.at_us);
+        let mut numbers = vec![0; all.len()];
+        for (place, mut operation) in all {
+            if let Action::Retry { of } = &mut operation.action {
+                *of = numbers[*of as usize];
+            }
+            numbers[place] = self.push(operation)?;
+        }
+        Ok(numbers)
+    }
+
     /// When the last operation is due.
     pub fn last_us(&self) -> u64 {
         self.operations.last().map_or(0, |operation| operation.at_us)

@@ -255,6 +255,40 @@ fn transfers_commit_while_leaders_are_paused_and_killed() {
 }
 
 #[test]
+fn the_money_that_a_flooder_moves_is_accounted_for() {
+    let bench = Bench::new();
+    let (report, evidence) =
+        bench.clean_run("--workload clearing --shards 2 --rate 100 --seconds 4 --flood 1000");
+    let count = |pointer| report.pointer(pointer).and_then(Value::as_u64).unwrap() as usize;
+    assert!(count("/flood/committed") > 0 && count("/flood/balances") > 0, "{report}");
+    assert!(count("/flood/neighbours/transfers/during/count") > 0, "{report}");
+    let operations = evidence.trace.operations().iter();
+    let transfers = operations.filter(|operation| matches!(operation.action, Action::Transfer(_)));
+    assert_eq!(transfers.count(), count("/transfers") + count("/flood/decided"));
+    assert!(evidence.flood.is_some());
+}
+
+#[test]
+fn a_run_reports_its_surge_and_how_its_files_grew() {
+    let bench = Bench::new();
+    let (report, _) =
+        bench.clean_run("--workload clearing --shards 1 --rate 200 --seconds 4 --surge 4");
+    let figure = |pointer| report.pointer(pointer).and_then(Value::as_f64).unwrap();
+    assert!((700.0..900.0).contains(&figure("/surge/offered_per_s")), "{report}");
+    assert!(figure("/footprint/rss_mb/quarters/3") * figure("/footprint/log_mb/quarters/3") > 0.0);
+    assert!(figure("/footprint/history_bytes_per_transfer") > 0.0, "{report}");
+    let page = fs::read_to_string(bench.path("out/report.html")).unwrap();
+    assert_eq!(page.matches("<svg").count(), 3);
+}
+
+#[test]
+fn an_idle_run_meters_the_replicas_for_as_long_as_it_is_told() {
+    let (report, evidence) = Bench::new().clean_run("--idle --shards 1 --seconds 3");
+    assert!(evidence.history.is_empty() && report["load_window_s"].as_f64() >= Some(3.0));
+    assert!(report["replica_cores_busy"].as_f64() > Some(0.0), "{report}");
+}
+
+#[test]
 fn a_replica_that_ends_unasked_is_a_violation() {
     let bench = Bench::new();
     let (lab, network) = bench.playing("--shards 1 --rate 50 --seconds 4");
@@ -286,6 +320,8 @@ fn bad_input_exits_with_2_and_changes_nothing() {
         "run --out out --workload clearing --rate 0 --seconds 1",
         &format!("{traffic} --shards 0"),
         &format!("{traffic} --faults gremlins"),
+        &format!("{traffic} --flood --cooperatives 4"),
+        &format!("{traffic} --idle"),
         &format!("{traffic} --dir missing"),
         &format!("{traffic} --heartbeat-ms 900 --leader-timeout-ms 800"),
     ] {

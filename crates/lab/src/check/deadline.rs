@@ -2,11 +2,11 @@
 //!
 //! The 10 s start when it is sent, and start again whenever one of those quorums comes back.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::ops::Range;
 
 use super::{Kind, Verdict, fates::Case};
 use crate::{
-    faults::{Absence, TOLERATED},
+    faults::{Absence, outages},
     history::Outcome,
 };
 
@@ -20,25 +20,7 @@ pub struct Quorums {
 
 impl Quorums {
     pub fn new(absences: &[Absence]) -> Self {
-        // A return sorts before a departure at the same instant.
-        let mut events = Vec::from_iter(absences.iter().flat_map(|absence| {
-            let until_us = absence.until_us.unwrap_or(u64::MAX);
-            [(absence.from_us, 1, absence.shard), (until_us, -1, absence.shard)]
-        }));
-        events.sort_unstable();
-        let mut shards = BTreeMap::<u16, (isize, u64)>::new();
-        let mut outages = Vec::new();
-        for (now_us, change, shard) in events {
-            let (out, since_us) = shards.entry(shard).or_default();
-            *out += change;
-            match (change, *out - TOLERATED as isize) {
-                (1, 1) => *since_us = now_us,
-                (-1, 0) => outages.push((shard, *since_us..now_us)),
-                _ => {}
-            }
-        }
-        outages.sort_unstable_by_key(|(_, outage)| outage.start);
-        Self { outages }
+        Self { outages: outages(absences) }
     }
 
     /// The end of the first 10 s after `from_us` in which all of `shards` had quorums. It is
@@ -58,6 +40,7 @@ pub fn check(case: &Case, quorums: &Quorums, verdict: &mut Verdict) {
         let unknown = record.outcome == Outcome::Unknown;
         if (unknown || record.is_decision() && waited_us > PROMISE_US)
             && let Some((_, transfer)) = case.trace.transfer(record.op)
+            && !case.is_flooders(record.op)
         {
             let deadline_us = quorums.deadline_us(&transfer.shards(case.size), record.sent_us);
             if deadline_us < if unknown { u64::MAX } else { record.done_us } {

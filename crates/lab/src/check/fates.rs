@@ -29,6 +29,7 @@ pub struct Case<'a> {
     pub trace: &'a Trace,
     pub size: &'a Size,
     pub opening: &'a Opening,
+    flooder: Option<u32>,
     records: Vec<Option<&'a Record>>,
     /// Kept under the first operation of each transfer.
     fates: Vec<Option<Fate<'a>>>,
@@ -39,7 +40,8 @@ impl<'a> Case<'a> {
         let Evidence { trace, opening, .. } = evidence;
         let count = trace.operations().len();
         let (records, fates) = (vec![None; count], vec![None; count]);
-        let mut case = Self { trace, size: trace.size(), opening, records, fates };
+        let flooder = evidence.flood.map(|flood| flood.cooperative);
+        let mut case = Self { trace, size: trace.size(), opening, flooder, records, fates };
         for record in &evidence.history {
             let mut bad =
                 |why| verdict.add(Kind::BadHistory, format_args!("op {} {why}", record.op));
@@ -81,6 +83,12 @@ impl<'a> Case<'a> {
             Action::Read { account, .. } => Some((record, account)),
             _ => None,
         })
+    }
+
+    /// Whether an operation is by a cooperative that flooded. Its money is judged like anyone's, but
+    /// not its waits or the age of its reads: those are promised to one who uses the client.
+    pub fn is_flooders(&self, op: Op) -> bool {
+        self.flooder.is_some() && self.trace.cooperative(op) == self.flooder
     }
 
     /// Whether anything but a lack of money stands in a transfer's way.

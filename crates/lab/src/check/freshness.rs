@@ -20,7 +20,7 @@ pub fn check(case: &Case, verdict: &mut Verdict) {
         }
     }
     let seen: HashMap<_, _> = seen.into_iter().map(|(who, seen)| (who, Seen::new(seen))).collect();
-    for (record, account) in case.reads() {
+    for (record, account) in case.reads().filter(|(read, _)| !case.is_flooders(read.op)) {
         for (reader, height) in sightings(record) {
             let known = seen[&reader].before(record.sent_us);
             if height < known {

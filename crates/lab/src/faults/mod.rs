@@ -5,14 +5,16 @@
 //! ```
 
 mod cast;
+mod flood;
 mod schedule;
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
 pub use self::{
     cast::Cast,
+    flood::Flood,
     schedule::{Faults, Strike, Target},
 };
 
@@ -82,12 +84,26 @@ impl Absence {
     }
 }
 
-/// The shards that at some moment had too many replicas out to have a quorum, ascending.
-pub fn stalled_shards(absences: &[Absence]) -> Vec<u16> {
-    let stalls = absences.iter().filter(|absence| {
-        let moment = Absence { until_us: Some(absence.from_us + 1), ..**absence };
-        absences.iter().filter(|a| a.shard == moment.shard && a.overlaps(&moment)).count()
-            > TOLERATED
-    });
-    BTreeSet::from_iter(stalls.map(|absence| absence.shard)).into_iter().collect()
+/// Each time for which a shard had too many replicas out to have a quorum, by its start. One that
+/// never ended ends at `u64::MAX`.
+pub fn outages(absences: &[Absence]) -> Vec<(u16, Range<u64>)> {
+    // A return sorts before a departure at the same instant.
+    let mut events = Vec::from_iter(absences.iter().flat_map(|absence| {
+        let until_us = absence.until_us.unwrap_or(u64::MAX);
+        [(absence.from_us, 1, absence.shard), (until_us, -1, absence.shard)]
+    }));
+    events.sort_unstable();
+    let mut shards = BTreeMap::<u16, (isize, u64)>::new();
+    let mut outages = Vec::new();
+    for (now_us, change, shard) in events {
+        let (out, since_us) = shards.entry(shard).or_default();
+        *out += change;
+        match (change, *out - TOLERATED as isize) {
+            (1, 1) => *since_us = now_us,
+            (-1, 0) => outages.push((shard, *since_us..now_us)),
+            _ => {}
+        }
+    }
+    outages.sort_unstable_by_key(|(_, outage)| outage.start);
+    outages
 }

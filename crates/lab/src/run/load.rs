@@ -21,7 +21,7 @@ use tokio::{
     sync::{oneshot, watch},
 };
 
-use super::{clock::RunClock, player::Player};
+use super::{Plan, clock::RunClock, player::Player};
 use crate::{
     history::Record,
     trace::{Action, Op, Trace},
@@ -40,21 +40,25 @@ pub struct Load {
 }
 
 impl Load {
-    /// Connects `clients` clients, or as many as the trace needs. None will accept a block older
+    /// Connects the plan's clients, or as many as the trace needs. None will accept a block older
     /// than `heights`.
     pub async fn prepare(
         folder: &NetworkFolder,
         trace: &Arc<Trace>,
-        clients: Option<NonZero<usize>>,
-        notices: bool,
+        plan: &Plan,
         heights: &Heights,
     ) -> Result<Self> {
+        let Plan { clients, notices, flood, .. } = *plan;
         let keys = folder.credentials()?;
         let config =
             Config { deadline: DEADLINE, notices, heights: heights.clone(), ..Config::default() };
         let start = watch::Sender::new(None);
         let (mut readiness, mut histories) = (Vec::new(), Vec::new());
-        for ops in share_out(trace, clients.map_or_else(|| clients_for(trace), NonZero::get)) {
+        let mut shares = share_out(trace, clients.map_or_else(|| clients_for(trace), NonZero::get));
+        if let Some(flood) = flood {
+            set_apart(flood.cooperative, trace, &mut shares);
+        }
+        for ops in shares {
             let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
             let player = {
                 let _entered = runtime.enter();
@@ -123,6 +127,14 @@ fn share_out(trace: &Trace, clients: usize) -> Vec<Vec<Op>> {
     ops.for_each(|op| shares[hosts[group_of(op)]].push(op));
     shares.retain(|share| !share.is_empty());
     shares
+}
+
+/// Gives a cooperative a client of its own. One that hosts a flooder is sent all of its decisions.
+fn set_apart(cooperative: u32, trace: &Trace, shares: &mut Vec<Vec<Op>>) {
+    let is_its = |op: &mut Op| trace.cooperative(*op) == Some(cooperative);
+    let own = shares.iter_mut().flat_map(|share| share.extract_if(.., is_its)).collect();
+    shares.push(own);
+    shares.retain(|share| !share.is_empty());
 }
 
 /// The keys of the cooperatives that perform `ops`, and the auditor's only if those will not do.

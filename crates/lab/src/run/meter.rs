@@ -13,6 +13,8 @@ pub struct Usage {
     pub load_window_s: f64,
     /// The CPU time of all replica processes, those killed or started on the way included.
     pub replica_cpu_s: f64,
+    /// How many cores that kept busy.
+    pub replica_cores_busy: f64,
     /// The CPU time of the lab: its clients, with their signing and verifying.
     pub client_cpu_s: f64,
     /// The most memory that any replica process had resident since it started.
@@ -93,9 +95,11 @@ impl<'a> Meter<'a> {
             samples.values().map(|(first, last)| total(last).saturating_sub(total(first))).sum()
         };
         let peak_rss_kib = samples.values().map(|(_, last)| last.peak_rss_kib).max();
+        let replica_cpu_s = seconds(spent(|sample| sample.cpu_ticks));
         Usage {
             load_window_s,
-            replica_cpu_s: seconds(spent(|sample| sample.cpu_ticks)),
+            replica_cpu_s,
+            replica_cores_busy: replica_cpu_s / load_window_s,
             client_cpu_s: seconds(own_ticks.saturating_sub(self.own_ticks)),
             replica_rss_mb_max: peak_rss_kib.unwrap_or(0) as f64 * 1024.0 / 1e6,
             replica_bytes_written: spent(|sample| sample.bytes_written),

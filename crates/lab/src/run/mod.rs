@@ -7,6 +7,8 @@
 
 mod clock;
 mod damage;
+mod flooder;
+mod footprint;
 mod injector;
 mod load;
 mod meter;
@@ -20,30 +22,41 @@ mod troupe;
 use std::{collections::BTreeMap, fs, num::NonZero, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use futures::future::OptionFuture;
 use rayon::slice::ParallelSliceMut;
 use tallyport_client::{Client, Heights};
 use tallyport_protocol::{ShardId, Timing};
-use tokio::task::spawn_blocking;
+use tokio::{task::spawn_blocking, time::sleep_until};
 
 use self::{
-    clock::RunClock, injector::Injector, load::Load, meter::Meter, stage::Stage, survey::Survey,
+    clock::RunClock,
+    flooder::{Aftermath, Flooder},
+    footprint::Gauge,
+    injector::Injector,
+    load::Load,
+    meter::Meter,
+    stage::Stage,
+    survey::Survey,
     troupe::Troupe,
 };
 pub use self::{
+    flooder::Toll,
+    footprint::{Footprint, Sample, Sizes, Trend},
     meter::Usage,
-    report::{FaultCount, Recovery, Report},
+    report::{FaultCount, Flooding, Recovery, Report},
     stage::{Pace, Venue},
     troupe::Lying,
 };
 use crate::{
     balances::{Balance, Opening},
     check::{Kind, Verdict, check},
+    episodes::{Neighbours, Outage, Surge},
     evidence::Evidence,
-    faults::{Absence, Faults, Strike, stalled_shards},
+    faults::{Absence, Faults, Flood, Strike},
     history::{Outcome, Record},
-    service::{Service, latency_avoiding},
+    service::Service,
     trace::Trace,
-    workload::Workload,
+    workload::{Workload, middle_half},
 };
 
 const REPORT: &str = "report.json";
@@ -70,6 +83,10 @@ pub struct Plan {
     pub workload: Option<Workload>,
     /// For how long the trace offers load.
     pub duration_us: u64,
+    /// Whether the workload surges for the middle half of that time.
+    pub surges: bool,
+    /// What one cooperative sends besides.
+    pub flood: Option<Flood>,
     /// What is done to the replicas meanwhile.
     pub faults: Option<Faults>,
     /// What the faults are drawn from.
@@ -98,6 +115,8 @@ struct Observed {
     balances: Vec<Balance>,
     verdict: Verdict,
     usage: Usage,
+    gauge: Gauge,
+    aftermath: Option<Aftermath>,
     blocks_per_s: BTreeMap<u16, f64>,
     timing: Timing,
 }
@@ -133,8 +152,9 @@ impl Run {
         progress("waiting for the network");
         stage.replicas.wait_ready(READY_TIMEOUT, |_| {}).await?;
         let (opening, heights) = self.opening(&auditor).await?;
-        let load =
-            Load::prepare(stage.folder(), trace, plan.clients, plan.notices, &heights).await?;
+        let load = Load::prepare(stage.folder(), trace, plan, &heights).await?;
+        let flooder = plan.flood.map(|flood| Flooder::new(stage.folder(), *trace.size(), flood));
+        let flooder = flooder.transpose()?;
 
         if stage.is_fresh() {
             // Replicas open their links to other shards gently, after they start.
@@ -145,10 +165,18 @@ impl Run {
         let meter = Meter::start(&stage.replicas);
         let injector = Injector::new(stage, &auditor, &meter);
         let clock = RunClock::start();
-        let play = async { (load.play(clock).await, meter.read(), survey::tips(&auditor).await) };
-        let ((histories, usage, last_tips), absences) =
-            tokio::join!(play, injector.run(strikes, clock));
-        let histories = histories?;
+        let play = async {
+            let histories = load.play(clock).await;
+            sleep_until(clock.instant(plan.duration_us)).await;
+            (histories, meter.read(), survey::tips(&auditor).await)
+        };
+        let (played, absences, aftermath) = tokio::join!(
+            Gauge::during(&stage.replicas, (clock, plan.duration_us), play),
+            injector.run(strikes, clock),
+            OptionFuture::from(flooder.map(|flooder| flooder.run(clock))),
+        );
+        let ((histories, usage, last_tips), gauge) = played?;
+        let (histories, aftermath) = (histories?, aftermath.transpose()?);
         let blocks_per_s = last_tips.iter().map(|(shard, height)| {
             (shard.0, height.saturating_sub(first_tips.get(shard)) as f64 / usage.load_window_s)
         });
@@ -173,6 +201,8 @@ impl Run {
             balances,
             verdict,
             usage,
+            gauge,
+            aftermath,
             blocks_per_s,
             timing,
         })
@@ -215,26 +245,29 @@ fn judge(plan: &Plan, trace: Trace, strikes: usize, observed: Observed) -> Resul
     let clients = histories.len();
     let mut history = Vec::from_iter(histories.into_iter().flatten());
     history.par_sort_unstable_by_key(|record| record.op);
-    let evidence = Evidence { trace, opening, history, absences, balances };
-    let (written, (checked, service)) = rayon::join(
-        || evidence.write(&plan.out),
+    let ((service, outage), surge) = rayon::join(
         || {
-            (
-                check(&evidence),
-                Service::measure(&evidence.trace, &evidence.history, plan.duration_us),
+            rayon::join(
+                || Service::measure(&trace, &history, plan.duration_us),
+                || Outage::measure(&trace, &history, &absences),
             )
         },
+        || plan.surges.then(|| Surge::measure(&trace, &history, &middle_half(plan.duration_us))),
     );
+    let mut evidence = Evidence { trace, opening, history, absences, flood: plan.flood, balances };
+    let mut flooding = None;
+    if let Some((flood, Aftermath { toll, decided })) = plan.flood.zip(observed.aftermath) {
+        let neighbours = Neighbours::measure(&evidence.trace, &evidence.history, &flood);
+        flooding = Some(Flooding { flood, toll, neighbours });
+        evidence.add(decided)?;
+    }
+    let (written, checked) = rayon::join(|| evidence.write(&plan.out), || check(&evidence));
     written?;
     verdict.merge(checked);
 
     let decided = service.outcomes[&Outcome::Committed] + service.outcomes[&Outcome::Aborted];
     let per_transfer_us = |cpu_s: f64| cpu_s * 1e6 / decided.max(1) as f64;
     let size = *evidence.trace.size();
-    let stalled = stalled_shards(&evidence.absences);
-    let latency_ms_avoiding_outages = (1..usize::from(size.shards))
-        .contains(&stalled.len())
-        .then(|| latency_avoiding(&stalled, &evidence.trace, &evidence.history));
     let report = Report {
         workload: plan.workload,
         seed: plan.seed,
@@ -249,7 +282,10 @@ fn judge(plan: &Plan, trace: Trace, strikes: usize, observed: Observed) -> Resul
         client_cpu_us_per_transfer: per_transfer_us(usage.client_cpu_s),
         packets_per_transfer: usage.packets as f64 / decided.max(1) as f64,
         fsyncs_per_transfer: usage.replica_writes as f64 / decided.max(1) as f64,
-        latency_ms_avoiding_outages,
+        outage,
+        surge,
+        flood: flooding,
+        footprint: observed.gauge.finish(&service.per_second, plan.duration_us, decided),
         usage,
         blocks_per_s_per_shard: observed.blocks_per_s.values().sum::<f64>()
             / f64::from(size.shards),

@@ -1,7 +1,11 @@
 //! Plays one client's share of a trace, open loop: each operation goes out when it is due, whatever
 //! is outstanding. A player that cannot keep up refuses what has grown stale, as its client would.
 
-use std::{collections::HashMap, pin::pin, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap},
+    pin::pin,
+    sync::Arc,
+};
 
 use anyhow::Result;
 use futures::{
@@ -135,12 +139,19 @@ pub fn action(transfer: &Transfer) -> protocol::Action {
 }
 
 pub fn with_decision(record: Record, answer: Result<Decided, Error>) -> Record {
-    let decided = match answer {
-        Ok(decided) => decided,
-        Err(error) => return with_error(record, &error),
-    };
-    let heights = decided.heights().into_iter().map(|(shard, height)| (shard.0, height)).collect();
-    let (outcome, reason, leg) = match decided.outcome() {
+    match answer {
+        Ok(decided) => with_outcome(record, decided.outcome(), decided.heights()),
+        Err(error) => with_error(record, &error),
+    }
+}
+
+pub fn with_outcome(
+    record: Record,
+    outcome: protocol::Outcome,
+    heights: BTreeMap<ShardId, u64>,
+) -> Record {
+    let heights = heights.into_iter().map(|(shard, height)| (shard.0, height)).collect();
+    let (outcome, reason, leg) = match outcome {
         protocol::Outcome::Committed => (Outcome::Committed, None, None),
         protocol::Outcome::Aborted { reason, leg } => (Outcome::Aborted, name(reason), Some(leg)),
     };

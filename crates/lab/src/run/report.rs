@@ -5,15 +5,19 @@ use std::{collections::BTreeMap, fmt};
 use serde::Serialize;
 use tallyport_protocol::{ReplicaId, Timing};
 
-use super::{meter::Usage, troupe::Lying};
+use super::{flooder::Toll, footprint::Footprint, meter::Usage, troupe::Lying};
 use crate::{
     check::Verdict,
-    faults::{Absence, Faults, Harm},
+    episodes::{Neighbours, Outage, Surge},
+    faults::{Absence, Faults, Flood, Harm},
     history::Outcome,
-    service::{Latency, Service},
+    service::{Latency, Milliseconds, Service},
     size::Size,
     workload::Workload,
 };
+
+/// The summary of a shorter run leaves out how its memory and files grew.
+const LONG_RUN_S: f64 = 60.0;
 
 /// What a run did, what it cost and what it found.
 #[derive(Clone, Debug, Serialize)]
@@ -41,8 +45,14 @@ pub struct Report {
     pub packets_per_transfer: f64,
     /// Replicas' fsyncs, over the same transfers, as counted by [`Usage::replica_writes`].
     pub fsyncs_per_transfer: f64,
-    /// If some shards lost their quorum and others did not: the latency of transfers among those.
-    pub latency_ms_avoiding_outages: Option<Latency>,
+    /// If one shard lost its quorum for a while, and no other did: what that cost.
+    pub outage: Option<Outage>,
+    /// If the workload surged: what came of that.
+    pub surge: Option<Surge>,
+    /// If a cooperative flooded: what came of that. No other figure counts the flood's transfers.
+    pub flood: Option<Flooding>,
+    /// How memory and files grew.
+    pub footprint: Footprint,
     /// What was spent in all.
     #[serde(flatten)]
     pub usage: Usage,
@@ -53,6 +63,19 @@ pub struct Report {
     /// What clients saw.
     #[serde(flatten)]
     pub service: Service,
+}
+
+/// What came of a flood.
+#[derive(Clone, Debug, Serialize)]
+pub struct Flooding {
+    /// What was planned.
+    #[serde(flatten)]
+    pub flood: Flood,
+    /// What the flooder did.
+    #[serde(flatten)]
+    pub toll: Toll,
+    /// How the others on its shard were served.
+    pub neighbours: Neighbours,
 }
 
 /// What came of a schedule of faults.
@@ -136,11 +159,39 @@ impl fmt::Display for FaultCount {
     }
 }
 
+impl fmt::Display for Flooding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Flood { cooperative, from_us, until_us, .. } = self.flood;
+        let Toll { sent, decided, committed, busy, balances } = self.toll;
+        let per_s = sent as f64 * 1e6 / (until_us - from_us).max(1) as f64;
+        writeln!(
+            f,
+            "flood       cooperative {cooperative} sent each replica of its shard {per_s:.0} \
+             transfers/s, and as many retries and reads"
+        )?;
+        let answers = format_args!("{busy} answers were \"busy\" and {balances} were balances");
+        writeln!(f, "            {decided} of {sent} decided, {committed} committed; {answers}")?;
+        write!(f, "{}", self.neighbours)
+    }
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { service, usage, .. } = self;
         writeln!(f, "checked     {}", self.verdict)?;
         self.faults.iter().try_for_each(|faults| write!(f, "{faults}"))?;
+        if service.transfers == 0 {
+            let Usage { replica_cores_busy: cores, replica_rss_mb_max: rss_mb, .. } = usage;
+            let blocks = format_args!("{:.1} blocks/s per shard", self.blocks_per_s_per_shard);
+            let memory = format_args!("{rss_mb:.0} MB resident at most");
+            return write!(f, "idle        {cores:.2} cores for all replicas, {blocks}, {memory}");
+        }
+        self.outage.iter().try_for_each(|outage| write!(f, "{outage}"))?;
+        self.surge.iter().try_for_each(|surge| write!(f, "{surge}"))?;
+        self.flood.iter().try_for_each(|flood| write!(f, "{flood}"))?;
+        if service.seconds >= LONG_RUN_S {
+            write!(f, "{}", self.footprint)?;
+        }
         let count = |outcome| service.outcomes[&outcome];
         write!(f, "transfers   {}: {} committed", service.transfers, count(Outcome::Committed))?;
         for (reason, count) in service.reasons.iter().filter(|(_, count)| **count > 0) {
@@ -174,8 +225,15 @@ impl fmt::Display for Report {
             service.failed_share * 100.0
         )?;
         let Latency { p50, p99, p999, max, .. } = service.latency_ms;
-        let [p50, p99, p999, max] = [p50, p99, p999, max]
-            .map(|ms| ms.map_or("never".to_owned(), |ms| format!("{ms:.1} ms")));
+        let [p50, p99, p999, max] = [p50, p99, p999, max].map(Milliseconds);
+        if let cross @ Latency { count: 1.., .. } = &service.cross_shard_latency_ms {
+            writeln!(
+                f,
+                "cross-shard p50 {}, p99 {}",
+                Milliseconds(cross.p50),
+                Milliseconds(cross.p99)
+            )?;
+        }
         write!(f, "latency     p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}")
     }
 }

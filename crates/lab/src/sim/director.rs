@@ -198,6 +198,7 @@ impl<'a> Director<'a> {
         let out = |shard, index| Absence { shard, index, harm: Harm::Pause, from_us: 0, until_us };
         let shards = 0..scenario.size.shards;
         let verdict = check(&Evidence {
+            flood: None,
             trace: self.trace.into_inner(),
             opening: Opening::Generated(scenario.size),
             history: self.history.into_inner(),

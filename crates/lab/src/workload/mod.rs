@@ -6,6 +6,8 @@
 mod population;
 mod purses;
 
+use std::ops::Range;
+
 use anyhow::{Result, ensure};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -86,6 +88,11 @@ impl Workload {
             trace.push(Operation { at_us: (now_s * 1e6) as u64, action })?;
         }
     }
+}
+
+/// When a surge or a flood is, in a run of this length.
+pub fn middle_half(duration_us: u64) -> Range<u64> {
+    duration_us / 4..duration_us / 4 * 3
 }
 
 /// The hot account's part in a transfer.

@@ -7,6 +7,7 @@ use tallyport_lab::{
     balances::{Balance, Opening, Status},
     check::{Kind::*, check},
     evidence::Evidence,
+    faults::Flood,
     history::{Outcome, Reason::*},
 };
 
@@ -329,6 +330,17 @@ fn an_outcome_is_due_ten_seconds_after_its_shards_have_quorums() {
     answered_at(31, Some((1, 3))).assert_finds(&[Late]);
     answered_at(11, Some((1, 2))).assert_finds(&[Late]);
     answered_at(11, Some((2, 3))).assert_finds(&[Late]);
+}
+
+#[test]
+fn a_flooder_is_promised_no_answer_in_time_and_everyone_else_is() {
+    for (cooperative, found) in [(0, &[][..]), (3, &[Late])] {
+        let mut story = Story::new();
+        let op = story.commit("0:0=1 > 3:0=1", &[(0, 5)]);
+        story.line(op).done_us = 11 * SECOND_US;
+        story.evidence.flood = Some(Flood { cooperative, from_us: 0, until_us: 1, per_s: 1 });
+        story.assert_finds(found);
+    }
 }
 
 #[test]

@@ -30,6 +30,7 @@ impl Story {
             opening: Opening::Generated(SIZE),
             history: Vec::new(),
             absences: Vec::new(),
+            flood: None,
             balances: balances.collect(),
         };
         Self { evidence, now_us: 0 }

@@ -1,0 +1,248 @@
+//! A cooperative that floods its shard with transfers, retries and reads.
+//!
+//! It does not use the client. It sends everything to all seven replicas on a fixed beat, and heeds
+//! no answer. Its transfers pay one minor unit, three in ten of them to another shard.
+//!
+//! A *bookkeeper* with a connection of its own follows every shard and verifies their decisions. The
+//! transfers that were decided join the run's evidence. The others must have moved no money, and the
+//! final balances show whether they did.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    pin::pin,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use serde::Serialize;
+use tallyport::folder::NetworkFolder;
+use tallyport_net::{Credentials, Event, Links, Peer, tcp};
+use tallyport_protocol::{
+    self as protocol, CooperativeId, Decision, FAULTS, Network, Request, RequestId, RequestKey,
+    ShardId, SignedRequest, decode, encode,
+    wire::{MAX_ITEMS, ToClient, ToReplica},
+};
+use tokio::{
+    runtime,
+    sync::oneshot,
+    time::{MissedTickBehavior, interval, sleep_until},
+};
+
+use super::{
+    clock::RunClock,
+    player::{account_id, action, with_outcome},
+};
+use crate::{
+    faults::Flood,
+    history::{Outcome, Record},
+    size::{Account, Size},
+    trace::{Action, Operation, Transfer},
+};
+
+const VOLLEYS_PER_S: u32 = 40;
+const CROSS_SHARD: f64 = 0.3;
+const LIFETIME_MS: u64 = 5_000;
+
+/// By this long after the flood its transfers have expired, or had the 10 s that they are promised.
+const SETTLING_US: u64 = LIFETIME_MS * 1_000 + 10_000_000;
+
+/// How often the bookkeeper asks to follow, in case a link was lost.
+const FOLLOW_PERIOD: Duration = Duration::from_secs(1);
+
+/// What the flooder sent, and what it was told.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Toll {
+    /// How many new transfers it sent each replica. It sent as many retries, and as many reads.
+    pub sent: usize,
+    /// How many of those transfers were decided.
+    pub decided: usize,
+    /// How many committed.
+    pub committed: usize,
+    /// How often a replica said that it had no room for one.
+    pub busy: usize,
+    /// How many balances it was sent.
+    pub balances: usize,
+}
+
+/// A flood that is over.
+pub struct Aftermath {
+    pub toll: Toll,
+    /// Each transfer that was decided, in order.
+    pub decided: Vec<(Operation, Record)>,
+}
+
+#[derive(Clone)]
+pub struct Flooder {
+    network: Arc<Network>,
+    keys: Credentials,
+    size: Size,
+    flood: Flood,
+}
+
+/// What the shards have certified of one transfer.
+struct Entry {
+    decision: Decision,
+    heights: BTreeMap<ShardId, u64>,
+    /// When the last of them was first heard.
+    done_us: u64,
+}
+
+impl Flooder {
+    pub fn new(folder: &NetworkFolder, size: Size, flood: Flood) -> Result<Self> {
+        let keys = folder.credentials_of([CooperativeId(flood.cooperative)])?;
+        Ok(Self { network: folder.network().clone(), keys, size, flood })
+    }
+
+    /// Floods when it is time, and waits until all that will be decided has been.
+    pub async fn run(self, clock: RunClock) -> Result<Aftermath> {
+        let bookkeeper = self.clone();
+        let ((mut toll, sent), mut books) = tokio::try_join!(
+            on_own_thread(async move || self.pour(clock).await),
+            on_own_thread(async move || bookkeeper.keep_books(clock).await),
+        )?;
+        let decided = Vec::from_iter(sent.into_iter().filter_map(|(key, operation)| {
+            let Entry { decision, heights, done_us } = books.remove(&key)?;
+            let record = Record::new(0, operation.at_us, done_us, Outcome::Unknown);
+            Some((operation, with_outcome(record, decision.outcome, heights)))
+        }));
+        toll.decided = decided.len();
+        toll.committed = decided.iter().filter(|d| d.1.outcome == Outcome::Committed).count();
+        Ok(Aftermath { toll, decided })
+    }
+
+    async fn pour(&self, clock: RunClock) -> (Toll, Vec<(RequestKey, Operation)>) {
+        let (links, mut events) = tcp::client(self.network.clone(), &self.keys);
+        let home = ShardId(self.size.shard_of(self.flood.cooperative).expect("the flooder exists"));
+        let send = |message: ToReplica| {
+            let frame = Bytes::from(encode(&message));
+            home.replicas().for_each(|replica| links.send(Peer::Replica(replica), frame.clone()));
+        };
+        send(ToReplica::Follow(true));
+        sleep_until(clock.instant(self.flood.from_us)).await;
+
+        let (mut toll, mut sent, mut last_volley) = (Toll::default(), Vec::new(), Vec::new());
+        let mut beat = interval(Duration::from_secs(1) / VOLLEYS_PER_S);
+        beat.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut end = pin!(sleep_until(clock.instant(self.flood.until_us)));
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut end => return (Toll { sent: sent.len(), ..toll }, sent),
+                _ = beat.tick() => {
+                    let volley = self.volley(clock.now_us(), &mut sent);
+                    for requests in volley.chunks(MAX_ITEMS).chain(last_volley.chunks(MAX_ITEMS)) {
+                        send(ToReplica::Submit(requests.to_vec()));
+                    }
+                    (0..volley.len() as u64).for_each(|tag| send(self.read(tag)));
+                    last_volley = volley;
+                    tokio::task::yield_now().await;
+                }
+                Some(Event::Frame(_, frame)) = events.recv() => match decode(&frame) {
+                    Ok(ToClient::Busy(keys)) => toll.busy += keys.len(),
+                    Ok(ToClient::Balance(..)) => toll.balances += 1,
+                    _ => {}
+                },
+            }
+        }
+    }
+
+    /// Signs one beat's transfers, and adds them to `sent`.
+    fn volley(&self, at_us: u64, sent: &mut Vec<(RequestKey, Operation)>) -> Vec<SignedRequest> {
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
+        let submitter = CooperativeId(self.flood.cooperative);
+        let sign = |_| {
+            let (transfer, id) = (self.transfer(), RequestId::new(now_ms, &mut rand::rng()));
+            let request = Request::new(submitter, id, LIFETIME_MS, action(&transfer));
+            sent.push((request.key, Operation { at_us, action: Action::Transfer(transfer) }));
+            let signed = request.sign(&self.network, |payer| self.keys.cooperatives.get(&payer));
+            signed.expect("it is the only payer")
+        };
+        (0..self.flood.per_s.div_ceil(VOLLEYS_PER_S)).map(sign).collect()
+    }
+
+    fn transfer(&self) -> Transfer {
+        let (own, cooperatives) = (self.flood.cooperative, self.size.cooperatives);
+        let payer = self.member_of(own);
+        let leaves = self.size.shards > 1 && rand::random_bool(CROSS_SHARD);
+        let is_elsewhere = |other| self.size.shard_of(other) != self.size.shard_of(own);
+        let payee = loop {
+            let cooperative = if leaves { rand::random_range(0..cooperatives) } else { own };
+            let payee = self.member_of(cooperative);
+            if payee != payer && is_elsewhere(cooperative) == leaves {
+                break payee;
+            }
+        };
+        Transfer { debits: [(payer, 1)].into(), credits: [(payee, 1)].into() }
+    }
+
+    /// Every other read is for a block that will never come.
+    fn read(&self, tag: u64) -> ToReplica {
+        let account = account_id(self.member_of(self.flood.cooperative));
+        ToReplica::Read { tag, account, min_height: tag % 2 * u64::MAX }
+    }
+
+    fn member_of(&self, cooperative: u32) -> Account {
+        Account { cooperative, member: rand::random_range(0..self.size.accounts_per_cooperative) }
+    }
+
+    async fn keep_books(&self, clock: RunClock) -> HashMap<RequestKey, Entry> {
+        let (links, mut events) = tcp::client(self.network.clone(), &self.keys);
+        let followed = self.network.shards().flat_map(|shard| shard.replicas().take(FAULTS + 1));
+        let follow = Bytes::from(encode(&ToReplica::Follow(true)));
+        let (mut books, mut beat) = (HashMap::new(), interval(FOLLOW_PERIOD));
+        let mut end = pin!(sleep_until(clock.instant(self.flood.until_us + SETTLING_US)));
+        loop {
+            tokio::select! {
+                biased;
+                _ = beat.tick() => {
+                    followed.clone().for_each(|id| links.send(Peer::Replica(id), follow.clone()));
+                }
+                Some(event) = events.recv() => {
+                    if let Event::Frame(_, frame) = event && let Ok(answer) = decode(&frame) {
+                        self.enter(answer, clock, &mut books);
+                    }
+                }
+                () = &mut end => return books,
+            }
+        }
+    }
+
+    /// Enters what is news in an answer, if it is proved.
+    fn enter(&self, answer: ToClient, clock: RunClock, books: &mut HashMap<RequestKey, Entry>) {
+        let ToClient::Decisions { finality, mut proofs } = answer else { return };
+        let header @ &protocol::Header { shard, height, .. } = finality.header();
+        proofs.retain(|proof| {
+            let is_known = |entry: &Entry| entry.heights.contains_key(&shard);
+            !books.get(&proof.decision.key).is_some_and(is_known) && proof.check(header).is_ok()
+        });
+        if proofs.is_empty()
+            || finality.check_chain().is_err()
+            || finality.certified.verify(&self.network, shard, &mut rand::rng()).is_err()
+        {
+            return;
+        }
+        let done_us = clock.now_us();
+        for decision in proofs.into_iter().map(|proof| proof.decision) {
+            let new = Entry { decision, heights: BTreeMap::new(), done_us };
+            let entry = books.entry(decision.key).or_insert(new);
+            // A shard that decided otherwise is left out, and the checker then misses its height.
+            if entry.decision == decision {
+                entry.heights.insert(shard, height);
+                entry.done_us = done_us;
+            }
+        }
+    }
+}
+
+/// The replicas are to feel the flood, and not the run's other tasks.
+async fn on_own_thread<T: Send + 'static>(
+    work: impl AsyncFnOnce() -> T + Send + 'static,
+) -> Result<T> {
+    let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+    let (done, is_done) = oneshot::channel();
+    let thread = std::thread::Builder::new().name("flooder".to_owned());
+    thread.spawn(move || _ = done.send(runtime.block_on(work())))?;
+    is_done.await.context("the flooder failed")
+}
