@@ -10,6 +10,7 @@ use std::{
     path::{Path, PathBuf},
     process::ExitCode,
     thread,
+    time::Instant,
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -61,6 +62,8 @@ struct Cli {
 enum Command {
     /// Play a trace through real replicas and clients, then check and measure it
     Run(Box<RunArgs>),
+    /// Write the trace that `run` would play, for another system to play
+    Trace(TraceArgs),
     /// Judge a run by the files that it wrote
     Check {
         /// The run's folder
@@ -71,6 +74,34 @@ enum Command {
     Liar(Puppet),
     /// Run real replicas and clients through faults in a deterministic simulator
     Sim(SimArgs),
+}
+
+#[derive(Args)]
+struct TraceArgs {
+    /// The file to write
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// The kind of traffic
+    #[arg(long, value_name = "NAME")]
+    workload: Workload,
+    /// Transfers a second
+    #[arg(long, value_name = "R")]
+    rate: f64,
+    /// For how long
+    #[arg(long, value_name = "T")]
+    seconds: f64,
+    /// What it is drawn from
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    seed: u64,
+    #[command(flatten)]
+    size: SizeArgs,
+}
+
+impl TraceArgs {
+    fn write(self) -> Result<()> {
+        let Self { out, workload, rate, seconds, seed, size } = self;
+        workload.generate(size.resolve(None)?, rate, seconds, seed)?.write(&out)
+    }
 }
 
 #[derive(Args)]
@@ -223,6 +254,9 @@ fn main() -> ExitCode {
     let ended = match command {
         Command::Run(arguments) => run(*arguments, json),
         Command::Sim(arguments) => simulate(arguments, json),
+        Command::Trace(arguments) => {
+            arguments.write().map(|()| Exit::Clean).map_err(|error| (Exit::BadInput, error))
+        }
         Command::Check { out } => check_folder(&out, json),
         Command::Liar(puppet) => {
             puppet.run().map(|()| Exit::Clean).map_err(|error| (Exit::Unknown, error))
@@ -260,10 +294,11 @@ fn simulate(SimArgs { seed, seeds, jobs, trace }: SimArgs, json: bool) -> Result
 }
 
 fn run(arguments: RunArgs, json: bool) -> Result<Exit, Failure> {
+    let began = Instant::now();
     let (plan, trace) = arguments.into_plan().map_err(|error| (Exit::BadInput, error))?;
     let runtime = runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
     let runtime = runtime.map_err(|error| (Exit::Unknown, error.into()))?;
-    let report = runtime.block_on(run_until_signalled(plan, trace));
+    let report = runtime.block_on(run_until_signalled(plan, trace, began));
     runtime.shutdown_background();
     let report = report?;
     print(&report, json);
@@ -274,13 +309,14 @@ fn run(arguments: RunArgs, json: bool) -> Result<Exit, Failure> {
     })
 }
 
-async fn run_until_signalled(plan: Plan, trace: Trace) -> Result<Report, Failure> {
+async fn run_until_signalled(plan: Plan, trace: Trace, began: Instant) -> Result<Report, Failure> {
     let listen = |kind| signal(kind).map_err(|error| (Exit::Unknown, error.into()));
     let mut interrupt = listen(SignalKind::interrupt())?;
     let mut terminate = listen(SignalKind::terminate())?;
     let run = Run::new(plan, trace).map_err(|error| (Exit::BadInput, error))?;
+    let progress = |step: &str| eprintln!("{step}, at {:.1} s", began.elapsed().as_secs_f64());
     let report = tokio::select! {
-        report = run.finish(|step| eprintln!("{step}...")) => report,
+        report = run.finish(progress) => report,
         _ = interrupt.recv() => Err(anyhow!("interrupted")),
         _ = terminate.recv() => Err(anyhow!("terminated")),
     };

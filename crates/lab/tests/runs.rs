@@ -282,6 +282,14 @@ fn a_run_reports_its_surge_and_how_its_files_grew() {
 }
 
 #[test]
+fn a_trace_written_for_another_system_is_the_one_that_a_run_plays() {
+    let (bench, traffic) = (Bench::new(), "--workload clearing --shards 1 --rate 50 --seconds 1");
+    bench.lab(&format!("trace --out trace.jsonl {traffic} --seed 5"), 0);
+    let (_, evidence) = bench.clean_run(&format!("{traffic} --seed 5"));
+    assert_eq!(Trace::read(&bench.path("trace.jsonl")).unwrap(), evidence.trace);
+}
+
+#[test]
 fn an_idle_run_meters_the_replicas_for_as_long_as_it_is_told() {
     let (report, evidence) = Bench::new().clean_run("--idle --shards 1 --seconds 3");
     assert!(evidence.history.is_empty() && report["load_window_s"].as_f64() >= Some(3.0));
