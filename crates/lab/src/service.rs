@@ -22,6 +22,8 @@ const NEVER: u64 = u64::MAX;
 pub struct Latency {
     /// Of how many operations.
     pub count: usize,
+    /// How many of them failed.
+    pub failed: usize,
     /// The median.
     pub p50: Option<f64>,
     /// The 99th.
@@ -133,8 +135,8 @@ impl Service {
             Second { offered: count, refused, commits, p50_ms: p50, p99_ms: p99, max_ms: max }
         });
 
-        let transfers = tally.transfers.waits_us.len();
-        let failed = tally.transfers.waits_us.iter().filter(|&&wait_us| wait_us == NEVER).count();
+        let latency_ms = tally.transfers.latency();
+        let Latency { count: transfers, failed, .. } = latency_ms;
         let committing_us = duration_us.max(percentile(&commits_us, 990).unwrap_or(0));
         let rate = |count, time_us: u64| count as f64 * SECOND_US as f64 / time_us.max(1) as f64;
         Self {
@@ -147,7 +149,7 @@ impl Service {
             reasons,
             retries: tally.retries,
             reads: tally.reads,
-            latency_ms: tally.transfers.latency(),
+            latency_ms,
             latency_ms_by_shards: tally
                 .by_shards
                 .into_iter()
@@ -248,7 +250,8 @@ impl Waits {
         self.waits_us.par_sort_unstable();
         let in_ms = |us: Option<u64>| us.filter(|&us| us != NEVER).map(|us| us as f64 / 1e3);
         let [p50, p99, p999] = [500, 990, 999].map(|p| in_ms(percentile(&self.waits_us, p)));
-        Latency { count: self.waits_us.len(), p50, p99, p999, max: in_ms(self.longest_us) }
+        let failed = self.waits_us.len() - self.waits_us.partition_point(|&us| us != NEVER);
+        Latency { count: self.waits_us.len(), failed, p50, p99, p999, max: in_ms(self.longest_us) }
     }
 }
 

@@ -100,7 +100,7 @@ fn a_surge_is_over_when_every_later_second_is_normal() {
     let whole = surge(11);
     assert_eq!((whole.offered_per_s, whole.committed_per_s), (3.0, 1.5));
     assert_eq!((whole.least_committed_per_s, whole.longest_wait_ms), (Some(1), Some(7_000.0)));
-    assert_eq!((whole.refused, whole.failed_though_sent), (1, 1));
+    assert_eq!((whole.refused, whole.sent.during.failed), (1, 1));
     assert_eq!([11, 10, 9, 8].map(|n| surge(n).normal_after_s), [Some(3), None, Some(1), None]);
 }
 

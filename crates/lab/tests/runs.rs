@@ -272,9 +272,9 @@ fn the_money_that_a_flooder_moves_is_accounted_for() {
 fn a_run_reports_its_surge_and_how_its_files_grew() {
     let bench = Bench::new();
     let (report, _) =
-        bench.clean_run("--workload clearing --shards 1 --rate 200 --seconds 4 --surge 4");
+        bench.clean_run("--workload clearing --shards 1 --rate 500 --seconds 8 --surge 3");
     let figure = |pointer| report.pointer(pointer).and_then(Value::as_f64).unwrap();
-    assert!((700.0..900.0).contains(&figure("/surge/offered_per_s")), "{report}");
+    assert!((1_400.0..1_600.0).contains(&figure("/surge/offered_per_s")), "{report}");
     assert!(figure("/footprint/rss_mb/quarters/3") * figure("/footprint/log_mb/quarters/3") > 0.0);
     assert!(figure("/footprint/history_bytes_per_transfer") > 0.0, "{report}");
     let page = fs::read_to_string(bench.path("out/report.html")).unwrap();

@@ -59,7 +59,11 @@ impl fmt::Display for Phases {
         let [before, during, after, outside] =
             [&self.before, &self.during, &self.after, &self.outside].map(p99);
         write!(f, "p99 {during} during, {outside} outside ({before} before, {after} after)")?;
-        self.p99_ratio.iter().try_for_each(|ratio| write!(f, ": {ratio:.2} times"))
+        self.p99_ratio.iter().try_for_each(|ratio| write!(f, ": {ratio:.2} times"))?;
+        match (self.during.failed, self.outside.failed) {
+            (0, 0) => Ok(()),
+            (during, outside) => write!(f, "; {during} failed during, {outside} outside"),
+        }
     }
 }
 

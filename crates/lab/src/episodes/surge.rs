@@ -27,8 +27,6 @@ pub struct Surge {
     pub least_committed_per_s: Option<usize>,
     /// How many of the transfers due in it were never sent.
     pub refused: usize,
-    /// How many were sent, and failed all the same.
-    pub failed_though_sent: usize,
     /// The longest that any transfer of the run that was sent waited for its certified outcome,
     /// from when it was due. `None` if one never had it.
     pub longest_wait_ms: Option<f64>,
@@ -70,8 +68,7 @@ impl Surge {
             offered_per_s: rate(during.clone().count()),
             committed_per_s: rate(commits.count()),
             least_committed_per_s: commits_by_second.iter().map(Vec::len).min(),
-            refused: during.clone().filter(|record| !is_sent(record)).count(),
-            failed_though_sent: during.filter(|r| is_sent(r) && !r.is_answered()).count(),
+            refused: during.filter(|record| !is_sent(record)).count(),
             longest_wait_ms: longest_ms(sent.clone().map(wait_us)),
             sent: Phases::of(trace, &Vec::from_iter(sent), surge_us),
             normal_p99_ms,
@@ -103,8 +100,7 @@ impl fmt::Display for Surge {
         self.least_committed_per_s
             .iter()
             .try_for_each(|n| write!(f, ", {n} in the worst second"))?;
-        let Self { refused, failed_though_sent: failed, .. } = self;
-        writeln!(f, "\n            {refused} refused unsent, {failed} failed though sent")?;
+        writeln!(f, "; {} refused unsent", self.refused)?;
         writeln!(f, "            what was sent: {}", self.sent)?;
         let [longest, normal] = [self.longest_wait_ms, self.normal_p99_ms].map(Milliseconds);
         let when =

@@ -88,7 +88,7 @@ fn latencies(Report { service, outage, surge, flood, .. }: &Report) -> Markup {
     };
     html! {
         table {
-            tr { @for heading in ["", "count", "p50", "p99", "p99.9", "max"] { th { (heading) } } }
+            tr { @for heading in ["", "count", "failed", "p50", "p99", "p99.9", "max"] { th { (heading) } } }
             (row("All transfers", &service.latency_ms))
             @for (shards, latency) in &service.latency_ms_by_shards {
                 (row(&format!("Shards touched: {shards}"), latency))
@@ -110,11 +110,12 @@ fn latencies(Report { service, outage, surge, flood, .. }: &Report) -> Markup {
     }
 }
 
-fn row(name: &str, &Latency { count, p50, p99, p999, max }: &Latency) -> Markup {
+fn row(name: &str, &Latency { count, failed, p50, p99, p999, max }: &Latency) -> Markup {
     html! {
         tr {
             td { (name) }
             td { (count) }
+            td { (failed) }
             @for ms in [p50, p99, p999, max] {
                 td { @if count > 0 { (ms.map_or("never".to_owned(), |ms| format!("{ms:.0}"))) } }
             }
