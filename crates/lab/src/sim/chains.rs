@@ -21,6 +21,7 @@ use tallyport_protocol::{
 
 use super::{
     findings::{Findings, RarePath},
+    junk::is_junk,
     scenario::{AMPLE, Scenario},
 };
 
@@ -201,12 +202,15 @@ impl Chains {
         ledgers.flat_map(|ledger| self.network.shards().map(move |receiver| (ledger, receiver)))
     }
 
-    /// Whether no shard has an undecided transfer, and so no hold, nor is about to hear of one.
-    ///
-    /// A liar's junk notices can keep a stream busy for ever. Votes on those may be on their way,
-    /// but only if they were sent after the streams had these [`ends`](Self::stream_ends).
-    pub fn is_quiet(&self, ends: &[u64]) -> bool {
-        let is_junk = |m: &Message| matches!(m, Message::EarlyVote(n) if n.request == Digest::ZERO);
+    /// Whether no shard has an undecided transfer, and so no hold, and every stream is empty.
+    pub fn is_quiet(&self) -> bool {
+        self.is_quiet_but_for_junk(&self.stream_ends())
+    }
+
+    /// The same, except for votes on junk that were sent after the streams had these
+    /// [`ends`](Self::stream_ends).
+    pub fn is_quiet_but_for_junk(&self, ends: &[u64]) -> bool {
+        let is_junk = |m: &Message| matches!(m, Message::EarlyVote(vote) if is_junk(vote));
         let is_drained = |((ledger, receiver), &end): ((&Ledger, ShardId), &u64)| {
             ledger.unacknowledged(receiver).start >= end
                 && ledger.unacknowledged_messages(receiver).all(is_junk)

@@ -165,24 +165,28 @@ impl<'a> Director<'a> {
         retries.map(|retry| trace.push(retry).expect("it is the latest")).collect()
     }
 
+    /// All that matters must get through in spite of any junk. Then the junk stops, and the streams
+    /// must empty. One deadline is for both.
     async fn await_quiet(&self) {
-        let ends = self.world.watch.lock().chains.stream_ends();
-        let is_quiet = || self.world.watch.lock().chains.is_quiet(&ends);
-        self.expect(|| (!is_quiet()).then(|| "a hold or a stream is stuck".to_owned())).await;
+        let World { time, watch, junk, .. } = self.world;
+        let (ends, deadline) = (watch.lock().chains.stream_ends(), time.now() + PROMISE);
+        let stuck = |is_quiet: bool| (!is_quiet).then(|| "a hold or a stream is stuck".to_owned());
+        self.expect(deadline, || stuck(watch.lock().chains.is_quiet_but_for_junk(&ends))).await;
+        junk.shut_during(self.expect(deadline, || stuck(watch.lock().chains.is_quiet()))).await;
     }
 
     /// A slow disk may put off a snapshot, and with it the pruning, but not for good.
     async fn check_disks(&self) {
         let machines = self.world.scenario.machines.iter().zip(&self.replicas);
         for (machine, replica) in machines.filter(|(machine, _)| machine.role.must_recover()) {
-            self.expect(|| Some(format!("{} has {}", machine.id, replica.excess()?))).await;
+            let excess = || Some(format!("{} has {}", machine.id, replica.excess()?));
+            self.expect(self.world.time.now() + PROMISE, excess).await;
         }
     }
 
-    /// Gives the network its ten seconds to silence a complaint.
-    async fn expect(&self, complaint: impl Fn() -> Option<String>) {
+    /// Gives the network until `deadline` to silence a complaint.
+    async fn expect(&self, deadline: Duration, complaint: impl Fn() -> Option<String>) {
         let World { time, findings, .. } = self.world;
-        let deadline = time.now() + PROMISE;
         while let Some(complaint) = complaint() {
             if time.now() >= deadline {
                 return findings.violation(complaint);

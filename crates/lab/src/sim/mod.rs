@@ -12,7 +12,7 @@
 //! | Always | Every receipt verifies, and tells what the shards did | `clients` |
 //! | Always | Nothing panics, and only a broken disk stops a replica | `world`, `replicas` |
 //! | Healed | Every request is certified within 10 s | `clients` |
-//! | Healed | Every hold ends, with or without its client; disks are within limits | `director` |
+//! | Healed | Every hold ends, even without its client; streams empty; disks are within limits | `director` |
 //! | Healed | Every correct replica votes, and has its shard's history | `inquest` |
 //! | At the end | All that clients saw passes the [history checker](crate::check) | `director` |
 
@@ -22,6 +22,7 @@ mod director;
 mod findings;
 mod hosts;
 mod inquest;
+mod junk;
 mod replicas;
 mod scenario;
 mod storm;

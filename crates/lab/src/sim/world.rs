@@ -12,6 +12,7 @@ use tracing::{Instrument, Span};
 use super::{
     findings::Findings,
     hosts::Host,
+    junk::Valve,
     scenario::Scenario,
     time::Time,
     watch::Watch,
@@ -24,6 +25,7 @@ pub struct World {
     pub wire: Wire,
     pub watch: Arc<Mutex<Watch>>,
     pub findings: Findings,
+    pub junk: Valve,
     rng: Mutex<ChaCha8Rng>,
 }
 
@@ -41,6 +43,7 @@ impl World {
         Self {
             wire: Wire::start(&time, scenario.latency.clone(), weather, wire_rng),
             watch: Arc::new(Mutex::new(Watch::new(&scenario, findings.clone()))),
+            junk: Valve::default(),
             rng: Mutex::new(rng),
             scenario,
             time,
