@@ -30,6 +30,7 @@ mod sweep;
 mod time;
 mod watch;
 mod wire;
+mod witnesses;
 mod world;
 
 use std::{collections::BTreeMap, io, time::Duration};

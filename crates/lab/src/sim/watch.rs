@@ -7,7 +7,8 @@
 //! - it would survive a power cut, and so would the block that it is for.
 //!
 //! The one exception is the one that the replica's `rejoin` module states: a replica that trusts a
-//! log which was rolled back may contradict the votes that it cast before.
+//! log which was rolled back may contradict the votes that it cast before. No replica trusts its
+//! log without [`Witnesses`].
 
 use std::{collections::BTreeMap, mem, sync::Arc};
 
@@ -16,8 +17,8 @@ use memchr::memmem;
 use parking_lot::Mutex;
 use tallyport_net::{Links, Peer};
 use tallyport_protocol::{
-    Header, Network, Nonce, QUORUM, ReplicaId, SecretKey, Signature, Vote, VoteKind, decode,
-    encode, wire::ToClient,
+    Header, Network, Nonce, ReplicaId, SecretKey, Signature, Vote, VoteKind, decode, encode,
+    wire::ToClient,
 };
 use tallyport_replica::{Signer, messages::PeerMessage};
 use tallyport_store::MemoryDisk;
@@ -28,6 +29,7 @@ use super::{
     hosts::Host,
     scenario::{Machine, Scenario},
     wire::Socket,
+    witnesses::Witnesses,
 };
 
 /// What a disk has kept of the votes that have left.
@@ -69,8 +71,7 @@ struct Life {
     last_frame: Bytes,
     /// The height of the snapshot that it was sent last.
     offered: Option<u64>,
-    /// The height after which it last asked for blocks, and how often in a row.
-    asked: (u64, usize),
+    witnesses: Witnesses,
 }
 
 impl Life {
@@ -120,16 +121,17 @@ impl Watch {
         let Subject { machine, memory, votes, starts, life } = &mut self.subjects[host];
         // A nonce can be final before its replica knows. One that knows starts above that view.
         let is_by_nonce = life.nonce_view(&self.chains).is_some_and(|view| view < first_view);
+        if !is_by_nonce && !life.witnesses.have_sufficed() {
+            let what = format!("{} voted with neither its nonce final nor witnesses", machine.id);
+            return self.findings.violation(what);
+        }
         self.findings.reached(match (is_by_nonce, *memory) {
             (_, Memory::Whole) if *starts == 1 => return,
             (true, Memory::Whole) => RarePath::RejoinByNonce,
             (true, _) => RarePath::RejoinAfterAmnesia,
             (false, Memory::Whole) => RarePath::RejoinByLog,
             (false, Memory::Stale) => {
-                // Only the short cut excuses a second vote, and that takes two answers from four.
-                if life.asked.1 >= 2 * (QUORUM - 1) {
-                    votes.clear();
-                }
+                votes.clear();
                 RarePath::RejoinByOldLog
             }
             (false, Memory::Blank) => {
@@ -137,6 +139,19 @@ impl Watch {
                 return self.findings.violation(what);
             }
         });
+    }
+
+    /// Notes a frame that has reached a host's process.
+    pub fn delivered(&mut self, host: Host, from: Peer, frame: &Bytes) {
+        if let Some(Subject { machine, life, .. }) = self.subjects.get_mut(host)
+            && !life.has_rejoined
+            && let Peer::Replica(peer) = from
+            && peer.shard == machine.id.shard
+            && let Ok(PeerMessage::Chain(blocks)) = decode(frame)
+            && blocks.is_empty()
+        {
+            life.witnesses.heard_nothing_new(peer.index);
+        }
     }
 
     fn sent(&mut self, host: Host, to: Peer, frame: &Bytes) {
@@ -166,13 +181,16 @@ impl Watch {
                 self.chains.saw_block(block);
             }
             _ if !machine.role.is_correct() => {}
-            PeerMessage::Rejoin(nonce) => life.nonce = Some(nonce),
+            PeerMessage::Rejoin(nonce) => {
+                life.nonce = Some(nonce);
+                life.witnesses.asked_to_rejoin();
+            }
             PeerMessage::Chunk(Some(chunk)) => {
                 let asker = self.subjects.iter_mut().filter(|subject| subject.machine.id == to);
                 asker.for_each(|asker| asker.life.offered = Some(chunk.certified.header.height));
             }
             PeerMessage::WantChain(after) => {
-                life.asked = (after, if life.asked.0 == after { life.asked.1 + 1 } else { 1 });
+                life.witnesses.asked_after(after);
                 if life.offered.take_if(|height| *height == after).is_some() {
                     self.findings.reached(RarePath::SnapshotCatchUp);
                 }

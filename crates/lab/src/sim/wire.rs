@@ -94,17 +94,19 @@ struct Flight {
 }
 
 impl Wire {
+    /// `tap` is shown each frame that reaches a process, with its host and its sender.
     pub fn start(
         time: &Time,
         latency: Range<Duration>,
         weather: Vec<Weather>,
         rng: ChaCha8Rng,
+        tap: impl Fn(Host, Peer, &Bytes) + Send + 'static,
     ) -> Self {
         let (plugs, flights, arrivals, digest) = Default::default();
         let state = State { rng, latency, weather, plugs, serial: 0, flights, arrivals, digest };
         let shared = Shared { time: time.clone(), state: Mutex::new(state), bell: Notify::new() };
         let wire = Self(Arc::new(shared));
-        time.spawn(wire.clone().carry());
+        time.spawn(wire.clone().carry(tap));
         wire
     }
 
@@ -145,10 +147,10 @@ impl Wire {
         }
     }
 
-    async fn carry(self) {
+    async fn carry(self, tap: impl Fn(Host, Peer, &Bytes)) {
         let Shared { time, state, bell } = &*self.0;
         loop {
-            let due = state.lock().deliver(time.now());
+            let due = state.lock().deliver(time.now(), &tap);
             match due {
                 Some(due) => _ = time.by(due, bell.notified()).await,
                 None => bell.notified().await,
@@ -162,10 +164,14 @@ impl State {
         self.flights.first_key_value().map(|((due, _), _)| *due)
     }
 
-    fn deliver(&mut self, now: Duration) -> Option<Duration> {
+    fn deliver(&mut self, now: Duration, tap: impl Fn(Host, Peer, &Bytes)) -> Option<Duration> {
         while let Some(first) = self.flights.first_entry().filter(|first| first.key().0 <= now) {
-            let Flight { events, event, .. } = first.remove();
-            _ = events.try_send(event);
+            let Flight { link: (_, to), events, event } = first.remove();
+            let Ok(place) = events.try_reserve() else { continue };
+            if let Event::Frame(from, frame) = &event {
+                tap(to, *from, frame);
+            }
+            place.send(event);
         }
         self.next_due()
     }

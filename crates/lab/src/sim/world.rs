@@ -40,9 +40,12 @@ impl World {
     pub fn new(scenario: Scenario, weather: Vec<Weather>, time: Time, mut rng: ChaCha8Rng) -> Self {
         let findings = Findings::new(time.clone());
         let wire_rng = ChaCha8Rng::from_rng(&mut rng);
+        let watch = Arc::new(Mutex::new(Watch::new(&scenario, findings.clone())));
+        let watcher = watch.clone();
+        let tap = move |host, from, frame: &_| watcher.lock().delivered(host, from, frame);
         Self {
-            wire: Wire::start(&time, scenario.latency.clone(), weather, wire_rng),
-            watch: Arc::new(Mutex::new(Watch::new(&scenario, findings.clone()))),
+            wire: Wire::start(&time, scenario.latency.clone(), weather, wire_rng, tap),
+            watch,
             junk: Valve::default(),
             rng: Mutex::new(rng),
             scenario,
