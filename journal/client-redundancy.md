@@ -37,7 +37,8 @@ the choice is not made afresh and blindly each time.
   sign, since a replica with nothing for this client is rightly silent. Nor would a height, which a
   liar can claim in a message that nobody needs to verify.
 - *Requests go to the next two proposers.* If the first fails, the request is already at the replica
-  that takes over. The header's `absent` mask and closed links take known failures out of the
+  that takes over. That copy has a block to spare, so it waits for a frame that is going there
+  anyway, or for half a block. The header's `absent` mask and closed links take known failures out of the
   guess, and a wrong guess costs one hop. What is left is two live liars that lead one after the
   other and swallow requests; that does cost a timer.
 - *Reads go to one.* A read takes a round trip and no block, so its timer can be short: a second

@@ -1,6 +1,6 @@
 //! Whom the client follows and sends to, and what it does when they fail.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::mpsc};
 
 use futures::future::try_join_all;
 use tallyport_client::Config;
@@ -55,29 +55,56 @@ async fn different_clients_follow_different_replicas() {
     assert_eq!(followed.len(), REPLICAS);
 }
 
+fn leader(view: u64) -> ReplicaId {
+    HOME.replica(leaders::leader(HOME, view))
+}
+
+/// Submits a request, and returns who gets it in the next `ms`, and after how many milliseconds.
+async fn copies_sent(stage: &Stage, ms: u64) -> Vec<(ReplicaId, u64)> {
+    let (request, start) = (stage.transfer(&[0]), Instant::now());
+    let (copies, sent) = mpsc::channel();
+    drop(stage.client.submit(request.clone()));
+    stage.script(move |replica, message| {
+        if matches!(message, ToReplica::Submit(all) if all.contains(&request)) {
+            copies.send((replica, start.elapsed().as_millis() as u64)).unwrap();
+        }
+        None
+    });
+    pass(ms).await;
+    sent.try_iter().collect()
+}
+
 #[tokio::test(start_paused = true)]
-async fn a_request_goes_to_the_next_two_proposers_that_are_not_down() {
+async fn a_request_goes_at_once_to_the_next_proposer_that_is_up_and_half_a_block_later_to_another()
+{
     let stage = Stage::new();
     let followed = follow_home(&stage).await;
     commit(&stage, 10, &followed).await;
-    let leader = |view| HOME.replica(leaders::leader(HOME, view));
-    let interval_ms = u64::from(stage.shards.network.timing().block_interval_ms);
-    let sent_to = async || {
-        let request = stage.transfer(&[0]);
-        drop(stage.client.submit(request.clone()));
-        // The second copy may wait half a block, and the first not at all.
-        let first = stage.heard_after(4).await.submitted(&request);
-        let second = stage.heard_after(interval_ms / 2 - 3).await.submitted(&request);
-        (sorted(first), sorted(second))
-    };
-    let in_turn = |view| (sorted([leader(view)]), sorted([leader(view + 1)]));
-    assert_eq!(sent_to().await, in_turn(11));
+    let block_ms = u64::from(stage.shards.network.timing().block_interval_ms);
+    let in_turn = |view| [(leader(view), 0), (leader(view + 1), block_ms / 2)];
+    // Until just before the next block, by when each link has been quiet long enough to add nothing.
+    assert_eq!(copies_sent(&stage, block_ms - 2).await, in_turn(11));
     stage.kill(leader(11));
     pass(1).await;
-    assert_eq!(sent_to().await, in_turn(12));
-    // With those waits, two blocks will have passed.
-    pass(interval_ms).await;
-    assert_eq!(sent_to().await, in_turn(13));
+    assert_eq!(copies_sent(&stage, block_ms + 1).await, in_turn(12));
+    // Two blocks have passed.
+    assert_eq!(copies_sent(&stage, block_ms).await, in_turn(13));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_copy_does_not_wait_when_a_frame_goes_its_way_sooner() {
+    let stage = Stage::new();
+    let followed = follow_home(&stage).await;
+    commit(&stage, 10, &followed).await;
+    pass(4).await;
+    let overtake = async {
+        pass(1).await;
+        stage.kill(leader(11));
+        pass(1).await;
+        drop(stage.client.submit(stage.transfer(&[0])));
+    };
+    let (copies, ()) = tokio::join!(biased; copies_sent(&stage, 10), overtake);
+    assert_eq!(copies, [(leader(11), 0), (leader(12), 2)]);
 }
 
 #[tokio::test(start_paused = true)]
