@@ -3,6 +3,9 @@
 //! A snapshot comes from one replica, a chunk at a time, so other traffic passes between chunks.
 //! It proves nothing until it is whole, so a replica is held to a size and a pace on the way, and
 //! the download starts again at the next replica if it fails either.
+//!
+//! The size is what the manifest makes likely. It grows only on the word of more replicas than can
+//! lie, so a liar can make the auditor hold that much, or twice the true size, and no more.
 
 use std::time::Duration;
 
@@ -12,7 +15,7 @@ use tallyport_ledger::{
     audit::{self, Totals},
 };
 use tallyport_protocol::{
-    Header, ReplicaId, ShardId,
+    FAULTS, Header, Network, PAGE_ACCOUNTS, Page, REPLICAS, ReplicaId, ShardId, encode,
     wire::{CHUNK_BYTES, ChunkRequest, MAX_SNAPSHOT_BYTES},
 };
 
@@ -30,10 +33,38 @@ const ROUND_PAUSE: Duration = Duration::from_millis(250);
 /// How many shards an audit holds in memory.
 const SHARDS_AT_ONCE: usize = 4;
 
+/// What a snapshot may need besides its accounts, before anyone has to vouch for its size.
+const BOOKS_BYTES: u64 = 32 << 20;
+
 /// Why a replica's snapshot is of no use.
 enum Failure {
     Silent,
     False,
+    /// It may be true all the same.
+    Large,
+}
+
+/// How large a snapshot of one shard may be.
+struct Budget {
+    likely_bytes: u64,
+    /// The size that each replica last gave.
+    claims: [u64; REPLICAS],
+}
+
+impl Budget {
+    fn new(network: &Network, shard: ShardId) -> Self {
+        let pages = u64::from(network.rules().member_limit) / PAGE_ACCOUNTS as u64;
+        let register_bytes = pages * encode(&Page::EMPTY).len() as u64;
+        let likely_bytes = network.residents(shard).len() as u64 * register_bytes + BOOKS_BYTES;
+        Self { likely_bytes, claims: [0; REPLICAS] }
+    }
+
+    /// Notes a replica's claim, and returns whether a snapshot of that size may be fetched.
+    fn allows(&mut self, replica: ReplicaId, bytes: u64) -> bool {
+        self.claims[usize::from(replica.index)] = bytes;
+        let vouchers = self.claims.iter().filter(|&&claim| claim >= bytes / 2);
+        bytes <= self.likely_bytes || vouchers.count() > FAULTS
+    }
 }
 
 impl Client {
@@ -46,12 +77,13 @@ impl Client {
         let clock = &self.shared.clock;
         let deadline = clock.elapsed().saturating_add(self.deadline);
         let min_height = self.shared.with_core(|core, _| core.heights().get(shard));
+        let mut budget = Budget::new(&self.network, shard);
         loop {
             for replica in self.shared.with_core(|core, now| core.ranked(now, shard)) {
-                match self.state_from(replica, min_height).await {
+                match self.state_from(replica, min_height, &mut budget).await {
                     Ok(ledger) => return Ok(ledger),
                     Err(Failure::False) => self.start(|core, now| core.shun(now, replica)),
-                    Err(Failure::Silent) => {}
+                    Err(Failure::Silent | Failure::Large) => {}
                 }
             }
             if clock.elapsed() >= deadline {
@@ -78,8 +110,13 @@ impl Client {
         Ok(audit::reconcile(&self.network, &positions)?)
     }
 
-    async fn state_from(&self, replica: ReplicaId, min_height: u64) -> Result<Ledger, Failure> {
-        let (header, snapshot) = self.download(replica, min_height).await?;
+    async fn state_from(
+        &self,
+        replica: ReplicaId,
+        min_height: u64,
+        budget: &mut Budget,
+    ) -> Result<Ledger, Failure> {
+        let (header, snapshot) = self.download(replica, min_height, budget).await?;
         let network = self.network.clone();
         let restored = self.compute(move || Ledger::restore(network, header, &snapshot)).await;
         restored.map_err(|_| Failure::False)
@@ -90,6 +127,7 @@ impl Client {
         &self,
         replica: ReplicaId,
         min_height: u64,
+        budget: &mut Budget,
     ) -> Result<(Header, Vec<u8>), Failure> {
         let mut allowed_until = self.shared.clock.elapsed() + CHUNK_PATIENCE;
         let mut fetch = |request| {
@@ -102,6 +140,9 @@ impl Client {
         let (header, total_bytes) = (chunk.certified.header.clone(), chunk.total_bytes);
         if header.height < min_height || total_bytes > MAX_SNAPSHOT_BYTES {
             return Err(Failure::False);
+        }
+        if !budget.allows(replica, total_bytes) {
+            return Err(Failure::Large);
         }
         let mut snapshot = Vec::new();
         loop {

@@ -47,6 +47,13 @@ fn stage_serving(faulty: usize, fault: Fault) -> Stage {
     stage
 }
 
+/// Makes it part of a snapshot of 64 MiB.
+fn inflate(chunk: &mut Chunk) -> bool {
+    chunk.bytes.resize(CHUNK_BYTES, 0);
+    chunk.total_bytes = 64 << 20;
+    true
+}
+
 fn is_start(message: &ToReplica) -> bool {
     matches!(message, ToReplica::Snapshot(_, ChunkRequest::Start { .. }))
 }
@@ -63,7 +70,7 @@ async fn an_audit_adds_up_every_shard() {
 
 #[tokio::test(start_paused = true)]
 async fn a_download_moves_on_from_every_kind_of_bad_snapshot() {
-    let faults: [(&str, Fault); 8] = [
+    let faults: [(&str, Fault); 9] = [
         ("silence", |_, _| false),
         ("silence after one chunk", |_, chunk| chunk.offset == 0),
         ("a changed byte", |_, chunk| {
@@ -87,6 +94,7 @@ async fn a_download_moves_on_from_every_kind_of_bad_snapshot() {
             chunk.total_bytes = MAX_SNAPSHOT_BYTES + 1;
             true
         }),
+        ("a size far beyond what the manifest makes likely", |_, chunk| inflate(chunk)),
         ("an end that recedes", |_, chunk| {
             chunk.bytes.resize(CHUNK_BYTES, 0);
             chunk.total_bytes = chunk.offset + 2 * CHUNK_BYTES as u64;
@@ -101,6 +109,16 @@ async fn a_download_moves_on_from_every_kind_of_bad_snapshot() {
         assert_eq!(heard.by(is_start).len(), 3, "{name}");
         assert!(heard.0.len() <= 6, "{name} went on for {} chunks", heard.0.len());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unlikely_size_is_fetched_once_three_replicas_have_claimed_it() {
+    let stage = stage_serving(3, |_, chunk| inflate(chunk));
+    stage.client.state(HOME).await.unwrap();
+    let heard = stage.heard_after(0).await;
+    let askings = heard.by(|message| matches!(message, ToReplica::Snapshot(..)));
+    let chunks = Vec::from_iter(askings.chunk_by(|a, b| a == b).map(<[_]>::len));
+    assert_eq!(chunks, [1, 1, 64, 2]);
 }
 
 #[tokio::test(start_paused = true)]
