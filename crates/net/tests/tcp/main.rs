@@ -6,3 +6,4 @@ mod doze;
 mod fixture;
 mod impostor;
 mod replicas;
+mod silence;
