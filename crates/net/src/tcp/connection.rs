@@ -60,5 +60,6 @@ async fn send(writer: &mut Writer, outbox: &Outbox) -> io::Result<Infallible> {
     loop {
         outbox.woken().await;
         writer.frames(&outbox.take()).await?;
+        outbox.written();
     }
 }

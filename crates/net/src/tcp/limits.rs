@@ -16,6 +16,9 @@ pub const MAX_CLIENTS: usize = 2048;
 /// Client connections that act for any one cooperative, or for the auditor.
 pub const MAX_CLIENTS_PER_GRANTOR: usize = 64;
 
+/// The frames that all clients together have yet to be sent.
+pub const MAX_CLIENT_BACKLOG_BYTES: usize = 32 << 20;
+
 /// What a frame counts for in a queue. The surcharge bounds the number of empty frames.
 pub fn footprint(frame: &[u8]) -> usize {
     frame.len() + 64

@@ -119,7 +119,7 @@ impl Link {
                 Ok(Opened::Arrived(arrival)) => Some(arrival),
                 Err(error) => {
                     tracing::debug!(peer = %self.peer, %error, "a dial has failed");
-                    self.outbox.take();
+                    self.outbox.clear();
                     self.report_left().await;
                     let arrival = self.rest(rest, arrivals).await;
                     rest = LONGEST_REST.min(rest * 2);
@@ -157,7 +157,7 @@ impl Link {
                 biased;
                 Some(arrival) = arrivals.recv() => return Some(arrival),
                 () = &mut over => return None,
-                () = self.outbox.woken() => drop(self.outbox.take()),
+                () = self.outbox.woken() => self.outbox.clear(),
             }
             // A client has six other replicas to ask, and should not wait to find that it must.
             if self.identity.replica().is_none() {
@@ -177,7 +177,7 @@ impl Link {
             let socket = connection.reader.socket();
             let _urgent = self.doze.as_ref().and_then(|doze| doze.watch(self.peer, socket));
             connection.carry(peer, &self.outbox, &self.allowance).await;
-            self.outbox.take();
+            self.outbox.clear();
         });
         loop {
             let mut welcome = tokio::select! {

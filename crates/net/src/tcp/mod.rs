@@ -159,7 +159,10 @@ impl TcpLinks {
 
 impl Links for TcpLinks {
     fn send(&self, to: Peer, frame: Bytes) {
-        self.endpoint.with_outbox(to, |outbox| outbox.push(frame));
+        match to {
+            Peer::Replica(_) => self.endpoint.with_outbox(to, |outbox| outbox.push(frame)),
+            Peer::Client(id) => self.endpoint.clients.send(id, frame),
+        }
     }
 
     fn connect(&self, to: ReplicaId) {

@@ -7,7 +7,7 @@ use std::mem;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::Instant};
 
 use super::limits::{Limits, footprint};
 
@@ -22,9 +22,19 @@ pub struct Outbox {
 #[derive(Default)]
 struct Queue {
     frames: Vec<Bytes>,
-    bytes: usize,
+    waiting: Option<Backlog>,
+    /// What was taken last, until it has been written.
+    writing: Option<Backlog>,
     /// Whether anyone has asked for the link since the queue was last taken.
     wanted: bool,
+}
+
+/// Frames that are held in memory.
+#[derive(Clone, Copy)]
+pub struct Backlog {
+    /// When the oldest was queued.
+    pub since: Instant,
+    pub bytes: usize,
 }
 
 impl Outbox {
@@ -43,8 +53,10 @@ impl Outbox {
             return;
         }
         let mut queue = self.queue.lock();
-        if queue.bytes < self.limits.queue_bytes {
-            queue.bytes += footprint(&frame);
+        let waiting =
+            queue.waiting.get_or_insert_with(|| Backlog { since: Instant::now(), bytes: 0 });
+        if waiting.bytes < self.limits.queue_bytes {
+            waiting.bytes += footprint(&frame);
             queue.frames.push(frame);
             self.want(&mut queue);
         }
@@ -63,16 +75,36 @@ impl Outbox {
 
     /// Drops the queue and tells the task to close the link.
     pub fn hang_up(&self) {
-        self.take();
+        self.clear();
         self.hung_up.notify_one();
     }
 
-    /// Empties the queue.
-    pub fn take(&self) -> Vec<Bytes> {
-        mem::take(&mut *self.queue.lock()).frames
+    /// Drops the queue.
+    pub fn clear(&self) {
+        *self.queue.lock() = Queue::default();
     }
 
-    /// Resolves if there has been a `push` or a `wake` since the last `take`.
+    /// Empties the queue. Its frames count as held until they are [`written`](Self::written).
+    pub fn take(&self) -> Vec<Bytes> {
+        let mut queue = self.queue.lock();
+        let Queue { frames, waiting, .. } = mem::take(&mut *queue);
+        queue.writing = waiting;
+        frames
+    }
+
+    pub fn written(&self) {
+        self.queue.lock().writing = None;
+    }
+
+    /// All that waits or is being written, if anything does.
+    pub fn backlog(&self) -> Option<Backlog> {
+        let Queue { writing, waiting, .. } = *self.queue.lock();
+        let join =
+            |older: Backlog, newer: Backlog| Backlog { bytes: older.bytes + newer.bytes, ..older };
+        writing.into_iter().chain(waiting).reduce(join)
+    }
+
+    /// Resolves if there has been a `push` or a `wake` since the queue was last emptied.
     pub async fn woken(&self) {
         while !self.queue.lock().wanted {
             self.woken.notified().await;

@@ -1,5 +1,7 @@
 //! Links between clients and replicas.
 
+use std::{collections::BTreeSet, iter};
+
 use bytes::Bytes;
 use tallyport_net::{
     Credentials, CredentialsError, Event, Links, MAX_CLIENT_FRAME_BYTES, MAX_FRAME_BYTES, Peer,
@@ -7,7 +9,10 @@ use tallyport_net::{
 use tallyport_protocol::CooperativeId;
 use tokio::time::{Duration, sleep};
 
-use crate::fixture::{A, B, Fixture, eventually, numbered};
+use crate::{
+    fixture::{A, B, Fixture, eventually, numbered},
+    impostor::Impostor,
+};
 
 #[tokio::test]
 async fn a_client_proves_400_cooperatives_and_the_auditor_before_its_first_frame() {
@@ -152,4 +157,34 @@ async fn a_flooding_client_keeps_only_a_bounded_number_of_bytes_ahead_of_others(
         }
         assert!((1..2 << 20).contains(&bytes_ahead), "{bytes_ahead} in frames of {frame_bytes}");
     }
+}
+
+#[tokio::test]
+async fn clients_that_do_not_read_are_dropped_beyond_32_mebibytes_and_one_that_reads_is_not() {
+    let fixture = Fixture::new();
+    let mut replica = fixture.replica(A).await;
+    let mut reader = fixture.client(&fixture.credentials([1]));
+    reader.links.connect(A);
+    let to_reader = Peer::Client(replica.joined().await.0);
+    // Far more than the kernel takes, so it stays in the replica's memory until it is read.
+    let frame = numbered(1, 10 << 20);
+    let (mut deaf, mut sockets) = (Vec::new(), Vec::new());
+    for _ in 0..8 {
+        sockets.push(Impostor::join(&fixture, A, 0).await);
+        deaf.push(Peer::Client(replica.joined().await.0));
+    }
+    for &peer in &deaf {
+        replica.links.send(peer, frame.clone());
+        replica.links.send(to_reader, frame.clone());
+        assert!(reader.frame_from(A).await == frame);
+    }
+
+    // Without a pause, for the kernel would in the end give up on them all by itself.
+    let left = iter::from_fn(|| match replica.events.try_recv().ok()? {
+        Event::Left(peer) => Some(peer),
+        other => panic!("{other:?}"),
+    });
+    let left = BTreeSet::from_iter(left);
+    assert!(deaf[..6].iter().all(|peer| left.contains(peer)), "{left:?}");
+    assert!(!left.contains(&to_reader) && !left.contains(&deaf[7]), "{left:?}");
 }
