@@ -74,6 +74,25 @@ async fn a_really_full_disk_is_said_to_be_full() {
     assert_eq!(write.await.unwrap_err().to_string(), expected);
 }
 
+/// The device refuses direct I/O, as some file systems do. That it is full can only be learnt by a
+/// write that has reached it.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_file_that_refuses_direct_io_is_read_and_written_without() {
+    use std::os::unix::fs::{OpenOptionsExt, symlink};
+
+    let (folder, sector) = (tempfile::tempdir().unwrap(), SECTOR_BYTES as u64);
+    let (file, direct) = (folder.path().join("log"), rustix::fs::OFlags::DIRECT.bits());
+    symlink("/dev/full", &file).unwrap();
+    let refusal = std::fs::File::options().read(true).custom_flags(direct.cast_signed()).open(file);
+    assert_eq!(refusal.unwrap_err().kind(), std::io::ErrorKind::InvalidInput);
+
+    let disk = FileDisk::open(folder.path()).unwrap();
+    assert_eq!(disk.read_sectors("log", 0..sector).await.unwrap(), "");
+    let error = disk.write_sectors("log", 0, vec![1; SECTOR_BYTES].into()).await.unwrap_err();
+    assert!(error.to_string().ends_with("the disk is full"), "{error}");
+}
+
 #[tokio::test]
 async fn a_log_in_real_files_keeps_records_of_every_size() {
     let folder = tempfile::tempdir().unwrap();
