@@ -6,7 +6,7 @@
 //! auditor.key
 //! cooperatives/N.key
 //! replicas/SHARD-INDEX/  all that one replica needs and writes
-//! logs/SHARD-INDEX.log   what it says
+//! logs/SHARD-INDEX.log   what it says, and in .log.1 what it said before
 //! client/                what the command remembers between calls
 //! ```
 //!

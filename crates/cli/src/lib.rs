@@ -6,3 +6,4 @@ pub mod health;
 pub mod local;
 pub mod ports;
 mod process;
+mod rotation;

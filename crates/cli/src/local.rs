@@ -30,6 +30,7 @@ use crate::{
     folder::{FolderLock, NetworkFolder},
     health, ports,
     process::Process,
+    rotation::Rotation,
 };
 
 /// How much lower than their owner's the replicas' priority is.
@@ -72,6 +73,7 @@ pub struct StandIn {
 #[derive(Debug)]
 struct Ownership {
     _lock: FolderLock,
+    _rotation: Rotation,
     /// Every child's standard input. It ends when the writer closes, and nothing is ever written.
     lifeline: (PipeReader, PipeWriter),
 }
@@ -132,7 +134,8 @@ impl LocalNetwork {
         }
         ports::check(folder.network())?;
         local.replace_stand_ins(stand_ins);
-        local.ownership = Some(Ownership { _lock: lock, lifeline: io::pipe()? });
+        let _rotation = Rotation::start(folder.replicas().map(|id| folder.log_path(id)).collect());
+        local.ownership = Some(Ownership { _lock: lock, _rotation, lifeline: io::pipe()? });
         folder.replicas().try_for_each(|id| local.spawn(id))?;
         Ok(local)
     }
@@ -339,8 +342,10 @@ impl Drop for LocalNetwork {
 
 fn last_words(log: &Path, offset: u64) -> io::Result<Vec<String>> {
     let mut file = File::open(log)?;
-    let tail = file.metadata()?.len().saturating_sub(LAST_WORDS_BYTES);
-    file.seek(SeekFrom::Start(offset.max(tail)))?;
+    let length = file.metadata()?.len();
+    // A log that is shorter than it was has been rotated.
+    let start = if offset <= length { offset } else { 0 };
+    file.seek(SeekFrom::Start(start.max(length.saturating_sub(LAST_WORDS_BYTES))))?;
     let mut bytes = Vec::new();
     file.take(LAST_WORDS_BYTES).read_to_end(&mut bytes)?;
     let text = String::from_utf8_lossy(&bytes);

@@ -1,6 +1,11 @@
 //! Starting, stopping and starting again.
 
-use std::{fs, io, os::unix::fs::PermissionsExt, process::Command};
+use std::{
+    fs,
+    io::{self, Write},
+    os::unix::fs::PermissionsExt,
+    process::Command,
+};
 
 use rustix::process::Signal;
 use tallyport::ports::Ports;
@@ -107,5 +112,21 @@ fn a_closed_output_does_not_change_the_exit_code() {
         let mut command = scratch.command(arguments);
         command.stdout(closed.try_clone().unwrap()).stderr(closed);
         assert_eq!(command.status().unwrap().code(), Some(code), "{arguments}");
+    }
+}
+
+#[test]
+fn a_long_log_is_cut_down_to_its_end_again_and_again() {
+    const LIMIT: usize = 2 << 20;
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let log = scratch.replicas().folder().log_path(replica("0-3"));
+    let old = log.with_added_extension("1");
+    let mut appender = fs::File::options().append(true).open(&log).unwrap();
+    for letter in [b'a', b'b'] {
+        appender.write_all(&vec![letter; 3 * LIMIT]).unwrap();
+        eventually("the log is short", || fs::metadata(&log).unwrap().len() < LIMIT as u64);
+        let kept = fs::read(&old).unwrap();
+        assert!(kept.len() == LIMIT && kept[LIMIT / 2] == letter);
     }
 }
