@@ -14,18 +14,14 @@ use std::{
 use rand::CryptoRng;
 use tallyport_ledger::{Branch, Decisions, Draft, Ledger};
 use tallyport_protocol::{
-    Block, Certificate, Certified, Digest, Finality, Header, Network, SliceProof, TagKeys,
-    Verified, leaders,
+    Block, Certificate, Certified, Digest, Finality, Header, Network, SliceProof, TagKeys, Verified,
 };
 use tallyport_store::{Log, Position};
 
-use crate::recovery::Record;
-
-/// How many bytes of one leader's proposals may wait without anyone having voted for them.
-const UNVOUCHED_BYTES: usize = 32 << 20;
-
-/// How many of them.
-const UNVOUCHED_BLOCKS: usize = 32;
+use crate::{
+    recovery::Record,
+    unvouched::{Unvouched, footprint},
+};
 
 /// How many certificates may wait for their blocks. The newest implies the rest.
 const WAITING_CERTIFICATES: usize = 4_096;
@@ -46,6 +42,7 @@ pub(crate) struct Chain {
     candidates: BTreeMap<Digest, Candidate>,
     /// The first proposal of each view.
     proposals: BTreeMap<u64, Digest>,
+    unvouched: Unvouched,
     /// Certificates of blocks that are final and not yet applied, by view.
     waiting: BTreeMap<u64, (Digest, Certificate)>,
     /// Where the log has the latest final blocks, the tip last.
@@ -114,6 +111,7 @@ impl Chain {
             sighting: Sighting::default(),
             candidates: BTreeMap::new(),
             proposals: BTreeMap::new(),
+            unvouched: Unvouched::default(),
             waiting: BTreeMap::new(),
             archive: VecDeque::new(),
         }
@@ -181,9 +179,10 @@ impl Chain {
         if self.proposals.contains_key(&view) {
             return None;
         }
+        let memory_bytes = footprint(&block, &proofs, bytes);
         let digest = self.add(block, Standing::Proposed(proofs), bytes, now)?;
         self.proposals.insert(view, digest);
-        self.evict_unvouched(view);
+        self.make_room(view, memory_bytes);
         Some(digest)
     }
 
@@ -227,22 +226,15 @@ impl Chain {
         Some(digest)
     }
 
-    /// Keeps only the latest proposals of the leader of `view`, apart from those in the log.
-    fn evict_unvouched(&mut self, view: u64) {
-        let shard = self.tip().shard;
-        let (mut blocks, mut bytes) = (0, 0);
-        let same_leader =
-            |other: u64| leaders::leader(shard, other) == leaders::leader(shard, view);
-        let surplus = self.proposals.iter().rev().filter(|&(&other, digest)| {
-            let unvouched = self.candidates.get(digest).filter(|c| c.logged.is_none());
-            unvouched.filter(|_| same_leader(other)).is_some_and(|candidate| {
-                (blocks, bytes) = (blocks + 1, bytes + candidate.bytes);
-                blocks > UNVOUCHED_BLOCKS || bytes > UNVOUCHED_BYTES
-            })
+    /// Counts a new proposal among those that are not in the log, and drops what then has no room.
+    fn make_room(&mut self, view: u64, bytes: usize) {
+        self.unvouched.insert(self.tip().shard, view, bytes);
+        self.unvouched.retain(|view| {
+            let candidate = self.proposals.get(&view).and_then(|d| self.candidates.get(d));
+            candidate.is_some_and(|candidate| candidate.logged.is_none())
         });
-        for (view, digest) in Vec::from_iter(surplus.map(|(view, digest)| (*view, *digest))) {
-            self.proposals.remove(&view);
-            self.candidates.remove(&digest);
+        while let Some(view) = self.unvouched.evict() {
+            self.proposals.remove(&view).and_then(|digest| self.candidates.remove(&digest));
         }
     }
 

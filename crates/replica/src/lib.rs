@@ -31,6 +31,7 @@ mod recovery;
 mod service;
 mod sync;
 mod timeouts;
+mod unvouched;
 mod watch;
 
 pub use node::serve;

@@ -1,0 +1,54 @@
+//! The room for proposals that nobody has voted for.
+//!
+//! A liar can send one for each view that it will ever lead. All leaders share the room, and when
+//! it is full the one who has the most in it loses its earliest. So liars crowd out only each other,
+//! and what goes is fetched again if a quorum wants it.
+
+use std::collections::BTreeMap;
+
+use tallyport_protocol::{Batch, Block, REPLICAS, ShardId, SliceProof, leaders};
+
+/// The memory of them all.
+const BYTES: usize = 32 << 20;
+
+/// How many one leader may have.
+const BLOCKS_PER_LEADER: usize = 32;
+
+/// Each leader's proposals: their views and their memory.
+#[derive(Default)]
+pub(crate) struct Unvouched([BTreeMap<u64, usize>; REPLICAS]);
+
+impl Unvouched {
+    /// Forgets the views whose proposals have been voted for, or are gone.
+    pub fn retain(&mut self, waits: impl Fn(u64) -> bool) {
+        self.0.iter_mut().for_each(|proposals| proposals.retain(|&view, _| waits(view)));
+    }
+
+    pub fn insert(&mut self, shard: ShardId, view: u64, bytes: usize) {
+        self.0[usize::from(leaders::leader(shard, view))].insert(view, bytes);
+    }
+
+    /// The view of a proposal that must go, if any must.
+    pub fn evict(&mut self) -> Option<u64> {
+        let bytes = |proposals: &BTreeMap<_, usize>| proposals.values().sum::<usize>();
+        let loser = if self.0.iter().map(bytes).sum::<usize>() > BYTES {
+            self.0.iter_mut().max_by_key(|proposals| bytes(proposals))
+        } else {
+            self.0.iter_mut().find(|proposals| proposals.len() > BLOCKS_PER_LEADER)
+        };
+        loser?.pop_first().map(|(view, _)| view)
+    }
+}
+
+/// About the memory of a proposal that came in a frame of this length. A short item takes many times
+/// its encoding, so each counts for its place in its list as well.
+pub(crate) fn footprint(block: &Block, proofs: &[SliceProof], frame_bytes: usize) -> usize {
+    let inputs = &block.inputs;
+    let batches = inputs.deliveries.iter().flat_map(|delivery| &delivery.batches);
+    frame_bytes
+        + size_of_val(proofs)
+        + size_of_val(&inputs.requests[..])
+        + size_of_val(&inputs.notices[..])
+        + size_of_val(&inputs.deliveries[..])
+        + batches.map(|batch| size_of::<Batch>() + size_of_val(&batch.messages[..])).sum::<usize>()
+}
