@@ -59,6 +59,9 @@ pub enum PeerMessage {
     Tags(u64, Vec<(ShardId, Tags)>),
     /// A vote of the replica with this index, which may have shown the receiver another.
     Hearsay(u8, SignedVote),
+    /// The sender has none of the decisions that were asked for. It knows that history has been
+    /// dropped up to this block time.
+    NoHistory(u64),
 }
 
 /// Encodes and sends.

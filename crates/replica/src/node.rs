@@ -321,6 +321,7 @@ impl Node {
             PeerMessage::Chunk(chunk) => self.on_chunk(peer, chunk),
             PeerMessage::WantHistory(start, end) => self.on_want_history(peer, start..end),
             PeerMessage::History(blocks) => self.on_history(peer, blocks),
+            PeerMessage::NoHistory(dropped_until_ms) => self.on_no_history(peer, dropped_until_ms),
             PeerMessage::Hearsay(signer, vote) => {
                 self.watch.compare(&self.network, self.me.shard.replica(signer), vote);
             }

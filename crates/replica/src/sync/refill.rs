@@ -4,13 +4,17 @@
 //!
 //! The refill may well end at a gap that peers have dropped too. Once all have been asked and
 //! four have had nothing for it, ids of that age are called too old. It is still asked for.
+//!
+//! The gap's blocks do not tell that age by themselves: another shard admits its ids by its own
+//! time, which can be far ahead. So peers say how far what they dropped reaches, and the replica
+//! believes as much as more than f of them say.
 
 use std::{cell::LazyCell, collections::BTreeSet, ops::Range, time::Duration};
 
 use futures::FutureExt;
 use tallyport_ledger::Admission;
 use tallyport_protocol::{
-    BlockDecisions, Decision, QUORUM, REPLICAS, RequestId, RequestKey, SignatureBatch,
+    BlockDecisions, Decision, FAULTS, QUORUM, REPLICAS, RequestId, RequestKey, SignatureBatch,
 };
 
 use crate::{
@@ -44,8 +48,8 @@ pub(crate) struct Refill {
 struct Search {
     gap_end: u64,
     questions: usize,
-    /// A bit for each peer that has had nothing for it.
-    barren: u8,
+    /// For each peer that has had nothing for it, until when it says that history was dropped.
+    barren: [Option<u64>; REPLICAS],
 }
 
 impl Refill {
@@ -57,8 +61,8 @@ impl Refill {
     }
 
     /// In the first round, the next peer is asked at once.
-    fn had_nothing(&mut self, peer: u8) {
-        self.search.barren |= 1 << peer;
+    fn had_nothing(&mut self, peer: u8, dropped_until_ms: u64) {
+        self.search.barren[usize::from(peer)] = Some(dropped_until_ms);
         if self.search.questions < REPLICAS {
             self.due = Duration::ZERO;
         }
@@ -66,7 +70,14 @@ impl Refill {
 
     fn is_hopeless(&self, gap: &Range<u64>) -> bool {
         let Search { gap_end, questions, barren } = self.search;
-        gap_end == gap.end && questions >= REPLICAS && barren.count_ones() as usize >= QUORUM - 1
+        gap_end == gap.end && questions >= REPLICAS && barren.iter().flatten().count() >= QUORUM - 1
+    }
+
+    /// A block time up to which some correct peer knows that history was dropped.
+    fn dropped_until_ms(&self) -> u64 {
+        let mut claims = self.search.barren;
+        claims.sort_unstable();
+        claims[REPLICAS - 1 - FAULTS].unwrap_or(0)
     }
 }
 
@@ -76,12 +87,16 @@ impl Node {
         let tip = self.chain.tip();
         let gap = self.history.missing(tip.decided);
         let lost = gap.as_ref().filter(|gap| self.refill.is_hopeless(gap));
-        let lost_until_ms = lost.map(|gap| self.history.time_after(gap.end).unwrap_or(tip.time_ms));
+        let lost_until_ms = lost.map(|gap| {
+            let gap_ended_ms = self.history.time_after(gap.end).unwrap_or(tip.time_ms);
+            gap_ended_ms.max(self.refill.dropped_until_ms())
+        });
         let lead_ms = u64::from(self.network.rules().id_lead_ms);
         let is_refilled = gap.is_none() || lost.is_some();
         let is_beyond_history = |id: RequestId| {
             self.history.too_old(id)
-                || lost_until_ms.is_some_and(|until_ms| id.time_ms() <= until_ms + lead_ms)
+                || lost_until_ms
+                    .is_some_and(|until_ms| id.time_ms() <= until_ms.saturating_add(lead_ms))
         };
         let settled = self.chain.ledger().settled();
         let undecided = LazyCell::new(|| BTreeSet::from_iter(settled.undecided()));
@@ -114,7 +129,7 @@ impl Node {
                 && (gap.start + 1..=gap.end).contains(&block.finality.header().decided)
         });
         if blocks.is_empty() {
-            return self.refill.had_nothing(peer);
+            return self.refill.had_nothing(peer, 0);
         }
         let mut batch = SignatureBatch::default();
         let is_sound = |BlockDecisions { finality, decisions }: &BlockDecisions| {
@@ -130,6 +145,12 @@ impl Node {
         }
     }
 
+    pub(crate) fn on_no_history(&mut self, peer: u8, dropped_until_ms: u64) {
+        if self.refill.asked.take_if(|_| peer == self.refill.peer).is_some() {
+            self.refill.had_nothing(peer, dropped_until_ms);
+        }
+    }
+
     pub(crate) fn on_want_history(&mut self, peer: u8, wanted: Range<u64>) {
         if wanted.is_empty()
             || std::mem::replace(&mut self.refill.answering[usize::from(peer)], true)
@@ -137,8 +158,13 @@ impl Node {
             return;
         }
         let (blocks, post) = (self.history.fetch(wanted, ANSWER_BYTES), self.post.clone());
+        let dropped_until_ms = self.history.dropped_until_ms().max(self.refill.dropped_until_ms());
         let answer = async move {
-            post.to_peers([peer], &PeerMessage::History(blocks.await?));
+            let answer = match blocks.await? {
+                blocks if blocks.is_empty() => PeerMessage::NoHistory(dropped_until_ms),
+                blocks => PeerMessage::History(blocks),
+            };
+            post.to_peers([peer], &answer);
             Ok(Done::History(peer))
         };
         self.chores.push(answer.boxed());

@@ -98,6 +98,11 @@ impl History {
         self.index().too_old(id)
     }
 
+    /// A block time at which every id that retention has dropped could have been admitted.
+    pub fn dropped_until_ms(&self) -> u64 {
+        self.index().progress.floor.time_ms
+    }
+
     /// A block time by which the first `decided` decisions had been made, if any later one is held.
     pub fn time_after(&self, decided: u64) -> Option<u64> {
         let later = self.index().sources(|source| source.end() > decided);

@@ -1,0 +1,69 @@
+//! What a replica says of decisions that it jumped over, and that its peers have dropped since.
+
+use std::{sync::Arc, time::Duration};
+
+use tallyport_protocol::{
+    AccountId, Amount, Batch, CooperativeId, Delivery, Digest, Inputs, Message, Posting, RequestId,
+    RequestKey, ShardId, Side, Ticket, Verified,
+    wire::{Chunk, ToClient, ToReplica},
+};
+use tallyport_replica::messages::PeerMessage;
+
+use crate::stage::Stage;
+
+const BLOCK_TIME_MS: u64 = 1_000_000;
+const HOUR_MS: u64 = 3_600_000;
+
+/// Another shard's prepare and commit of a transfer with this id.
+fn committed_elsewhere(key: RequestKey) -> Inputs {
+    let (ticket, account) = (Ticket(1), AccountId::new(0, 0));
+    let postings = vec![Posting { leg: 1, side: Side::Credit, account, amount: Amount(1) }].into();
+    let prepare = Message::Prepare { ticket, key, request: Digest::ZERO, shards: 2, postings };
+    let batches =
+        vec![Arc::new(Batch { messages: vec![prepare, Message::Commit(ticket)], paid: 1 })];
+    let delivery = Delivery { source: ShardId(1), first: 0, batches, acknowledged: 0, sent: 1 };
+    Inputs { deliveries: vec![delivery], ..Inputs::default() }
+}
+
+/// Has the replica take a snapshot from after the decision on an id of this date. Its six peers say
+/// that they have dropped history up to these times. Returns whether it calls the id too old.
+async fn is_too_old(id_ms: u64, dropped_until_ms: [u64; 6]) -> bool {
+    let mut stage = Stage::new().await;
+    let key =
+        RequestKey { submitter: CooperativeId(1), id: RequestId::new(id_ms, &mut rand::rng()) };
+    let (mut ledger, inputs) = (stage.genesis(), committed_elsewhere(key));
+    let draft = ledger.settled().execute(1, BLOCK_TIME_MS, Verified::vouched_by_quorum(&inputs));
+    assert_eq!(ledger.commit(draft).list.len(), 1);
+    let (certified, bytes) = (stage.certify(ledger.header().clone()), ledger.snapshot());
+    let chunk = Box::new(Chunk { certified, total_bytes: bytes.len() as u64, offset: 0, bytes });
+
+    let peers = |peer, question| match question {
+        PeerMessage::WantChain(0) => Some(PeerMessage::Pruned),
+        PeerMessage::WantChain(_) => Some(PeerMessage::Chain(Vec::new())),
+        PeerMessage::WantChunk(_) => Some(PeerMessage::Chunk(Some(chunk.clone()))),
+        PeerMessage::WantHistory(..) => {
+            Some(PeerMessage::NoHistory(dropped_until_ms[usize::from(peer) - 1]))
+        }
+        _ => None,
+    };
+    stage.play(Duration::from_secs(5), peers).await;
+    stage.ask(&ToReplica::Lookup(vec![key]));
+    stage.play(Duration::from_secs(1), peers).await == [ToClient::TooOld(vec![key])]
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_id_no_newer_than_the_blocks_that_were_missed_is_too_old() {
+    assert!(is_too_old(BLOCK_TIME_MS, [0; 6]).await);
+}
+
+/// Its home admitted it by its own time, and this shard's lagged.
+#[tokio::test(start_paused = true)]
+async fn an_id_far_newer_than_its_block_is_too_old_if_three_peers_have_dropped_the_like() {
+    let id_ms = BLOCK_TIME_MS + HOUR_MS;
+    assert!(is_too_old(id_ms, [0, id_ms, 0, id_ms, 0, id_ms]).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_liars_cannot_make_an_id_too_old() {
+    assert!(!is_too_old(BLOCK_TIME_MS + HOUR_MS, [u64::MAX, u64::MAX, 0, 0, 0, 0]).await);
+}

@@ -1,0 +1,5 @@
+//! One real replica, among peers that the tests play.
+
+mod lost_history;
+mod proposals;
+mod stage;

@@ -1,0 +1,117 @@
+//! A replica on a disk in memory, and the other end of all its links.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use rand::{SeedableRng, rngs::StdRng};
+use tallyport_ledger::Ledger;
+use tallyport_net::{ClientId, Event, Links, Peer, Rights, TokioClock};
+use tallyport_protocol::{
+    Amount, Certificate, Certified, Header, Keyring, Manifest, Network, Opening, QUORUM, ReplicaId,
+    Rules, ShardId, TagKeys, decode, encode,
+    wire::{ToClient, ToReplica},
+};
+use tallyport_replica::{Honest, Limits, Parts, format, messages::PeerMessage, serve};
+use tallyport_store::MemoryDisk;
+use tokio::{
+    sync::mpsc,
+    time::{Instant, timeout_at},
+};
+
+/// Its shard has cooperative 0, and the other has cooperative 1.
+pub const ME: ReplicaId = ReplicaId { shard: ShardId(0), index: 0 };
+
+const AUDITOR: ClientId = ClientId(0);
+
+#[derive(Clone)]
+struct Wires(mpsc::UnboundedSender<(Peer, Bytes)>);
+
+impl Links for Wires {
+    fn send(&self, to: Peer, frame: Bytes) {
+        _ = self.0.send((to, frame));
+    }
+
+    fn connect(&self, _: ReplicaId) {}
+
+    fn disconnect(&self, _: Peer) {}
+}
+
+pub struct Stage {
+    network: Arc<Network>,
+    keyring: Keyring,
+    events: mpsc::Sender<Event>,
+    sent: mpsc::UnboundedReceiver<(Peer, Bytes)>,
+}
+
+impl Stage {
+    pub async fn new() -> Self {
+        let opening = Opening::Generated { accounts_per_cooperative: 8, balance: Amount(100) };
+        let rng = &mut StdRng::seed_from_u64(0);
+        let (manifest, keyring) = Manifest::generate(2, 2, opening, Rules::new(2, 8), 20_000, rng);
+        let (network, key) = (Arc::new(Network::new(manifest).unwrap()), &keyring.replicas[0]);
+        let (disk, limits) = (Arc::new(MemoryDisk::new()), Limits::default());
+        format(disk.clone(), &limits).await.unwrap();
+        let ((events, received), (wires, sent)) = (mpsc::channel(4_096), mpsc::unbounded_channel());
+        tokio::spawn(serve(Parts {
+            network: network.clone(),
+            id: ME,
+            opening: None,
+            limits,
+            signer: Arc::new(key.clone()),
+            tag_keys: TagKeys::new(network.clone(), ME, key.clone()),
+            proposer: Box::new(Honest),
+            links: Wires(wires),
+            events: received,
+            disk,
+            clock: Arc::new(TokioClock::default()),
+            seed: [0; 32],
+        }));
+        let rights = Rights { auditor: true, ..Rights::default() };
+        events.try_send(Event::Joined(AUDITOR, rights)).unwrap();
+        Self { network, keyring, events, sent }
+    }
+
+    pub fn genesis(&self) -> Ledger {
+        Ledger::genesis(self.network.clone(), ME.shard, None).unwrap()
+    }
+
+    pub fn certify(&self, header: Header) -> Certified {
+        let vote = header.finalize_vote().digest(&self.network);
+        let signatures = std::array::from_fn(|index| self.keyring.replicas[index + 1].sign(&vote));
+        let signers = ((1 << QUORUM) - 1) << 1;
+        Certified { header, certificate: Certificate { signers, signatures } }
+    }
+
+    pub fn say(&self, peer: u8, message: &PeerMessage) {
+        self.deliver(Peer::Replica(ME.shard.replica(peer)), encode(message));
+    }
+
+    pub fn ask(&self, question: &ToReplica) {
+        self.deliver(Peer::Client(AUDITOR), encode(question));
+    }
+
+    fn deliver(&self, from: Peer, frame: Vec<u8>) {
+        self.events.try_send(Event::Frame(from, frame.into())).unwrap();
+    }
+
+    /// Lets time pass, in which each peer answers by `script`. Returns what the auditor was sent.
+    pub async fn play(
+        &mut self,
+        duration: Duration,
+        mut script: impl FnMut(u8, PeerMessage) -> Option<PeerMessage>,
+    ) -> Vec<ToClient> {
+        let (end, mut answers) = (Instant::now() + duration, Vec::new());
+        while let Ok(sent) = timeout_at(end, self.sent.recv()).await {
+            match sent.expect("the replica has stopped") {
+                (Peer::Client(_), frame) => answers.push(decode(&frame).unwrap()),
+                (Peer::Replica(to), frame) if to.shard == ME.shard => {
+                    if let Some(answer) = script(to.index, decode(&frame).unwrap()) {
+                        self.say(to.index, &answer);
+                    }
+                }
+                (Peer::Replica(_), _) => {}
+            }
+        }
+        answers
+    }
+}
