@@ -38,3 +38,7 @@
 | A shard whose block time lagged an hour said nothing about other shards' ids that its history had dropped, since by its own time they were not old. | Simulator seed 6036 | What is too old goes by the dropped ids as well as by their blocks. |
 | The lab, pointed at a network that another process had only just started, gave up because the replicas had not yet written their pid files. | The tests on two cores | It waits ten seconds for them. |
 | A log write across a limit on file size stopped the replica with "Invalid argument", which names no cause. | The independent check, on its third seed | It says that the file is too large. |
+| A replica said nothing about another shard's id in a gap that it had never held, if its own shard's block time had lagged there. | Suspected after seed 6036, and shown with one replica among scripted peers | Peers say how far the history that they dropped reaches, and it believes three. It is still silent if fewer know, or if its own retention has passed the gap while block time lagged. |
+| One lying replica could make the auditor hold 4 GiB for each shard that it was fetching. | Listing the limits | A size beyond what the manifest makes likely needs the word of three replicas. |
+| Clients that did not read could each hold 16 MiB of a replica's memory, and there may be 2,048. | The same | They share 32 MiB, and the slowest are disconnected. |
+| Each lying leader could leave 32 MiB of proposals with a replica, and many times that once decoded. | The same | All leaders share 32 MiB, counted as memory. |

@@ -45,6 +45,13 @@ which separate processes pay on top.
 A client connection that is waiting for bytes holds 4 KiB, kernel buffers aside
 (`cargo test -p tallyport-net --test memory` bounds it), because all connections read into one buffer.
 
+## A silent partition
+
+An open link has no timer, so only the kernel can notice that the other machine has gone. Cutting a
+link with a firewall needs root. A socket filter that drops every packet does the same to one
+connection and needs nothing, so [the tests](../crates/net/tests/tcp/silence.rs) use that, on an idle
+link and on a busy one.
+
 ## Two smaller choices
 
 **An extra round trip when opening.** "The newest connection wins" is right for a restarted peer and

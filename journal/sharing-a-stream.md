@@ -20,3 +20,14 @@ half full.
 
 It protects against one flooder, or two. Several that act together can still fill a stream, and the
 others' transfers to that shard then abort at once.
+
+That was left so. A last eighth of the stream could be kept for small shares, divided among the
+shard's cooperatives, but it would promise nothing. A share counts undecided prepares, while a stream
+also holds those that a third shard has refused already, and the votes on what the other shard's
+cooperatives send. Colluders can fill the eighth with either. A true guarantee needs every message in
+a stream charged to a cooperative, which is new state and a step for each transfer. The harm is an
+abort that can be retried, never a wait or a loss, and the flooders have signed every request.
+
+Junk notices can likewise keep an open account from closing. The early votes that they draw must
+bind, or a counted vote could be taken back. Only refusing further notices on the account would let
+it close, and a freeze is exactly that.

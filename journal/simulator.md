@@ -23,6 +23,9 @@ The replica has no hook for the simulator. It is watched through its key, its li
 - **A vote leaves** when its signature is first in any frame. Pieces of that signature, and of the
   block's header, must then be in the part of the disk that a power cut is sure to leave. That tests
   every vote. Power cuts alone test only the few votes that one happens to follow within milliseconds.
+- **A replica may trust its log** once each of four peers has twice told it that there is nothing
+  new. Those answers are counted as they are delivered. A first vote with neither them nor a final
+  nonce is a violation, whether or not it contradicts another.
 - **A block is final** once a certificate could be made with the liars' help, whether or not one is.
   The simulator executes those blocks itself, so it knows each outcome without asking, audits after
   every block, and can tell a timeout from a refusal.
@@ -70,7 +73,7 @@ Each failure is fixed.
 | 1340 | A request missed the 10 s | A bug: waits stretched so far that one liar's view took 8.5 s |
 | 1366 | A log was over its limit | A bug: the log grew by one segment at a time, and fell behind large blocks |
 | 6036 | A request missed the 10 s | A bug: a shard whose block time lagged did not call the ids that it had dropped too old |
-| 115, 1091 | A stream is stuck | The simulator: a liar's junk notices kept a working stream from ever being empty. Votes on junk that is newer than the wait are now let pass |
+| 115, 1091 | A stream is stuck | The simulator: a liar's junk notices kept a working stream from ever being empty. All else must now get through in spite of the junk. Then the junk is stopped, and every stream must empty within the same 10 s |
 | 690 | A replica contradicted its vote | The simulator: the replica had trusted a rolled-back log, the one stated exception, 30 ms after its nonce became final unknown to it. A rejoin by nonce must now start above the nonce's view |
 
 A change to the replica changes what a seed does, so a seed that passes after a fix proves little
@@ -110,6 +113,3 @@ The [rare paths](../crates/lab/src/sim/findings.rs) of the last run:
   replicas of each shard still dead, twinned or lying.
 - More than two dates of one shard that run ahead. A quorum of those stops the shard until the true
   date has caught up with block time.
-- Two of its checks are looser than they could be. A stream that stalls while it holds only votes on
-  a liar's newest junk passes as quiet. And a replica with a rolled-back log is excused a second vote
-  once it has asked eight times for blocks, where the rule is two answers from each of four peers.
