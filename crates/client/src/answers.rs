@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyport_protocol::{
-    Account, BalanceProof, Decision, DecisionProof, Finality, Outcome, Receipt, Request, ShardId,
-    ShardProof,
+    Account, BalanceProof, Decision, DecisionProof, Entry, Finality, Outcome, Receipt, Request,
+    ShardId, ShardProof,
 };
 
 /// A verified [`ShardProof`] that shares its headers with the block's other decisions.
@@ -92,4 +92,15 @@ pub struct Balance {
     pub height: u64,
     /// The proof.
     pub proof: BalanceProof,
+}
+
+/// Some of a cooperative's debits and credits.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Statement {
+    /// Consecutive entries. There are more already if the last one's number is below `latest`.
+    pub entries: Vec<Entry>,
+    /// The number of the cooperative's latest entry, or 0.
+    pub latest: u64,
+    /// The block as of which that was the latest.
+    pub height: u64,
 }

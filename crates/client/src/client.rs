@@ -209,7 +209,7 @@ impl Client {
     }
 
     /// The shard of a cooperative that this client may ask about.
-    fn readable(&self, cooperative: CooperativeId) -> Result<ShardId, Error> {
+    pub(crate) fn readable(&self, cooperative: CooperativeId) -> Result<ShardId, Error> {
         let shard = self.network.shard_of(cooperative);
         let shard = shard.ok_or(Error::NoSuchCooperative(cooperative))?;
         let Credentials { cooperatives, auditor } = &*self.credentials;

@@ -45,6 +45,17 @@ pub enum Error {
     /// A question got no verified answer in time. Nothing has changed.
     #[error("shard {0} gave no verified answer in time")]
     Unavailable(ShardId),
+    /// A quorum of replicas no longer keeps the entry after the cursor.
+    #[error(
+        "those entries of cooperative {cooperative} are too old: only the ones after number \
+         {resume_after} are still kept"
+    )]
+    TooOld {
+        /// Whose entries.
+        cooperative: CooperativeId,
+        /// The oldest cursor that is likely to work. It is the replicas' word, and it moves on.
+        resume_after: u64,
+    },
     /// The shards' certified states do not add up.
     #[error("the audit failed: {0}")]
     Audit(#[from] AuditError),
@@ -55,7 +66,11 @@ impl Error {
     pub fn is_bad_input(&self) -> bool {
         !matches!(
             self,
-            Self::Refused | Self::Unknown { .. } | Self::Unavailable(_) | Self::Audit(_)
+            Self::Refused
+                | Self::Unknown { .. }
+                | Self::Unavailable(_)
+                | Self::TooOld { .. }
+                | Self::Audit(_)
         )
     }
 }

@@ -35,9 +35,10 @@
 //!   home has.
 //! - A balance is certified, and no older than any block of its shard that this client had seen
 //!   when the read began. [`Config::heights`] carries that across restarts.
+//! - A [`Feed`] gives a cooperative's debits and credits certified, in order, with none left out.
 //! - A replica's bare word decides nothing. Only the client refuses, by never sending, and what it
 //!   has sent it retries until it holds a certificate or the deadline passes.
-//! - No call hangs.
+//! - No call hangs. Only a feed waits for ever, while its shard proves that there is nothing new.
 //!
 //! The logic is a state machine without I/O. [`Client::connect`] runs it on tokio over TCP, and
 //! [`Client::over`] on any links and any clock.
@@ -50,12 +51,14 @@ mod config;
 mod core;
 mod driver;
 mod error;
+mod feed;
 mod heights;
 
-pub use answers::{Balance, Decided, Found};
+pub use answers::{Balance, Decided, Found, Statement};
 pub use client::Client;
 pub use clock::{Clock, TokioClock};
 pub use config::Config;
 pub use error::Error;
+pub use feed::Feed;
 pub use heights::Heights;
 pub use tallyport_net::Credentials;

@@ -5,7 +5,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallyport_protocol::{
-    AccountId, Digest, Domain, Network, Notice, Posting, ShardId, StreamHead, Ticket, merkle::Tree,
+    AccountId, BookRoots, Digest, Domain, Network, Notice, Posting, ShardId, StreamHead, Ticket,
+    merkle::Tree,
 };
 
 use crate::{
@@ -29,6 +30,10 @@ pub(crate) struct Books {
     /// By the cooperative's slot.
     pub ids: Vec<Tally>,
     pub grace: Grace,
+    /// How many entries each cooperative has had, by its slot.
+    pub entry_counts: Vec<u64>,
+    /// The root over the latest block's entries, which the state does not keep.
+    pub extracts: Digest,
 }
 
 impl Books {
@@ -40,6 +45,8 @@ impl Books {
             streams: vec![Stream::default(); network.shards().len()],
             ids: vec![Tally::default(); network.residents(shard).len()],
             grace: Grace::default(),
+            entry_counts: vec![0; network.residents(shard).len()],
+            extracts: Digest::ZERO,
         }
     }
 
@@ -76,8 +83,19 @@ impl Books {
         Tree::new(StreamHead::leaves(self.streams.iter().map(Stream::head)))
     }
 
-    /// [`tallyport_protocol::Header::books`].
-    pub fn digest(&self) -> Digest {
+    /// The tree under [`BookRoots::counts`].
+    pub fn counts(&self) -> Tree {
+        BookRoots::tree_of_counts(&self.entry_counts)
+    }
+
+    /// What is under [`tallyport_protocol::Header::books`].
+    pub fn roots(&self) -> BookRoots {
+        let (working, counts) = (self.working_digest(), self.counts().root());
+        BookRoots { working, counts, extracts: self.extracts }
+    }
+
+    /// [`BookRoots::working`].
+    pub fn working_digest(&self) -> Digest {
         let streams = Vec::from_iter(self.streams.iter().map(Stream::summary));
         let Self { tickets_issued, undecided, promises, ids, grace, .. } = self;
         BOOKS.hash(&(tickets_issued, undecided, promises, streams, ids, grace))

@@ -11,6 +11,7 @@ pub mod audit;
 mod books;
 mod chain;
 pub mod commit;
+mod entries;
 mod ids;
 mod roster;
 mod snapshot;
@@ -19,8 +20,9 @@ mod stream;
 use std::sync::Arc;
 
 use tallyport_protocol::{
-    Account, AccountId, BalanceProof, Certificate, Certified, Decision, Digest, Header, Inputs,
-    Message, Network, OpeningBalances, RequestKey, ShardId, Slice, Verified, leaders, merkle::Tree,
+    Account, AccountId, BalanceProof, BlockEntries, BookRoots, Certificate, Certified,
+    CooperativeId, CountProof, Decision, Digest, Header, Inputs, Message, Network, OpeningBalances,
+    RequestKey, ShardId, Slice, Verified, leaders, merkle::Tree,
 };
 
 pub use crate::{accounts::GenesisError, ids::Admission, snapshot::SnapshotError};
@@ -28,6 +30,7 @@ use crate::{
     accounts::{Changes, Table, Workspace},
     books::Books,
     commit::Execution,
+    entries::Daybook,
     ids::{Ids, Turnover, Used},
 };
 
@@ -40,6 +43,8 @@ pub struct Ledger {
     /// By the cooperative's slot.
     ids: Vec<Used>,
     books: Books,
+    /// What is under [`Header::books`].
+    roots: BookRoots,
     /// The tree under [`Header::streams`].
     heads: Tree,
 }
@@ -63,6 +68,8 @@ pub struct Decisions {
     pub list: Vec<Decision>,
     /// The tree under [`Header::decisions`].
     pub tree: Tree,
+    /// What its commits did to the accounts.
+    pub entries: BlockEntries,
 }
 
 impl Draft {
@@ -81,7 +88,7 @@ impl Ledger {
     ) -> Result<Self, GenesisError> {
         let accounts = Table::genesis(&network, shard, imported)?;
         let books = Books::new(&network, shard);
-        let heads = books.heads();
+        let (roots, heads) = (books.roots(), books.heads());
         let header = Header {
             shard,
             epoch: 0,
@@ -95,12 +102,12 @@ impl Ledger {
             parent: network.id(),
             inputs: Digest::ZERO,
             accounts: accounts.root(),
-            books: books.digest(),
+            books: roots.digest(),
             decisions: Digest::ZERO,
             streams: heads.root(),
         };
         let ids = vec![Used::default(); books.ids.len()];
-        Ok(Self { network, header, accounts, ids, books, heads })
+        Ok(Self { network, header, accounts, ids, books, roots, heads })
     }
 
     /// The header of the latest final block.
@@ -129,6 +136,7 @@ impl Ledger {
         self.accounts.apply(draft.accounts);
         self.ids.iter_mut().zip(draft.ids).for_each(|(ids, turnover)| ids.apply(turnover));
         (self.header, self.books, self.heads) = (draft.header, draft.books, draft.heads);
+        self.roots = draft.decisions.entries.roots;
         draft.decisions
     }
 
@@ -143,6 +151,22 @@ impl Ledger {
         let slot = self.network.slot(self.header.shard, account.cooperative)?;
         let (page, path) = self.accounts.prove(slot, account.member)?;
         Some(BalanceProof { certified: self.certified(certificate), page, path })
+    }
+
+    /// The number of a cooperative's latest entry, if it is on this shard.
+    pub fn entry_count(&self, cooperative: CooperativeId) -> Option<u64> {
+        Some(self.books.entry_counts[self.network.slot(self.header.shard, cooperative)?])
+    }
+
+    /// The proof of that, given the latest block's certificate.
+    pub fn prove_entry_count(
+        &self,
+        cooperative: CooperativeId,
+        certificate: &Certificate,
+    ) -> Option<CountProof> {
+        let slot = self.network.slot(self.header.shard, cooperative)?;
+        let (count, path) = (self.books.entry_counts[slot], self.books.counts().path(slot));
+        Some(CountProof { certified: self.certified(certificate), roots: self.roots, count, path })
     }
 
     /// The numbers of the batches that `receiver` has been sent and has not acknowledged.
@@ -233,13 +257,15 @@ impl<'a> Branch<'a> {
             ids: ids::Workspace::new(&ledger.ids, turnovers),
             books: self.books.clone(),
             decisions: Vec::new(),
+            daybook: Daybook::new(ledger.network.residents(parent.shard)),
             shares: None,
         };
         execution.run(time_ms - parent.time_ms, &inputs);
 
-        let Execution { accounts, ids, books, decisions, .. } = execution;
+        let Execution { accounts, ids, mut books, decisions, daybook, .. } = execution;
         let (accounts, ids, heads) = (accounts.seal(), ids.seal(), books.heads());
-        let decisions = Decisions { tree: Decision::tree(&decisions), list: decisions };
+        let entries = daybook.close(&mut books, &decisions);
+        let decisions = Decisions { tree: Decision::tree(&decisions), list: decisions, entries };
         let header = Header {
             shard: parent.shard,
             epoch: parent.epoch,
@@ -253,7 +279,7 @@ impl<'a> Branch<'a> {
             parent: parent.digest(),
             inputs: inputs.digest(),
             accounts: accounts.root(),
-            books: books.digest(),
+            books: decisions.entries.roots.digest(),
             decisions: decisions.tree.root(),
             streams: heads.root(),
         };

@@ -29,13 +29,14 @@ impl Ledger {
         snapshot: &[u8],
     ) -> Result<Self, SnapshotError> {
         let (registers, books, ids): (Vec<Vec<Page>>, Books, Vec<Used>) = decode(snapshot)?;
+        let roots = books.roots();
         let page_limit = network.rules().member_limit as usize / PAGE_ACCOUNTS;
         // Empty pages at the end hash like none at all, so the root would not notice them.
         let is_padded = |pages: &[Page]| pages.last() == Some(&Page::default());
         if registers.len() != network.residents(header.shard).len()
             || registers.iter().any(|pages| pages.len() > page_limit || is_padded(pages))
             || ids.len() != registers.len()
-            || books.digest() != header.books
+            || roots.digest() != header.books
         {
             return Err(SnapshotError::Mismatch);
         }
@@ -45,6 +46,6 @@ impl Ledger {
         }
         let ids = ids.into_iter().zip(&books.ids).map(|(ids, tally)| ids.restore(tally));
         let ids = ids.collect::<Option<_>>().ok_or(SnapshotError::Mismatch)?;
-        Ok(Self { network, header, accounts, ids, books, heads })
+        Ok(Self { network, header, accounts, ids, books, roots, heads })
     }
 }

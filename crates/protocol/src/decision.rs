@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Domain, Finality, Header, ProofError, RequestKey,
+    BlockEntries, Digest, Domain, Finality, Header, ProofError, RequestKey,
     merkle::{Path, Tree},
 };
 
@@ -115,4 +115,6 @@ pub struct BlockDecisions {
     pub finality: Finality,
     /// What it recorded, in order.
     pub decisions: Vec<Decision>,
+    /// What its commits did to the shard's accounts.
+    pub entries: BlockEntries,
 }

@@ -36,7 +36,7 @@ pub struct Header {
     pub inputs: Digest,
     /// The root over every [`crate::Page`] of accounts.
     pub accounts: Digest,
-    /// The digest of the rest of the state: undecided transfers and remembered ids.
+    /// The digest of the [`crate::BookRoots`]: the rest of the state, and this block's entries.
     pub books: Digest,
     /// The root over the [`crate::Decision`]s that this block recorded.
     pub decisions: Digest,

@@ -4,12 +4,13 @@
 //! encoding, hashed with keyed BLAKE3, and signed with Ed25519 under ZIP-215's rules.
 //!
 //! One [`Certificate`] per block certifies everything. It covers a [`Header`], and a decision, a
-//! balance and a stream's head are each a Merkle path to one of that header's roots.
+//! balance, a stream's head and a cooperative's entries are each a Merkle path to that header.
 
 mod account;
 mod block;
 mod decision;
 mod encoding;
+mod entry;
 mod equivocation;
 mod few;
 mod hash;
@@ -32,6 +33,10 @@ pub use account::{Account, AccountStatus, BalanceProof, PAGE_ACCOUNTS, Page};
 pub use block::{Block, Inputs, InvalidInputs, Nonce, Verified};
 pub use decision::{BlockDecisions, Decision, DecisionProof, Outcome, Reason};
 pub use encoding::{DecodeError, decode, encode};
+pub use entry::{
+    BlockEntries, BookRoots, CountProof, Entry, Extract, ExtractProof, Line, Movement,
+    PackedExtract,
+};
 pub use equivocation::{Equivocation, EquivocationError, SignedVote};
 pub use few::Few;
 pub use hash::{Digest, Domain};

@@ -72,6 +72,8 @@ pub enum Message {
         shards: u16,
         /// The legs on that shard. Home has checked every payer's signature.
         postings: Few<Posting>,
+        /// What the transfer is for, which goes into that shard's entries.
+        reference: String,
     },
     /// A shard tells home its vote. After a yes it holds the debits until home decides.
     Vote {

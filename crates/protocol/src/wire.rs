@@ -2,11 +2,13 @@
 //!
 //! Nothing that a replica says is believed unless it comes with a proof. The rest is advice.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AccountId, BalanceProof, Certified, DecisionProof, Equivocation, Finality, Notice, RequestKey,
-    SignedRequest,
+    AccountId, BalanceProof, Certified, CooperativeId, CountProof, DecisionProof, Equivocation,
+    ExtractProof, Finality, Notice, RequestKey, SignedRequest,
 };
 
 /// The most requests, notices or keys in one message.
@@ -17,6 +19,9 @@ pub const CHUNK_BYTES: usize = 1 << 20;
 
 /// The largest snapshot that anyone will download.
 pub const MAX_SNAPSHOT_BYTES: u64 = 4 << 30;
+
+/// For how long a replica holds a question about entries that have yet to be made.
+pub const ENTRIES_WAIT: Duration = Duration::from_secs(2);
 
 /// A client's number for a question, repeated in the answer.
 pub type Tag = u64;
@@ -48,6 +53,8 @@ pub enum ToReplica {
     /// Word of transfers that this client's cooperatives are submitting to other shards. There is
     /// no answer.
     Notify(Vec<Notice>),
+    /// Asks for a cooperative's entries.
+    Entries(Tag, EntriesRequest),
 }
 
 /// From a replica to a client.
@@ -74,6 +81,31 @@ pub enum ToClient {
     Snapshot(Tag, Box<Chunk>),
     /// This replica cannot answer the question now; another may.
     Unavailable(Tag),
+    /// The answer to a question about entries.
+    Entries(Tag, Box<Excerpt>),
+    /// This replica will never have the entry that was asked for. It has all after this number.
+    EntriesGone(Tag, u64),
+}
+
+/// Which entries are wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EntriesRequest {
+    /// One of this client's cooperatives; any, for the auditor.
+    pub cooperative: CooperativeId,
+    /// The number of the last entry that is not wanted.
+    pub after: u64,
+    /// Whether to wait up to [`ENTRIES_WAIT`] for a later one, if there is none.
+    pub wait: bool,
+}
+
+/// Some of a cooperative's entries.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Excerpt {
+    /// How many it has had, as of the replica's latest final block.
+    pub latest: CountProof,
+    /// The extract that has the first entry wanted, if there is such an entry, and some of those
+    /// that follow it.
+    pub extracts: Vec<ExtractProof>,
 }
 
 /// A replica's account of itself.

@@ -29,6 +29,7 @@ mod process;
 mod proposing;
 mod recovery;
 mod service;
+mod statements;
 mod sync;
 mod timeouts;
 mod unvouched;

@@ -109,6 +109,7 @@ pub(crate) struct Node {
 pub(crate) enum Done {
     Checkpoint { start: Position, height: u64, cured: bool },
     Lookup(ClientId),
+    Entries(ClientId),
     Chain(u8),
     History(u8),
 }
@@ -243,6 +244,7 @@ impl Node {
                 self.checkpoint_saved(start, height, cured)
             }
             Done::Lookup(client) => self.lookup_done(client),
+            Done::Entries(client) => self.reader_answered(client),
             Done::Chain(peer) => self.chain_answered(peer),
             Done::History(peer) => self.history_answered(peer),
         }
@@ -355,6 +357,7 @@ impl Node {
         self.unprepared.by_ref().take(2).for_each(|shard| self.tag_keys.prepare(ShardId(shard)));
         self.ask_to_rejoin();
         self.answer_waiting_reads();
+        self.answer_waiting_readers();
         self.tend_download(now);
         self.exports.expire(now);
         self.refill_history();
@@ -380,6 +383,7 @@ impl Node {
                 self.send_slices();
             }
             self.answer_waiting_reads();
+            self.answer_waiting_readers();
             self.pool.sweep(self.chain.ledger().settled());
             self.inbox.sweep(self.chain.ledger().settled());
         }

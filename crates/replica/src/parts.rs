@@ -121,7 +121,7 @@ pub struct Limits {
     pub snapshot_interval_bytes: u64,
     /// The size of the log's files. A log keeps the size that it was created with.
     pub log_segment_bytes: u64,
-    /// The size of the history of outcomes.
+    /// The size of the history of outcomes and entries.
     pub history_bytes: u64,
     /// The weight of one cooperative's requests that may wait here, from each sender.
     pub queue_weight: u32,
@@ -134,7 +134,7 @@ impl Default for Limits {
         Self {
             snapshot_interval_bytes: 32 << 20,
             log_segment_bytes: tallyport_store::LogConfig::default().segment_bytes,
-            history_bytes: 128 << 20,
+            history_bytes: 256 << 20,
             queue_weight: 32_768,
             proposal_weight: 12_288,
         }

@@ -5,7 +5,7 @@
 //! | `identity` | The network id and the replica's | Written again |
 //! | `log*` | [`Record`]s: blocks, certificates, and the engine's journal | Amnesia |
 //! | `snapshot` | A certified header, and the state after it | Fetched from peers |
-//! | `history*` | Outcomes by id | Refilled from peers |
+//! | `history*` | Outcomes by id, and entries by number | Refilled from peers |
 //! | `amnesia` | Nothing. It says that votes may have been forgotten | |
 
 use std::{sync::Arc, time::Duration};
@@ -13,7 +13,7 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rand::CryptoRng;
-use tallyport_ledger::Ledger;
+use tallyport_ledger::{Decisions, Ledger};
 use tallyport_protocol::{
     Block, BlockDecisions, Certificate, Certified, Digest, Network, OpeningBalances, ReplicaId,
     decode, encode,
@@ -151,10 +151,10 @@ pub(crate) async fn recover(
     Ok(Recovered { chain, log, writer, journal, checkpoint, amnesia })
 }
 
-/// Keeps a final block's decisions.
+/// Keeps a final block's decisions and entries.
 pub(crate) fn record(history: &History, finalized: Finalized) {
-    if let Some((decisions, finality)) = finalized.decided {
-        history.record(BlockDecisions { finality, decisions: decisions.list });
+    if let Some((Decisions { list, entries, .. }, finality)) = finalized.decided {
+        history.record(BlockDecisions { finality, decisions: list, entries });
     }
 }
 

@@ -17,6 +17,7 @@ use crate::{
     chain::{Chain, Finalized},
     messages::PeerMessage,
     node::{Done, Node},
+    statements::Readers,
 };
 
 /// How many of one client's lookups may be with the history at once. More are dropped.
@@ -35,6 +36,7 @@ pub(crate) struct Session {
     follows: bool,
     lookups: usize,
     reads: Vec<Read>,
+    pub readers: Readers,
 }
 
 struct Read {
@@ -46,7 +48,7 @@ struct Read {
 
 impl Session {
     pub fn new(rights: Rights) -> Self {
-        Self { rights, follows: false, lookups: 0, reads: Vec::new() }
+        Self { rights, follows: false, lookups: 0, reads: Vec::new(), readers: Readers::default() }
     }
 }
 
@@ -103,7 +105,14 @@ impl Node {
                     chunk.map_or(ToClient::Unavailable(tag), |c| ToClient::Snapshot(tag, c));
                 self.post.to_client(client, &answer);
             }
-            ToReplica::Read { tag, .. } | ToReplica::Snapshot(tag, _) => {
+            ToReplica::Entries(tag, request)
+                if is_voting && session.rights.may_read(request.cooperative) =>
+            {
+                self.on_entries(client, tag, request);
+            }
+            ToReplica::Read { tag, .. }
+            | ToReplica::Snapshot(tag, _)
+            | ToReplica::Entries(tag, _) => {
                 self.post.to_client(client, &ToClient::Unavailable(tag));
             }
         }

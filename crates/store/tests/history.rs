@@ -35,7 +35,8 @@ fn chain(sizes: impl IntoIterator<Item = usize>) -> Vec<BlockDecisions> {
         let root = Decision::tree(&decisions).root();
         let header = Header { height, time_ms, decided, decisions: root, ..blank.header.clone() };
         let certified = Certified { header, ..blank.clone() };
-        BlockDecisions { finality: Finality { ancestors: Vec::new(), certified }, decisions }
+        let finality = Finality { ancestors: Vec::new(), certified };
+        BlockDecisions { finality, decisions, entries: Default::default() }
     });
     blocks.collect()
 }

@@ -6,11 +6,13 @@
 //! | [`window`] | Whether a cooperative may send another request |
 //! | [`backlog`] | Whether another would wait too long |
 //! | [`questions`] | Which reads, status questions and chunks are unanswered |
+//! | [`entries`] | Whether an answer has a cooperative's next entries |
 //! | [`routes`] | Which replicas to follow, ask and avoid |
 //! | [`outbox`] | When to cut a frame |
 //! | [`verifier`] | Which headers are final |
 
 mod backlog;
+mod entries;
 mod outbox;
 mod questions;
 mod routes;
@@ -29,7 +31,7 @@ use tallyport_protocol::{
 };
 use tokio::sync::oneshot;
 
-pub(crate) use self::{outbox::Output, waits::Submission};
+pub(crate) use self::{entries::Reading, outbox::Output, waits::Submission};
 use self::{
     questions::{Question, Questions},
     routes::Routes,
@@ -53,6 +55,8 @@ enum Lie {
     Stale,
     #[error("it accuses a replica without proof")]
     Slander,
+    #[error("it leaves out the cooperative's next entry")]
+    Gap,
 }
 
 pub(crate) struct Core {
@@ -163,16 +167,24 @@ impl Core {
     /// Takes in what has happened, does what is due, and returns what the links must do.
     pub fn turn(&mut self, now: Moment, events: impl Iterator<Item = Event>) -> Vec<Output> {
         let messages = Vec::from_iter(events.filter_map(|event| self.open(now, event)));
-        let needed = messages.iter().filter_map(|(from, message)| match message {
-            ToClient::Decisions { finality, proofs } => (proofs.iter())
-                .any(|proof| self.waits.wants(from.shard, &proof.decision))
-                .then_some(&finality.certified),
-            ToClient::Balance(tag, proof) => {
-                self.questions.awaiting(*tag, *from).map(|_| &proof.certified)
+        let mut needed = Vec::new();
+        for (from, message) in &messages {
+            let is_awaited = |tag: &Tag| self.questions.awaiting(*tag, *from).is_some();
+            match message {
+                ToClient::Decisions { finality, proofs }
+                    if proofs.iter().any(|proof| self.waits.wants(from.shard, &proof.decision)) =>
+                {
+                    needed.push(&finality.certified);
+                }
+                ToClient::Balance(tag, proof) if is_awaited(tag) => needed.push(&proof.certified),
+                ToClient::Entries(tag, excerpt) if is_awaited(tag) => {
+                    needed.push(&excerpt.latest.certified);
+                    needed.extend(excerpt.extracts.iter().map(|proof| &proof.finality.certified));
+                }
+                _ => {}
             }
-            _ => None,
-        });
-        self.verifier.verify_together(needed, &mut self.rng);
+        }
+        self.verifier.verify_together(needed.into_iter(), &mut self.rng);
         for (from, message) in messages {
             if let Err(lie) = self.hear(now, from, message) {
                 tracing::warn!(replica = %from, "shunning a replica: {lie}");
@@ -234,6 +246,8 @@ impl Core {
             ToClient::Balance(tag, proof) => self.on_balance(now, from, tag, *proof)?,
             ToClient::Status(tag, status) => self.on_status(now, from, tag, *status)?,
             ToClient::Snapshot(tag, chunk) => self.on_chunk(now, from, tag, *chunk)?,
+            ToClient::Entries(tag, excerpt) => self.on_entries(now, from, tag, *excerpt)?,
+            ToClient::EntriesGone(tag, kept_after) => self.on_entries_gone(from, tag, kept_after),
             ToClient::TooOld(keys) => self.waits.too_old(now, from, &keys, &mut self.routes),
             ToClient::Busy(keys) => self.waits.busy(now, from, &keys),
             ToClient::Unavailable(tag) => self.questions.declined(now, from, tag, &mut self.routes),

@@ -1,4 +1,4 @@
-//! Questions with a tag and one answer: reads, status questions and chunks.
+//! Questions with a tag and one answer: reads, status questions, chunks and entries.
 //!
 //! A read goes to one replica, and to one more whenever the last is slow, declines, lies or leaves.
 //! The first verified answer from any of them counts. The other questions are for one replica only.
@@ -11,11 +11,11 @@ use std::{
 
 use tallyport_protocol::{
     AccountId, ReplicaId, ShardId,
-    wire::{Chunk, ChunkRequest, Status, Tag, ToReplica},
+    wire::{Chunk, ChunkRequest, EntriesRequest, Status, Tag, ToReplica},
 };
 use tokio::sync::oneshot::Sender;
 
-use super::{ReplicaSet, routes::Routes};
+use super::{Reading, ReplicaSet, routes::Routes};
 use crate::{Balance, clock::Moment};
 
 /// How long a replica has a read to itself.
@@ -31,6 +31,7 @@ pub enum Question {
     Read { shard: ShardId, account: AccountId, min_height: u64, reply: Sender<Balance> },
     Status { replica: ReplicaId, reply: Sender<Status> },
     Chunk { replica: ReplicaId, request: ChunkRequest, reply: Sender<Chunk> },
+    Entries { replica: ReplicaId, request: EntriesRequest, reply: Sender<Reading> },
 }
 
 #[derive(Default)]
@@ -65,7 +66,9 @@ impl Questions {
         let question = self.open.get(&tag).map(|open| &open.question);
         question.filter(|question| match question {
             Question::Read { shard, .. } => *shard == from.shard,
-            Question::Status { replica, .. } | Question::Chunk { replica, .. } => *replica == from,
+            Question::Status { replica, .. }
+            | Question::Chunk { replica, .. }
+            | Question::Entries { replica, .. } => *replica == from,
         })
     }
 
@@ -128,6 +131,9 @@ impl Questions {
             }
             Question::Chunk { replica, request, .. } => {
                 (Some(replica), ToReplica::Snapshot(tag, request), open.deadline)
+            }
+            Question::Entries { replica, request, .. } => {
+                (Some(replica), ToReplica::Entries(tag, request), open.deadline)
             }
         };
         match to {

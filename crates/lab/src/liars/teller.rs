@@ -45,7 +45,10 @@ impl Liar {
                 self.answer(client, &ToClient::Snapshot(tag, chunk));
                 false
             }
-            ToReplica::Follow(_) | ToReplica::Status(_) | ToReplica::Notify(_) => true,
+            ToReplica::Entries(..)
+            | ToReplica::Follow(_)
+            | ToReplica::Status(_)
+            | ToReplica::Notify(_) => true,
         }
     }
 

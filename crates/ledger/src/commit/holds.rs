@@ -3,7 +3,7 @@
 //! Postings are checked, then held, then either applied or released. Credits commute, so they need
 //! no hold, and a hot payee is never contended.
 
-use tallyport_protocol::{AccountStatus, Posting, Reason, Refusal, Side};
+use tallyport_protocol::{AccountStatus, Amount, Posting, Reason, Refusal, Side};
 
 use crate::accounts::Workspace;
 
@@ -39,21 +39,21 @@ impl Workspace<'_> {
         }
     }
 
-    /// Ends the holds and moves the money, even on an account that has been frozen since.
+    /// Ends a posting's hold and moves the money, even on an account that has been frozen since.
+    /// Returns the new balance.
     ///
     /// On the final chain a credit always fits. On a branch that has already lost, a vote meant for
     /// the winner's use of a ticket can commit any amount, and that must not stop the replica.
-    pub(super) fn apply(&mut self, postings: &[Posting]) {
-        for posting in postings {
-            let account = self.edit(posting.account);
-            match posting.side {
-                Side::Credit => account.balance = account.balance.saturating_add(posting.amount),
-                Side::Debit => {
-                    account.held -= posting.amount;
-                    account.balance -= posting.amount;
-                }
+    pub(super) fn apply(&mut self, posting: &Posting) -> Amount {
+        let account = self.edit(posting.account);
+        match posting.side {
+            Side::Credit => account.balance = account.balance.saturating_add(posting.amount),
+            Side::Debit => {
+                account.held -= posting.amount;
+                account.balance -= posting.amount;
             }
         }
+        account.balance
     }
 }
 

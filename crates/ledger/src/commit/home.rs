@@ -22,6 +22,7 @@ pub(crate) struct Undecided {
     deadline_ms: u64,
     /// Home's own legs, which it holds.
     pub postings: Few<Posting>,
+    reference: String,
     voters: Few<Voter>,
 }
 
@@ -63,7 +64,7 @@ impl Execution<'_> {
         }
         self.accounts.hold(&postings);
         if elsewhere.is_empty() {
-            self.accounts.apply(&postings);
+            self.post(&postings, &transfer.reference);
             return Ok(Started::Committed);
         }
 
@@ -71,7 +72,8 @@ impl Execution<'_> {
         let ask = |(shard, postings): (ShardId, Few<Posting>)| {
             let (first_leg, net) = (postings[0].leg, postings.iter().map(net).sum());
             let payees = early::payees(&postings);
-            let prepare = Message::Prepare { ticket, key, request, shards, postings };
+            let reference = transfer.reference.clone();
+            let prepare = Message::Prepare { ticket, key, request, shards, postings, reference };
             let weight = prepare.weight();
             self.books.streams[shard.index()].reserve(weight);
             self.send(shard, prepare);
@@ -82,7 +84,8 @@ impl Execution<'_> {
         };
         let voters = elsewhere.into_iter().map(ask).collect();
         let deadline_ms = self.now_ms + u64::from(self.network.rules().vote_deadline_ms);
-        let undecided = Undecided { key, request, deadline_ms, postings, voters };
+        let reference = transfer.reference.clone();
+        let undecided = Undecided { key, request, deadline_ms, postings, reference, voters };
         self.books.undecided.insert(ticket, undecided);
         Ok(Started::Waiting)
     }
@@ -150,7 +153,7 @@ impl Execution<'_> {
     fn decide(&mut self, ticket: Ticket, verdict: Result<(), Refusal>) {
         let undecided = self.books.undecided.remove(&ticket).expect("a ticket is decided once");
         match verdict {
-            Ok(()) => self.accounts.apply(&undecided.postings),
+            Ok(()) => self.post(&undecided.postings, &undecided.reference),
             Err(_) => self.accounts.release(&undecided.postings),
         }
         for voter in &undecided.voters {

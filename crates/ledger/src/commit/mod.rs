@@ -34,13 +34,13 @@ mod participant;
 mod prefetch;
 
 use tallyport_protocol::{
-    Action, Decision, Delivery, Digest, Inputs, Message, Network, Notice, Outcome, Reason, Refusal,
-    Request, ShardId, Ticket,
+    Action, Decision, Delivery, Digest, Inputs, Message, Network, Notice, Outcome, Posting, Reason,
+    Refusal, Request, ShardId, Ticket,
 };
 
 use self::early::{Given, Taken};
 pub(crate) use self::{home::Undecided, participant::Promise};
-use crate::{Admission, accounts::Workspace, books::Books, ids, stream::Stream};
+use crate::{Admission, accounts::Workspace, books::Books, entries::Daybook, ids, stream::Stream};
 
 /// One block being executed.
 pub(crate) struct Execution<'a> {
@@ -52,6 +52,7 @@ pub(crate) struct Execution<'a> {
     pub ids: ids::Workspace<'a>,
     pub books: Books,
     pub decisions: Vec<Decision>,
+    pub daybook: Daybook<'a>,
     /// Counted only once a request meets a crowded stream. By then the block's votes are all in.
     pub shares: Option<home::Shares>,
 }
@@ -87,8 +88,9 @@ impl Execution<'_> {
         let given = Given::on(&self.books.streams[source.index()]);
         for message in batches.iter().flat_map(|batch| &batch.messages) {
             match *message {
-                Message::Prepare { ticket, key, request, shards, ref postings } => {
-                    let promise = Promise { key, request, shards, postings: postings.clone() };
+                Message::Prepare { ticket, key, request, shards, ref postings, ref reference } => {
+                    let (postings, reference) = (postings.clone(), reference.clone());
+                    let promise = Promise { key, request, shards, postings, reference };
                     self.vote(source, ticket, promise, &given);
                 }
                 Message::Vote { ticket, refusal } => self.count(source, ticket, refusal),
@@ -123,6 +125,16 @@ impl Execution<'_> {
         };
         let outcome = outcome_of(outcome);
         self.decisions.push(Decision { key: *key, request: digest, outcome, shards: 1 });
+    }
+
+    /// Applies this shard's legs of a transfer, and makes an entry of each. The transfer's decision
+    /// must be the next to be recorded.
+    fn post(&mut self, postings: &[Posting], reference: &str) {
+        let position = self.decisions.len() as u32;
+        self.daybook.describe(position, reference);
+        for posting in postings {
+            self.daybook.enter(position, posting, self.accounts.apply(posting));
+        }
     }
 
     fn send(&mut self, receiver: ShardId, message: Message) {

@@ -20,6 +20,7 @@ pub(crate) struct Promise {
     pub shards: u16,
     /// This shard's legs, which it holds.
     pub postings: Few<Posting>,
+    pub reference: String,
 }
 
 impl Execution<'_> {
@@ -48,7 +49,7 @@ impl Execution<'_> {
     /// replica is shown in a view long past, and such a block must fail its vote, not the replica.
     pub(super) fn obey_commit(&mut self, home: ShardId, ticket: Ticket) {
         if let Some(promise) = self.books.promises.remove(&(home, ticket)) {
-            self.accounts.apply(&promise.postings);
+            self.post(&promise.postings, &promise.reference);
             let Promise { key, request, shards, .. } = promise;
             self.decisions.push(Decision { key, request, outcome: Outcome::Committed, shards });
         }

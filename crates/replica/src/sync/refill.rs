@@ -68,9 +68,10 @@ impl Refill {
         }
     }
 
-    fn is_hopeless(&self, gap: &Range<u64>) -> bool {
+    /// Where the gap ends that no peer is expected to fill, if there is one.
+    pub fn hopeless_end(&self) -> Option<u64> {
         let Search { gap_end, questions, barren } = self.search;
-        gap_end == gap.end && questions >= REPLICAS && barren.iter().flatten().count() >= QUORUM - 1
+        (questions >= REPLICAS && barren.iter().flatten().count() >= QUORUM - 1).then_some(gap_end)
     }
 
     /// A block time up to which some correct peer knows that history was dropped.
@@ -86,7 +87,7 @@ impl Node {
     pub(crate) fn too_old(&self, keys: &[RequestKey]) -> Vec<RequestKey> {
         let tip = self.chain.tip();
         let gap = self.history.missing(tip.decided);
-        let lost = gap.as_ref().filter(|gap| self.refill.is_hopeless(gap));
+        let lost = gap.as_ref().filter(|gap| self.refill.hopeless_end() == Some(gap.end));
         let lost_until_ms = lost.map(|gap| {
             let gap_ended_ms = self.history.time_after(gap.end).unwrap_or(tip.time_ms);
             gap_ended_ms.max(self.refill.dropped_until_ms())
@@ -132,8 +133,9 @@ impl Node {
             return self.refill.had_nothing(peer, 0);
         }
         let mut batch = SignatureBatch::default();
-        let is_sound = |BlockDecisions { finality, decisions }: &BlockDecisions| {
+        let is_sound = |BlockDecisions { finality, decisions, entries }: &BlockDecisions| {
             Decision::tree(decisions).root() == finality.header().decisions
+                && entries.check(finality.header(), decisions).is_ok()
                 && finality.check_chain().is_ok()
                 && finality.certified.check(&self.network, self.me.shard, &mut batch).is_ok()
         };

@@ -7,7 +7,8 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallyport_protocol::{
-    BlockDecisions, Decision, DecisionProof, RequestId, RequestKey, merkle::Tree,
+    BlockDecisions, CooperativeId, Decision, DecisionProof, ExtractProof, RequestId, RequestKey,
+    merkle::Tree,
 };
 
 /// The end of a block: how many decisions had been made, and when.
@@ -45,6 +46,18 @@ impl Block {
 
     pub fn encoded_bytes(&self) -> u64 {
         borsh::object_length(&self.contents).expect("counting cannot fail") as u64
+    }
+
+    /// The numbers of the entries that it gave a cooperative, extract by extract.
+    pub fn entries(&self, cooperative: CooperativeId) -> impl Iterator<Item = Range<u64>> {
+        let extracts = self.contents.entries.extracts.iter();
+        extracts.filter(move |each| each.cooperative == cooperative).map(|each| each.numbers())
+    }
+
+    /// Proves the extract that has one of a cooperative's entries, if this block made it.
+    pub fn prove_entry(&self, cooperative: CooperativeId, number: u64) -> Option<ExtractProof> {
+        let BlockDecisions { finality, decisions, entries } = &self.contents;
+        entries.prove((cooperative, number), decisions, finality)
     }
 
     /// Proves this block's decisions on any of the `wanted` keys, which are then wanted no more.

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::VecDeque, ops::Range, sync::Arc};
 
 use rangemap::RangeSet;
-use tallyport_protocol::RequestId;
+use tallyport_protocol::{CooperativeId, RequestId};
 
 use super::{
     block::{Block, Mark},
@@ -12,9 +12,12 @@ use super::{
 };
 use crate::waiters::{Waiter, Waiters};
 
-/// A stripe has one decision for this many bytes of the cap. A decision takes from 55 bytes (in a
-/// full block) to about 750 (alone in its block), so a segment is from 1% to 18% of the cap.
+/// A stripe has one decision for this many bytes of the cap. A decision with two entries takes from
+/// 110 bytes (in a full block) to about 1,000 (alone in its block): from 3% to 25% of the cap.
 const CAP_BYTES_PER_STRIPE_DECISION: u64 = 4096;
+
+/// A stripe of payrolls is far larger, so a segment also ends at the cap divided by this.
+const CAP_PER_SEGMENT: u64 = 4;
 
 /// How many of the latest pages stay in memory.
 const RECENT_PAGES: usize = 8;
@@ -124,6 +127,27 @@ impl Index {
         sources
     }
 
+    /// Where one of a cooperative's entries is. Most readers want the newest, so that comes first.
+    pub fn source_of_entry(&self, cooperative: CooperativeId, number: u64) -> Option<Source> {
+        let has_it = |run: Range<u64>| run.contains(&number);
+        self.segments.iter().rev().find_map(|segment| {
+            let block = segment.unsealed.iter().rfind(|b| b.entries(cooperative).any(has_it));
+            let page =
+                || segment.pages.iter().rfind(|p| p.header.coverage.runs(cooperative).any(has_it));
+            block.cloned().map(Source::Unsealed).or_else(|| page().cloned().map(Source::Page))
+        })
+    }
+
+    /// The numbers of all of a cooperative's entries that are held.
+    pub fn entries(&self, cooperative: CooperativeId) -> RangeSet<u64> {
+        let mut held = RangeSet::new();
+        for Segment { pages, unsealed, .. } in &self.segments {
+            held.extend(pages.iter().flat_map(|page| page.header.coverage.runs(cooperative)));
+            held.extend(unsealed.iter().flat_map(|block| block.entries(cooperative)));
+        }
+        held
+    }
+
     /// Forgets a page that cannot be read. Returns whether it was still held.
     pub fn discard(&mut self, page: &Page) -> bool {
         let segment = self.segments.iter_mut().find(|segment| segment.file == page.file);
@@ -168,7 +192,10 @@ impl Index {
 
     fn segment_for(&mut self, block: &Block) -> &mut Segment {
         let stripe = block.numbers.start / self.max_bytes.div_ceil(CAP_BYTES_PER_STRIPE_DECISION);
-        match self.segments.iter().position(|segment| segment.stripe == Some(stripe)) {
+        let is_open = |segment: &Segment| {
+            segment.stripe == Some(stripe) && segment.bytes() < self.max_bytes / CAP_PER_SEGMENT
+        };
+        match self.segments.iter().position(is_open) {
             Some(index) => &mut self.segments[index],
             None => {
                 self.next_segment += 1;

@@ -1,9 +1,10 @@
-//! Outcomes by id, kept outside consensus and under a cap in bytes.
+//! Outcomes by id and entries by number, kept outside consensus and under a cap in bytes.
 //!
 //! Nothing is indexed per decision. Whole blocks are appended to [pages](page), and memory keeps
 //! each page's range of ids, its ranges of decision numbers and its Bloom [filter] (2 bytes a
 //! decision). Ids start with their time, so the range alone usually leads to a page or two; the
-//! filter is for clients who date their ids to widen every range.
+//! filter is for clients who date their ids to widen every range. It also keeps each page's
+//! [coverage]: which numbers of which cooperatives' entries it has.
 //!
 //! **Retention.** Decision numbers are cut into stripes, and each stripe's pages go to one
 //! [segment] file, in whatever order its blocks arrive. A block that does not fit drops the oldest
@@ -16,6 +17,7 @@
 //! the pages that no later page knows to have been synced, and just the headers of the rest.
 
 mod block;
+mod coverage;
 mod filter;
 mod index;
 mod page;
@@ -32,7 +34,9 @@ use std::{
 use block::{Block, Wanted};
 use index::{Index, Source};
 use page::{Blocks, Page};
-use tallyport_protocol::{BlockDecisions, DecisionProof, Finality, RequestId, RequestKey};
+use tallyport_protocol::{
+    BlockDecisions, CooperativeId, DecisionProof, ExtractProof, Finality, RequestId, RequestKey,
+};
 use tokio::sync::Notify;
 use tracing::warn;
 pub use writer::HistoryWriter;
@@ -41,6 +45,11 @@ use crate::{Disk, StoreError};
 
 /// The most pages, of about 256 KiB each, that one [`History::lookup`] searches.
 pub const MAX_PAGES_PER_LOOKUP: usize = 32;
+
+/// [`History::extracts`] stops once it has this many extracts, or entries, or has read this many pages.
+const EXCERPT_EXTRACTS: usize = 128;
+const EXCERPT_ENTRIES: u64 = 2_048;
+const EXCERPT_PAGES: usize = 4;
 
 /// A handle to the history. Nothing reaches the disk unless its [`HistoryWriter`] runs.
 #[derive(Clone)]
@@ -91,6 +100,38 @@ impl History {
     {
         let history = self.clone();
         async move { history.find(Wanted::new(keys)).await }
+    }
+
+    /// Proves the first of a cooperative's entries with these numbers, and some of those that follow
+    /// it without a gap. There are none if the first is not held.
+    pub async fn extracts(
+        &self,
+        cooperative: CooperativeId,
+        numbers: Range<u64>,
+    ) -> Result<Vec<ExtractProof>, StoreError> {
+        let end = numbers.end.min(numbers.start.saturating_add(EXCERPT_ENTRIES));
+        let (mut proofs, mut next, mut pages) = (Vec::new(), numbers.start, 0);
+        let wants_more = |proofs: &[_], next| next < end && proofs.len() < EXCERPT_EXTRACTS;
+        while wants_more(&proofs, next) && pages < EXCERPT_PAGES {
+            let Some(source) = self.index().source_of_entry(cooperative, next) else { break };
+            pages += usize::from(matches!(source, Source::Page(_)));
+            let mut blocks = self.blocks(&source).await?.to_vec();
+            blocks.sort_unstable_by_key(|block| block.numbers.start);
+            for block in blocks {
+                while wants_more(&proofs, next)
+                    && let Some(proof) = block.prove_entry(cooperative, next)
+                {
+                    next = proof.extract.first + proof.extract.lines.len() as u64;
+                    proofs.push(proof);
+                }
+            }
+        }
+        Ok(proofs)
+    }
+
+    /// The lowest number after which every one of a cooperative's entries is held, up to `latest`.
+    pub fn keeps_entries_after(&self, cooperative: CooperativeId, latest: u64) -> u64 {
+        self.index().entries(cooperative).get(&latest).map_or(latest, |run| run.start - 1)
     }
 
     /// Whether retention could have dropped a decision on this id.

@@ -19,6 +19,7 @@ use tallyport_protocol::{BlockDecisions, RequestId};
 
 use super::{
     block::{Block, Mark},
+    coverage::{self, Coverage},
     filter::{self, Filter},
 };
 use crate::{Disk, StoreError, checksum};
@@ -26,11 +27,11 @@ use crate::{Disk, StoreError, checksum};
 /// Blocks are sealed into pages once this much is waiting.
 pub const PAGE_BYTES: u64 = 256 << 10;
 
-/// More than a page of one block needs for all but that block and its filter's bits.
-const OVERHEAD_BYTES: u64 = 160;
+/// More than a page of one block needs for all but that block, its filter's bits and its coverage.
+const OVERHEAD_BYTES: u64 = 164;
 
-/// More than any header needs: a block takes over 600 bytes of a page, and at most 16 of a header.
-const MAX_HEADER_BYTES: u64 = 8 << 10;
+/// Enough for a header, unless its page has the entries of hundreds of cooperatives.
+const USUAL_HEADER_BYTES: u64 = 8 << 10;
 
 const LENGTH_BYTES: usize = 4;
 
@@ -54,6 +55,8 @@ pub struct Header {
     pub progress: Progress,
     /// The numbers of the page's decisions.
     pub runs: Vec<Range<u64>>,
+    /// The numbers of its entries.
+    pub coverage: Coverage,
     /// The end of its newest block.
     pub end: Mark,
     lowest_id: RequestId,
@@ -77,7 +80,8 @@ pub struct Page {
 /// The most that a block can add to the files.
 pub fn cost_bytes(block: &Block) -> u64 {
     let filter_bytes = block.contents.decisions.len() * filter::BYTES_PER_KEY;
-    block.encoded_bytes() + filter_bytes as u64 + OVERHEAD_BYTES
+    let coverage_bytes = block.contents.entries.extracts.len() * coverage::BYTES_PER_EXTRACT;
+    block.encoded_bytes() + (filter_bytes + coverage_bytes) as u64 + OVERHEAD_BYTES
 }
 
 impl Page {
@@ -93,6 +97,7 @@ impl Page {
         let header = Header {
             progress,
             runs: runs.into_iter().collect(),
+            coverage: Coverage::of(blocks),
             end: newest.end(),
             lowest_id: blocks.iter().map(|block| *block.ids.start()).min().expect(NOT_EMPTY),
             highest_id: blocks.iter().map(|block| *block.ids.end()).max().expect(NOT_EMPTY),
@@ -113,11 +118,14 @@ impl Page {
         file: &str,
         offset: u64,
     ) -> Result<Option<Self>, StoreError> {
-        let bytes = disk.read_at(file, offset..offset + MAX_HEADER_BYTES).await?;
-        let Some((length, rest)) = bytes.split_first_chunk() else { return Ok(None) };
-        let length = u32::from_le_bytes(*length) as usize;
-        Ok(rest.get(..length).and_then(checksum::decode).map(|header: Header| {
-            let bytes = (LENGTH_BYTES + length) as u64 + header.filter_bytes + header.blocks_bytes;
+        let mut bytes = disk.read_at(file, offset..offset + USUAL_HEADER_BYTES).await?;
+        let Some(&length) = bytes.first_chunk() else { return Ok(None) };
+        let end = LENGTH_BYTES + u32::from_le_bytes(length) as usize;
+        if end > bytes.len() {
+            bytes = disk.read_at(file, offset..offset + end as u64).await?;
+        }
+        Ok(bytes.get(LENGTH_BYTES..end).and_then(checksum::decode).map(|header: Header| {
+            let bytes = end as u64 + header.filter_bytes + header.blocks_bytes;
             let (file, extent) = (file.to_owned(), offset..offset + bytes);
             Self { file, extent, header, filter: OnceLock::new(), blocks: Weak::new() }
         }))

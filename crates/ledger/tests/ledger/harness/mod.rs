@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tallyport_ledger::{Draft, Ledger};
+use tallyport_ledger::{Decisions, Draft, Ledger};
 use tallyport_protocol::{
     Account, AccountId, Action, Amount, BalanceProof, BlockDecisions, Certificate, Certified,
     CooperativeId, Decision, DecisionProof, Finality, Inputs, InvalidInputs, Keyring,
@@ -144,10 +144,10 @@ impl World {
     pub fn finalize(&mut self, draft: Draft) {
         let header = draft.header().clone();
         let shard = header.shard;
-        let decisions = self.ledgers[shard.index()].commit(draft).list;
+        let Decisions { list: decisions, entries, .. } = self.ledgers[shard.index()].commit(draft);
         let certificate = self.certify(shard, &header.finalize_vote());
         let finality = Finality { ancestors: vec![], certified: Certified { header, certificate } };
-        self.history[shard.index()].push(BlockDecisions { finality, decisions });
+        self.history[shard.index()].push(BlockDecisions { finality, decisions, entries });
     }
 
     /// Adds a final block if its inputs verify, and audits the network after it.
@@ -265,7 +265,7 @@ impl World {
 
     /// A request with the proof of every shard that has recorded a decision on its id.
     pub fn receipt(&self, request: &Request) -> Receipt {
-        let proof = |BlockDecisions { finality, decisions }: &BlockDecisions| {
+        let proof = |BlockDecisions { finality, decisions, .. }: &BlockDecisions| {
             let position = decisions.iter().position(|decision| decision.key == request.key)?;
             let decision = DecisionProof::new(decisions, &Decision::tree(decisions), position);
             Some(ShardProof { finality: finality.clone(), decision })

@@ -1,0 +1,194 @@
+//! Following a cooperative's entries.
+//!
+//! Proofs and numbers leave a liar only silence and slowness. Two rules deal with both, and neither
+//! needs to tell a liar from a quiet day:
+//!
+//! - Whoever brings news is asked again at once, and holds that question until it has more.
+//! - Every [`TURN`], news or no news, one more replica is asked, each in turn.
+//!
+//! So a liar delays an entry only until a correct replica has its turn, and that one then stays for
+//! as long as it is first.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use tallyport_protocol::{
+    CooperativeId, QUORUM, REPLICAS, ReplicaId, ShardId,
+    wire::{ENTRIES_WAIT, EntriesRequest},
+};
+
+use crate::{Client, Error, Statement, clock::Moment, core::Reading};
+
+/// How often another replica is asked.
+const TURN: Duration = Duration::from_secs(1);
+
+/// The same, until the first answer, which no replica has any reason to hold back.
+const FIRST_TURN: Duration = Duration::from_millis(250);
+
+/// How long an answer is awaited.
+const PATIENCE: Duration = ENTRIES_WAIT.saturating_mul(2);
+
+/// A cooperative's entries from some number on: each certified, in order, and once.
+///
+/// It asks for more only while [`Feed::next`] is awaited, so a slow reader costs no memory.
+pub struct Feed {
+    client: Client,
+    cooperative: CooperativeId,
+    shard: ShardId,
+    cursor: u64,
+    /// The greatest count that has been proved, and the newest block that has proved one.
+    latest: u64,
+    height: u64,
+    has_answered: bool,
+    /// The replica that brought the last statement, until it has been asked again.
+    favourite: Option<ReplicaId>,
+    /// Those whose turn has yet to come in this round, the next one last.
+    round: Vec<ReplicaId>,
+    next_turn: Moment,
+    /// How many more may be asked before then, in place of those that are no help.
+    spare_turns: usize,
+    /// Each with the cursor that it named.
+    questions: FuturesUnordered<BoxFuture<'static, (ReplicaId, u64, Option<Reading>)>>,
+    /// Who no longer has the entry after the cursor, and the oldest cursor that each would serve.
+    gone: BTreeMap<ReplicaId, u64>,
+}
+
+impl Client {
+    /// Follows a cooperative's entries, beginning with number `after + 1`. To resume after a
+    /// restart, pass the number of the last entry that was dealt with.
+    pub fn feed(&self, cooperative: CooperativeId, after: u64) -> Result<Feed, Error> {
+        let shard = self.readable(cooperative)?;
+        Ok(Feed {
+            client: self.clone(),
+            cooperative,
+            shard,
+            cursor: after,
+            latest: 0,
+            height: self.shared.with_core(|core, _| core.heights().get(shard)),
+            has_answered: false,
+            favourite: None,
+            round: Vec::new(),
+            next_turn: Moment::ZERO,
+            spare_turns: 0,
+            questions: FuturesUnordered::new(),
+            gone: BTreeMap::new(),
+        })
+    }
+
+    /// One page of a cooperative's entries, beginning with number `after + 1`, as of a block no
+    /// older than any that this client has seen of its shard. After `u64::MAX` there are none, which
+    /// is the way to learn only the latest number.
+    pub fn statement(
+        &self,
+        cooperative: CooperativeId,
+        after: u64,
+    ) -> impl Future<Output = Result<Statement, Error>> + Send + 'static + use<> {
+        let feed = self.feed(cooperative, after);
+        async move { feed?.next().await }
+    }
+}
+
+impl Feed {
+    /// The number of the last entry that has been returned, or the one that the feed began after.
+    pub fn cursor(&self) -> u64 {
+        self.cursor
+    }
+
+    /// The next entries. The first call returns what there is, even if that is nothing; later calls
+    /// wait until there is something. Dropping the future loses no entry.
+    ///
+    /// It fails with [`Error::Unavailable`] if no newer block is proved within the client's deadline,
+    /// and with [`Error::TooOld`] if the next entry is no longer kept. Neither moves the cursor, and
+    /// it may be called again.
+    pub async fn next(&mut self) -> Result<Statement, Error> {
+        let shared = self.client.shared.clone();
+        let mut progressed = shared.clock.elapsed();
+        if let Some(favourite) = self.favourite.take() {
+            self.ask(favourite);
+        }
+        loop {
+            let now = shared.clock.elapsed();
+            if now - progressed >= self.client.deadline {
+                return Err(Error::Unavailable(self.shard));
+            }
+            self.take_turn(now);
+            let (replica, after, reading) = tokio::select! {
+                biased;
+                Some(answer) = self.questions.next() => answer,
+                () = shared.clock.sleep_until(self.next_turn) => continue,
+            };
+            let height = self.height;
+            match reading {
+                Some(Reading::Proved(statement)) => {
+                    if let Some(statement) = self.news_in(statement) {
+                        self.favourite = Some(replica);
+                        return Ok(statement);
+                    }
+                }
+                Some(Reading::Gone(kept_after)) if after == self.cursor => {
+                    self.note_gone(replica, kept_after)?;
+                }
+                Some(Reading::Gone(_)) | None => {}
+            }
+            if self.height > height {
+                progressed = shared.clock.elapsed();
+            }
+        }
+    }
+
+    /// Asks the next replica, if its time has come or nobody else is being asked.
+    fn take_turn(&mut self, now: Moment) {
+        if self.next_turn <= now {
+            self.next_turn = now + if self.has_answered { TURN } else { FIRST_TURN };
+            self.spare_turns = REPLICAS - 1;
+        } else if self.questions.is_empty() && self.spare_turns > 0 {
+            self.spare_turns -= 1;
+        } else {
+            return;
+        }
+        if self.round.is_empty() {
+            let ranked = self.client.shared.with_core(|core, now| core.ranked(now, self.shard));
+            self.round.extend(ranked.into_iter().rev());
+        }
+        self.round.pop().into_iter().for_each(|replica| self.ask(replica));
+    }
+
+    fn ask(&mut self, replica: ReplicaId) {
+        let (cooperative, after) = (self.cooperative, self.cursor);
+        let request = EntriesRequest { cooperative, after, wait: self.has_answered };
+        let answer =
+            self.client.start(|core, now| core.entries(now, replica, request, now + PATIENCE));
+        self.questions.push(answer.map(move |reading| (replica, after, reading.ok())).boxed());
+    }
+
+    /// What the reader should be given of an answer, if anything. Every question names a cursor that
+    /// the feed has reached, so an answer can overlap what is known but never leave a gap.
+    fn news_in(&mut self, mut statement: Statement) -> Option<Statement> {
+        if !self.has_answered && statement.height < self.height {
+            return None;
+        }
+        self.latest = self.latest.max(statement.latest);
+        self.height = self.height.max(statement.height);
+        statement.entries.retain(|entry| entry.number > self.cursor);
+        match statement.entries.last() {
+            Some(last) => self.cursor = last.number,
+            None if self.has_answered => return None,
+            None => {}
+        }
+        self.has_answered = true;
+        self.gone.clear();
+        Some(Statement { latest: self.latest, height: self.height, ..statement })
+    }
+
+    /// Fails once a quorum has lost the next entry. Of their offers, the middle one lies between
+    /// those of two correct replicas.
+    fn note_gone(&mut self, replica: ReplicaId, kept_after: u64) -> Result<(), Error> {
+        self.gone.insert(replica, kept_after);
+        if self.gone.len() < QUORUM {
+            return Ok(());
+        }
+        let mut offers = Vec::from_iter(std::mem::take(&mut self.gone).into_values());
+        offers.sort_unstable();
+        Err(Error::TooOld { cooperative: self.cooperative, resume_after: offers[QUORUM / 2] })
+    }
+}

@@ -1,0 +1,59 @@
+//! Numbering each cooperative's debits and credits.
+//!
+//! The state has only each cooperative's count. The entries themselves leave with their block's
+//! decisions, and the replica's history keeps them.
+
+use std::collections::BTreeMap;
+
+use tallyport_protocol::{
+    Amount, BlockEntries, CooperativeId, Decision, Extract, Movement, PackedExtract, Posting,
+};
+
+use crate::books::Books;
+
+/// The entries that a block has made so far.
+pub(crate) struct Daybook<'a> {
+    residents: &'a [CooperativeId],
+    /// By the cooperative's slot. Each has the position of its transfer's decision.
+    movements: Vec<Vec<(u32, Movement)>>,
+    references: BTreeMap<u32, String>,
+}
+
+impl<'a> Daybook<'a> {
+    pub fn new(residents: &'a [CooperativeId]) -> Self {
+        let movements = vec![Vec::new(); residents.len()];
+        Self { residents, movements, references: BTreeMap::new() }
+    }
+
+    /// Notes what the transfer whose decision has this position was for.
+    pub fn describe(&mut self, position: u32, reference: &str) {
+        if !reference.is_empty() {
+            self.references.insert(position, reference.to_owned());
+        }
+    }
+
+    /// Notes one of that transfer's legs, and the balance that it left.
+    pub fn enter(&mut self, position: u32, posting: &Posting, balance: Amount) {
+        let &Posting { leg, side, account, amount } = posting;
+        let slot = self.residents.binary_search(&account.cooperative).expect("it was applied here");
+        let movement = Movement { leg, side, member: account.member, amount, balance };
+        self.movements[slot].push((position, movement));
+    }
+
+    /// Numbers and hashes the entries. It is the last thing that a block does to its books.
+    pub fn close(self, books: &mut Books, decisions: &[Decision]) -> BlockEntries {
+        let mut extracts = Vec::new();
+        let accounts = self.residents.iter().zip(&mut books.entry_counts);
+        for ((&cooperative, count), movements) in accounts.zip(&self.movements) {
+            for movements in movements.chunks(Extract::MAX_LINES).map(<[_]>::to_vec) {
+                let first = *count + 1;
+                *count += movements.len() as u64;
+                extracts.push(PackedExtract { cooperative, first, movements });
+            }
+        }
+        let others = (books.working_digest(), books.counts().root());
+        let entries = BlockEntries::new(others, extracts, self.references, decisions);
+        books.extracts = entries.roots.extracts;
+        entries
+    }
+}
