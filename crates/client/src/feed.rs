@@ -47,6 +47,8 @@ pub struct Feed {
     next_turn: Moment,
     /// How many more may be asked before then, in place of those that are no help.
     spare_turns: usize,
+    /// The length of the turns since the shard was last seen to move. It outlives a dropped future.
+    fruitless: Duration,
     /// Each with the cursor that it named.
     questions: FuturesUnordered<BoxFuture<'static, (ReplicaId, u64, Option<Reading>)>>,
     /// Who no longer has the entry after the cursor, and the oldest cursor that each would serve.
@@ -70,6 +72,7 @@ impl Client {
             round: Vec::new(),
             next_turn: Moment::ZERO,
             spare_turns: 0,
+            fruitless: Duration::ZERO,
             questions: FuturesUnordered::new(),
             gone: BTreeMap::new(),
         })
@@ -102,13 +105,13 @@ impl Feed {
     /// it may be called again.
     pub async fn next(&mut self) -> Result<Statement, Error> {
         let shared = self.client.shared.clone();
-        let mut progressed = shared.clock.elapsed();
         if let Some(favourite) = self.favourite.take() {
             self.ask(favourite);
         }
         loop {
             let now = shared.clock.elapsed();
-            if now - progressed >= self.client.deadline {
+            if self.next_turn <= now && self.fruitless >= self.client.deadline {
+                self.fruitless = Duration::ZERO;
                 return Err(Error::Unavailable(self.shard));
             }
             self.take_turn(now);
@@ -117,7 +120,6 @@ impl Feed {
                 Some(answer) = self.questions.next() => answer,
                 () = shared.clock.sleep_until(self.next_turn) => continue,
             };
-            let height = self.height;
             match reading {
                 Some(Reading::Proved(statement)) => {
                     if let Some(statement) = self.news_in(statement) {
@@ -130,16 +132,14 @@ impl Feed {
                 }
                 Some(Reading::Gone(_)) | None => {}
             }
-            if self.height > height {
-                progressed = shared.clock.elapsed();
-            }
         }
     }
 
     /// Asks the next replica, if its time has come or nobody else is being asked.
     fn take_turn(&mut self, now: Moment) {
         if self.next_turn <= now {
-            self.next_turn = now + if self.has_answered { TURN } else { FIRST_TURN };
+            let turn = if self.has_answered { TURN } else { FIRST_TURN };
+            (self.next_turn, self.fruitless) = (now + turn, self.fruitless + turn);
             self.spare_turns = REPLICAS - 1;
         } else if self.questions.is_empty() && self.spare_turns > 0 {
             self.spare_turns -= 1;
@@ -167,9 +167,12 @@ impl Feed {
         if !self.has_answered && statement.height < self.height {
             return None;
         }
+        statement.entries.retain(|entry| entry.number > self.cursor);
+        if statement.height > self.height || !statement.entries.is_empty() {
+            self.fruitless = Duration::ZERO;
+        }
         self.latest = self.latest.max(statement.latest);
         self.height = self.height.max(statement.height);
-        statement.entries.retain(|entry| entry.number > self.cursor);
         match statement.entries.last() {
             Some(last) => self.cursor = last.number,
             None if self.has_answered => return None,

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 
 use crate::{
     balances::{Balance, Opening},
+    entries::Entry,
     faults::{Absence, Flood},
     history::Record,
     lines,
@@ -16,6 +17,7 @@ const TRACE: &str = "trace.jsonl";
 const HISTORY: &str = "history.jsonl";
 const BALANCES: &str = "balances.csv";
 const OPENING: &str = "opening.csv";
+const ENTRIES: &str = "entries.csv";
 const FAULTS: &str = "faults.jsonl";
 const FLOOD: &str = "flood.json";
 
@@ -34,6 +36,8 @@ pub struct Evidence {
     pub flood: Option<Flood>,
     /// `balances.csv`.
     pub balances: Vec<Balance>,
+    /// `entries.csv`, if the cooperatives followed their feeds.
+    pub entries: Option<Vec<Entry>>,
 }
 
 impl Evidence {
@@ -60,6 +64,7 @@ impl Evidence {
             absences: absences.unwrap_or_default(),
             flood: flood.and_then(|mut lines| lines.pop()),
             balances: balances?,
+            entries: optional(ENTRIES).map(|path| Entry::read_all(&path)).transpose()?,
         })
     }
 
@@ -76,7 +81,7 @@ impl Evidence {
 
     /// Writes a run's folder, in place of any earlier run's files.
     pub fn write(&self, folder: &Path) -> Result<()> {
-        for path in [OPENING, FLOOD].map(|name| folder.join(name)) {
+        for path in [OPENING, FLOOD, ENTRIES].map(|name| folder.join(name)) {
             if let Err(error) = fs::remove_file(&path)
                 && error.kind() != io::ErrorKind::NotFound
             {
@@ -89,6 +94,7 @@ impl Evidence {
         if let Some(flood) = self.flood {
             lines::write(&folder.join(FLOOD), |file| lines::write_json(file, &[flood]))?;
         }
+        self.entries.iter().try_for_each(|rows| Entry::write_all(&folder.join(ENTRIES), rows))?;
         lines::write(&folder.join(FAULTS), |file| lines::write_json(file, &self.absences))?;
         let (trace, (history, balances)) = rayon::join(
             || self.trace.write(&folder.join(TRACE)),

@@ -1,8 +1,9 @@
 //! The lab: plays traffic through a real network while its replicas fail, and judges the result.
 //!
 //! A [`workload`] makes a [`trace`]. Playing it leaves a [`history`], a log of [`faults`] and the
-//! final [`balances`]. Together they are the [`evidence`], which [`check`] judges, and
-//! [`service`] says how quickly clients were served, and [`episodes`] how that changed under stress.
+//! final [`balances`], and perhaps the [`entries`] of feeds. Together they are the [`evidence`],
+//! which [`check`] judges, and [`service`] says how quickly clients were served, and [`episodes`]
+//! how that changed under stress.
 //!
 //! None of those modules uses anything of the system under test, not even its types, so a mistake
 //! there cannot be repeated here and cancel out. Only [`run`] does, with its [`liars`]
@@ -10,6 +11,7 @@
 
 pub mod balances;
 pub mod check;
+pub mod entries;
 pub mod episodes;
 pub mod evidence;
 pub mod faults;

@@ -172,6 +172,9 @@ struct RunArgs {
     /// Send no notices, so that every cross-shard commit takes four blocks
     #[arg(long)]
     no_notices: bool,
+    /// Have every cooperative follow its feed, and check what the feeds say
+    #[arg(long)]
+    follow_feeds: bool,
 }
 
 /// Each defaults to that of the network at `--dir`, or else to that of `tallyport dev`.
@@ -207,7 +210,7 @@ impl SizeArgs {
 
 impl RunArgs {
     fn into_plan(self) -> Result<(Plan, Trace)> {
-        let Self { out, workload, faults, seed, pace, keep, clients, .. } = self;
+        let Self { out, workload, faults, seed, pace, keep, clients, follow_feeds, .. } = self;
         let lab = env::current_exe()?;
         let binary = lab.with_file_name("tallyport");
         ensure!(binary.exists(), "{} is missing: `cargo build` makes it", binary.display());
@@ -241,6 +244,7 @@ impl RunArgs {
             seed,
             clients,
             notices,
+            follow_feeds,
         };
         Ok((plan, trace))
     }

@@ -8,8 +8,8 @@ use proptest::{collection::vec, prelude::*, sample::Index};
 use rand::seq::SliceRandom;
 use support::{Driver, complete, poll, rng, stepped_disk};
 use tallyport_protocol::{
-    BlockDecisions, Certified, CooperativeId, Decision, Digest, Finality, Header, Outcome,
-    RequestId, RequestKey, encode,
+    Amount, BlockDecisions, BlockEntries, Certified, CooperativeId, Decision, Digest, Finality,
+    Header, Movement, Outcome, PackedExtract, RequestId, RequestKey, Side, encode,
 };
 use tallyport_store::{History, MAX_PAGES_PER_LOOKUP, MemoryDisk, StoreError};
 
@@ -39,6 +39,24 @@ fn chain(sizes: impl IntoIterator<Item = usize>) -> Vec<BlockDecisions> {
         BlockDecisions { finality, decisions, entries: Default::default() }
     });
     blocks.collect()
+}
+
+/// Blocks of one transfer each, which gives each of `cooperatives` this many entries.
+fn payrolls(blocks: usize, cooperatives: u32, each: u64) -> Vec<BlockDecisions> {
+    let (amount, balance) = (Amount(1), Amount(1));
+    let movement = Movement { leg: 0, side: Side::Credit, member: 0, amount, balance };
+    let mut blocks = chain(vec![1; blocks]);
+    for (earlier, block) in (0..).zip(&mut blocks) {
+        let extracts = (0..cooperatives).map(CooperativeId).map(|cooperative| PackedExtract {
+            cooperative,
+            first: earlier * each + 1,
+            movements: vec![(0, movement); each as usize],
+        });
+        let (roots, references) = Default::default();
+        block.entries = BlockEntries::new(roots, extracts.collect(), references, &block.decisions);
+        block.finality.certified.header.books = block.entries.roots.digest();
+    }
+    blocks
 }
 
 fn decided(blocks: &[BlockDecisions]) -> u64 {
@@ -99,6 +117,24 @@ impl Store {
         let found = self.lookup(ends.iter().map(|decision| decision.key));
         assert!(found.is_empty() || found == ends);
         !found.is_empty()
+    }
+
+    /// How far cooperative 1's entries can be proved without a gap, beginning after this one.
+    fn read_on(&self, mut cursor: u64) -> u64 {
+        loop {
+            let proofs = complete(self.history.extracts(CooperativeId(1), cursor + 1..u64::MAX));
+            let before = cursor;
+            for proof in proofs.unwrap() {
+                proof.check().unwrap();
+                for entry in proof.into_entries().filter(|entry| entry.number > before) {
+                    cursor += 1;
+                    assert_eq!((entry.number, entry.account.cooperative.0), (cursor, 1));
+                }
+            }
+            if cursor == before {
+                return cursor;
+            }
+        }
     }
 
     /// Asks a peer for what is missing, until nothing is.
@@ -248,6 +284,42 @@ fn a_full_disk_stops_the_writer_and_no_sync_resolves() {
     let mut sync = store.history.sync().boxed();
     assert!(matches!(complete(store.driver.0), StoreError::Full { .. }));
     assert_eq!(poll(&mut sync, 10), None);
+}
+
+#[test]
+fn entries_are_read_up_to_a_gap_and_past_it_once_it_is_refilled() {
+    let blocks = payrolls(300, 3, 10);
+    let store = Store::of(&[&blocks[..100], &blocks[200..]].concat(), 7, ROOMY);
+    assert_eq!(
+        [0, 15, 1_000, 2_000].map(|after| store.read_on(after)),
+        [1_000, 1_000, 1_000, 3_000]
+    );
+    assert_eq!(store.history.keeps_entries_after(CooperativeId(1), 3_000), 2_000);
+    let mut store = Store::open(store.disk.crash(), ROOMY);
+    store.refill(&Store::of(&blocks, 50, ROOMY), 300);
+    assert_eq!(store.read_on(0), 3_000);
+    store.sync();
+    assert_eq!(Store::open(store.disk.crash(), ROOMY).read_on(0), 3_000);
+}
+
+#[test]
+fn a_page_with_the_entries_of_very_many_cooperatives_opens_again() {
+    let disk = Store::of(&payrolls(4, 1_000, 1), 2, ROOMY).disk.crash();
+    assert_eq!(Store::open(disk, ROOMY).read_on(0), 4);
+}
+
+#[test]
+fn a_history_full_of_payrolls_never_drops_most_of_its_entries_at_once() {
+    let (mut store, mut latest) = (Store::open(stepped_disk(), TIGHT), 0);
+    for block in payrolls(100, 2, 150).chunks(1) {
+        store.record(block);
+        store.sync();
+        latest += 150;
+        let kept_after = store.history.keeps_entries_after(CooperativeId(1), latest);
+        assert!(store.disk_bytes() <= TIGHT && latest - kept_after >= latest.min(2_000));
+        assert_eq!(store.read_on(kept_after), latest);
+    }
+    assert_eq!(store.read_on(0), 0);
 }
 
 proptest! {

@@ -6,4 +6,5 @@ mod faults;
 mod harness;
 mod lifetime;
 mod quick_start;
+mod statements;
 mod transfers;

@@ -4,6 +4,7 @@
 mod audit;
 mod back_pressure;
 mod decisions;
+mod feeds;
 mod reads;
 mod routing;
 mod shards;

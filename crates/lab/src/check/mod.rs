@@ -10,12 +10,14 @@
 //! | No money is spent twice: no balance is negative at any height | `accounts` |
 //! | A read shows the balance at its height, and no decline is false | `accounts` |
 //! | A read reflects all that its cooperative has seen | `freshness` |
+//! | A feed has every committed leg of its cooperative, once, and no other | `feeds` |
 //! | With quorums, a certified outcome comes within 10 s | `deadline` |
 
 mod accounts;
 mod chronology;
 mod deadline;
 mod fates;
+mod feeds;
 mod freshness;
 mod statement;
 mod totals;
@@ -35,5 +37,8 @@ pub fn check(evidence: &Evidence) -> Verdict {
     freshness::check(&case, &mut verdict);
     let changes = accounts::check(&case, &Chronology::new(&case), &quorums, &mut verdict);
     totals::check(&case, &changes, &evidence.balances, &mut verdict);
+    if let Some(entries) = &evidence.entries {
+        feeds::check(&case, entries, &evidence.balances, &mut verdict);
+    }
     verdict
 }

@@ -35,6 +35,8 @@ pub enum Kind {
     StaleRead,
     /// The reason for a decline or a refusal was never true.
     FalseDecline,
+    /// A feed left out, repeated, misplaced or invented an entry, or broke off.
+    WrongFeed,
     /// No certified outcome came within 10 s, although there were quorums.
     Late,
     /// A replica exited by itself. Only a run can see this.

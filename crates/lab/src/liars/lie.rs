@@ -66,12 +66,18 @@ pub enum Lie {
     FalseReceipts,
     /// Says that it has no room for a request, and passes it on anyway.
     FalseBusy,
-    /// Says that every id is too old to be known.
+    /// Says that every id and every entry is too old to be known.
     FalseTooOld,
     /// Answers a read with the first proof that it had of that account.
     StaleBalances,
     /// Answers a read with more money than there is in the account.
     FalseBalances,
+    /// Leaves entries out of a feed, or denies that there are any.
+    HideEntries,
+    /// Changes, reorders and invents a feed's entries.
+    ForgeEntries,
+    /// Tells a feed that there is nothing new, with a proof that was true once.
+    StallFeeds,
 
     /// Tells a peer that is behind to fetch a snapshot, and serves one with a byte changed.
     FalseSnapshot,
@@ -81,7 +87,7 @@ pub enum Lie {
     InflatedView,
     /// Tells a peer that is behind that there is nothing new.
     NothingNew,
-    /// Serves history with its outcomes reversed.
+    /// Serves history with its outcomes reversed, or its entries changed.
     FalseHistory,
 
     /// Sends random bytes, damaged frames and absurd questions.

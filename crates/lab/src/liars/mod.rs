@@ -8,6 +8,7 @@
 //! so that a test can tell an attack that failed from one that never took place.
 
 mod carrier;
+mod clerk;
 mod leader;
 mod lie;
 mod noise;
@@ -136,6 +137,7 @@ struct Liar {
     leader: leader::Memory,
     voter: voter::Memory,
     teller: teller::Memory,
+    clerk: clerk::Memory,
     tutor: tutor::Memory,
 }
 
@@ -155,6 +157,7 @@ impl Liar {
             leader: leader::Memory::default(),
             voter: voter::Memory::default(),
             teller: teller::Memory::default(),
+            clerk: clerk::Memory::default(),
             tutor: tutor::Memory::default(),
         }
     }

@@ -45,10 +45,8 @@ impl Liar {
                 self.answer(client, &ToClient::Snapshot(tag, chunk));
                 false
             }
-            ToReplica::Entries(..)
-            | ToReplica::Follow(_)
-            | ToReplica::Status(_)
-            | ToReplica::Notify(_) => true,
+            ToReplica::Entries(tag, request) => self.hear_reader(client, tag, request),
+            ToReplica::Follow(_) | ToReplica::Status(_) | ToReplica::Notify(_) => true,
         }
     }
 
@@ -71,6 +69,7 @@ impl Liar {
                 }
             }
             ToClient::Status(_, status) if self.tells(Lie::InflatedView) => status.view |= 1 << 60,
+            ToClient::Entries(_, excerpt) => self.doctor(excerpt),
             ToClient::Snapshot(_, chunk) => self.spoil_chunk(chunk),
             _ => {}
         }

@@ -53,7 +53,12 @@ impl Liar {
                 }
             }
             PeerMessage::History(blocks) if !blocks.is_empty() && self.tells(Lie::FalseHistory) => {
-                blocks.iter_mut().flat_map(|block| &mut block.decisions).for_each(teller::reverse);
+                if self.rng.random() {
+                    blocks.iter_mut().flat_map(|b| &mut b.decisions).for_each(teller::reverse);
+                } else {
+                    let extracts = blocks.iter_mut().flat_map(|block| &mut block.entries.extracts);
+                    extracts.for_each(|extract| extract.movements[0].1.amount.0 += 1);
+                }
             }
             _ => {}
         }

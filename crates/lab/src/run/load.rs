@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, join, try_join_all};
 use tallyport::folder::NetworkFolder;
 use tallyport_client::{Config, Credentials, Heights};
 use tokio::{
@@ -21,7 +21,7 @@ use tokio::{
     sync::{oneshot, watch},
 };
 
-use super::{Plan, clock::RunClock, player::Player};
+use super::{Plan, clock::RunClock, followers::Followers, player::Player};
 use crate::{
     history::Record,
     trace::{Action, Op, Trace},
@@ -40,13 +40,14 @@ pub struct Load {
 }
 
 impl Load {
-    /// Connects the plan's clients, or as many as the trace needs. None will accept a block older
-    /// than `heights`.
+    /// Connects the plan's clients, or as many as the trace needs, and starts any `followers` on
+    /// them. None will accept a block older than `heights`.
     pub async fn prepare(
         folder: &NetworkFolder,
         trace: &Arc<Trace>,
         plan: &Plan,
         heights: &Heights,
+        mut followers: Option<&mut Followers>,
     ) -> Result<Self> {
         let Plan { clients, notices, flood, .. } = *plan;
         let keys = folder.credentials()?;
@@ -58,18 +59,31 @@ impl Load {
         if let Some(flood) = flood {
             set_apart(flood.cooperative, trace, &mut shares);
         }
-        for ops in shares {
+        for (later, ops) in (0..shares.len()).rev().zip(shares) {
             let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
-            let player = {
+            let (player, following) = {
                 let _entered = runtime.enter();
-                let own = credentials_for(trace, &ops, &keys);
-                Player::connect(folder.network(), own, keys.clone(), &config, trace.clone(), ops)?
+                let mut own = credentials_for(trace, &ops, &keys);
+                // The last client also follows for the cooperatives that send nothing.
+                let idle = followers.iter().filter(|_| later == 0).flat_map(|all| all.unhosted());
+                own.cooperatives.extend(idle.map(|id| (id, keys.cooperatives[&id].clone())));
+                let hosted = Vec::from_iter(own.cooperatives.keys().copied());
+                let player = Player::connect(
+                    folder.network(),
+                    own,
+                    keys.clone(),
+                    &config,
+                    trace.clone(),
+                    ops,
+                )?;
+                let following = followers.as_mut().map(|all| all.host(player.client(), hosted));
+                (player, OptionFuture::from(following))
             };
             let ((ready, is_ready), (done, is_done)) = (oneshot::channel(), oneshot::channel());
             let part = take_part(player, ready, start.subscribe(), done);
             thread::Builder::new()
                 .name("client".to_owned())
-                .spawn(move || runtime.block_on(part))?;
+                .spawn(move || runtime.block_on(join(part, following)))?;
             readiness.push(is_ready);
             histories.push(is_done);
         }

@@ -8,6 +8,7 @@
 mod clock;
 mod damage;
 mod flooder;
+pub(crate) mod followers;
 mod footprint;
 mod injector;
 mod load;
@@ -31,6 +32,7 @@ use tokio::{task::spawn_blocking, time::sleep_until};
 use self::{
     clock::RunClock,
     flooder::{Aftermath, Flooder},
+    followers::Followers,
     footprint::Gauge,
     injector::Injector,
     load::Load,
@@ -41,6 +43,7 @@ use self::{
 };
 pub use self::{
     flooder::Toll,
+    followers::Following,
     footprint::{Footprint, Sample, Sizes, Trend},
     meter::Usage,
     report::{FaultCount, Flooding, Recovery, Report},
@@ -50,6 +53,7 @@ pub use self::{
 use crate::{
     balances::{Balance, Opening},
     check::{Kind, Verdict, check},
+    entries::Entry,
     episodes::{Neighbours, Outage, Surge},
     evidence::Evidence,
     faults::{Absence, Faults, Flood, Strike},
@@ -95,6 +99,8 @@ pub struct Plan {
     pub clients: Option<NonZero<usize>>,
     /// Whether they send notices.
     pub notices: bool,
+    /// Whether every cooperative follows its feed.
+    pub follow_feeds: bool,
 }
 
 /// A run whose input was good. Dropping it, or its future, stops every process that it started.
@@ -113,6 +119,7 @@ struct Observed {
     recoveries: Vec<Recovery>,
     lying: Lying,
     balances: Vec<Balance>,
+    feeds: Option<(Vec<Entry>, Following)>,
     verdict: Verdict,
     usage: Usage,
     gauge: Gauge,
@@ -152,7 +159,11 @@ impl Run {
         progress("waiting for the network");
         stage.replicas.wait_ready(READY_TIMEOUT, |_| {}).await?;
         let (opening, heights) = self.opening(&auditor).await?;
-        let load = Load::prepare(stage.folder(), trace, plan, &heights).await?;
+        let mut followers = match plan.follow_feeds {
+            true => Some(Followers::prepare(stage.folder(), heights.clone()).await?),
+            false => None,
+        };
+        let load = Load::prepare(stage.folder(), trace, plan, &heights, followers.as_mut()).await?;
         let flooder = plan.flood.map(|flood| Flooder::new(stage.folder(), *trace.size(), flood));
         let flooder = flooder.transpose()?;
 
@@ -183,6 +194,12 @@ impl Run {
 
         progress("collecting balances");
         let (balances, mut verdict) = self.closing(&auditor, &histories).await;
+        let feeds = match followers {
+            Some(followers) => {
+                Some(followers.finish(survey::tips(&auditor).await, &mut verdict).await?)
+            }
+            None => None,
+        };
         let lying = stage.troupe.review(stage, &auditor, &absences, &mut verdict).await;
         let recoveries = injector.recoveries();
         for Recovery { replica, harm, .. } in
@@ -199,6 +216,7 @@ impl Run {
             recoveries,
             lying,
             balances,
+            feeds,
             verdict,
             usage,
             gauge,
@@ -254,7 +272,8 @@ fn judge(plan: &Plan, trace: Trace, strikes: usize, observed: Observed) -> Resul
         },
         || plan.surges.then(|| Surge::measure(&trace, &history, &middle_half(plan.duration_us))),
     );
-    let mut evidence = Evidence { trace, opening, history, absences, flood: plan.flood, balances };
+    let ((entries, feeds), flood) = (observed.feeds.unzip(), plan.flood);
+    let mut evidence = Evidence { trace, opening, history, absences, flood, balances, entries };
     let mut flooding = None;
     if let Some((flood, Aftermath { toll, decided })) = plan.flood.zip(observed.aftermath) {
         let neighbours = Neighbours::measure(&evidence.trace, &evidence.history, &flood);
@@ -277,6 +296,7 @@ fn judge(plan: &Plan, trace: Trace, strikes: usize, observed: Observed) -> Resul
         faults: plan.faults.map(|name| {
             FaultCount::new(name, strikes, &evidence.absences, observed.recoveries, observed.lying)
         }),
+        feeds,
         verdict,
         replica_cpu_us_per_transfer: per_transfer_us(usage.replica_cpu_s),
         client_cpu_us_per_transfer: per_transfer_us(usage.client_cpu_s),

@@ -63,6 +63,10 @@ impl Player {
         })
     }
 
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
     /// Returns when every replica that is up has answered once.
     pub async fn warm_up(&self) {
         self.client.warm_up();

@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, fmt};
 use serde::Serialize;
 use tallyport_protocol::{ReplicaId, Timing};
 
-use super::{flooder::Toll, footprint::Footprint, meter::Usage, troupe::Lying};
+use super::{
+    flooder::Toll, followers::Following, footprint::Footprint, meter::Usage, troupe::Lying,
+};
 use crate::{
     check::Verdict,
     episodes::{Neighbours, Outage, Surge},
@@ -34,6 +36,8 @@ pub struct Report {
     pub clients: usize,
     /// The faults, if any were asked for.
     pub faults: Option<FaultCount>,
+    /// How the feeds kept up, if they were followed.
+    pub feeds: Option<Following>,
     /// What the checker found, and the run itself.
     #[serde(flatten)]
     pub verdict: Verdict,
@@ -192,6 +196,7 @@ impl fmt::Display for Report {
         if service.seconds >= LONG_RUN_S {
             write!(f, "{}", self.footprint)?;
         }
+        self.feeds.iter().try_for_each(|feeds| write!(f, "{feeds}"))?;
         let count = |outcome| service.outcomes[&outcome];
         write!(f, "transfers   {}: {} committed", service.transfers, count(Outcome::Committed))?;
         for (reason, count) in service.reasons.iter().filter(|(_, count)| **count > 0) {

@@ -15,8 +15,8 @@ use tallyport_ledger::{
     audit::{self, Position},
 };
 use tallyport_protocol::{
-    Block, Decision, Digest, Header, Message, Network, Nonce, Outcome, QUORUM, Reason, ReplicaId,
-    RequestKey, ShardId, Verified,
+    Block, CooperativeId, Decision, Digest, Header, Message, Network, Nonce, Outcome, QUORUM,
+    Reason, ReplicaId, RequestKey, ShardId, Verified,
 };
 
 use super::{
@@ -221,6 +221,14 @@ impl Chains {
 
     pub fn outcome(&self, key: RequestKey) -> Option<Outcome> {
         self.decisions.get(&key).map(|decision| decision.outcome)
+    }
+
+    pub fn decision(&self, key: RequestKey) -> Option<Decision> {
+        self.decisions.get(&key).copied()
+    }
+
+    pub fn entry_count(&self, cooperative: CooperativeId) -> u64 {
+        self.shards.iter().filter_map(|chain| chain.ledger.entry_count(cooperative)).sum()
     }
 
     pub fn decided(&self, shard: ShardId) -> &BTreeSet<RequestKey> {

@@ -10,12 +10,13 @@ use std::{
 
 use rand::RngExt;
 use tallyport_client::{Client, Config, Credentials, Decided, Error, Heights};
-use tallyport_protocol::{CooperativeId, Request, RequestId, SignedRequest, Tagger, Tags};
+use tallyport_protocol::{Action, CooperativeId, Request, RequestId, SignedRequest, Tagger, Tags};
 
 use super::{
     PROMISE,
     findings::RarePath,
     hosts::Host,
+    readers::reference,
     scenario::Scenario,
     wire::Identity,
     world::{Process, World},
@@ -47,7 +48,7 @@ pub fn connect(
 
 pub struct Cooperative<'a> {
     world: &'a World,
-    id: CooperativeId,
+    pub id: CooperativeId,
     host: Host,
     client: RefCell<Option<(Client, Process)>>,
     /// What its dead clients had seen.
@@ -55,7 +56,7 @@ pub struct Cooperative<'a> {
     /// How many faults keep it without a client.
     outages: Cell<u32>,
     /// When its present client started.
-    started: Cell<Duration>,
+    pub started: Cell<Duration>,
     /// Under the first operation that sends each.
     signed: RefCell<BTreeMap<Op, SignedRequest>>,
 }
@@ -180,7 +181,11 @@ impl<'a> Cooperative<'a> {
     fn sign(&self, transfer: &Transfer) -> SignedRequest {
         let World { scenario, time, .. } = self.world;
         let id = RequestId::new(time.date_ms(self.host), &mut self.world.rng());
-        let request = Request::new(self.id, id, scenario.lifetime_ms, action(transfer));
+        let mut action = action(transfer);
+        if let Action::Transfer(transfer) = &mut action {
+            transfer.reference = reference(id);
+        }
+        let request = Request::new(self.id, id, scenario.lifetime_ms, action);
         let key_of = |payer: CooperativeId| scenario.keys.cooperatives.get(payer.0 as usize);
         let signed = request.sign(&scenario.network, key_of).expect("every key is at hand");
         let tags = self.world.rng().random_ratio(3, 4).then(|| self.tags(&signed.request));
@@ -198,7 +203,7 @@ impl<'a> Cooperative<'a> {
         self.client.borrow().as_ref().map(|(client, _)| client.clone())
     }
 
-    async fn next_client(&self) -> Client {
+    pub async fn next_client(&self) -> Client {
         loop {
             match self.present_client() {
                 Some(client) => return client,

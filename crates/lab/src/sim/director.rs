@@ -1,10 +1,10 @@
 //! One run, from start to verdict.
 
-use std::{cell::RefCell, collections::BTreeSet, time::Duration};
+use std::{cell::RefCell, collections::BTreeSet, pin::pin, time::Duration};
 
 use futures::{
     StreamExt,
-    future::{join, join_all},
+    future::{join, join_all, pending, select},
     stream::FuturesUnordered,
 };
 use rand::{RngExt, seq::IteratorRandom};
@@ -15,6 +15,7 @@ use super::{
     findings::RarePath,
     hosts::{Host, Hosts},
     inquest,
+    readers::Reader,
     replicas::Replica,
     storm::{Episode, Fault},
     world::World,
@@ -43,6 +44,8 @@ pub struct Director<'a> {
     world: &'a World,
     replicas: Vec<Replica<'a>>,
     cooperatives: Vec<Cooperative<'a>>,
+    /// One for each cooperative.
+    readers: Vec<Reader>,
     trace: RefCell<Trace>,
     outstanding: RefCell<BTreeSet<Op>>,
     history: RefCell<Vec<Record>>,
@@ -58,6 +61,7 @@ impl<'a> Director<'a> {
         Self {
             world,
             replicas: (0..scenario.machines.len()).map(|host| Replica::new(world, host)).collect(),
+            readers: cooperatives.clone().map(|_| Reader::default()).collect(),
             cooperatives: cooperatives.map(|number| Cooperative::new(world, number)).collect(),
             trace: RefCell::new(scenario.trace.clone()),
             outstanding: RefCell::default(),
@@ -71,9 +75,15 @@ impl<'a> Director<'a> {
             together(episodes.iter().map(|episode| self.stage(episode))).await;
             self.recall_vanished(episodes).await;
         };
-        join(self.play(ops), storm).await;
-        self.play(self.add_last_retries()).await;
-        self.await_quiet().await;
+        let traffic = async {
+            join(self.play(ops), storm).await;
+            self.play(self.add_last_retries()).await;
+            self.await_quiet().await;
+            self.await_feeds().await;
+        };
+        let readers = self.readers.iter().zip(&self.cooperatives);
+        let feeds = together(readers.map(|(reader, whose)| reader.follow(self.world, whose)));
+        select(pin!(traffic), pin!(join(feeds, pending::<()>()))).await;
 
         inquest::roll_call(self.world).await;
         self.check_disks().await;
@@ -175,6 +185,14 @@ impl<'a> Director<'a> {
         junk.shut_during(self.expect(deadline, || stuck(watch.lock().chains.is_quiet()))).await;
     }
 
+    async fn await_feeds(&self) {
+        for (reader, Cooperative { id, .. }) in self.readers.iter().zip(&self.cooperatives) {
+            let latest = self.world.watch.lock().chains.entry_count(*id);
+            let stuck = |at| format!("cooperative {id}'s feed is at entry {at} of {latest}");
+            self.expect(|| Some(reader.cursor.get()).filter(|&at| at != latest).map(stuck)).await;
+        }
+    }
+
     /// A slow disk may put off a snapshot, and with it the pruning, but not for good.
     async fn check_disks(&self) {
         let machines = self.world.scenario.machines.iter().zip(&self.replicas);
@@ -201,6 +219,8 @@ impl<'a> Director<'a> {
         let until_us = Some(scenario.calm.as_micros() as u64);
         let out = |shard, index| Absence { shard, index, harm: Harm::Pause, from_us: 0, until_us };
         let shards = 0..scenario.size.shards;
+        let is_whole = self.readers.iter().all(|reader| !reader.has_skipped.get());
+        let entries = self.readers.iter().flat_map(|reader| reader.entries.take());
         let verdict = check(&Evidence {
             flood: None,
             trace: self.trace.into_inner(),
@@ -208,6 +228,7 @@ impl<'a> Director<'a> {
             history: self.history.into_inner(),
             absences: shards.flat_map(|s| (0..REPLICAS).map(move |index| out(s, index))).collect(),
             balances,
+            entries: is_whole.then(|| entries.collect()),
         });
         // The cooperatives have kept the deadline themselves: they know when they had no client.
         for found in verdict.violation_examples.iter().filter(|found| found.kind != Kind::Late) {

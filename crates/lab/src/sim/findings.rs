@@ -30,6 +30,8 @@ pub enum RarePath {
     ForgottenId,
     /// A client was told that an id is older than the history kept.
     TooOld,
+    /// A feed was told that its next entry is no longer kept.
+    EntriesTooOld,
     /// A replica had no room for a request.
     Busy,
     /// A block became final only through a descendant.

@@ -1,13 +1,17 @@
 //! What the auditor asks once the network has healed.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use tallyport_client::Credentials;
 use tallyport_ledger::audit;
 use tallyport_net::{Event, Events, Links, Peer, Rights};
 use tallyport_protocol::{
-    ReplicaId, RequestKey, decode, encode,
-    wire::{ToClient, ToReplica},
+    CooperativeId, ExtractProof, ReplicaId, RequestKey, decode, encode,
+    wire::{EntriesRequest, ToClient, ToReplica},
 };
 
 use super::{
@@ -52,6 +56,8 @@ struct Debt {
     height: Option<u64>,
     /// It must prove a decision on each of these, or be right to call it too old.
     keys: BTreeSet<RequestKey>,
+    /// The same for each cooperative's entries with these numbers.
+    entries: BTreeMap<CooperativeId, Range<u64>>,
     may_drop: bool,
 }
 
@@ -61,7 +67,9 @@ pub async fn roll_call(world: &World) {
     let debt = |&Machine { id, .. }| {
         let chains = &watch.lock().chains;
         let (height, keys) = (Some(chains.tip(id.shard).height), chains.decided(id.shard).clone());
-        Debt { id, height, keys, may_drop: scenario.has_short_history() }
+        let residents = scenario.network.residents(id.shard).iter();
+        let entries = residents.map(|&whose| (whose, 1..chains.entry_count(whose) + 1)).collect();
+        Debt { id, height, keys, entries, may_drop: scenario.has_short_history() }
     };
     let is_due = |machine: &&Machine| machine.role.must_recover();
     let mut debts = Vec::from_iter(scenario.machines.iter().filter(is_due).map(debt));
@@ -73,10 +81,10 @@ pub async fn roll_call(world: &World) {
         debts.iter().for_each(|debt| debt.ask(&socket));
         time.by(time.now() + ROUND, collect(&mut debts, &mut events)).await;
     }
-    for Debt { id, height, keys, .. } in debts {
+    for Debt { id, height, keys, entries, .. } in debts {
         findings.violation(match height {
             Some(height) => format!("{id} is not voting at height {height}"),
-            None => format!("{id} lacks {} decisions in its history", keys.len()),
+            None => format!("{id} lacks {} decisions, and entries {entries:?}", keys.len()),
         });
     }
     wire.unplug(scenario.auditor_host());
@@ -97,7 +105,11 @@ async fn collect(debts: &mut Vec<Debt>, events: &mut Events) {
 impl Debt {
     fn ask(&self, socket: &Socket) {
         let lookup = ToReplica::Lookup(self.keys.iter().copied().collect());
-        for question in [ToReplica::Status(0), lookup] {
+        let entries = self.entries.iter().map(|(&cooperative, numbers)| {
+            let request = EntriesRequest { cooperative, after: numbers.start - 1, wait: false };
+            ToReplica::Entries(cooperative.0.into(), request)
+        });
+        for question in [ToReplica::Status(0), lookup].into_iter().chain(entries) {
             socket.send(Peer::Replica(self.id), encode(&question).into());
         }
     }
@@ -114,8 +126,20 @@ impl Debt {
                 proved.for_each(|proof| _ = self.keys.remove(&proof.decision.key));
             }
             ToClient::TooOld(keys) if self.may_drop => self.keys.retain(|key| !keys.contains(key)),
+            ToClient::Entries(_, excerpt) => {
+                let proved = excerpt.extracts.iter().filter(|proof| proof.check().is_ok());
+                for entry in proved.cloned().flat_map(ExtractProof::into_entries) {
+                    let owed = self.entries.get_mut(&entry.account.cooperative);
+                    owed.filter(|owed| owed.start == entry.number).and_then(Iterator::next);
+                }
+            }
+            ToClient::EntriesGone(tag, kept_after) if self.may_drop => {
+                let owed = self.entries.entry(CooperativeId(*tag as u32));
+                owed.and_modify(|owed| owed.start = owed.start.max(kept_after + 1));
+            }
             _ => {}
         }
-        self.height.is_none() && self.keys.is_empty()
+        self.entries.retain(|_, owed| !owed.is_empty());
+        self.height.is_none() && self.keys.is_empty() && self.entries.is_empty()
     }
 }

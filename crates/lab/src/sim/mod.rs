@@ -10,9 +10,11 @@
 //! | Always | No correct replica contradicts a vote, or sends one that is not durable | `watch` |
 //! | Always | One block per height and one outcome per id; the money adds up | `chains` |
 //! | Always | Every receipt verifies, and tells what the shards did | `clients` |
+//! | Always | A feed gives the next entry, of a transfer that committed | `readers` |
 //! | Always | Nothing panics, and only a broken disk stops a replica | `world`, `replicas` |
 //! | Healed | Every request is certified within 10 s | `clients` |
 //! | Healed | Every hold ends, even without its client; streams empty; disks are within limits | `director` |
+//! | Healed | Every feed reaches its latest entry within 10 s | `director` |
 //! | Healed | Every correct replica votes, and has its shard's history | `inquest` |
 //! | At the end | All that clients saw passes the [history checker](crate::check) | `director` |
 
@@ -23,6 +25,7 @@ mod findings;
 mod hosts;
 mod inquest;
 mod junk;
+mod readers;
 mod replicas;
 mod scenario;
 mod storm;

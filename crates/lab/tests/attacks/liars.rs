@@ -148,6 +148,19 @@ async fn attack_19_receipts_and_balances_are_falsified() {
 }
 
 #[tokio::test]
+async fn attack_19_entries_are_hidden_and_forged_and_feeds_stalled() {
+    let lies = [Lie::HideEntries, Lie::ForgeEntries, Lie::StallFeeds, Lie::FalseTooOld];
+    let liars = Some([liar(&lies[..3]), liar(&lies[3..])]);
+    let arena = Arena::new(Setup { liars, ..Setup::default() }).await;
+    until("every lie was told", async || {
+        let (report, _) = arena.checked_load("--seconds 6 --follow-feeds").await;
+        assert!(report["feeds"]["entries"].as_u64() > Some(0), "{report}");
+        arena.has_told(&lies)
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn attack_20_a_wiped_replica_returns_with_the_truth_whatever_liars_serve_it() {
     let first = [Lie::FalseSnapshot, Lie::NothingNew, Lie::FalseHistory];
     let second = [Lie::EndlessSnapshot, Lie::InflatedView, Lie::FalseHistory];

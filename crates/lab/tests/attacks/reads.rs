@@ -2,8 +2,8 @@
 
 use tallyport_net::{Event, Links, Peer, tcp};
 use tallyport_protocol::{
-    AccountId, decode, encode,
-    wire::{ToClient, ToReplica},
+    AccountId, CooperativeId, decode, encode,
+    wire::{EntriesRequest, ToClient, ToReplica},
 };
 use tokio::time::timeout;
 
@@ -31,4 +31,21 @@ async fn a_replica_serves_no_balance_older_than_was_asked_for() {
     })
     .await;
     assert_eq!(read(u64::MAX).await, None);
+}
+
+#[tokio::test]
+async fn a_replica_shows_a_cooperative_no_entries_but_its_own() {
+    let arena = Arena::new(Setup::default()).await;
+    let [own, neighbour] = [0, 2].map(CooperativeId);
+    let credentials = arena.folder().credentials_of([own]).unwrap();
+    let (links, mut events) = tcp::client(arena.folder().network().clone(), &credentials);
+    let mut is_shown = async |cooperative| {
+        let question = ToReplica::Entries(0, EntriesRequest { cooperative, after: 0, wait: false });
+        links.send(Peer::Replica(HOME.replica(0)), encode(&question).into());
+        let event = timeout(PATIENCE, events.recv()).await.unwrap();
+        let Some(Event::Frame(_, frame)) = event else { panic!("{event:?}") };
+        decode::<ToClient>(&frame).unwrap() != ToClient::Unavailable(0)
+    };
+    until("it was shown its own", async || is_shown(own).await).await;
+    assert!(!is_shown(neighbour).await);
 }

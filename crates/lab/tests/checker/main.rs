@@ -1,5 +1,6 @@
 //! The checker passes what a correct network can do, and catches each way of breaking a promise.
 
+mod feeds;
 mod story;
 
 use story::{SECOND_US, Story};

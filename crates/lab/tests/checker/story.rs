@@ -32,6 +32,7 @@ impl Story {
             absences: Vec::new(),
             flood: None,
             balances: balances.collect(),
+            entries: None,
         };
         Self { evidence, now_us: 0 }
     }

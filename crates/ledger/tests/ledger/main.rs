@@ -5,6 +5,7 @@ mod attacks;
 mod audit;
 mod drafts;
 mod early_votes;
+mod entries;
 mod fuzz;
 mod harness;
 mod ids;

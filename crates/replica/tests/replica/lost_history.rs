@@ -18,7 +18,8 @@ const HOUR_MS: u64 = 3_600_000;
 fn committed_elsewhere(key: RequestKey) -> Inputs {
     let (ticket, account) = (Ticket(1), AccountId::new(0, 0));
     let postings = vec![Posting { leg: 1, side: Side::Credit, account, amount: Amount(1) }].into();
-    let prepare = Message::Prepare { ticket, key, request: Digest::ZERO, shards: 2, postings };
+    let (request, reference) = (Digest::ZERO, String::new());
+    let prepare = Message::Prepare { ticket, key, request, shards: 2, postings, reference };
     let batches =
         vec![Arc::new(Batch { messages: vec![prepare, Message::Commit(ticket)], paid: 1 })];
     let delivery = Delivery { source: ShardId(1), first: 0, batches, acknowledged: 0, sent: 1 };

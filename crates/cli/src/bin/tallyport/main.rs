@@ -15,6 +15,7 @@ mod outcome;
 mod replica;
 mod request;
 mod session;
+mod statement;
 mod status;
 mod verify;
 
@@ -54,6 +55,8 @@ enum Command {
     Transfer(request::TransferArgs),
     /// Show an account's proved balance
     Balance(balance::Args),
+    /// List a cooperative's or an account's debits and credits, proved to have no gap
+    Statement(statement::Args),
     /// Open, freeze, unfreeze or close an account
     Account(request::AccountArgs),
     /// Ask for the outcome of an earlier request, without sending it
@@ -90,6 +93,7 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Status(args) => block_on(status::run(args)),
         Command::Transfer(args) => block_on(request::transfer(args)),
         Command::Balance(args) => block_on(balance::run(args)),
+        Command::Statement(args) => block_on(statement::run(args)),
         Command::Account(args) => block_on(request::account(args)),
         Command::Lookup(args) => block_on(lookup::run(args)),
         Command::Retry(args) => block_on(request::retry(args)),

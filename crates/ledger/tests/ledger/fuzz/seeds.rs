@@ -4,8 +4,8 @@ use std::io;
 
 use borsh::BorshSerialize;
 use tallyport_protocol::{
-    AccountId, Block, Inputs, Notice, Receipt, ShardId, encode,
-    wire::{Chunk, ChunkRequest, Status, ToClient, ToReplica},
+    AccountId, Block, CooperativeId, Inputs, Notice, Receipt, ShardId, encode,
+    wire::{Chunk, ChunkRequest, EntriesRequest, Excerpt, Status, ToClient, ToReplica},
 };
 
 use super::targets::{self, Target, VICTIM, WORLD};
@@ -64,6 +64,10 @@ fn questions() -> Vec<Fields> {
         ToReplica::Notify(notices()),
         ToReplica::Follow(true),
         ToReplica::Read { tag: 1, account: AccountId::new(0, 0), min_height: 2 },
+        ToReplica::Entries(
+            1,
+            EntriesRequest { cooperative: CooperativeId(0), after: 2, wait: true },
+        ),
         ToReplica::Status(1),
         ToReplica::Snapshot(1, ChunkRequest::Start { min_height: 2 }),
         ToReplica::Snapshot(1, ChunkRequest::Continue { height: 2, offset: 3 }),
@@ -75,7 +79,13 @@ fn answers() -> Vec<Fields> {
     let (tip, key) = (WORLD.tip(VICTIM), WORLD.named["paid"].request.key);
     let proof = receipt("paid").proofs.remove(0);
     let chunk = Chunk { certified: tip.clone(), total_bytes: 9, offset: 6, bytes: vec![1, 2, 3] };
+    let extracts = Vec::from_iter(WORLD.extract(CooperativeId(0), 1));
     let answers = [
+        ToClient::Entries(
+            1,
+            Excerpt { latest: WORLD.entry_count(CooperativeId(0)), extracts }.into(),
+        ),
+        ToClient::EntriesGone(1, 2),
         ToClient::Decisions { finality: proof.finality, proofs: vec![proof.decision] },
         ToClient::Balance(1, WORLD.balance_proof(AccountId::new(0, 0)).into()),
         ToClient::Balance(1, WORLD.balance_proof(AccountId::new(4, 63)).into()),

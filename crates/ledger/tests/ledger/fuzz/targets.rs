@@ -8,9 +8,10 @@ use std::sync::{Arc, LazyLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    AccountId, Amount, BalanceProof, Block, BlockDecisions, Certified, Decision, DecisionProof,
-    Finality, Manifest, Network, Notice, OpeningBalances, Receipt, ReplicaId, Request, RequestId,
-    SecretKey, ShardId, SignatureBatch, SignedRequest, Slice, SliceProof, decode, encode,
+    AccountId, Amount, BalanceProof, Block, BlockDecisions, Certified, CooperativeId, CountProof,
+    Decision, DecisionProof, ExtractProof, Finality, Manifest, Network, Notice, OpeningBalances,
+    Receipt, ReplicaId, Request, RequestId, SecretKey, ShardId, SignatureBatch, SignedRequest,
+    Slice, SliceProof, decode, encode,
     wire::{ToClient, ToReplica},
 };
 
@@ -88,6 +89,21 @@ fn is_a_balance(proof: &BalanceProof) -> bool {
     verifies
 }
 
+fn is_a_count(proof: &CountProof) -> bool {
+    let whose = CooperativeId(0);
+    let verifies = proof.check(&WORLD.network, whose).is_ok() && is_certified(&proof.certified);
+    let is_latest = proof.certified == *WORLD.tip(VICTIM);
+    assert!(!verifies || !is_latest || *proof == WORLD.entry_count(whose), "forged count");
+    verifies
+}
+
+fn is_an_extract(proof: &ExtractProof) -> bool {
+    let verifies = proof.check().is_ok() && is_certified(&proof.finality.certified);
+    let genuine = || WORLD.extract(proof.extract.cooperative, proof.extract.first);
+    assert!(!verifies || genuine().is_some_and(|g| g.extract == proof.extract), "forged entry");
+    verifies
+}
+
 /// What a client sends.
 pub fn to_replica(bytes: &[u8]) -> bool {
     match canonical(bytes) {
@@ -103,6 +119,9 @@ pub fn to_client(bytes: &[u8]) -> bool {
             proofs.iter().all(|proof| is_decided(&finality, proof))
         }
         Some(ToClient::Balance(_, proof)) => is_a_balance(&proof),
+        Some(ToClient::Entries(_, excerpt)) => {
+            is_a_count(&excerpt.latest) && excerpt.extracts.iter().all(is_an_extract)
+        }
         Some(ToClient::Status(_, status)) => status.tip.iter().all(is_certified),
         Some(ToClient::Snapshot(_, chunk)) => is_certified(&chunk.certified),
         other => other.is_some(),

@@ -6,7 +6,7 @@ use tallyport_ledger::{
     Ledger,
     audit::{Totals, reconcile},
 };
-use tallyport_protocol::{AccountId, Digest, Outcome, Request};
+use tallyport_protocol::{AccountId, Digest, Entry, Leg, Outcome, Request, Side};
 
 use super::{World, rng};
 
@@ -18,7 +18,8 @@ impl World {
     }
 
     /// Lets the streams drain, and checks that every hold has ended, that every id has one outcome
-    /// on every shard, and that exactly the committed transfers have moved money.
+    /// on every shard, and that exactly the committed transfers have moved money and
+    /// made entries.
     pub fn aftermath(&mut self) {
         self.settle(&Vec::from_iter(self.network.shards()));
         let totals = self.audit();
@@ -28,7 +29,9 @@ impl World {
             self.ledgers.iter().all(|l| l.settled().voted().count() == 0),
             "a vote still binds"
         );
-        self.check_balances(&self.committed());
+        let committed = self.committed();
+        self.check_balances(&committed);
+        self.check_entries(&committed);
     }
 
     /// Verifies the receipt of every decision, and returns the requests that committed.
@@ -63,6 +66,32 @@ impl World {
         }
         expected.retain(|_, balance| *balance != 0);
         assert_eq!(balances(&self.ledgers), expected, "balances are not what the receipts say");
+    }
+
+    fn check_entries(&self, committed: &[&Request]) {
+        let mut owed = BTreeMap::new();
+        for request in committed {
+            let (digest, Some(transfer)) = (self.digest(request), request.transfer()) else {
+                continue;
+            };
+            for (number, leg) in (0_u16..).zip(transfer.legs()) {
+                let side = if transfer.debits.contains(leg) { Side::Debit } else { Side::Credit };
+                owed.insert(
+                    (request.key, number),
+                    (digest, *leg, side, transfer.reference.clone()),
+                );
+            }
+        }
+        let cooperatives = self.network.shards().flat_map(|shard| self.network.residents(shard));
+        let mut latest = BTreeMap::new();
+        for entry in cooperatives.flat_map(|&cooperative| self.entries(cooperative)) {
+            let Entry { key, leg, request, account, amount, side, reference, balance, .. } = entry;
+            let told = (request, Leg { account, amount }, side, reference);
+            assert_eq!(owed.remove(&(key, leg)), Some(told), "an entry is not a committed leg");
+            latest.insert(account, balance);
+        }
+        assert!(owed.is_empty(), "a committed leg has no entry");
+        assert!(latest.into_iter().all(|(id, balance)| self.account(id).balance == balance));
     }
 
     fn digest(&self, request: &Request) -> Digest {

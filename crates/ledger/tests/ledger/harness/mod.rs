@@ -5,6 +5,7 @@
 //! shard `c mod 3`, and its members 0 to 9 have 100 each.
 
 mod aftermath;
+mod feeds;
 mod script;
 
 use std::{collections::BTreeMap, sync::Arc};

@@ -1,0 +1,190 @@
+//! Feeds and statements.
+
+use std::time::Duration;
+
+use tallyport_client::{Config, Error, Feed, Heights};
+use tallyport_protocol::{
+    CooperativeId, CountProof, ExtractProof, Finality, Inputs, QUORUM, ReplicaId, Verified,
+    wire::{EntriesRequest, Excerpt, Tag, ToClient, ToReplica},
+};
+use tokio::time::{Instant, timeout};
+
+use crate::stage::{HOME, Stage};
+
+const OWN: CooperativeId = CooperativeId(0);
+
+/// It is on the same shard.
+const NEIGHBOUR: CooperativeId = CooperativeId(3);
+
+const BLOCKS: u64 = 40;
+
+/// What [`HOME`] can prove after [`BLOCKS`] blocks. The block of height `n` gives both [`OWN`] and
+/// [`NEIGHBOUR`] their entry number `n`.
+#[derive(Clone)]
+struct Books(Vec<(CountProof, [ExtractProof; 2])>);
+
+impl Books {
+    fn new(stage: &Stage) -> Self {
+        let mut ledger = stage.shards.ledger(HOME, 0);
+        let blocks = (1..=BLOCKS).map(|height| {
+            let inputs = Inputs { requests: vec![stage.transfer(&[3])], ..Inputs::default() };
+            let time_ms = inputs.requests[0].request.key.id.time_ms();
+            let verified = Verified::vouched_by_quorum(&inputs);
+            let made = ledger.commit(ledger.settled().execute(height, time_ms, verified));
+            let certified = stage.shards.certify(ledger.header().clone());
+            let count = ledger.prove_entry_count(OWN, &certified.certificate).unwrap();
+            let finality = Finality { ancestors: Vec::new(), certified };
+            let prove = |whose| made.entries.prove((whose, height), &made.list, &finality).unwrap();
+            (count, [OWN, NEIGHBOUR].map(prove))
+        });
+        Self(blocks.collect())
+    }
+
+    /// What a correct replica at `height` says, if it sends at most `most` extracts.
+    fn excerpt(&self, height: u64, after: u64, most: usize) -> Excerpt {
+        let blocks = &self.0[..height as usize];
+        let extracts = blocks.iter().skip(after as usize).take(most).map(|b| b.1[0].clone());
+        Excerpt { latest: blocks.last().unwrap().0.clone(), extracts: extracts.collect() }
+    }
+
+    /// The same at the last height, where it holds a question that may wait.
+    fn answer(&self, tag: Tag, EntriesRequest { after, wait, .. }: EntriesRequest) -> Answer {
+        (after < BLOCKS || !wait).then(|| entries(tag, self.excerpt(BLOCKS, after, 7)))
+    }
+}
+
+type Answer = Option<ToClient>;
+
+fn entries(tag: Tag, excerpt: Excerpt) -> ToClient {
+    ToClient::Entries(tag, Box::new(excerpt))
+}
+
+/// The first `count` replicas to be asked answer with `first`, and the rest correctly.
+fn serve(
+    stage: &Stage,
+    count: usize,
+    first: impl Fn(&Books, Tag, EntriesRequest) -> Answer + Send + 'static,
+) {
+    let (books, mut asked) = (Books::new(stage), Vec::<ReplicaId>::new());
+    stage.script(move |replica, message| {
+        let &ToReplica::Entries(tag, request) = message else { return None };
+        if asked.len() < count && !asked.contains(&replica) {
+            asked.push(replica);
+        }
+        let is_first = asked.contains(&replica);
+        if is_first { first(&books, tag, request) } else { books.answer(tag, request) }
+    });
+}
+
+/// Reads on to the last entry, and checks that each is the next, and the cooperative's own.
+async fn read_all(feed: &mut Feed) {
+    let mut cursor = feed.cursor();
+    while cursor < BLOCKS {
+        for entry in feed.next().await.unwrap().entries {
+            cursor += 1;
+            let told = (entry.number, entry.account.cooperative, entry.height, entry.amount.0);
+            assert_eq!(told, (cursor, OWN, cursor, 1));
+        }
+        assert_eq!(feed.cursor(), cursor);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_resumes_after_its_cursor_and_then_waits() {
+    let stage = Stage::new();
+    serve(&stage, 0, Books::answer);
+    let mut feed = stage.client.feed(OWN, 12).unwrap();
+    read_all(&mut feed).await;
+    assert!(timeout(Duration::from_secs(5), feed.next()).await.is_err());
+
+    let statement = stage.client.statement(OWN, u64::MAX).await.unwrap();
+    assert_eq!((statement.entries.len(), statement.latest), (0, BLOCKS));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_liar_can_hide_reorder_or_invent_an_entry() {
+    let lies: [fn(&Books, &mut Excerpt); 8] = [
+        |_, excerpt| drop(excerpt.extracts.remove(0)),
+        |_, excerpt| drop(excerpt.extracts.remove(1)),
+        |_, excerpt| excerpt.extracts.swap(1, 2),
+        |_, excerpt| excerpt.extracts.clear(),
+        |_, excerpt| (excerpt.latest.count, excerpt.extracts) = (0, Vec::new()),
+        |_, excerpt| excerpt.extracts[1].extract.lines[0].movement.amount.0 += 1,
+        |_, excerpt| excerpt.extracts[0].finality.certified.header.height += 1,
+        |books, excerpt| excerpt.extracts[0] = books.0[0].1[1].clone(),
+    ];
+    for (index, lie) in lies.into_iter().enumerate() {
+        let stage = Stage::new();
+        serve(&stage, 2, move |books, tag, request| {
+            let mut excerpt = books.excerpt(BLOCKS, request.after, 3);
+            lie(books, &mut excerpt);
+            Some(entries(tag, excerpt))
+        });
+        let statement = stage.client.statement(OWN, 0).await.unwrap();
+        assert_eq!((statement.entries.len(), statement.latest), (7, BLOCKS), "lie {index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_that_fall_silent_or_repeat_an_old_count_are_left_behind() {
+    for is_silent in [true, false] {
+        let (stage, start) = (Stage::new(), Instant::now());
+        serve(&stage, 2, move |books, tag, request| {
+            let answer = entries(tag, books.excerpt(5, request.after, 5));
+            (request.after < 5 || !is_silent).then_some(answer)
+        });
+        read_all(&mut stage.client.feed(OWN, 0).unwrap()).await;
+        assert!(start.elapsed() <= Duration::from_secs(2));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_lets_entries_out_one_by_one_is_overtaken() {
+    let stage = Stage::new();
+    serve(&stage, 2, |books, tag, request| {
+        let height = BLOCKS.min(request.after + 1);
+        Some(entries(tag, books.excerpt(height, request.after, 1)))
+    });
+    let (mut feed, mut statements) = (stage.client.feed(OWN, 0).unwrap(), 0);
+    while feed.cursor() < BLOCKS {
+        let cursor = feed.cursor();
+        assert_eq!(feed.next().await.unwrap().entries[0].number, cursor + 1);
+        crate::stage::pass(300).await;
+        statements += 1;
+    }
+    assert!(statements < BLOCKS / 2, "{statements}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_statement_is_no_older_than_a_block_that_the_client_has_seen() {
+    let heights = Heights::from_iter([(HOME, 6)]);
+    let stage = Stage::with(Config { heights, ..Config::default() });
+    serve(&stage, 2, |books, tag, request| Some(entries(tag, books.excerpt(5, request.after, 5))));
+    assert_eq!(stage.client.statement(OWN, 0).await.unwrap().latest, BLOCKS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn entries_are_too_old_only_on_the_word_of_a_quorum() {
+    let stage = Stage::new();
+    serve(&stage, QUORUM - 1, |_, tag, _| Some(ToClient::EntriesGone(tag, 9)));
+    read_all(&mut stage.client.feed(OWN, 0).unwrap()).await;
+
+    // Tags count up, so two offers are far too early or too late, and three are honest.
+    let offers = [0, u64::MAX, 9, 10, 11];
+    serve(&stage, QUORUM, move |_, tag, _| {
+        Some(ToClient::EntriesGone(tag, offers[tag as usize % QUORUM]))
+    });
+    let ended = stage.client.statement(OWN, 0).await;
+    assert!(matches!(ended, Err(Error::TooOld { resume_after: 10, .. })), "{ended:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_says_when_its_shard_proves_nothing_new_and_can_then_go_on() {
+    let stage = Stage::new();
+    serve(&stage, 7, |books, tag, request| Some(entries(tag, books.excerpt(5, request.after, 5))));
+    let mut feed = stage.client.feed(OWN, 0).unwrap();
+    assert_eq!(feed.next().await.unwrap().latest, 5);
+    assert!(matches!(feed.next().await, Err(Error::Unavailable(HOME))));
+    serve(&stage, 0, Books::answer);
+    read_all(&mut feed).await;
+}

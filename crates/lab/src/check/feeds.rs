@@ -1,0 +1,104 @@
+//! The feeds tell of every committed leg, once and in order, and of nothing else.
+//!
+//! A history has no ids, so an entry is matched with a leg by its account, number, side, amount and
+//! height. The legs of a transfer whose outcome nobody heard may be there or not, at any height.
+
+use std::collections::HashMap;
+
+use rayon::slice::ParallelSliceMut;
+
+use super::{Kind, Verdict, fates::Case};
+use crate::{
+    balances::{Balance, Opening},
+    entries::Entry,
+    history::Outcome,
+    size::Account,
+    trace::Transfer,
+};
+
+/// A leg's account, its number, whether it is a credit, and its amount.
+type Leg = (Account, u16, bool, u64);
+
+pub fn check(case: &Case<'_>, entries: &[Entry], balances: &[Balance], verdict: &mut Verdict) {
+    check_order(case, entries, verdict);
+    check_balances(case, entries, balances, verdict);
+    check_legs(case, entries, verdict);
+}
+
+/// A fresh network's numbers start at 1. A used one's start anywhere.
+fn check_order(case: &Case<'_>, entries: &[Entry], verdict: &mut Verdict) {
+    let is_fresh = matches!(case.opening, Opening::Generated(_));
+    let mut latest = HashMap::new();
+    for &Entry { number, account: Account { cooperative, .. }, height, .. } in entries {
+        let before = latest.insert(cooperative, (number, height)).or(is_fresh.then_some((0, 0)));
+        if let Some((last, last_height)) = before
+            && (number.checked_sub(last) != Some(1) || height < last_height)
+        {
+            let detail = format!("cooperative {cooperative} got entry {number} after {last}");
+            verdict.add(Kind::WrongFeed, detail);
+        }
+    }
+}
+
+/// Each entry's balance follows from the one before, and the last is the final balance.
+fn check_balances(case: &Case<'_>, entries: &[Entry], closing: &[Balance], verdict: &mut Verdict) {
+    let mut running = HashMap::new();
+    for &Entry { number, account, is_credit, amount, balance, .. } in entries {
+        let opening = || case.opening.get(account).map(|start| start.balance);
+        let before = running.insert(account, balance).or_else(opening);
+        let apply = if is_credit { u64::checked_add } else { u64::checked_sub };
+        if before.and_then(|before| apply(before, amount)) != Some(balance) {
+            let detail = format!("entry {number} cannot have left {account} with {balance}");
+            verdict.add(Kind::WrongFeed, detail);
+        }
+    }
+    for Balance { account, balance, .. } in closing {
+        let opening = || case.opening.get(*account).map(|start| start.balance);
+        if running.get(account).copied().or_else(opening).is_some_and(|last| last != *balance) {
+            let detail = format!("the entries of {account} do not end at its balance, {balance}");
+            verdict.add(Kind::WrongFeed, detail);
+        }
+    }
+}
+
+fn check_legs(case: &Case<'_>, entries: &[Entry], verdict: &mut Verdict) {
+    let (mut owed, mut possible) = (Vec::new(), HashMap::<Leg, usize>::new());
+    for (_, fate) in case.fates() {
+        match fate.decision {
+            Some(record) if record.outcome == Outcome::Committed => {
+                let height = |leg: Leg| record.height(case.size.shard_of(leg.0.cooperative)?);
+                owed.extend(legs(fate.transfer).filter_map(|leg| Some((leg, height(leg)?))));
+            }
+            Some(_) => {}
+            None => legs(fate.transfer).for_each(|leg| *possible.entry(leg).or_default() += 1),
+        }
+    }
+    let told = entries.iter().map(|e| ((e.account, e.leg, e.is_credit, e.amount), e.height));
+    let mut told = Vec::from_iter(told);
+    rayon::join(|| owed.par_sort_unstable(), || told.par_sort_unstable());
+
+    let mut complain = |what: &str, ((account, _, _, amount), height): (Leg, u64)| {
+        let detail = format_args!("a leg of {amount} on {account} at height {height} {what}");
+        verdict.add(Kind::WrongFeed, detail);
+    };
+    let mut told = told.into_iter().peekable();
+    let mut unowed = Vec::new();
+    for leg in owed {
+        unowed.extend(std::iter::from_fn(|| told.next_if(|entry| *entry < leg)));
+        if told.next_if_eq(&leg).is_none() {
+            complain("is not in its feed", leg);
+        }
+    }
+    for entry in unowed.into_iter().chain(told) {
+        match possible.get_mut(&entry.0) {
+            Some(left @ 1..) => *left -= 1,
+            _ => complain("is in its feed, and was never committed", entry),
+        }
+    }
+}
+
+fn legs(transfer: &Transfer) -> impl Iterator<Item = Leg> {
+    let is_credit = |number: u16| usize::from(number) >= transfer.debits.len();
+    let numbered = transfer.legs().zip(0..=u16::MAX);
+    numbered.map(move |((account, amount), number)| (account, number, is_credit(number), amount))
+}

@@ -1,0 +1,74 @@
+//! The lies of a replica to a cooperative that reads its entries.
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+use tallyport_net::ClientId;
+use tallyport_protocol::{
+    CooperativeId, CountProof,
+    wire::{EntriesRequest, Excerpt, Tag, ToClient},
+};
+
+use super::{Liar, Lie};
+
+#[derive(Default)]
+pub(super) struct Memory {
+    /// The first count that the replica proved with any of each cooperative's entries.
+    counts: BTreeMap<CooperativeId, CountProof>,
+}
+
+impl Liar {
+    /// Returns whether the replica may hear it.
+    pub(super) fn hear_reader(
+        &mut self,
+        client: ClientId,
+        tag: Tag,
+        asked: EntriesRequest,
+    ) -> bool {
+        let answer = match self.clerk.counts.get(&asked.cooperative).cloned() {
+            Some(latest) if latest.count <= asked.after && self.tells(Lie::StallFeeds) => {
+                ToClient::Entries(tag, Box::new(Excerpt { latest, extracts: Vec::new() }))
+            }
+            _ if self.tells(Lie::FalseTooOld) => ToClient::EntriesGone(tag, self.rng.random()),
+            _ => return true,
+        };
+        self.answer(client, &answer);
+        false
+    }
+
+    pub(super) fn doctor(&mut self, excerpt: &mut Excerpt) {
+        let Some(first) = excerpt.extracts.first() else { return };
+        let cooperative = first.extract.cooperative;
+        self.clerk.counts.entry(cooperative).or_insert_with(|| excerpt.latest.clone());
+        match self.pick(&[Lie::HideEntries, Lie::ForgeEntries]) {
+            Some(Lie::HideEntries) => self.hide_entries(excerpt),
+            Some(_) => self.forge_entries(excerpt),
+            None => {}
+        }
+    }
+
+    fn hide_entries(&mut self, Excerpt { latest, extracts }: &mut Excerpt) {
+        match self.rng.random_range(0..4) {
+            0 => drop(extracts.remove(0)),
+            1 => drop(extracts[0].extract.lines.pop()),
+            2 => extracts.clear(),
+            _ => {
+                latest.count = extracts[0].extract.first - 1;
+                extracts.clear();
+            }
+        }
+    }
+
+    fn forge_entries(&mut self, Excerpt { latest, extracts }: &mut Excerpt) {
+        let lines = &mut extracts[0].extract.lines;
+        match self.rng.random_range(0..4) {
+            0 => lines[0].movement.amount.0 += 1,
+            1 => lines[0].reference.push('!'),
+            2 if lines.len() > 1 => lines.reverse(),
+            _ => {
+                lines.push(lines[0].clone());
+                latest.count += 1;
+            }
+        }
+    }
+}

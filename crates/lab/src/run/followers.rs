@@ -1,0 +1,180 @@
+//! Every cooperative follows its feed, through the client that sends its transfers.
+
+use std::{
+    collections::BTreeMap,
+    fmt,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, Result};
+use futures::future::{join_all, try_join_all};
+use serde::Serialize;
+use tallyport::folder::NetworkFolder;
+use tallyport_client::{Client, Error, Heights};
+use tallyport_protocol::{self as protocol, CooperativeId, Side};
+use tokio::{
+    sync::{oneshot, watch},
+    time::sleep,
+};
+
+use super::survey;
+use crate::{
+    check::{Kind, Verdict},
+    entries::Entry,
+    size::Account,
+};
+
+/// The pause before a replica that is a little behind is asked again.
+const PAUSE: Duration = Duration::from_millis(50);
+
+/// How the feeds kept up.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Following {
+    /// How many entries they gave.
+    pub entries: usize,
+    /// The median time from an entry's block time until its cooperative had verified it.
+    pub lag_ms_p50: u32,
+    /// The 99th percentile of that.
+    pub lag_ms_p99: u32,
+}
+
+/// The feeds of one run. They stop when this is dropped.
+pub struct Followers {
+    /// Where each begins, until a client has taken it on.
+    unhosted: BTreeMap<CooperativeId, u64>,
+    end: watch::Sender<Option<Heights>>,
+    heard: Vec<(CooperativeId, oneshot::Receiver<Result<Heard, Error>>)>,
+}
+
+/// What one cooperative has heard.
+struct Heard {
+    cursor: u64,
+    entries: Vec<Entry>,
+    lags_ms: Vec<u32>,
+}
+
+impl Followers {
+    /// Each feed will begin after the latest entry that there is at these heights, or later.
+    pub async fn prepare(folder: &NetworkFolder, heights: Heights) -> Result<Self> {
+        let auditor = survey::auditor(folder, heights)?;
+        let cooperatives = 0..auditor.network().manifest().cooperatives.len() as u32;
+        let mut unhosted = BTreeMap::new();
+        for cooperative in cooperatives.map(CooperativeId) {
+            let statement = auditor.statement(cooperative, u64::MAX).await;
+            unhosted.insert(cooperative, statement.context("no feed could be opened")?.latest);
+        }
+        Ok(Self { unhosted, end: watch::Sender::new(None), heard: Vec::new() })
+    }
+
+    /// The cooperatives that no client has taken on.
+    pub fn unhosted(&self) -> impl Iterator<Item = CooperativeId> {
+        self.unhosted.keys().copied()
+    }
+
+    /// Starts, on the current runtime, those of these cooperatives' feeds that nobody follows yet.
+    /// The future resolves when they have all ended.
+    pub fn host(
+        &mut self,
+        client: &Client,
+        cooperatives: Vec<CooperativeId>,
+    ) -> impl Future<Output = ()> + use<> {
+        let mut tasks = Vec::new();
+        for cooperative in cooperatives {
+            let Some(cursor) = self.unhosted.remove(&cooperative) else { continue };
+            let (client, end) = (client.clone(), self.end.subscribe());
+            let (done, is_done) = oneshot::channel();
+            self.heard.push((cooperative, is_done));
+            tasks.push(tokio::spawn(async move {
+                let _ = done.send(follow(&client, cooperative, cursor, end).await);
+            }));
+        }
+        async { drop(join_all(tasks).await) }
+    }
+
+    /// Lets every feed reach these heights, and returns all that they said.
+    pub async fn finish(
+        self,
+        heights: Heights,
+        verdict: &mut Verdict,
+    ) -> Result<(Vec<Entry>, Following)> {
+        self.end.send_replace(Some(heights));
+        let (cooperatives, heard): (Vec<_>, Vec<_>) = self.heard.into_iter().unzip();
+        let heard = try_join_all(heard).await.context("a client failed")?;
+        let (mut entries, mut lags_ms) = (Vec::new(), Vec::new());
+        for (cooperative, heard) in cooperatives.into_iter().zip(heard) {
+            match heard {
+                Ok(heard) => {
+                    entries.extend(heard.entries);
+                    lags_ms.extend(heard.lags_ms);
+                }
+                Err(error) => {
+                    verdict
+                        .add(Kind::WrongFeed, format_args!("cooperative {cooperative}: {error}"));
+                }
+            }
+        }
+        lags_ms.sort_unstable();
+        let [lag_ms_p50, lag_ms_p99] =
+            [50, 99].map(|percent| lags_ms.get(lags_ms.len() * percent / 100).map_or(0, |ms| *ms));
+        let following = Following { entries: entries.len(), lag_ms_p50, lag_ms_p99 };
+        Ok((entries, following))
+    }
+}
+
+/// Follows a feed until the run ends, and then pages through whatever is left.
+async fn follow(
+    client: &Client,
+    cooperative: CooperativeId,
+    cursor: u64,
+    mut end: watch::Receiver<Option<Heights>>,
+) -> Result<Heard, Error> {
+    let mut heard = Heard { cursor, entries: Vec::new(), lags_ms: Vec::new() };
+    let mut feed = client.feed(cooperative, cursor)?;
+    loop {
+        tokio::select! {
+            statement = feed.next() => match statement {
+                Ok(statement) => heard.take(&statement.entries),
+                Err(Error::Unavailable(_)) => {}
+                Err(error) => return Err(error),
+            },
+            _ = end.changed() => break,
+        }
+    }
+    let Some(heights) = end.borrow().clone() else { return Ok(heard) };
+    let shard = client.network().shard_of(cooperative).expect("it has a feed");
+    loop {
+        let statement = client.statement(cooperative, heard.cursor).await?;
+        heard.take(&statement.entries);
+        if statement.height < heights.get(shard) {
+            sleep(PAUSE).await;
+        } else if heard.cursor >= statement.latest {
+            return Ok(heard);
+        }
+    }
+}
+
+impl Heard {
+    fn take(&mut self, entries: &[protocol::Entry]) {
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        self.cursor = entries.last().map_or(self.cursor, |last| last.number);
+        self.entries.extend(entries.iter().map(entry));
+        self.lags_ms.extend(entries.iter().map(|each| now_ms.saturating_sub(each.time_ms) as u32));
+    }
+}
+
+/// An entry as the checker takes it.
+pub fn entry(entry: &protocol::Entry) -> Entry {
+    let &protocol::Entry { number, account, height, leg, side, amount, balance, .. } = entry;
+    let account = Account { cooperative: account.cooperative.0, member: account.member };
+    let is_credit = side == Side::Credit;
+    Entry { number, account, height, leg, is_credit, amount: amount.0, balance: balance.0 }
+}
+
+impl fmt::Display for Following {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { entries, lag_ms_p50, lag_ms_p99 } = self;
+        let lag =
+            format_args!("p50 {lag_ms_p50} ms and p99 {lag_ms_p99} ms after their block's time");
+        writeln!(f, "feeds       {entries} entries, verified {lag}")
+    }
+}

@@ -1,0 +1,70 @@
+//! Each cooperative follows its feed throughout, and keeps its cursor when its client dies.
+
+use std::{
+    cell::{Cell, RefCell},
+    time::Duration,
+};
+
+use tallyport_client::{Error, Statement};
+use tallyport_protocol::{self as protocol, Outcome, RequestId};
+
+use super::{clients::Cooperative, findings::RarePath, world::World};
+use crate::{entries::Entry, run::followers::entry};
+
+/// How long a wait for entries lasts before it is dropped, to see whether the client is still there.
+const GLANCE: Duration = Duration::from_millis(300);
+
+/// What one cooperative has read.
+#[derive(Default)]
+pub struct Reader {
+    pub cursor: Cell<u64>,
+    pub entries: RefCell<Vec<Entry>>,
+    /// Whether it was ever told that entries were too old, and went on after them.
+    pub has_skipped: Cell<bool>,
+}
+
+/// What the transfer with this id is for. About half say nothing.
+pub fn reference(id: RequestId) -> String {
+    if id.0[15].is_multiple_of(2) { String::new() } else { format!("invoice {}", id.0[14]) }
+}
+
+impl Reader {
+    /// Never ends.
+    pub async fn follow(&self, world: &World, cooperative: &Cooperative<'_>) {
+        loop {
+            let client = cooperative.next_client().await;
+            let started = cooperative.started.get();
+            let mut feed = client.feed(cooperative.id, self.cursor.get()).expect("it has the key");
+            while cooperative.is_present() && cooperative.started.get() == started {
+                match world.time.by(world.time.now() + GLANCE, feed.next()).await {
+                    None | Some(Err(Error::Unavailable(_))) => {}
+                    Some(Ok(Statement { entries, .. })) => {
+                        entries.iter().for_each(|entry| self.take(world, entry));
+                    }
+                    Some(Err(Error::TooOld { resume_after, .. }))
+                        if world.scenario.has_short_history() =>
+                    {
+                        world.findings.reached(RarePath::EntriesTooOld);
+                        self.has_skipped.set(true);
+                        self.cursor.set(resume_after.max(self.cursor.get()));
+                        break;
+                    }
+                    Some(Err(error)) => return world.findings.violation(error),
+                }
+            }
+        }
+    }
+
+    /// Checks what the history checker cannot, since it knows no ids.
+    fn take(&self, world: &World, told: &protocol::Entry) {
+        let decision = world.watch.lock().chains.decision(told.key);
+        let decided = decision.map(|decision| (decision.request, decision.outcome));
+        if told.number != self.cursor.replace(told.number) + 1
+            || decided != Some((told.request, Outcome::Committed))
+            || told.reference != reference(told.key.id)
+        {
+            world.findings.violation(format_args!("a feed gave {told:?}"));
+        }
+        self.entries.borrow_mut().push(entry(told));
+    }
+}

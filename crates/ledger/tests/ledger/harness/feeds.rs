@@ -1,0 +1,34 @@
+//! A cooperative's entries, read as a client reads them: through their proofs.
+
+use tallyport_protocol::{BlockDecisions, CooperativeId, CountProof, Entry, ExtractProof};
+
+use super::World;
+
+impl World {
+    /// The proof of how many entries a cooperative has had.
+    pub fn entry_count(&self, cooperative: CooperativeId) -> CountProof {
+        let shard = self.network.shard_of(cooperative).unwrap();
+        let certificate = &self.tip(shard).certificate;
+        self.ledgers[shard.index()].prove_entry_count(cooperative, certificate).unwrap()
+    }
+
+    /// The proof of the extract that has one of them.
+    pub fn extract(&self, cooperative: CooperativeId, number: u64) -> Option<ExtractProof> {
+        self.history.iter().flatten().find_map(|BlockDecisions { finality, decisions, entries }| {
+            entries.prove((cooperative, number), decisions, finality)
+        })
+    }
+
+    /// All of them, which must be as many as the state says.
+    pub fn entries(&self, cooperative: CooperativeId) -> Vec<Entry> {
+        let mut entries = Vec::new();
+        while let Some(proof) = self.extract(cooperative, entries.len() as u64 + 1) {
+            proof.check().unwrap();
+            entries.extend(proof.into_entries());
+        }
+        let latest = self.entry_count(cooperative);
+        latest.check(&self.network, cooperative).unwrap();
+        assert!(entries.iter().map(|entry| entry.number).eq(1..=latest.count));
+        entries
+    }
+}
