@@ -6,6 +6,7 @@ cd "$(dirname "$0")"
 cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
 cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
 
+command -v curl >/dev/null || { apt-get update && apt-get install -y curl; }
 # Debian ships Python without the part that puts pip in a virtual environment.
 python3 -c 'import ensurepip' 2>/dev/null || { apt-get update && apt-get install -y python3-venv; }
 python3 -m venv target/venv

@@ -8,6 +8,7 @@
 //! replicas/SHARD-INDEX/  all that one replica needs and writes
 //! logs/SHARD-INDEX.log   what it says, and in .log.1 what it said before
 //! client/                what the command remembers between calls
+//! gateways/N/            a cooperative's gateway: its tokens, its address and its stores
 //! ```
 //!
 //! A folder is created whole or not at all. While it is being filled it has a file named
@@ -298,6 +299,11 @@ impl NetworkFolder {
     /// The folder in which the command remembers things between calls.
     pub fn client_path(&self) -> PathBuf {
         self.path.join("client")
+    }
+
+    /// The folder of a cooperative's gateway.
+    pub fn gateway_path(&self, id: CooperativeId) -> PathBuf {
+        self.path.join("gateways").join(id.to_string())
     }
 
     /// Every cooperative's key, and the auditor's.

@@ -3,6 +3,7 @@
 mod accounts;
 mod bad_input;
 mod faults;
+mod gateway;
 mod harness;
 mod lifetime;
 mod quick_start;

@@ -11,7 +11,7 @@ fn the_quick_start_prints_what_the_readme_shows() {
     let _dev = scratch.dev(start.unwrap());
 
     let mut codes = Vec::new();
-    for (command, shown) in steps() {
+    for (command, shown) in steps("console") {
         let ran = scratch.shell(command);
         assert!(matches(shown, &ran.stdout), "the README shows\n{shown}\nbut {ran:#?}");
         codes.push(ran.code.unwrap());
@@ -32,15 +32,20 @@ fn the_commands_that_dev_suggests_work() {
     }
 }
 
-/// Each command of the README's `console` blocks, with the output shown under it.
-fn steps() -> impl Iterator<Item = (&'static str, &'static str)> {
-    let blocks = README.split("```console").skip(1).map(|rest| rest.split("\n```").next().unwrap());
-    let steps = blocks.flat_map(|block| block.split("\n$ ").skip(1));
-    steps.map(|step| step.split_once('\n').unwrap_or((step, "")))
+/// Each command of the README's blocks in `language`, with the output shown under it.
+pub fn steps(language: &str) -> impl Iterator<Item = (&'static str, &'static str)> {
+    let blocks = README.split("```").filter_map(move |block| block.strip_prefix(language));
+    let steps = blocks.flat_map(|block| block.trim_end().split("\n$ ").skip(1));
+    steps.map(|step| {
+        // A command goes on over the lines that are indented.
+        let mut ends =
+            step.match_indices('\n').filter(|&(at, _)| !step[at + 1..].starts_with("    "));
+        ends.next().map_or((step, ""), |(at, _)| (&step[..at], &step[at + 1..]))
+    })
 }
 
 /// Whether `text` is `pattern`, in which `...` stands for anything.
-fn matches(pattern: &str, text: &str) -> bool {
+pub fn matches(pattern: &str, text: &str) -> bool {
     match pattern.split_once("...") {
         None => pattern == text.trim_end(),
         Some((start, pattern)) => text

@@ -25,6 +25,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     answer::{Answer, Format, Verdict, keyword, warn},
+    gateway::{self, Gateways},
     interrupt::Interrupt,
     layout::{count, program, quoted},
     session::{DEFAULT_DIR, dir_flag},
@@ -33,13 +34,15 @@ use crate::{
 /// Ample for 20 million accounts on a small machine.
 const START_TIMEOUT: Duration = Duration::from_secs(600);
 
+const USUAL_PORT: u16 = 7400;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The network's folder
     #[arg(long, default_value = DEFAULT_DIR)]
     dir: PathBuf,
     /// The first of the replicas' consecutive ports
-    #[arg(long, value_name = "FIRST", default_value_t = 7400)]
+    #[arg(long, value_name = "FIRST", default_value_t = USUAL_PORT)]
     port: u16,
     #[command(flatten)]
     size: Size,
@@ -47,6 +50,8 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     #[arg(conflicts_with_all = ["accounts_per_cooperative", "opening_balance"])]
     opening_csv: Option<PathBuf>,
+    #[command(flatten)]
+    gateways: gateway::DevArgs,
 }
 
 pub async fn run(args: Args, matches: &ArgMatches, format: Format) -> Result<Answer> {
@@ -59,10 +64,12 @@ pub async fn run(args: Args, matches: &ArgMatches, format: Format) -> Result<Ans
         (create(&args, given)?, "created", "Created")
     };
     let local = LocalNetwork::start(&env::current_exe()?, &folder)?;
+    let is_usual = first_port(folder.network()) == Some(USUAL_PORT);
+    let gateways = Gateways::start(&folder, &args.gateways, is_usual).await?;
     let json = json!({ "event": event, "network": folder.network().id() });
     say(format, format!("{word} a network of {}.", describe(&folder)), json);
 
-    let failure = interrupt.unless_raised(serve(&local, began, format)).await;
+    let failure = interrupt.unless_raised(serve(&local, &gateways, began, format)).await;
     local.stop();
     Ok(match failure {
         Some(Err(error)) => Answer::error(Verdict::Negative, error),
@@ -74,7 +81,7 @@ pub async fn run(args: Args, matches: &ArgMatches, format: Format) -> Result<Ans
 }
 
 fn create(args: &Args, given: impl Fn(&str) -> bool) -> Result<NetworkFolder> {
-    let Args { dir, port, size, opening_csv } = args;
+    let Args { dir, port, size, opening_csv, .. } = args;
     let cooperatives = given("cooperatives").then_some(size.cooperatives);
     let genesis = match opening_csv {
         Some(csv) => Genesis::import(csv, size.shards, cooperatives, *port)?,
@@ -122,10 +129,15 @@ fn reopen(args: &Args, given: impl Fn(&str) -> bool) -> Result<NetworkFolder> {
 }
 
 /// Waits for the network, says so, and from then on reports each replica that ends.
-async fn serve(local: &LocalNetwork, began: Instant, format: Format) -> Result<Infallible> {
+async fn serve(
+    local: &LocalNetwork,
+    gateways: &Gateways,
+    began: Instant,
+    format: Format,
+) -> Result<Infallible> {
     let mut child_ended = signal(SignalKind::child())?;
     wait_ready(local, format).await?;
-    announce(local.folder(), began.elapsed(), format);
+    announce(local.folder(), gateways, began.elapsed(), format);
     loop {
         while let Some(exit) = local.next_exit() {
             report(local.folder(), &exit, format);
@@ -159,7 +171,7 @@ async fn wait_ready(local: &LocalNetwork, format: Format) -> Result<()> {
     ready
 }
 
-fn announce(folder: &NetworkFolder, took: Duration, format: Format) {
+fn announce(folder: &NetworkFolder, gateways: &Gateways, took: Duration, format: Format) {
     let headline = format!(
         "Tallyport is {} after {:.1} s, in {}. Ctrl-C stops it.",
         keyword(Verdict::Success, "ready"),
@@ -172,7 +184,8 @@ fn announce(folder: &NetworkFolder, took: Duration, format: Format) {
     let text =
         format!("{headline}\n\nTry these in another terminal:\n\n{}", suggestions.join("\n"));
     let dir = folder.path().to_string_lossy();
-    say(format, text, json!({ "event": "ready", "dir": dir, "network": folder.network().id() }));
+    let json = json!({ "event": "ready", "dir": dir, "network": folder.network().id() });
+    gateways.describe(Answer::new(Verdict::Success, text.trim_end(), json)).print(format);
 }
 
 fn suggestions(folder: &NetworkFolder) -> [(&'static str, String); 5] {

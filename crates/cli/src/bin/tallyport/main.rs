@@ -7,6 +7,7 @@ mod dev;
 mod durable;
 mod ending;
 mod equivocation;
+mod gateway;
 mod interrupt;
 mod layout;
 mod lookup;
@@ -67,6 +68,8 @@ enum Command {
     Verify(verify::Args),
     /// Prove from certified state that all the money is there
     Audit(audit::Args),
+    /// Serve a cooperative's HTTP API
+    Gateway(gateway::Args),
     /// Run one replica
     Replica(replica::Args),
 }
@@ -99,6 +102,7 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Retry(args) => block_on(request::retry(args)),
         Command::Verify(args) => verify::run(&args),
         Command::Audit(args) => block_on(audit::run(args)),
+        Command::Gateway(args) => block_on(gateway::run(args, format)),
         Command::Replica(args) => Ok(replica::run(&args)),
     }
 }

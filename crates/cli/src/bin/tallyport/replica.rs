@@ -22,13 +22,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Answer {
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn,tallyport=info".into());
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        .log_internal_errors(false)
-        .init();
+    start_logging();
     if args.exit_with_stdin {
         thread::spawn(|| {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
@@ -43,4 +37,15 @@ pub fn run(args: &Args) -> Answer {
             Answer::error(verdict, error)
         }
     }
+}
+
+/// Sends logs to standard error, as `RUST_LOG` filters them.
+pub fn start_logging() {
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn,tallyport=info".into());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .log_internal_errors(false)
+        .init();
 }

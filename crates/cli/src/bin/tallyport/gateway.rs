@@ -1,0 +1,231 @@
+//! `tallyport gateway`: a cooperative's HTTP API, alone or as a part of `tallyport dev`.
+
+use std::{
+    convert::Infallible,
+    io,
+    net::{Ipv4Addr, SocketAddr},
+    num::NonZero,
+    path::PathBuf,
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use serde_json::json;
+use tallyport::folder::NetworkFolder;
+use tallyport_gateway::{Error, Gateway, Limits, Scope, Settings, Tls};
+use tallyport_protocol::CooperativeId;
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    runtime::{self, Runtime},
+    task::JoinHandle,
+};
+
+use crate::{
+    answer::{Answer, Format, Verdict, keyword, warn},
+    durable,
+    interrupt::Interrupt,
+    session::DEFAULT_DIR,
+};
+
+/// Cooperative C's gateway listens on this port plus C, unless told otherwise.
+const BASE_PORT: u32 = 8400;
+
+/// Room for a burst of callers, each of which waits on a connection of its own.
+const BACKLOG: u32 = 4_096;
+
+/// One thread carries a few thousand transfers a second, and a shard limits what more could.
+const MAX_THREADS: usize = 4;
+
+const RETENTION_DAYS: u32 = 30;
+const DISK_GIB: u32 = 64;
+
+/// Those of the README's payer and its first payee.
+const DEV_GATEWAYS: [u32; 2] = [1, 2];
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cooperative to act for
+    #[arg(long = "as", value_name = "COOP")]
+    cooperative: u32,
+    /// The network's folder, with the manifest and that cooperative's key
+    #[arg(long, default_value = DEFAULT_DIR)]
+    dir: PathBuf,
+    /// Where to listen [default: 127.0.0.1, on port 8400 + COOP]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Serve HTTPS with this certificate chain
+    #[arg(long, value_name = "PEM", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+    /// That certificate's key
+    #[arg(long, value_name = "PEM", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+    /// Allow HTTP beyond the loopback, because something else encrypts it
+    #[arg(long, conflicts_with = "tls_cert")]
+    plain_http: bool,
+    /// How long idempotency keys, receipts and entries are kept
+    #[arg(long, value_name = "DAYS", default_value_t = RETENTION_DAYS)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    retention_days: u32,
+    /// Refuse new requests while all that takes more disk than this
+    #[arg(long, value_name = "GIB", default_value_t = DISK_GIB)]
+    max_disk_gib: u32,
+}
+
+#[derive(clap::Args)]
+pub struct DevArgs {
+    /// The cooperatives whose gateways to run [default: 1,2]
+    #[arg(long, value_name = "COOP,…", value_delimiter = ',')]
+    gateways: Option<Vec<u32>>,
+    /// Run no gateway
+    #[arg(long, conflicts_with = "gateways")]
+    no_gateways: bool,
+}
+
+pub async fn run(args: Args, format: Format) -> Result<Answer> {
+    crate::replica::start_logging();
+    let mut interrupt = Interrupt::catch()?;
+    let (folder, id) = (NetworkFolder::open(&args.dir)?, CooperativeId(args.cooperative));
+    let settings = settings(&folder, id, args.retention_days, args.max_disk_gib)?;
+    let files = args.tls_cert.zip(args.tls_key);
+    let tls = files.map(|(chain, key)| Tls::read(&chain, &key)).transpose()?;
+    let address = args.listen.unwrap_or(usual_address(id));
+    ensure!(
+        tls.is_some() || args.plain_http || address.ip().is_loopback(),
+        "tokens would cross the network in the clear: give --tls-cert and --tls-key, or --plain-http"
+    );
+
+    let threads = Threads::start()?;
+    let (Door { url, .. }, serving) = threads.open(settings, address, None, tls).await?;
+    let text = format!(
+        "The gateway of cooperative {id} is {} at {url}. Its tokens are in {}.",
+        keyword(Verdict::Success, "ready"),
+        folder.gateway_path(id).display()
+    );
+    let json = json!({ "event": "ready", "cooperative": id, "url": url });
+    Answer::new(Verdict::Success, text, json).print(format);
+    Ok(match interrupt.unless_raised(serving).await {
+        None => Answer::new(Verdict::Success, "Stopped.", json!({ "event": "stopped" })),
+        Some(Ok(Err(error))) => Answer::error(Verdict::Negative, error),
+        Some(Err(panic)) => Answer::error(Verdict::Negative, panic),
+    })
+}
+
+/// The gateways that `dev` runs, for as long as this lives.
+pub struct Gateways {
+    doors: Vec<Door>,
+    _threads: Threads,
+}
+
+impl Gateways {
+    /// Several networks may share a machine. Only the one on the usual ports tries the gateways'
+    /// usual ports too, and any free port will do.
+    pub async fn start(folder: &NetworkFolder, args: &DevArgs, is_usual: bool) -> Result<Self> {
+        let exists = |&number: &u32| folder.network().cooperative(CooperativeId(number)).is_some();
+        let usual = DEV_GATEWAYS.into_iter().filter(exists).filter(|_| !args.no_gateways);
+        let (threads, mut doors) = (Threads::start()?, Vec::new());
+        for id in args.gateways.clone().unwrap_or(usual.collect()).into_iter().map(CooperativeId) {
+            let settings = settings(folder, id, RETENTION_DAYS, DISK_GIB)?;
+            let any = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
+            let address = if is_usual { usual_address(id) } else { any };
+            let (door, serving) = threads.open(settings, address, Some(any), None).await?;
+            doors.push(door);
+            tokio::spawn(async move {
+                if let Ok(Err(error)) = serving.await {
+                    warn(format!("the gateway of cooperative {id} has ended: {error}"));
+                }
+            });
+        }
+        Ok(Self { doors, _threads: threads })
+    }
+
+    /// Adds their addresses and their tokens to an answer.
+    pub fn describe(&self, answer: Answer) -> Answer {
+        self.doors.iter().fold(answer.field("gateways", json!(self.doors)), |answer, door| {
+            let Door { cooperative, url, spend_token, read_token } = door;
+            answer.paragraph(format!(
+                "The gateway of cooperative {cooperative} is at {url} (see /openapi.json).\n  \
+                 Token to spend: {spend_token}\n  Token to read:  {read_token}"
+            ))
+        })
+    }
+}
+
+/// How to reach a gateway.
+#[derive(Serialize)]
+struct Door {
+    cooperative: CooperativeId,
+    url: String,
+    spend_token: String,
+    read_token: String,
+}
+
+type Serving = JoinHandle<Result<Infallible, Error>>;
+
+/// Where gateways run. Dropping it stops them, which for a gateway is the same as a crash.
+struct Threads(Option<Runtime>);
+
+impl Threads {
+    fn start() -> io::Result<Self> {
+        let count = thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS);
+        let runtime =
+            runtime::Builder::new_multi_thread().worker_threads(count).enable_all().build();
+        Ok(Self(Some(runtime?)))
+    }
+
+    /// Starts a gateway at `address`, or failing that at `fallback`, and puts its URL on file.
+    async fn open(
+        &self,
+        settings: Settings,
+        address: SocketAddr,
+        fallback: Option<SocketAddr>,
+        tls: Option<Tls>,
+    ) -> Result<(Door, Serving)> {
+        let open = async move {
+            let (cooperative, file) = (settings.cooperative, settings.folder.join("url"));
+            let gateway = Gateway::open(settings).await?;
+            let listener = listen(address).or_else(|error| fallback.map_or(Err(error), listen))?;
+            let scheme = if tls.is_some() { "https" } else { "http" };
+            let url = format!("{scheme}://{}", listener.local_addr()?);
+            durable::replace(&file, format!("{url}\n").as_bytes())
+                .with_context(|| format!("cannot write {}", file.display()))?;
+            let [spend_token, read_token] = [Scope::Spend, Scope::Read]
+                .map(|scope| gateway.tokens().first(scope).unwrap_or_default().to_owned());
+            let door = Door { cooperative, url, spend_token, read_token };
+            Ok((door, tokio::spawn(gateway.serve(listener, tls))))
+        };
+        self.0.as_ref().expect("it is there until the drop").spawn(open).await?
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+fn settings(folder: &NetworkFolder, id: CooperativeId, days: u32, gib: u32) -> Result<Settings> {
+    let key = folder.credentials_of([id])?.cooperatives.remove(&id).expect("it was asked for");
+    let retention = Duration::from_hours(24 * u64::from(days));
+    Ok(Settings {
+        folder: folder.gateway_path(id),
+        network: folder.network().clone(),
+        cooperative: id,
+        key,
+        limits: Limits { retention, disk_bytes: u64::from(gib) << 30 },
+    })
+}
+
+fn usual_address(id: CooperativeId) -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, BASE_PORT.saturating_add(id.0).try_into().unwrap_or(0)).into()
+}
+
+fn listen(address: SocketAddr) -> Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    (socket.bind(address).and_then(|()| socket.listen(BACKLOG)))
+        .with_context(|| format!("cannot listen on {address}"))
+}

@@ -1,0 +1,113 @@
+//! Who is let in. A refusal must also have moved no money.
+
+use std::{fs, os::unix::fs::PermissionsExt};
+
+use serde_json::{Value, json};
+
+use super::caller::{Caller, Process, leg, payment};
+use crate::harness::{ONE_SHARD, OPENING, Scratch};
+
+#[test]
+fn a_missing_wrong_or_read_only_token_and_another_cooperatives_account_are_refused() {
+    let scratch = Scratch::new();
+    let dev = scratch.dev(ONE_SHARD);
+    let (spender, reader) = (Caller::spending(&scratch, 1), Caller::reading(&scratch, 1));
+    for shown in [&spender.url, spender.token.as_ref().unwrap(), reader.token.as_ref().unwrap()] {
+        assert!(dev.output().contains(shown), "{}", dev.output());
+    }
+    let id = spender.pay("first", "1:1", "2:1", 100).is(200)["id"].clone();
+
+    let routes = routes(&spender, id.as_str().unwrap());
+    let body = payment("1:1", "2:1", 100);
+    let call = |caller: &Caller, (method, path): &(String, String)| match method.as_str() {
+        "post" => caller.post(path, "second", &body),
+        _ => caller.get(path),
+    };
+    let cut_short = spender.token.as_ref().map(|token| token[..token.len() - 1].to_owned());
+    for token in [None, Some(String::new()), cut_short, Caller::spending(&scratch, 2).token] {
+        let stranger = Caller { token, ..spender.clone() };
+        routes
+            .iter()
+            .for_each(|route| drop(call(&stranger, route).is_problem(401, "unauthorized")));
+    }
+    for route in routes.iter().filter(|(method, _)| method == "post") {
+        call(&reader, route).is_problem(403, "read_only_token");
+    }
+    for (method, path) in routes.iter().filter(|(_, path)| path.contains("1:1")) {
+        let route = (method.clone(), path.replace("1:1", "2:1"));
+        call(&spender, &route).is_problem(403, "foreign_account");
+    }
+    spender.pay("third", "2:1", "1:1", 100).is_problem(403, "foreign_account");
+    let neighbour = Caller::spending(&scratch, 2);
+    neighbour.get(&format!("/v1/receipts/{}", id.as_str().unwrap())).is_problem(404, "not_found");
+
+    assert_eq!(reader.balance("1:1"), OPENING - 100);
+    assert_eq!(neighbour.get("/v1/accounts/2:1").is(200)["status"], "open");
+    let token = scratch.path("tallyport-dev/gateways/1/spend.token");
+    assert_eq!(token.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+/// Every method and path under `/v1`, from the gateway's own description.
+fn routes(caller: &Caller, id: &str) -> Vec<(String, String)> {
+    let document = caller.get("/openapi.json").is(200);
+    let guarded = document["paths"].as_object().unwrap().iter().filter(|p| p.0.starts_with("/v1"));
+    let routes = Vec::from_iter(guarded.flat_map(|(path, methods): (_, &Value)| {
+        let path =
+            path.replace("{id}", id).replace("{account}", "1:1").replace("{change}", "freeze");
+        methods.as_object().unwrap().keys().map(move |method| (method.clone(), path.clone()))
+    }));
+    assert!(routes.len() >= 9, "{routes:?}");
+    routes
+}
+
+#[test]
+fn a_gateway_signs_only_as_a_co_payer_and_only_for_now() {
+    let scratch = Scratch::new();
+    scratch.create();
+    let _gateway = Process::start(&scratch, "--as 1");
+    let caller = Caller::spending(&scratch, 1);
+    let proposal = |id: &str, expires_ms: u64, payers: [&str; 2]| {
+        let debits = payers.map(|payer| leg(payer, 1));
+        let proposal = json!({
+            "id": id, "expires_ms": expires_ms, "debits": debits, "credits": [leg("4:1", 2)],
+            "reference": ""
+        });
+        caller.post("/v1/signatures", "", &proposal)
+    };
+    let (past, future) =
+        ("00000000-0001-7000-8000-000000000000", "7fffffff-ffff-7000-8000-000000000000");
+    proposal(past, 2, ["2:1", "1:1"]).is(200);
+    proposal(past, 2, ["1:1", "2:1"]).is_problem(403, "foreign_account");
+    proposal(past, 2, ["2:1", "3:1"]).is_problem(403, "foreign_account");
+    proposal(future, 1 << 47, ["2:1", "1:1"]).is_problem(400, "invalid_request");
+}
+
+#[test]
+fn beyond_the_loopback_it_needs_https() {
+    let scratch = Scratch::new();
+    scratch.create();
+    scratch.run("gateway --as 1 --listen 192.0.2.1:8401").exits(2).says("--tls-cert");
+
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    fs::write(scratch.path("cert.pem"), made.cert.pem()).unwrap();
+    fs::write(scratch.path("key.pem"), made.signing_key.serialize_pem()).unwrap();
+    let _gateway = Process::start(&scratch, "--as 1 --tls-cert cert.pem --tls-key key.pem");
+    let flags = vec!["--cacert".to_owned(), scratch.path("cert.pem").display().to_string()];
+    let caller = Caller { flags, ..Caller::reading(&scratch, 1) };
+    assert!(caller.url.starts_with("https://"));
+    assert_eq!(caller.get("/v1/network").is(200)["cooperative"], 1);
+
+    let plain = Caller { url: caller.url.replace("https", "http"), ..caller };
+    assert!(plain.try_post("/v1/transfers", "key", &json!({})).is_none());
+}
+
+#[test]
+fn a_folder_serves_one_gateway_of_one_cooperative() {
+    let scratch = Scratch::new();
+    let folder = scratch.create().path().join("gateways");
+    let gateway = Process::start(&scratch, "--as 1");
+    scratch.run("gateway --as 1 --listen 127.0.0.1:0").exits(2).says("another gateway");
+    drop(gateway);
+    fs::rename(folder.join("1"), folder.join("2")).unwrap();
+    scratch.run("gateway --as 2 --listen 127.0.0.1:0").exits(2).says("another cooperative");
+}

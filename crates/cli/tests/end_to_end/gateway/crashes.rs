@@ -1,0 +1,103 @@
+//! The gateway is killed, and its caller does what the problems tell it to.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    thread,
+};
+
+use serde_json::Value;
+
+use super::caller::{Caller, Process, payment};
+use crate::harness::{OPENING, Scratch, TWO_SHARDS, eventually, replica};
+
+#[test]
+fn a_transfer_that_is_pending_when_the_gateway_dies_is_no_failure_and_pays_once() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --no-gateways"));
+    let mut gateway = Process::start(&scratch, "--as 1");
+    let (caller, replicas) = (Caller::spending(&scratch, 1), scratch.replicas());
+    eventually("it is ready", || caller.get("/readyz").status == 200);
+
+    let stalled = ["1-0", "1-1", "1-2"].map(replica);
+    stalled.iter().for_each(|&id| replicas.pause(id).unwrap());
+    let pending =
+        caller.post("/v1/transfers?wait=0.5", "rent", &payment("1:1", "2:1", 100)).is(202);
+    assert_eq!(pending["status"], "pending");
+    gateway.kill();
+    stalled.iter().for_each(|&id| replicas.resume(id).unwrap());
+
+    // Nobody asks for it, and it is pursued all the same.
+    gateway.restart();
+    eventually("the payee is paid", || scratch.balance("2:1") == (OPENING + 100, 0));
+    assert_eq!(caller.pay("rent", "1:1", "2:1", 100).is(200)["id"], pending["id"]);
+    assert_eq!(scratch.balance("1:1"), (OPENING - 100, 0));
+}
+
+#[test]
+fn transfers_repeated_through_many_kills_pay_once_each() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --no-gateways"));
+    let mut gateway = Process::start(&scratch, "--as 1");
+    let caller = Caller::spending(&scratch, 1);
+
+    let (stop, next) = (AtomicBool::new(false), AtomicU64::new(0));
+    let pay_on = || {
+        let keys = std::iter::from_fn(|| (!stop.load(SeqCst)).then(|| next.fetch_add(1, SeqCst)));
+        Vec::from_iter(keys.map(|key| (key, insist(&caller, key))))
+    };
+    let paid = thread::scope(|scope| {
+        let payers = [(); 8].map(|()| scope.spawn(pay_on));
+        for _ in 0..5 {
+            let before = next.load(SeqCst);
+            eventually("more have been paid", || next.load(SeqCst) >= before + 16);
+            gateway.restart();
+        }
+        stop.store(true, SeqCst);
+        Vec::from_iter(payers.into_iter().flat_map(|payer| payer.join().unwrap()))
+    });
+
+    gateway.restart();
+    assert!(paid.iter().all(|(key, transfer)| insist(&caller, *key) == *transfer));
+    let count = BTreeSet::from_iter(paid.iter().map(|(_, made)| made["id"].as_str())).len() as u64;
+    assert_eq!(count, next.into_inner());
+    assert_eq!(scratch.balance("1:1"), (OPENING - count, 0));
+    assert_eq!(scratch.balance("2:1"), (OPENING + count, 0));
+}
+
+/// Pays 1, and repeats the request until it is committed.
+fn insist(caller: &Caller, key: u64) -> Value {
+    let mut reply = None;
+    eventually("there is an outcome", || {
+        reply = caller.try_post("/v1/transfers", &key.to_string(), &payment("1:1", "2:1", 1));
+        reply.as_ref().is_some_and(|reply| ![202, 429, 503].contains(&reply.status))
+    });
+    reply.unwrap().is(200)
+}
+
+/// Replicas that have all been put back to their beginning are as stale as replicas can be.
+#[test]
+fn after_a_restart_no_balance_is_older_than_a_transfer_that_was_shown() {
+    let scratch = Scratch::new();
+    let replicas = scratch.create().path().join("replicas");
+    scratch.shell("cp -a tallyport-dev/replicas new-replicas").exits(0);
+    let dev = scratch.dev("--no-gateways");
+    let mut gateway = Process::start(&scratch, "--as 1");
+    let caller = Caller::spending(&scratch, 1);
+    let mut heights = (0..).map(|key| insist(&caller, key)["heights"]["0"].as_u64().unwrap());
+    let shown = heights.find(|&height| height > 40).unwrap();
+    gateway.kill();
+    drop(dev);
+
+    fs::remove_dir_all(&replicas).unwrap();
+    fs::rename(scratch.path("new-replicas"), replicas).unwrap();
+    gateway.restart();
+    let _dev = scratch.dev("--no-gateways");
+    let reply = caller.get("/v1/accounts/1:1");
+    assert!(
+        reply.status == 503 || reply.is(200)["height"].as_u64() >= Some(shown),
+        "{}",
+        reply.text()
+    );
+}

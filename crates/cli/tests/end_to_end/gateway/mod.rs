@@ -1,0 +1,7 @@
+//! The gateway, called with `curl`.
+
+mod access;
+mod caller;
+mod contract;
+mod crashes;
+mod transfers;

@@ -1,0 +1,50 @@
+//! Balances.
+
+use axum::Json;
+use serde::Serialize;
+use tallyport_client::Balance;
+use tallyport_protocol::{self as protocol, AccountStatus};
+use utoipa::ToSchema;
+
+use super::{
+    Shared,
+    guard::check_own,
+    input::Path,
+    problem::{Answer, Kind},
+    shapes::AccountNumber,
+};
+
+/// An account, as of a certified block.
+#[derive(Serialize, ToSchema)]
+pub struct Account {
+    account: AccountNumber,
+    #[schema(value_type = String, pattern = "^(open|frozen|closed)$")]
+    status: AccountStatus,
+    /// Its money, including what is held.
+    balance: u64,
+    /// What transfers under way may yet take.
+    held: u64,
+    shard: u16,
+    /// The block.
+    height: u64,
+}
+
+/// Read a balance
+///
+/// It reflects every outcome and every entry that this gateway has shown, even before a restart.
+#[utoipa::path(
+    get, path = "/v1/accounts/{account}", tag = "accounts", params(("account" = AccountNumber, Path)),
+    responses((status = 200, body = Account, description = "The account.")),
+)]
+pub async fn get_account(
+    gateway: Shared,
+    Path(account): Path<AccountNumber>,
+) -> Answer<Json<Account>> {
+    check_own(&gateway, account.0)?;
+    let Balance { account: state, shard, height, .. } = gateway.desk.balance(account.0).await?;
+    let protocol::Account { balance, held, status } = state;
+    if status == AccountStatus::Unknown {
+        return Err(Kind::NotFound.because(format!("there is no account {}", account.0)));
+    }
+    Ok(Json(Account { account, status, balance: balance.0, held: held.0, shard: shard.0, height }))
+}

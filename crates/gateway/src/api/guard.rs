@@ -1,0 +1,38 @@
+//! Who may ask for what. Any token may `GET`, and only a spending token may do anything else.
+
+use axum::{extract::Request, http::header::AUTHORIZATION, middleware::Next, response::Response};
+use tallyport_protocol::AccountId;
+
+use super::{
+    Shared,
+    problem::{Answer, Kind},
+};
+use crate::{Gateway, Scope};
+
+pub async fn check_token(gateway: Shared, request: Request, next: Next) -> Answer<Response> {
+    let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let parts = header.and_then(|header| header.split_once(' '));
+    let Some((_, token)) = parts.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) else {
+        return Err(Kind::Unauthorized.because("the request has no bearer token"));
+    };
+    match gateway.tokens.scope_of(token.trim()) {
+        None => Err(Kind::Unauthorized.because("the token is not one of this gateway's")),
+        Some(Scope::Read) if !request.method().is_safe() => {
+            Err(Kind::ReadOnlyToken.because("this token may only read"))
+        }
+        Some(_) => Ok(next.run(request).await),
+    }
+}
+
+/// Refuses another cooperative's account, and a member number that can have none.
+pub fn check_own(gateway: &Gateway, account: AccountId) -> Answer<()> {
+    let (own, limit) = (gateway.desk.cooperative, gateway.desk.network().rules().member_limit);
+    if account.cooperative != own {
+        let detail = format!("this gateway acts for cooperative {own}, and {account} is another's");
+        return Err(Kind::ForeignAccount.because(detail));
+    }
+    if account.member >= limit {
+        return Err(Kind::NotFound.because(format!("member numbers are below {limit}")));
+    }
+    Ok(())
+}

@@ -1,0 +1,121 @@
+//! The parts of a request, each within its bounds, or else a problem.
+
+use std::time::Duration;
+
+use axum::{
+    body::to_bytes,
+    extract::{self, FromRequest, FromRequestParts, Request},
+    http::request::Parts,
+};
+use serde::{Deserialize, de::DeserializeOwned};
+use tokio::time::timeout;
+use utoipa::IntoParams;
+
+use super::problem::{Answer, Kind, Problem};
+use crate::{
+    desk::now_ms,
+    register::{KEY_LEAD_MS, key_time_ms},
+};
+
+/// Room for 1,000 legs, however they are laid out.
+const MAX_BODY_BYTES: usize = 256 << 10;
+
+/// How long a body may take to arrive.
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+
+const MAX_KEY_BYTES: usize = 255;
+
+const MAX_WAIT_SECONDS: f64 = 60.0;
+
+/// A JSON body, whatever its `Content-Type` says, so that `curl -d` works.
+pub struct Body<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Body<T> {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, _: &S) -> Answer<Self> {
+        let bytes = timeout(BODY_TIMEOUT, to_bytes(request.into_body(), MAX_BODY_BYTES)).await;
+        let Ok(Ok(bytes)) = bytes else {
+            let bound = format!("a body has {MAX_BODY_BYTES} bytes and {BODY_TIMEOUT:?} at most");
+            return Err(Kind::InvalidRequest.because(bound));
+        };
+        match axum::Json::from_bytes(&bytes) {
+            Ok(axum::Json(body)) => Ok(Self(body)),
+            Err(rejection) => Err(Kind::InvalidRequest.because(rejection.body_text())),
+        }
+    }
+}
+
+pub struct Path<T>(pub T);
+
+impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Answer<Self> {
+        let path = extract::Path::from_request_parts(parts, state).await;
+        path.map(|path| Self(path.0)).map_err(|why| Kind::InvalidRequest.because(why.body_text()))
+    }
+}
+
+pub struct Query<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Answer<Self> {
+        let query = extract::Query::try_from_uri(&parts.uri);
+        query
+            .map(|query| Self(query.0))
+            .map_err(|why| Kind::InvalidRequest.because(why.body_text()))
+    }
+}
+
+#[derive(IntoParams)]
+#[into_params(names("Idempotency-Key"), parameter_in = Header)]
+pub struct IdempotencyKey(
+    /// Your name for this request. A repeat with the same key and body has the same outcome.
+    #[param(pattern = "^[!-~]+$", min_length = 1, max_length = 255, example = "payroll-01")]
+    pub String,
+);
+
+impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Answer<Self> {
+        let Some(value) = parts.headers.get("idempotency-key") else {
+            return Err(Kind::IdempotencyKeyMissing.because("the request has no Idempotency-Key"));
+        };
+        let key = value.to_str().unwrap_or_default();
+        let is_visible = key.bytes().all(|byte| byte.is_ascii_graphic());
+        if !is_visible || !(1..=MAX_KEY_BYTES).contains(&key.len()) {
+            let rule =
+                format!("an idempotency key is 1 to {MAX_KEY_BYTES} visible ASCII characters");
+            return Err(Kind::InvalidRequest.because(rule));
+        }
+        if key_time_ms(key).is_some_and(|made_ms| made_ms > now_ms() + KEY_LEAD_MS) {
+            return Err(Kind::InvalidRequest.because("the idempotency key is dated in the future"));
+        }
+        Ok(Self(key.to_owned()))
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Wait {
+    /// Seconds to wait while the request is `pending`. A `POST` waits 15 by default, a `GET` 0.
+    #[param(minimum = 0, maximum = 60, nullable = false)]
+    wait: Option<f64>,
+}
+
+impl Wait {
+    pub fn or(&self, default: Duration) -> Answer<Duration> {
+        match self.wait {
+            None => Ok(default),
+            Some(seconds @ 0.0..=MAX_WAIT_SECONDS) => Ok(Duration::from_secs_f64(seconds.abs())),
+            Some(_) => {
+                Err(Kind::InvalidRequest.because(format!("wait is 0 to {MAX_WAIT_SECONDS}")))
+            }
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! The routes. Each is declared once, beside its handler, for the router and the OpenAPI document.
+
+mod accounts;
+mod guard;
+mod input;
+mod operations;
+mod problem;
+mod requests;
+mod shapes;
+mod signatures;
+
+use std::{sync::Arc, time::Instant};
+
+use axum::{
+    Router,
+    body::Bytes,
+    extract::{MatchedPath, Request, State},
+    http::header::CONTENT_TYPE,
+    middleware::{Next, from_fn_with_state},
+    response::Response,
+    routing::get,
+};
+use utoipa::{
+    OpenApi,
+    openapi::{
+        self, ContentBuilder, Ref, ResponseBuilder,
+        security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme},
+    },
+};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+pub use self::operations::Readiness;
+use self::problem::{Kind, Problem};
+use crate::Gateway;
+
+type Shared = State<Arc<Gateway>>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Tallyport gateway",
+        description = "A cooperative's door to the ledger. Amounts are whole minor units, and \
+            times are milliseconds since 1970. If a request that has an `Idempotency-Key` gets no \
+            answer, or a 202, a 429 or a 5xx, repeat it with the same key: it never applies twice."
+    ),
+    components(schemas(Problem))
+)]
+struct Preamble;
+
+pub fn router(gateway: &Arc<Gateway>) -> Router {
+    let mut guarded = OpenApiRouter::new()
+        .routes(routes!(requests::create_transfer))
+        .routes(routes!(requests::get_transfer))
+        .routes(routes!(requests::change_account))
+        .routes(routes!(requests::get_account_change))
+        .routes(routes!(requests::get_receipt))
+        .routes(routes!(signatures::sign_proposal))
+        .routes(routes!(signatures::add_signature))
+        .routes(routes!(accounts::get_account))
+        .routes(routes!(operations::get_network))
+        .route_layer(from_fn_with_state(gateway.clone(), guard::check_token));
+    describe_guard(guarded.get_openapi_mut());
+    let (router, document) = OpenApiRouter::with_openapi(Preamble::openapi())
+        .merge(guarded)
+        .routes(routes!(operations::get_health))
+        .routes(routes!(operations::get_readiness))
+        .routes(routes!(operations::get_metrics))
+        .split_for_parts();
+    let document = Bytes::from(document.to_pretty_json().expect("it has only what JSON can carry"));
+    router
+        .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], document)))
+        .method_not_allowed_fallback(async || {
+            Kind::MethodNotAllowed.because("this route does not take this method")
+        })
+        .fallback(async || Kind::NotFound.because("there is no such route"))
+        .layer(from_fn_with_state(gateway.clone(), measure))
+        .with_state(gateway.clone())
+}
+
+/// Says of every route that it needs a token, and that any refusal is a problem.
+fn describe_guard(document: &mut openapi::OpenApi) {
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", bearer);
+    let content = ContentBuilder::new().schema(Some(Ref::from_schema_name("Problem"))).build();
+    let problem = ResponseBuilder::new()
+        .description("A problem, whose `next` and `retry` say what to do.")
+        .content(problem::MEDIA_TYPE, content)
+        .build();
+    let routes = document.paths.paths.values_mut();
+    for operation in routes.flat_map(|route| [&mut route.get, &mut route.post]).flatten() {
+        operation.security = Some(vec![SecurityRequirement::new("token", [""; 0])]);
+        for statuses in ["4XX", "503"] {
+            operation.responses.responses.insert(statuses.to_owned(), problem.clone().into());
+        }
+    }
+}
+
+async fn measure(gateway: Shared, request: Request, next: Next) -> Response {
+    let (began, route) = (Instant::now(), request.extensions().get::<MatchedPath>().cloned());
+    let response = next.run(request).await;
+    let route = route.as_ref().map_or("other", MatchedPath::as_str);
+    gateway.metrics.count_answer(route, response.status().as_u16(), began.elapsed());
+    response
+}

@@ -1,0 +1,206 @@
+//! Errors, as RFC 9457 problem documents that say what to do next.
+//!
+//! Only a 402 says how a request ended. Any other problem is about this one call, and says nothing
+//! of an earlier call with the same key.
+
+use std::fmt::Display;
+
+use axum::{
+    Json,
+    http::{
+        HeaderValue, StatusCode,
+        header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE},
+    },
+    response::{IntoResponse, Response},
+};
+use serde::Serialize;
+use tallyport_protocol::{Malformed, Reason};
+use utoipa::ToSchema;
+
+use super::shapes::{AbortReason, Request};
+use crate::{Error, desk::Refusal};
+
+pub const MEDIA_TYPE: &str = "application/problem+json";
+
+pub type Answer<T> = Result<T, Problem>;
+
+/// An RFC 9457 problem document.
+#[derive(Serialize)]
+#[serde(transparent)]
+#[derive(ToSchema)]
+pub struct Problem(#[schema(inline)] Box<Document>);
+
+#[derive(Serialize, ToSchema)]
+struct Document {
+    /// `urn:tallyport:problem:` and the code.
+    r#type: String,
+    /// What programs match on. For an abort, its reason.
+    code: String,
+    status: u16,
+    title: &'static str,
+    /// What was wrong with this call.
+    detail: String,
+    /// What to do about it.
+    next: &'static str,
+    retry: Retry,
+    /// With a 402, the transfer or the account change that was aborted.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    request: Option<Request>,
+}
+
+/// `same_key`: repeat the very same call. `new_key`: this request is over, and a new one may work.
+/// `never`: not until something has been put right.
+#[derive(Clone, Copy, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Retry {
+    SameKey,
+    NewKey,
+    Never,
+}
+
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    InvalidRequest,
+    IdempotencyKeyMissing,
+    Unauthorized,
+    ReadOnlyToken,
+    ForeignAccount,
+    NotFound,
+    MethodNotAllowed,
+    IdempotencyKeyReused,
+    IdempotencyKeyExpired,
+    NoReceipt,
+    Overloaded,
+    Unavailable,
+    #[serde(untagged)]
+    Aborted(AbortReason),
+}
+
+impl Kind {
+    pub fn because(self, detail: impl Display) -> Problem {
+        let (status, title, next) = self.words();
+        let code = serde_json::to_value(self).unwrap_or_default();
+        let code = code.as_str().unwrap_or_default().to_owned();
+        let (r#type, detail) = (format!("urn:tallyport:problem:{code}"), detail.to_string());
+        let retry = self.retry();
+        Problem(Box::new(Document {
+            r#type,
+            code,
+            status,
+            title,
+            detail,
+            next,
+            retry,
+            request: None,
+        }))
+    }
+
+    fn retry(self) -> Retry {
+        use Reason::{Expired, FundsHeld, ShardUnavailable};
+        match self {
+            Self::Overloaded | Self::Unavailable => Retry::SameKey,
+            Self::Aborted(AbortReason::Unsigned) => Retry::NewKey,
+            Self::Aborted(AbortReason::Certified(FundsHeld | Expired | ShardUnavailable)) => {
+                Retry::NewKey
+            }
+            _ => Retry::Never,
+        }
+    }
+
+    /// The status, the title and what to do next.
+    #[rustfmt::skip]
+    fn words(self) -> (u16, &'static str, &'static str) {
+        match self {
+            Self::InvalidRequest => (400, "The request is not valid",
+                "Correct it. /openapi.json describes every route."),
+            Self::IdempotencyKeyMissing => (400, "An idempotency key is needed",
+                "Add an Idempotency-Key header, such as a new UUID, and keep it for any repeat."),
+            Self::Unauthorized => (401, "A token is needed",
+                "Send `Authorization: Bearer TOKEN`, from the gateway's read.token or spend.token."),
+            Self::ReadOnlyToken => (403, "The token is read-only",
+                "Use the token in the gateway's spend.token."),
+            Self::ForeignAccount => (403, "The account is another cooperative's",
+                "Ask that cooperative's gateway. A transfer's first debit must be of an own account."),
+            Self::NotFound => (404, "There is no such thing here",
+                "Check the address. To learn what became of a request, repeat it with its key."),
+            Self::MethodNotAllowed => (405, "The method is not allowed",
+                "Use one of those in the Allow header."),
+            Self::IdempotencyKeyReused => (409, "The idempotency key has been used",
+                "Send the first body to learn its outcome, or use a new key for a new request."),
+            Self::IdempotencyKeyExpired => (409, "The idempotency key is too old",
+                "It may have paid already. Check your records before you make a new request."),
+            Self::NoReceipt => (409, "There is no receipt",
+                "Look the request up. It has a receipt once the network has decided it."),
+            Self::Overloaded => (429, "The network has no room for now",
+                "Wait, and repeat the request with the same key."),
+            Self::Unavailable => (503, "There is no answer for now",
+                "This is not an outcome. Wait, and repeat the request, with the same key if any."),
+            Self::Aborted(reason) => (402, "The request was aborted, and changed nothing",
+                advice(reason)),
+        }
+    }
+}
+
+fn advice(reason: AbortReason) -> &'static str {
+    let AbortReason::Certified(reason) = reason else {
+        return "Make a new transfer with a new key, and collect its signatures within 60 s.";
+    };
+    match reason {
+        Reason::InsufficientFunds => "Fund the account or pay less, then use a new key.",
+        Reason::FundsHeld => "The money is held for other transfers. Try soon, with a new key.",
+        Reason::UnknownAccount => "Check the account's number, then use a new key.",
+        Reason::AccountFrozen => "Have its cooperative unfreeze the account, then use a new key.",
+        Reason::AccountClosed => "The account is closed for good. Use another, and a new key.",
+        Reason::AccountExists => "No member number is used twice. Use another, and a new key.",
+        Reason::AccountInUse => "Empty the account and let its transfers end, then use a new key.",
+        Reason::Expired => "It reached its shard too late. Make it again, with a new key.",
+        Reason::ShardUnavailable => "A shard is not answering. Try later, with a new key.",
+    }
+}
+
+impl Problem {
+    pub fn about(mut self, request: Request) -> Self {
+        self.0.request = Some(request);
+        self
+    }
+}
+
+impl From<Refusal> for Problem {
+    fn from(refusal: Refusal) -> Self {
+        let kind = match &refusal {
+            Refusal::KeyReused(_) => Kind::IdempotencyKeyReused,
+            Refusal::KeyExpired => Kind::IdempotencyKeyExpired,
+            Refusal::Overloaded => Kind::Overloaded,
+            Refusal::Client(error) if error.is_bad_input() => Kind::InvalidRequest,
+            Refusal::Full | Refusal::Client(_) | Refusal::Store(_) => Kind::Unavailable,
+        };
+        kind.because(refusal)
+    }
+}
+
+impl From<Malformed> for Problem {
+    fn from(malformed: Malformed) -> Self {
+        Kind::InvalidRequest.because(malformed)
+    }
+}
+
+impl From<Error> for Problem {
+    fn from(error: Error) -> Self {
+        Kind::Unavailable.because(error)
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.0.status).expect("every kind has a real status");
+        let mut response = (status, [(CONTENT_TYPE, MEDIA_TYPE)], Json(&self)).into_response();
+        if status == StatusCode::UNAUTHORIZED {
+            response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        if matches!(self.0.retry, Retry::SameKey) {
+            response.headers_mut().insert(RETRY_AFTER, HeaderValue::from(1));
+        }
+        response
+    }
+}

@@ -1,0 +1,176 @@
+//! Making transfers and account changes, and asking after them.
+
+use std::time::Duration;
+
+use axum::{
+    Json,
+    http::{
+        HeaderValue, StatusCode,
+        header::{CONTENT_DISPOSITION, CONTENT_TYPE, LOCATION},
+    },
+    response::{IntoResponse, Response},
+};
+use tallyport_protocol::{Action, Receipt, RequestId, Transfer};
+use tokio::time::timeout;
+
+use super::{
+    Shared,
+    guard::check_own,
+    input::{Body, IdempotencyKey, Path, Query, Wait},
+    problem::{Answer, Kind, Problem},
+    shapes::{AccountNumber, Change, Id, NewTransfer, Request, Status},
+};
+use crate::{
+    Gateway,
+    desk::{Accepted, Progress},
+    record::Stage,
+};
+
+/// How long a `POST` waits for its outcome unless told otherwise. The network promises 10 s.
+pub const USUAL_WAIT: Duration = Duration::from_secs(15);
+
+/// Make a transfer
+///
+/// It applies on all of its shards or on none. An abort is a 402, whose `code` is the reason.
+#[utoipa::path(
+    post, path = "/v1/transfers", tag = "transfers",
+    params(IdempotencyKey, Wait), request_body = NewTransfer,
+    responses(
+        (status = 200, body = Request, description = "It is committed."),
+        (status = 202, body = Request, description = "It has no outcome yet. This is no failure."),
+    ),
+)]
+pub async fn create_transfer(
+    gateway: Shared,
+    key: IdempotencyKey,
+    Query(wait): Query<Wait>,
+    Body(transfer): Body<NewTransfer>,
+) -> Answer<Response> {
+    let transfer = Transfer::try_from(transfer)?;
+    check_own(&gateway, transfer.debits[0].account)?;
+    submit(&gateway, key, Action::Transfer(transfer), wait).await
+}
+
+/// Open, freeze, unfreeze or close an account
+#[utoipa::path(
+    post, path = "/v1/accounts/{account}/{change}", tag = "accounts",
+    params(("account" = AccountNumber, Path), ("change" = inline(Change), Path), IdempotencyKey, Wait),
+    responses(
+        (status = 200, body = Request, description = "It is committed."),
+        (status = 202, body = Request, description = "It has no outcome yet. This is no failure."),
+    ),
+)]
+pub async fn change_account(
+    gateway: Shared,
+    Path((AccountNumber(account), change)): Path<(AccountNumber, Change)>,
+    key: IdempotencyKey,
+    Query(wait): Query<Wait>,
+) -> Answer<Response> {
+    check_own(&gateway, account)?;
+    submit(&gateway, key, Action::Account(account, change.into()), wait).await
+}
+
+/// Look up a transfer
+#[utoipa::path(
+    get, path = "/v1/transfers/{id}", tag = "transfers", params(("id" = Id, Path), Wait),
+    responses((status = 200, body = Request, description = "The transfer, whatever its status.")),
+)]
+pub async fn get_transfer(
+    gateway: Shared,
+    Path(Id(id)): Path<Id>,
+    Query(wait): Query<Wait>,
+) -> Answer<Json<Request>> {
+    look_up(&gateway, id, wait, |action| matches!(action, Action::Transfer(_))).await
+}
+
+/// Look up an account change
+#[utoipa::path(
+    get, path = "/v1/account-changes/{id}", tag = "accounts", params(("id" = Id, Path), Wait),
+    responses((status = 200, body = Request, description = "The change, whatever its status.")),
+)]
+pub async fn get_account_change(
+    gateway: Shared,
+    Path(Id(id)): Path<Id>,
+    Query(wait): Query<Wait>,
+) -> Answer<Json<Request>> {
+    look_up(&gateway, id, wait, |action| matches!(action, Action::Account(..))).await
+}
+
+/// Download a receipt
+///
+/// Anyone who has the network's manifest can check it offline.
+#[utoipa::path(
+    get, path = "/v1/receipts/{id}", tag = "transfers", params(("id" = Id, Path)),
+    responses((status = 200, content_type = "application/octet-stream", description = "Its file.")),
+)]
+pub async fn get_receipt(gateway: Shared, Path(Id(id)): Path<Id>) -> Answer<Response> {
+    let record = find(&gateway, id).await?.borrow().clone();
+    let Stage::Decided(proofs) = record.stage else {
+        return Err(Kind::NoReceipt.because(format!("no certified outcome of {id} is known")));
+    };
+    let name = format!("attachment; filename=\"{id}.receipt\"");
+    let headers = [(CONTENT_TYPE, "application/octet-stream"), (CONTENT_DISPOSITION, &name)];
+    Ok((headers, Receipt { request: record.request, proofs }.to_file()).into_response())
+}
+
+async fn submit(
+    gateway: &Gateway,
+    IdempotencyKey(key): IdempotencyKey,
+    action: Action,
+    wait: Wait,
+) -> Answer<Response> {
+    let wait = wait.or(USUAL_WAIT)?;
+    let Accepted { progress, is_replay } = gateway.desk.submit(key, action).await?;
+    let mut response = report(after(gateway, progress, wait).await);
+    if is_replay {
+        response.headers_mut().insert("idempotent-replayed", HeaderValue::from_static("true"));
+    }
+    Ok(response)
+}
+
+async fn look_up(
+    gateway: &Gateway,
+    id: RequestId,
+    wait: Wait,
+    is_wanted: fn(&Action) -> bool,
+) -> Answer<Json<Request>> {
+    let (wait, progress) = (wait.or(Duration::ZERO)?, find(gateway, id).await?);
+    if !is_wanted(&progress.borrow().request.action) {
+        return Err(Kind::NotFound.because(format!("request {id} is of another kind")));
+    }
+    Ok(Json(after(gateway, progress, wait).await))
+}
+
+pub async fn find(gateway: &Gateway, id: RequestId) -> Answer<Progress> {
+    gateway.desk.find(id).await?.ok_or_else(|| not_here(id))
+}
+
+pub fn not_here(id: RequestId) -> Problem {
+    Kind::NotFound.because(format!(
+        "this gateway did not make request {id}, or has forgotten it; that is not an outcome"
+    ))
+}
+
+/// A request once it is no longer pending, or else after `wait`.
+pub async fn after(gateway: &Gateway, mut progress: Progress, wait: Duration) -> Request {
+    if !wait.is_zero() {
+        let _ = timeout(wait, progress.wait_for(|record| !record.is_pending())).await;
+    }
+    Request::new(gateway.desk.network(), &progress.borrow())
+}
+
+/// The answer to a `POST`. Its status alone tells a commit, an abort and neither apart.
+pub fn report(request: Request) -> Response {
+    let location = [(LOCATION, request.location())];
+    if let Some(reason) = request.reason {
+        let Id(id) = request.id;
+        let detail = match request.account_at_fault {
+            Some(AccountNumber(account)) => format!("request {id} was aborted over {account}"),
+            None => format!("request {id} ran out of time"),
+        };
+        return (location, Kind::Aborted(reason).because(detail).about(request)).into_response();
+    }
+    let is_committed = request.status == Status::Committed;
+    let status = if is_committed { StatusCode::OK } else { StatusCode::ACCEPTED };
+    (status, location, Json(request)).into_response()
+}

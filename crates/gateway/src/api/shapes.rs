@@ -1,0 +1,268 @@
+//! Transfers and account changes, as JSON.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tallyport_protocol::{
+    self as protocol, AccountChange, AccountId, Action, Amount, Network, Outcome, Reason, RequestId,
+};
+use utoipa::ToSchema;
+
+use crate::record::{Record, Stage};
+
+/// `COOP:MEMBER`.
+#[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
+#[schema(value_type = String, pattern = "^[0-9]{1,10}:[0-9]{1,10}$", examples("1:7"))]
+pub struct AccountNumber(pub AccountId);
+
+/// A request's id: a UUIDv7.
+#[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
+#[schema(value_type = String, format = "uuid")]
+pub struct Id(pub RequestId);
+
+/// One debit or credit.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Leg {
+    account: AccountNumber,
+    /// Minor units.
+    #[schema(minimum = 1)]
+    amount: u64,
+}
+
+/// Money to move. The debits and the credits add up to the same, and name no account twice.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(examples(json!({
+    "debits": [{ "account": "1:7", "amount": 1250 }],
+    "credits": [{ "account": "2:9", "amount": 1250 }],
+    "reference": "invoice 42"
+})))]
+pub struct NewTransfer {
+    /// The payers. The first is one of the cooperative's own accounts.
+    #[schema(min_items = 1, max_items = 999)]
+    pub debits: Vec<Leg>,
+    /// The payees.
+    #[schema(min_items = 1, max_items = 999)]
+    pub credits: Vec<Leg>,
+    /// What the payment is for, in at most 140 bytes.
+    #[serde(default)]
+    #[schema(max_length = 140)]
+    pub reference: String,
+}
+
+/// All that a co-payer signs.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Proposal {
+    pub id: Id,
+    pub expires_ms: u64,
+    pub debits: Vec<Leg>,
+    pub credits: Vec<Leg>,
+    pub reference: String,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Change {
+    Open,
+    Freeze,
+    Unfreeze,
+    Close,
+}
+
+/// Only `aborted` is a failure. `pending` may still commit, and `unknown` may have: the network no
+/// longer remembers it.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    AwaitingSignatures,
+    Pending,
+    Unknown,
+    Committed,
+    Aborted,
+}
+
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AbortReason {
+    /// The gateway never sent it.
+    Unsigned,
+    #[serde(untagged)]
+    Certified(Reason),
+}
+
+/// A transfer or an account change, as it stands.
+#[derive(Serialize, ToSchema)]
+pub struct Request {
+    pub id: Id,
+    pub status: Status,
+    idempotency_key: String,
+    created_ms: u64,
+    /// After this the network will not start on it.
+    expires_ms: u64,
+    #[serde(flatten)]
+    subject: Subject,
+    /// Why it was aborted, such as `insufficient_funds`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub reason: Option<AbortReason>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub account_at_fault: Option<AccountNumber>,
+    /// The block that decided it, on each shard that certified that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<BTreeMap<String, u64>>)]
+    heights: Option<BTreeMap<u16, u64>>,
+    /// Where to get its receipt.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    receipt: Option<String>,
+    /// The cooperatives that have yet to sign.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    missing_signatures: Option<Vec<u32>>,
+    /// What each of them posts to `/v1/signatures` at its own gateway.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    proposal: Option<Proposal>,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+enum Subject {
+    Transfer { debits: Vec<Leg>, credits: Vec<Leg>, reference: String },
+    AccountChange { account: AccountNumber, change: Change },
+}
+
+impl Request {
+    pub fn new(network: &Network, record: &Record) -> Self {
+        let Record { request, stage, .. } = record;
+        let pending = Self::pending(record);
+        match stage {
+            Stage::Collecting(signatures) => {
+                let signers = request.signers(network).into_iter();
+                let missing = signers.filter(|signer| !signatures.contains_key(signer));
+                Self {
+                    status: Status::AwaitingSignatures,
+                    missing_signatures: Some(missing.map(|signer| signer.0).collect()),
+                    proposal: Proposal::of(request),
+                    ..pending
+                }
+            }
+            Stage::Signed { too_old: false, .. } => pending,
+            Stage::Signed { too_old: true, .. } => Self { status: Status::Unknown, ..pending },
+            Stage::Lapsed => {
+                Self { status: Status::Aborted, reason: Some(AbortReason::Unsigned), ..pending }
+            }
+            Stage::Decided(proofs) => {
+                let headers = proofs.iter().map(|proof| proof.finality.header());
+                let heights = Some(headers.map(|header| (header.shard.0, header.height)).collect());
+                let receipt = Some(format!("/v1/receipts/{}", record.id()));
+                Self { heights, receipt, ..pending }
+                    .end(request, proofs[0].decision.decision.outcome)
+            }
+        }
+    }
+
+    /// Where it can be looked up.
+    pub fn location(&self) -> String {
+        match self.subject {
+            Subject::Transfer { .. } => format!("/v1/transfers/{}", self.id.0),
+            Subject::AccountChange { .. } => format!("/v1/account-changes/{}", self.id.0),
+        }
+    }
+
+    fn pending(record: &Record) -> Self {
+        let subject = match &record.request.action {
+            Action::Transfer(protocol::Transfer { debits, credits, reference }) => {
+                let reference = reference.clone();
+                Subject::Transfer { debits: shown(debits), credits: shown(credits), reference }
+            }
+            &Action::Account(account, change) => {
+                Subject::AccountChange { account: AccountNumber(account), change: change.into() }
+            }
+        };
+        Self {
+            id: Id(record.id()),
+            status: Status::Pending,
+            idempotency_key: record.key.clone(),
+            created_ms: record.id().time_ms(),
+            expires_ms: record.request.expires_ms,
+            subject,
+            reason: None,
+            account_at_fault: None,
+            heights: None,
+            receipt: None,
+            missing_signatures: None,
+            proposal: None,
+        }
+    }
+
+    fn end(self, request: &protocol::Request, outcome: Outcome) -> Self {
+        let Outcome::Aborted { reason, leg } = outcome else {
+            return Self { status: Status::Committed, ..self };
+        };
+        let at_fault = match &request.action {
+            _ if reason == Reason::Expired => None,
+            Action::Transfer(transfer) => transfer.legs().nth(leg.into()).map(|leg| leg.account),
+            Action::Account(account, _) => Some(*account),
+        };
+        Self {
+            status: Status::Aborted,
+            reason: Some(AbortReason::Certified(reason)),
+            account_at_fault: at_fault.map(AccountNumber),
+            ..self
+        }
+    }
+}
+
+impl Proposal {
+    fn of(request: &protocol::Request) -> Option<Self> {
+        let transfer = request.transfer()?;
+        Some(Self {
+            id: Id(request.key.id),
+            expires_ms: request.expires_ms,
+            debits: shown(&transfer.debits),
+            credits: shown(&transfer.credits),
+            reference: transfer.reference.clone(),
+        })
+    }
+}
+
+fn shown(legs: &[protocol::Leg]) -> Vec<Leg> {
+    let show =
+        |leg: &protocol::Leg| Leg { account: AccountNumber(leg.account), amount: leg.amount.0 };
+    legs.iter().map(show).collect()
+}
+
+impl TryFrom<NewTransfer> for protocol::Transfer {
+    type Error = protocol::Malformed;
+
+    fn try_from(
+        NewTransfer { debits, credits, reference }: NewTransfer,
+    ) -> Result<Self, Self::Error> {
+        let take = |leg: Leg| protocol::Leg { account: leg.account.0, amount: Amount(leg.amount) };
+        let [debits, credits] = [debits, credits].map(|legs| legs.into_iter().map(take).collect());
+        let transfer = Self { debits, credits, reference };
+        transfer.check().map(|()| transfer)
+    }
+}
+
+impl From<Change> for AccountChange {
+    fn from(change: Change) -> Self {
+        match change {
+            Change::Open => Self::Open,
+            Change::Freeze => Self::Freeze,
+            Change::Unfreeze => Self::Unfreeze,
+            Change::Close => Self::Close,
+        }
+    }
+}
+
+impl From<AccountChange> for Change {
+    fn from(change: AccountChange) -> Self {
+        match change {
+            AccountChange::Open => Self::Open,
+            AccountChange::Freeze => Self::Freeze,
+            AccountChange::Unfreeze => Self::Unfreeze,
+            AccountChange::Close => Self::Close,
+        }
+    }
+}

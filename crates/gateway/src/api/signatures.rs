@@ -1,0 +1,93 @@
+//! Transfers with payers at several cooperatives.
+//!
+//! Gateways do not talk to each other: the banking systems carry a proposal one way and a signature
+//! back. A co-payer's gateway signs what it makes from the proposal's plain fields, so what was
+//! read is what is signed. It needs no idempotency key, since one proposal applies at most once.
+
+use axum::{Json, response::Response};
+use serde::{Deserialize, Serialize};
+use tallyport_protocol::{Action, CooperativeId, MAX_LIFETIME_MS, Request, Signature, Transfer};
+use utoipa::ToSchema;
+
+use super::{
+    Shared,
+    input::{Body, Path, Query, Wait},
+    problem::{Answer, Kind},
+    requests::{USUAL_WAIT, after, find, not_here, report},
+    shapes::{self, Id, NewTransfer, Proposal},
+};
+use crate::desk::now_ms;
+
+/// A signature that could be used later than this would be a standing order. It allows for clocks.
+const MAX_VALIDITY_MS: u64 = 2 * MAX_LIFETIME_MS;
+
+/// A co-payer's consent to a proposal.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Consent {
+    cooperative: u32,
+    #[serde(with = "hex")]
+    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
+    signature: [u8; 64],
+}
+
+/// Sign another cooperative's proposal
+///
+/// This consents to the debits of this cooperative's accounts. If the transfer commits, they appear
+/// in the feed.
+#[utoipa::path(
+    post, path = "/v1/signatures", tag = "co-payers", request_body = Proposal,
+    responses((status = 200, body = Consent, description = "What the submitter's gateway needs.")),
+)]
+pub async fn sign_proposal(
+    gateway: Shared,
+    Body(proposal): Body<Proposal>,
+) -> Answer<Json<Consent>> {
+    let Proposal { id: Id(id), expires_ms, debits, credits, reference } = proposal;
+    let transfer = Transfer::try_from(NewTransfer { debits, credits, reference })?;
+    let (desk, submitter) = (&gateway.desk, transfer.debits[0].account.cooperative);
+    let request = Request::new(submitter, id, 0, Action::Transfer(transfer));
+    let request = Request { expires_ms, ..request };
+    request.check(desk.network())?;
+
+    let own = desk.cooperative;
+    // Its own requests are made only by the desk, which alone can say that one was never sent.
+    if submitter == own || !request.signers(desk.network()).contains(&own) {
+        let detail = format!("cooperative {own} is not a co-payer of this proposal");
+        return Err(Kind::ForeignAccount.because(detail));
+    }
+    if expires_ms > now_ms() + MAX_VALIDITY_MS {
+        return Err(Kind::InvalidRequest.because("the proposal is dated in the future"));
+    }
+    tracing::info!(%id, %submitter, "signed a proposal");
+    Ok(Json(Consent { cooperative: own.0, signature: desk.sign(&request).0 }))
+}
+
+/// Add a co-payer's signature
+///
+/// The last one sends the transfer. Adding one again changes nothing.
+#[utoipa::path(
+    post, path = "/v1/transfers/{id}/signatures", tag = "co-payers",
+    params(("id" = Id, Path), Wait), request_body = Consent,
+    responses(
+        (status = 200, body = shapes::Request, description = "It is committed."),
+        (status = 202, body = shapes::Request, description = "It has no outcome yet."),
+    ),
+)]
+pub async fn add_signature(
+    gateway: Shared,
+    Path(Id(id)): Path<Id>,
+    Query(wait): Query<Wait>,
+    Body(consent): Body<Consent>,
+) -> Answer<Response> {
+    let (wait, network) = (wait.or(USUAL_WAIT)?, gateway.desk.network());
+    let (payer, signature) = (CooperativeId(consent.cooperative), Signature(consent.signature));
+    let request = find(&gateway, id).await?.borrow().request.clone();
+    let entry = network.cooperative(payer).filter(|_| request.signers(network).contains(&payer));
+    if !entry.is_some_and(|entry| entry.key.signed(&request.digest(network), &signature)) {
+        let detail = format!("this is not a payer's signature on the proposal of {id}");
+        return Err(Kind::InvalidRequest.because(detail));
+    }
+    let progress = gateway.desk.add_signature(id, payer, signature).await?;
+    Ok(report(after(&gateway, progress.ok_or_else(|| not_here(id))?, wait).await))
+}

@@ -1,0 +1,31 @@
+//! Why a gateway cannot start, or cannot go on.
+
+use std::{io, path::PathBuf};
+
+use tallyport_protocol::DecodeError;
+
+/// Why a gateway cannot start, or cannot go on.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each message says what its variant means")]
+pub enum Error {
+    #[error("cannot use {}: {cause}", path.display())]
+    File { path: PathBuf, cause: io::Error },
+    #[error("another gateway is using {}", .0.display())]
+    Locked(PathBuf),
+    #[error("{} belongs to another cooperative or another network", .0.display())]
+    Foreign(PathBuf),
+    #[error("the gateway's store has failed: {0}")]
+    Store(#[from] fjall::Error),
+    #[error("the gateway's store is damaged: {0}")]
+    Damaged(#[from] DecodeError),
+    #[error("the gateway's store has stopped")]
+    Stopped,
+    #[error(transparent)]
+    Client(#[from] tallyport_client::Error),
+}
+
+impl Error {
+    pub(crate) fn file(path: impl Into<PathBuf>, cause: io::Error) -> Self {
+        Self::File { path: path.into(), cause }
+    }
+}

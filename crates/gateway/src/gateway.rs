@@ -1,0 +1,108 @@
+//! A gateway's folder, and its parts put together.
+
+use std::{
+    convert::Infallible,
+    fs,
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use tallyport_client::{Client, Config, Credentials};
+use tallyport_protocol::{CooperativeId, Network, SecretKey, ShardId};
+use tokio::{net::TcpListener, time::sleep};
+
+use crate::{
+    Error, Tls, Tokens,
+    api::{self, Readiness},
+    desk::Desk,
+    metrics::Metrics,
+    register::Register,
+    server,
+};
+
+/// How often what is old is forgotten, and the stores are measured.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
+
+/// What a gateway starts with.
+pub struct Settings {
+    /// Where it keeps its tokens and its stores. No other gateway may use it.
+    pub folder: PathBuf,
+    /// The network.
+    pub network: Arc<Network>,
+    /// Whom it acts for.
+    pub cooperative: CooperativeId,
+    /// That cooperative's key.
+    pub key: SecretKey,
+    /// What it keeps.
+    pub limits: Limits,
+}
+
+/// How much a gateway keeps.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// For how long it remembers a request, with its idempotency key and its receipt.
+    pub retention: Duration,
+    /// Beyond this it refuses new requests. It never forgets early to make room.
+    pub disk_bytes: u64,
+}
+
+/// One cooperative's gateway.
+pub struct Gateway {
+    pub(crate) desk: Arc<Desk>,
+    pub(crate) shard: ShardId,
+    pub(crate) metrics: Arc<Metrics>,
+    pub(crate) readiness: Readiness,
+    pub(crate) tokens: Tokens,
+    limits: Limits,
+}
+
+impl Gateway {
+    /// Opens or creates its folder, and takes up the requests that were left unsettled.
+    pub async fn open(settings: Settings) -> Result<Self, Error> {
+        let Settings { folder, network, cooperative, key, limits } = settings;
+        let shard = network.shard_of(cooperative);
+        let shard = shard.ok_or(tallyport_client::Error::NoSuchCooperative(cooperative))?;
+        fs::create_dir_all(&folder).map_err(|cause| Error::file(&folder, cause))?;
+
+        let metrics = Arc::new(Metrics::new());
+        let (path, owner) = (folder.join("data/requests"), (network.id(), cooperative.0));
+        let timer = metrics.commit_seconds("requests");
+        let register = Register::open(&path, owner, shard, timer).await?;
+        let tokens = Tokens::open(&folder)?;
+
+        let heights = [(shard, register.height().await?)].into_iter().collect();
+        let cooperatives = [(cooperative, key.clone())].into();
+        let credentials = Credentials { cooperatives, auditor: None };
+        let client =
+            Client::connect(network, credentials, Config { heights, ..Config::default() })?;
+        let desk = Desk::open(cooperative, key, client, register, metrics.clone()).await?;
+        Ok(Self { desk, shard, metrics, readiness: Readiness::default(), tokens, limits })
+    }
+
+    /// The tokens that it accepts.
+    pub fn tokens(&self) -> &Tokens {
+        &self.tokens
+    }
+
+    /// Answers callers until its disk fails. Its tasks end with the runtime.
+    pub async fn serve(self, listener: TcpListener, tls: Option<Tls>) -> Result<Infallible, Error> {
+        let gateway = Arc::new(self);
+        let (router, connections) = (api::router(&gateway), gateway.metrics.connections.clone());
+        tokio::select! {
+            never = server::serve(listener, tls, router, connections) => Ok(never),
+            failure = gateway.sweep() => failure,
+            () = gateway.desk.register.store.stopped() => Err(Error::Stopped),
+        }
+    }
+
+    async fn sweep(&self) -> Result<Infallible, Error> {
+        loop {
+            self.desk.register.forget(self.limits.retention).await?;
+            let bytes = self.desk.register.store.disk_bytes()?;
+            self.metrics.disk_bytes.set(bytes as i64);
+            self.desk.is_full.store(bytes > self.limits.disk_bytes, Relaxed);
+            sleep(SWEEP_INTERVAL).await;
+        }
+    }
+}

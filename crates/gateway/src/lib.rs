@@ -1,0 +1,28 @@
+//! A cooperative's HTTP API. It holds the cooperative's key, verifies every proof, and serves JSON.
+//!
+//! # Promises
+//!
+//! - One idempotency key makes at most one request. The two are on disk together before anything
+//!   is sent, and the request is pursued from then on, whoever is waiting and across restarts.
+//! - An outcome is on disk before it is shown, with the height that it was certified at. So it is
+//!   the same ever after, and no later balance is older.
+//! - A request is shown as aborted only on home's certificate, or if the gateway never sent it and
+//!   never will. Whatever is not known is not a failure.
+//!
+//! Stopping is the same as crashing. `docs/gateway.md` describes the routes.
+
+mod api;
+mod desk;
+mod error;
+mod gateway;
+mod metrics;
+mod record;
+mod register;
+mod server;
+mod store;
+mod tokens;
+
+pub use error::Error;
+pub use gateway::{Gateway, Limits, Settings};
+pub use server::{Tls, serve};
+pub use tokens::{Scope, Tokens};

@@ -1,0 +1,88 @@
+//! What the gateway counts, for Prometheus. No label is an account, an amount or a caller's text.
+
+use std::time::Duration;
+
+use prometheus_client::{
+    encoding::text::encode,
+    metrics::{
+        counter::Counter,
+        family::Family,
+        gauge::Gauge,
+        histogram::{Histogram, exponential_buckets},
+    },
+    registry::{Metric, Registry},
+};
+use tallyport_protocol::Outcome;
+
+use crate::record::{Record, Stage};
+
+type Labels<const N: usize> = [(&'static str, String); N];
+
+pub struct Metrics {
+    registry: Registry,
+    answers: Family<Labels<2>, Counter>,
+    answer_seconds: Family<Labels<1>, Histogram, fn() -> Histogram>,
+    outcomes: Family<Labels<1>, Counter>,
+    commit_seconds: Family<Labels<1>, Histogram, fn() -> Histogram>,
+    pub pursued: Gauge,
+    pub connections: Gauge,
+    pub disk_bytes: Gauge,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        let mut registry = Registry::with_prefix("tallyport_gateway");
+        let to = &mut registry;
+        let timings = || Family::<Labels<1>, _, fn() -> _>::new_with_constructor(timing);
+        Self {
+            answers: add(to, "answers", "HTTP answers, by route and status", Family::default()),
+            answer_seconds: add(to, "answer_seconds", "Time to answer, by route", timings()),
+            outcomes: add(to, "outcomes", "Requests that ended, by outcome", Family::default()),
+            commit_seconds: add(to, "commit_seconds", "Time to make writes durable", timings()),
+            pursued: add(to, "open_requests", "Requests that await an outcome", Gauge::default()),
+            connections: add(to, "connections", "Open connections", Gauge::default()),
+            disk_bytes: add(to, "disk_bytes", "The size of the stores", Gauge::default()),
+            registry,
+        }
+    }
+
+    pub fn commit_seconds(&self, store: &str) -> Histogram {
+        self.commit_seconds.get_or_create(&[("store", store.to_owned())]).clone()
+    }
+
+    pub fn count_answer(&self, route: &str, status: u16, took: Duration) {
+        let route = ("route", route.to_owned());
+        self.answers.get_or_create(&[route.clone(), ("status", status.to_string())]).inc();
+        self.answer_seconds.get_or_create(&[route]).observe(took.as_secs_f64());
+    }
+
+    /// Counts a request, if it has ended.
+    pub fn count_outcome(&self, record: &Record) {
+        let outcome = match &record.stage {
+            Stage::Collecting(_) | Stage::Signed { too_old: false, .. } => return,
+            Stage::Signed { too_old: true, .. } => "unknown".to_owned(),
+            Stage::Lapsed => "unsigned".to_owned(),
+            Stage::Decided(proofs) => match proofs[0].decision.decision.outcome {
+                Outcome::Committed => "committed".to_owned(),
+                Outcome::Aborted { reason, .. } => reason.to_string(),
+            },
+        };
+        self.outcomes.get_or_create(&[("outcome", outcome)]).inc();
+    }
+
+    pub fn to_text(&self) -> String {
+        let mut text = String::new();
+        encode(&mut text, &self.registry).expect("writing to memory cannot fail");
+        text
+    }
+}
+
+fn add<M: Metric + Clone>(registry: &mut Registry, name: &str, help: &str, metric: M) -> M {
+    registry.register(name, help, metric.clone());
+    metric
+}
+
+/// From half a millisecond to 16 s.
+fn timing() -> Histogram {
+    Histogram::new(exponential_buckets(0.0005, 2.0, 16))
+}

@@ -1,0 +1,224 @@
+//! The register: every request of the retention period, by its idempotency key and by its id.
+//!
+//! A settled request is forgotten, with its key, once it is older than the retention. Age is
+//! measured against certified block time, so a wrong clock here forgets nothing early, and a
+//! request that is not settled is never forgotten.
+//!
+//! A key that comes again after that would pay again, unless it says how old it is. So a key that
+//! is a UUIDv7 is refused if it is unknown and old enough to have been forgotten.
+
+use std::{path::Path, sync::Arc, time::Duration};
+
+use fjall::Readable;
+use prometheus_client::metrics::histogram::Histogram;
+use tallyport_protocol::{Digest, RequestId, ShardId};
+
+use crate::{
+    Error,
+    record::{Record, Stage},
+    store::{Store, Table, Transaction},
+};
+
+/// How far ahead of its request a UUIDv7 key may be dated.
+pub const KEY_LEAD_MS: u64 = 600_000;
+
+/// The most requests forgotten in one write, which holds up the writes behind it.
+const FORGOTTEN_AT_ONCE: usize = 256;
+
+/// The highest block of the cooperative's shard that any answer has rested on.
+const HEIGHT: &str = "height";
+/// The latest block time of any outcome.
+const TIME_MS: &str = "time";
+/// Requests from this time on have not been forgotten.
+const KEPT_FROM_MS: &str = "kept from";
+
+pub struct Register {
+    pub store: Store,
+    tables: Arc<Tables>,
+}
+
+struct Tables {
+    keys: Table<RequestId>,
+    /// Apart from the settled ones, so that a start finds them quickly.
+    open: Table<Record>,
+    settled: Table<Record>,
+    marks: Table<u64>,
+    shard: ShardId,
+}
+
+/// What an idempotency key stands for.
+pub enum Entered {
+    /// The request that was offered with it.
+    New(Record),
+    /// An earlier request.
+    Known(Record),
+    /// Nothing, and no request was offered.
+    Absent,
+    /// It may have stood for a request that is forgotten.
+    Expired,
+}
+
+impl Register {
+    /// Opens the register of a cooperative on `shard`. `owner` names it and its network.
+    pub async fn open(
+        path: &Path,
+        owner: (Digest, u32),
+        shard: ShardId,
+        commit_seconds: Histogram,
+    ) -> Result<Self, Error> {
+        let store = Store::open(path, commit_seconds)?;
+        let owners = store.table("owner")?;
+        let claim = move |transaction: &mut Transaction| {
+            let first = owners.get(transaction, "owner")?.unwrap_or(owner);
+            owners.put(transaction, "owner", &first);
+            Ok(first)
+        };
+        if store.write(claim).await? != owner {
+            return Err(Error::Foreign(path.to_owned()));
+        }
+        let tables = Tables {
+            keys: store.table("keys")?,
+            open: store.table("open")?,
+            settled: store.table("settled")?,
+            marks: store.table("marks")?,
+            shard,
+        };
+        Ok(Self { store, tables: Arc::new(tables) })
+    }
+
+    /// Files `offered` under `key`, unless the key has been used.
+    pub async fn enter(&self, key: String, offered: Option<Record>) -> Result<Entered, Error> {
+        let tables = self.tables.clone();
+        self.store.write(move |transaction| tables.enter(transaction, &key, offered)).await
+    }
+
+    /// Takes a step with a request, unless it is settled, and returns it as it then is.
+    pub async fn update(
+        &self,
+        id: RequestId,
+        step: impl FnOnce(&mut Record) + Send + 'static,
+    ) -> Result<Option<Record>, Error> {
+        let tables = self.tables.clone();
+        let update = move |transaction: &mut Transaction| {
+            let Some(mut record) = tables.open.get(transaction, id.0)? else {
+                return tables.settled.get(transaction, id.0);
+            };
+            step(&mut record);
+            tables.file(transaction, &record)?;
+            Ok(Some(record))
+        };
+        self.store.write(update).await
+    }
+
+    pub async fn get(&self, id: RequestId) -> Result<Option<Record>, Error> {
+        let tables = self.tables.clone();
+        self.store.read(move |view| tables.get(view, id)).await
+    }
+
+    pub async fn unsettled(&self) -> Result<Vec<Record>, Error> {
+        let tables = self.tables.clone();
+        self.store.read(move |view| tables.open.range::<&[u8]>(view, ..).collect()).await
+    }
+
+    /// The highest block of the cooperative's shard that any answer has rested on.
+    pub async fn height(&self) -> Result<u64, Error> {
+        let tables = self.tables.clone();
+        self.store.read(move |view| tables.marks.mark(view, HEIGHT)).await
+    }
+
+    pub async fn raise_height(&self, height: u64) -> Result<(), Error> {
+        let tables = self.tables.clone();
+        self.store.write(move |transaction| tables.marks.raise(transaction, HEIGHT, height)).await
+    }
+
+    /// Forgets the settled requests that are older than `retention`.
+    pub async fn forget(&self, retention: Duration) -> Result<(), Error> {
+        let mut from = RequestId::default();
+        loop {
+            let tables = self.tables.clone();
+            let old = self.store.read(move |view| tables.old(view, from, retention)).await?;
+            let Some(last) = old.last() else { return Ok(()) };
+            from = last.id();
+            let tables = self.tables.clone();
+            self.store.write(move |transaction| tables.forget(transaction, &old)).await?;
+        }
+    }
+}
+
+impl Tables {
+    fn get(&self, view: &impl Readable, id: RequestId) -> Result<Option<Record>, Error> {
+        match self.open.get(view, id.0)? {
+            None => self.settled.get(view, id.0),
+            open => Ok(open),
+        }
+    }
+
+    fn enter(
+        &self,
+        transaction: &mut Transaction,
+        key: &str,
+        offered: Option<Record>,
+    ) -> Result<Entered, Error> {
+        if let Some(id) = self.keys.get(transaction, key)? {
+            return Ok(self.get(transaction, id)?.map_or(Entered::Expired, Entered::Known));
+        }
+        if let Some(made_ms) = key_time_ms(key)
+            && let kept_from_ms @ 1.. = self.marks.mark(transaction, KEPT_FROM_MS)?
+            && made_ms < kept_from_ms + KEY_LEAD_MS
+        {
+            return Ok(Entered::Expired);
+        }
+        let Some(record) = offered else { return Ok(Entered::Absent) };
+        self.keys.put(transaction, key, &record.id());
+        self.file(transaction, &record)?;
+        Ok(Entered::New(record))
+    }
+
+    fn file(&self, transaction: &mut Transaction, record: &Record) -> Result<(), Error> {
+        if !record.is_settled() {
+            self.open.put(transaction, record.id().0, record);
+            return Ok(());
+        }
+        self.open.remove(transaction, record.id().0);
+        self.settled.put(transaction, record.id().0, record);
+        if let Stage::Decided(proofs) = &record.stage {
+            let headers = proofs.iter().map(|proof| proof.finality.header());
+            for header in headers.filter(|header| header.shard == self.shard) {
+                self.marks.raise(transaction, HEIGHT, header.height)?;
+                self.marks.raise(transaction, TIME_MS, header.time_ms)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The first settled requests from `from` on that are older than `retention`. Ids sort by time.
+    fn old(
+        &self,
+        view: &impl Readable,
+        from: RequestId,
+        retention: Duration,
+    ) -> Result<Vec<Record>, Error> {
+        let now = Duration::from_millis(self.marks.mark(view, TIME_MS)?);
+        let is_young = |record: &Record| {
+            now.saturating_sub(Duration::from_millis(record.id().time_ms())) <= retention
+        };
+        let records = self.settled.range(view, from.0..).take(FORGOTTEN_AT_ONCE);
+        records.take_while(|record| !record.as_ref().is_ok_and(is_young)).collect()
+    }
+
+    fn forget(&self, transaction: &mut Transaction, records: &[Record]) -> Result<(), Error> {
+        for record in records {
+            self.keys.remove(transaction, &record.key);
+            self.settled.remove(transaction, record.id().0);
+            self.marks.raise(transaction, KEPT_FROM_MS, record.id().time_ms() + 1)?;
+        }
+        Ok(())
+    }
+}
+
+/// When a key was made, if it is a UUIDv7.
+pub fn key_time_ms(key: &str) -> Option<u64> {
+    let id: RequestId = key.parse().ok()?;
+    // Hexadecimal without hyphens parses too, but is more likely a hash.
+    (key.contains('-') && id.0[6] >> 4 == 7 && id.0[8] >> 6 == 0b10).then(|| id.time_ms())
+}

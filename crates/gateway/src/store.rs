@@ -1,0 +1,161 @@
+//! Ordered tables on disk, with one writer that commits in groups.
+//!
+//! A write is a function. The writer's thread runs those that are waiting one after another in one
+//! transaction, syncs it, and only then answers them. So each is atomic and sees all before it, and
+//! one sync serves however many arrived during the last. A reader sees only what is durable.
+//!
+//! The first failure stops the writer for good: after a failed sync, nobody knows what is on disk.
+
+use std::{iter, marker::PhantomData, ops::RangeBounds, path::Path, thread, time::Instant};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use fjall::{
+    CompressionType, KeyspaceCreateOptions, PersistMode, Readable, SingleWriterTxDatabase,
+    SingleWriterTxKeyspace, Snapshot, config::CompressionPolicy,
+};
+use prometheus_client::metrics::histogram::Histogram;
+use tallyport_protocol::{decode, encode};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::Error;
+
+/// The most writes that wait, and so the most in a group. Further writers wait for a place.
+const QUEUED_WRITES: usize = 4_096;
+
+/// What a table gathers in memory before it is written out in order.
+const MEMTABLE_BYTES: u64 = 16 << 20;
+
+/// The most journal that a start has to replay.
+const JOURNAL_BYTES: u64 = 256 << 20;
+
+pub type Transaction<'a> = fjall::SingleWriterWriteTx<'a>;
+
+/// Makes its changes, and returns what to do once they are durable.
+type Write = Box<dyn FnOnce(&mut Transaction) -> Result<Reply, Error> + Send>;
+type Reply = Box<dyn FnOnce()>;
+
+pub struct Store {
+    database: SingleWriterTxDatabase,
+    writes: mpsc::Sender<Write>,
+}
+
+impl Store {
+    /// Opens or creates a store in a folder of its own, and times its commits in `commit_seconds`.
+    pub fn open(path: &Path, commit_seconds: Histogram) -> Result<Self, Error> {
+        let builder = SingleWriterTxDatabase::builder(path).max_journaling_size(JOURNAL_BYTES);
+        let database = builder.worker_threads(2).open().map_err(|error| match error {
+            fjall::Error::Locked => Error::Locked(path.to_owned()),
+            error => error.into(),
+        })?;
+        let (writes, mut queue) = mpsc::channel(QUEUED_WRITES);
+        let writer = database.clone();
+        let write = move || {
+            if let Err(error) = commit_groups(&writer, &mut queue, &commit_seconds) {
+                tracing::error!(%error, "cannot write");
+            }
+        };
+        let spawned = thread::Builder::new().name("store".to_owned()).spawn(write);
+        spawned.map_err(|cause| Error::file(path, cause))?;
+        Ok(Self { database, writes })
+    }
+
+    pub fn table<V>(&self, name: &str) -> Result<Table<V>, Error> {
+        // Neighbouring receipts repeat their blocks' certificates, so they compress well.
+        let options = || {
+            KeyspaceCreateOptions::default()
+                .max_memtable_size(MEMTABLE_BYTES)
+                .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4))
+        };
+        Ok(Table(self.database.keyspace(name, options)?, PhantomData))
+    }
+
+    /// Runs `change`, and returns its result once that is durable.
+    pub async fn write<T: Send + 'static>(
+        &self,
+        change: impl FnOnce(&mut Transaction) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (reply, answer) = oneshot::channel();
+        let write: Write = Box::new(move |transaction| {
+            let result = change(transaction)?;
+            Ok(Box::new(move || drop(reply.send(result))))
+        });
+        self.writes.send(write).await.map_err(|_| Error::Stopped)?;
+        answer.await.map_err(|_| Error::Stopped)
+    }
+
+    /// Runs `question` on the store as it is now, on a thread that may wait for the disk.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&Snapshot) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let snapshot = self.database.read_tx();
+        let answer = tokio::task::spawn_blocking(move || question(&snapshot));
+        answer.await.map_err(|_| Error::Stopped)?
+    }
+
+    pub fn disk_bytes(&self) -> Result<u64, Error> {
+        Ok(self.database.disk_space()?)
+    }
+
+    /// Resolves when a write has failed.
+    pub async fn stopped(&self) {
+        self.writes.closed().await;
+    }
+}
+
+fn commit_groups(
+    database: &SingleWriterTxDatabase,
+    queue: &mut mpsc::Receiver<Write>,
+    commit_seconds: &Histogram,
+) -> Result<(), Error> {
+    while let Some(first) = queue.blocking_recv() {
+        let began = Instant::now();
+        let mut transaction = database.write_tx().durability(Some(PersistMode::SyncData));
+        let group = iter::once(first).chain(iter::from_fn(|| queue.try_recv().ok()));
+        let replies = group.take(QUEUED_WRITES).map(|write| write(&mut transaction));
+        let replies: Vec<Reply> = replies.collect::<Result<_, _>>()?;
+        transaction.commit()?;
+        commit_seconds.observe(began.elapsed().as_secs_f64());
+        replies.into_iter().for_each(|reply| reply());
+    }
+    Ok(())
+}
+
+/// Values of one type, in the order of their keys' bytes.
+pub struct Table<V>(SingleWriterTxKeyspace, PhantomData<fn() -> V>);
+
+impl<V: BorshSerialize + BorshDeserialize> Table<V> {
+    pub fn get(&self, view: &impl Readable, key: impl AsRef<[u8]>) -> Result<Option<V>, Error> {
+        Ok(view.get(&self.0, key)?.map(|bytes| decode(&bytes)).transpose()?)
+    }
+
+    pub fn range<K: AsRef<[u8]>>(
+        &self,
+        view: &impl Readable,
+        keys: impl RangeBounds<K>,
+    ) -> impl Iterator<Item = Result<V, Error>> {
+        view.range(&self.0, keys).map(|found| Ok(decode(&found.value()?)?))
+    }
+
+    pub fn put(&self, transaction: &mut Transaction, key: impl AsRef<[u8]>, value: &V) {
+        transaction.insert(&self.0, key.as_ref(), encode(value));
+    }
+
+    pub fn remove(&self, transaction: &mut Transaction, key: impl AsRef<[u8]>) {
+        transaction.remove(&self.0, key.as_ref());
+    }
+}
+
+/// Numbers that start at 0 and only rise.
+impl Table<u64> {
+    pub fn mark(&self, view: &impl Readable, name: &str) -> Result<u64, Error> {
+        Ok(self.get(view, name)?.unwrap_or(0))
+    }
+
+    pub fn raise(&self, transaction: &mut Transaction, name: &str, to: u64) -> Result<(), Error> {
+        if self.mark(transaction, name)? < to {
+            self.put(transaction, name, &to);
+        }
+        Ok(())
+    }
+}
