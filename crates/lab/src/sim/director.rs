@@ -186,10 +186,12 @@ impl<'a> Director<'a> {
     }
 
     async fn await_feeds(&self) {
+        let deadline = self.world.time.now() + PROMISE;
         for (reader, Cooperative { id, .. }) in self.readers.iter().zip(&self.cooperatives) {
             let latest = self.world.watch.lock().chains.entry_count(*id);
             let stuck = |at| format!("cooperative {id}'s feed is at entry {at} of {latest}");
-            self.expect(|| Some(reader.cursor.get()).filter(|&at| at != latest).map(stuck)).await;
+            let complaint = || Some(reader.cursor.get()).filter(|&at| at != latest).map(stuck);
+            self.expect(deadline, complaint).await;
         }
     }
 
