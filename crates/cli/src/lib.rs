@@ -2,8 +2,9 @@
 //! [`ports`] that it listens on, its replicas as [`local`] processes, and their [`health`].
 
 pub mod folder;
-pub mod health;
 pub mod local;
 pub mod ports;
 mod process;
 mod rotation;
+
+pub use tallyport_client::health;

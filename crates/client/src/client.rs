@@ -190,8 +190,8 @@ impl Client {
         }))
     }
 
-    /// Asks one replica how it is doing, and waits two seconds at most. The tip and the proofs of
-    /// equivocation are verified; the rest is the replica's word.
+    /// Asks one replica how it is doing, and waits two seconds at most. The tip, its streams and the
+    /// proofs of equivocation are verified; the rest is the replica's word.
     pub fn status(
         &self,
         replica: ReplicaId,

@@ -45,6 +45,7 @@
 
 mod answers;
 mod audit;
+mod blocks;
 mod client;
 mod clock;
 mod config;
@@ -52,6 +53,7 @@ mod core;
 mod driver;
 mod error;
 mod feed;
+pub mod health;
 mod heights;
 
 pub use answers::{Balance, Decided, Found, Statement};

@@ -22,7 +22,7 @@ use std::sync::Arc;
 use tallyport_protocol::{
     Account, AccountId, BalanceProof, BlockEntries, BookRoots, Certificate, Certified,
     CooperativeId, CountProof, Decision, Digest, Header, Inputs, Message, Network, OpeningBalances,
-    RequestKey, ShardId, Slice, Verified, leaders, merkle::Tree,
+    RequestKey, ShardId, Slice, StreamHead, Verified, leaders, merkle::Tree,
 };
 
 pub use crate::{accounts::GenesisError, ids::Admission, snapshot::SnapshotError};
@@ -167,6 +167,11 @@ impl Ledger {
         let slot = self.network.slot(self.header.shard, cooperative)?;
         let (count, path) = (self.books.entry_counts[slot], self.books.counts().path(slot));
         Some(CountProof { certified: self.certified(certificate), roots: self.roots, count, path })
+    }
+
+    /// Where this shard stands with each shard: the leaves under [`Header::streams`].
+    pub fn stream_heads(&self) -> impl Iterator<Item = StreamHead> {
+        self.books.streams.iter().map(|stream| stream.head())
     }
 
     /// The numbers of the batches that `receiver` has been sent and has not acknowledged.

@@ -28,6 +28,7 @@ mod request;
 mod stream;
 mod tags;
 pub mod wire;
+mod work;
 
 pub use account::{Account, AccountStatus, BalanceProof, PAGE_ACCOUNTS, Page};
 pub use block::{Block, Inputs, InvalidInputs, Nonce, Verified};
@@ -59,6 +60,7 @@ pub use stream::{
 };
 
 pub use tags::{TagKeys, Tagger, Tags};
+pub use work::Work;
 
 /// The version of every format in this crate.
 pub const VERSION: u8 = 1;

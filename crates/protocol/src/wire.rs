@@ -2,13 +2,14 @@
 //!
 //! Nothing that a replica says is believed unless it comes with a proof. The rest is advice.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AccountId, BalanceProof, Certified, CooperativeId, CountProof, DecisionProof, Equivocation,
-    ExtractProof, Finality, Notice, RequestKey, SignedRequest,
+    AccountId, BalanceProof, Block, Certified, CooperativeId, CountProof, DecisionProof,
+    Equivocation, ExtractProof, Finality, Network, Notice, ProofError, RequestKey, SignedRequest,
+    StreamHead, Work, merkle::Tree,
 };
 
 /// The most requests, notices or keys in one message.
@@ -55,6 +56,8 @@ pub enum ToReplica {
     Notify(Vec<Notice>),
     /// Asks for a cooperative's entries.
     Entries(Tag, EntriesRequest),
+    /// Asks for the final block at this height. Only the auditor may.
+    Block(Tag, u64),
 }
 
 /// From a replica to a client.
@@ -85,6 +88,8 @@ pub enum ToClient {
     Entries(Tag, Box<Excerpt>),
     /// This replica will never have the entry that was asked for. It has all after this number.
     EntriesGone(Tag, u64),
+    /// The answer to a block question.
+    Block(Tag, Arc<Block>),
 }
 
 /// Which entries are wanted.
@@ -109,16 +114,30 @@ pub struct Excerpt {
 }
 
 /// A replica's account of itself.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Status {
     /// Its latest final block, unless that is genesis.
     pub tip: Option<Certified>,
+    /// The leaves under that block's [`crate::Header::streams`], or none.
+    pub streams: Vec<StreamHead>,
     /// The view that it is in.
     pub view: u64,
     /// Whether it has caught up and takes part in consensus.
     pub voting: bool,
     /// A proof against each peer that it has caught since it started, in their order.
     pub equivocations: Vec<Equivocation>,
+    /// What it has seen its shard do.
+    pub work: Work,
+}
+
+impl Status {
+    /// Checks that `streams` are those of `tip`, which the caller must also verify.
+    pub fn check_streams(&self, network: &Network) -> Result<(), ProofError> {
+        let root = || Tree::new(StreamHead::leaves(self.streams.iter().copied())).root();
+        let is_whole = self.streams.len() == network.shards().len();
+        let are_proved = is_whole && self.tip.as_ref().is_some_and(|t| t.header.streams == root());
+        if are_proved || self.streams.is_empty() { Ok(()) } else { Err(ProofError::Path) }
+    }
 }
 
 /// Which part of which snapshot is wanted.

@@ -12,12 +12,13 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use tallyport_net::{ClientId, Clock, Event, Events, Links, Peer};
 use tallyport_protocol::{
-    Digest, Network, Nonce, REPLICAS, ReplicaId, ShardId, SignedVote, TagKeys, decode, leaders,
+    Digest, Network, Nonce, REPLICAS, ReplicaId, ShardId, SignedVote, TagKeys, Work, decode,
+    leaders,
 };
 use tallyport_store::{Disk, History, Log, Position};
 
 use crate::{
-    Error, Limits, Parts, Proposer, Signer,
+    Error, Limits, Parts, Probes, Proposer, Signer,
     ballots::Ballots,
     bench::Bench,
     chain::{Chain, Finalized},
@@ -89,6 +90,8 @@ pub(crate) struct Node {
     pub nonces: [Option<Nonce>; REPLICAS],
     pub courier: Courier,
     pub sessions: Sessions,
+    pub probes: Probes,
+    pub work: Work,
 
     pub rejoin: Option<Rejoin>,
     pub fetcher: Fetcher,
@@ -156,6 +159,8 @@ impl Node {
             nonces: [None; REPLICAS],
             courier: Courier::new(&network),
             sessions: Sessions::new(),
+            probes: parts.probes,
+            work: Work::default(),
             fetcher: Fetcher::default(),
             downloads: Downloads::default(),
             exports: Exports::default(),
@@ -358,6 +363,7 @@ impl Node {
         self.ask_to_rejoin();
         self.answer_waiting_reads();
         self.answer_waiting_readers();
+        self.answer_probes();
         self.tend_download(now);
         self.exports.expire(now);
         self.refill_history();
@@ -397,6 +403,7 @@ impl Node {
             Some(rejoin) => rejoin.saw_final(&finalized.block),
             None => {
                 self.announce(&finalized);
+                self.count_work(&finalized);
                 self.bench.score(&finalized.block.header);
             }
         }

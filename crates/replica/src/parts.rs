@@ -10,6 +10,8 @@ use tallyport_protocol::{
 };
 use tallyport_store::{Disk, StoreError};
 
+use crate::Probes;
+
 /// All that a replica knows of the world.
 pub struct Parts<L> {
     /// The manifest.
@@ -30,6 +32,8 @@ pub struct Parts<L> {
     pub links: L,
     /// Its links, inward.
     pub events: Events,
+    /// Questions about its health.
+    pub probes: Probes,
     /// Its disk.
     pub disk: Arc<dyn Disk>,
     /// Its clock.
@@ -51,6 +55,7 @@ impl<L> Parts<L> {
             proposer,
             links,
             events,
+            probes,
             disk,
             clock,
             seed,
@@ -66,6 +71,7 @@ impl<L> Parts<L> {
             proposer,
             links,
             events,
+            probes,
             disk,
             clock,
             seed,

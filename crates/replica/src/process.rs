@@ -19,10 +19,13 @@ use tallyport_protocol::{Network, Opening, OpeningBalances, ReplicaId, SecretKey
 use tallyport_store::FileDisk;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::{Error, Honest, Limits, Parts, format, serve};
+use crate::{Error, Honest, Limits, Parts, Probes, format, monitor::Monitor, serve};
 
 /// The pause between two links that are opened ahead of need.
 const DIAL_GAP: Duration = Duration::from_millis(10);
+
+/// A loopback address that the replicas do not use, so that a monitor needs no port of its own.
+const MONITOR_HOST: &str = "127.0.0.2";
 
 /// `replica.toml`. Its paths are relative to the replica's folder.
 #[derive(Serialize, Deserialize)]
@@ -32,13 +35,16 @@ struct Settings {
     network: PathBuf,
     /// The opening balances, if the manifest's are imported.
     opening: PathBuf,
+    /// `HOST:PORT`, for metrics, health and readiness. By default that is the replica's own port at
+    /// [`MONITOR_HOST`].
+    monitor: Option<String>,
     limits: Limits,
 }
 
 impl Default for Settings {
     fn default() -> Self {
         let (network, opening) = ("../../network.toml".into(), "../../opening.csv".into());
-        Self { network, opening, limits: Limits::default() }
+        Self { network, opening, monitor: None, limits: Limits::default() }
     }
 }
 
@@ -73,6 +79,7 @@ pub struct Folder {
     /// Its key.
     pub key: SecretKey,
     opening: Option<OpeningBalances>,
+    monitor: String,
     limits: Limits,
 }
 
@@ -90,8 +97,9 @@ impl Folder {
             Opening::Imported { .. } => Some(load(&path.join(settings.opening), parse_opening)?),
             Opening::Generated { .. } => None,
         };
+        let monitor = settings.monitor.unwrap_or_else(|| default_monitor(&network, id));
         let (network, limits) = (Arc::new(network), settings.limits);
-        Ok(Self { path: path.to_owned(), network, id, key, opening, limits })
+        Ok(Self { path: path.to_owned(), network, id, key, opening, monitor, limits })
     }
 
     /// Runs until SIGINT or SIGTERM, with whatever `adapt` makes of the usual parts. It is called
@@ -100,7 +108,7 @@ impl Folder {
         self,
         adapt: impl FnOnce(Parts<TcpLinks>) -> Parts<L>,
     ) -> Result<(), Error> {
-        let Self { path, network, id, key, opening, limits } = self;
+        let Self { path, network, id, key, opening, monitor, limits } = self;
         let disk = Arc::new(FileDisk::open(path.join("data"))?);
         let dozer = Arc::new(OnceLock::<Doze>::new());
         let idle = dozer.clone();
@@ -115,6 +123,8 @@ impl Folder {
                 _ = dozer.set(links.dozer());
                 let tag_keys = TagKeys::new(network.clone(), id, key.clone());
                 tokio::spawn(dial_ahead(network.clone(), id, links.clone()));
+                let (asker, probes) = Probes::open();
+                tokio::spawn(Monitor { me: id, asker }.run(monitor));
                 let replica = tokio::spawn(serve(adapt(Parts {
                     network,
                     id,
@@ -125,6 +135,7 @@ impl Folder {
                     proposer: Box::new(Honest),
                     links,
                     events,
+                    probes,
                     disk,
                     clock: Arc::new(TokioClock::default()),
                     seed: rand::random(),
@@ -136,6 +147,12 @@ impl Folder {
                 }
             })
     }
+}
+
+/// Where a replica serves its metrics unless its `replica.toml` says otherwise.
+pub fn default_monitor(network: &Network, id: ReplicaId) -> String {
+    let address = network.replica(id).map_or("", |replica| &replica.address);
+    format!("{MONITOR_HOST}:{}", address.rsplit(':').next().unwrap_or_default())
 }
 
 /// Opens the links to other shards, gently, so that no slice has to wait for a handshake. Of each

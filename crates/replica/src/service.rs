@@ -10,7 +10,7 @@ use tallyport_ledger::Admission;
 use tallyport_net::{ClientId, Peer, Rights};
 use tallyport_protocol::{
     AccountId, DecisionProof, RequestKey, SignedRequest,
-    wire::{MAX_ITEMS, Status, Tag, ToClient, ToReplica},
+    wire::{MAX_ITEMS, Tag, ToClient, ToReplica},
 };
 
 use crate::{
@@ -89,10 +89,13 @@ impl Node {
                 }
             }
             ToReplica::Status(tag) => {
-                let (tip, view) = (self.chain.certified(), self.consensus.view);
-                let equivocations = self.watch.caught();
-                let status = Box::new(Status { tip, view, voting: is_voting, equivocations });
-                self.post.to_client(client, &ToClient::Status(tag, status));
+                self.post.to_client(client, &ToClient::Status(tag, self.status()));
+            }
+            ToReplica::Block(tag, height)
+                if session.rights.auditor && session.lookups < LOOKUPS =>
+            {
+                session.lookups += 1;
+                self.send_block(client, tag, height);
             }
             ToReplica::Snapshot(tag, request) if is_voting && session.rights.auditor => {
                 let chunk = self.exports.chunk(
@@ -112,7 +115,8 @@ impl Node {
             }
             ToReplica::Read { tag, .. }
             | ToReplica::Snapshot(tag, _)
-            | ToReplica::Entries(tag, _) => {
+            | ToReplica::Entries(tag, _)
+            | ToReplica::Block(tag, _) => {
                 self.post.to_client(client, &ToClient::Unavailable(tag));
             }
         }

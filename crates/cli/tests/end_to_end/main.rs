@@ -6,6 +6,7 @@ mod faults;
 mod gateway;
 mod harness;
 mod lifetime;
+mod monitoring;
 mod quick_start;
 mod statements;
 mod transfers;

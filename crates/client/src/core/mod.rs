@@ -25,7 +25,7 @@ use std::{sync::Arc, time::Duration};
 use rand::rngs::StdRng;
 use tallyport_net::{Event, Peer};
 use tallyport_protocol::{
-    AccountId, BalanceProof, Certified, CooperativeId, DecisionProof, Finality, Network,
+    AccountId, BalanceProof, Block, Certified, CooperativeId, DecisionProof, Finality, Network,
     ProofError, REPLICAS, ReplicaId, RequestId, RequestKey, ShardId, decode,
     wire::{Chunk, ChunkRequest, Status, Tag, ToClient},
 };
@@ -153,6 +153,19 @@ impl Core {
         answer
     }
 
+    /// Asks for a block. None of it is verified.
+    pub fn block(
+        &mut self,
+        now: Moment,
+        replica: ReplicaId,
+        height: u64,
+        deadline: Moment,
+    ) -> Answer<Arc<Block>> {
+        let (reply, answer) = oneshot::channel();
+        self.ask(now, Question::Block { replica, height, reply }, deadline);
+        answer
+    }
+
     /// A shard's replicas, the likeliest to answer first.
     pub fn ranked(&self, now: Moment, shard: ShardId) -> [ReplicaId; REPLICAS] {
         self.routes.ranked(now, shard)
@@ -248,6 +261,7 @@ impl Core {
             ToClient::Snapshot(tag, chunk) => self.on_chunk(now, from, tag, *chunk)?,
             ToClient::Entries(tag, excerpt) => self.on_entries(now, from, tag, *excerpt)?,
             ToClient::EntriesGone(tag, kept_after) => self.on_entries_gone(from, tag, kept_after),
+            ToClient::Block(tag, block) => self.on_block(from, tag, block),
             ToClient::TooOld(keys) => self.waits.too_old(now, from, &keys, &mut self.routes),
             ToClient::Busy(keys) => self.waits.busy(now, from, &keys),
             ToClient::Unavailable(tag) => self.questions.declined(now, from, tag, &mut self.routes),
@@ -322,6 +336,7 @@ impl Core {
             if let Some(tip) = &mut status.tip {
                 self.accept(now, from.shard, tip)?;
             }
+            status.check_streams(&self.network)?;
             let proofs = &status.equivocations;
             if !proofs.is_sorted_by(|a, b| a.replica < b.replica)
                 || proofs.iter().any(|proof| proof.replica.shard != from.shard)
@@ -348,6 +363,14 @@ impl Core {
             let _ = reply.send(chunk);
         }
         Ok(())
+    }
+
+    fn on_block(&mut self, from: ReplicaId, tag: Tag, block: Arc<Block>) {
+        if let Some(Question::Block { .. }) = self.questions.awaiting(tag, from)
+            && let Some(Question::Block { reply, .. }) = self.questions.close(tag)
+        {
+            let _ = reply.send(block);
+        }
     }
 
     /// Verifies a header and learns from it. Every answer passes here before its caller gets it, so

@@ -1,4 +1,4 @@
-//! Questions with a tag and one answer: reads, status questions, chunks and entries.
+//! Questions with a tag and one answer: reads, status questions, chunks, entries and blocks.
 //!
 //! A read goes to one replica, and to one more whenever the last is slow, declines, lies or leaves.
 //! The first verified answer from any of them counts. The other questions are for one replica only.
@@ -6,11 +6,12 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
 use tallyport_protocol::{
-    AccountId, ReplicaId, ShardId,
+    AccountId, Block, ReplicaId, ShardId,
     wire::{Chunk, ChunkRequest, EntriesRequest, Status, Tag, ToReplica},
 };
 use tokio::sync::oneshot::Sender;
@@ -32,6 +33,7 @@ pub enum Question {
     Status { replica: ReplicaId, reply: Sender<Status> },
     Chunk { replica: ReplicaId, request: ChunkRequest, reply: Sender<Chunk> },
     Entries { replica: ReplicaId, request: EntriesRequest, reply: Sender<Reading> },
+    Block { replica: ReplicaId, height: u64, reply: Sender<Arc<Block>> },
 }
 
 #[derive(Default)]
@@ -68,7 +70,8 @@ impl Questions {
             Question::Read { shard, .. } => *shard == from.shard,
             Question::Status { replica, .. }
             | Question::Chunk { replica, .. }
-            | Question::Entries { replica, .. } => *replica == from,
+            | Question::Entries { replica, .. }
+            | Question::Block { replica, .. } => *replica == from,
         })
     }
 
@@ -134,6 +137,9 @@ impl Questions {
             }
             Question::Entries { replica, request, .. } => {
                 (Some(replica), ToReplica::Entries(tag, request), open.deadline)
+            }
+            Question::Block { replica, height, .. } => {
+                (Some(replica), ToReplica::Block(tag, height), open.deadline)
             }
         };
         match to {

@@ -5,6 +5,7 @@ mod audit;
 mod back_pressure;
 mod decisions;
 mod feeds;
+mod inspection;
 mod reads;
 mod routing;
 mod shards;

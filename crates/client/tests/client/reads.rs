@@ -138,7 +138,7 @@ async fn a_status_is_returned_only_with_a_true_tip() {
         let mut tip = shards.block(HOME, 7, &[]).finality.certified;
         tip.header.height += u64::from(replica.index);
         let status =
-            Box::new(Status { tip: Some(tip), view: 8, voting: true, equivocations: vec![] });
+            Box::new(Status { tip: Some(tip), view: 8, voting: true, ..Status::default() });
         match message {
             ToReplica::Status(tag) if replica.index < 2 => Some(ToClient::Status(*tag, status)),
             _ => None,
@@ -173,7 +173,7 @@ async fn an_accusation_is_returned_only_with_its_proof() {
             _ => sign(6, 1, VoteKind::Finalize { parent_view: 0, block: Digest([2; 32]) }),
         };
         let proof = Equivocation { replica: accused, votes: [sign(6, 1, notarize(1)), second] };
-        let status = Status { tip: None, view: 1, voting: true, equivocations: vec![proof] };
+        let status = Status { equivocations: vec![proof], ..Status::default() };
         Some(ToClient::Status(*tag, Box::new(status)))
     });
     let status = stage.client.status(HOME.replica(0)).await.unwrap();

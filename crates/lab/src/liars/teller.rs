@@ -46,7 +46,10 @@ impl Liar {
                 false
             }
             ToReplica::Entries(tag, request) => self.hear_reader(client, tag, request),
-            ToReplica::Follow(_) | ToReplica::Status(_) | ToReplica::Notify(_) => true,
+            ToReplica::Follow(_)
+            | ToReplica::Status(_)
+            | ToReplica::Notify(_)
+            | ToReplica::Block(..) => true,
         }
     }
 

@@ -191,6 +191,7 @@ impl<'a> Replica<'a> {
             proposer: Box::new(Honest),
             links: Tapped { inner: socket, host, watch: watch.clone() },
             events,
+            probes: Default::default(),
             disk: Arc::new(self.disk()),
             clock: Arc::new(time.clock(host, rng.random_range(97..=103))),
             seed: rng.random(),

@@ -194,7 +194,8 @@ async fn attack_20_a_wiped_replica_returns_with_the_truth_whatever_liars_serve_i
     .await;
 
     for line in installed() {
-        assert!(LIARS.iter().all(|liar| !line.ends_with(&format!("from={liar}"))), "{line}");
+        let source = serde_json::from_str::<serde_json::Value>(&line).unwrap()["from"].as_u64();
+        assert!(!LIARS.contains(&(source.unwrap() as u8)), "{line}");
     }
     assert!(client.status(pupil).await.unwrap().view < 1 << 32);
     // Without the liars the shard needs every other vote, so the pupil's must count.

@@ -62,6 +62,7 @@ impl Stage {
             proposer: Box::new(Honest),
             links: Wires(wires),
             events: received,
+            probes: Default::default(),
             disk,
             clock: Arc::new(TokioClock::default()),
             seed: [0; 32],

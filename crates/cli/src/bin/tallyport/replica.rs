@@ -1,4 +1,6 @@
 //! `tallyport replica`: one replica, in the foreground.
+//!
+//! It logs to standard error: as text on a terminal, and otherwise as one JSON object a line.
 
 use std::{
     io::{self, IsTerminal},
@@ -42,10 +44,11 @@ pub fn run(args: &Args) -> Answer {
 /// Sends logs to standard error, as `RUST_LOG` filters them.
 pub fn start_logging() {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn,tallyport=info".into());
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        .log_internal_errors(false)
-        .init();
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    let log = log.log_internal_errors(false);
+    if io::stderr().is_terminal() {
+        log.init();
+    } else {
+        log.json().flatten_event(true).init();
+    }
 }

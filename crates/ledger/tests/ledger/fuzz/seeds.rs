@@ -91,7 +91,7 @@ fn answers() -> Vec<Fields> {
         ToClient::Balance(1, WORLD.balance_proof(AccountId::new(4, 63)).into()),
         ToClient::Status(
             1,
-            Status { tip: Some(tip.clone()), view: 2, voting: true, equivocations: vec![] }.into(),
+            Status { tip: Some(tip.clone()), view: 2, voting: true, ..Status::default() }.into(),
         ),
         ToClient::Snapshot(1, chunk.into()),
         ToClient::TooOld(vec![key]),

@@ -1,13 +1,14 @@
 //! How a network is doing, from asking every replica.
 //!
-//! Heights are certified, and equivocations proved. Whether a replica votes is its own word, which is good enough to wait
-//! for or to show, and for nothing else.
+//! Heights are certified, and equivocations proved. Whether a replica votes is its own word, which is
+//! good enough to wait for or to show, and for nothing else.
 
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
-use tallyport_client::Client;
 use tallyport_protocol::{Equivocation, QUORUM, ReplicaId, ShardId, wire::Status};
+
+use crate::Client;
 
 /// One shard's replicas.
 #[derive(Clone, Debug)]
@@ -40,7 +41,8 @@ impl ShardHealth {
         BTreeMap::from_iter(proofs.map(|proof| (proof.replica, proof))).into_values()
     }
 
-    fn statuses(&self) -> impl Iterator<Item = &Status> {
+    /// The statuses of those that answered.
+    pub fn statuses(&self) -> impl Iterator<Item = &Status> {
         self.replicas.iter().filter_map(|(_, status)| status.as_ref())
     }
 }

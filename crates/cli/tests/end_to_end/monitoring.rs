@@ -1,0 +1,64 @@
+//! What a replica tells those who run it.
+
+use std::{
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
+};
+
+use serde_json::Value;
+
+use crate::harness::{ONE_SHARD, Scratch, eventually, replica};
+
+/// The whole answer to a `GET`, or nothing if there was none.
+fn get(address: &str, path: &str) -> String {
+    let mut answer = String::new();
+    if let Ok(mut stream) = TcpStream::connect(address) {
+        write!(stream, "GET {path} HTTP/1.1\r\nHost: {address}\r\n\r\n").unwrap();
+        _ = stream.read_to_string(&mut answer);
+    }
+    answer
+}
+
+#[test]
+fn a_replica_counts_its_work_and_is_ready_only_while_its_shard_moves() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let monitor = format!("127.0.0.2:{}", scratch.port());
+    let says = |path, words: &str| get(&monitor, path).contains(words);
+    eventually("it is ready", || says("/ready", "200 OK"));
+
+    scratch.json("transfer --from 0:1=3.00 --to 1:1=3.00", 0);
+    for name in ["requests_total", "decisions_total", "wait_seconds_count", "voting"] {
+        let line = format!("tallyport_replica_{name}{{shard=\"0\",replica=\"0-0\"}} 1\n");
+        eventually(&line, || says("/metrics", &line));
+    }
+
+    let replicas = scratch.replicas();
+    ["0-4", "0-5", "0-6"].into_iter().for_each(|name| replicas.kill(replica(name)).unwrap());
+    eventually("it is not ready", || says("/ready", "503") && says("/ready", "no recent block"));
+    assert!(says("/health", "200 OK"));
+    replicas.restart(replica("0-4")).unwrap();
+    eventually("it is ready again", || says("/ready", "200 OK"));
+}
+
+#[test]
+fn a_replica_is_monitored_where_its_settings_say_and_logs_json() {
+    let scratch = Scratch::new();
+    let (folder, id) = (scratch.create(), replica("0-0"));
+    let monitor = format!("127.0.0.3:{}", scratch.port());
+    let settings = folder.replica_path(id).join("replica.toml");
+    fs::write(settings, format!("monitor = \"{monitor}\"")).unwrap();
+    let replicas = scratch.replicas();
+    replicas.restart(id).unwrap();
+    eventually("it is alive", || get(&monitor, "/health").contains("200 OK"));
+    let alone = get(&monitor, "/ready");
+    replicas.stop();
+    assert!(alone.contains("503") && alone.contains("not voting"), "{alone}");
+
+    let log = fs::read_to_string(folder.log_path(id)).unwrap();
+    let lines =
+        Vec::from_iter(log.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()));
+    let recovered = lines.iter().find(|line| line["message"] == "recovered").unwrap();
+    assert_eq!((&recovered["level"], &recovered["height"]), (&"INFO".into(), &0.into()));
+}

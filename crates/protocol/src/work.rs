@@ -1,0 +1,33 @@
+//! A replica's count of what its shard has done. No certificate covers it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Decision;
+
+/// Counts over the final blocks that a replica has followed since it caught up.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Work {
+    /// Their requests. Only home's block has a request, so shards' counts add up.
+    pub requests: u64,
+    /// Their decisions, by the time from the making of the id to the block's being final here: one
+    /// count for each of [`Self::WAIT_BOUNDS_MS`], and one for longer waits.
+    pub waits: [u64; Self::WAIT_BOUNDS_MS.len() + 1],
+    /// The sum of those times.
+    pub waited_ms: u64,
+}
+
+impl Work {
+    /// The longest wait in each class.
+    pub const WAIT_BOUNDS_MS: [u64; 16] =
+        [10, 15, 25, 35, 50, 75, 100, 150, 250, 350, 500, 750, 1_000, 2_500, 5_000, 10_000];
+
+    /// Counts a block in constant time: one decision, which `height` picks, stands for all of them.
+    pub fn count(&mut self, height: u64, requests: usize, decisions: &[Decision], now_ms: u64) {
+        self.requests += requests as u64;
+        let weight = decisions.len() as u64;
+        let Some(pick) = height.checked_rem(weight) else { return };
+        let wait_ms = now_ms.saturating_sub(decisions[pick as usize].key.id.time_ms());
+        self.waits[Self::WAIT_BOUNDS_MS.partition_point(|&bound| bound < wait_ms)] += weight;
+        self.waited_ms = self.waited_ms.saturating_add(wait_ms.saturating_mul(weight));
+    }
+}

@@ -1,0 +1,198 @@
+//! A replica's HTTP port, for those who run it. It names no account, and changes nothing.
+//!
+//! | Path | 200 means |
+//! |---|---|
+//! | `/health` | The replica's loop answers. It does not while it replays its log. |
+//! | `/ready` | It also votes, and has a recent final block. |
+//! | `/metrics` | Here are its figures, for Prometheus. |
+//!
+//! Anything less is a 503 that says why. The port is a task on the replica's one thread, and the
+//! loop answers on its next tick, so a replica that nobody asks pays only for a listening socket.
+
+use std::{convert::Infallible, fmt, time::Duration};
+
+use futures::{
+    StreamExt,
+    channel::{mpsc, oneshot},
+    stream,
+};
+use hyper::{Response, StatusCode, header, server::conn::http1, service::service_fn};
+use hyper_util::rt::TokioIo;
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, EncodeGaugeValue, NoLabelSet, text},
+    metrics::MetricType,
+    registry::Registry,
+};
+use tallyport_protocol::{ReplicaId, Work};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    time::{sleep, timeout},
+};
+
+use crate::inspection::Vitals;
+
+/// How many connections are served at once. The rest wait in the kernel.
+const CONNECTIONS: usize = 8;
+
+/// For how long each may last. It carries one request.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The longest request, which is the least that hyper allows.
+const REQUEST_BYTES: usize = 8 << 10;
+
+/// The pause after a failed accept, which would otherwise fail again at once.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// How long the loop has to answer.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// A ready replica's latest block is no older. That leaves room for clocks and a few leader changes.
+const READY_AGE_MS: u64 = 5_000;
+
+const PLAIN: &str = "text/plain; charset=utf-8";
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub(crate) struct Monitor {
+    pub me: ReplicaId,
+    pub asker: mpsc::Sender<oneshot::Sender<Vitals>>,
+}
+
+impl Monitor {
+    /// Serves for ever. A replica that cannot be monitored still has its duty to its shard, so a
+    /// port that is taken is only a warning.
+    pub async fn run(self, address: String) {
+        let listener = match TcpListener::bind(&address).await {
+            Ok(listener) => listener,
+            Err(error) => return tracing::warn!(address, %error, "cannot serve metrics"),
+        };
+        tracing::info!(address, "serving metrics");
+        let accepted = stream::repeat(()).then(|()| listener.accept());
+        let served = accepted.for_each_concurrent(CONNECTIONS, |accepted| async {
+            match accepted {
+                Ok((stream, _)) => _ = timeout(CONNECTION_TIMEOUT, self.serve(stream)).await,
+                Err(_) => sleep(ACCEPT_PAUSE).await,
+            }
+        });
+        served.await;
+    }
+
+    async fn serve(&self, stream: TcpStream) -> hyper::Result<()> {
+        let service = service_fn(|request| async move {
+            let (status, kind, body) = match self.answer(request.uri().path()).await {
+                Ok((kind, body)) => (StatusCode::OK, kind, body),
+                Err((status, why)) => (status, PLAIN, format!("{why}\n")),
+            };
+            let response = Response::builder().status(status).header(header::CONTENT_TYPE, kind);
+            Ok::<_, Infallible>(response.body(body).expect("its head is made of constants"))
+        });
+        let mut http = http1::Builder::new();
+        http.keep_alive(false).max_buf_size(REQUEST_BYTES);
+        http.serve_connection(TokioIo::new(stream), service).await
+    }
+
+    async fn answer(&self, path: &str) -> Result<(&'static str, String), Refusal> {
+        match path {
+            "/health" => self.vitals().await.map(|_| (PLAIN, "alive\n".to_owned())),
+            "/ready" => self.vitals().await?.check_ready().map(|()| (PLAIN, "ready\n".to_owned())),
+            "/metrics" => Ok((OPEN_METRICS, self.metrics(self.vitals().await?))),
+            _ => Err((StatusCode::NOT_FOUND, "there are /health, /ready and /metrics")),
+        }
+    }
+
+    async fn vitals(&self) -> Result<Vitals, Refusal> {
+        let (reply, answer) = oneshot::channel();
+        _ = self.asker.clone().try_send(reply);
+        let vitals = timeout(PATIENCE, answer).await.ok().and_then(Result::ok);
+        vitals.ok_or(unavailable("not answering: it is replaying its log, or stuck"))
+    }
+
+    fn metrics(&self, vitals: Vitals) -> String {
+        let labels = [("shard", self.me.shard.to_string()), ("replica", self.me.to_string())];
+        let labels = labels.into_iter().map(|(name, value)| (name.into(), value.into()));
+        let mut registry = Registry::with_prefix_and_labels("tallyport_replica", labels);
+        registry.register_collector(Box::new(vitals));
+        let mut body = String::new();
+        text::encode(&mut body, &registry).expect("a string takes anything");
+        body
+    }
+}
+
+type Refusal = (StatusCode, &'static str);
+
+fn unavailable(why: &'static str) -> Refusal {
+    (StatusCode::SERVICE_UNAVAILABLE, why)
+}
+
+impl Vitals {
+    fn check_ready(&self) -> Result<(), Refusal> {
+        if !self.voting {
+            Err(unavailable("not voting: it is catching up, or waiting for its shard"))
+        } else if self.tip_age_ms > READY_AGE_MS {
+            Err(unavailable("no recent block: its shard is stalled, or it is cut off"))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Collector for Vitals {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let (Self { tip, work, .. }, out) = (self, &mut Exposition(encoder));
+        out.gauge("voting", "Whether it takes part in consensus", u32::from(self.voting))?;
+        out.gauge("amnesia", "Whether it may have forgotten votes", u32::from(self.amnesia))?;
+        out.gauge("height", "Its latest final block", tip.height)?;
+        out.gauge("block_age_seconds", "That block's age, by its clock", seconds(self.tip_age_ms))?;
+        out.gauge("block_interval_seconds", "The beat of blocks", seconds(tip.beat_ms.into()))?;
+        out.gauge("view", "The view that it is in", self.view)?;
+        out.gauge("absent_leaders", "Replicas that missed their turn", tip.absent.count_ones())?;
+        out.gauge("undecided", "Transfers voted for and not decided", self.undecided as u64)?;
+        out.gauge("log_backlog_bytes", "Log that is not on disk yet", self.log_backlog_bytes)?;
+        out.gauge("clients", "Clients that are connected", self.clients as u64)?;
+        out.counter("decisions", "Decisions that its shard has ever recorded", tip.decided)?;
+        out.counter("requests", "Requests in the blocks that it has followed", work.requests)?;
+        let caught = self.caught.iter().map(|liar| (liar.to_string(), 1));
+        out.gauges("caught", "Peers that it can prove to have equivocated", "liar", caught)?;
+        let waiting = self.unacknowledged.iter().map(|(to, batches)| (to.to_string(), *batches));
+        out.gauges("unacknowledged_batches", "Sent to a shard, and not taken", "to", waiting)?;
+        out.waits("wait_seconds", "From an id's time to its decision, sampled once a block", work)
+    }
+}
+
+struct Exposition<'a>(DescriptorEncoder<'a>);
+
+impl Exposition<'_> {
+    fn gauge(&mut self, name: &str, help: &str, value: impl EncodeGaugeValue) -> fmt::Result {
+        self.0.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)
+    }
+
+    fn gauges(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        mut values: impl Iterator<Item = (String, u64)>,
+    ) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        values.try_for_each(|(key, value)| {
+            family.encode_family(&[(label, key)])?.encode_gauge(&value)
+        })
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
+        let mut counter = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+        counter.encode_counter::<NoLabelSet, _, u64>(&value, None)
+    }
+
+    fn waits(&mut self, name: &str, help: &str, work: &Work) -> fmt::Result {
+        let bounds = Work::WAIT_BOUNDS_MS.map(seconds).into_iter().chain([f64::MAX]);
+        let buckets = Vec::from_iter(bounds.zip(work.waits));
+        let (sum, count) = (seconds(work.waited_ms), work.waits.iter().sum());
+        let mut histogram = self.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
+        histogram.encode_histogram::<NoLabelSet>(sum, count, &buckets, None)
+    }
+}
+
+fn seconds(ms: u64) -> f64 {
+    ms as f64 / 1e3
+}
