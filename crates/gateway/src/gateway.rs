@@ -15,6 +15,7 @@ use tokio::{net::TcpListener, time::sleep};
 use crate::{
     Error, Tls, Tokens,
     api::{self, Readiness},
+    archive::Archive,
     desk::Desk,
     metrics::Metrics,
     register::Register,
@@ -41,7 +42,7 @@ pub struct Settings {
 /// How much a gateway keeps.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// For how long it remembers a request, with its idempotency key and its receipt.
+    /// For how long it remembers an entry, and a request with its key and its receipt.
     pub retention: Duration,
     /// Beyond this it refuses new requests. It never forgets early to make room.
     pub disk_bytes: u64,
@@ -50,6 +51,7 @@ pub struct Limits {
 /// One cooperative's gateway.
 pub struct Gateway {
     pub(crate) desk: Arc<Desk>,
+    pub(crate) archive: Archive,
     pub(crate) shard: ShardId,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) readiness: Readiness,
@@ -69,15 +71,19 @@ impl Gateway {
         let (path, owner) = (folder.join("data/requests"), (network.id(), cooperative.0));
         let timer = metrics.commit_seconds("requests");
         let register = Register::open(&path, owner, shard, timer).await?;
+        // A store of its own, so that no request waits for a batch of entries to be written.
+        let (path, timer) = (folder.join("data/entries"), metrics.commit_seconds("entries"));
+        let archive = Archive::open(&path, timer).await?;
         let tokens = Tokens::open(&folder)?;
 
-        let heights = [(shard, register.height().await?)].into_iter().collect();
+        let seen = [register.height().await?, archive.height().await?];
+        let heights = seen.map(|height| (shard, height)).into_iter().collect();
         let cooperatives = [(cooperative, key.clone())].into();
         let credentials = Credentials { cooperatives, auditor: None };
         let client =
             Client::connect(network, credentials, Config { heights, ..Config::default() })?;
         let desk = Desk::open(cooperative, key, client, register, metrics.clone()).await?;
-        Ok(Self { desk, shard, metrics, readiness: Readiness::default(), tokens, limits })
+        Ok(Self { desk, archive, shard, metrics, readiness: Readiness::default(), tokens, limits })
     }
 
     /// The tokens that it accepts.
@@ -89,17 +95,20 @@ impl Gateway {
     pub async fn serve(self, listener: TcpListener, tls: Option<Tls>) -> Result<Infallible, Error> {
         let gateway = Arc::new(self);
         let (router, connections) = (api::router(&gateway), gateway.metrics.connections.clone());
+        let Desk { client, cooperative, register, .. } = &*gateway.desk;
         tokio::select! {
             never = server::serve(listener, tls, router, connections) => Ok(never),
             failure = gateway.sweep() => failure,
-            () = gateway.desk.register.store.stopped() => Err(Error::Stopped),
+            failure = gateway.archive.follow(client, *cooperative) => failure,
+            () = register.store.stopped() => Err(Error::Stopped),
         }
     }
 
     async fn sweep(&self) -> Result<Infallible, Error> {
         loop {
             self.desk.register.forget(self.limits.retention).await?;
-            let bytes = self.desk.register.store.disk_bytes()?;
+            self.archive.forget(self.limits.retention).await?;
+            let bytes = self.desk.register.store.disk_bytes()? + self.archive.store.disk_bytes()?;
             self.metrics.disk_bytes.set(bytes as i64);
             self.desk.is_full.store(bytes > self.limits.disk_bytes, Relaxed);
             sleep(SWEEP_INTERVAL).await;

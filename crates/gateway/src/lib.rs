@@ -8,11 +8,14 @@
 //!   the same ever after, and no later balance is older.
 //! - A request is shown as aborted only on home's certificate, or if the gateway never sent it and
 //!   never will. Whatever is not known is not a failure.
+//! - The feed and the statements leave out no entry without saying so.
 //!
 //! Stopping is the same as crashing. `docs/gateway.md` describes the routes.
 
 mod api;
+mod archive;
 mod desk;
+mod entry;
 mod error;
 mod gateway;
 mod metrics;

@@ -27,6 +27,7 @@ pub struct Metrics {
     pub pursued: Gauge,
     pub connections: Gauge,
     pub disk_bytes: Gauge,
+    pub feed_cursor: Gauge,
 }
 
 impl Metrics {
@@ -42,6 +43,7 @@ impl Metrics {
             pursued: add(to, "open_requests", "Requests that await an outcome", Gauge::default()),
             connections: add(to, "connections", "Open connections", Gauge::default()),
             disk_bytes: add(to, "disk_bytes", "The size of the stores", Gauge::default()),
+            feed_cursor: add(to, "feed_cursor", "The last entry copied", Gauge::default()),
             registry,
         }
     }

@@ -1,6 +1,7 @@
 //! The routes. Each is declared once, beside its handler, for the router and the OpenAPI document.
 
 mod accounts;
+mod entries;
 mod guard;
 mod input;
 mod operations;
@@ -57,6 +58,9 @@ pub fn router(gateway: &Arc<Gateway>) -> Router {
         .routes(routes!(signatures::sign_proposal))
         .routes(routes!(signatures::add_signature))
         .routes(routes!(accounts::get_account))
+        .routes(routes!(entries::get_statement))
+        .routes(routes!(entries::export_statement))
+        .routes(routes!(entries::follow_feed))
         .routes(routes!(operations::get_network))
         .route_layer(from_fn_with_state(gateway.clone(), guard::check_token));
     describe_guard(guarded.get_openapi_mut());

@@ -88,6 +88,7 @@ pub async fn get_readiness(gateway: Shared) -> Answer<&'static str> {
     responses((status = 200, content_type = OPEN_METRICS, description = "For Prometheus.")),
 )]
 pub async fn get_metrics(gateway: Shared) -> impl IntoResponse {
+    gateway.metrics.feed_cursor.set(gateway.archive.head() as i64);
     ([(CONTENT_TYPE, OPEN_METRICS)], gateway.metrics.to_text())
 }
 

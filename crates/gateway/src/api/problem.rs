@@ -18,7 +18,7 @@ use tallyport_protocol::{Malformed, Reason};
 use utoipa::ToSchema;
 
 use super::shapes::{AbortReason, Request};
-use crate::{Error, desk::Refusal};
+use crate::{Error, archive::Gap, desk::Refusal};
 
 pub const MEDIA_TYPE: &str = "application/problem+json";
 
@@ -46,6 +46,9 @@ struct Document {
     /// With a 402, the transfer or the account change that was aborted.
     #[serde(skip_serializing_if = "Option::is_none")]
     request: Option<Request>,
+    /// With a 410, the next cursor that works.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    resume_after: Option<u64>,
 }
 
 /// `same_key`: repeat the very same call. `new_key`: this request is over, and a new one may work.
@@ -71,6 +74,7 @@ pub enum Kind {
     IdempotencyKeyReused,
     IdempotencyKeyExpired,
     NoReceipt,
+    CursorTooOld,
     Overloaded,
     Unavailable,
     #[serde(untagged)]
@@ -93,6 +97,7 @@ impl Kind {
             next,
             retry,
             request: None,
+            resume_after: None,
         }))
     }
 
@@ -132,6 +137,8 @@ impl Kind {
                 "It may have paid already. Check your records before you make a new request."),
             Self::NoReceipt => (409, "There is no receipt",
                 "Look the request up. It has a receipt once the network has decided it."),
+            Self::CursorTooOld => (410, "Some entries are no longer kept",
+                "Go on from `resume_after`, and reconcile with the balances of the entries there."),
             Self::Overloaded => (429, "The network has no room for now",
                 "Wait, and repeat the request with the same key."),
             Self::Unavailable => (503, "There is no answer for now",
@@ -176,6 +183,15 @@ impl From<Refusal> for Problem {
             Refusal::Full | Refusal::Client(_) | Refusal::Store(_) => Kind::Unavailable,
         };
         kind.because(refusal)
+    }
+}
+
+impl From<Gap> for Problem {
+    fn from(Gap { after, until }: Gap) -> Self {
+        let detail = format!("entries {} to {until} are not kept", after + 1);
+        let mut problem = Kind::CursorTooOld.because(detail);
+        problem.0.resume_after = Some(until);
+        problem
     }
 }
 

@@ -56,7 +56,7 @@ fn routes(caller: &Caller, id: &str) -> Vec<(String, String)> {
             path.replace("{id}", id).replace("{account}", "1:1").replace("{change}", "freeze");
         methods.as_object().unwrap().keys().map(move |method| (method.clone(), path.clone()))
     }));
-    assert!(routes.len() >= 9, "{routes:?}");
+    assert!(routes.len() >= 12, "{routes:?}");
     routes
 }
 

@@ -4,4 +4,6 @@ mod access;
 mod caller;
 mod contract;
 mod crashes;
+mod entries;
+mod retention;
 mod transfers;

@@ -1,0 +1,166 @@
+//! The feed and the statements.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader, Lines},
+    process::{Child, ChildStdout, Stdio},
+};
+
+use serde_json::{Value, json};
+
+use super::caller::{Caller, Process, leg};
+use crate::harness::{ONE_SHARD, OPENING, Scratch, TWO_SHARDS};
+
+/// An open connection to the feed.
+struct Feed(Child, Lines<BufReader<ChildStdout>>);
+
+impl Feed {
+    fn after(caller: &Caller, cursor: usize) -> Self {
+        // As a browser reconnects: the header overrides the address that it began with.
+        let mut curl = caller.curl("/v1/feed?after=0");
+        curl.args(["--no-buffer", "--header", &format!("Last-Event-ID: {cursor}")]);
+        let mut child = curl.stdout(Stdio::piped()).spawn().unwrap();
+        let lines = BufReader::new(child.stdout.take().unwrap()).lines();
+        Self(child, lines)
+    }
+}
+
+impl Iterator for Feed {
+    type Item = Value;
+
+    fn next(&mut self) -> Option<Value> {
+        let mut field =
+            |name| self.1.find_map(|line| Some(line.ok()?.strip_prefix(name)?.to_owned()));
+        let (id, entry) = (field("id: ")?, serde_json::from_str::<Value>(&field("data: ")?).ok()?);
+        assert_eq!(entry["cursor"].to_string(), id);
+        Some(entry)
+    }
+}
+
+impl Drop for Feed {
+    fn drop(&mut self) {
+        let _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+#[test]
+fn the_feed_resumes_across_restarts_with_no_gap_or_repeat() {
+    let scratch = Scratch::new();
+    let mut dev = scratch.dev(&format!("{TWO_SHARDS} --gateways 1"));
+    let mut gateway = Process::start(&scratch, "--as 2");
+    let payee = Caller::reading(&scratch, 2);
+    let (mut paid, mut seen) = (Vec::new(), Vec::new());
+    let mut pay = |count| {
+        for amount in (paid.len() as u64 + 1..).take(count) {
+            let made = Caller::spending(&scratch, 1).pay(&amount.to_string(), "1:1", "2:1", amount);
+            paid.push((json!(amount), json!(amount), made.is(200)["id"].clone()));
+        }
+    };
+    for round in 0..3 {
+        // Some arrive while it listens, some are left unread, and some come while it is dead.
+        let feed = Feed::after(&payee, seen.len());
+        pay(4);
+        seen.extend(feed.take(3));
+        gateway.kill();
+        pay(2);
+        if round == 1 {
+            drop(dev);
+            dev = scratch.dev("--gateways 1");
+        }
+        gateway.restart();
+    }
+    let mut feed = Feed::after(&payee, seen.len());
+    seen.extend(feed.by_ref().take(9));
+    pay(1);
+    seen.extend(feed.next());
+
+    let gist = |e: &Value| (e["cursor"].clone(), e["amount"].clone(), e["transfer"].clone());
+    assert_eq!(Vec::from_iter(seen.iter().map(gist)), paid);
+    assert_eq!(seen.last().unwrap()["balance"], payee.balance("2:1"));
+    payee.get("/v1/feed?after=20").is_problem(400, "invalid_request");
+}
+
+#[test]
+fn a_statement_has_an_accounts_entries_in_pages_or_as_csv() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let caller = Caller::spending(&scratch, 1);
+    for amount in 1..=4 {
+        caller.pay(&format!("in-{amount}"), "1:2", "1:1", amount).is(200);
+    }
+    let reference = "=SUM(A1, \"x\")";
+    let out =
+        json!({ "debits": [leg("1:1", 5)], "credits": [leg("2:1", 5)], "reference": reference });
+    let out = caller.post("/v1/transfers", "out", &out).is(200);
+
+    let page =
+        |after: &Value| caller.get(&format!("/v1/accounts/1:1/statement?limit=2&after={after}"));
+    let first = page(&json!(0)).is(200);
+    let second = page(&first["next"]).is(200);
+    let pages = [page(&second["next"]).is(200), second, first];
+    assert_eq!(pages.each_ref().map(|page| page["has_more"] == true), [false, true, true]);
+    let entries = pages.iter().rev().flat_map(|page| page["data"].as_array().unwrap());
+    let balances =
+        Vec::from_iter(entries.map(|entry| entry["balance"].as_u64().unwrap() - OPENING));
+    assert_eq!(balances, [1, 3, 6, 10, 5]);
+    assert_eq!(pages[0]["data"][0]["reference"], reference);
+
+    let csv = caller.get("/v1/accounts/1:1/statement.csv").text();
+    let lines = Vec::from_iter(csv.lines());
+    assert_eq!(lines.len(), 6);
+    assert!(
+        lines[0].starts_with("cursor,account,side,amount,balance,transfer,submitter,reference,")
+    );
+    let id = out["id"].as_str().unwrap();
+    assert!(
+        lines[5].starts_with(&format!(r#"9,1:1,debit,5,1000005,{id},1,"'=SUM(A1, ""x"")","#)),
+        "{csv}"
+    );
+}
+
+#[test]
+fn the_feed_goes_on_beyond_one_page() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev("--shards 1 --cooperatives 4");
+    let caller = Caller::spending(&scratch, 1);
+    pay_everyone(&caller, 1, 3);
+    let cursors =
+        Feed::after(&caller, 0).take(3_000).map(|entry| entry["cursor"].as_u64().unwrap());
+    assert!(cursors.eq(1..=3_000));
+}
+
+#[test]
+fn entries_that_the_network_dropped_meanwhile_are_never_passed_over_in_silence() {
+    let scratch = Scratch::new();
+    let folder = scratch.create();
+    for replica in folder.replicas() {
+        let settings = folder.replica_path(replica).join("replica.toml");
+        fs::write(settings, "[limits]\nhistory_bytes = 131072\n").unwrap();
+    }
+    let _dev = scratch.dev("--gateways 1");
+    let mut gateway = Process::start(&scratch, "--as 2");
+    let (payer, payee) = (Caller::spending(&scratch, 1), Caller::reading(&scratch, 2));
+    payer.pay("first", "1:0", "2:1", 1).is(200);
+    assert_eq!(payee.get("/v1/accounts/2:1/statement").is(200)["next"], 1);
+
+    gateway.kill();
+    pay_everyone(&payer, 2, 20);
+    gateway.restart();
+    let page = payee.get("/v1/accounts/2:1/statement").is(200);
+    assert_eq!((&page["next"], &page["has_more"]), (&json!(1), &json!(true)));
+    payee.get("/v1/accounts/2:1/statement.csv").is_problem(410, "cursor_too_old");
+    assert!(Feed::after(&payee, 0).map(|entry| entry["cursor"].clone()).eq([json!(1)]));
+
+    let problem = payee.get("/v1/feed?after=1").is_problem(410, "cursor_too_old");
+    let resumed = problem["resume_after"].as_u64().unwrap() as usize;
+    assert_eq!(Feed::after(&payee, resumed).next().unwrap()["cursor"], resumed + 1);
+}
+
+/// Pays 999 members of a cooperative from 1:0, so many times.
+fn pay_everyone(caller: &Caller, cooperative: u32, times: u32) {
+    let credits =
+        Vec::from_iter((1..1_000).map(|member| leg(&format!("{cooperative}:{member}"), 1)));
+    let payroll = json!({ "debits": [leg("1:0", 999)], "credits": credits });
+    (0..times)
+        .for_each(|time| drop(caller.post("/v1/transfers", &time.to_string(), &payroll).is(200)));
+}
