@@ -23,7 +23,7 @@ use tallyport_lab::{
     faults::{Faults, Flood},
     history::Outcome,
     puppet::Puppet,
-    run::{Pace, Plan, Report, Run, Venue},
+    run::{Pace, Plan, Report, Retention, Run, Venue},
     sim,
     size::Size,
     trace::Trace,
@@ -166,6 +166,8 @@ struct RunArgs {
     keep: bool,
     #[command(flatten)]
     pace: Pace,
+    #[command(flatten)]
+    retention: Retention,
     /// How many clients share the load [default: to suit the rate and the cores]
     #[arg(long, value_name = "N")]
     clients: Option<NonZero<usize>>,
@@ -210,7 +212,9 @@ impl SizeArgs {
 
 impl RunArgs {
     fn into_plan(self) -> Result<(Plan, Trace)> {
-        let Self { out, workload, faults, seed, pace, keep, clients, follow_feeds, .. } = self;
+        let Self {
+            out, workload, faults, seed, pace, retention, keep, clients, follow_feeds, ..
+        } = self;
         let lab = env::current_exe()?;
         let binary = lab.with_file_name("tallyport");
         ensure!(binary.exists(), "{} is missing: `cargo build` makes it", binary.display());
@@ -226,7 +230,7 @@ impl RunArgs {
             _ => Trace::read(&self.trace.context("a run needs --trace or --workload")?)?,
         };
         let duration_us = self.seconds.map_or(trace.last_us(), |seconds| (seconds * 1e6) as u64);
-        let venue = self.dir.map_or(Venue::Fresh { pace, keep }, Venue::Running);
+        let venue = self.dir.map_or(Venue::Fresh { pace, retention, keep }, Venue::Running);
         let notices = !self.no_notices;
         let flood =
             self.flood.map(|per_s| Flood::against(&trace, duration_us, per_s)).transpose()?;

@@ -158,7 +158,9 @@ impl Service {
             cross_shard_latency_ms: tally.cross_shard.latency(),
             worst_cooperative: (tally.by_cooperative.into_iter())
                 .map(|(cooperative, waits)| (cooperative, waits.latency()))
-                .max_by_key(|(_, latency)| latency.p99.map_or(NEVER, |ms| (ms * 1e3) as u64)),
+                .max_by_key(|(_, latency)| {
+                    (latency.p99.map_or(NEVER, |ms| (ms * 1e3) as u64), latency.failed)
+                }),
             read_latency_ms: tally.read_waits.latency(),
             send_lag_ms: tally.send_lags.latency(),
             per_second: per_second.collect(),

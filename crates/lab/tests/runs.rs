@@ -297,6 +297,18 @@ fn an_idle_run_meters_the_replicas_for_as_long_as_it_is_told() {
 }
 
 #[test]
+fn a_fresh_networks_replicas_get_the_retention_that_was_asked_for() {
+    let bench = Bench::new();
+    bench.clean_run(
+        "--idle --shards 1 --seconds 0 --keep --history-mib 3 --snapshot-interval-mib 2",
+    );
+    let settings = fs::read_to_string(bench.path("out/network/replicas/0-6/replica.toml")).unwrap();
+    for line in ["history_bytes = 3145728", "snapshot_interval_bytes = 2097152"] {
+        assert!(settings.contains(line), "{settings}");
+    }
+}
+
+#[test]
 fn a_replica_that_ends_unasked_is_a_violation() {
     let bench = Bench::new();
     let (lab, network) = bench.playing("--shards 1 --rate 50 --seconds 4");

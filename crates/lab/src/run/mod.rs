@@ -3,7 +3,7 @@
 //! 1. Start a network, or record the certified balances of one that is running.
 //! 2. Connect the clients. Then play the trace and the faults side by side, and meter the cost.
 //! 3. Wait for quiet, and take every balance from the shards' certified states.
-//! 4. Stop the network if it is the run's own. Write the evidence, check it, and report.
+//! 4. Write the evidence, check it, and report. Meanwhile stop the network, if it is the run's own.
 
 mod clock;
 mod damage;
@@ -47,7 +47,7 @@ pub use self::{
     footprint::{Footprint, Sample, Sizes, Trend},
     meter::Usage,
     report::{FaultCount, Flooding, Recovery, Report},
-    stage::{Pace, Venue},
+    stage::{Pace, Retention, Venue},
     troupe::Lying,
 };
 use crate::{
@@ -147,10 +147,11 @@ impl Run {
     pub async fn finish(self, progress: impl Fn(&str)) -> Result<Report> {
         let observed = self.observe(&progress).await?;
         let Self { plan, trace, strikes, stage } = self;
-        drop(stage);
         progress("checking");
         let trace = Arc::unwrap_or_clone(trace);
-        spawn_blocking(move || judge(&plan, trace, strikes.len(), observed)).await?
+        let judging = spawn_blocking(move || judge(&plan, trace, strikes.len(), observed));
+        drop(stage);
+        judging.await?
     }
 
     async fn observe(&self, progress: impl Fn(&str)) -> Result<Observed> {

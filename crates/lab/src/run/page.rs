@@ -12,7 +12,7 @@ use crate::{
 };
 
 const STYLE: &str = "body{font:15px/1.5 system-ui,sans-serif;max-width:960px;margin:2em auto;\
-    padding:0 1em;color:#222}pre{background:#f4f4f4;padding:1em;overflow:auto;font-size:12px}\
+    padding:0 1em;color:#222}pre{background:#f4f4f4;padding:1em;white-space:pre-wrap;font-size:12px}\
     svg{max-width:100%}table{border-collapse:collapse}td,th{padding:.2em 1em;text-align:right;\
     border-bottom:1px solid #ddd}td:first-child,th:first-child{text-align:left}";
 

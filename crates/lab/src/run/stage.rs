@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use clap::value_parser;
 use tallyport::{
     folder::{self, Genesis, NetworkFolder},
     local::LocalNetwork,
@@ -43,6 +44,33 @@ impl Pace {
     }
 }
 
+/// Changes to what a fresh network's replicas keep on disk. A long run of many fills one disk.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub struct Retention {
+    /// The cap on each replica's history of outcomes [default: 128]
+    #[arg(long, value_name = "MIB", conflicts_with = "dir", value_parser = value_parser!(u32).range(1..))]
+    pub history_mib: Option<u32>,
+    /// The log between two snapshots, unless twice a snapshot is more [default: 32]
+    #[arg(long, value_name = "MIB", conflicts_with = "dir", value_parser = value_parser!(u32).range(1..))]
+    pub snapshot_interval_mib: Option<u32>,
+}
+
+impl Retention {
+    fn impose_on(self, replica: &Path) -> Result<()> {
+        let path = replica.join("replica.toml");
+        let mut settings: toml::Table = fs::read_to_string(&path)?.parse()?;
+        let limits = settings.get_mut("limits").and_then(toml::Value::as_table_mut);
+        let limits = limits.context("a new replica has no limits")?;
+        for (name, mib) in [
+            ("history_bytes", self.history_mib),
+            ("snapshot_interval_bytes", self.snapshot_interval_mib),
+        ] {
+            limits.extend(mib.map(|mib| (name.to_owned(), (i64::from(mib) << 20).into())));
+        }
+        Ok(fs::write(path, settings.to_string())?)
+    }
+}
+
 /// Where a run takes place.
 #[derive(Clone, Debug)]
 pub enum Venue {
@@ -50,6 +78,8 @@ pub enum Venue {
     Fresh {
         /// Its timing.
         pace: Pace,
+        /// How much its replicas keep.
+        retention: Retention,
         /// Whether its keys and data stay afterwards. Its logs always do.
         keep: bool,
     },
@@ -79,7 +109,7 @@ impl Stage {
     ) -> Result<Self> {
         match *venue {
             Venue::Running(ref path) => Self::attach(binary, path, size, troupe),
-            Venue::Fresh { pace, keep } => {
+            Venue::Fresh { pace, retention, keep } => {
                 let Size { shards, cooperatives, accounts_per_cooperative, opening_balance } =
                     *size;
                 let size = folder::Size {
@@ -95,6 +125,9 @@ impl Stage {
                 let path = out.join("network");
                 clear_earlier(binary, &path)?;
                 let folder = genesis.write(&path)?;
+                folder
+                    .replicas()
+                    .try_for_each(|id| retention.impose_on(&folder.replica_path(id)))?;
                 let replicas =
                     Arc::new(LocalNetwork::start_with(binary, &folder, troupe.stand_ins(&folder))?);
                 Ok(Self { replicas, troupe, fresh: Some(Fresh { _ports: ports, keep }) })

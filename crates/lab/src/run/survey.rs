@@ -28,7 +28,7 @@ const QUIET_TIMEOUT: Duration = Duration::from_secs(15);
 const QUIET_POLL: Duration = Duration::from_millis(250);
 
 /// How many shards are downloaded and checked at once.
-const SHARDS_AT_ONCE: usize = 8;
+const SHARDS_AT_ONCE: usize = 20;
 
 /// A client with the auditor's key that accepts no block older than `heights`.
 pub fn auditor(folder: &NetworkFolder, heights: Heights) -> Result<Client> {
