@@ -1,0 +1,109 @@
+//! The database that a run plays in: how it is opened, and whether it adds up afterwards.
+
+use std::collections::HashSet;
+
+use anyhow::{Result, ensure};
+use tokio_postgres::Client;
+
+use crate::{
+    load::{Answer, Outcome},
+    server::Server,
+    trace::{Call, Size, Trace},
+};
+
+pub const DATABASE: &str = "run";
+
+const LEDGER: &str = include_str!("ledger.sql");
+
+/// Generous guesses at the log that a run writes: its records, and an image of each page.
+const WAL_BYTES_PER_CALL: u64 = 600;
+const WAL_BYTES_PER_ACCOUNT: u64 = 60;
+const WAL_SEGMENT_BYTES: u64 = 16 << 20;
+
+/// No more are kept than `min_wal_size`.
+const MAX_WAL_SEGMENTS: u64 = 512;
+
+/// Makes [`DATABASE`] afresh, as it would be on a server that had long been running.
+pub async fn open(server: &Server, trace: &Trace) -> Result<()> {
+    let admin = server.connect("postgres").await?;
+    let template = template(server, &admin, trace.size).await?;
+    discard(server).await?;
+    make_wal_segments(&admin, trace).await?;
+    // This ends with a checkpoint.
+    let copy = format!("CREATE DATABASE {DATABASE} TEMPLATE {template} STRATEGY file_copy");
+    admin.batch_execute(&copy).await?;
+    let warm = "SELECT pg_prewarm('accounts'), pg_prewarm('accounts_pkey')";
+    Ok(server.connect(DATABASE).await?.batch_execute(warm).await?)
+}
+
+pub async fn discard(server: &Server) -> Result<()> {
+    let drop = format!("DROP DATABASE IF EXISTS {DATABASE} WITH (FORCE)");
+    Ok(server.connect("postgres").await?.batch_execute(&drop).await?)
+}
+
+/// The name of a database with every account at its opening balance. It is kept for later runs.
+async fn template(server: &Server, admin: &Client, size: Size) -> Result<String> {
+    let Size { cooperatives, accounts_per_cooperative: members, opening_balance } = size;
+    let name = format!("opening_{cooperatives}_{members}_{opening_balance}");
+    if admin.query_opt("SELECT FROM pg_database WHERE datname = $1", &[&name]).await?.is_some() {
+        return Ok(name);
+    }
+    admin.batch_execute("DROP DATABASE IF EXISTS unfinished WITH (FORCE)").await?;
+    admin.batch_execute("CREATE DATABASE unfinished").await?;
+    let database = server.connect("unfinished").await?;
+    let fill = format!(
+        "CREATE EXTENSION pg_prewarm;
+         {LEDGER}
+         INSERT INTO accounts SELECT cooperative::bigint << 32 | member, {opening_balance}
+         FROM generate_series(0, {cooperatives} - 1) cooperative,
+             LATERAL (SELECT generate_series(0 * cooperative, {members} - 1) member) members;
+         ALTER TABLE accounts ADD PRIMARY KEY (id);"
+    );
+    database.batch_execute(&fill).await?;
+    database.batch_execute("VACUUM (FREEZE, ANALYZE) accounts").await?;
+    drop(database);
+    admin.batch_execute(&format!("ALTER DATABASE unfinished RENAME TO {name}")).await?;
+    Ok(name)
+}
+
+/// A server in use writes its log over old segments. A new one would stall to make each.
+async fn make_wal_segments(admin: &Client, trace: &Trace) -> Result<()> {
+    let bytes = trace.calls.len() as u64 * WAL_BYTES_PER_CALL
+        + trace.size.accounts() * WAL_BYTES_PER_ACCOUNT;
+    let needed = bytes.div_ceil(WAL_SEGMENT_BYTES).min(MAX_WAL_SEGMENTS) as i64;
+    let count = "SELECT count(*) FROM pg_ls_waldir()";
+    while admin.query_one(count, &[]).await?.get::<_, i64>(0) < needed {
+        admin
+            .batch_execute("SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal()")
+            .await?;
+    }
+    Ok(())
+}
+
+/// Checks that all the money is there, and is where the commits that clients saw have put it: each
+/// balance's change, times its account's id, must add up to what their legs do.
+pub async fn check(server: &Server, trace: &Trace, answers: &[Answer]) -> Result<()> {
+    let (mut committed, mut moved) = (HashSet::new(), 0);
+    for answer in answers.iter().filter(|answer| answer.outcome == Outcome::Committed) {
+        if let (_, Call::Transfer { id, accounts, changes }) = &trace.calls[answer.op]
+            && committed.insert(id)
+        {
+            let legs = accounts.iter().zip(changes);
+            moved += legs.map(|(&id, &change)| i128::from(id) * i128::from(change)).sum::<i128>();
+        }
+    }
+    let (accounts, opening) = (trace.size.accounts(), trace.size.opening_balance);
+    let query = format!(
+        "SELECT count(*) = {accounts} AND sum(balance - {opening}) = 0 AND min(balance) >= 0,
+             sum(id::numeric * (balance - {opening})) = {moved},
+             (SELECT count(*) FROM outcomes WHERE committed) = {}
+         FROM accounts",
+        committed.len()
+    );
+    let row = server.connect(DATABASE).await?.query_one(&query, &[]).await?;
+    let [conserved, placed, counted]: [bool; 3] = [0, 1, 2].map(|column| row.get(column));
+    ensure!(conserved, "money was made or lost, or an account is overdrawn");
+    ensure!(placed, "the balances are not those that the commits make");
+    ensure!(counted, "the commits on record are not those that clients saw");
+    Ok(())
+}
