@@ -11,9 +11,12 @@ use crate::{
     trace::{Call, Size, Trace},
 };
 
-pub const DATABASE: &str = "run";
+const DATABASE: &str = "run";
 
 const LEDGER: &str = include_str!("ledger.sql");
+
+/// At least.
+const ACCOUNTS_PER_PAGE: u32 = 128;
 
 /// Generous guesses at the log that a run writes: its records, and an image of each page.
 const WAL_BYTES_PER_CALL: u64 = 600;
@@ -32,8 +35,25 @@ pub async fn open(server: &Server, trace: &Trace) -> Result<()> {
     // This ends with a checkpoint.
     let copy = format!("CREATE DATABASE {DATABASE} TEMPLATE {template} STRATEGY file_copy");
     admin.batch_execute(&copy).await?;
-    let warm = "SELECT pg_prewarm('accounts'), pg_prewarm('accounts_pkey')";
-    Ok(server.connect(DATABASE).await?.batch_execute(warm).await?)
+    // The first change to a page after a checkpoint logs all of it. A run is not to pay for that.
+    let warm = format!(
+        "SELECT pg_prewarm('accounts'), pg_prewarm('accounts_pkey');
+         UPDATE accounts SET balance = balance WHERE id % {ACCOUNTS_PER_PAGE} = 0"
+    );
+    Ok(server.connect(DATABASE).await?.batch_execute(&warm).await?)
+}
+
+/// A connection whose process has touched every page. A new one would fault on each.
+pub async fn connect_warm(server: &Server, size: Size) -> Result<Client> {
+    let Size { cooperatives, accounts_per_cooperative: members, .. } = size;
+    let touch = format!(
+        "SELECT count((SELECT balance FROM accounts WHERE id = cooperative::bigint << 32 | member))
+         FROM generate_series(0, {cooperatives} - 1) cooperative,
+             generate_series(0, {members} - 1, {ACCOUNTS_PER_PAGE}) member"
+    );
+    let client = server.connect(DATABASE).await?;
+    client.batch_execute(&touch).await?;
+    Ok(client)
 }
 
 pub async fn discard(server: &Server) -> Result<()> {

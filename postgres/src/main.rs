@@ -10,6 +10,7 @@ use std::{path::PathBuf, sync::Arc};
 
 use anyhow::Result;
 use clap::{Parser, value_parser};
+use futures_util::future::try_join_all;
 use procfs::process::Process;
 
 use crate::{load::Connection, report::Report, server::Server, trace::Trace};
@@ -40,10 +41,11 @@ async fn main() -> Result<()> {
     let trace = Arc::new(Trace::read(&trace)?);
     let server = Server::start(&binaries, &data).await?;
     books::open(&server, &trace).await?;
-    let mut pool = Vec::new();
-    for _ in 0..connections {
-        pool.push(Arc::new(Connection::prepare(server.connect(books::DATABASE).await?).await?));
-    }
+    let connect = async |_| {
+        let client = books::connect_warm(&server, trace.size).await?;
+        Connection::prepare(client).await.map(Arc::new)
+    };
+    let pool = try_join_all((0..connections).map(connect)).await?;
 
     let cpu_s = || anyhow::Ok((server.cpu_s()?, server::cpu_s(Process::myself()?.stat()?)));
     let before = cpu_s()?;

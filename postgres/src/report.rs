@@ -35,7 +35,7 @@ impl Report {
         for &Answer { op, outcome, done_us } in answers {
             // Reads and retries are not transfers.
             let (at_us, Call::Transfer { id, .. }) = trace.calls[op] else { continue };
-            if id == op as i64 {
+            if id as u32 == op as u32 {
                 transfers += 1;
                 waits_us.extend((outcome != Outcome::Refused).then(|| done_us - at_us));
                 commits_us.extend((outcome == Outcome::Committed).then_some(done_us));

@@ -25,7 +25,9 @@ impl Size {
 
 #[derive(Clone)]
 pub enum Call {
-    /// Its id is the number of the operation that first sent it. Its accounts are ascending.
+    /// Its id has its submitter in the upper 32 bits, and below them the number of the operation
+    /// that first sent it. With that number alone, all inserts would queue for one page of the index.
+    /// Its accounts are ascending.
     Transfer {
         id: i64,
         accounts: Box<[i64]>,
@@ -89,9 +91,10 @@ impl Trace {
         }
         let sum: i128 = legs.iter().map(|leg| i128::from(leg.1)).sum();
         ensure!(sum == 0 && !legs.is_empty(), "a transfer's debits must equal its credits");
+        let submitter = legs[0].0 >> 32;
         legs.sort_unstable();
         Ok(Call::Transfer {
-            id: self.calls.len() as i64,
+            id: submitter << 32 | self.calls.len() as i64,
             accounts: legs.iter().map(|leg| leg.0).collect(),
             changes: legs.iter().map(|leg| leg.1).collect(),
         })
