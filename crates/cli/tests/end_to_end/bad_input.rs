@@ -9,7 +9,7 @@ const SOME_ID: &str = "01a2b3c4-d5e6-7f00-8000-000000000000";
 
 /// Checks that each command is refused with its words, in text and in JSON, and writes nothing.
 #[track_caller]
-fn assert_refused(scratch: &Scratch, cases: &[(&str, &str)]) {
+pub fn assert_refused(scratch: &Scratch, cases: &[(&str, &str)]) {
     let before = scratch.contents();
     for (arguments, words) in cases {
         assert_eq!(scratch.run(arguments).exits(2).says(words).stdout, "");

@@ -2,11 +2,13 @@
 
 mod accounts;
 mod bad_input;
+mod completions;
 mod faults;
 mod gateway;
 mod harness;
 mod lifetime;
 mod monitoring;
+mod payrolls;
 mod quick_start;
 mod statements;
 mod transfers;

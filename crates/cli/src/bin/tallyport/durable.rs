@@ -1,7 +1,7 @@
 //! Files that are replaced whole and survive a power cut.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, Write},
     path::Path,
 };
@@ -14,6 +14,13 @@ pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     file.write_all(bytes)?;
     file.as_file().sync_all()?;
     file.persist(path)?;
+    File::open(folder_of(path))?.sync_all()
+}
+
+/// Makes sure that there is a folder at `path`, in one that exists.
+pub fn create_folder(path: &Path) -> io::Result<()> {
+    fs::create_dir_all(path)?;
+    // Even if it was there: whoever made it may have been killed before this step.
     File::open(folder_of(path))?.sync_all()
 }
 

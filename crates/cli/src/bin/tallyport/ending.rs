@@ -1,6 +1,6 @@
 //! How the wait for a request's outcome ends: with a receipt, or with how to ask again.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use serde_json::json;
@@ -49,6 +49,15 @@ impl Doubt {
             _ => Ok(Self::Timeout),
         }
     }
+
+    /// Its name in JSON, and the same in a sentence.
+    pub fn describe(self, timeout: Duration) -> (&'static str, String) {
+        match self {
+            Self::Timeout => ("timeout", format!("No certified outcome came within {timeout:?}.")),
+            Self::Interrupted => ("interrupted", "The wait was interrupted.".to_owned()),
+            Self::TooOld => ("too_old", "The id is older than the history kept.".to_owned()),
+        }
+    }
 }
 
 impl Ending {
@@ -79,13 +88,7 @@ impl Ending {
 
     /// Says that the outcome is unknown, and how to ask again.
     pub fn unknown(&self, key: RequestKey, doubt: Doubt, on_file: bool) -> Answer {
-        let (name, why) = match doubt {
-            Doubt::Timeout => {
-                ("timeout", format!("No certified outcome came within {:?}.", self.session.timeout))
-            }
-            Doubt::Interrupted => ("interrupted", "The wait was interrupted.".to_owned()),
-            Doubt::TooOld => ("too_old", "The id is older than the history kept.".to_owned()),
-        };
+        let (name, why) = doubt.describe(self.session.timeout);
         let (lookup, retry) = (self.again("lookup", key), self.again("retry", key));
         let RequestKey { submitter, id } = key;
         let json = json!({

@@ -3,6 +3,7 @@
 mod answer;
 mod audit;
 mod balance;
+mod completions;
 mod dev;
 mod durable;
 mod ending;
@@ -13,6 +14,7 @@ mod layout;
 mod lookup;
 mod memory;
 mod outcome;
+mod payroll;
 mod replica;
 mod request;
 mod session;
@@ -72,6 +74,8 @@ enum Command {
     Gateway(gateway::Args),
     /// Run one replica
     Replica(replica::Args),
+    /// Print a script that makes a shell complete these commands
+    Completions(completions::Args),
 }
 
 fn main() -> ExitCode {
@@ -104,6 +108,7 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Audit(args) => block_on(audit::run(args)),
         Command::Gateway(args) => block_on(gateway::run(args, format)),
         Command::Replica(args) => Ok(replica::run(&args)),
+        Command::Completions(args) => completions::run(&args, Cli::command()),
     }
 }
 

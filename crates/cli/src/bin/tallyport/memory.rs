@@ -4,6 +4,7 @@
 //!   accepts an older proof, so a read reflects every transfer seen committed before it.
 //! - `sent/ID` has a signed request. It is on disk before it is first sent, so that whatever
 //!   becomes of the call, the identical request can be asked after or sent again.
+//! - `payrolls/NAME/` has all that was sent for a payroll, and what came of it.
 //!
 //! Any number of calls may use the folder at once.
 
@@ -67,14 +68,20 @@ impl Memory {
         signed.with_context(|| format!("{} is damaged", path.display()))
     }
 
+    /// The folder of every payroll's record.
+    pub fn payrolls(&self) -> Result<PathBuf> {
+        self.folder("payrolls").with_context(|| format!("cannot write in {}", self.path.display()))
+    }
+
+    fn folder(&self, name: &str) -> io::Result<PathBuf> {
+        let folder = self.path.join(name);
+        durable::create_folder(&self.path)?;
+        durable::create_folder(&folder)?;
+        Ok(folder)
+    }
+
     fn make_room(&self) -> io::Result<()> {
-        let sent = self.path.join("sent");
-        if !sent.exists() {
-            fs::create_dir_all(&sent)?;
-            for parent in [&self.path, &self.path.join("..")] {
-                File::open(parent)?.sync_all()?;
-            }
-        }
+        let sent = self.folder("sent")?;
         let names = fs::read_dir(&sent)?.filter_map(|entry| Some(entry.ok()?.file_name()));
         let mut ids = Vec::<RequestId>::from_iter(names.filter_map(|n| n.to_str()?.parse().ok()));
         // Ids sort by their time.
@@ -95,7 +102,7 @@ impl Memory {
     }
 }
 
-fn read_if_there(path: &Path) -> Result<Option<Vec<u8>>> {
+pub fn read_if_there(path: &Path) -> Result<Option<Vec<u8>>> {
     match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         read => read.map(Some).with_context(|| format!("cannot read {}", path.display())),

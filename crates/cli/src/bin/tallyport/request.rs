@@ -10,20 +10,25 @@ use crate::{
     answer::Answer,
     ending::{self, Doubt, Ending},
     interrupt::Interrupt,
+    payroll,
     session::Session,
 };
 
 #[derive(clap::Args)]
 pub struct TransferArgs {
     /// A payer and what it pays, such as 1:7=30.00. The first one's cooperative submits
-    #[arg(long, value_name = "ACCOUNT=AMOUNT", required = true, value_parser = parse_leg)]
+    #[arg(long, value_name = "ACCOUNT=AMOUNT", value_parser = parse_leg)]
+    #[arg(required_unless_present = "csv", conflicts_with = "payroll")]
     from: Vec<Leg>,
     /// A payee and what it gets, such as 2:9=12.50. Either flag may be repeated
-    #[arg(long, value_name = "ACCOUNT=AMOUNT", required = true, value_parser = parse_leg)]
+    #[arg(long, value_name = "ACCOUNT=AMOUNT", value_parser = parse_leg)]
+    #[arg(required_unless_present = "csv", conflicts_with = "payroll")]
     to: Vec<Leg>,
     /// What the payment is for
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
+    #[command(flatten)]
+    payroll: Option<payroll::Args>,
     #[command(flatten)]
     ending: ending::Args,
 }
@@ -64,6 +69,9 @@ fn parse_leg(text: &str) -> Result<Leg> {
 
 pub async fn transfer(args: TransferArgs) -> Result<Answer> {
     let reference = args.reference.unwrap_or_default();
+    if let Some(payroll) = args.payroll {
+        return payroll::run(payroll, &reference, Ending::prepare(args.ending)?).await;
+    }
     let transfer = Transfer { debits: args.from, credits: args.to, reference };
     transfer.check()?;
     let payers = Vec::from_iter(transfer.debits.iter().map(|leg| leg.account));

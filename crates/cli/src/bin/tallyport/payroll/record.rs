@@ -1,0 +1,204 @@
+//! What has been sent for a payroll, and what came of it, in `DIR/client/payrolls/NAME/`.
+//!
+//! - `plan` has the digest of its transfers, so that an edit of the file is noticed.
+//! - `original.csv` is the file as it was, for whoever has edited theirs.
+//! - `waves/N` has the [`Progress`] of [`WAVE`] consecutive transfers.
+//!
+//! Each is replaced whole, and a wave is checksummed: damage stops the command, and is never taken
+//! for "not yet sent". A record that may have paid is kept for good, or it could be paid again.
+//! One call at a time may use a record.
+
+use std::{
+    ffi::{OsStr, OsString},
+    fs::{self, File, TryLockError},
+    ops::Range,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use tallyport_protocol::{
+    Digest, Domain, Outcome, Receipt, RequestId, SignedRequest, Transfer, decode, encode,
+};
+
+use super::sheet::Sheet;
+use crate::{durable, layout::quoted, memory::read_if_there};
+
+/// How many transfers are put on record together, and then under way together.
+const WAVE: usize = 256;
+
+const PLAN: Domain = Domain::new("tallyport payroll plan");
+const CHECKSUM: Domain = Domain::new("tallyport payroll wave");
+
+/// How far a transfer has come.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Progress {
+    Unsent,
+    /// This request may have been sent, and so may apply.
+    InDoubt(Box<SignedRequest>),
+    /// The verified outcome of its latest request. Any earlier ones were aborted.
+    Decided(Box<Receipt>),
+}
+
+/// A transfer of the payroll.
+pub struct Payment {
+    pub transfer: Transfer,
+    pub progress: Progress,
+}
+
+impl Progress {
+    pub fn outcome(&self) -> Option<Outcome> {
+        let Self::Decided(receipt) = self else { return None };
+        Some(receipt.proofs.first()?.decision.decision.outcome)
+    }
+
+    pub fn id(&self) -> Option<RequestId> {
+        match self {
+            Self::Unsent => None,
+            Self::InDoubt(signed) => Some(signed.request.key.id),
+            Self::Decided(receipt) => Some(receipt.request.key.id),
+        }
+    }
+
+    fn may_have_paid(&self) -> bool {
+        matches!(self, Self::InDoubt(_)) || self.outcome() == Some(Outcome::Committed)
+    }
+}
+
+impl Payment {
+    pub fn is_paid(&self) -> bool {
+        self.progress.outcome() == Some(Outcome::Committed)
+    }
+}
+
+/// A payroll's record, locked for this call.
+pub struct Record {
+    pub name: OsString,
+    pub payments: Vec<Payment>,
+    folder: PathBuf,
+    _lock: File,
+}
+
+impl Record {
+    /// Begins or resumes the payroll `name`. It is refused if that name may have paid for other
+    /// transfers or, unless `may_repeat`, if it is new and another name may have paid for these.
+    pub fn open(
+        payrolls: &Path,
+        name: &OsStr,
+        may_repeat: bool,
+        transfers: Vec<Transfer>,
+        sheet: &Sheet,
+    ) -> Result<Self> {
+        // Two names for one plan must not be begun at once.
+        let beginning = File::open(payrolls)?;
+        beginning.lock()?;
+        let (folder, plan) = (payrolls.join(name), PLAN.hash(&transfers));
+        let is_new = !has_plan(&folder, plan)?;
+        if is_new && !may_repeat {
+            refuse_copy(payrolls, plan)?;
+        }
+        let lock = lock(&folder)?;
+        let failure = || format!("cannot write in {}", folder.display());
+        if is_new {
+            refuse_edit(&folder, name)?;
+            begin(&folder, plan, sheet).with_context(failure)?;
+        }
+        durable::create_folder(&folder.join("waves")).with_context(failure)?;
+        let mut payments = Vec::with_capacity(transfers.len());
+        for (number, wave) in transfers.chunks(WAVE).enumerate() {
+            let mut saved = read_wave(&wave_path(&folder, number))?.into_iter();
+            payments.extend(wave.iter().map(|transfer| Payment {
+                transfer: transfer.clone(),
+                progress: saved.next().unwrap_or(Progress::Unsent),
+            }));
+        }
+        Ok(Self { name: name.to_owned(), payments, folder, _lock: lock })
+    }
+
+    /// The payments of each wave.
+    pub fn waves(&self) -> impl Iterator<Item = Range<usize>> + use<> {
+        let all = self.payments.len();
+        (0..all).step_by(WAVE).map(move |start| start..all.min(start + WAVE))
+    }
+
+    /// Makes the progress of one of the [waves](Self::waves) durable.
+    pub fn save(&self, wave: &Range<usize>) -> Result<()> {
+        let path = wave_path(&self.folder, wave.start / WAVE);
+        let progress = Vec::from_iter(self.payments[wave.clone()].iter().map(|p| &p.progress));
+        durable::replace(&path, &encode(&(CHECKSUM.hash(&progress), progress)))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+fn lock(folder: &Path) -> Result<File> {
+    let failure = || format!("cannot use {}", folder.display());
+    durable::create_folder(folder).with_context(failure)?;
+    let file = File::open(folder).with_context(failure)?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => bail!("another process is paying this payroll"),
+        Err(TryLockError::Error(error)) => Err(error).with_context(failure),
+    }
+}
+
+/// The plan comes last, so that it never stands beside the waves of another.
+fn begin(folder: &Path, plan: Digest, sheet: &Sheet) -> Result<()> {
+    let waves = folder.join("waves");
+    if waves.exists() {
+        fs::remove_dir_all(&waves)?;
+    }
+    durable::replace(&folder.join("original.csv"), &sheet.bytes)?;
+    Ok(durable::replace(&folder.join("plan"), &plan.0)?)
+}
+
+fn refuse_edit(folder: &Path, name: &OsStr) -> Result<()> {
+    ensure!(
+        !may_have_paid(folder)?,
+        "the file was edited, or the flags changed, since payroll {name} was begun, so nothing was \
+         sent. To finish it or see what it paid, use the same flags with --csv {} --name {name}. \
+         To pay something else, give it a --name of its own",
+        quoted(&folder.join("original.csv")),
+        name = quoted(name.as_ref()),
+    );
+    Ok(())
+}
+
+fn refuse_copy(payrolls: &Path, plan: Digest) -> Result<()> {
+    for other in fs::read_dir(payrolls)? {
+        let (folder, name) = other.map(|other| (other.path(), other.file_name()))?;
+        ensure!(
+            !(folder.is_dir() && has_plan(&folder, plan)?),
+            "the same payments were begun as payroll {name}, so nothing was sent. To finish it or \
+             see what it paid, add --name {name}. To pay them once more, give a new --name",
+            name = quoted(name.as_ref()),
+        );
+    }
+    Ok(())
+}
+
+fn has_plan(folder: &Path, plan: Digest) -> Result<bool> {
+    Ok(read_if_there(&folder.join("plan"))?.is_some_and(|bytes| bytes == plan.0))
+}
+
+/// Waves are begun in order, so the first that is missing ends them.
+fn may_have_paid(folder: &Path) -> Result<bool> {
+    let waves = (0..).map(|number| read_wave(&wave_path(folder, number)));
+    for wave in waves.take_while(|wave| !wave.as_ref().is_ok_and(Vec::is_empty)) {
+        if wave?.iter().any(Progress::may_have_paid) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn wave_path(folder: &Path, number: usize) -> PathBuf {
+    folder.join(format!("waves/{number}"))
+}
+
+/// Nothing, if the wave was never begun.
+fn read_wave(path: &Path) -> Result<Vec<Progress>> {
+    let Some(bytes) = read_if_there(path)? else { return Ok(Vec::new()) };
+    let wave = decode::<(Digest, Vec<Progress>)>(&bytes).ok();
+    let intact = wave.filter(|(checksum, progress)| *checksum == CHECKSUM.hash(progress));
+    Ok(intact.with_context(|| format!("{} is damaged", path.display()))?.1)
+}

@@ -1,0 +1,160 @@
+//! What a run of a payroll has to say. It speaks of the whole payroll, earlier runs included.
+
+use std::{fs, path::Path};
+
+use serde_json::{Value, json};
+use tallyport_protocol::{Amount, Outcome};
+
+use super::{
+    paying::Stop,
+    record::{Progress, Record},
+    sheet::{Line, Sheet},
+};
+use crate::{
+    answer::{Answer, Verdict, keyword, warn},
+    ending::{Doubt, Ending},
+    layout::{count, table},
+};
+
+pub struct Run<'a> {
+    pub record: &'a Record,
+    pub ending: &'a Ending,
+    /// How many transfers were known to be paid when it began.
+    pub paid_before: usize,
+    pub stop: Option<Stop>,
+}
+
+impl Run<'_> {
+    /// The answer for a payroll that is one transfer.
+    pub fn as_one(&self) -> Answer {
+        let progress = &self.record.payments[0].progress;
+        let answer = match progress {
+            Progress::Decided(receipt) => self.ending.decided(receipt),
+            _ => {
+                let headline = keyword(Verdict::Unknown, "Unknown");
+                let headline = format!("{headline}  Either everyone is paid, or nobody.");
+                let json = json!({ "outcome": "unknown", "id": progress.id() });
+                self.unfinished(Answer::new(Verdict::Unknown, headline, json))
+            }
+        };
+        self.with_advice(answer)
+    }
+
+    /// The answer for a payroll with a transfer for each line, whose receipts go in `receipts`.
+    pub fn by_line(&self, sheet: &Sheet, receipts: Option<&Path>) -> Answer {
+        let lines = || sheet.lines.iter().zip(self.record.payments.iter().map(|p| &p.progress));
+        let with = |name| lines().filter(move |(_, progress)| result(progress) == name);
+        let [committed, aborted, unknown, unsent] = RESULTS.map(|name| with(name).count());
+        let paid = with("committed").map(|(line, _)| line.amount);
+        let paid = paid.fold(Amount::ZERO, Amount::saturating_add);
+        let (verdict, word) = match (unknown + unsent, aborted) {
+            (0, 0) => (Verdict::Success, "Paid"),
+            (0, _) => (Verdict::Negative, "Incomplete"),
+            _ => (Verdict::Unknown, "Unfinished"),
+        };
+        let summary = format!(
+            "{}  {committed} of {} committed, {paid} in all. {aborted} aborted, {unknown} unknown, \
+             {unsent} unsent.",
+            keyword(verdict, word),
+            count(sheet.lines.len(), "line"),
+        );
+        let json = json!({
+            "committed": committed, "aborted": aborted, "unknown": unknown, "unsent": unsent,
+            "paid": paid, "lines": Value::from_iter(lines().map(line_json)),
+        });
+        // The summary comes last, where a long table cannot push it off the screen.
+        let rows = table("rllrll", &Vec::from_iter(lines().map(row)));
+        let mut answer = Answer::new(verdict, summary, json).preface(rows);
+        if verdict == Verdict::Unknown {
+            answer = self.unfinished(answer);
+        }
+        if let Some(folder) = receipts {
+            answer = with_receipts(answer, folder, lines());
+        }
+        self.with_advice(answer)
+    }
+
+    fn unfinished(&self, answer: Answer) -> Answer {
+        let timeout = self.ending.session.timeout;
+        let (doubt, why) = match &self.stop {
+            Some(Stop::Failure(error)) => ("failure", format!("It stopped: {error:#}.")),
+            Some(Stop::Doubt(doubt)) => doubt.describe(timeout),
+            None => Doubt::TooOld.describe(timeout),
+        };
+        let advice = match self.stop {
+            Some(_) => "Run the same command again to finish. It pays nobody twice.",
+            None => "Only the payer's books can tell now. No run will send it anew.",
+        };
+        answer.paragraph(format!("  {why}\n  {advice}")).field("doubt", doubt)
+    }
+
+    fn with_advice(&self, mut answer: Answer) -> Answer {
+        let name = self.record.name.to_string_lossy();
+        if self.paid_before > 0 {
+            let paid = count(self.paid_before, "transfer");
+            answer =
+                answer.paragraph(format!("Paid by an earlier run of {name}, not again: {paid}."));
+        }
+        if self.record.payments.iter().any(|payment| result(&payment.progress) == "aborted") {
+            answer = answer.paragraph("To try again what was aborted, add --retry-declined.");
+        }
+        answer.field("name", name).field("paid_before", self.paid_before)
+    }
+}
+
+const RESULTS: [&str; 4] = ["committed", "aborted", "unknown", "unsent"];
+
+fn result(progress: &Progress) -> &'static str {
+    match (progress.outcome(), progress) {
+        (Some(Outcome::Committed), _) => "committed",
+        (Some(Outcome::Aborted { .. }), _) => "aborted",
+        (None, Progress::Unsent) => "unsent",
+        (None, _) => "unknown",
+    }
+}
+
+fn row((line, progress): (&Line, &Progress)) -> [String; 6] {
+    let result = match progress.outcome() {
+        Some(Outcome::Aborted { reason, leg }) => {
+            format!("aborted: {reason} ({})", if leg == 0 { line.from } else { line.to })
+        }
+        _ => result(progress).to_owned(),
+    };
+    let id = progress.id().map(|id| id.to_string()).unwrap_or_default();
+    let Line { number, from, to, amount, .. } = line;
+    [format!("line {number}"), from.to_string(), format!("-> {to}"), amount.to_string(), id, result]
+}
+
+fn line_json((line, progress): (&Line, &Progress)) -> Value {
+    let Line { number, from, to, amount, reference } = line;
+    let mut json = json!({
+        "line": number, "from": from, "to": to, "amount": amount, "reference": reference,
+        "id": progress.id(), "outcome": result(progress),
+    });
+    if let Some(Outcome::Aborted { reason, .. }) = progress.outcome() {
+        json["reason"] = json!(reason);
+    }
+    json
+}
+
+/// The record keeps every receipt, so these copies need not survive a power cut.
+fn with_receipts<'a>(
+    answer: Answer,
+    folder: &Path,
+    mut lines: impl Iterator<Item = (&'a Line, &'a Progress)>,
+) -> Answer {
+    let written = lines.try_for_each(|(line, progress)| {
+        let Progress::Decided(receipt) = progress else { return Ok(()) };
+        fs::write(folder.join(format!("{}.receipt", line.number)), receipt.to_file())
+    });
+    let folder = folder.display().to_string();
+    match written {
+        Ok(()) => {
+            answer.paragraph(format!("The receipts are in {folder}.")).field("receipts", folder)
+        }
+        Err(error) => {
+            warn(format!("cannot write in {folder}: {error}. Running again writes the receipts"));
+            answer.field("receipt_error", error.to_string())
+        }
+    }
+}

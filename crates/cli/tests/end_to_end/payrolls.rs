@@ -1,0 +1,211 @@
+//! A payroll from a file pays nobody twice, however often it is run and wherever it is killed.
+
+use std::{
+    fs,
+    process::{Child, Stdio},
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+
+use crate::{
+    bad_input::assert_refused,
+    harness::{ONE_SHARD, OPENING, Scratch, TWO_SHARDS, eventually, replica},
+};
+
+const AS_ONE: &str = "transfer --csv pay.csv";
+const BY_LINE: &str = "transfer --csv pay.csv --line-by-line";
+
+fn write(scratch: &Scratch, lines: &str) {
+    fs::write(scratch.path("pay.csv"), format!("from,to,amount\n{lines}")).unwrap();
+}
+
+fn start(scratch: &Scratch, arguments: &str) -> Child {
+    let mut command = scratch.command(&format!("{arguments} --timeout 600 --json"));
+    command.stdout(Stdio::piped()).spawn().unwrap()
+}
+
+fn wait_for_wave(scratch: &Scratch, wave: usize) {
+    let path = scratch.path(&format!("tallyport-dev/client/payrolls/pay.csv/waves/{wave}"));
+    eventually("the wave is on record", || path.exists());
+}
+
+fn column(answer: &Value, name: &str) -> Value {
+    answer["lines"].as_array().unwrap().iter().map(|line| line[name].clone()).collect()
+}
+
+#[test]
+fn a_file_pays_everyone_or_nobody_and_only_once() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(TWO_SHARDS);
+    write(&scratch, "0:1,1:1,100\n0:1,2:99,20\n");
+    assert_eq!(scratch.abort_reason(AS_ONE), "unknown_account");
+    assert_eq!(scratch.balance("1:1"), (OPENING, 0));
+
+    // It paid nobody, so it may be put right.
+    write(&scratch, "0:1,1:1,100\n0:1,2:9,20\n3:1,1:1,3\n");
+    let paid = scratch.json(AS_ONE, 0);
+    assert_eq!(paid["credits"], json!([["1:1", 103], ["2:9", 20]]));
+    scratch.run(&format!("{AS_ONE} --receipt proof")).exits(0).says("earlier run");
+    assert_eq!(scratch.json("verify proof", 0)["id"], paid["id"]);
+    assert_eq!(scratch.balance("1:1"), (OPENING + 103, 0));
+
+    for _ in 0..2 {
+        scratch.json(&format!("{AS_ONE} --name february"), 0);
+        assert_eq!(scratch.balance("1:1"), (OPENING + 206, 0));
+    }
+}
+
+#[test]
+fn each_line_has_its_own_result_and_a_decline_stands_until_it_is_retried() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(TWO_SHARDS);
+    let sheet =
+        "\u{feff}to,from,amount,reference\r\n1:1,0:1,100,\"Ada, May\"\r\n\r\n1:99, 0:1 ,20,\r\n";
+    fs::write(scratch.path("pay.csv"), sheet).unwrap();
+    let pay = format!("{BY_LINE} --reference wages --receipts proofs");
+    let first = scratch.json(&pay, 1);
+    assert_eq!(column(&first, "line"), json!([2, 4]));
+    assert_eq!(column(&first, "outcome"), json!(["committed", "aborted"]));
+    assert_eq!(scratch.json("verify proofs/2.receipt", 0)["reference"], "Ada, May");
+
+    scratch.json("account open 1:99", 0);
+    scratch.run(&pay).exits(1).says("aborted: unknown_account (1:99)").says("1 of 2 lines");
+    assert_eq!(scratch.json(&format!("{pay} --retry-declined"), 0)["paid"], 120);
+    assert_eq!(scratch.json("verify proofs/4.receipt", 0)["reference"], "wages");
+    assert_eq!(scratch.balance("0:1"), (OPENING - 120, 0));
+}
+
+#[test]
+fn killed_again_and_again_a_long_payroll_pays_each_line_once() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(TWO_SHARDS);
+    let payee = |line: u64| format!("{}:{}", 1 + line % 2, line % 3);
+    write(&scratch, &String::from_iter((0..6_000).map(|n| format!("0:1,{},7\n", payee(n)))));
+    let mut killed = 0;
+    for wave in [0, 2, 5, 9, 14] {
+        let mut run = start(&scratch, BY_LINE);
+        wait_for_wave(&scratch, wave);
+        run.kill().unwrap();
+        killed += usize::from(run.wait().unwrap().code().is_none());
+    }
+    assert!(killed > 0, "every run ended by itself");
+    assert_eq!(scratch.json(BY_LINE, 0)["committed"], 6_000);
+    assert_eq!(scratch.balance("0:1"), (OPENING - 42_000, 0));
+    (0..6).for_each(|line| assert_eq!(scratch.balance(&payee(line)), (OPENING + 7_000, 0)));
+}
+
+/// The worst moment: the money has moved, and the command has not heard.
+#[test]
+fn what_was_paid_behind_a_killed_commands_back_is_not_paid_again() {
+    for pay in [AS_ONE, BY_LINE] {
+        let scratch = Scratch::new();
+        let _dev = scratch.dev(TWO_SHARDS);
+        write(&scratch, "0:1,2:1,100\n0:1,2:2,20\n");
+        // A copy of the record from before the outcome is what a kill at that moment leaves.
+        let (replicas, silent) = (scratch.replicas(), ["0-0", "0-3", "0-4"].map(replica));
+        silent.iter().for_each(|&id| replicas.pause(id).unwrap());
+        let mut run = start(&scratch, pay);
+        wait_for_wave(&scratch, 0);
+        scratch.shell("cp -r tallyport-dev/client/payrolls in-doubt").exits(0);
+        silent.iter().for_each(|&id| replicas.resume(id).unwrap());
+        assert!(run.wait().unwrap().success());
+        scratch.shell("cp -r in-doubt/. tallyport-dev/client/payrolls").exits(0);
+
+        assert_eq!(scratch.json(pay, 0)["paid_before"], 0);
+        assert_eq!(scratch.balance("0:1"), (OPENING - 120, 0));
+    }
+}
+
+#[test]
+fn an_interrupted_payroll_says_what_is_unknown_and_finishes_later() {
+    let scratch = Scratch::new();
+    scratch.dev(ONE_SHARD).end(Signal::TERM);
+    write(&scratch, &"0:1,1:1,1\n".repeat(300));
+    let run = start(&scratch, BY_LINE);
+    wait_for_wave(&scratch, 0);
+    scratch.run(BY_LINE).exits(2).says("another process is paying");
+    kill_process(Pid::from_child(&run), Signal::INT).unwrap();
+    let output = run.wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(3));
+    let answer: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!([&answer["unknown"], &answer["unsent"], &answer["aborted"]], [256, 44, 0]);
+
+    let _dev = scratch.dev("");
+    scratch.json(BY_LINE, 0);
+    assert_eq!(scratch.balance("1:1"), (OPENING + 300, 0));
+}
+
+#[test]
+fn a_request_that_expired_while_nobody_ran_it_is_replaced() {
+    let scratch = Scratch::new();
+    scratch.dev(ONE_SHARD).end(Signal::TERM);
+    write(&scratch, "0:1,1:1,100\n");
+    let unknown = scratch.json(&format!("{AS_ONE} --timeout 0.1"), 3);
+    std::thread::sleep(tallyport_client::Config::default().lifetime);
+
+    let _dev = scratch.dev("");
+    assert_ne!(scratch.json(AS_ONE, 0)["id"], unknown["id"]);
+    let lookup = format!("lookup {} --as 0", unknown["id"].as_str().unwrap());
+    assert_eq!(scratch.abort_reason(&lookup), "expired");
+    assert_eq!(scratch.balance("1:1"), (OPENING + 100, 0));
+}
+
+#[test]
+fn an_edit_a_copy_and_a_damaged_record_are_noticed() {
+    let scratch = Scratch::new();
+    scratch.create();
+    write(&scratch, "0:1,1:1,100\n0:1,1:2,20\n");
+    scratch.json(&format!("{BY_LINE} --timeout 0.01"), 3);
+    fs::rename(scratch.path("pay.csv"), scratch.path("copy.csv")).unwrap();
+    write(&scratch, "0:1,1:1,100\n0:1,1:2,21\n");
+    let resume = "transfer --csv copy.csv --name pay.csv";
+    assert_refused(
+        &scratch,
+        &[
+            (BY_LINE, "the file was edited"),
+            (resume, "the flags changed"),
+            (&format!("{resume} --line-by-line --reference other"), "the flags changed"),
+            ("transfer --csv copy.csv --line-by-line", "begun as payroll pay.csv"),
+        ],
+    );
+    let record = "tallyport-dev/client/payrolls/pay.csv";
+    let original = format!("transfer --csv {record}/original.csv --name pay.csv --line-by-line");
+    assert_eq!(scratch.json(&format!("{original} --timeout 0.01"), 3)["unknown"], 2);
+
+    let wave = scratch.path(&format!("{record}/waves/0"));
+    let mut bytes = fs::read(&wave).unwrap();
+    // A bit of the first id, which still decodes.
+    bytes[55] ^= 1;
+    fs::write(&wave, bytes).unwrap();
+    assert_refused(&scratch, &[(&original, "is damaged")]);
+}
+
+#[test]
+fn one_bad_line_refuses_the_whole_file() {
+    let scratch = Scratch::new();
+    scratch.create();
+    let crowd = String::from_iter((0..1_000).map(|member| format!("0:1,2:{member},1\n")));
+    for (lines, arguments, words) in [
+        ("", BY_LINE, "no payments"),
+        ("0:1,1:1,5\n0:1,1:2,12.50\n", BY_LINE, "line 3: "),
+        ("0:1,1:1,-5\n", BY_LINE, "whole minor units"),
+        ("0:1,1:1,0\n", BY_LINE, "is zero"),
+        ("0:1,0:1,5\n", BY_LINE, "named twice"),
+        ("0:1,Ada,5\n", BY_LINE, "not an account"),
+        ("0:1,1:1\n", BY_LINE, "2 fields"),
+        ("0:1,1:1,5\n40:1,1:1,5\n", BY_LINE, "there is no cooperative 40"),
+        ("0:1,1:1,5\n", &format!("{BY_LINE} --as 1"), "belongs to cooperative 0"),
+        (&"0:1,1:1,5\n".repeat(50_001), BY_LINE, "more than 50000"),
+        ("0:1,1:1,18446744073709551615\n0:1,1:1,1\n", AS_ONE, "add up to more"),
+        (&crowd, AS_ONE, "at most 1000 legs"),
+        ("0:1,1:1,5\n", &format!("{AS_ONE} --name ../up"), "name"),
+        ("0:1,1:1,5\n", &format!("{AS_ONE} --to 1:1=5"), "cannot be used with"),
+        ("0:1,1:1,5\n", "transfer --from 0:1=5 --to 1:1=5 --line-by-line", "cannot be used with"),
+    ] {
+        write(&scratch, lines);
+        assert_refused(&scratch, &[(arguments, words)]);
+    }
+    fs::write(scratch.path("pay.csv"), "0:1,1:1,5\n").unwrap();
+    assert_refused(&scratch, &[(AS_ONE, "its first line must be")]);
+}
