@@ -2,6 +2,7 @@
 
 use std::{fs, path::Path};
 
+use indicatif::HumanCount;
 use serde_json::{Value, json};
 use tallyport_protocol::{Amount, Outcome};
 
@@ -53,10 +54,13 @@ impl Run<'_> {
             _ => (Verdict::Unknown, "Unfinished"),
         };
         let summary = format!(
-            "{}  {committed} of {} committed, {paid} in all. {aborted} aborted, {unknown} unknown, \
-             {unsent} unsent.",
+            "{}  {} of {} committed, {paid} in all. {} aborted, {} unknown, {} unsent.",
             keyword(verdict, word),
+            HumanCount(committed as u64),
             count(sheet.lines.len(), "line"),
+            HumanCount(aborted as u64),
+            HumanCount(unknown as u64),
+            HumanCount(unsent as u64),
         );
         let json = json!({
             "committed": committed, "aborted": aborted, "unknown": unknown, "unsent": unsent,
