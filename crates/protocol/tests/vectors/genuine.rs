@@ -1,0 +1,83 @@
+//! Valid receipts: each shape, each case of each tag, and each limit reached.
+
+use tallyport_protocol::{
+    AccountChange, AccountId, Action, MAX_LEGS, MAX_LIFETIME_MS, Outcome, Reason, Receipt, ShardId,
+    merkle,
+};
+
+use crate::{
+    Cases,
+    mint::{Mint, crossing, crowded, filler, local, request, transfer},
+};
+
+/// The first vectors, this many, have between them every field that there is.
+pub const SHAPES: usize = 3;
+
+pub fn add(cases: &mut Cases, mint: &Mint) {
+    let abort = |request, reason, leg| {
+        mint.decide(request, Outcome::Aborted { reason, leg }, &[ShardId(1)])
+    };
+    let change = |change| request(Action::Account(AccountId::new(1, 7), change));
+
+    let payroll = transfer("1:7=3000 2:1=5", "2:9=1250 3:4=1750 0:2=5", "Löhne, 5 月");
+    cases.valid("a commit on three shards, with two payers", &mint.commit(payroll));
+    let mut late = mint.commit(local());
+    (0..2).for_each(|_| mint.descend(&mut late.proofs[0]));
+    cases.valid("a block that is final through its grandchild", &late);
+    cases.valid("a change aborted", &abort(change(AccountChange::Close), Reason::AccountInUse, 0));
+
+    cases.valid("a commit on one shard", &mint.commit(local()));
+    cases.valid("a commit whose home is not the first shard", &mint.commit(crossing()));
+    for each in [AccountChange::Open, AccountChange::Freeze, AccountChange::Unfreeze] {
+        cases.valid(&format!("a change committed: {each:?}"), &mint.commit(change(each)));
+    }
+    for (reason, leg) in [
+        (Reason::InsufficientFunds, 0),
+        (Reason::FundsHeld, 0),
+        (Reason::AccountFrozen, 1),
+        (Reason::AccountClosed, 1),
+        (Reason::Expired, 0),
+        (Reason::ShardUnavailable, 1),
+    ] {
+        cases.valid(&format!("an abort: {reason}"), &abort(crossing(), reason, leg));
+    }
+    let stranger = || transfer("1:7=5", "99:0=5", "");
+    cases.valid(
+        "an abort for an unknown cooperative",
+        &abort(stranger(), Reason::UnknownAccount, 1),
+    );
+    cases.valid("an unknown cooperative adds no shard", &mint.commit(stranger()));
+    let opened_twice = abort(change(AccountChange::Open), Reason::AccountExists, 0);
+    cases.valid("an account opened twice", &opened_twice);
+    add_limits(cases, mint);
+}
+
+fn add_limits(cases: &mut Cases, mint: &Mint) {
+    let most = u64::MAX;
+    let mut extreme = transfer(&format!("1:7={most}"), &format!("1:8={most}"), &"é".repeat(70));
+    extreme.expires_ms = extreme.key.id.time_ms() + MAX_LIFETIME_MS;
+    cases.valid("the most money, reference and lifetime", &mint.commit(extreme));
+    cases.valid("the most legs", &mint.commit(crowded(MAX_LEGS)));
+    let whole_blocks = transfer("1:7=5", "1:8=5", &"x".repeat(22));
+    cases.valid("a request that is hashed without padding", &mint.commit(whole_blocks));
+
+    for (name, position, count) in [("the only decision", 0, 1), ("the last of five", 4, 5)] {
+        let mut receipt = mint.commit(local());
+        let decision = receipt.proofs[0].decision.decision;
+        receipt.proofs[0] = mint.prove(ShardId(1), decision, position, count);
+        cases.valid(&format!("{name} in its block"), &receipt);
+    }
+    cases.valid("the longest path", &with_path_of(mint, 64));
+}
+
+/// A receipt whose path has this many digests, and does lead to its header.
+pub fn with_path_of(mint: &Mint, length: u8) -> Receipt {
+    let mut receipt = mint.commit(local());
+    let proof = &mut receipt.proofs[0];
+    proof.decision.position = 0;
+    proof.decision.path.0 = (0..length).map(filler).collect();
+    let leaf = proof.decision.decision.leaf();
+    let root = proof.decision.path.0.iter().fold(leaf, |node, next| merkle::parent(&node, next));
+    mint.recertify(proof, |header| header.decisions = root);
+    receipt
+}

@@ -1,0 +1,154 @@
+//! The test vectors of `docs/receipt.md`, which hold every verifier to the same answers.
+//!
+//! They are made here, from fixed seeds, by a [mint] that has every replica's key. So a forgery can
+//! be perfect but for one flaw, and a verifier that lacks the check for it accepts it. Each states
+//! its verdict; none is computed by the verifier under test.
+
+mod forged;
+mod genuine;
+mod manifests;
+mod mint;
+mod signatures;
+
+use std::{collections::BTreeMap, env, fs};
+
+use serde_json::{Value, json};
+use tallyport_protocol::{Action, Leg, Network, Outcome, ProofError, Receipt, ReceiptError};
+
+const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/receipts.json");
+
+/// The receipts among the vectors, so far.
+struct Cases {
+    /// The manifest that those now being added are for.
+    manifest: &'static str,
+    list: Vec<Value>,
+}
+
+impl Cases {
+    fn valid(&mut self, name: &str, receipt: &Receipt) {
+        self.add(name, &receipt.to_file(), "proves", proved(receipt));
+    }
+
+    fn forged(&mut self, name: &str, step: &str, receipt: &Receipt) {
+        self.garbled(name, step, &receipt.to_file());
+    }
+
+    fn garbled(&mut self, name: &str, step: &str, file: &[u8]) {
+        self.add(name, file, "fails", step.into());
+    }
+
+    fn add(&mut self, name: &str, file: &[u8], verdict: &str, detail: Value) {
+        let (manifest, hex) = (self.manifest, hex::encode(file));
+        self.list.push(json!({ "name": name, "manifest": manifest, "hex": hex, verdict: detail }));
+    }
+}
+
+fn generate() -> Value {
+    let mint = mint::Mint::new(1);
+    let mut cases = Cases { manifest: manifests::PLAIN, list: Vec::new() };
+    genuine::add(&mut cases, &mint);
+    forged::add(&mut cases, &mint);
+    signatures::add(&mut cases, &mint);
+    let odd = signatures::with_odd_keys(&mint);
+    cases.manifest = manifests::ODD;
+    signatures::add_for_odd_keys(&mut cases, &odd);
+    json!({ "manifests": manifests::all(&mint.network, &odd.network), "receipts": cases.list })
+}
+
+fn proved(Receipt { request, proofs }: &Receipt) -> Value {
+    let blocks = proofs.iter().map(|proof| proof.finality.header());
+    let heights = BTreeMap::from_iter(blocks.map(|header| (header.shard, header.height)));
+    let (submitter, id) = (request.key.submitter, request.key.id);
+    let mut json = json!({ "submitter": submitter, "id": id, "heights": heights });
+    json["outcome"] = match proofs[0].decision.decision.outcome {
+        Outcome::Committed => json!("committed"),
+        Outcome::Aborted { reason, leg } => json!({ "aborted": reason, "leg": leg }),
+    };
+    let legs = |legs: &[Leg]| {
+        let legs = legs.iter().map(|leg| format!("{}={}", leg.account, leg.amount.0));
+        Vec::from_iter(legs).join(" ")
+    };
+    json["action"] = match &request.action {
+        Action::Transfer(transfer) => json!({
+            "debits": legs(&transfer.debits),
+            "credits": legs(&transfer.credits),
+            "reference": transfer.reference,
+        }),
+        Action::Account(account, change) => {
+            json!({ "account": account, "change": format!("{change:?}").to_lowercase() })
+        }
+    };
+    json
+}
+
+/// What a file proves, or the step at which it fails.
+fn verify(network: &Network, file: &[u8]) -> Result<Value, &'static str> {
+    let verified = Receipt::from_file(file)
+        .and_then(|receipt| receipt.verify(network, &mut rand::rng()).map(|_| proved(&receipt)));
+    verified.map_err(|error| match error {
+        ReceiptError::NotAReceipt => "not_a_receipt",
+        ReceiptError::Decode(_) => "encoding",
+        ReceiptError::Malformed(_) => "request",
+        ReceiptError::Shards => "shards",
+        ReceiptError::OtherDecision(_) => "decision",
+        ReceiptError::Proof(ProofError::Path) => "path",
+        ReceiptError::Proof(ProofError::Chain) => "chain",
+        ReceiptError::Proof(ProofError::Shard) => "shard",
+        ReceiptError::Proof(ProofError::Epoch) => "epoch",
+        ReceiptError::Proof(ProofError::Signers) => "signers",
+        ReceiptError::Proof(ProofError::Signature) => "signature",
+    })
+}
+
+/// Each receipt among the vectors, with its network and its file.
+fn receipts(vectors: &Value) -> impl Iterator<Item = (&Value, Network, Vec<u8>)> {
+    vectors["receipts"].as_array().unwrap().iter().map(|case| {
+        let mut manifests = vectors["manifests"].as_array().unwrap().iter();
+        let manifest = manifests.find(|manifest| manifest["name"] == case["manifest"]).unwrap();
+        let network = Network::from_toml(manifest["toml"].as_str().unwrap()).unwrap();
+        (case, network, hex::decode(case["hex"].as_str().unwrap()).unwrap())
+    })
+}
+
+#[test]
+fn the_file_of_vectors_is_current() {
+    let vectors = generate();
+    if env::var_os("UPDATE_VECTORS").is_some() {
+        fs::write(PATH, format!("{vectors:#}\n")).unwrap();
+    }
+    let on_file: Value = serde_json::from_slice(&fs::read(PATH).unwrap()).unwrap();
+    assert!(
+        on_file == vectors,
+        "a format has changed: update docs/receipt.md and clients/python, and set UPDATE_VECTORS=1"
+    );
+}
+
+#[test]
+fn each_manifest_has_its_stated_id_or_is_refused() {
+    for case in generate()["manifests"].as_array().unwrap() {
+        let id = Network::from_toml(case["toml"].as_str().unwrap()).map(|network| network.id());
+        assert_eq!(json!(id.ok()), case["network_id"], "{}", case["name"]);
+    }
+}
+
+#[test]
+fn each_receipt_gets_its_stated_verdict() {
+    for (case, network, file) in receipts(&generate()) {
+        let stated = case["fails"].as_str().map_or_else(|| Ok(case["proves"].clone()), Err);
+        assert_eq!(verify(&network, &file), stated, "{}", case["name"]);
+    }
+}
+
+#[test]
+fn no_receipt_survives_a_cut_or_a_changed_bit() {
+    let vectors = generate();
+    for (case, network, mut file) in receipts(&vectors).take(genuine::SHAPES) {
+        assert!(verify(&network, &file).is_ok());
+        for place in 0..file.len() {
+            assert!(verify(&network, &file[..place]).is_err(), "{} to {place}", case["name"]);
+            file[place] ^= 1 << (place % 8);
+            assert!(verify(&network, &file).is_err(), "{} at {place}", case["name"]);
+            file[place] ^= 1 << (place % 8);
+        }
+    }
+}

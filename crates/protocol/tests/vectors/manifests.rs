@@ -1,0 +1,58 @@
+//! Manifests, and their ids.
+
+use curve25519_dalek::constants::EIGHT_TORSION;
+use serde_json::{Value, json};
+use tallyport_protocol::{Digest, Domain, Manifest, Network, PublicKey, REPLICAS, ShardId};
+
+use crate::signatures::UNREDUCED;
+
+pub const PLAIN: &str = "plain";
+pub const ODD: &str = "odd keys and imported balances";
+
+pub fn all(plain: &Network, odd: &Network) -> Vec<Value> {
+    let edited = |old, new| plain.to_toml().replacen(old, new, 1);
+    let refused = |name, edit: fn(&mut Manifest)| case(name, with_true_id(plain, edit), None);
+    vec![
+        case(PLAIN, plain.to_toml(), Some(plain.id())),
+        case(ODD, odd.to_toml(), Some(odd.id())),
+        case("a replica that has moved", edited("127.0.0.1", "[::1]"), Some(plain.id())),
+        case("an altered balance", edited("balance = 900", "balance = 901"), None),
+        case("a negative number", edited("balance = 900", "balance = -900"), None),
+        case("replicas out of order", edited("\"0-1\"", "\"0-2\""), None),
+        case("not TOML", plain.to_toml()[..40].to_owned(), None),
+        refused("another version", |manifest| manifest.version = 2),
+        refused("a shard of six", |manifest| manifest.replicas.truncate(REPLICAS - 1)),
+        refused("no cooperative", |manifest| manifest.cooperatives.clear()),
+        refused("a cooperative on no shard", |manifest| {
+            manifest.cooperatives[0].shard = ShardId(1)
+        }),
+        refused("a key twice", |manifest| manifest.replicas[1].key = manifest.replicas[0].key),
+        refused("a key of small order", |manifest| {
+            manifest.replicas[0].key = PublicKey(EIGHT_TORSION[1].compress().0);
+        }),
+        refused("a key of small order, not canonical", |manifest| {
+            manifest.auditor = PublicKey(UNREDUCED[4]);
+        }),
+    ]
+}
+
+fn case(name: &str, toml: String, id: Option<Digest>) -> Value {
+    json!({ "name": name, "toml": toml, "network_id": id })
+}
+
+/// A network's first shard, edited, under the id that it then hashes to.
+fn with_true_id(network: &Network, edit: fn(&mut Manifest)) -> String {
+    let write = |manifest: &Manifest| {
+        let Manifest { version, auditor, opening, rules, cooperatives, replicas, .. } = manifest;
+        let keys = Vec::from_iter(replicas.iter().map(|replica| replica.key));
+        let genesis = (version, auditor, opening, rules, cooperatives, keys);
+        let id = Domain::new("tallyport genesis").hash(&genesis);
+        format!("id = \"{id}\"\n{}", toml::to_string(manifest).unwrap())
+    };
+    let mut manifest = network.manifest().clone();
+    manifest.replicas.truncate(REPLICAS);
+    manifest.cooperatives.truncate(1);
+    Network::from_toml(&write(&manifest)).expect("it is sound until it is edited");
+    edit(&mut manifest);
+    write(&manifest)
+}

@@ -1,0 +1,174 @@
+//! Certifies whatever it is asked to, true or not.
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tallyport_protocol::{
+    Action, Amount, Certificate, Certified, CooperativeId, Decision, DecisionProof, Digest,
+    Finality, Header, Keyring, Leg, Manifest, Network, Opening, Outcome, REPLICAS, Receipt,
+    Request, RequestId, Rules, SecretKey, ShardId, ShardProof, Timing, Transfer, Vote,
+};
+
+const TIME_MS: u64 = 1_800_000_000_000;
+
+/// Replicas 0, 1, 3, 4 and 6.
+const SIGNERS: u8 = 0b101_1011;
+
+/// A network of three shards, with cooperative `c` of 4 on shard `c mod 3`.
+pub struct Mint {
+    pub network: Network,
+    pub keyring: Keyring,
+}
+
+impl Mint {
+    pub fn new(seed: u64) -> Self {
+        // No two numbers are alike, so that two fields in the wrong order make another id.
+        let rules = Rules {
+            member_limit: 65_536,
+            block_weight: 32_768,
+            stream_weight: 100_000,
+            remembered_ids: 16_384,
+            id_limit: 8_388_608,
+            outage_grace_ms: 60_000,
+            vote_deadline_ms: 5_000,
+            silence_limit_ms: 3_000,
+            id_lead_ms: 10_000,
+        };
+        let opening = Opening::Generated { accounts_per_cooperative: 1_000, balance: Amount(900) };
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (mut manifest, keyring) = Manifest::generate(3, 4, opening, rules, 7_000, rng);
+        manifest.timing = Timing {
+            block_interval_ms: 15,
+            heartbeat_ms: 200,
+            leader_timeout_ms: 250,
+            clock_tolerance_ms: 2_500,
+        };
+        Self { network: Network::new(manifest).unwrap(), keyring }
+    }
+
+    /// The same replicas, under an edited manifest.
+    pub fn with_manifest(&self, edit: impl FnOnce(&mut Manifest)) -> Self {
+        let mut manifest = self.network.manifest().clone();
+        edit(&mut manifest);
+        Self { network: Network::new(manifest).unwrap(), keyring: self.keyring.clone() }
+    }
+
+    pub fn key(&self, shard: ShardId, index: usize) -> &SecretKey {
+        &self.keyring.replicas[shard.index() * REPLICAS + index]
+    }
+
+    pub fn commit(&self, request: Request) -> Receipt {
+        let shards = request.shards(&self.network);
+        self.decide(request, Outcome::Committed, &shards)
+    }
+
+    /// The receipt in which exactly these shards certify `outcome`.
+    pub fn decide(&self, request: Request, outcome: Outcome, shards: &[ShardId]) -> Receipt {
+        let (key, digest) = (request.key, request.digest(&self.network));
+        let decision = Decision { key, request: digest, outcome, shards: shards.len() as u16 };
+        let proofs = shards.iter().map(|&shard| self.prove(shard, decision, 2, 5)).collect();
+        Receipt { request, proofs }
+    }
+
+    /// The proof of a decision at `position` in a block of `count`.
+    pub fn prove(&self, shard: ShardId, of: Decision, position: usize, count: u8) -> ShardProof {
+        let mut block = Vec::from_iter((0..count).map(|n| Decision { request: filler(n), ..of }));
+        block[position] = of;
+        let tree = Decision::tree(&block);
+        let certified = self.certify(header(shard, tree.root()));
+        let finality = Finality { ancestors: Vec::new(), certified };
+        ShardProof { finality, decision: DecisionProof::new(&block, &tree, position) }
+    }
+
+    /// Makes a proof's block final only through one more descendant.
+    pub fn descend(&self, proof: &mut ShardProof) {
+        let parent = proof.finality.certified.header.clone();
+        let child = Header {
+            height: parent.height + 1,
+            view: parent.view + 2,
+            parent_view: parent.view,
+            parent: parent.digest(),
+            decisions: Digest::ZERO,
+            ..parent
+        };
+        proof.finality.ancestors.push(parent);
+        proof.finality.certified = self.certify(child);
+    }
+
+    /// Changes a proof's header, and certifies it anew.
+    pub fn recertify(&self, proof: &mut ShardProof, edit: impl FnOnce(&mut Header)) {
+        let mut header = proof.finality.certified.header.clone();
+        edit(&mut header);
+        proof.finality.certified = self.certify(header);
+    }
+
+    fn certify(&self, header: Header) -> Certified {
+        Certified { certificate: self.vote(&header.finalize_vote()), header }
+    }
+
+    pub fn vote(&self, vote: &Vote) -> Certificate {
+        self.sign(vote.shard, SIGNERS, &vote.digest(&self.network))
+    }
+
+    /// The signatures of the first five of `signers`.
+    pub fn sign(&self, shard: ShardId, signers: u8, digest: &Digest) -> Certificate {
+        let mut indices = (0..8).filter(|index| signers >> index & 1 == 1);
+        let signatures = [(); 5].map(|()| self.key(shard, indices.next().unwrap()).sign(digest));
+        Certificate { signers, signatures }
+    }
+}
+
+fn header(shard: ShardId, decisions: Digest) -> Header {
+    Header {
+        shard,
+        epoch: 0,
+        height: 400 + u64::from(shard.0),
+        view: 517,
+        parent_view: 515,
+        time_ms: TIME_MS + 40,
+        absent: 0b10_0100,
+        beat_ms: 300,
+        decided: 70_000,
+        parent: filler(0xa1),
+        inputs: filler(0xa2),
+        accounts: filler(0xa3),
+        books: filler(0xa4),
+        decisions,
+        streams: filler(0xa5),
+    }
+}
+
+pub fn filler(byte: u8) -> Digest {
+    Digest([byte; 32])
+}
+
+/// A request of cooperative 1, whose home is shard 1.
+pub fn request(action: Action) -> Request {
+    let id = RequestId::new(TIME_MS, &mut ChaCha8Rng::seed_from_u64(0));
+    Request::new(CooperativeId(1), id, 30_000, action)
+}
+
+/// A transfer whose legs are written as in `1:7=30 1:8=5`, in minor units.
+pub fn transfer(debits: &str, credits: &str, reference: &str) -> Request {
+    let leg = |text: &str| {
+        let (account, amount) = text.split_once('=').unwrap();
+        Leg { account: account.parse().unwrap(), amount: Amount(amount.parse().unwrap()) }
+    };
+    let [debits, credits] = [debits, credits].map(|all| all.split_whitespace().map(leg).collect());
+    request(Action::Transfer(Transfer { debits, credits, reference: reference.to_owned() }))
+}
+
+/// A transfer on shard 1 alone.
+pub fn local() -> Request {
+    transfer("1:7=1250", "1:8=1250", "rent")
+}
+
+/// A transfer on shards 0 and 1.
+pub fn crossing() -> Request {
+    transfer("1:7=1250", "3:4=1250", "rent")
+}
+
+/// A transfer on shard 1 alone, with this many legs.
+pub fn crowded(legs: usize) -> Request {
+    let credits = String::from_iter((1..legs).map(|member| format!("1:{member}=1 ")));
+    transfer(&format!("1:0={}", legs - 1), &credits, "")
+}
