@@ -11,10 +11,12 @@ command -v curl >/dev/null || { apt-get update && apt-get install -y curl; }
 python3 -c 'import ensurepip' 2>/dev/null || { apt-get update && apt-get install -y python3-venv; }
 python3 -m venv target/venv
 export PATH="$PWD/target/venv/bin:$PATH"
-pip install --quiet --disable-pip-version-check --requirement test-requirements.txt
+pip install --quiet --disable-pip-version-check --requirement test-requirements.txt ./clients/python
 
 cargo fmt --all --check
+(cd clients/python && ruff format --check && ruff check && mypy)
 cargo clippy --workspace --all-targets --locked -- -D warnings
 # The lab's tests start the `tallyport` binary, so it is built first.
 cargo build --workspace --locked
 cargo test --workspace --locked
+(cd clients/python && pytest --quiet)

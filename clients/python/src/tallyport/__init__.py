@@ -1,0 +1,37 @@
+"""A client for a Tallyport gateway, and a verifier of receipts that needs only the manifest.
+
+An account is `"COOP:MEMBER"`, amounts are whole minor units, and times are milliseconds since 1970.
+"""
+
+from .books import Account, Entry
+from .client import Client
+from .errors import InvalidManifest, InvalidReceipt, Refused, TallyportError, Unavailable
+from .network import Network
+from .outcomes import Aborted, AwaitingSignatures, Committed, Consent, Outcome, Proposal, Unknown
+from .receipt import Receipt, verify_receipt
+from .requests import AccountChange, Change, Reason, Transfer
+
+__all__ = [
+    "Aborted",
+    "Account",
+    "AccountChange",
+    "AwaitingSignatures",
+    "Change",
+    "Client",
+    "Committed",
+    "Consent",
+    "Entry",
+    "InvalidManifest",
+    "InvalidReceipt",
+    "Network",
+    "Outcome",
+    "Proposal",
+    "Reason",
+    "Receipt",
+    "Refused",
+    "TallyportError",
+    "Transfer",
+    "Unavailable",
+    "Unknown",
+    "verify_receipt",
+]

@@ -1,0 +1,48 @@
+"""Follows the gateway's feed across broken connections, with no gap and no repeat."""
+
+from collections.abc import Generator
+
+import httpx
+from httpx_sse import connect_sse
+from pydantic import TypeAdapter, ValidationError
+
+from ._http import Patience, endure
+from .books import Entry
+from .errors import Unavailable
+
+# The gateway sends a comment more often than this, so a longer silence is a dead connection.
+_SILENCE_S = 45.0
+
+_ENTRY = TypeAdapter(Entry)
+
+
+def follow(http: httpx.Client, after: int, timeout: float) -> Generator[Entry, None, None]:
+    patience = Patience(timeout)
+    while True:
+        trouble, was_served = "the gateway ended the feed", False
+        try:
+            query = {"after": after}
+            with connect_sse(http, "GET", "/v1/feed", params=query, timeout=_SILENCE_S) as source:
+                was_served = source.response.is_success
+                if not was_served:
+                    endure(source.response, patience)
+                    continue
+                for event in source.iter_sse():
+                    if event.event == "entry":
+                        yield _successor(after, event.data)
+                        after += 1
+        except httpx.RequestError as error:
+            trouble = f"the gateway did not answer: {error!r}"
+        if was_served:
+            patience = Patience(timeout)
+        patience.pause(trouble)
+
+
+def _successor(after: int, data: str) -> Entry:
+    try:
+        entry = _ENTRY.validate_json(data)
+    except ValidationError as error:
+        raise Unavailable(f"the entry after {after} cannot be read") from error
+    if entry.cursor != after + 1:
+        raise Unavailable(f"the gateway sent entry {entry.cursor} after entry {after}")
+    return entry

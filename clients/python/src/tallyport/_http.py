@@ -1,0 +1,87 @@
+"""Calls that are repeated until they are answered. Every call to a gateway is safe to repeat."""
+
+import random
+import time
+from collections.abc import Mapping
+from typing import Any
+
+import httpx
+from pydantic import ValidationError
+
+from . import _wire
+from .errors import Refused, Unavailable
+
+_FIRST_PAUSE_S = 0.05
+_LONGEST_PAUSE_S = 2.0
+
+_LONGEST_WAIT_S = 15
+
+# How much longer than it was asked to wait the gateway may take.
+_GRACE_S = 2.0
+
+_ABORTED = 402
+
+
+class Patience:
+    """The time that one call of the client has, and what has gone wrong in it."""
+
+    def __init__(self, timeout: float) -> None:
+        self._deadline = time.monotonic() + timeout
+        self._pause = _FIRST_PAUSE_S
+        self.has_repeated = False
+        """Whether some attempt may have had an effect that it did not report."""
+
+    def wait_s(self) -> int:
+        """How long the gateway may keep one attempt waiting."""
+        return max(0, min(_LONGEST_WAIT_S, int(self._deadline - time.monotonic())))
+
+    def pause(self, trouble: str, at_least: float = 0) -> None:
+        """Sleeps before another attempt, or raises `Unavailable` if there is no time for one."""
+        self.has_repeated = True
+        pause = max(at_least, self._pause * random.uniform(0.5, 1))
+        if time.monotonic() + pause >= self._deadline:
+            raise Unavailable(trouble)
+        time.sleep(pause)
+        self._pause = min(2 * self._pause, _LONGEST_PAUSE_S)
+
+
+def call(
+    http: httpx.Client,
+    patience: Patience,
+    method: str,
+    path: str,
+    *,
+    waits: bool = False,
+    params: Mapping[str, int] | None = None,
+    headers: Mapping[str, str] | None = None,
+    json: Any = None,
+) -> httpx.Response:
+    """A success or an abort. Raises `Refused` or, when patience is at an end, `Unavailable`."""
+    while True:
+        wait = patience.wait_s()
+        query = {"wait": wait} if waits else params
+        try:
+            response = http.request(
+                method, path, params=query, headers=headers, json=json, timeout=wait + _GRACE_S
+            )
+        except httpx.RequestError as error:
+            patience.pause(f"the gateway did not answer: {error!r}")
+            continue
+        if response.is_success or response.status_code == _ABORTED:
+            return response
+        endure(response, patience)
+
+
+def endure(response: httpx.Response, patience: Patience) -> None:
+    """Raises the gateway's refusal, or pauses after trouble that may pass."""
+    status = response.status_code
+    try:
+        problem = _wire.Problem.model_validate_json(response.read())
+    except ValidationError:
+        # This is some proxy's word, and the gateway may have acted all the same.
+        patience.pause(f"the answer was HTTP {status}, and not the gateway's")
+        return
+    if response.is_client_error and status != httpx.codes.TOO_MANY_REQUESTS:
+        raise Refused(status, problem.code, problem.detail, problem.next)
+    retry_after = response.headers.get("retry-after", "")
+    patience.pause(problem.detail, float(retry_after) if retry_after.isdecimal() else 0)

@@ -1,0 +1,34 @@
+"""Accounts and their entries. The gateway has verified their proofs; this client takes its word."""
+
+from dataclasses import dataclass
+from typing import Literal
+from uuid import UUID
+
+
+@dataclass(frozen=True)
+class Account:
+    """An account, as of the block at `height`."""
+
+    account: str
+    status: Literal["open", "frozen", "closed"]
+    balance: int
+    """Its money, including what is held."""
+    held: int
+    """What transfers under way may yet take."""
+    shard: int
+    height: int
+
+
+@dataclass(frozen=True)
+class Entry:
+    """One debit or credit of one of the cooperative's accounts."""
+
+    cursor: int
+    """Its place among all of the cooperative's entries, from 1 and without gaps."""
+    account: str
+    side: Literal["debit", "credit"]
+    amount: int
+    transfer: UUID
+    submitter: int
+    height: int
+    time_ms: int

@@ -1,0 +1,136 @@
+"""One cooperative's gateway, as `docs/gateway.md` describes it."""
+
+import re
+import ssl
+from collections.abc import Generator, Iterator, Mapping
+from dataclasses import asdict
+from typing import Any, Self, TypeVar
+from uuid import UUID
+
+import httpx
+from pydantic import TypeAdapter, ValidationError
+
+from . import _feed, _wire
+from ._http import Patience, call
+from ._submission import Submission, fetch_receipt
+from .books import Account, Entry
+from .errors import Unavailable
+from .network import Network
+from .outcomes import Consent, Outcome, Proposal
+from .receipt import Receipt
+from .requests import AccountChange, Action, Change, Transfer
+
+T = TypeVar("T")
+
+_ACCOUNT, _CONSENT, _PAGE = TypeAdapter(Account), TypeAdapter(Consent), TypeAdapter(_wire.Page)
+
+
+class Client:
+    """A connection to a gateway. Threads may share it.
+
+    Each call is repeated, through lost answers and restarts of the gateway, for about `timeout`
+    seconds. After that a question raises `Unavailable`, and a request returns `Unknown`.
+    """
+
+    def __init__(
+        self,
+        url: str,
+        token: str,
+        network: Network,
+        *,
+        timeout: float = 30.0,
+        tls: ssl.SSLContext | None = None,
+    ) -> None:
+        """Receipts are held against `network`. `tls` replaces the usual trust in certificates."""
+        if httpx.URL(url).scheme not in ("http", "https"):
+            raise ValueError(f"{url!r} is not an address such as 'http://127.0.0.1:8401'")
+        self.network = network
+        self.timeout = timeout
+        headers = {"Authorization": f"Bearer {_visible('a token', token)}"}
+        self._http = httpx.Client(base_url=url, headers=headers, verify=tls or True)
+
+    def close(self) -> None:
+        self._http.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def transfer(
+        self,
+        debits: Mapping[str, int],
+        credits: Mapping[str, int],
+        *,
+        idempotency_key: str,
+        reference: str = "",
+    ) -> Outcome:
+        """Moves money, and waits for the outcome. The first debit is the cooperative's own.
+
+        Derive the key from what is being paid, or store it first: after a crash, only the same key
+        makes it safe to call again. An exception means that this call moved no money.
+        """
+        transfer = Transfer(dict(debits), dict(credits), reference)
+        body = _wire.transfer(transfer)
+        return self._submission(transfer, idempotency_key).post("/v1/transfers", body)
+
+    def change_account(self, account: str, change: Change, *, idempotency_key: str) -> Outcome:
+        """Opens, freezes, unfreezes or closes an account, in the manner of `transfer`."""
+        path = f"/v1/accounts/{_wire.account(account)}/{change}"
+        return self._submission(AccountChange(account, change), idempotency_key).post(path, None)
+
+    def sign(self, proposal: Proposal) -> Consent:
+        """Consents, as a co-payer, to this cooperative's debits in another's transfer."""
+        terms = {"id": str(proposal.id), "expires_ms": proposal.expires_ms}
+        body = terms | _wire.transfer(proposal.transfer)
+        return self._ask(_CONSENT, "POST", "/v1/signatures", json=body)
+
+    def add_signature(self, proposal: Proposal, consent: Consent) -> Outcome:
+        """Hands in a co-payer's consent to an own transfer. The last one sends it."""
+        patience = Patience(self.timeout)
+        submission = Submission(self._http, self.network, patience, proposal.transfer, proposal.id)
+        return submission.post(f"/v1/transfers/{proposal.id}/signatures", asdict(consent))
+
+    def receipt(self, id: UUID) -> Receipt:
+        """Downloads and verifies the receipt of a request that has been decided."""
+        return fetch_receipt(self._http, self.network, Patience(self.timeout), id)
+
+    def account(self, account: str) -> Account:
+        """Its balance and status, which reflect every outcome that this gateway has shown."""
+        return self._ask(_ACCOUNT, "GET", f"/v1/accounts/{_wire.account(account)}")
+
+    def statement(self, account: str, *, after: int = 0, page_size: int = 100) -> Iterator[Entry]:
+        """An account's entries after a cursor, oldest first, fetched page by page."""
+        path = f"/v1/accounts/{_wire.account(account)}/statement"
+        while True:
+            page = self._ask(_PAGE, "GET", path, params={"after": after, "limit": page_size})
+            yield from page.data
+            if not page.has_more:
+                return
+            after = page.next
+
+    def feed(self, *, after: int = 0) -> Generator[Entry, None, None]:
+        """Every entry of the cooperative after a cursor, waiting for new ones without end.
+
+        It reconnects by itself, and raises `Unavailable` only if that fails for `timeout` seconds.
+        Store each entry's `cursor` together with its effect, and pass the last one to resume.
+        """
+        return _feed.follow(self._http, after, self.timeout)
+
+    def _submission(self, action: Action, key: str) -> Submission:
+        headers = {"Idempotency-Key": _visible("an idempotency key", key)}
+        return Submission(self._http, self.network, Patience(self.timeout), action, headers=headers)
+
+    def _ask(self, answer: TypeAdapter[T], method: str, path: str, **arguments: Any) -> T:
+        response = call(self._http, Patience(self.timeout), method, path, **arguments)
+        try:
+            return answer.validate_json(response.content)
+        except ValidationError as error:
+            raise Unavailable(f"the answer to {path} cannot be read") from error
+
+
+def _visible(what: str, text: str) -> str:
+    if re.fullmatch("[!-~]{1,255}", text) is None:
+        raise ValueError(f"{what} is 1 to 255 visible ASCII characters")
+    return text

@@ -1,0 +1,43 @@
+"""What is raised. An abort and an unknown outcome never are: they are returned."""
+
+
+class TallyportError(Exception):
+    """The base of all of these."""
+
+
+class InvalidManifest(TallyportError):
+    """The text is not a network's manifest, or it was altered."""
+
+
+class InvalidReceipt(TallyportError):
+    """The file proves nothing. `step` is the one in `docs/receipt.md` at which it fails."""
+
+    def __init__(self, step: str, why: str) -> None:
+        super().__init__(step, why)
+        self.step = step
+        self.why = why
+
+    def __str__(self) -> str:
+        return f"the receipt proves nothing: {self.why}"
+
+
+class Refused(TallyportError):
+    """The gateway turned this call down, and it changed nothing.
+
+    That says nothing of an earlier call with the same key. `code` is what to match on, such as
+    `unauthorized` or `idempotency_key_reused`, and `next` says what to do.
+    """
+
+    def __init__(self, status: int, code: str, detail: str, next: str) -> None:
+        super().__init__(status, code, detail, next)
+        self.status = status
+        self.code = code
+        self.detail = detail
+        self.next = next
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.detail}. {self.next}"
+
+
+class Unavailable(TallyportError):
+    """A question got no usable answer in time. No call that may move money raises this."""

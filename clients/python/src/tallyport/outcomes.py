@@ -1,0 +1,71 @@
+"""How a request stands. Only `Aborted` means that no money moved."""
+
+from dataclasses import dataclass
+from typing import Literal, NoReturn
+from uuid import UUID
+
+from .receipt import Receipt
+from .requests import Reason, Transfer
+
+
+class _Outcome:
+    def __bool__(self) -> NoReturn:
+        raise TypeError("an outcome is neither true nor false: match on its type")
+
+
+@dataclass(frozen=True)
+class Committed(_Outcome):
+    """It applies on every shard. The receipt has been verified here, and is of this request."""
+
+    id: UUID
+    receipt: Receipt
+
+
+@dataclass(frozen=True)
+class Aborted(_Outcome):
+    """It applies nowhere, and never will. To try again, use a new key."""
+
+    id: UUID
+    reason: Reason | Literal["unsigned"]
+    account: str | None
+    """The account at fault, if one is."""
+    receipt: Receipt | None
+    """Verified here. An `unsigned` transfer has none, since the gateway never sent it."""
+
+
+@dataclass(frozen=True)
+class Unknown(_Outcome):
+    """It may have committed, or may yet. Repeat the call with the same key, and never a new one."""
+
+    id: UUID | None
+    """If the gateway was heard from."""
+    why: str
+
+
+@dataclass(frozen=True)
+class Proposal:
+    """All that a co-payer consents to."""
+
+    id: UUID
+    expires_ms: int
+    transfer: Transfer
+
+
+@dataclass(frozen=True)
+class Consent:
+    """A co-payer's signature on a proposal."""
+
+    cooperative: int
+    signature: str
+
+
+@dataclass(frozen=True)
+class AwaitingSignatures(_Outcome):
+    """It will be sent once these cooperatives have signed the proposal."""
+
+    id: UUID
+    missing: tuple[int, ...]
+    proposal: Proposal
+
+
+Outcome = Committed | Aborted | Unknown | AwaitingSignatures

@@ -1,0 +1,115 @@
+"""Whatever happens to an answer, money moves once, and doubt is never shown as failure."""
+
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import pytest
+from harness import OPENING, Dev, Gateway, Meddler, fresh
+from httpx import Response
+
+from tallyport import Client, Committed, Outcome, Unavailable, Unknown
+
+
+def pay(client: Client, payer: str) -> Outcome:
+    return client.transfer({payer: 5}, {"3:1": 5}, idempotency_key=payer)
+
+
+def problem(status: int, code: str) -> Response:
+    return Response(status, json={"code": code, "detail": "", "next": ""})
+
+
+def assert_pays_once(client: Client, payer: str) -> None:
+    assert isinstance(pay(client, payer), Committed)
+    assert client.account(payer).balance == OPENING - 5
+
+
+def test_lost_answers_are_asked_for_again(meddler: Meddler) -> None:
+    html = partial(Response, html="<h1>Sorry</h1>")
+    meddler.next_answers(None, html(502), html(408), problem(429, "overloaded"))
+    assert_pays_once(meddler.client, fresh(1))
+
+
+@pytest.mark.parametrize(
+    "answers",
+    [
+        pytest.param([None, problem(401, "unauthorized")], id="a refusal after a lost answer"),
+        pytest.param([problem(409, "idempotency_key_expired")], id="a key that is too old"),
+        pytest.param([Response(200, text="welcome")], id="a success that is not the gateway's"),
+        pytest.param([Response(402, text="pay up")], id="an abort that is not the gateway's"),
+    ],
+)
+def test_a_paid_transfer_never_raises(meddler: Meddler, answers: list[Response | None]) -> None:
+    payer = fresh(1)
+    meddler.next_answers(*answers)
+    assert isinstance(pay(meddler.client, payer), Unknown)
+    assert_pays_once(meddler.client, payer)
+
+
+@pytest.mark.parametrize("lie", ["altered", "missing", "another's", "an earlier twin's"])
+def test_no_commit_is_believed_without_its_own_receipt(meddler: Meddler, lie: str) -> None:
+    payer = fresh(1)
+    earlier = meddler.client.transfer({payer: 5}, {"3:1": 5}, idempotency_key=f"twin-{payer}")
+    assert isinstance(earlier, Committed)
+
+    def meddle(answer: Response) -> Response:
+        if answer.request.method == "POST":
+            same_id = answer.json() | {"id": str(earlier.id)}
+            return Response(200, json=same_id) if lie == "another's" else answer
+        if lie == "missing":
+            return problem(404, "not_found")
+        altered = answer.content[:-1] + bytes([answer.content[-1] ^ 1])
+        return Response(200, content=altered if lie == "altered" else earlier.receipt.file)
+
+    meddler.meddle = meddle
+    assert isinstance(pay(meddler.client, fresh(1) if lie == "another's" else payer), Unknown)
+
+
+def test_the_receipt_outweighs_a_claim_of_an_abort(meddler: Meddler) -> None:
+    def meddle(answer: Response) -> Response:
+        if answer.request.method == "GET":
+            return answer
+        request = answer.json() | {"status": "aborted", "reason": "insufficient_funds"}
+        return Response(402, json={"request": request})
+
+    meddler.meddle = meddle
+    assert_pays_once(meddler.client, fresh(1))
+
+
+def test_a_stalled_shard_leaves_a_transfer_unknown_until_it_is_back(
+    dev: Dev, client: Client
+) -> None:
+    payer = fresh(1)
+    with dev.stalled(1), dev.client(1) as hasty:
+        hasty.timeout = 1.5
+        assert isinstance(pay(hasty, payer), Unknown)
+    assert_pays_once(client, payer)
+
+
+def test_without_a_gateway_a_question_raises_and_a_transfer_does_not(
+    gateway: Gateway, client: Client
+) -> None:
+    gateway.kill()
+    client.timeout = 0.2
+    assert isinstance(pay(client, fresh(1)), Unknown)
+    with pytest.raises(Unavailable):
+        client.account("1:1")
+    with pytest.raises(Unavailable):
+        next(client.feed())
+
+
+def test_a_call_outlives_a_gateway_that_is_killed_in_mid_transfer(
+    dev: Dev, gateway: Gateway, client: Client
+) -> None:
+    payer = fresh(1)
+    with ThreadPoolExecutor() as threads:
+        with dev.stalled(1), dev.client(1) as hasty:
+            waiting = threads.submit(pay, client, payer)
+            hasty.timeout = 0
+            # Once it has an id, the gateway has taken it on.
+            while (taken := pay(hasty, payer).id) is None:
+                assert not waiting.done()
+            gateway.kill()
+        gateway.start()
+        assert isinstance(waiting.result(), Committed)
+        assert waiting.result().id == taken
+    assert client.account(payer).balance == OPENING - 5

@@ -1,0 +1,75 @@
+"""The verifier gives the answers that `vectors/receipts.json` states, as the Rust one does."""
+
+import json
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from tallyport import InvalidManifest, InvalidReceipt, Network, Receipt, Transfer, verify_receipt
+
+Case = dict[str, Any]
+
+VECTORS = json.loads((Path(__file__).parents[3] / "vectors/receipts.json").read_bytes())
+MANIFESTS = {case["name"]: case["toml"] for case in VECTORS["manifests"]}
+VALID = [case for case in VECTORS["receipts"] if "proves" in case]
+FORGED = [case for case in VECTORS["receipts"] if "fails" in case]
+
+
+def each(cases: list[Case]) -> pytest.MarkDecorator:
+    assert cases
+    return pytest.mark.parametrize("case", cases, ids=[case["name"] for case in cases])
+
+
+def load(case: Case) -> tuple[bytes, Network]:
+    return bytes.fromhex(case["hex"]), Network.from_toml(MANIFESTS[case["manifest"]])
+
+
+def proved(receipt: Receipt) -> Case:
+    def legs(amounts: Mapping[str, int]) -> str:
+        return " ".join(f"{account}={amount}" for account, amount in amounts.items())
+
+    action = vars(receipt.action)
+    if isinstance(receipt.action, Transfer):
+        action = action | {side: legs(action[side]) for side in ("debits", "credits")}
+    abort = {"aborted": receipt.reason, "leg": receipt.leg}
+    return {
+        "submitter": receipt.submitter,
+        "id": str(receipt.id),
+        "heights": {str(shard): height for shard, height in receipt.heights.items()},
+        "outcome": "committed" if receipt.committed else abort,
+        "action": action,
+    }
+
+
+@each(VECTORS["manifests"])
+def test_a_manifest_has_its_stated_id_or_is_refused(case: Case) -> None:
+    if case["network_id"] is None:
+        with pytest.raises(InvalidManifest):
+            Network.from_toml(case["toml"])
+    else:
+        assert Network.from_toml(case["toml"]).id == case["network_id"]
+
+
+@each(VALID)
+def test_a_valid_receipt_proves_what_is_stated(case: Case) -> None:
+    assert proved(verify_receipt(*load(case))) == case["proves"]
+
+
+@each(FORGED)
+def test_a_forgery_fails_at_the_stated_step(case: Case) -> None:
+    with pytest.raises(InvalidReceipt) as failure:
+        verify_receipt(*load(case))
+    assert failure.value.step == case["fails"]
+
+
+# The first three have between them every field that there is.
+@each(VALID[:3])
+def test_no_receipt_survives_a_cut_or_a_changed_bit(case: Case) -> None:
+    file, network = load(case)
+    for place, byte in enumerate(file):
+        changed = file[:place] + bytes([byte ^ 1 << place % 8]) + file[place + 1 :]
+        for spoiled in (file[:place], changed):
+            with pytest.raises(InvalidReceipt):
+                verify_receipt(spoiled, network)
