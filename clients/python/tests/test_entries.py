@@ -1,18 +1,19 @@
 """Statements and the feed have every entry, once and in order."""
 
+import json
 from contextlib import closing
 from itertools import islice
 from uuid import UUID
 
 import pytest
-from harness import Gateway, fresh
+from harness import OPENING, Gateway, Meddler, fresh
+from httpx import Response
 
-from tallyport import Client, Committed
+from tallyport import Client, Committed, Refused, Unavailable, new_key
 
 
 def pay(client: Client, payer: str, payee: str, amount: int) -> UUID:
-    key = f"{payee}-{amount}"
-    outcome = client.transfer({payer: amount}, {payee: amount}, idempotency_key=key)
+    outcome = client.transfer({payer: amount}, {payee: amount}, idempotency_key=new_key())
     assert isinstance(outcome, Committed)
     return outcome.id
 
@@ -24,6 +25,7 @@ def test_a_statement_is_the_same_in_pages_of_any_size(client: Client, page_size:
     entries = list(client.statement(payee, page_size=page_size))
     assert [(entry.amount, entry.transfer) for entry in entries] == list(enumerate(ids, 1))
     assert {(entry.account, entry.side) for entry in entries} == {(payee, "credit")}
+    assert entries[-1].balance == OPENING + 15
     assert list(client.statement(payee, after=entries[2].cursor)) == entries[3:]
 
 
@@ -46,3 +48,29 @@ def test_the_feed_goes_on_across_a_restart_and_resumes_from_a_cursor(
     assert [entry.cursor for entry in seen] == list(range(1, len(seen) + 1))
     with closing(client.feed(after=seen[-3].cursor)) as resumed:
         assert list(islice(resumed, 2)) == seen[-2:]
+
+
+# The gateway answers a cursor from the future at once, so the meddler has something to replace.
+FUTURE = 10**9
+
+
+@pytest.mark.parametrize("wrong", [FUTURE + 1, FUTURE + 3], ids=["a repeat", "a gap"])
+def test_an_entry_out_of_turn_is_never_delivered(meddler: Meddler, wrong: int) -> None:
+    payee = fresh(1)
+    pay(meddler.client, fresh(1), payee, 1)
+    [entry] = meddler.client.statement(payee)
+    entries = [json.dumps(vars(entry) | {"cursor": n}, default=str) for n in (FUTURE + 1, wrong)]
+    events = "".join(f"event: entry\ndata: {entry}\n\n" for entry in entries)
+    meddler.next_answers(Response(200, headers={"content-type": "text/event-stream"}, text=events))
+    feed = meddler.client.feed(after=FUTURE)
+    assert next(feed).cursor == FUTURE + 1
+    with pytest.raises(Unavailable, match=f"sent entry {wrong}"):
+        next(feed)
+
+
+def test_lost_entries_are_not_passed_over_in_silence(meddler: Meddler) -> None:
+    problem = {"code": "cursor_too_old", "detail": "", "next": "", "resume_after": FUTURE + 5}
+    meddler.next_answers(Response(410, json=problem))
+    with pytest.raises(Refused) as refusal:
+        next(meddler.client.feed(after=FUTURE))
+    assert refusal.value.resume_after == FUTURE + 5

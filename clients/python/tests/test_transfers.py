@@ -3,10 +3,12 @@
 import re
 import subprocess
 import sys
+import time
 from typing import Any
+from uuid import UUID
 
 import pytest
-from harness import BINARY, OPENING, ROOT, Dev, fresh
+from harness import BINARY, OPENING, PATIENCE_S, ROOT, Dev, fresh
 
 from tallyport import (
     Aborted,
@@ -16,6 +18,7 @@ from tallyport import (
     Committed,
     Refused,
     Transfer,
+    new_key,
     verify_receipt,
 )
 
@@ -46,6 +49,12 @@ def test_a_key_pays_once_and_for_one_transfer(client: Client, other: Client) -> 
         client.transfer({payer: 71}, {payee: 71}, idempotency_key=payer)
     assert client.account(payer).balance == OPENING - 70
     assert other.account(payee).balance == OPENING + 70
+
+
+def test_a_new_key_tells_the_gateway_its_age() -> None:
+    key = UUID(new_key())
+    assert key.version == 7
+    assert int.from_bytes(key.bytes[:6]) / 1000 == pytest.approx(time.time(), abs=PATIENCE_S)
 
 
 def test_an_abort_is_returned_with_its_proof(client: Client) -> None:

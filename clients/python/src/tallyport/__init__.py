@@ -4,7 +4,7 @@ An account is `"COOP:MEMBER"`, amounts are whole minor units, and times are mill
 """
 
 from .books import Account, Entry
-from .client import Client
+from .client import Client, new_key
 from .errors import InvalidManifest, InvalidReceipt, Refused, TallyportError, Unavailable
 from .network import Network
 from .outcomes import Aborted, AwaitingSignatures, Committed, Consent, Outcome, Proposal, Unknown
@@ -33,5 +33,6 @@ __all__ = [
     "Transfer",
     "Unavailable",
     "Unknown",
+    "new_key",
     "verify_receipt",
 ]

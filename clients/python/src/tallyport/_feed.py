@@ -6,6 +6,7 @@ import httpx
 from httpx_sse import connect_sse
 from pydantic import TypeAdapter, ValidationError
 
+from . import _wire
 from ._http import Patience, endure
 from .books import Entry
 from .errors import Unavailable
@@ -16,21 +17,22 @@ _SILENCE_S = 45.0
 _ENTRY = TypeAdapter(Entry)
 
 
-def follow(http: httpx.Client, after: int, timeout: float) -> Generator[Entry, None, None]:
+def follow(http: httpx.Client, after: int | None, timeout: float) -> Generator[Entry, None, None]:
     patience = Patience(timeout)
     while True:
         trouble, was_served = "the gateway ended the feed", False
         try:
-            query = {"after": after}
+            query = _wire.start(after)
             with connect_sse(http, "GET", "/v1/feed", params=query, timeout=_SILENCE_S) as source:
-                was_served = source.response.is_success
+                was_served = "text/event-stream" in source.response.headers.get("content-type", "")
                 if not was_served:
                     endure(source.response, patience)
                     continue
                 for event in source.iter_sse():
                     if event.event == "entry":
-                        yield _successor(after, event.data)
-                        after += 1
+                        entry = _successor(after, event.data)
+                        after = entry.cursor
+                        yield entry
         except httpx.RequestError as error:
             trouble = f"the gateway did not answer: {error!r}"
         if was_served:
@@ -38,11 +40,11 @@ def follow(http: httpx.Client, after: int, timeout: float) -> Generator[Entry, N
         patience.pause(trouble)
 
 
-def _successor(after: int, data: str) -> Entry:
+def _successor(after: int | None, data: str) -> Entry:
     try:
         entry = _ENTRY.validate_json(data)
     except ValidationError as error:
         raise Unavailable(f"the entry after {after} cannot be read") from error
-    if entry.cursor != after + 1:
+    if after is not None and entry.cursor != after + 1:
         raise Unavailable(f"the gateway sent entry {entry.cursor} after entry {after}")
     return entry

@@ -82,6 +82,6 @@ def endure(response: httpx.Response, patience: Patience) -> None:
         patience.pause(f"the answer was HTTP {status}, and not the gateway's")
         return
     if response.is_client_error and status != httpx.codes.TOO_MANY_REQUESTS:
-        raise Refused(status, problem.code, problem.detail, problem.next)
+        raise Refused(status, problem.code, problem.detail, problem.next, problem.resume_after)
     retry_after = response.headers.get("retry-after", "")
     patience.pause(problem.detail, float(retry_after) if retry_after.isdecimal() else 0)

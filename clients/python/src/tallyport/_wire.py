@@ -23,6 +23,7 @@ class Problem(BaseModel):
     code: str
     detail: str
     next: str
+    resume_after: int | None = None
 
 
 class Abort(BaseModel):
@@ -40,6 +41,10 @@ def account(text: str) -> str:
     if re.fullmatch("(0|[1-9][0-9]*):(0|[1-9][0-9]*)", text) is None:
         raise ValueError(f"{text!r} is not an account such as '1:7'")
     return text
+
+
+def start(after: int | None) -> dict[str, int]:
+    return {} if after is None else {"after": after}
 
 
 def transfer(transfer: Transfer) -> dict[str, Any]:

@@ -28,7 +28,10 @@ class Entry:
     account: str
     side: Literal["debit", "credit"]
     amount: int
+    balance: int
+    """The account's, after this."""
     transfer: UUID
     submitter: int
+    reference: str
     height: int
     time_ms: int

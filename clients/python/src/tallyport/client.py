@@ -9,6 +9,7 @@ from uuid import UUID
 
 import httpx
 from pydantic import TypeAdapter, ValidationError
+from uuid6 import uuid7
 
 from . import _feed, _wire
 from ._http import Patience, call
@@ -23,6 +24,15 @@ from .requests import AccountChange, Action, Change, Transfer
 T = TypeVar("T")
 
 _ACCOUNT, _CONSENT, _PAGE = TypeAdapter(Account), TypeAdapter(Consent), TypeAdapter(_wire.Page)
+
+
+def new_key() -> str:
+    """An idempotency key that tells its age.
+
+    The gateway forgets keys after its retention. It then refuses one like this, and would take any
+    other for new, and pay again.
+    """
+    return str(uuid7())
 
 
 class Client:
@@ -68,8 +78,8 @@ class Client:
     ) -> Outcome:
         """Moves money, and waits for the outcome. The first debit is the cooperative's own.
 
-        Derive the key from what is being paid, or store it first: after a crash, only the same key
-        makes it safe to call again. An exception means that this call moved no money.
+        Store the key first: after a crash, only the same key makes it safe to call again. The best
+        is a `new_key()`. An exception means that this call moved no money.
         """
         transfer = Transfer(dict(debits), dict(credits), reference)
         body = _wire.transfer(transfer)
@@ -100,18 +110,20 @@ class Client:
         """Its balance and status, which reflect every outcome that this gateway has shown."""
         return self._ask(_ACCOUNT, "GET", f"/v1/accounts/{_wire.account(account)}")
 
-    def statement(self, account: str, *, after: int = 0, page_size: int = 100) -> Iterator[Entry]:
-        """An account's entries after a cursor, oldest first, fetched page by page."""
+    def statement(
+        self, account: str, *, after: int | None = None, page_size: int = 100
+    ) -> Iterator[Entry]:
+        """An account's entries after a cursor, or all that are kept, fetched page by page."""
         path = f"/v1/accounts/{_wire.account(account)}/statement"
         while True:
-            page = self._ask(_PAGE, "GET", path, params={"after": after, "limit": page_size})
+            page = self._ask(_PAGE, "GET", path, params=_wire.start(after) | {"limit": page_size})
             yield from page.data
             if not page.has_more:
                 return
             after = page.next
 
-    def feed(self, *, after: int = 0) -> Generator[Entry, None, None]:
-        """Every entry of the cooperative after a cursor, waiting for new ones without end.
+    def feed(self, *, after: int | None = None) -> Generator[Entry, None, None]:
+        """The cooperative's entries after a cursor, or all that are kept, and then each new one.
 
         It reconnects by itself, and raises `Unavailable` only if that fails for `timeout` seconds.
         Store each entry's `cursor` together with its effect, and pass the last one to resume.

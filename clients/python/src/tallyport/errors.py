@@ -25,15 +25,19 @@ class Refused(TallyportError):
     """The gateway turned this call down, and it changed nothing.
 
     That says nothing of an earlier call with the same key. `code` is what to match on, such as
-    `unauthorized` or `idempotency_key_reused`, and `next` says what to do.
+    `unauthorized` or `idempotency_key_reused`, and `next` says what to do. With `cursor_too_old`,
+    `resume_after` is where entries go on, beyond those that are lost.
     """
 
-    def __init__(self, status: int, code: str, detail: str, next: str) -> None:
-        super().__init__(status, code, detail, next)
+    def __init__(
+        self, status: int, code: str, detail: str, next: str, resume_after: int | None
+    ) -> None:
+        super().__init__(status, code, detail, next, resume_after)
         self.status = status
         self.code = code
         self.detail = detail
         self.next = next
+        self.resume_after = resume_after
 
     def __str__(self) -> str:
         return f"{self.code}: {self.detail}. {self.next}"
