@@ -81,7 +81,7 @@ pub struct Record {
 
 impl Record {
     /// Begins or resumes the payroll `name`. It is refused if that name may have paid for other
-    /// transfers or, unless `may_repeat`, if it is new and another name may have paid for these.
+    /// transfers or, unless `may_repeat`, if it is new and these were begun under another name.
     pub fn open(
         payrolls: &Path,
         name: &OsStr,
