@@ -21,6 +21,9 @@ pub const CHUNK_BYTES: usize = 1 << 20;
 /// The largest snapshot that anyone will download.
 pub const MAX_SNAPSHOT_BYTES: u64 = 4 << 30;
 
+/// The most extracts in one answer. Each has a certificate to be checked.
+pub const MAX_EXTRACTS: usize = 128;
+
 /// For how long a replica holds a question about entries that have yet to be made.
 pub const ENTRIES_WAIT: Duration = Duration::from_secs(2);
 

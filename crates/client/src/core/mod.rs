@@ -27,7 +27,7 @@ use tallyport_net::{Event, Peer};
 use tallyport_protocol::{
     AccountId, BalanceProof, Block, Certified, CooperativeId, DecisionProof, Finality, Network,
     ProofError, REPLICAS, ReplicaId, RequestId, RequestKey, ShardId, decode,
-    wire::{Chunk, ChunkRequest, Status, Tag, ToClient},
+    wire::{Chunk, ChunkRequest, MAX_EXTRACTS, Status, Tag, ToClient},
 };
 use tokio::sync::oneshot;
 
@@ -239,6 +239,9 @@ impl Core {
                 // These could spoil a batch of signatures unasked, again and again.
                 Ok(ToClient::Decisions { .. } | ToClient::Balance(..))
                     if self.routes.is_shunned(now, from) => {}
+                Ok(ToClient::Entries(_, excerpt)) if excerpt.extracts.len() > MAX_EXTRACTS => {
+                    self.shun(now, from);
+                }
                 Ok(message) => return Some((from, message)),
                 Err(_) => self.shun(now, from),
             },

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rand::RngExt;
+use rand::{RngExt, seq::IndexedRandom};
 use tallyport_net::ClientId;
 use tallyport_protocol::{
     CooperativeId, CountProof,
@@ -25,11 +25,18 @@ impl Liar {
         tag: Tag,
         asked: EntriesRequest,
     ) -> bool {
-        let answer = match self.clerk.counts.get(&asked.cooperative).cloned() {
-            Some(latest) if latest.count <= asked.after && self.tells(Lie::StallFeeds) => {
+        // The last two are told of the replica's own answer, so they need their share of questions.
+        let lies = [Lie::StallFeeds, Lie::FalseTooOld, Lie::HideEntries, Lie::ForgeEntries];
+        let drawn = self.own(&lies).choose(&mut self.rng).copied();
+        let answer = match (drawn, self.clerk.counts.get(&asked.cooperative).cloned()) {
+            (Some(lie @ Lie::StallFeeds), Some(latest)) if latest.count <= asked.after => {
+                self.count(lie);
                 ToClient::Entries(tag, Box::new(Excerpt { latest, extracts: Vec::new() }))
             }
-            _ if self.tells(Lie::FalseTooOld) => ToClient::EntriesGone(tag, self.rng.random()),
+            (Some(lie @ Lie::FalseTooOld), _) => {
+                self.count(lie);
+                ToClient::EntriesGone(tag, self.rng.random())
+            }
             _ => return true,
         };
         self.answer(client, &answer);

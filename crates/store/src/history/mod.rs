@@ -36,6 +36,7 @@ use index::{Index, Source};
 use page::{Blocks, Page};
 use tallyport_protocol::{
     BlockDecisions, CooperativeId, DecisionProof, ExtractProof, Finality, RequestId, RequestKey,
+    wire::MAX_EXTRACTS,
 };
 use tokio::sync::Notify;
 use tracing::warn;
@@ -46,8 +47,7 @@ use crate::{Disk, StoreError};
 /// The most pages, of about 256 KiB each, that one [`History::lookup`] searches.
 pub const MAX_PAGES_PER_LOOKUP: usize = 32;
 
-/// [`History::extracts`] stops once it has this many extracts, or entries, or has read this many pages.
-const EXCERPT_EXTRACTS: usize = 128;
+/// [`History::extracts`] stops once it has this many entries, or has read this many pages.
 const EXCERPT_ENTRIES: u64 = 2_048;
 const EXCERPT_PAGES: usize = 4;
 
@@ -111,7 +111,7 @@ impl History {
     ) -> Result<Vec<ExtractProof>, StoreError> {
         let end = numbers.end.min(numbers.start.saturating_add(EXCERPT_ENTRIES));
         let (mut proofs, mut next, mut pages) = (Vec::new(), numbers.start, 0);
-        let wants_more = |proofs: &[_], next| next < end && proofs.len() < EXCERPT_EXTRACTS;
+        let wants_more = |proofs: &[_], next| next < end && proofs.len() < MAX_EXTRACTS;
         while wants_more(&proofs, next) && pages < EXCERPT_PAGES {
             let Some(source) = self.index().source_of_entry(cooperative, next) else { break };
             pages += usize::from(matches!(source, Source::Page(_)));
