@@ -56,3 +56,10 @@ needs no new name, and a lost first or last segment is noticed.
 Nothing vouches for the last write. If that alone is corrupted after its sync, replay takes it for a
 tear. Closing the gap would take a second fsync for every sync, and would still miss a disk that was
 rolled back, which the replica has to survive in any case.
+
+## Without direct I/O
+
+A file system that refuses direct I/O gets ordinary writes and the same syncs. The tests reach that
+path through a device that refuses it, since on Linux 7.3 tmpfs does not. The whole of
+`cargo test -p tallyport-store --test disks` was also run once with `TMPDIR` on ramfs, which refuses,
+and once on tmpfs. Both passed.

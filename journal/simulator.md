@@ -49,6 +49,8 @@ read in 2 of the first 64.
 | Never prune the log | More bytes than allowed |
 | Never refill history | Lacks decisions in its history |
 
+A later one, trusting the log on three peers' word, was caught in 19 of the first 128 seeds.
+
 The real bugs that it found are in [bugs.md](bugs.md). Twice, early on, it was itself wrong. It took a wiped
 replica for one that had not rejoined, because it died before it had anything to sign. And it
 called the network quiet while the prepare of an aborted transfer was still in a stream.
@@ -65,6 +67,7 @@ called the network quiet while the prepare of an aborted transfer was still in a
 | `e959bf9` | 0 to 9,999 | 6036 |
 | `15508a7` | 5,000 to 7,099 | None |
 | `7482b4a` | 0 to 9,999 | **None** |
+| `5983f1a`, the dev build, with stricter checks of streams and of rejoining | 600 to 1,099 | None |
 
 Each failure is fixed.
 
@@ -80,7 +83,7 @@ A change to the replica changes what a seed does, so a seed that passes after a 
 by itself. The two corrections to the simulator were therefore also run on the unfixed replica:
 115, 690 and 1091 passed, and 1340 and 1366 still failed.
 
-The [rare paths](../crates/lab/src/sim/findings.rs) of the last run:
+The [rare paths](../crates/lab/src/sim/findings.rs) of the run at `7482b4a`:
 
 | Path | Seeds | Times |
 |---|---:|---:|
