@@ -10,7 +10,7 @@ use rand::{CryptoRng, SeedableRng, rngs::StdRng};
 use tallyport_net::{Credentials, Events, Links, tcp};
 use tallyport_protocol::{
     AccountId, Action, CooperativeId, Malformed, Network, Receipt, ReplicaId, Request, RequestKey,
-    ShardId, SignedRequest, Tagger, wire::Status,
+    SecretKey, ShardId, SignedRequest, Tagger, wire::Status,
 };
 use tokio::{runtime::Handle, sync::mpsc};
 
@@ -51,11 +51,27 @@ impl Client {
         config: Config,
     ) -> Result<Self, Error> {
         credentials.check(&network)?;
-        let (links, events) = tcp::client(network.clone(), &credentials);
+        let links = tcp::client(network.clone(), &credentials);
+        Ok(Self::spawn(network, credentials, config, links))
+    }
+
+    /// Like [`Self::connect`], for whoever holds a replica's key. It can ask for the
+    /// [status](Self::status) of that shard's replicas, and do nothing else.
+    pub fn connect_as_operator(network: Arc<Network>, replica: ReplicaId, key: &SecretKey) -> Self {
+        let links = tcp::operator(network.clone(), replica, key);
+        Self::spawn(network, Credentials::default(), Config::default(), links)
+    }
+
+    fn spawn(
+        network: Arc<Network>,
+        credentials: Credentials,
+        config: Config,
+        (links, events): (tcp::TcpLinks, Events),
+    ) -> Self {
         let (clock, rng) = (TokioClock::default(), rand::rng());
         let (client, driver) = Self::over(network, credentials, config, links, events, clock, rng);
         tokio::spawn(driver);
-        Ok(Self { runtime: Some(Handle::current()), ..client })
+        Self { runtime: Some(Handle::current()), ..client }
     }
 
     /// Makes a client over any links and clock, and the future that drives it. That future ends

@@ -195,7 +195,6 @@ impl Manifest {
         let require = |holds: bool, problem: &str| holds.then_some(()).ok_or(problem.to_owned());
         let Self { rules, timing, replicas, cooperatives, .. } = self;
         let shards = replicas.len() / REPLICAS;
-        require(self.version == VERSION, "its version is not one that this program reads")?;
         require((1..=4096).contains(&shards), "it needs between 1 and 4096 shards")?;
         let ids = (0..shards as u16).flat_map(|shard| ShardId(shard).replicas());
         require(ids.eq(replicas.iter().map(|r| r.id)), "each shard needs 7 replicas, in order")?;
@@ -237,6 +236,9 @@ pub enum ManifestError {
     /// It is not the expected TOML.
     #[error("the manifest cannot be read: {0}")]
     Syntax(#[from] toml::de::Error),
+    /// It was written for another version of the formats.
+    #[error("the manifest is of version {0}, and this program reads only version {VERSION}")]
+    Version(u8),
     /// It contradicts itself or a limit.
     #[error("the manifest is broken: {0}")]
     Invalid(String),
@@ -264,9 +266,20 @@ struct File {
     manifest: Manifest,
 }
 
+/// What the files of all versions have in common.
+#[derive(Deserialize)]
+struct Heading {
+    version: u8,
+}
+
+fn check_version(version: u8) -> Result<(), ManifestError> {
+    if version == VERSION { Ok(()) } else { Err(ManifestError::Version(version)) }
+}
+
 impl Network {
     /// Checks a manifest.
     pub fn new(manifest: Manifest) -> Result<Self, ManifestError> {
+        check_version(manifest.version)?;
         manifest.check().map_err(ManifestError::Invalid)?;
         let Manifest { version, auditor, opening, rules, cooperatives, replicas, .. } = &manifest;
         let keys = Vec::from_iter(replicas.iter().map(|replica| replica.key));
@@ -281,7 +294,11 @@ impl Network {
 
     /// Parses and checks the text of `network.toml`.
     pub fn from_toml(text: &str) -> Result<Self, ManifestError> {
-        let file: File = toml::from_str(text)?;
+        // Another version may have other fields, and a complaint about those would mislead.
+        let file: File = toml::from_str(text).or_else(|error| {
+            check_version(toml::from_str::<Heading>(text).map_or(VERSION, |it| it.version))?;
+            Err(ManifestError::Syntax(error))
+        })?;
         let network = Self::new(file.manifest)?;
         if network.id == file.id { Ok(network) } else { Err(ManifestError::Altered) }
     }

@@ -14,11 +14,11 @@ use parking_lot::Mutex;
 use super::{
     Endpoint,
     connection::Connection,
-    grants::Grantor,
+    grants::{self, Grantor, Grantors},
     limits::{Limits, MAX_CLIENT_BACKLOG_BYTES, MAX_CLIENTS, MAX_CLIENTS_PER_GRANTOR, footprint},
     outbox::Outbox,
 };
-use crate::{ClientId, Event, Peer, Rights};
+use crate::{ClientId, Event, Peer};
 
 /// What is kept when room is made. The rest is how much can be sent before the next count.
 const KEPT_BACKLOG_BYTES: usize = MAX_CLIENT_BACKLOG_BYTES / 4 * 3;
@@ -71,13 +71,13 @@ impl Clients {
         }
     }
 
-    fn seat(&self, rights: &Rights) -> Option<(ClientId, Arc<Outbox>)> {
+    fn seat(&self, grantors: &Grantors) -> Option<(ClientId, Arc<Outbox>)> {
         let mut seats = self.0.lock();
-        let is_full = |grantor| seats.taken.get(&grantor) == Some(&MAX_CLIENTS_PER_GRANTOR);
-        if seats.outboxes.len() == MAX_CLIENTS || Grantor::all(rights).any(is_full) {
+        let is_full = |grantor| seats.taken.get(grantor) == Some(&MAX_CLIENTS_PER_GRANTOR);
+        if seats.outboxes.len() == MAX_CLIENTS || grantors.iter().any(is_full) {
             return None;
         }
-        for grantor in Grantor::all(rights) {
+        for &grantor in grantors {
             *seats.taken.entry(grantor).or_default() += 1;
         }
         let (id, outbox) = (ClientId(seats.next_id), Arc::new(Outbox::new(Limits::TO_CLIENT)));
@@ -86,24 +86,24 @@ impl Clients {
         Some((id, outbox))
     }
 
-    fn unseat(&self, id: ClientId, rights: &Rights) {
+    fn unseat(&self, id: ClientId, grantors: &Grantors) {
         let mut seats = self.0.lock();
         seats.outboxes.remove(&id);
-        for grantor in Grantor::all(rights) {
+        for &grantor in grantors {
             seats.taken.entry(grantor).and_modify(|taken| *taken -= 1);
         }
     }
 }
 
 /// Serves a client that has proved its rights, from `Joined` to `Left`.
-pub async fn serve(endpoint: Arc<Endpoint>, connection: Box<Connection>, rights: Rights) {
-    let Some((id, outbox)) = endpoint.clients.seat(&rights) else {
+pub async fn serve(endpoint: Arc<Endpoint>, connection: Box<Connection>, grantors: Grantors) {
+    let Some((id, outbox)) = endpoint.clients.seat(&grantors) else {
         tracing::debug!("turned a client away: it has too many connections, or all clients have");
         return;
     };
     if let Ok(connection) = connection.welcome().await {
         let (peer, allowance) = (Peer::Client(id), endpoint.inbox.allowance());
-        allowance.report(Event::Joined(id, rights.clone())).await;
+        allowance.report(Event::Joined(id, grants::rights(&grantors))).await;
         tokio::select! {
             biased;
             () = outbox.hung_up() => {}
@@ -113,5 +113,5 @@ pub async fn serve(endpoint: Arc<Endpoint>, connection: Box<Connection>, rights:
         // Otherwise a client could earn one allowance after another by reconnecting.
         allowance.drained().await;
     }
-    endpoint.clients.unseat(id, &rights);
+    endpoint.clients.unseat(id, &grantors);
 }

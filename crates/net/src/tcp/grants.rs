@@ -2,24 +2,26 @@
 //!
 //! A client handshakes with a session key that it has just made. Each of its cooperatives, and the
 //! auditor, signs a *grant* for that key, once for all replicas. A grant is useless without the
-//! session's secret, so a replica that has seen one cannot pose as the client.
+//! session's secret, so a replica that has seen one cannot pose as the client. An operator
+//! signs one with a replica's key, to ask that shard's replicas how they are doing.
 //!
 //! The first grant travels alone and is checked alone. Until it holds, the sender is a stranger,
 //! who can make a replica neither buffer hundreds of signatures nor check them.
 
-use std::io;
+use std::{collections::BTreeSet, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tallyport_protocol::{
-    CooperativeId, Digest, Domain, Network, PublicKey, Signature, SignatureBatch, decode, encode,
+    CooperativeId, Digest, Domain, Network, PublicKey, ReplicaId, SecretKey, ShardId, Signature,
+    SignatureBatch, decode, encode,
 };
 
 use super::{
     records::{Reader, Writer},
     refused,
 };
-use crate::{Credentials, Rights};
+use crate::Rights;
 
 const GRANT: Domain = Domain::new("tallyport grant");
 
@@ -31,21 +33,22 @@ const GRANT_BYTES: usize = 1 + 4 + 64;
 pub enum Grantor {
     Auditor,
     Cooperative(CooperativeId),
+    Operator(ReplicaId),
 }
 
-impl Grantor {
-    /// All those behind these rights.
-    pub fn all(rights: &Rights) -> impl Iterator<Item = Self> {
-        let cooperatives = rights.cooperatives.iter().copied().map(Self::Cooperative);
-        cooperatives.chain(rights.auditor.then_some(Self::Auditor))
-    }
+/// All those who have vouched for one session.
+pub type Grantors = BTreeSet<Grantor>;
 
-    fn key(self, network: &Network) -> io::Result<&PublicKey> {
+impl Grantor {
+    /// Its key, as far as a replica of `shard` is concerned.
+    fn key(self, network: &Network, shard: ShardId) -> io::Result<&PublicKey> {
         match self {
             Self::Auditor => Some(&network.manifest().auditor),
             Self::Cooperative(id) => network.cooperative(id).map(|cooperative| &cooperative.key),
+            // Otherwise the liars of all shards together could take every seat.
+            Self::Operator(id) => network.replica(id).filter(|_| id.shard == shard).map(|r| &r.key),
         }
-        .ok_or_else(|| refused("a grant names an unknown cooperative"))
+        .ok_or_else(|| refused("a grant names nobody who may connect"))
     }
 
     fn statement(self, network: &Network, session: &PublicKey) -> Digest {
@@ -65,12 +68,13 @@ pub struct Grants {
     others: Bytes,
 }
 
-/// Has every key of the credentials sign a grant for the session.
-pub fn sign(network: &Network, credentials: &Credentials, session: &PublicKey) -> Grants {
-    let auditor = credentials.auditor.iter().map(|key| (Grantor::Auditor, key));
-    let cooperatives =
-        credentials.cooperatives.iter().map(|(&id, key)| (Grantor::Cooperative(id), key));
-    let mut grants = auditor.chain(cooperatives).map(|(grantor, key)| Grant {
+/// Has each grantor's key sign a grant for the session.
+pub fn sign<'a>(
+    network: &Network,
+    grantors: impl Iterator<Item = (Grantor, &'a SecretKey)>,
+    session: &PublicKey,
+) -> Grants {
+    let mut grants = grantors.map(|(grantor, key)| Grant {
         grantor,
         signature: key.sign(&grantor.statement(network, session)),
     });
@@ -86,15 +90,16 @@ impl Grants {
     }
 }
 
-/// Reads a session's grants, and returns what they prove if every one of them holds.
+/// Reads a session's grants, and returns who signed them if every one of them holds.
 pub async fn verify(
     reader: &mut Reader,
     network: &Network,
+    shard: ShardId,
     session: &PublicKey,
-) -> io::Result<Rights> {
+) -> io::Result<Grantors> {
     let first: Grant = decode(&reader.note(GRANT_BYTES).await?).map_err(refused)?;
     let statement = first.grantor.statement(network, session);
-    if !first.grantor.key(network)?.signed(&statement, &first.signature) {
+    if !first.grantor.key(network, shard)?.signed(&statement, &first.signature) {
         return Err(refused("the first grant is forged"));
     }
 
@@ -102,18 +107,23 @@ pub async fn verify(
     let others: Vec<Grant> = decode(&reader.frame(max_bytes).await?).map_err(refused)?;
     let mut batch = SignatureBatch::default();
     for Grant { grantor, signature } in &others {
-        batch.push(grantor.key(network)?, grantor.statement(network, session), signature);
+        batch.push(grantor.key(network, shard)?, grantor.statement(network, session), signature);
     }
     if !batch.verify(&mut rand::rng()) {
         return Err(refused("a grant is forged"));
     }
+    Ok(others.iter().chain([&first]).map(|grant| grant.grantor).collect())
+}
 
+/// What these grantors let a session do.
+pub fn rights(grantors: &Grantors) -> Rights {
     let mut rights = Rights::default();
-    for grant in others.iter().chain([&first]) {
-        match grant.grantor {
+    for &grantor in grantors {
+        match grantor {
             Grantor::Auditor => rights.auditor = true,
             Grantor::Cooperative(id) => _ = rights.cooperatives.insert(id),
+            Grantor::Operator(_) => {}
         }
     }
-    Ok(rights)
+    rights
 }

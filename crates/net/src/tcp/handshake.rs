@@ -1,6 +1,6 @@
 //! Proving keys and agreeing on ciphers, with commonware's SAKE.
 //!
-//! The transcript starts from the protocol's version and the network id, so a handshake fails
+//! The transcript starts from the wire format's version and the network id, so a handshake fails
 //! across either. SAKE's timestamps are always zero, so that a wrong clock cannot stop a link. They
 //! would only limit the replay of a `Syn`, which earns nothing: the listener believes a dialler
 //! after its `Ack`, which answers a fresh key.
@@ -15,7 +15,7 @@ use commonware_cryptography::{
 };
 use commonware_cryptography_curve25519::signing::{SigningKey, VerifyingKey};
 use commonware_math::algebra::Random;
-use tallyport_protocol::{Domain, Network, PublicKey, ReplicaId, SecretKey, VERSION};
+use tallyport_protocol::{Domain, Network, PublicKey, ReplicaId, SecretKey, WIRE_VERSION};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -24,6 +24,7 @@ use tokio::{
 use super::{
     connection::Connection,
     grants::Grants,
+    hello::{self, Complaints, Incompatible},
     records::{Reader, Writer},
     refused, socket,
 };
@@ -37,6 +38,8 @@ pub struct Identity {
     pub network: Arc<Network>,
     pub key: SecretKey,
     pub role: Role,
+    /// Those about replicas that we dial, and those about strangers, who must not drown them out.
+    complaints: [Complaints; 2],
 }
 
 /// What makes a key worth talking to.
@@ -48,6 +51,10 @@ pub enum Role {
 }
 
 impl Identity {
+    pub fn new(network: Arc<Network>, key: SecretKey, role: Role) -> Self {
+        Self { network, key, role, complaints: Default::default() }
+    }
+
     /// This end's name, unless it is a client.
     pub fn replica(&self) -> Option<ReplicaId> {
         match self.role {
@@ -59,11 +66,13 @@ impl Identity {
     /// Opens a connection, all the way to the confirmation. The caller sets the deadline.
     pub async fn dial(&self, to: ReplicaId) -> io::Result<Box<Connection>> {
         let entry = self.network.replica(to).ok_or_else(|| refused("no such replica"))?;
-        let mut stream = TcpStream::connect(&entry.address).await?;
-        socket::tune(&stream)?;
+        let mut stream = socket::dial(&self.network, to).await?;
 
         let (state, syn) = sake::dial_start(rand::rng(), self.context(&entry.key));
-        stream.write_all(&[&self.key.public().0, &syn.encode()[..]].concat()).await?;
+        let hello = hello::ours(&self.network);
+        stream.write_all(&[&hello, &self.key.public().0[..], &syn.encode()].concat()).await?;
+        let heard = hello::hear(&mut stream, &self.network).await;
+        heard.inspect_err(|error| self.complaints[0].note(to, error))?;
         let (ack, secret) = sake::dial_end(state, read(&mut stream).await?).map_err(refused)?;
         stream.write_all(&ack.encode()).await?;
 
@@ -76,18 +85,26 @@ impl Identity {
 
     /// Answers a dial, as far as learning the dialler's key. The caller sets the deadline.
     pub async fn answer(&self, mut stream: TcpStream) -> io::Result<(PublicKey, Box<Connection>)> {
+        if let Err(error) = hello::hear(&mut stream, &self.network).await {
+            if Incompatible::behind(&error).is_some() {
+                self.complaints[1].note(stream.peer_addr()?.ip(), &error);
+                hello::explain(stream, &self.network).await?;
+            }
+            return Err(error);
+        }
+        socket::tune(&stream)?;
+        stream.write_all(&hello::ours(&self.network)).await?;
         let dialler = PublicKey(read(&mut stream).await?);
         let syn = read(&mut stream).await?;
         let (state, syn_ack) =
             sake::listen_start(rand::rng(), self.context(&dialler), syn).map_err(refused)?;
-        socket::tune(&stream)?;
         stream.write_all(&syn_ack.encode()).await?;
         let secret = sake::listen_end(state, read(&mut stream).await?).map_err(refused)?;
         Ok((dialler, encrypt(stream, &secret, FROM_DIALLER, FROM_LISTENER)))
     }
 
     fn context(&self, other: &PublicKey) -> Context<SigningKey, VerifyingKey> {
-        let namespace = LINK.hash(&(VERSION, self.network.id()));
+        let namespace = LINK.hash(&(WIRE_VERSION, self.network.id()));
         let key = self.key.signing_key().clone();
         Context::new(&namespace.0, 0, 0..1, key, other.verifying_key(), Version::V1)
     }

@@ -13,7 +13,7 @@ pub const MAX_STRANGERS: usize = 1024;
 /// Client connections in all.
 pub const MAX_CLIENTS: usize = 2048;
 
-/// Client connections that act for any one cooperative, or for the auditor.
+/// Client connections that act for any one cooperative or operator, or for the auditor.
 pub const MAX_CLIENTS_PER_GRANTOR: usize = 64;
 
 /// The frames that all clients together have yet to be sent.

@@ -16,10 +16,9 @@ use tokio::{
 use super::{
     Endpoint, clients,
     connection::Connection,
-    grants,
+    grants::{self, Grantors},
     limits::{MAX_STRANGERS, OPENING_TIMEOUT},
 };
-use crate::Rights;
 
 /// The pause after a failed accept, which would otherwise fail again at once.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
@@ -27,7 +26,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
 /// The strangers that are evicted when the process has run out of files.
 const EVICTIONS_FOR_FILES: usize = 32;
 
-type Client = (Box<Connection>, Rights);
+type Client = (Box<Connection>, Grantors);
 
 /// A replica's port.
 pub struct Listener {
@@ -79,8 +78,8 @@ impl Listener {
 
     fn admit(&mut self, outcome: io::Result<Option<Client>>) {
         match outcome {
-            Ok(Some((connection, rights))) => {
-                self.clients.spawn(clients::serve(self.endpoint.clone(), connection, rights));
+            Ok(Some((connection, grantors))) => {
+                self.clients.spawn(clients::serve(self.endpoint.clone(), connection, grantors));
             }
             Ok(None) => {}
             Err(error) => tracing::debug!(%error, "turned a stranger away"),
@@ -110,6 +109,7 @@ async fn greet(endpoint: &Endpoint, stream: TcpStream) -> io::Result<Option<Clie
         link.offer(connection);
         return Ok(None);
     }
-    let rights = grants::verify(&mut connection.reader, network, &key).await?;
-    Ok(Some((connection, rights)))
+    let shard = endpoint.identity.replica().expect("only replicas listen").shard;
+    let grantors = grants::verify(&mut connection.reader, network, shard, &key).await?;
+    Ok(Some((connection, grantors)))
 }

@@ -5,6 +5,7 @@
 //!
 //! ```text
 //! dialler                               listener
+//!    |<- hello: version and network ------->|   hello.rs; the dialler does not wait for it
 //!    |-- its public key, Syn -------------->|   handshake.rs
 //!    |<- SynAck ----------------------------|
 //!    |-- Ack ------------------------------>|   all that follows is encrypted: records.rs
@@ -25,6 +26,7 @@ mod connection;
 mod doze;
 mod grants;
 mod handshake;
+mod hello;
 mod inbox;
 mod limits;
 mod link;
@@ -39,14 +41,18 @@ use bytes::Bytes;
 use tallyport_protocol::{Network, PublicKey, ReplicaId, SecretKey};
 use tokio::{sync::mpsc, task::JoinSet};
 
-pub use self::doze::Doze;
 use self::{
     clients::Clients,
+    grants::Grantor,
     handshake::{Identity, Role},
     inbox::{Courier, Inbox},
     link::LinkHandle,
     listener::Listener,
     outbox::Outbox,
+};
+pub use self::{
+    doze::Doze,
+    hello::{Incompatible, probe},
 };
 use crate::{Credentials, Events, Links, Peer};
 
@@ -79,7 +85,7 @@ pub async fn listen(
         .map_err(|cause| ListenError::Bind { address: entry.address.clone(), cause })?;
     let role = Role::Replica(entry.id);
 
-    let (endpoint, mut tasks, courier, events) = Endpoint::new(Identity { network, key, role });
+    let (endpoint, mut tasks, courier, events) = Endpoint::new(Identity::new(network, key, role));
     tasks.spawn(Listener::new(socket, endpoint.clone()).run());
     Ok((TcpLinks::new(endpoint, tasks, courier), events))
 }
@@ -94,9 +100,27 @@ pub async fn listen(
 ///
 /// Outside a tokio runtime.
 pub fn client(network: Arc<Network>, credentials: &Credentials) -> (TcpLinks, Events) {
+    let auditor = credentials.auditor.iter().map(|key| (Grantor::Auditor, key));
+    let cooperatives =
+        credentials.cooperatives.iter().map(|(&id, key)| (Grantor::Cooperative(id), key));
+    session(network, auditor.chain(cooperatives))
+}
+
+/// Opens the links of whoever holds a replica's key, as a client without any [`Rights`]. Only that
+/// replica's shard takes them, and the replica's own links are undisturbed.
+///
+/// [`Rights`]: crate::Rights
+pub fn operator(network: Arc<Network>, replica: ReplicaId, key: &SecretKey) -> (TcpLinks, Events) {
+    session(network, [(Grantor::Operator(replica), key)].into_iter())
+}
+
+fn session<'a>(
+    network: Arc<Network>,
+    grantors: impl Iterator<Item = (Grantor, &'a SecretKey)>,
+) -> (TcpLinks, Events) {
     let key = SecretKey::generate(&mut rand::rng());
-    let role = Role::Client(grants::sign(&network, credentials, &key.public()));
-    let (endpoint, tasks, courier, events) = Endpoint::new(Identity { network, key, role });
+    let role = Role::Client(grants::sign(&network, grantors, &key.public()));
+    let (endpoint, tasks, courier, events) = Endpoint::new(Identity::new(network, key, role));
     (TcpLinks::new(endpoint, tasks, courier), events)
 }
 

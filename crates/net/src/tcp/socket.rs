@@ -4,7 +4,10 @@ use std::{io, net::SocketAddr, time::Duration};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{SockRef, TcpKeepalive};
+use tallyport_protocol::{Network, ReplicaId};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+
+use super::refused;
 
 /// Room for every replica of a large network to dial at once.
 const BACKLOG: u32 = 4096;
@@ -34,6 +37,13 @@ fn bind_to(address: SocketAddr) -> io::Result<TcpListener> {
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
+}
+
+/// Connects to a replica's address.
+pub async fn dial(network: &Network, to: ReplicaId) -> io::Result<TcpStream> {
+    let entry = network.replica(to).ok_or_else(|| refused("no such replica"))?;
+    let stream = TcpStream::connect(&entry.address).await?;
+    tune(&stream).map(|()| stream)
 }
 
 /// Makes a connection send at once, and close soon after the other machine falls silent.

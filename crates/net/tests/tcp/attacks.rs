@@ -5,7 +5,7 @@ use std::{sync::mpsc, time::Duration};
 
 use rand::Rng;
 use tallyport_net::{Links, MAX_CLIENT_FRAME_BYTES, MAX_CROSS_SHARD_FRAME_BYTES, Peer};
-use tallyport_protocol::{Digest, SecretKey, VERSION};
+use tallyport_protocol::{Digest, SecretKey, WIRE_VERSION};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -15,7 +15,7 @@ use tokio::{
 
 use crate::{
     fixture::{A, B, FAR, Fixture, PATIENCE, free_address},
-    impostor::{Impostor, Pose, closed, frame, grant},
+    impostor::{Impostor, Pose, closed, frame, grant, hello},
 };
 
 fn new_key() -> SecretKey {
@@ -43,7 +43,9 @@ async fn claiming_a_replicas_key_or_another_version_fails_the_handshake() {
     let honest = || Pose::honest(fixture.key(B));
     assert!(Impostor::dial(&fixture, A, honest()).await.is_some());
     assert!(Impostor::dial(&fixture, A, Pose { key: new_key(), ..honest() }).await.is_none());
-    assert!(Impostor::dial(&fixture, A, Pose { version: VERSION + 1, ..honest() }).await.is_none());
+    assert!(
+        Impostor::dial(&fixture, A, Pose { version: WIRE_VERSION + 1, ..honest() }).await.is_none()
+    );
 }
 
 #[tokio::test]
@@ -181,7 +183,9 @@ async fn garbage_ends_the_connection() {
     let mut garbage = vec![[0; 500]; 100];
     garbage[1] = [0xff; 500];
     garbage[2..].iter_mut().for_each(|bytes| rand::rng().fill_bytes(bytes));
-    for bytes in garbage {
+    let greeted =
+        |bytes: &[u8; 500]| [&hello(WIRE_VERSION, fixture.network.id()), &bytes[..]].concat();
+    for bytes in garbage.iter().flat_map(|bytes| [bytes.to_vec(), greeted(bytes)]) {
         let mut stranger = TcpStream::connect(fixture.address(A)).await.unwrap();
         stranger.write_all(&bytes).await.unwrap();
         closed(&mut stranger).await;

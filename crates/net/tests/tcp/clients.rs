@@ -5,12 +5,13 @@ use std::{collections::BTreeSet, iter};
 use bytes::Bytes;
 use tallyport_net::{
     Credentials, CredentialsError, Event, Links, MAX_CLIENT_FRAME_BYTES, MAX_FRAME_BYTES, Peer,
+    Rights, tcp,
 };
 use tallyport_protocol::CooperativeId;
 use tokio::time::{Duration, sleep};
 
 use crate::{
-    fixture::{A, B, Fixture, eventually, numbered},
+    fixture::{A, B, End, FAR, Fixture, eventually, numbered},
     impostor::Impostor,
 };
 
@@ -187,4 +188,21 @@ async fn clients_that_do_not_read_are_dropped_beyond_32_mebibytes_and_one_that_r
     let left = BTreeSet::from_iter(left);
     assert!(deaf[..6].iter().all(|peer| left.contains(peer)), "{left:?}");
     assert!(!left.contains(&to_reader) && !left.contains(&deaf[7]), "{left:?}");
+}
+
+#[tokio::test]
+async fn an_operator_has_no_rights_and_is_heard_only_by_its_own_shard() {
+    let fixture = Fixture::new();
+    let mut a = fixture.replica(A).await;
+    let operator = |id, key| {
+        let (links, events) = tcp::operator(fixture.network.clone(), id, &fixture.key(key));
+        End { links, events }
+    };
+    for mut refused in [operator(FAR, FAR), operator(B, FAR)] {
+        refused.send(A, "hello");
+        assert_eq!(refused.left().await, Peer::Replica(A));
+    }
+    let neighbour = operator(B, B);
+    neighbour.send(A, "hello");
+    assert_eq!(a.joined().await.1, Rights::default());
 }

@@ -6,7 +6,7 @@ use commonware_cryptography::{
     handshake::sake::{self, Context, Version},
 };
 use commonware_math::algebra::Random;
-use tallyport_protocol::{Digest, Domain, PublicKey, ReplicaId, SecretKey, VERSION, encode};
+use tallyport_protocol::{Digest, Domain, PublicKey, ReplicaId, SecretKey, WIRE_VERSION, encode};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -32,7 +32,7 @@ pub struct Pose {
 
 impl Pose {
     pub fn honest(key: SecretKey) -> Self {
-        Self { claimed: key.public(), key, version: VERSION }
+        Self { claimed: key.public(), key, version: WIRE_VERSION }
     }
 }
 
@@ -47,7 +47,10 @@ impl Impostor {
 
         let mut stream = TcpStream::connect(fixture.address(to)).await.unwrap();
         stream.set_nodelay(true).unwrap();
-        stream.write_all(&[&pose.claimed.0, &syn.encode()[..]].concat()).await.unwrap();
+        // The hello always fits, so that it is the handshake which has to notice a lie.
+        let mut hello = hello(WIRE_VERSION, fixture.network.id());
+        stream.write_all(&[&hello, &pose.claimed.0[..], &syn.encode()].concat()).await.unwrap();
+        stream.read_exact(&mut hello).await.ok()?;
         let mut syn_ack = [0; SYN_ACK_BYTES];
         stream.read_exact(&mut syn_ack).await.ok()?;
         let syn_ack = DecodeExt::decode(Copying(&syn_ack[..])).unwrap();
@@ -99,6 +102,10 @@ impl Impostor {
         let record = self.seal(plaintext);
         _ = self.stream.write_all(&record).await;
     }
+}
+
+pub fn hello(version: u8, network: Digest) -> Vec<u8> {
+    [b"TLYP", &[version][..], &network.0].concat()
 }
 
 pub fn frame(body: &[u8]) -> Vec<u8> {

@@ -4,6 +4,7 @@ mod attacks;
 mod clients;
 mod doze;
 mod fixture;
+mod hello;
 mod impostor;
 mod replicas;
 mod silence;

@@ -47,6 +47,12 @@ fn the_id_covers_keys_placement_rules_and_money_but_not_addresses_or_timing() {
 }
 
 #[test]
+fn a_file_of_another_version_is_refused_as_that_whatever_else_it_has() {
+    let text = network(|_| ()).unwrap().to_toml().replace("version = 1", "version = 2\nnew = 1");
+    assert!(matches!(Network::from_toml(&text), Err(ManifestError::Version(2))));
+}
+
+#[test]
 fn an_edited_rule_or_an_unknown_setting_in_the_file_is_noticed() {
     let text = network(|_| ()).unwrap().to_toml();
     let edited = text.replace("vote_deadline_ms = 5000", "vote_deadline_ms = 5001");

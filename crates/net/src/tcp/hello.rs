@@ -1,0 +1,104 @@
+//! The first bytes each way: which version of the wire format an end speaks, and on which network.
+//!
+//! Their layout never changes, so that any two versions can tell each other why they will not talk.
+//! They are not signed, and only explain. The handshake covers both facts again, and would fail.
+
+use std::{
+    io,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use tallyport_protocol::{Digest, Network, ReplicaId, WIRE_VERSION};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::timeout,
+};
+
+use super::{limits::OPENING_TIMEOUT, refused, socket};
+
+const MAGIC: [u8; 4] = *b"TLYP";
+
+/// The magic, the version and the network id.
+const HELLO_BYTES: usize = MAGIC.len() + 1 + size_of::<Digest>();
+
+/// How much more is read from a dialler that has been refused.
+const PARTING_BYTES: u64 = 4_096;
+
+/// Dials fail twice a second for each peer, and anyone can dial, so the log hears of few of them.
+const COMPLAINT_GAP: Duration = Duration::from_secs(60);
+
+/// Why the other end, which is Tallyport too, cannot be talked to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Incompatible {
+    /// It speaks this version.
+    #[error("it speaks version {0} of the wire format, and this program version {WIRE_VERSION}")]
+    Version(u8),
+    /// Its manifest has this id.
+    #[error("it belongs to another network, {0}")]
+    Network(Digest),
+}
+
+impl Incompatible {
+    /// The incompatibility behind an error, if that is what it is.
+    pub fn behind(error: &io::Error) -> Option<Self> {
+        error.get_ref()?.downcast_ref().copied()
+    }
+}
+
+/// Exchanges hellos with a replica, which needs no key, and returns the round trip.
+pub async fn probe(network: &Network, replica: ReplicaId) -> io::Result<Duration> {
+    let exchange = async {
+        let mut stream = socket::dial(network, replica).await?;
+        let began = Instant::now();
+        stream.write_all(&ours(network)).await?;
+        hear(&mut stream, network).await.map(|()| began.elapsed())
+    };
+    timeout(OPENING_TIMEOUT, exchange).await?
+}
+
+/// This end's hello.
+pub fn ours(network: &Network) -> Vec<u8> {
+    [&MAGIC[..], &[WIRE_VERSION], &network.id().0].concat()
+}
+
+/// Reads the other end's hello, and fails unless it is the same as ours.
+pub async fn hear(stream: &mut TcpStream, network: &Network) -> io::Result<()> {
+    let mut hello = [0; HELLO_BYTES];
+    stream.read_exact(&mut hello).await?;
+    let [a, b, c, d, version, id @ ..] = hello;
+    if [a, b, c, d] != MAGIC {
+        Err(refused("it is not Tallyport"))
+    } else if version != WIRE_VERSION {
+        Err(refused(Incompatible::Version(version)))
+    } else if id != network.id().0 {
+        Err(refused(Incompatible::Network(Digest(id))))
+    } else {
+        Ok(())
+    }
+}
+
+/// Tells a dialler that has been refused what we speak. The caller sets the deadline.
+pub async fn explain(mut stream: TcpStream, network: &Network) -> io::Result<()> {
+    stream.write_all(&ours(network)).await?;
+    stream.shutdown().await?;
+    // Closing with bytes unread would reset the connection, and the hello might never be read.
+    tokio::io::copy(&mut stream.take(PARTING_BYTES), &mut tokio::io::sink()).await.map(drop)
+}
+
+/// When an incompatible peer was last logged.
+#[derive(Default)]
+pub struct Complaints(Mutex<Option<Instant>>);
+
+impl Complaints {
+    /// Logs an error if it is an incompatibility, unless one was logged lately.
+    pub fn note(&self, peer: impl std::fmt::Display, error: &io::Error) {
+        let Some(reason) = Incompatible::behind(error) else { return };
+        let mut last = self.0.lock();
+        if last.is_none_or(|last| last.elapsed() >= COMPLAINT_GAP) {
+            *last = Some(Instant::now());
+            tracing::warn!(%peer, %reason, "refusing an incompatible peer");
+        }
+    }
+}
