@@ -1,8 +1,10 @@
-//! A local network's folder.
+//! A network's folder. On one machine it has every key; in a [deployment](crate::deploy) each
+//! party's has only that party's.
 //!
 //! ```text
 //! network.toml           the manifest
 //! opening.csv            the opening balances, if they were imported
+//! part.toml              the public halves of the keys here, in a deployment
 //! auditor.key
 //! cooperatives/N.key
 //! replicas/SHARD-INDEX/  all that one replica needs and writes
@@ -26,21 +28,20 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tallyport_net::Credentials;
 use tallyport_protocol::{
-    Amount, CooperativeId, Keyring, Manifest, Network, Opening, OpeningBalances, PublicKey,
-    REPLICAS, ReplicaId, Rules, SecretKey, Timing,
+    CooperativeId, Keyring, Manifest, Network, Opening, OpeningBalances, PublicKey, REPLICAS,
+    ReplicaId, SecretKey, Timing,
 };
 
-const MANIFEST: &str = "network.toml";
-const OPENING: &str = "opening.csv";
-const AUDITOR_KEY: &str = "auditor.key";
+use crate::terms::Terms;
+
+pub(crate) const MANIFEST: &str = "network.toml";
+pub(crate) const OPENING: &str = "opening.csv";
+pub(crate) const AUDITOR_KEY: &str = "auditor.key";
+pub(crate) const PART: &str = "part.toml";
 const COOPERATIVES: &str = "cooperatives";
-const REPLICA_FOLDERS: &str = "replicas";
+pub(crate) const REPLICA_FOLDERS: &str = "replicas";
 const LOGS: &str = "logs";
 const UNFINISHED: &str = "unfinished";
-
-const MAX_SHARDS: u16 = 4_096;
-const MAX_COOPERATIVES: u32 = 65_536;
-const MAX_MEMBERS: u32 = 1 << 26;
 
 /// The size of a generated network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::Args)]
@@ -87,10 +88,7 @@ pub struct Genesis {
 impl Genesis {
     /// A network in which every account starts alike.
     pub fn generate(size: &Size, first_port: u16) -> Result<Self> {
-        let Size { shards, cooperatives, accounts_per_cooperative, opening_balance } = *size;
-        let opening =
-            Opening::Generated { accounts_per_cooperative, balance: Amount(opening_balance) };
-        Self::new(shards, cooperatives, accounts_per_cooperative, opening, first_port)
+        Self::new(Terms::generate(size)?, first_port)
     }
 
     /// A network whose accounts are those of a file with the columns `account,balance`. Unless
@@ -101,44 +99,20 @@ impl Genesis {
         cooperatives: Option<u32>,
         first_port: u16,
     ) -> Result<Self> {
-        let (csv, balances) = read_opening(path)?;
-        let accounts = balances.balances().iter().map(|&(account, _)| account);
-        let members = accounts.clone().map(|account| account.member.saturating_add(1)).max();
-        let last = accounts.max().context("no account is listed")?;
-        let cooperatives = cooperatives.unwrap_or(last.cooperative.0.saturating_add(1));
-        ensure!(
-            last.cooperative.0 < cooperatives,
-            "{} lists account {last}, but there are only {cooperatives} cooperatives",
-            path.display()
-        );
-        let opening = balances.opening();
-        let genesis = Self::new(shards, cooperatives, members.unwrap_or(0), opening, first_port)?;
-        Ok(Self { csv: Some(csv), ..genesis })
+        Self::new(Terms::import(path, shards, cooperatives)?, first_port)
     }
 
-    fn new(
-        shards: u16,
-        cooperatives: u32,
-        members: u32,
-        opening: Opening,
-        first_port: u16,
-    ) -> Result<Self> {
-        ensure!((1..=MAX_SHARDS).contains(&shards), "a network has 1 to {MAX_SHARDS} shards");
-        ensure!(
-            (1..=MAX_COOPERATIVES).contains(&cooperatives),
-            "a network has 1 to {MAX_COOPERATIVES} cooperatives"
-        );
-        ensure!(members <= MAX_MEMBERS, "a cooperative starts with at most {MAX_MEMBERS} members");
+    fn new(terms: Terms, first_port: u16) -> Result<Self> {
+        let Terms { shards, cooperatives, opening, rules, csv } = terms;
         let ports = usize::from(shards) * REPLICAS;
         ensure!(
             first_port > 0 && usize::from(first_port) + ports <= 1 << 16,
             "the replicas need {ports} ports in a row, and there is no room from port {first_port}"
         );
-        let rules = Rules::new(shards, members);
         let (manifest, keyring) =
             Manifest::generate(shards, cooperatives, opening, rules, first_port, &mut rand::rng());
         let network = Network::new(manifest).context("there can be no such network")?;
-        Ok(Self { network, keyring, csv: None })
+        Ok(Self { network, keyring, csv })
     }
 
     /// The same network with other pacing and timeouts.
@@ -154,51 +128,20 @@ impl Genesis {
 
     /// Writes the network's folder, which must be empty if it exists. A failure changes nothing.
     pub fn write(self, path: &Path) -> Result<NetworkFolder> {
-        let missing = Vec::from_iter(path.ancestors().take_while(|folder| !folder.exists()));
-        let written = fs::create_dir_all(path)
-            .with_context(|| format!("cannot create {}", path.display()))
-            .and_then(|()| self.write_alone(path));
-        if written.is_err() {
-            missing.into_iter().for_each(|folder| drop(fs::remove_dir(folder)));
-        }
-        written.map(|()| NetworkFolder { path: path.to_owned(), network: Arc::new(self.network) })
-    }
-
-    fn write_alone(&self, path: &Path) -> Result<()> {
-        let _lock = FolderLock::acquire(path)?;
-        if path.join(UNFINISHED).exists() {
-            discard_unfinished(path);
-        }
-        ensure!(
-            fs::read_dir(path)?.next().is_none(),
-            "{} is not empty, so no new network can be created there",
-            path.display()
-        );
-        (self.fill(path).inspect_err(|_| discard_unfinished(path)))
-            .with_context(|| format!("cannot create a network in {}", path.display()))
+        create(path, "network", || self.fill(path))?;
+        Ok(NetworkFolder { path: path.to_owned(), network: Arc::new(self.network) })
     }
 
     fn fill(&self, path: &Path) -> Result<()> {
-        write_file(&path.join(UNFINISHED), b"", 0o644)?;
-        sync_folder(path)?;
         write_file(&path.join(MANIFEST), self.network.to_toml().as_bytes(), 0o644)?;
         if let Some(csv) = &self.csv {
             write_file(&path.join(OPENING), csv, 0o600)?;
-        }
-        for name in [COOPERATIVES, REPLICA_FOLDERS, LOGS] {
-            fs::create_dir(path.join(name))?;
         }
         write_key(&path.join(AUDITOR_KEY), &self.keyring.auditor)?;
         for (number, key) in (0..).zip(&self.keyring.cooperatives) {
             write_key(&cooperative_key(path, CooperativeId(number)), key)?;
         }
-        self.provision_replicas(path)?;
-        for name in [COOPERATIVES, REPLICA_FOLDERS, "."] {
-            sync_folder(&path.join(name))?;
-        }
-        fs::remove_file(path.join(UNFINISHED))?;
-        sync_folder(path)?;
-        Ok(sync_folder(&path.join(".."))?)
+        self.provision_replicas(path)
     }
 
     /// Provisioning mostly waits for the disk, so several threads share it.
@@ -276,6 +219,11 @@ impl NetworkFolder {
         self.network.manifest().replicas.iter().map(|replica| replica.id)
     }
 
+    /// The replicas whose folders are here, in order.
+    pub fn held(&self) -> Vec<ReplicaId> {
+        self.replicas().filter(|&id| self.replica_path(id).exists()).collect()
+    }
+
     /// The manifest's file.
     pub fn manifest_path(&self) -> PathBuf {
         self.path.join(MANIFEST)
@@ -325,6 +273,13 @@ impl NetworkFolder {
             Ok((id, read_key(&path, public, &format!("cooperative {id}"))?))
         });
         Ok(Credentials { cooperatives: keys.collect::<Result<_>>()?, auditor: None })
+    }
+
+    /// A replica's key.
+    pub fn replica_key(&self, id: ReplicaId) -> Result<SecretKey> {
+        let entry =
+            self.network.replica(id).with_context(|| format!("there is no replica {id}"))?;
+        read_key(&self.replica_path(id).join("key"), entry.key, &format!("replica {id}"))
     }
 
     /// The auditor's key and no other.
@@ -382,26 +337,69 @@ fn read_key(path: &Path, public: PublicKey, owner: &str) -> Result<SecretKey> {
     Ok(key)
 }
 
-fn cooperative_key(path: &Path, id: CooperativeId) -> PathBuf {
+pub(crate) fn cooperative_key(path: &Path, id: CooperativeId) -> PathBuf {
     path.join(COOPERATIVES).join(format!("{id}.key"))
 }
 
-fn replica_folder(path: &Path, id: ReplicaId) -> PathBuf {
+pub(crate) fn replica_folder(path: &Path, id: ReplicaId) -> PathBuf {
     path.join(REPLICA_FOLDERS).join(id.to_string())
 }
 
-fn write_key(path: &Path, key: &SecretKey) -> io::Result<()> {
+pub(crate) fn write_key(path: &Path, key: &SecretKey) -> io::Result<()> {
     write_file(path, format!("{}\n", key.reveal()).as_bytes(), 0o600)
 }
 
-fn write_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
+pub(crate) fn write_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
     let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?;
     file.write_all(bytes)?;
     file.sync_all()
 }
 
-fn sync_folder(path: &Path) -> io::Result<()> {
+pub(crate) fn sync_folder(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
+}
+
+/// Creates a folder, which must be empty if it exists, with its three subfolders and whatever `fill`
+/// writes. A failure changes nothing.
+pub(crate) fn create(path: &Path, what: &str, fill: impl FnOnce() -> Result<()>) -> Result<()> {
+    let missing = Vec::from_iter(path.ancestors().take_while(|folder| !folder.exists()));
+    let written = fs::create_dir_all(path)
+        .with_context(|| format!("cannot create {}", path.display()))
+        .and_then(|()| create_alone(path, what, fill));
+    if written.is_err() {
+        missing.into_iter().for_each(|folder| drop(fs::remove_dir(folder)));
+    }
+    written
+}
+
+fn create_alone(path: &Path, what: &str, fill: impl FnOnce() -> Result<()>) -> Result<()> {
+    let _lock = FolderLock::acquire(path)?;
+    if path.join(UNFINISHED).exists() {
+        discard_unfinished(path);
+    }
+    // The root of a file system is as good as empty.
+    ensure!(
+        fs::read_dir(path)?.all(|entry| entry.is_ok_and(|it| it.file_name() == "lost+found")),
+        "{} is not empty, so no new {what} can be created there",
+        path.display()
+    );
+    (fill_marked(path, fill).inspect_err(|_| discard_unfinished(path)))
+        .with_context(|| format!("cannot create a {what} in {}", path.display()))
+}
+
+fn fill_marked(path: &Path, fill: impl FnOnce() -> Result<()>) -> Result<()> {
+    write_file(&path.join(UNFINISHED), b"", 0o644)?;
+    sync_folder(path)?;
+    for name in [COOPERATIVES, REPLICA_FOLDERS, LOGS] {
+        fs::create_dir(path.join(name))?;
+    }
+    fill()?;
+    for name in [COOPERATIVES, REPLICA_FOLDERS, "."] {
+        sync_folder(&path.join(name))?;
+    }
+    fs::remove_file(path.join(UNFINISHED))?;
+    sync_folder(path)?;
+    Ok(sync_folder(&path.join(".."))?)
 }
 
 /// Removes only what creation writes, and the mark last.
@@ -409,7 +407,7 @@ fn discard_unfinished(path: &Path) {
     for name in [COOPERATIVES, REPLICA_FOLDERS, LOGS] {
         let _ = fs::remove_dir_all(path.join(name));
     }
-    for name in [MANIFEST, OPENING, AUDITOR_KEY, UNFINISHED] {
+    for name in [MANIFEST, OPENING, AUDITOR_KEY, PART, UNFINISHED] {
         let _ = fs::remove_file(path.join(name));
     }
 }

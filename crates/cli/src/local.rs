@@ -59,6 +59,7 @@ pub struct LocalNetwork {
     children: Mutex<BTreeMap<ReplicaId, Started>>,
     stand_ins: Mutex<BTreeMap<ReplicaId, StandIn>>,
     ownership: Option<Ownership>,
+    niceness: i32,
 }
 
 /// A command that runs in place of `tallyport replica`, and is given the same further arguments.
@@ -127,17 +128,30 @@ impl LocalNetwork {
         folder: &NetworkFolder,
         stand_ins: BTreeMap<ReplicaId, StandIn>,
     ) -> Result<Self> {
-        let lock = FolderLock::acquire(folder.path())?;
         let mut local = Self::attach(binary, folder);
-        if let Some((id, pid)) = local.pids().first_key_value() {
+        local.replace_stand_ins(stand_ins);
+        local.own(&Vec::from_iter(folder.replicas()))?;
+        Ok(local)
+    }
+
+    /// Starts only the replicas whose folders are here, and at this process's own priority.
+    pub fn start_held(binary: &Path, folder: &NetworkFolder) -> Result<Self> {
+        let mut local = Self::attach(binary, folder);
+        local.niceness = 0;
+        local.own(&folder.held())?;
+        Ok(local)
+    }
+
+    fn own(&mut self, replicas: &[ReplicaId]) -> Result<()> {
+        let folder = &self.folder;
+        let lock = FolderLock::acquire(folder.path())?;
+        if let Some((id, pid)) = self.pids().first_key_value() {
             bail!("replica {id} of {} is still running, as pid {pid}", folder.path().display());
         }
-        ports::check(folder.network())?;
-        local.replace_stand_ins(stand_ins);
-        let _rotation = Rotation::start(folder.replicas().map(|id| folder.log_path(id)).collect());
-        local.ownership = Some(Ownership { _lock: lock, _rotation, lifeline: io::pipe()? });
-        folder.replicas().try_for_each(|id| local.spawn(id))?;
-        Ok(local)
+        ports::check_some(replicas.iter().filter_map(|&id| folder.network().replica(id)))?;
+        let _rotation = Rotation::start(replicas.iter().map(|&id| folder.log_path(id)).collect());
+        self.ownership = Some(Ownership { _lock: lock, _rotation, lifeline: io::pipe()? });
+        replicas.iter().try_for_each(|&id| self.spawn(id))
     }
 
     /// Takes hold of a network that another process started.
@@ -149,6 +163,7 @@ impl LocalNetwork {
             children: Mutex::default(),
             stand_ins: Mutex::default(),
             ownership: None,
+            niceness: NICENESS,
         }
     }
 
@@ -305,7 +320,7 @@ impl LocalNetwork {
             .with_context(|| format!("cannot start {}", program.display()))?;
         // Hundreds of replicas must not starve their clients, which would have machines of their own.
         if let Ok(ours) = getpriority_process(None) {
-            _ = setpriority_process(Some(Pid::from_child(&child)), ours + NICENESS);
+            _ = setpriority_process(Some(Pid::from_child(&child)), ours + self.niceness);
         }
         self.children().insert(id, Started { child, log_offset });
         Ok(())

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use tallyport_protocol::Network;
+use tallyport_protocol::{Network, Replica};
 use tokio::net::TcpSocket;
 
 /// Ports are reserved in blocks of this many.
@@ -55,7 +55,12 @@ impl Ports {
 
 /// Checks that every replica could listen on its address.
 pub fn check(network: &Network) -> Result<()> {
-    for replica in &network.manifest().replicas {
+    check_some(&network.manifest().replicas)
+}
+
+/// Checks that these replicas could.
+pub(crate) fn check_some<'a>(replicas: impl IntoIterator<Item = &'a Replica>) -> Result<()> {
+    for replica in replicas {
         let (id, address) = (replica.id, &replica.address);
         match address.to_socket_addrs().and_then(|found| found.take(1).try_for_each(probe)) {
             Err(error) if error.kind() == ErrorKind::AddrInUse => {

@@ -129,6 +129,22 @@ impl Timing {
             clock_tolerance_ms: 2_500,
         }
     }
+
+    /// Timing for replicas that are up to `round_trip_ms` apart. From one proposal to the next a
+    /// message crosses three times: the block, the votes, and their certificate. A follower may
+    /// hear of the first at once and of the next only after all that, so it waits as much longer.
+    pub fn for_round_trip(shards: u16, round_trip_ms: u16) -> Self {
+        let (local, round_trip_ms) = (Self::local(shards), u32::from(round_trip_ms));
+        let block_interval_ms = local.block_interval_ms.max(2 * round_trip_ms);
+        let heartbeat_ms = local.heartbeat_ms.max(block_interval_ms);
+        let slack_ms = local.leader_timeout_ms - local.heartbeat_ms + 2 * round_trip_ms;
+        Self {
+            block_interval_ms,
+            heartbeat_ms,
+            leader_timeout_ms: heartbeat_ms + slack_ms,
+            ..local
+        }
+    }
 }
 
 /// The secrets of a generated network, in the manifest's order.

@@ -37,6 +37,24 @@ const PATIENCE: Duration = Duration::from_secs(120);
 const MAX_NETWORKS: usize = 2;
 static NETWORKS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
 
+/// The right to run one of them.
+pub struct Turn;
+
+impl Turn {
+    pub fn wait() -> Self {
+        let (running, changed) = &NETWORKS;
+        *changed.wait_while(running.lock().unwrap(), |count| *count == MAX_NETWORKS).unwrap() += 1;
+        Self
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *NETWORKS.0.lock().unwrap() -= 1;
+        NETWORKS.1.notify_one();
+    }
+}
+
 /// A working directory, with ports for the network that will be in its `tallyport-dev`.
 pub struct Scratch {
     folder: TempDir,
@@ -106,12 +124,11 @@ impl Scratch {
 
     /// Starts `tallyport dev FLAGS`, and waits for the word "ready".
     pub fn dev(&self, flags: &str) -> Dev {
-        let (running, changed) = &NETWORKS;
-        *changed.wait_while(running.lock().unwrap(), |count| *count == MAX_NETWORKS).unwrap() += 1;
+        let _turn = Turn::wait();
         let log = File::create(self.path("dev.log")).unwrap();
         let mut command = self.command(&format!("dev --port {} {flags}", self.port()));
         let child = command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap();
-        let mut dev = Dev { child, folder: self.folder.path().to_owned() };
+        let mut dev = Dev { child, folder: self.folder.path().to_owned(), _turn };
         eventually("the network is ready", || {
             assert!(dev.child.try_wait().unwrap().is_none(), "dev ended");
             dev.output().contains("ready")
@@ -142,6 +159,7 @@ impl Scratch {
 pub struct Dev {
     child: Child,
     folder: PathBuf,
+    _turn: Turn,
 }
 
 impl Dev {
@@ -176,8 +194,6 @@ impl Drop for Dev {
             self.print_logs();
         }
         self.end(Signal::TERM);
-        *NETWORKS.0.lock().unwrap() -= 1;
-        NETWORKS.1.notify_one();
     }
 }
 

@@ -3,6 +3,9 @@
 mod accounts;
 mod bad_input;
 mod completions;
+mod deploying;
+mod deployment;
+mod distance;
 mod faults;
 mod gateway;
 mod harness;

@@ -4,8 +4,8 @@ mod answer;
 mod audit;
 mod balance;
 mod completions;
+mod deploy;
 mod dev;
-mod durable;
 mod ending;
 mod equivocation;
 mod gateway;
@@ -20,12 +20,15 @@ mod request;
 mod session;
 mod statement;
 mod status;
+mod supervise;
 mod verify;
 
 use std::{env, process::ExitCode};
 
 use anyhow::Result;
 use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
+
+use tallyport::durable;
 
 use crate::answer::{Answer, Format, Verdict};
 
@@ -72,6 +75,11 @@ enum Command {
     Audit(audit::Args),
     /// Serve a cooperative's HTTP API
     Gateway(gateway::Args),
+    /// Set up and maintain a network on the machines of several operators
+    #[command(subcommand)]
+    Deploy(deploy::Command),
+    /// Run this machine's replicas, and start again any that ends
+    Supervise(supervise::Args),
     /// Run one replica
     Replica(replica::Args),
     /// Print a script that makes a shell complete these commands
@@ -107,6 +115,8 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Verify(args) => verify::run(&args),
         Command::Audit(args) => block_on(audit::run(args)),
         Command::Gateway(args) => block_on(gateway::run(args, format)),
+        Command::Deploy(command) => deploy::run(command, matches, format),
+        Command::Supervise(args) => block_on(supervise::run(args, format)),
         Command::Replica(args) => Ok(replica::run(&args)),
         Command::Completions(args) => completions::run(&args, Cli::command()),
     }

@@ -36,7 +36,7 @@ pub struct Args {
     timeout: Duration,
 }
 
-fn parse_timeout(text: &str) -> Result<Duration, String> {
+pub fn parse_timeout(text: &str) -> Result<Duration, String> {
     let seconds = text.parse().ok().filter(|s| 0.0 < *s && *s <= MAX_TIMEOUT_SECONDS);
     let expected = || format!("expected seconds, more than 0 and at most {MAX_TIMEOUT_SECONDS}");
     seconds.map(Duration::from_secs_f64).ok_or_else(expected)

@@ -1,0 +1,128 @@
+//! `tallyport deploy keygen`, `join` and `restore`: what a party does in its own folder.
+
+use std::{collections::BTreeSet, ops::RangeInclusive, path::PathBuf};
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use tallyport::{
+    deploy::{Holder, Plan, party},
+    folder::read_manifest,
+};
+use tallyport_protocol::CooperativeId;
+
+use crate::{
+    answer::{Answer, Verdict, keyword},
+    layout::count,
+};
+
+#[derive(clap::Args)]
+pub struct KeygenArgs {
+    /// The folder to create, which keeps the secrets
+    #[arg(long)]
+    dir: PathBuf,
+    /// The plan
+    #[arg(long, value_name = "FILE", default_value = "plan.toml")]
+    plan: PathBuf,
+    #[command(flatten)]
+    holders: Holders,
+}
+
+#[derive(clap::Args)]
+#[group(required = true)]
+struct Holders {
+    /// Make the keys of the replicas that the plan puts on this machine
+    #[arg(long)]
+    host: Option<String>,
+    /// Make the key of this cooperative, or those of FIRST-LAST
+    #[arg(long, value_name = "COOP", value_parser = parse_range)]
+    cooperative: Vec<RangeInclusive<u32>>,
+    /// Make the auditor's key
+    #[arg(long)]
+    auditor: bool,
+}
+
+#[derive(clap::Args)]
+pub struct JoinArgs {
+    /// The folder that `keygen` made
+    #[arg(long)]
+    dir: PathBuf,
+    /// The manifest
+    #[arg(long, value_name = "FILE", default_value = "network.toml")]
+    network: PathBuf,
+    /// The opening balances, if the plan imported them and the folder has replicas
+    #[arg(long, value_name = "FILE")]
+    opening_csv: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    /// The folder to create
+    #[arg(long)]
+    dir: PathBuf,
+    /// A copy of the folder that was lost, made at any time after `join`
+    #[arg(long, value_name = "FOLDER")]
+    from: PathBuf,
+}
+
+fn parse_range(text: &str) -> Result<RangeInclusive<u32>, String> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    let range = first.parse().ok().zip(last.parse().ok()).map(|(first, last)| first..=last);
+    range.filter(|range| !range.is_empty()).ok_or("expected a number, or FIRST-LAST".to_owned())
+}
+
+impl Holders {
+    fn of(&self, plan: &Plan) -> Result<BTreeSet<Holder>> {
+        let mut holders = BTreeSet::new();
+        if let Some(host) = &self.host {
+            let seats = plan.replicas.iter().filter(|seat| seat.host() == host);
+            holders.extend(seats.map(|seat| Holder::Replica(seat.id)));
+            ensure!(!holders.is_empty(), "the plan puts no replica on {host}");
+        }
+        for range in &self.cooperative {
+            let last = *range.end();
+            ensure!(
+                (last as usize) < plan.cooperatives.len(),
+                "the plan has no cooperative {last}"
+            );
+            holders.extend(range.clone().map(CooperativeId).map(Holder::Cooperative));
+        }
+        holders.extend(self.auditor.then_some(Holder::Auditor));
+        Ok(holders)
+    }
+}
+
+pub fn keygen(args: &KeygenArgs) -> Result<Answer> {
+    let plan = Plan::read(&args.plan)?;
+    let holders = args.holders.of(&plan)?;
+    let part = party::make_keys(&args.dir, &plan, &holders)?;
+    let headline = format!(
+        "{}  {} in {}. Publish {}, and nothing else.",
+        keyword(Verdict::Success, "Made"),
+        count(holders.len(), "new key"),
+        args.dir.display(),
+        part.display()
+    );
+    let json = json!({ "plan": plan.digest(), "holders": holders, "part": part.to_string_lossy() });
+    Ok(Answer::new(Verdict::Success, headline, json))
+}
+
+pub fn join(args: &JoinArgs) -> Result<Answer> {
+    let network = read_manifest(&args.network)?;
+    party::join(&args.dir, &network, args.opening_csv.as_deref())?;
+    let headline = format!("{}  network {}.", keyword(Verdict::Success, "Joined"), network.id());
+    Ok(Answer::new(Verdict::Success, headline, json!({ "network": network.id() }))
+        .paragraph("Every other party must have joined this same id. Ask them."))
+}
+
+pub fn restore(args: &RestoreArgs) -> Result<Answer> {
+    let folder = party::restore(&args.dir, &args.from)?;
+    let (word, held) = (keyword(Verdict::Success, "Restored"), folder.held());
+    let headline = format!("{word}  the keys in {}, without any data.", args.dir.display());
+    let json = json!({ "network": folder.network().id(), "replicas": held });
+    let advice = "Each replica will catch up before it votes. The old machine must stay off.";
+    Ok(Answer::new(Verdict::Success, headline, json).paragraph(if held.is_empty() {
+        ""
+    } else {
+        advice
+    }))
+}

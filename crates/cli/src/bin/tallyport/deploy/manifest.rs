@@ -1,0 +1,102 @@
+//! `tallyport deploy plan` and `assemble`: the two steps that anyone can do, since they see no secret.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use tallyport::{
+    deploy::{self, Machine, Plan},
+    folder::Size,
+    terms::Terms,
+};
+use tallyport_protocol::Timing;
+
+use crate::{
+    answer::{Answer, Verdict, keyword},
+    layout::{count, table},
+};
+
+/// A vote on a transfer takes about eight round trips, and must be home well within five seconds.
+const MAX_ROUND_TRIP_MS: i64 = 300;
+
+#[derive(clap::Args)]
+pub struct PlanArgs {
+    /// CSV with the columns `host,site`, and optionally `cores`
+    #[arg(long, value_name = "FILE")]
+    machines: PathBuf,
+    /// The first of each machine's consecutive ports
+    #[arg(long, value_name = "FIRST", default_value_t = 7400)]
+    port: u16,
+    #[command(flatten)]
+    size: Size,
+    /// Import the accounts from CSV with the columns `account,balance`, in minor units
+    #[arg(long, value_name = "FILE")]
+    #[arg(conflicts_with_all = ["accounts_per_cooperative", "opening_balance"])]
+    opening_csv: Option<PathBuf>,
+    /// Where to write the plan
+    #[arg(long, value_name = "FILE", default_value = "plan.toml")]
+    out: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct AssembleArgs {
+    /// The plan
+    #[arg(long, value_name = "FILE", default_value = "plan.toml")]
+    plan: PathBuf,
+    /// The longest usual round trip between two machines, which sets the pace and the timeouts
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u16).range(..=MAX_ROUND_TRIP_MS))]
+    round_trip_ms: u16,
+    /// Where to write the manifest
+    #[arg(long, value_name = "FILE", default_value = "network.toml")]
+    out: PathBuf,
+    /// Every party's part.toml
+    #[arg(value_name = "PART", required = true)]
+    parts: Vec<PathBuf>,
+}
+
+pub fn plan(args: &PlanArgs, has_cooperatives: bool) -> Result<Answer> {
+    let PlanArgs { machines, port, size, opening_csv, out } = args;
+    let terms = match opening_csv {
+        Some(csv) => Terms::import(csv, size.shards, has_cooperatives.then_some(size.cooperatives)),
+        None => Terms::generate(size),
+    };
+    let plan = Plan::new(terms?, &Machine::read_all(machines)?, *port)?;
+    write(out, &plan.to_toml())?;
+
+    let mut hosts = BTreeMap::<_, Vec<_>>::new();
+    for seat in &plan.replicas {
+        hosts.entry((&seat.site, seat.host())).or_default().push(seat.id.to_string());
+    }
+    let row = |((site, host), ids): (&(&String, &str), &Vec<_>)| {
+        [site.to_string(), host.to_string(), ids.join(" ")]
+    };
+    let headline = format!(
+        "{}  {} on {}, in {}.",
+        keyword(Verdict::Success, "Planned"),
+        count(plan.shards().into(), "shard"),
+        count(hosts.len(), "machine"),
+        out.display()
+    );
+    let json = json!({ "plan": plan.digest(), "replicas": plan.replicas });
+    Ok(Answer::new(Verdict::Success, headline, json)
+        .paragraph(table("lll", &Vec::from_iter(hosts.iter().map(row)))))
+}
+
+pub fn assemble(args: &AssembleArgs) -> Result<Answer> {
+    let plan = Plan::read(&args.plan)?;
+    let timing = Timing::for_round_trip(plan.shards(), args.round_trip_ms);
+    let network = deploy::assemble(&plan, &args.parts, timing)?;
+    write(&args.out, &network.to_toml())?;
+    let word = keyword(Verdict::Success, "Assembled");
+    let headline = format!("{word}  network {}, in {}.", network.id(), args.out.display());
+    let json = json!({ "network": network.id(), "timing": network.timing() });
+    Ok(Answer::new(Verdict::Success, headline, json))
+}
+
+fn write(path: &Path, text: &str) -> Result<()> {
+    fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
+}

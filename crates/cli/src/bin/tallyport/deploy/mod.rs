@@ -1,0 +1,48 @@
+//! `tallyport deploy`: a network on the machines of several operators.
+
+mod keys;
+mod manifest;
+mod probe;
+mod restart;
+
+use anyhow::Result;
+use clap::{ArgMatches, parser::ValueSource};
+
+use crate::{
+    answer::{Answer, Format},
+    block_on,
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Place replicas on machines, so that a shard outlives any two machines or any one site
+    Plan(manifest::PlanArgs),
+    /// Make new keys for a machine, a cooperative or the auditor, and the part to publish
+    Keygen(keys::KeygenArgs),
+    /// Make the manifest from the plan and everyone's public parts
+    Assemble(manifest::AssembleArgs),
+    /// Check a manifest against the plan and the keys made here, and install it
+    Join(keys::JoinArgs),
+    /// Bring keys back from a backup after a lost disk; replicas then catch up before they vote
+    Restore(keys::RestoreArgs),
+    /// Measure the round trip to every replica, and find any of another version
+    Probe(probe::Args),
+    /// Restart this machine's replicas one at a time, waiting until each votes again
+    Restart(restart::Args),
+}
+
+pub fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer> {
+    match command {
+        Command::Plan(args) => {
+            let flags = matches.subcommand().and_then(|(_, deploy)| deploy.subcommand());
+            let source = flags.and_then(|(_, flags)| flags.value_source("cooperatives"));
+            manifest::plan(&args, source == Some(ValueSource::CommandLine))
+        }
+        Command::Keygen(args) => keys::keygen(&args),
+        Command::Assemble(args) => manifest::assemble(&args),
+        Command::Join(args) => keys::join(&args),
+        Command::Restore(args) => keys::restore(&args),
+        Command::Probe(args) => block_on(probe::run(args)),
+        Command::Restart(args) => block_on(restart::run(args, format)),
+    }
+}

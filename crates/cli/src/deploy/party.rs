@@ -1,0 +1,115 @@
+//! One party's folder: making its keys, joining the network, and coming back from a lost disk.
+//!
+//! A replica with a new, empty log may vote at once, since it has never voted. One that lost its
+//! log may not, since it could contradict itself. So a log is made only together with a key that is
+//! made in the same moment, and nothing here can give an existing key a log:
+//!
+//! | | Keys | Log |
+//! |---|---|---|
+//! | [`make_keys`] | New, so in no existing manifest | New |
+//! | [`restore`] | From a backup | None, even if the backup has one |
+//! | Copying a backup by hand | From the backup | Refused, as not the [original] |
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use tallyport_protocol::{Network, Opening, SecretKey};
+
+use super::{Holder, Part, Plan, original};
+use crate::{
+    durable,
+    folder::{
+        self, AUDITOR_KEY, MANIFEST, NetworkFolder, OPENING, PART, cooperative_key, read_manifest,
+        read_opening, replica_folder, sync_folder, write_file, write_key,
+    },
+};
+
+/// The files of a replica's folder that are not its data.
+const REPLICA_FILES: [&str; 2] = ["key", "replica.toml"];
+
+/// Creates a party's folder with a new key for each of `holders`. Returns the path of its part.
+pub fn make_keys(dir: &Path, plan: &Plan, holders: &BTreeSet<Holder>) -> Result<PathBuf> {
+    let new_key = |&holder| (holder, SecretKey::generate(&mut rand::rng()));
+    let keys = BTreeMap::from_iter(holders.iter().map(new_key));
+    folder::create(dir, "set of keys", || {
+        for (&holder, key) in &keys {
+            match holder {
+                Holder::Auditor => write_key(&dir.join(AUDITOR_KEY), key)?,
+                Holder::Cooperative(id) => write_key(&cooperative_key(dir, id), key)?,
+                Holder::Replica(id) => {
+                    tallyport_replica::provision(&replica_folder(dir, id), key)?;
+                    original::vouch(&replica_folder(dir, id))?;
+                }
+            }
+        }
+        Ok(write_file(
+            &dir.join(PART),
+            toml::to_string(&Part::new(plan, &keys))?.as_bytes(),
+            0o644,
+        )?)
+    })?;
+    Ok(dir.join(PART))
+}
+
+/// Installs a manifest that follows the plan and has this party's keys. After the first, it takes
+/// only another with the same id, in which addresses, sites and timing may differ.
+pub fn join(dir: &Path, network: &Network, opening_csv: Option<&Path>) -> Result<()> {
+    let part = Part::read(&dir.join(PART))?;
+    if let Some(holder) = part.missing_from(network) {
+        bail!(
+            "the manifest does not have the key that was made here for {holder}: it is another \
+             network's, or the key was replaced. After a lost disk, use `tallyport deploy restore`"
+        );
+    }
+    let followed = Plan::of(network.manifest());
+    followed.check().context("the manifest")?;
+    if NetworkFolder::exists(dir) {
+        let joined = read_manifest(&dir.join(MANIFEST))?.id();
+        ensure!(joined == network.id(), "{} has joined another network, {joined}", dir.display());
+    } else {
+        ensure!(followed.digest() == part.plan, "the manifest departs from the plan");
+    }
+    let has_replicas = part.holders().any(|holder| matches!(holder, Holder::Replica(_)));
+    if has_replicas && matches!(followed.opening, Opening::Imported { .. }) {
+        let installed = dir.join(OPENING);
+        let (csv, balances) = read_opening(opening_csv.unwrap_or(&installed))
+            .context("replicas need the opening balances, from --opening-csv")?;
+        ensure!(balances.opening() == followed.opening, "those are not the plan's balances");
+        durable::replace(&installed, &csv)?;
+    }
+    Ok(durable::replace(&dir.join(MANIFEST), network.to_toml().as_bytes())?)
+}
+
+/// Creates a party's folder from a copy of it, with its keys and settings and none of its data.
+pub fn restore(dir: &Path, backup: &Path) -> Result<NetworkFolder> {
+    let part = Part::read(&backup.join(PART))?;
+    ensure!(NetworkFolder::exists(backup), "{} has not joined a network", backup.display());
+    let copy = |from: &Path, to: &Path| {
+        let bytes = fs::read(from).with_context(|| format!("cannot read {}", from.display()))?;
+        anyhow::Ok(write_file(to, &bytes, 0o600)?)
+    };
+    let copy_named = |name: &str| copy(&backup.join(name), &dir.join(name));
+    folder::create(dir, "copy of the keys", || {
+        for holder in part.holders() {
+            match holder {
+                Holder::Auditor => copy_named(AUDITOR_KEY)?,
+                Holder::Cooperative(id) => {
+                    copy(&cooperative_key(backup, id), &cooperative_key(dir, id))?;
+                }
+                Holder::Replica(id) => {
+                    let (from, to) = (replica_folder(backup, id), replica_folder(dir, id));
+                    fs::create_dir(&to)?;
+                    REPLICA_FILES.iter().try_for_each(|it| copy(&from.join(it), &to.join(it)))?;
+                    sync_folder(&to)?;
+                }
+            }
+        }
+        let opening = backup.join(OPENING).exists().then_some(OPENING);
+        [PART, MANIFEST].into_iter().chain(opening).try_for_each(copy_named)
+    })?;
+    NetworkFolder::open(dir)
+}

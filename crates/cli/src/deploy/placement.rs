@@ -1,0 +1,131 @@
+//! Which machine runs which replica.
+//!
+//! No machine holds two replicas of a shard and no site more than f, so a shard outlives any two
+//! machines or any one site. Within those rules, machines get replicas in proportion to their cores.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZero,
+    path::Path,
+};
+
+use anyhow::{Context, Result, ensure};
+use borsh::BorshSerialize;
+use serde::{Deserialize, Serialize};
+use tallyport_protocol::{FAULTS, REPLICAS, ReplicaId, ShardId};
+
+/// A line of the list of machines.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Machine {
+    /// The name or address that it listens on, and that everyone else reaches it by.
+    pub host: String,
+    /// What it shares its fate with.
+    pub site: String,
+    /// Its cores, or any measure of its strength. Without it, it counts as 1.
+    pub cores: Option<NonZero<u16>>,
+}
+
+impl Machine {
+    /// Reads CSV with the columns `host,site`, and optionally `cores`.
+    pub fn read_all(path: &Path) -> Result<Vec<Self>> {
+        let reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_path(path);
+        (reader.and_then(|mut reader| reader.deserialize().collect()))
+            .with_context(|| format!("cannot read `host,site,cores` from {}", path.display()))
+    }
+}
+
+/// A replica's place.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Seat {
+    /// Which replica.
+    pub id: ReplicaId,
+    /// `HOST:PORT`.
+    pub address: String,
+    /// Its machine's site.
+    pub site: String,
+}
+
+impl Seat {
+    /// Its machine.
+    pub fn host(&self) -> &str {
+        self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)
+    }
+}
+
+/// Seats every replica, in order. Each machine's listen on consecutive ports from `first_port`.
+pub fn place(machines: &[Machine], shards: u16, first_port: u16) -> Result<Vec<Seat>> {
+    check_room(machines)?;
+    let (mut loads, mut seats) = (vec![0; machines.len()], Vec::new());
+    for shard in (0..shards).map(ShardId) {
+        for (id, place) in shard.replicas().zip(choose(machines, &loads)) {
+            let Machine { host, site, .. } = &machines[place];
+            let port = first_port.checked_add(loads[place]).filter(|_| first_port > 0);
+            let port =
+                port.with_context(|| format!("{host} has no room from port {first_port}"))?;
+            loads[place] += 1;
+            seats.push(Seat { id, address: format!("{host}:{port}"), site: site.clone() });
+        }
+    }
+    Ok(seats)
+}
+
+/// Checks seats that may have been edited by hand.
+pub fn check(seats: &[Seat]) -> Result<()> {
+    let (mut addresses, mut sites) = (BTreeSet::new(), BTreeMap::new());
+    let (mut on_machine, mut in_site) = (BTreeSet::new(), BTreeMap::<_, usize>::new());
+    for seat @ Seat { id: ReplicaId { shard, .. }, address, site } in seats {
+        let host = seat.host();
+        ensure!(addresses.insert(address), "two replicas have the address {address}");
+        ensure!(*sites.entry(host).or_insert(site) == site, "{host} is in two sites");
+        ensure!(on_machine.insert((shard, host)), "{host} holds two replicas of shard {shard}");
+        let count = in_site.entry((shard, site)).or_default();
+        *count += 1;
+        ensure!(*count <= FAULTS, "site {site} holds more than {FAULTS} replicas of shard {shard}");
+    }
+    Ok(())
+}
+
+/// Shards do not compete for machines, so if there is room for one there is room for all.
+fn check_room(machines: &[Machine]) -> Result<()> {
+    let (mut hosts, mut sites) = (BTreeSet::new(), BTreeMap::<_, usize>::new());
+    for Machine { host, site, .. } in machines {
+        ensure!(!host.is_empty() && !site.is_empty(), "each machine needs a host and a site");
+        ensure!(hosts.insert(host), "{host} is listed twice");
+        *sites.entry(site).or_default() += 1;
+    }
+    let room: usize = sites.values().map(|&machines| machines.min(FAULTS)).sum();
+    ensure!(
+        room >= REPLICAS,
+        "no placement is possible: a shard needs {REPLICAS} machines, at most {FAULTS} of them in \
+         any one site, and these {} machines in {} sites give it only {room}",
+        machines.len(),
+        sites.len()
+    );
+    Ok(())
+}
+
+/// The least loaded machines that may share a shard, in the order in which they will lead it.
+fn choose(machines: &[Machine], loads: &[u16]) -> impl Iterator<Item = usize> + use<> {
+    let burden = |&place: &usize| {
+        let cores = machines[place].cores.map_or(1, NonZero::get);
+        ((u64::from(loads[place]) + 1) << 32) / u64::from(cores)
+    };
+    let mut idlest_first = Vec::from_iter(0..machines.len());
+    idlest_first.sort_by_key(burden);
+    let mut sites = BTreeMap::<_, Vec<usize>>::new();
+    let mut takes = |place: usize| {
+        let site = sites.entry(&machines[place].site).or_default();
+        let has_room = site.len() < FAULTS;
+        site.extend(has_room.then_some(place));
+        has_room
+    };
+    idlest_first.into_iter().filter(|&place| takes(place)).take(REPLICAS).for_each(drop);
+
+    // A site's two never lead one after the other, or losing it would cost two waits in a row.
+    let mut sites = Vec::from_iter(sites.into_values());
+    sites.sort_by_key(|site| site.len() < FAULTS);
+    let rounds = (0..FAULTS).flat_map(|round| sites.iter().filter_map(move |site| site.get(round)));
+    Vec::from_iter(rounds.copied()).into_iter()
+}

@@ -1,0 +1,87 @@
+//! `plan.toml`: a manifest without its keys and its timing.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use borsh::BorshSerialize;
+use serde::{Deserialize, Serialize};
+use tallyport_protocol::{Digest, Domain, Manifest, Opening, REPLICAS, Rules, ShardId, VERSION};
+
+use super::{Machine, Seat, placement, read_toml};
+use crate::terms::Terms;
+
+const PLAN: Domain = Domain::new("tallyport plan");
+
+/// What the parties agree to before they make their keys.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    /// The version of the formats.
+    pub version: u8,
+    /// Each cooperative's shard, in order from 0.
+    pub cooperatives: Vec<ShardId>,
+    /// The opening balances.
+    pub opening: Opening,
+    /// The limits that every replica must apply alike.
+    pub rules: Rules,
+    /// The replicas, in order from 0-0.
+    pub replicas: Vec<Seat>,
+}
+
+impl Plan {
+    /// Places a network on these machines, or says why that cannot be done.
+    pub fn new(terms: Terms, machines: &[Machine], first_port: u16) -> Result<Self> {
+        let Terms { shards, cooperatives, opening, rules, .. } = terms;
+        let replicas = placement::place(machines, shards, first_port)?;
+        let cooperatives = (0..shards).cycle().take(cooperatives as usize).map(ShardId).collect();
+        Ok(Self { version: VERSION, cooperatives, opening, rules, replicas })
+    }
+
+    /// The plan that a manifest follows.
+    pub fn of(manifest: &Manifest) -> Self {
+        let seat = |replica: &tallyport_protocol::Replica| Seat {
+            id: replica.id,
+            address: replica.address.clone(),
+            site: replica.site.clone(),
+        };
+        Self {
+            version: manifest.version,
+            cooperatives: manifest.cooperatives.iter().map(|entry| entry.shard).collect(),
+            opening: manifest.opening.clone(),
+            rules: manifest.rules.clone(),
+            replicas: manifest.replicas.iter().map(seat).collect(),
+        }
+    }
+
+    /// Reads and checks a plan, which may have been edited.
+    pub fn read(path: &Path) -> Result<Self> {
+        let plan: Self = read_toml(path)?;
+        plan.check().with_context(|| path.display().to_string())?;
+        Ok(plan)
+    }
+
+    /// Checks the version and the placement.
+    pub fn check(&self) -> Result<()> {
+        let version = self.version;
+        ensure!(version == VERSION, "it is of version {version}, and this program of {VERSION}");
+        let ids = (0..self.shards()).flat_map(|shard| ShardId(shard).replicas());
+        let is_whole = ids.eq(self.replicas.iter().map(|seat| seat.id));
+        ensure!(is_whole, "each shard needs {REPLICAS} replicas, in order");
+        placement::check(&self.replicas)
+    }
+
+    /// The text of its file.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("a plan has only what TOML can carry")
+    }
+
+    /// What parts name it by.
+    pub fn digest(&self) -> Digest {
+        PLAN.hash(self)
+    }
+
+    /// How many shards it has.
+    pub fn shards(&self) -> u16 {
+        (self.replicas.len() / REPLICAS).try_into().unwrap_or(u16::MAX)
+    }
+}

@@ -1,0 +1,97 @@
+//! Keeping one machine's replicas running.
+
+use std::{collections::BTreeMap, path::Path, time::Duration};
+
+use anyhow::{Result, ensure};
+use tallyport_protocol::ReplicaId;
+use tokio::{
+    signal::unix::{Signal, SignalKind, signal},
+    time::{Instant, sleep_until},
+};
+
+use super::original;
+use crate::{
+    folder::{FolderLock, NetworkFolder, REPLICA_FOLDERS},
+    local::LocalNetwork,
+};
+
+/// The pause before a replica starts again. It doubles each time that the replica ends sooner than
+/// the longest pause.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+
+/// The replicas whose folders are on this machine. They stop when it is dropped.
+pub struct Supervisor {
+    local: LocalNetwork,
+    child_ended: Signal,
+    /// Each replica's last start, and the pause before that.
+    starts: BTreeMap<ReplicaId, (Instant, Duration)>,
+    /// When each that is down starts again.
+    due: BTreeMap<ReplicaId, Instant>,
+    _lock: FolderLock,
+}
+
+/// A replica that has ended, or could not be started.
+pub struct Setback {
+    /// Which.
+    pub replica: ReplicaId,
+    /// What happened.
+    pub cause: anyhow::Error,
+    /// How soon it is started again.
+    pub pause: Duration,
+}
+
+impl Supervisor {
+    /// Starts them all, or none. Each start runs whatever is at `binary` by then.
+    pub fn start(binary: &Path, folder: &NetworkFolder) -> Result<Self> {
+        let held = folder.held();
+        ensure!(!held.is_empty(), "{} holds no replica", folder.path().display());
+        let _lock = lock(folder)?;
+        held.iter().try_for_each(|&id| original::vouch(&folder.replica_path(id)))?;
+        let child_ended = signal(SignalKind::child())?;
+        let local = LocalNetwork::start_held(binary, folder)?;
+        let starts = held.iter().map(|&id| (id, (Instant::now(), Duration::ZERO))).collect();
+        Ok(Self { local, child_ended, starts, due: BTreeMap::new(), _lock })
+    }
+
+    /// Whether a supervisor is running in this folder.
+    pub fn is_running(folder: &NetworkFolder) -> bool {
+        lock(folder).is_err()
+    }
+
+    /// Supervises until the next setback. It may be cancelled.
+    pub async fn next_setback(&mut self) -> Setback {
+        loop {
+            if let Some(exit) = self.local.next_exit() {
+                return self.schedule(exit.replica, exit.into());
+            }
+            let next = self.due.iter().map(|(&replica, &due)| (due, replica)).min();
+            let is_due = async {
+                sleep_until(next?.0).await;
+                next
+            };
+            tokio::select! {
+                _ = self.child_ended.recv() => {}
+                Some((now, replica)) = is_due => {
+                    self.due.remove(&replica);
+                    self.starts.entry(replica).and_modify(|(started, _)| *started = now);
+                    if let Err(cause) = self.local.restart(replica) {
+                        return self.schedule(replica, cause);
+                    }
+                }
+            }
+        }
+    }
+
+    fn schedule(&mut self, replica: ReplicaId, cause: anyhow::Error) -> Setback {
+        let (started, pause) = self.starts.get_mut(&replica).expect("it was started here");
+        let doubled = if started.elapsed() < LONGEST_PAUSE { *pause * 2 } else { Duration::ZERO };
+        *pause = doubled.clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        self.due.insert(replica, Instant::now() + *pause);
+        Setback { replica, cause, pause: *pause }
+    }
+}
+
+fn lock(folder: &NetworkFolder) -> Result<FolderLock> {
+    FolderLock::acquire(&folder.path().join(REPLICA_FOLDERS))
+}

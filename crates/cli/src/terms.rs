@@ -1,0 +1,60 @@
+//! What a new network is, before anyone has a key or an address in it.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use tallyport_protocol::{Amount, Opening, Rules};
+
+use crate::folder::{Size, read_opening};
+
+const MAX_SHARDS: u16 = 4_096;
+const MAX_COOPERATIVES: u32 = 65_536;
+const MAX_MEMBERS: u32 = 1 << 26;
+
+/// A network's size and money, within the limits. Cooperative `c` is on shard `c mod shards`.
+#[derive(Clone, Debug)]
+pub struct Terms {
+    pub(crate) shards: u16,
+    pub(crate) cooperatives: u32,
+    pub(crate) opening: Opening,
+    pub(crate) rules: Rules,
+    /// The file that the opening balances came from, if one did.
+    pub(crate) csv: Option<Vec<u8>>,
+}
+
+impl Terms {
+    /// Every account starts alike.
+    pub fn generate(size: &Size) -> Result<Self> {
+        let Size { shards, cooperatives, accounts_per_cooperative, opening_balance } = *size;
+        let opening =
+            Opening::Generated { accounts_per_cooperative, balance: Amount(opening_balance) };
+        Self::new(shards, cooperatives, accounts_per_cooperative, opening)
+    }
+
+    /// The accounts are those of a file with the columns `account,balance`. Unless told otherwise,
+    /// there are just enough cooperatives for them.
+    pub fn import(path: &Path, shards: u16, cooperatives: Option<u32>) -> Result<Self> {
+        let (csv, balances) = read_opening(path)?;
+        let accounts = balances.balances().iter().map(|&(account, _)| account);
+        let members = accounts.clone().map(|account| account.member.saturating_add(1)).max();
+        let last = accounts.max().context("no account is listed")?;
+        let cooperatives = cooperatives.unwrap_or(last.cooperative.0.saturating_add(1));
+        ensure!(
+            last.cooperative.0 < cooperatives,
+            "{} lists account {last}, but there are only {cooperatives} cooperatives",
+            path.display()
+        );
+        let terms = Self::new(shards, cooperatives, members.unwrap_or(0), balances.opening())?;
+        Ok(Self { csv: Some(csv), ..terms })
+    }
+
+    fn new(shards: u16, cooperatives: u32, members: u32, opening: Opening) -> Result<Self> {
+        ensure!((1..=MAX_SHARDS).contains(&shards), "a network has 1 to {MAX_SHARDS} shards");
+        ensure!(
+            (1..=MAX_COOPERATIVES).contains(&cooperatives),
+            "a network has 1 to {MAX_COOPERATIVES} cooperatives"
+        );
+        ensure!(members <= MAX_MEMBERS, "a cooperative starts with at most {MAX_MEMBERS} members");
+        Ok(Self { shards, cooperatives, opening, rules: Rules::new(shards, members), csv: None })
+    }
+}

@@ -1,0 +1,208 @@
+//! Networks that several operators set up and keep running.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    sync::atomic::{AtomicBool, Ordering},
+    thread,
+};
+
+use tallyport::{deploy::Plan, folder::read_manifest};
+use tallyport_protocol::{Manifest, Network, SecretKey};
+
+use crate::{
+    deployment::Deployment,
+    harness::{OPENING, Ran, Scratch, eventually},
+};
+
+const FIRST: &str = "127.0.1.1";
+const ASSEMBLE: &str = "tallyport deploy assemble --round-trip-ms 20 cooperatives/part.toml";
+
+#[test]
+fn the_guide_sets_up_upgrades_and_restores_a_network() {
+    let mut deployment = Deployment::before("## Upgrading");
+    deployment.section("## Upgrading");
+    deployment.section("## After a lost disk");
+    deployment.wait_until_all_vote();
+    let folder = deployment.replicas(FIRST).folder().clone();
+    for id in folder.held() {
+        let log = fs::read_to_string(folder.log_path(id)).unwrap();
+        assert!(log.contains("not voting until the shard has moved on"), "{log}");
+    }
+}
+
+#[test]
+fn every_replica_is_restarted_in_turn_while_transfers_commit() {
+    let deployment = Deployment::before("## Upgrading");
+    let (scratch, is_done) = (&deployment.scratch, AtomicBool::new(false));
+    let pay = || scratch.run("transfer --dir cooperatives --from 0:1=0.01 --to 1:1=0.01").exits(0);
+    let (paid, restarts) = thread::scope(|scope| {
+        let load = (0..).take_while(|_| !is_done.load(Ordering::Relaxed));
+        let paid = scope.spawn(|| load.inspect(|_| drop(pay())).count() as u64);
+        let restarts = Vec::from_iter(deployment.hosts.iter().map(|host| {
+            let before = deployment.replicas(host).pids();
+            let ran = deployment.on(host, "tallyport deploy restart --dir $HOST");
+            (before, ran, deployment.replicas(host).pids())
+        }));
+        is_done.store(true, Ordering::Relaxed);
+        (paid.join().unwrap(), restarts)
+    });
+    for (before, ran, after) in restarts {
+        ran.exits(0);
+        assert!(after.keys().eq(before.keys()) && after.iter().all(|(id, pid)| before[id] != *pid));
+    }
+    assert_eq!(scratch.json("balance --dir cooperatives 1:1", 0)["balance"], OPENING + paid);
+}
+
+#[test]
+fn a_restart_waits_for_a_whole_shard_and_a_replica_that_keeps_failing_is_tried_ever_later() {
+    let deployment = Deployment::before("## Upgrading");
+    deployment.wait_until_all_vote();
+    let (first, second) = (deployment.replicas(FIRST), deployment.replicas("127.0.1.2"));
+    let (before, failing) = (first.pids(), second.folder().held()[0]);
+    let settings = second.folder().replica_path(failing).join("replica.toml");
+    fs::rename(&settings, settings.with_extension("aside")).unwrap();
+    second.kill(failing).unwrap();
+    eventually("the pause has doubled", || deployment.said("127.0.1.2").contains("in 400ms"));
+
+    let restart = "tallyport deploy restart --dir $HOST";
+    let refused = deployment.on(FIRST, &format!("{restart} --timeout 1")).exits(1);
+    refused.says(&format!("without {failing}"));
+    assert_eq!(first.pids(), before);
+    deployment.on(FIRST, &format!("{restart} --degraded")).exits(0);
+    fs::rename(settings.with_extension("aside"), &settings).unwrap();
+    deployment.wait_until_all_vote();
+}
+
+#[test]
+fn no_command_gives_an_old_key_a_log_that_looks_complete() {
+    let deployment = Deployment::before("## 4. Run");
+    let on = |line| deployment.on(FIRST, line);
+    let keygen = "tallyport deploy keygen --dir $HOST --host $HOST";
+    on("cp -a $HOST backup && rm -r $HOST/replicas/*/data").exits(0);
+    on(keygen).exits(2).says("not empty");
+    on("tallyport deploy restore --dir $HOST --from backup").exits(2).says("not empty");
+
+    on("rm -r $HOST").exits(0);
+    on(keygen).exits(0);
+    on("tallyport deploy join --dir $HOST").exits(2).says("use `tallyport deploy restore`");
+
+    on("rm -r $HOST && cp -a backup $HOST").exits(0);
+    on("timeout 60 tallyport supervise --dir $HOST").exits(2).says("is a copy");
+
+    on("rm -r $HOST && tallyport deploy restore --dir $HOST --from backup").exits(0);
+    assert_eq!(on("find $HOST -name data").stdout, "");
+}
+
+#[test]
+fn a_manifest_needs_one_proved_key_for_each_place_in_its_own_plan() {
+    let deployment = Deployment::before("## 3. Assemble");
+    let assemble = |more| deployment.on(FIRST, &format!("{ASSEMBLE} *.part {more}"));
+    assemble("").exits(2).says("no part has a key for the auditor");
+    assemble("auditor/part.toml 127.0.1.1.part").exits(2).says("have a key for replica 0-0");
+
+    let path = |name| deployment.scratch.path(name);
+    let genuine = fs::read_to_string(path("auditor/part.toml")).unwrap();
+    let key = genuine.lines().find(|line| line.starts_with("key =")).unwrap();
+    let unheld = format!("key = \"{}\"", SecretKey::generate(&mut rand::rng()).public());
+    let moved = genuine.replace("\"auditor\"", "{ cooperative = 0 }");
+    for forged in [genuine.replace(key, &unheld), moved] {
+        fs::write(path("forged.toml"), forged).unwrap();
+        assemble("forged.toml").exits(2).says("does not prove");
+    }
+
+    deployment.scratch.run("deploy plan --machines machines.csv --out other.toml").exits(0);
+    deployment.scratch.run("deploy keygen --plan other.toml --dir other --auditor").exits(0);
+    assemble("other/part.toml").exits(2).says("made for another plan");
+}
+
+#[test]
+fn a_party_joins_only_what_it_agreed_to_and_later_takes_only_new_addresses_and_timing() {
+    let deployment = Deployment::before("## 3. Assemble");
+    deployment.on(FIRST, &format!("{ASSEMBLE} *.part auditor/part.toml")).exits(0);
+    let genuine = read_manifest(&deployment.scratch.path("network.toml")).unwrap();
+    let join = |edit: fn(&mut Manifest)| {
+        let mut manifest = genuine.manifest().clone();
+        edit(&mut manifest);
+        let text = Network::new(manifest).unwrap().to_toml();
+        fs::write(deployment.scratch.path("network.toml"), text).unwrap();
+        deployment.on(FIRST, "tallyport deploy join --dir $HOST")
+    };
+    let swap =
+        |m: &mut Manifest| m.replicas[0].key = SecretKey::generate(&mut rand::rng()).public();
+    join(swap).exits(2).says("does not have the key that was made here for replica 0-0");
+    join(|m| m.rules.vote_deadline_ms += 1).exits(2).says("departs from the plan");
+    join(|_| ()).exits(0);
+    join(|m| m.rules.vote_deadline_ms += 1).exits(2).says("has joined another network");
+    join(|m| m.replicas[1].address = "127.0.1.1:1".to_owned()).exits(2);
+    join(|m| (m.replicas[1].address, m.timing.leader_timeout_ms) = ("b3:1".to_owned(), 999))
+        .exits(0);
+}
+
+#[test]
+fn imported_balances_reach_each_machine_unaltered() {
+    let deployment = Deployment::before("## 1. Plan");
+    let on = |line: &str| deployment.on(FIRST, line);
+    on("printf 'account,balance\\n0:3,70\\n' > true.csv; sed s/3/4/ true.csv > false.csv").exits(0);
+    on("tallyport deploy plan --machines machines.csv --opening-csv true.csv").exits(0);
+    on("tallyport deploy keygen --dir cooperatives --cooperative 0 --auditor").exits(0);
+    for host in &deployment.hosts {
+        deployment.on(host, "tallyport deploy keygen --dir $HOST --host $HOST").exits(0);
+    }
+    on(&format!("{ASSEMBLE} 127*/part.toml")).exits(0);
+    let join = "tallyport deploy join --dir $HOST";
+    on(join).exits(2).says("--opening-csv");
+    on(&format!("{join} --opening-csv false.csv")).exits(2).says("not the plan's balances");
+    on(&format!("{join} --opening-csv true.csv && cmp true.csv $HOST/opening.csv")).exits(0);
+}
+
+/// Plans for machines that are each given as a site and a number of cores.
+fn plan(scratch: &Scratch, machines: &[(usize, u16)], shards: u16) -> Ran {
+    let lines = (0..).zip(machines).map(|(n, (site, cores))| format!("m{n},s{site},{cores}\n"));
+    let text = format!("host,site,cores\n{}", String::from_iter(lines));
+    fs::write(scratch.path("machines.csv"), text).unwrap();
+    scratch.run(&format!("deploy plan --machines machines.csv --shards {shards}"))
+}
+
+#[test]
+fn a_plan_spreads_each_shard_over_machines_and_sites_and_loads_machines_by_their_cores() {
+    let scratch = Scratch::new();
+    let even = Vec::from_iter((0..70).map(|machine| (machine % 4, 2)));
+    let uneven = Vec::from_iter((0..40).map(|machine| (machine % 5, 1 + machine as u16 / 20 * 5)));
+    for machines in [even, uneven] {
+        plan(&scratch, &machines, 40).exits(0);
+        let seats = Plan::read(&scratch.path("plan.toml")).unwrap().replicas;
+        let mut loads = BTreeMap::<_, usize>::new();
+        seats.iter().for_each(|seat| *loads.entry(seat.host()).or_default() += 1);
+        let all_cores: usize = machines.iter().map(|machine| usize::from(machine.1)).sum();
+        for (number, &(_, cores)) in machines.iter().enumerate() {
+            let share = 280 * usize::from(cores) / all_cores;
+            assert!(loads[format!("m{number}").as_str()].abs_diff(share) <= 1, "{loads:?}");
+        }
+        for shard in seats.chunks(7) {
+            for (seat, next) in shard.iter().zip(shard.iter().cycle().skip(1)) {
+                assert_eq!(shard.iter().filter(|other| other.host() == seat.host()).count(), 1);
+                assert!(shard.iter().filter(|other| other.site == seat.site).count() <= 2);
+                assert_ne!(seat.site, next.site, "they would lead one after the other");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_plan_that_is_impossible_or_edited_to_be_unsafe_is_refused() {
+    let scratch = Scratch::new();
+    let on_sites = |sites: &[usize]| Vec::from_iter(sites.iter().map(|&site| (site, 1)));
+    for sites in [&[0, 1, 2, 3, 4, 5][..], &[0, 0, 0, 1, 1, 1, 2, 2, 2], &[0, 0, 0, 0, 1, 1, 2, 3]]
+    {
+        plan(&scratch, &on_sites(sites), 1).exits(2).says("no placement is possible");
+    }
+    plan(&scratch, &on_sites(&[0, 0, 1, 1, 2, 2, 3]), 1).exits(0);
+    let text = fs::read_to_string(scratch.path("plan.toml")).unwrap();
+    for (from, to, complaint) in
+        [("\"s3\"", "\"s0\"", "more than 2 replicas"), ("m1:7400", "m0:1", "holds two replicas")]
+    {
+        fs::write(scratch.path("plan.toml"), text.replace(from, to)).unwrap();
+        scratch.run("deploy keygen --dir keys --auditor").exits(2).says(complaint);
+    }
+}

@@ -1,0 +1,128 @@
+//! Eight machines in four sites, each an address on the loopback and a folder, set up by running the
+//! commands of `docs/deploying.md`.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    process::Child,
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+use tallyport::{folder::NetworkFolder, local::LocalNetwork};
+
+use crate::{
+    harness::{BINARY, Ran, Scratch, Turn, eventually},
+    quick_start::matches,
+};
+
+const GUIDE: &str = include_str!("../../../../docs/deploying.md");
+const UNIT: &str = include_str!("../../../../deploy/tallyport.service");
+
+/// The guide's name for a machine's folder. Here each is named for its host.
+const FOLDER: &str = "/var/lib/tallyport";
+
+pub struct Deployment {
+    pub scratch: Scratch,
+    pub hosts: Vec<String>,
+    supervisors: BTreeMap<String, Child>,
+    turn: Option<Turn>,
+}
+
+impl Deployment {
+    /// Follows the guide from its start, and stops at the section with this heading.
+    pub fn before(heading: &str) -> Self {
+        let (scratch, mut hosts) = (Scratch::new(), Vec::new());
+        let mut list = blocks(GUIDE, "csv").next().unwrap().trim().lines();
+        let mut machines = list.next().unwrap().to_owned();
+        for (number, line) in (1..).zip(list) {
+            hosts.push(format!("127.0.1.{number}"));
+            machines += &format!("\n127.0.1.{number},{}", line.split_once(',').unwrap().1);
+        }
+        fs::write(scratch.path("machines.csv"), machines).unwrap();
+        let mut deployment = Self { scratch, hosts, supervisors: BTreeMap::new(), turn: None };
+        deployment.follow(GUIDE.split_once(heading).unwrap().0);
+        deployment
+    }
+
+    /// Follows the section of the guide that has this heading.
+    pub fn section(&mut self, heading: &str) {
+        self.follow(GUIDE.split_once(heading).unwrap().1.split("\n## ").next().unwrap());
+    }
+
+    fn follow(&mut self, text: &str) {
+        for block in blocks(text, "console") {
+            let mut lines = block.trim().lines().peekable();
+            while let Some(line) = lines.next() {
+                let shown = std::iter::from_fn(|| lines.next_if(|line| !line.contains("$ ")));
+                let shown = Vec::from_iter(shown).join("\n");
+                let (place, command) = line.split_once("$ ").unwrap();
+                let count = if place == "each machine" { self.hosts.len() } else { 1 };
+                for host in &self.hosts.clone()[..count] {
+                    self.step(host, command, &shown);
+                }
+            }
+        }
+    }
+
+    fn step(&mut self, host: &str, command: &str, shown: &str) {
+        match command.strip_prefix("systemctl ") {
+            Some("stop tallyport") => self.stop(host),
+            Some("start tallyport" | "enable --now tallyport") => self.start(host),
+            _ => {
+                let command = command.replace("7400", &self.scratch.port().to_string());
+                let ran = self.on(host, &command).exits(0);
+                assert!(matches(shown, &ran.stdout), "the guide shows\n{shown}\nbut {ran:#?}");
+            }
+        }
+    }
+
+    /// Runs a line of shell as if on this machine.
+    pub fn on(&self, host: &str, line: &str) -> Ran {
+        self.scratch.shell(&line.replace(FOLDER, host).replace("$HOST", host))
+    }
+
+    /// Does what the unit says.
+    pub fn start(&mut self, host: &str) {
+        self.turn.get_or_insert_with(Turn::wait);
+        let start = UNIT.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
+        let arguments = start.strip_prefix("/usr/local/bin/tallyport").unwrap();
+        let log = File::create(self.scratch.path(&format!("{host}.log"))).unwrap();
+        let mut command = self.scratch.command(&arguments.replace(FOLDER, host));
+        let child = command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap();
+        self.supervisors.insert(host.to_owned(), child);
+        eventually("the supervisor has started", || self.said(host).contains('\n'));
+        assert!(self.said(host).starts_with("Started"), "{}", self.said(host));
+    }
+
+    pub fn stop(&mut self, host: &str) {
+        let mut child = self.supervisors.remove(host).unwrap();
+        _ = kill_process(Pid::from_child(&child), Signal::TERM);
+        child.wait().unwrap();
+    }
+
+    /// All that a machine's supervisor has printed.
+    pub fn said(&self, host: &str) -> String {
+        fs::read_to_string(self.scratch.path(&format!("{host}.log"))).unwrap()
+    }
+
+    pub fn replicas(&self, host: &str) -> LocalNetwork {
+        let folder = NetworkFolder::open(&self.scratch.path(host)).unwrap();
+        LocalNetwork::attach(BINARY.as_ref(), &folder)
+    }
+
+    pub fn wait_until_all_vote(&self) {
+        eventually("every replica votes", || {
+            self.scratch.run("status --dir auditor").stdout.contains("14 of 14 replicas voting")
+        });
+    }
+}
+
+impl Drop for Deployment {
+    fn drop(&mut self) {
+        Vec::from_iter(self.supervisors.keys().cloned()).iter().for_each(|host| self.stop(host));
+    }
+}
+
+fn blocks<'a>(text: &'a str, language: &'a str) -> impl Iterator<Item = &'a str> {
+    text.split("```").skip(1).step_by(2).filter_map(move |block| block.strip_prefix(language))
+}
