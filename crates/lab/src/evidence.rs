@@ -17,6 +17,7 @@ const TRACE: &str = "trace.jsonl";
 const HISTORY: &str = "history.jsonl";
 const BALANCES: &str = "balances.csv";
 const OPENING: &str = "opening.csv";
+const CLOCK_ERROR: &str = "clock_error_us";
 const ENTRIES: &str = "entries.csv";
 const FAULTS: &str = "faults.jsonl";
 const FLOOD: &str = "flood.json";
@@ -34,6 +35,8 @@ pub struct Evidence {
     pub absences: Vec<Absence>,
     /// `flood.json`. Without that file, nobody flooded.
     pub flood: Option<Flood>,
+    /// `clock_error_us`: the most that two clients' clocks differed. Without that file, they had one.
+    pub clock_error_us: u64,
     /// `balances.csv`.
     pub balances: Vec<Balance>,
     /// `entries.csv`, if the cooperatives followed their feeds.
@@ -57,12 +60,14 @@ impl Evidence {
         let opening = optional(OPENING).map(|path| Opening::read(&path)).transpose()?;
         let absences = optional(FAULTS).map(|path| lines::read_json(&path)).transpose()?;
         let flood = optional(FLOOD).map(|path| lines::read_json(&path)).transpose()?;
+        let clock_error = optional(CLOCK_ERROR).map(|path| lines::read_json(&path)).transpose()?;
         Ok(Self {
             opening: opening.unwrap_or(Opening::Generated(*trace.size())),
             trace,
             history: history?,
             absences: absences.unwrap_or_default(),
             flood: flood.and_then(|mut lines| lines.pop()),
+            clock_error_us: clock_error.and_then(|mut lines| lines.pop()).unwrap_or(0),
             balances: balances?,
             entries: optional(ENTRIES).map(|path| Entry::read_all(&path)).transpose()?,
         })
@@ -81,7 +86,7 @@ impl Evidence {
 
     /// Writes a run's folder, in place of any earlier run's files.
     pub fn write(&self, folder: &Path) -> Result<()> {
-        for path in [OPENING, FLOOD, ENTRIES].map(|name| folder.join(name)) {
+        for path in [OPENING, FLOOD, CLOCK_ERROR, ENTRIES].map(|name| folder.join(name)) {
             if let Err(error) = fs::remove_file(&path)
                 && error.kind() != io::ErrorKind::NotFound
             {
@@ -93,6 +98,9 @@ impl Evidence {
         }
         if let Some(flood) = self.flood {
             lines::write(&folder.join(FLOOD), |file| lines::write_json(file, &[flood]))?;
+        }
+        if let error_us @ 1.. = self.clock_error_us {
+            lines::write(&folder.join(CLOCK_ERROR), |file| lines::write_json(file, &[error_us]))?;
         }
         self.entries.iter().try_for_each(|rows| Entry::write_all(&folder.join(ENTRIES), rows))?;
         lines::write(&folder.join(FAULTS), |file| lines::write_json(file, &self.absences))?;

@@ -3,6 +3,8 @@
 //! It exits with 0 if every promise was kept, 1 on a violation, 2 on bad input, and 3 if there is no
 //! telling: the run was cut short, or some outcomes are unknown because quorums never came back.
 
+mod shares;
+
 use std::{
     env, fmt,
     io::{self, Write},
@@ -18,12 +20,13 @@ use clap::{Args, Parser, Subcommand};
 use serde::Serialize;
 use tallyport::folder::{self, NetworkFolder};
 use tallyport_lab::{
-    check::check,
+    check::{Verdict, check},
     evidence::Evidence,
     faults::{Faults, Flood},
     history::Outcome,
     puppet::Puppet,
     run::{Pace, Plan, Report, Retention, Run, Venue},
+    service::Service,
     sim,
     size::Size,
     trace::Trace,
@@ -64,6 +67,8 @@ enum Command {
     Run(Box<RunArgs>),
     /// Write the trace that `run` would play, for another system to play
     Trace(TraceArgs),
+    #[command(flatten)]
+    Shares(shares::Command),
     /// Judge a run by the files that it wrote
     Check {
         /// The run's folder
@@ -265,6 +270,7 @@ fn main() -> ExitCode {
         Command::Trace(arguments) => {
             arguments.write().map(|()| Exit::Clean).map_err(|error| (Exit::BadInput, error))
         }
+        Command::Shares(command) => command.run(json),
         Command::Check { out } => check_folder(&out, json),
         Command::Liar(puppet) => {
             puppet.run().map(|()| Exit::Clean).map_err(|error| (Exit::Unknown, error))
@@ -310,11 +316,15 @@ fn run(arguments: RunArgs, json: bool) -> Result<Exit, Failure> {
     runtime.shutdown_background();
     let report = report?;
     print(&report, json);
-    Ok(match (report.verdict.is_clean(), report.service.outcomes[&Outcome::Unknown]) {
+    Ok(exit_of(&report.verdict, &report.service))
+}
+
+fn exit_of(verdict: &Verdict, service: &Service) -> Exit {
+    match (verdict.is_clean(), service.outcomes[&Outcome::Unknown]) {
         (false, _) => Exit::Violation,
         (true, 0) => Exit::Clean,
         (true, _) => Exit::Unknown,
-    })
+    }
 }
 
 async fn run_until_signalled(plan: Plan, trace: Trace, began: Instant) -> Result<Report, Failure> {

@@ -168,6 +168,35 @@ impl Service {
     }
 }
 
+impl fmt::Display for Service {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let count = |outcome| self.outcomes[&outcome];
+        write!(f, "transfers   {}: {} committed", self.transfers, count(Outcome::Committed))?;
+        for (reason, count) in self.reasons.iter().filter(|(_, count)| **count > 0) {
+            write!(f, ", {count} {reason}")?;
+        }
+        writeln!(f, ", {} unknown", count(Outcome::Unknown))?;
+        writeln!(
+            f,
+            "throughput  {:.0} committed/s of {:.0} offered/s, {:.3}% failed",
+            self.committed_per_s,
+            self.offered_per_s,
+            self.failed_share * 100.0
+        )?;
+        let Latency { p50, p99, p999, max, .. } = self.latency_ms;
+        let [p50, p99, p999, max] = [p50, p99, p999, max].map(Milliseconds);
+        if let cross @ Latency { count: 1.., .. } = &self.cross_shard_latency_ms {
+            writeln!(
+                f,
+                "cross-shard p50 {}, p99 {}",
+                Milliseconds(cross.p50),
+                Milliseconds(cross.p99)
+            )?;
+        }
+        write!(f, "latency     p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}")
+    }
+}
+
 /// An operation's wait as percentiles count it, and its wait for a certified answer.
 fn waits_us(record: &Record, due_us: u64) -> (u64, Option<u64>) {
     let wait_us = record.done_us.saturating_sub(due_us);

@@ -91,6 +91,17 @@ pub enum Action {
     },
 }
 
+impl Action {
+    /// The cooperative that performs it, unless it is a retry or has no payer.
+    pub fn cooperative(&self) -> Option<u32> {
+        match self {
+            Self::Transfer(transfer) => transfer.submitter(),
+            Self::Read { by, .. } => Some(*by),
+            Self::Retry { .. } => None,
+        }
+    }
+}
+
 /// An action, and when it is due.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Line")]
@@ -207,10 +218,8 @@ impl Trace {
 
     /// The cooperative that performs `op`. It need not exist.
     pub fn cooperative(&self, op: Op) -> Option<u32> {
-        match self.operations.get(op as usize)?.action {
-            Action::Read { by, .. } => Some(by),
-            _ => self.transfer(op)?.1.submitter(),
-        }
+        let first = self.transfer(op).map_or(op, |(first, _)| first);
+        self.operations.get(first as usize)?.action.cooperative()
     }
 
     /// Reads and checks a trace file.

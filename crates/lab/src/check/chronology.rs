@@ -2,6 +2,7 @@
 //!
 //! A block that some client had seen was final by then, so a transfer sent later is in later
 //! blocks. That bounds a shard's vote on a transfer, which no receipt dates, from both sides.
+//! Where clients have different clocks, "later" means later by more than those can differ.
 
 use rayon::prelude::*;
 
@@ -46,10 +47,11 @@ impl Ahead {
 pub struct Chronology {
     seen: Vec<Seen>,
     ahead: Vec<Ahead>,
+    clock_error_us: u64,
 }
 
 impl Chronology {
-    pub fn new(case: &Case) -> Self {
+    pub fn new(case: &Case, clock_error_us: u64) -> Self {
         let by_shard = |dated: &mut dyn Iterator<Item = (u64, &Vec<(u16, u64)>)>| {
             let mut shards = vec![Vec::new(); case.size.shards.into()];
             for (time_us, heights) in dated {
@@ -64,16 +66,19 @@ impl Chronology {
         Self {
             seen: by_shard(&mut answers).map(Seen::new).collect(),
             ahead: by_shard(&mut sent).map(Ahead::new).collect(),
+            clock_error_us,
         }
     }
 
     /// The first block of a shard that can know of a transfer sent at `sent_us`.
     pub fn earliest(&self, shard: u16, sent_us: u64) -> u64 {
+        let sent_us = sent_us.saturating_sub(self.clock_error_us);
         self.seen[usize::from(shard)].before(sent_us).saturating_add(1)
     }
 
     /// The last block of a shard that can have been final at `time_us`.
     pub fn latest(&self, shard: u16, time_us: u64) -> u64 {
+        let time_us = time_us.saturating_add(self.clock_error_us);
         self.ahead[usize::from(shard)].after(time_us).saturating_sub(1)
     }
 }

@@ -35,7 +35,12 @@ pub fn check(evidence: &Evidence) -> Verdict {
     let quorums = Quorums::new(&evidence.absences);
     deadline::check(&case, &quorums, &mut verdict);
     freshness::check(&case, &mut verdict);
-    let changes = accounts::check(&case, &Chronology::new(&case), &quorums, &mut verdict);
+    let changes = accounts::check(
+        &case,
+        &Chronology::new(&case, evidence.clock_error_us),
+        &quorums,
+        &mut verdict,
+    );
     totals::check(&case, &changes, &evidence.balances, &mut verdict);
     if let Some(entries) = &evidence.entries {
         feeds::check(&case, entries, &evidence.balances, &mut verdict);

@@ -8,6 +8,12 @@ use tokio::time::Instant;
 #[derive(Clone, Copy)]
 pub struct RunClock(Instant);
 
+impl From<Instant> for RunClock {
+    fn from(start: Instant) -> Self {
+        Self(start)
+    }
+}
+
 impl RunClock {
     pub fn start() -> Self {
         Self(Instant::now())

@@ -21,9 +21,15 @@ use tokio::{
     sync::{oneshot, watch},
 };
 
-use super::{Plan, clock::RunClock, followers::Followers, player::Player};
+use super::{
+    Plan,
+    clock::RunClock,
+    followers::Followers,
+    player::{Cue, Player},
+};
 use crate::{
     history::Record,
+    size::Size,
     trace::{Action, Op, Trace},
 };
 
@@ -31,7 +37,7 @@ use crate::{
 const OPERATIONS_PER_CLIENT_PER_S: usize = 9_000;
 
 /// Long enough to ride out any scheduled outage.
-const DEADLINE: Duration = Duration::from_secs(60);
+pub const DEADLINE: Duration = Duration::from_secs(60);
 
 /// Clients that are connected, and wait for the start. They give up when this is dropped.
 pub struct Load {
@@ -68,19 +74,13 @@ impl Load {
                 let idle = followers.iter().filter(|_| later == 0).flat_map(|all| all.unhosted());
                 own.cooperatives.extend(idle.map(|id| (id, keys.cooperatives[&id].clone())));
                 let hosted = Vec::from_iter(own.cooperatives.keys().copied());
-                let player = Player::connect(
-                    folder.network(),
-                    own,
-                    keys.clone(),
-                    &config,
-                    trace.clone(),
-                    ops,
-                )?;
+                let player = Player::connect(folder.network(), own, keys.clone(), &config)?;
                 let following = followers.as_mut().map(|all| all.host(player.client(), hosted));
                 (player, OptionFuture::from(following))
             };
             let ((ready, is_ready), (done, is_done)) = (oneshot::channel(), oneshot::channel());
-            let part = take_part(player, ready, start.subscribe(), done);
+            let part =
+                take_part(player, Cue::all(trace.clone(), ops), ready, start.subscribe(), done);
             thread::Builder::new()
                 .name("client".to_owned())
                 .spawn(move || runtime.block_on(join(part, following)))?;
@@ -100,6 +100,7 @@ impl Load {
 
 async fn take_part(
     player: Player,
+    cues: impl Iterator<Item = Cue>,
     ready: oneshot::Sender<()>,
     mut start: watch::Receiver<Option<RunClock>>,
     done: oneshot::Sender<Vec<Record>>,
@@ -107,10 +108,12 @@ async fn take_part(
     player.warm_up().await;
     ready.send(()).ok()?;
     let clock = (*start.wait_for(Option::is_some).await.ok()?)?;
+    let mut history = Vec::with_capacity(cues.size_hint().0);
     tokio::select! {
-        history = player.play(clock) => done.send(history).ok(),
-        _ = start.changed() => None,
+        () = player.play(clock, cues, |record| history.push(record)) => {}
+        _ = start.changed() => return None,
     }
+    done.send(history).ok()
 }
 
 /// Enough for the trace's busiest second, on at most half of the cores.
@@ -121,24 +124,43 @@ fn clients_for(trace: &Trace) -> usize {
     peak.div_ceil(OPERATIONS_PER_CLIENT_PER_S).min(cores / 2).max(1)
 }
 
-/// Each client's operations. The busiest group goes first, to whoever has least.
-fn share_out(trace: &Trace, clients: usize) -> Vec<Vec<Op>> {
-    let size = trace.size();
-    let groups = if clients <= size.shards.into() { size.shards.into() } else { size.cooperatives };
-    let group_of = |op| (trace.cooperative(op).unwrap_or(0) % groups) as usize;
-    let ops = 0..trace.operations().len() as Op;
-    let mut loads = vec![0; groups as usize];
-    ops.clone().for_each(|op| loads[group_of(op)] += 1);
+/// Which client hosts which cooperatives.
+pub struct Seating {
+    /// Each group's client. A cooperative's group is its number modulo the count of groups.
+    hosts: Vec<usize>,
+}
 
-    let mut busiest_first = Vec::from_iter(0..loads.len());
-    busiest_first.sort_by_key(|&group| Reverse(loads[group]));
-    let (mut totals, mut hosts) = (vec![0; clients.min(loads.len())], vec![0; loads.len()]);
-    for group in busiest_first {
-        hosts[group] = (0..totals.len()).min_by_key(|&client| totals[client]).unwrap_or(0);
-        totals[hosts[group]] += loads[group];
+impl Seating {
+    /// Spreads the operations that these cooperatives perform. The busiest group goes first, to
+    /// whoever has least.
+    pub fn new(size: &Size, clients: usize, performers: impl Iterator<Item = u32>) -> Self {
+        let groups =
+            if clients <= size.shards.into() { size.shards.into() } else { size.cooperatives };
+        let mut loads = vec![0; groups as usize];
+        performers.for_each(|cooperative| loads[(cooperative % groups) as usize] += 1);
+
+        let mut busiest_first = Vec::from_iter(0..loads.len());
+        busiest_first.sort_by_key(|&group| Reverse(loads[group]));
+        let (mut totals, mut hosts) = (vec![0; clients.min(loads.len())], vec![0; loads.len()]);
+        for group in busiest_first {
+            hosts[group] = (0..totals.len()).min_by_key(|&client| totals[client]).unwrap_or(0);
+            totals[hosts[group]] += loads[group];
+        }
+        Self { hosts }
     }
-    let mut shares = Vec::from_iter(totals.into_iter().map(Vec::with_capacity));
-    ops.for_each(|op| shares[hosts[group_of(op)]].push(op));
+
+    pub fn host_of(&self, cooperative: u32) -> usize {
+        self.hosts[cooperative as usize % self.hosts.len()]
+    }
+}
+
+/// Each client's operations.
+fn share_out(trace: &Trace, clients: usize) -> Vec<Vec<Op>> {
+    let performer = |op| trace.cooperative(op).unwrap_or(0);
+    let ops = 0..trace.operations().len() as Op;
+    let seating = Seating::new(trace.size(), clients, ops.clone().map(performer));
+    let mut shares = vec![Vec::new(); clients.min(seating.hosts.len())];
+    ops.for_each(|op| shares[seating.host_of(performer(op))].push(op));
     shares.retain(|share| !share.is_empty());
     shares
 }

@@ -3,11 +3,11 @@
 use std::{cell::RefCell, collections::BTreeMap, time::Instant};
 
 use procfs::{CurrentSI, KernelStats, process::Process};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tallyport::local::LocalNetwork;
 
 /// What was spent from the first operation to the last answer.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Usage {
     /// How long that was.
     pub load_window_s: f64,

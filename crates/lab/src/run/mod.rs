@@ -16,17 +16,26 @@ mod meter;
 mod page;
 pub(crate) mod player;
 mod report;
+pub mod shares;
 mod stage;
 mod survey;
 mod troupe;
 
-use std::{collections::BTreeMap, fs, num::NonZero, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fs,
+    num::NonZero,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use futures::future::OptionFuture;
 use rayon::slice::ParallelSliceMut;
+use serde::Serialize;
 use tallyport_client::{Client, Heights};
-use tallyport_protocol::{ShardId, Timing};
+use tallyport_protocol::Timing;
 use tokio::{task::spawn_blocking, time::sleep_until};
 
 use self::{
@@ -38,7 +47,6 @@ use self::{
     load::Load,
     meter::Meter,
     stage::Stage,
-    survey::Survey,
     troupe::Troupe,
 };
 pub use self::{
@@ -232,10 +240,7 @@ impl Run {
         if self.stage.is_fresh() {
             return Ok((Opening::Generated(*self.trace.size()), Heights::default()));
         }
-        let survey = Survey::when_quiet(self.stage.folder(), survey::tips(auditor).await).await?;
-        ensure!(survey.is_quiet, "the network has other traffic, so no run could be checked");
-        let heights = survey.heights.clone();
-        Ok((survey.into_opening(), heights))
+        survey::opening(self.stage.folder(), auditor).await
     }
 
     /// The final balances, and the violations that only the run can see.
@@ -244,14 +249,8 @@ impl Run {
         auditor: &Client,
         histories: &[Vec<Record>],
     ) -> (Vec<Balance>, Verdict) {
-        let mut heights = survey::tips(auditor).await;
-        for &(shard, height) in histories.iter().flatten().flat_map(|record| &record.heights) {
-            heights.raise(ShardId(shard), height);
-        }
-        let mut verdict = Verdict::default();
-        let balances = (Survey::when_quiet(self.stage.folder(), heights).await)
-            .inspect_err(|error| verdict.add(Kind::Audit, format_args!("{error:#}")))
-            .map_or_else(|_| Vec::new(), Survey::into_balances);
+        let history = histories.iter().flatten();
+        let (balances, mut verdict) = survey::closing(self.stage.folder(), auditor, history).await;
         while let Some(exit) = self.stage.replicas.next_exit() {
             verdict.add(Kind::ReplicaExited, exit);
         }
@@ -274,7 +273,8 @@ fn judge(plan: &Plan, trace: Trace, strikes: usize, observed: Observed) -> Resul
         || plan.surges.then(|| Surge::measure(&trace, &history, &middle_half(plan.duration_us))),
     );
     let ((entries, feeds), flood) = (observed.feeds.unzip(), plan.flood);
-    let mut evidence = Evidence { trace, opening, history, absences, flood, balances, entries };
+    let mut evidence =
+        Evidence { trace, opening, history, absences, flood, clock_error_us: 0, balances, entries };
     let mut flooding = None;
     if let Some((flood, Aftermath { toll, decided })) = plan.flood.zip(observed.aftermath) {
         let neighbours = Neighbours::measure(&evidence.trace, &evidence.history, &flood);
@@ -313,10 +313,14 @@ fn judge(plan: &Plan, trace: Trace, strikes: usize, observed: Observed) -> Resul
         blocks_per_s_by_shard: observed.blocks_per_s,
         service,
     };
-    let json = serde_json::to_string_pretty(&report)? + "\n";
-    for (name, text) in [(REPORT, json), (PAGE, page::render(&report, &evidence.absences)?)] {
-        let path = plan.out.join(name);
-        fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
-    }
+    write_report(&plan.out, &report, page::render(&report, &evidence.absences)?)?;
     Ok(report)
+}
+
+fn write_report(out: &Path, report: &impl Serialize, page: String) -> Result<()> {
+    let json = serde_json::to_string_pretty(report)? + "\n";
+    [(REPORT, json), (PAGE, page)].into_iter().try_for_each(|(name, text)| {
+        let path = out.join(name);
+        fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))
+    })
 }

@@ -1,14 +1,17 @@
 //! A run's figures as one page that needs nothing else: `report.html`.
 
+use std::fmt::Display;
+
 use anyhow::Result;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use plotters::prelude::*;
 
-use super::{footprint::Sizes, report::Report};
+use super::{footprint::Sizes, report::Report, shares::Merged};
 use crate::{
     episodes::Phases,
     faults::{Absence, outages},
-    service::{Latency, Second},
+    service::{Latency, Second, Service},
+    size::Size,
 };
 
 const STYLE: &str = "body{font:15px/1.5 system-ui,sans-serif;max-width:960px;margin:2em auto;\
@@ -32,14 +35,43 @@ struct Timeline {
 }
 
 pub fn render(report: &Report, absences: &[Absence]) -> Result<String> {
-    let Report { service, size, footprint, .. } = report;
-    let timeline = Timeline::of(report, absences);
+    let Report { service, size, footprint, flood, surge, .. } = report;
+    let floods_s = flood.iter().map(|f| [f.flood.from_us, f.flood.until_us].map(in_s));
+    let episodes_s = floods_s.chain(surge.iter().map(|surge| surge.between_s));
+    let timeline = Timeline::of(service, absences, episodes_s);
+    let samples = |name, size: fn(&Sizes) -> f64| -> Line {
+        (name, footprint.samples.iter().map(|s| (s.at_s, Some(size(&s.largest)))).collect())
+    };
+    let sizes = [
+        samples("log", |sizes| sizes.log_mb),
+        samples("memory", |sizes| sizes.rss_mb),
+        samples("snapshot", |sizes| sizes.snapshot_mb),
+        samples("history", |sizes| sizes.history_mb),
+    ];
+    let more = html! {
+        (timeline.chart("the most that any replica has, in MB", &sizes)?)
+        (latencies(service, episodes(report)))
+        h2 { "Cost per transfer" }
+        (costs(report))
+    };
+    page(report, size, service, &timeline, more)
+}
+
+pub fn render_merged(merged: &Merged, absences: &[Absence]) -> Result<String> {
+    let Merged { service, size, .. } = merged;
+    page(merged, size, service, &Timeline::of(service, absences, []), latencies(service, html! {}))
+}
+
+fn page(
+    summary: impl Display,
+    size: &Size,
+    service: &Service,
+    timeline: &Timeline,
+    more: Markup,
+) -> Result<String> {
     let seconds = |name, value: fn(&Second) -> Option<f64>| -> Line {
         let point = |(at, second)| (f64::from(at) + 0.5, value(second));
         (name, (0..).zip(&service.per_second).map(point).collect())
-    };
-    let samples = |name, size: fn(&Sizes) -> f64| -> Line {
-        (name, footprint.samples.iter().map(|s| (s.at_s, Some(size(&s.largest)))).collect())
     };
     let rates = [
         seconds("offered", |second| Some(second.offered as f64)),
@@ -47,12 +79,6 @@ pub fn render(report: &Report, absences: &[Absence]) -> Result<String> {
         seconds("refused", |second| Some(second.refused as f64)),
     ];
     let waits = [seconds("p50", |second| second.p50_ms), seconds("p99", |second| second.p99_ms)];
-    let sizes = [
-        samples("log", |sizes| sizes.log_mb),
-        samples("memory", |sizes| sizes.rss_mb),
-        samples("snapshot", |sizes| sizes.snapshot_mb),
-        samples("history", |sizes| sizes.history_mb),
-    ];
     let title =
         format!("{:.0} transfers a second on {} shards", service.offered_per_s, size.shards);
     let page = html! {
@@ -61,7 +87,7 @@ pub fn render(report: &Report, absences: &[Absence]) -> Result<String> {
         title { (title) }
         style { (PreEscaped(STYLE)) }
         h1 { (title) }
-        pre { (report) }
+        pre { (summary) }
         h2 { "Over time" }
         p {
             @if !timeline.marks_s.is_empty() { "Each red mark is the start of a fault. " }
@@ -70,16 +96,12 @@ pub fn render(report: &Report, absences: &[Absence]) -> Result<String> {
         }
         (timeline.chart("transfers a second", &rates)?)
         (timeline.chart("latency in ms, by when the transfer was due", &waits)?)
-        (timeline.chart("the most that any replica has, in MB", &sizes)?)
-        h2 { "Latency in ms" }
-        (latencies(report))
-        h2 { "Cost per transfer" }
-        (costs(report))
+        (more)
     };
     Ok(page.into_string())
 }
 
-fn latencies(Report { service, outage, surge, flood, .. }: &Report) -> Markup {
+fn episodes(Report { outage, surge, flood, .. }: &Report) -> Markup {
     let phases = |name: &str, phases: &Phases| {
         html! {
             (row(&format!("{name}, during it"), &phases.during))
@@ -87,6 +109,20 @@ fn latencies(Report { service, outage, surge, flood, .. }: &Report) -> Markup {
         }
     };
     html! {
+        @if let Some(outage) = outage {
+            (phases("Avoiding the outage", &outage.avoiding))
+            (phases("Those on stuck accounts", &outage.avoiding_on_stuck_accounts))
+        }
+        @if let Some(surge) = surge { (phases("Sent despite the surge", &surge.sent)) }
+        @if let Some(flood) = flood {
+            (phases("Neighbours of the flood", &flood.neighbours.transfers))
+        }
+    }
+}
+
+fn latencies(service: &Service, more: Markup) -> Markup {
+    html! {
+        h2 { "Latency in ms" }
         table {
             tr { @for heading in ["", "count", "failed", "p50", "p99", "p99.9", "max"] { th { (heading) } } }
             (row("All transfers", &service.latency_ms))
@@ -96,14 +132,7 @@ fn latencies(Report { service, outage, surge, flood, .. }: &Report) -> Markup {
             @if let Some((cooperative, latency)) = &service.worst_cooperative {
                 (row(&format!("The worst cooperative, {cooperative}"), latency))
             }
-            @if let Some(outage) = outage {
-                (phases("Avoiding the outage", &outage.avoiding))
-                (phases("Those on stuck accounts", &outage.avoiding_on_stuck_accounts))
-            }
-            @if let Some(surge) = surge { (phases("Sent despite the surge", &surge.sent)) }
-            @if let Some(flood) = flood {
-                (phases("Neighbours of the flood", &flood.neighbours.transfers))
-            }
+            (more)
             (row("Reads", &service.read_latency_ms))
             (row("The load generator's own lag", &service.send_lag_ms))
         }
@@ -135,16 +164,23 @@ fn costs(report: &Report) -> Markup {
     html! { table { @for (name, cost) in costs { tr { td { (name) } td { (cost) } } } } }
 }
 
+fn in_s(at_us: u64) -> f64 {
+    at_us as f64 / 1e6
+}
+
 impl Timeline {
-    fn of(report: &Report, absences: &[Absence]) -> Self {
-        let length_s = report.service.seconds.max(report.service.per_second.len() as f64).max(1.0);
-        let in_s = |at_us: u64| (at_us as f64 / 1e6).min(length_s);
-        let outages = outages(absences).into_iter().map(|(_, out_us)| [out_us.start, out_us.end]);
-        let flood = report.flood.iter().map(|f| [f.flood.from_us, f.flood.until_us]);
-        let surge = report.surge.iter().map(|surge| surge.between_s);
-        let mut bands_s = Vec::from_iter(outages.chain(flood).map(|us| us.map(in_s)).chain(surge));
+    fn of(
+        service: &Service,
+        absences: &[Absence],
+        episodes_s: impl IntoIterator<Item = [f64; 2]>,
+    ) -> Self {
+        let length_s = service.seconds.max(service.per_second.len() as f64).max(1.0);
+        let outages = outages(absences).into_iter().map(|(_, us)| [us.start, us.end].map(in_s));
+        let bands_s = outages.chain(episodes_s).map(|band| band.map(|at_s| at_s.min(length_s)));
+        let mut bands_s = Vec::from_iter(bands_s);
         bands_s.dedup();
-        Self { length_s, marks_s: absences.iter().map(|a| in_s(a.from_us)).collect(), bands_s }
+        let marks_s = absences.iter().map(|absence| in_s(absence.from_us).min(length_s)).collect();
+        Self { length_s, marks_s, bands_s }
     }
 
     fn chart(&self, unit: &str, lines: &[Line]) -> Result<Markup> {

@@ -2,7 +2,7 @@
 //! is outstanding. A player that cannot keep up refuses what has grown stale, as its client would.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet, hash_map::Entry},
     pin::pin,
     sync::Arc,
 };
@@ -23,7 +23,7 @@ use super::clock::RunClock;
 use crate::{
     history::{Outcome, Reason, Record},
     size::Account,
-    trace::{Action, Leg, Op, Trace, Transfer},
+    trace::{Action, Leg, Op, Operation, Trace, Transfer},
 };
 
 /// A player that has fallen behind lets its client work after this many operations.
@@ -33,15 +33,41 @@ const BURST: usize = 128;
 /// back-pressure cannot see it.
 const STALE_US: u64 = 2_000_000;
 
+/// An operation, with all that it takes to send it.
+pub struct Cue {
+    op: Op,
+    at_us: u64,
+    /// A retry has its transfer here.
+    action: Action,
+    /// For a transfer that is sent more than once, the first operation that sends it.
+    repeats: Option<Op>,
+}
+
+impl Cue {
+    /// An operation that neither is a retry nor has one.
+    pub fn new(op: Op, Operation { at_us, action }: Operation) -> Self {
+        Self { op, at_us, action, repeats: None }
+    }
+
+    /// Some of a trace's operations, among which are all the retries of each.
+    pub fn all(trace: Arc<Trace>, ops: Vec<Op>) -> impl Iterator<Item = Self> {
+        let first = |op| trace.transfer(op).map(|(first, _)| first).filter(|&first| first != op);
+        let retried = HashSet::<_>::from_iter(ops.iter().copied().filter_map(first));
+        ops.into_iter().map(move |op| {
+            let first = trace.transfer(op).map_or(op, |(first, _)| first);
+            let action = trace.operations()[first as usize].action.clone();
+            Self { op, at_us: trace.due_us(op), action, repeats: retried.get(&first).copied() }
+        })
+    }
+}
+
 pub struct Player {
     client: Client,
     /// It has every cooperative's key, as co-payers would. It never connects, or the shards would
     /// send it every cooperative's decisions.
     signer: Client,
-    trace: Arc<Trace>,
-    ops: Vec<Op>,
     /// The transfers that will be retried, once they are signed.
-    kept: HashMap<Op, Option<SignedRequest>>,
+    kept: HashMap<Op, SignedRequest>,
 }
 
 impl Player {
@@ -50,16 +76,11 @@ impl Player {
         own: Credentials,
         all: Credentials,
         config: &Config,
-        trace: Arc<Trace>,
-        ops: Vec<Op>,
     ) -> Result<Self> {
-        let retried = ops.iter().filter_map(|&op| trace.transfer(op).filter(|sent| sent.0 != op));
         Ok(Self {
             client: Client::connect(network.clone(), own, config.clone())?,
             signer: Client::connect(network.clone(), all, config.clone())?,
-            kept: retried.map(|(first, _)| (first, None)).collect(),
-            trace,
-            ops,
+            kept: HashMap::new(),
         })
     }
 
@@ -74,57 +95,60 @@ impl Player {
         join_all(replicas.map(|replica| self.client.status(replica))).await;
     }
 
-    pub async fn play(mut self, clock: RunClock) -> Vec<Record> {
-        let (trace, ops) = (self.trace.clone(), std::mem::take(&mut self.ops));
-        let due_us = |op: &Op| trace.operations()[*op as usize].at_us;
-        let mut history = Vec::with_capacity(ops.len());
-        let mut ops = ops.into_iter().peekable();
+    /// Takes each cue when it is next, and gives each record to `keep` as soon as there is one.
+    pub async fn play(
+        mut self,
+        clock: RunClock,
+        cues: impl Iterator<Item = Cue>,
+        mut keep: impl FnMut(Record),
+    ) {
+        let mut cues = cues.peekable();
         let mut outstanding = FuturesUnordered::new();
         let mut alarm = pin!(sleep_until(clock.instant(0)));
         loop {
             tokio::select! {
                 biased;
-                Some(record) = outstanding.next() => history.push(record),
-                () = &mut alarm, if ops.peek().is_some() => {
+                Some(record) = outstanding.next() => keep(record),
+                () = &mut alarm, if cues.peek().is_some() => {
                     let now_us = clock.now_us();
-                    let due = std::iter::from_fn(|| ops.next_if(|op| due_us(op) <= now_us));
-                    outstanding.extend(due.take(BURST).map(|op| self.send(op, clock)));
-                    alarm.as_mut().reset(clock.instant(ops.peek().map_or(now_us, due_us)));
+                    let due = std::iter::from_fn(|| cues.next_if(|cue| cue.at_us <= now_us));
+                    outstanding.extend(due.take(BURST).map(|cue| self.send(cue, clock)));
+                    alarm.as_mut().reset(clock.instant(cues.peek().map_or(now_us, |cue| cue.at_us)));
                     yield_now().await;
                 }
-                else => return history,
+                else => return,
             }
         }
     }
 
     /// Sends an operation at once, and returns the wait for its record.
-    fn send(&mut self, op: Op, clock: RunClock) -> impl Future<Output = Record> + use<> {
-        let record = move |sent_us| Record::new(op, sent_us, clock.now_us(), Outcome::Unknown);
-        if let Action::Read { account, .. } = self.trace.operations()[op as usize].action {
+    fn send(&mut self, cue: Cue, clock: RunClock) -> impl Future<Output = Record> + use<> {
+        let record = move |sent_us| Record::new(cue.op, sent_us, clock.now_us(), Outcome::Unknown);
+        if let Action::Read { account, .. } = cue.action {
             let sent_us = clock.now_us();
             let answer = self.client.balance(account_id(account));
             return Either::Left(answer.map(move |answer| with_balance(record(sent_us), answer)));
         }
-        let signed = self.signed(op, clock.now_us());
+        let signed = self.signed(&cue, clock.now_us());
         let sent_us = clock.now_us();
         let submitted = signed.map(|request| self.client.submit(request));
         let answer = async { submitted?.await };
         Either::Right(answer.map(move |answer| with_decision(record(sent_us), answer)))
     }
 
-    fn signed(&mut self, op: Op, now_us: u64) -> Result<SignedRequest, Error> {
-        let (first, transfer) = self.trace.transfer(op).expect("it is not a read");
-        match self.kept.get_mut(&first) {
-            None if self.trace.operations()[op as usize].at_us + STALE_US < now_us => {
-                Err(Error::Refused)
-            }
+    fn signed(&mut self, cue: &Cue, now_us: u64) -> Result<SignedRequest, Error> {
+        let Action::Transfer(transfer) = &cue.action else { unreachable!("retries are resolved") };
+        match cue.repeats.map(|first| self.kept.entry(first)) {
+            None if cue.at_us + STALE_US < now_us => Err(Error::Refused),
             None => {
                 let action = action(transfer);
                 self.client.check_room(&action)?;
                 self.signer.sign(action)
             }
-            Some(Some(request)) => Ok(request.clone()),
-            Some(slot) => Ok(slot.insert(self.signer.sign(action(transfer))?).clone()),
+            Some(Entry::Occupied(kept)) => Ok(kept.get().clone()),
+            Some(Entry::Vacant(slot)) => {
+                Ok(slot.insert(self.signer.sign(action(transfer))?).clone())
+            }
         }
     }
 }

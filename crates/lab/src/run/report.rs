@@ -12,8 +12,7 @@ use crate::{
     check::Verdict,
     episodes::{Neighbours, Outage, Surge},
     faults::{Absence, Faults, Flood, Harm},
-    history::Outcome,
-    service::{Latency, Milliseconds, Service},
+    service::Service,
     size::Size,
     workload::Workload,
 };
@@ -197,12 +196,6 @@ impl fmt::Display for Report {
             write!(f, "{}", self.footprint)?;
         }
         self.feeds.iter().try_for_each(|feeds| write!(f, "{feeds}"))?;
-        let count = |outcome| service.outcomes[&outcome];
-        write!(f, "transfers   {}: {} committed", service.transfers, count(Outcome::Committed))?;
-        for (reason, count) in service.reasons.iter().filter(|(_, count)| **count > 0) {
-            write!(f, ", {count} {reason}")?;
-        }
-        writeln!(f, ", {} unknown", count(Outcome::Unknown))?;
         writeln!(
             f,
             "cost        {:.0} µs of replica CPU and {:.0} µs of client CPU per transfer, \
@@ -222,23 +215,6 @@ impl fmt::Display for Report {
             self.packets_per_transfer,
             self.fsyncs_per_transfer
         )?;
-        writeln!(
-            f,
-            "throughput  {:.0} committed/s of {:.0} offered/s, {:.3}% failed",
-            service.committed_per_s,
-            service.offered_per_s,
-            service.failed_share * 100.0
-        )?;
-        let Latency { p50, p99, p999, max, .. } = service.latency_ms;
-        let [p50, p99, p999, max] = [p50, p99, p999, max].map(Milliseconds);
-        if let cross @ Latency { count: 1.., .. } = &service.cross_shard_latency_ms {
-            writeln!(
-                f,
-                "cross-shard p50 {}, p99 {}",
-                Milliseconds(cross.p50),
-                Milliseconds(cross.p99)
-            )?;
-        }
-        write!(f, "latency     p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}")
+        write!(f, "{service}")
     }
 }

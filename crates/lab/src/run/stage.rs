@@ -137,16 +137,7 @@ impl Stage {
 
     fn attach(binary: &Path, path: &Path, size: &Size, troupe: Troupe) -> Result<Self> {
         let folder = NetworkFolder::open(path)?;
-        let network = folder.network();
-        let placed = |c| network.shard_of(CooperativeId(c)) == size.shard_of(c).map(ShardId);
-        ensure!(
-            network.shards().len() == usize::from(size.shards)
-                && (0..=size.cooperatives).all(placed),
-            "the trace is for {} shards and {} cooperatives, and the network in {} differs",
-            size.shards,
-            size.cooperatives,
-            path.display()
-        );
+        check_fits(size, &folder)?;
         let replicas = Arc::new(LocalNetwork::attach(binary, &folder));
         let mut stand_ins = troupe.stand_ins(&folder);
         stand_ins.retain(|&id, _| replicas.pid(id).is_some());
@@ -187,6 +178,20 @@ impl Drop for Stage {
             }
         }
     }
+}
+
+/// Checks that a network has the shards and the cooperatives of a trace.
+pub fn check_fits(size: &Size, folder: &NetworkFolder) -> Result<()> {
+    let network = folder.network();
+    let placed = |c| network.shard_of(CooperativeId(c)) == size.shard_of(c).map(ShardId);
+    ensure!(
+        network.shards().len() == usize::from(size.shards) && (0..=size.cooperatives).all(placed),
+        "the trace is for {} shards and {} cooperatives, and the network in {} differs",
+        size.shards,
+        size.cooperatives,
+        folder.path().display()
+    );
+    Ok(())
 }
 
 /// Removes what an earlier run left, and nothing else.

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::{
     StreamExt, TryStreamExt,
     future::{join_all, ready},
@@ -20,6 +20,8 @@ use tokio::{
 
 use crate::{
     balances::{Balance, Opening, Start, Status},
+    check::{Kind, Verdict},
+    history::Record,
     size::Account,
 };
 
@@ -48,6 +50,31 @@ pub async fn tips(client: &Client) -> Heights {
     let statuses = join_all(client.network().shards().map(|shard| progress(client, shard))).await;
     let tips = statuses.into_iter().filter_map(|status| status?.tip);
     tips.map(|tip| (tip.header.shard, tip.header.height)).collect()
+}
+
+/// The accounts of a network that has no traffic, and the heights that they are as of.
+pub async fn opening(folder: &NetworkFolder, auditor: &Client) -> Result<(Opening, Heights)> {
+    let survey = Survey::when_quiet(folder, tips(auditor).await).await?;
+    ensure!(survey.is_quiet, "the network has other traffic, so no run could be checked");
+    let heights = survey.heights.clone();
+    Ok((survey.into_opening(), heights))
+}
+
+/// The balances after a history, or else the violation that they cannot be had.
+pub async fn closing(
+    folder: &NetworkFolder,
+    auditor: &Client,
+    history: impl IntoIterator<Item = &Record>,
+) -> (Vec<Balance>, Verdict) {
+    let mut heights = tips(auditor).await;
+    for &(shard, height) in history.into_iter().flat_map(|record| &record.heights) {
+        heights.raise(ShardId(shard), height);
+    }
+    let mut verdict = Verdict::default();
+    let balances = (Survey::when_quiet(folder, heights).await)
+        .inspect_err(|error| verdict.add(Kind::Audit, format_args!("{error:#}")))
+        .map_or_else(|_| Vec::new(), Survey::into_balances);
+    (balances, verdict)
 }
 
 /// Every account, from states that match their certified roots and reconcile with each other.

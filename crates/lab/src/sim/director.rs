@@ -229,6 +229,7 @@ impl<'a> Director<'a> {
             opening: Opening::Generated(scenario.size),
             history: self.history.into_inner(),
             absences: shards.flat_map(|s| (0..REPLICAS).map(move |index| out(s, index))).collect(),
+            clock_error_us: 0,
             balances,
             entries: is_whole.then(|| entries.collect()),
         });

@@ -6,13 +6,13 @@
 mod population;
 mod purses;
 
-use std::ops::Range;
+use std::{iter, ops::Range};
 
 use anyhow::{Result, ensure};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Exp1;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use self::{
     population::{Population, Rank},
@@ -40,7 +40,7 @@ const HOT: f64 = 0.05;
 const REFUNDS: f64 = 0.001;
 
 /// A kind of traffic.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Workload {
     /// The reference: uneven traffic, with payrolls, several payers, 1% declined and reads on top.
@@ -69,6 +69,21 @@ impl Workload {
         seed: u64,
     ) -> Result<Trace> {
         let mut trace = Trace::new(size)?;
+        let mut operations = self.operations(size, rate, surge, seconds, seed)?;
+        operations.try_for_each(|operation| trace.push(operation).map(drop))?;
+        Ok(trace)
+    }
+
+    /// The same, one at a time, in memory that depends only on the number of accounts.
+    pub fn operations(
+        self,
+        size: Size,
+        rate: f64,
+        surge: f64,
+        seconds: f64,
+        seed: u64,
+    ) -> Result<impl Iterator<Item = Operation>> {
+        size.check()?;
         ensure!(size.account_count() >= 2, "a transfer needs two accounts");
         ensure!(rate > 0.0 && seconds > 0.0, "the rate and the seconds must be above 0");
         ensure!(surge >= 1.0, "a surge must be at least 1");
@@ -76,17 +91,17 @@ impl Workload {
         let mut generator = Generator::new(self, size, seed);
         let reads = if self == Self::Uniform { 0.0 } else { READS_PER_TRANSFER };
         let mut now_s = 0.0;
-        loop {
+        Ok(iter::from_fn(move || {
             let is_surging = (0.25..0.75).contains(&(now_s / seconds));
             let rate = if is_surging { rate * surge } else { rate };
             now_s += generator.rng.sample::<f64, _>(Exp1) / (rate * (1.0 + reads));
             if now_s >= seconds {
-                return Ok(trace);
+                return None;
             }
             let is_read = generator.rng.random_bool(reads / (1.0 + reads));
             let action = if is_read { generator.read() } else { generator.transfer() };
-            trace.push(Operation { at_us: (now_s * 1e6) as u64, action })?;
-        }
+            Some(Operation { at_us: (now_s * 1e6) as u64, action })
+        }))
     }
 }
 

@@ -267,6 +267,38 @@ fn another_shards_decline_must_be_true_between_the_heights_that_clients_saw() {
 }
 
 #[test]
+fn what_different_clocks_cannot_order_is_not_held_against_the_network() {
+    let decline =
+        |story: &mut Story| story.abort("0:0=1 1:0=150 > 2:0=151", InsufficientFunds, (0, 5));
+    for (apart_us, found) in [(49_000, &[][..]), (51_000, &[FalseDecline])] {
+        let mut filled_before = Story::new();
+        filled_before.commit("1:1=50 > 1:0=50", &[(1, 10)]);
+        filled_before.wait(apart_us);
+        decline(&mut filled_before);
+
+        let mut emptied_after = Story::new();
+        emptied_after.commit("1:1=50 > 1:0=50", &[(1, 10)]);
+        emptied_after.wait(SECOND_US);
+        decline(&mut emptied_after);
+        emptied_after.wait(apart_us);
+        emptied_after.commit("1:0=50 > 1:1=50", &[(1, 20)]);
+
+        for mut story in [filled_before, emptied_after] {
+            story.assert_finds(&[FalseDecline]);
+            story.evidence.clock_error_us = 50_000;
+            story.assert_finds(found);
+        }
+    }
+}
+
+#[test]
+fn a_stale_read_is_judged_by_its_own_cooperatives_clock_and_so_without_allowance() {
+    let mut story = spoiled(|story| _ = story.read("1:3", 0, 6, 100, 0));
+    story.evidence.clock_error_us = SECOND_US;
+    story.assert_finds(&[StaleRead]);
+}
+
+#[test]
 fn funds_held_needs_a_balance_that_would_do_and_holds_that_prevent_it() {
     let declined = |amount, height| {
         let mut story = Story::new();

@@ -1,0 +1,139 @@
+//! Makes one run of all the players' parts, and judges it.
+
+use std::{
+    fs, mem,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use tallyport::folder::NetworkFolder;
+use tallyport_client::Heights;
+
+use super::{
+    Merged, Share,
+    part::{Heading, Part},
+};
+use crate::{
+    balances::Opening,
+    check::check,
+    evidence::Evidence,
+    lines,
+    run::{REPORT, page, survey, write_report},
+    service::Service,
+    trace::Trace,
+};
+
+/// What a merge is made from.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Merge {
+    /// The folder to write to
+    #[arg(long)]
+    pub out: PathBuf,
+    /// The balances that `survey` saved before the run [default: the network was unused]
+    #[arg(long, value_name = "FILE")]
+    pub opening: Option<PathBuf>,
+    /// When replicas were out, as in a run's faults.jsonl [default: every shard kept its quorum]
+    #[arg(long, value_name = "FILE")]
+    pub faults: Option<PathBuf>,
+    /// What `meter` printed on the replicas' machines, a line from each
+    #[arg(long, value_name = "FILE")]
+    pub meters: Option<PathBuf>,
+    /// The most that any two players' clocks differed
+    #[arg(long, value_name = "MS", default_value_t = 100)]
+    pub clock_error_ms: u32,
+    /// Every player's part, as a file or a pipe
+    #[arg(value_name = "PART", required = true)]
+    pub parts: Vec<PathBuf>,
+}
+
+/// Merges the parts, takes the final balances with the auditor's key in `folder`, and checks.
+pub async fn merge(
+    folder: &NetworkFolder,
+    merge: &Merge,
+    progress: impl Fn(&str),
+) -> Result<Merged> {
+    let Merge { out, clock_error_ms, .. } = merge;
+    let auditor = survey::auditor(folder, Heights::default())?;
+    let (absences, machines) = (read_optional(&merge.faults)?, read_optional(&merge.meters)?);
+    let opening = merge.opening.as_deref().map(Opening::read).transpose()?;
+    fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
+    // An earlier run's report must not pass for this one's, should this one be cut short.
+    let _ = fs::remove_file(out.join(REPORT));
+
+    progress("reading the parts");
+    let mut parts: Vec<_> =
+        merge.parts.par_iter().map(|it| Part::read(it)).collect::<Result<_>>()?;
+    let Heading { network, size, recipe, .. } = agree(&parts, &merge.parts)?;
+    ensure!(network == folder.network().id(), "the parts were played against another network");
+    let trace = weave(&mut parts)?;
+    let mut history = concatenate(&mut parts, |part| &mut part.history);
+    history.par_sort_unstable_by_key(|record| record.op);
+
+    progress("collecting balances");
+    let (balances, mut verdict) = survey::closing(folder, &auditor, &history).await;
+    progress("checking");
+    let (opening, clock_error_us) =
+        (opening.unwrap_or(Opening::Generated(size)), u64::from(*clock_error_ms) * 1_000);
+    let evidence = Evidence {
+        trace,
+        opening,
+        history,
+        absences,
+        flood: None,
+        clock_error_us,
+        balances,
+        entries: None,
+    };
+    let (written, checked) = rayon::join(|| evidence.write(out), || check(&evidence));
+    written?;
+    verdict.merge(checked);
+
+    let service =
+        Service::measure(&evidence.trace, &evidence.history, (recipe.seconds * 1e6) as u64);
+    let players = parts.into_iter().map(|part| part.ending).collect();
+    let timing = folder.network().timing().clone();
+    let clock_error_ms = *clock_error_ms;
+    let merged =
+        Merged { recipe, size, timing, clock_error_ms, verdict, players, machines, service };
+    write_report(out, &merged, page::render_merged(&merged, &evidence.absences)?)?;
+    Ok(merged)
+}
+
+fn read_optional<T: serde::de::DeserializeOwned>(path: &Option<PathBuf>) -> Result<Vec<T>> {
+    path.as_deref().map_or(Ok(Vec::new()), lines::read_json)
+}
+
+/// Checks that the parts are of one run, and are each of its shares once.
+fn agree(parts: &[Part], paths: &[impl AsRef<Path>]) -> Result<Heading> {
+    let first = parts.first().context("there is no part")?.heading;
+    let count = first.share.count;
+    let mut is_seen = vec![false; count.into()];
+    for (Part { heading, .. }, path) in parts.iter().zip(paths) {
+        let (share, file) = (Share { index: heading.share.index, count }, path.as_ref().display());
+        ensure!(*heading == Heading { share, ..first }, "{file} is of another run than the first");
+        let is_repeated = mem::replace(&mut is_seen[usize::from(share.index)], true);
+        ensure!(!is_repeated, "{file} repeats share {share}");
+    }
+    let missing = (0..count).find(|&index| !is_seen[usize::from(index)]);
+    missing.map_or(Ok(first), |index| Err(anyhow::anyhow!("share {index}/{count} is missing")))
+}
+
+/// Takes the operations out of the parts, and puts them in order.
+fn weave(parts: &mut [Part]) -> Result<Trace> {
+    let mut operations = concatenate(parts, |part| &mut part.operations);
+    operations.par_sort_unstable_by_key(|&(op, _)| op);
+    let is_whole = parts.iter().all(|part| part.ending.operations == operations.len())
+        && (0..).zip(&operations).all(|(number, &(op, _))| number == op);
+    ensure!(is_whole, "the parts do not make up one workload: were the players the same program?");
+    let mut trace = Trace::new(parts[0].heading.size)?;
+    operations.into_iter().try_for_each(|(_, operation)| trace.push(operation).map(drop))?;
+    Ok(trace)
+}
+
+/// Empties one list of each part into another, freeing each as it goes.
+fn concatenate<T>(parts: &mut [Part], list: fn(&mut Part) -> &mut Vec<T>) -> Vec<T> {
+    let mut all = Vec::with_capacity(parts.iter_mut().map(|part| list(part).len()).sum());
+    parts.iter_mut().for_each(|part| all.extend(mem::take(list(part))));
+    all
+}

@@ -1,0 +1,93 @@
+//! The commands with which several machines play one workload.
+
+use std::{path::PathBuf, time::Instant};
+
+use anyhow::Result;
+use tallyport::folder::NetworkFolder;
+use tallyport_lab::run::shares::{Merge, Recipe, Share, merge, meter, play, record_opening};
+use tokio::runtime;
+
+use crate::{Exit, Failure, exit_of, print};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Save the balances of a running network that has been used, before players load it
+    Survey {
+        /// A folder with the auditor's key
+        #[arg(long)]
+        dir: PathBuf,
+        /// The file to write
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Play one share of a workload against a running network, while others play the rest
+    Play {
+        /// A folder with every cooperative's key
+        #[arg(long)]
+        dir: PathBuf,
+        /// The file to write this player's part to
+        #[arg(long, value_name = "PART")]
+        out: PathBuf,
+        /// Which of how many players this is, from 0
+        #[arg(long, value_name = "I/N")]
+        share: Share,
+        #[command(flatten)]
+        recipe: Recipe,
+    },
+    /// Print, as a line of JSON, what a machine and its replicas spend while the players play
+    Meter {
+        /// The machine's folder
+        #[arg(long)]
+        dir: PathBuf,
+        /// The players' start
+        #[arg(long, value_name = "UNIX_SECONDS")]
+        start_at: u64,
+        /// For how long they play
+        #[arg(long, value_name = "T")]
+        seconds: u32,
+    },
+    /// Merge the players' parts into one run, then check and measure it
+    Merge {
+        /// A folder with the auditor's key
+        #[arg(long)]
+        dir: PathBuf,
+        #[command(flatten)]
+        sources: Merge,
+    },
+}
+
+impl Command {
+    pub fn run(self, json: bool) -> Result<Exit, Failure> {
+        let runtime = runtime::Builder::new_current_thread().enable_all().build();
+        let runtime = runtime.map_err(|error| (Exit::Unknown, error.into()))?;
+        let ended = runtime.block_on(self.perform(json));
+        runtime.shutdown_background();
+        ended.map_err(|error| (Exit::BadInput, error))
+    }
+
+    async fn perform(self, json: bool) -> Result<Exit> {
+        let began = Instant::now();
+        let progress = |step: &str| eprintln!("{step}, at {:.1} s", began.elapsed().as_secs_f64());
+        match self {
+            Self::Survey { dir, out } => {
+                print(&record_opening(&NetworkFolder::open(&dir)?, &out).await?, json);
+            }
+            Self::Play { dir, out, share, recipe } => {
+                print(
+                    &play(&NetworkFolder::open(&dir)?, recipe, share, &out, progress).await?,
+                    json,
+                );
+            }
+            Self::Meter { dir, start_at, seconds } => {
+                let usage = meter(&NetworkFolder::open(&dir)?, start_at, seconds).await?;
+                print(&serde_json::to_value(usage)?, json);
+            }
+            Self::Merge { dir, sources } => {
+                let merged = merge(&NetworkFolder::open(&dir)?, &sources, progress).await?;
+                print(&merged, json);
+                return Ok(exit_of(&merged.verdict, &merged.service));
+            }
+        }
+        Ok(Exit::Clean)
+    }
+}
