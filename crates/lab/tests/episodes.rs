@@ -118,6 +118,7 @@ fn a_flood_comes_from_the_busiest_shard_and_is_measured_on_the_others_there() {
     let theirs = Neighbours::measure(&trace, &history, &flood).transfers;
     let p99s = [theirs.before, theirs.during, theirs.after].map(|latency| latency.p99.unwrap());
     assert_eq!((p99s, theirs.p99_ratio), ([100.0, 300.0, 150.0], Some(2.0)));
+    assert_eq!(theirs.p99_ratio_to_calmer, Some(3.0));
 }
 
 #[test]

@@ -31,6 +31,8 @@ pub struct Phases {
     pub outside: Latency,
     /// The p99 during it, over the p99 outside it.
     pub p99_ratio: Option<f64>,
+    /// The same over the lower of those before and after, which the event's wake cannot flatter.
+    pub p99_ratio_to_calmer: Option<f64>,
 }
 
 impl Phases {
@@ -40,10 +42,14 @@ impl Phases {
         };
         let during = due(&|at_us| event_us.contains(&at_us));
         let outside = due(&|at_us| !event_us.contains(&at_us));
+        let before = due(&|at_us| at_us < event_us.start);
+        let after = due(&|at_us| at_us >= event_us.end);
+        let ratio_to = |p99: Option<f64>| Some(during.p99? / p99?);
         Self {
-            before: due(&|at_us| at_us < event_us.start),
-            after: due(&|at_us| at_us >= event_us.end),
-            p99_ratio: during.p99.zip(outside.p99).map(|(during, outside)| during / outside),
+            p99_ratio: ratio_to(outside.p99),
+            p99_ratio_to_calmer: ratio_to(before.p99.into_iter().chain(after.p99).reduce(f64::min)),
+            before,
+            after,
             during,
             outside,
         }
@@ -60,6 +66,8 @@ impl fmt::Display for Phases {
             [&self.before, &self.during, &self.after, &self.outside].map(p99);
         write!(f, "p99 {during} during, {outside} outside ({before} before, {after} after)")?;
         self.p99_ratio.iter().try_for_each(|ratio| write!(f, ": {ratio:.2} times"))?;
+        let mut to_calmer = self.p99_ratio_to_calmer.iter();
+        to_calmer.try_for_each(|ratio| write!(f, ", {ratio:.2} times the calmer side"))?;
         match (self.during.failed, self.outside.failed) {
             (0, 0) => Ok(()),
             (during, outside) => write!(f, "; {during} failed during, {outside} outside"),
