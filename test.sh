@@ -13,6 +13,14 @@ python3 -m venv target/venv
 export PATH="$PWD/target/venv/bin:$PATH"
 pip install --quiet --disable-pip-version-check --requirement test-requirements.txt ./clients/python
 
+# The console is tested in a real browser.
+if ! command -v "${CHROMIUM:-chromium}" >/dev/null; then
+  { apt-get update && apt-get install -y --no-install-recommends chromium fonts-dejavu-core; } || {
+    echo "Install Chromium (on Debian: sudo apt-get install chromium), or set CHROMIUM to it." >&2
+    exit 1
+  }
+fi
+
 cargo fmt --all --check
 (cd clients/python && ruff format --check && ruff check && mypy)
 cargo clippy --workspace --all-targets --locked -- -D warnings
@@ -20,3 +28,4 @@ cargo clippy --workspace --all-targets --locked -- -D warnings
 cargo build --workspace --locked
 cargo test --workspace --locked
 (cd clients/python && pytest --quiet)
+pytest --quiet crates/console/tests

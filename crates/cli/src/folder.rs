@@ -9,6 +9,7 @@
 //! cooperatives/N.key
 //! replicas/SHARD-INDEX/  all that one replica needs and writes
 //! logs/SHARD-INDEX.log   what it says, and in .log.1 what it said before
+//! console/               the console's tokens
 //! client/                what the command remembers between calls
 //! gateways/N/            a cooperative's gateway: its tokens, its address and its stores
 //! ```
@@ -252,6 +253,20 @@ impl NetworkFolder {
     /// The folder of a cooperative's gateway.
     pub fn gateway_path(&self, id: CooperativeId) -> PathBuf {
         self.path.join("gateways").join(id.to_string())
+    }
+
+    /// The folder of the console that acts for one cooperative, or else for all who have keys here.
+    pub fn console_path(&self, only: Option<CooperativeId>) -> PathBuf {
+        let all = self.path.join("console");
+        only.map_or(all.clone(), |id| all.join(id.to_string()))
+    }
+
+    /// The auditor's key, and those of the cooperatives that have theirs here.
+    pub fn credentials_at_hand(&self) -> Result<Credentials> {
+        let all = (0..self.network.manifest().cooperatives.len() as u32).map(CooperativeId);
+        let here =
+            self.credentials_of(all.filter(|&id| cooperative_key(&self.path, id).exists()))?;
+        Ok(Credentials { auditor: self.auditor_credentials()?.auditor, ..here })
     }
 
     /// Every cooperative's key, and the auditor's.

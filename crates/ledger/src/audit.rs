@@ -115,3 +115,9 @@ pub fn reconcile(network: &Network, positions: &[Position]) -> Result<Totals, Au
     let accounts = positions.iter().map(|position| position.accounts).sum();
     Ok(Totals { total, accounts, balances, held, in_flight, positions })
 }
+
+/// One of these sums as people see it. Unlike an [`Amount`], it may be negative.
+pub fn money(minor_units: i128) -> String {
+    let (sign, units) = (if minor_units < 0 { "-" } else { "" }, minor_units.unsigned_abs());
+    format!("{sign}{}.{:02}", units / 100, units % 100)
+}

@@ -18,8 +18,10 @@ pub struct Work {
 
 impl Work {
     /// The longest wait in each class.
-    pub const WAIT_BOUNDS_MS: [u64; 16] =
-        [10, 15, 25, 35, 50, 75, 100, 150, 250, 350, 500, 750, 1_000, 2_500, 5_000, 10_000];
+    pub const WAIT_BOUNDS_MS: [u64; 19] = [
+        10, 15, 25, 35, 50, 75, 100, 150, 250, 350, 500, 750, 1_000, 1_500, 2_500, 3_500, 5_000,
+        6_000, 10_000,
+    ];
 
     /// Counts a block in constant time: one decision, which `height` picks, stands for all of them.
     pub fn count(&mut self, height: u64, requests: usize, decisions: &[Decision], now_ms: u64) {

@@ -4,7 +4,7 @@ use anyhow::Result;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use serde_json::json;
 use tallyport_client::Error;
-use tallyport_ledger::audit::{Position, Totals};
+use tallyport_ledger::audit::{Position, Totals, money};
 
 use crate::{
     answer::{Answer, Verdict, keyword},
@@ -64,9 +64,4 @@ fn row(position: &Position) -> [String; 5] {
     let Position { shard, height, accounts, balances, held, .. } = *position;
     let accounts = HumanCount(accounts).to_string();
     [shard.to_string(), height.to_string(), accounts, money(balances), money(held)]
-}
-
-fn money(minor_units: i128) -> String {
-    let (sign, units) = (if minor_units < 0 { "-" } else { "" }, minor_units.unsigned_abs());
-    format!("{sign}{}.{:02}", units / 100, units % 100)
 }

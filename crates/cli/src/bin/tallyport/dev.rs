@@ -20,11 +20,13 @@ use tallyport::{
     local::{Exit, LocalNetwork},
     ports,
 };
-use tallyport_protocol::{Amount, Network, REPLICAS};
+use tallyport_protocol::{Amount, Network, REPLICAS, ShardId};
+use tallyport_replica::default_monitor;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     answer::{Answer, Format, Verdict, keyword, warn},
+    console::Running,
     gateway::{self, Gateways},
     interrupt::Interrupt,
     layout::{count, program, quoted},
@@ -136,8 +138,10 @@ async fn serve(
     format: Format,
 ) -> Result<Infallible> {
     let mut child_ended = signal(SignalKind::child())?;
+    let console = Running::for_dev(local.folder())?;
     wait_ready(local, format).await?;
-    announce(local.folder(), gateways, began.elapsed(), format);
+    let ready = announcement(local.folder(), began.elapsed());
+    console.describe(gateways.describe(ready)).print(format);
     loop {
         while let Some(exit) = local.next_exit() {
             report(local.folder(), &exit, format);
@@ -171,7 +175,7 @@ async fn wait_ready(local: &LocalNetwork, format: Format) -> Result<()> {
     ready
 }
 
-fn announce(folder: &NetworkFolder, gateways: &Gateways, took: Duration, format: Format) {
+fn announcement(folder: &NetworkFolder, took: Duration) -> Answer {
     let headline = format!(
         "Tallyport is {} after {:.1} s, in {}. Ctrl-C stops it.",
         keyword(Verdict::Success, "ready"),
@@ -185,7 +189,10 @@ fn announce(folder: &NetworkFolder, gateways: &Gateways, took: Duration, format:
         format!("{headline}\n\nTry these in another terminal:\n\n{}", suggestions.join("\n"));
     let dir = folder.path().to_string_lossy();
     let json = json!({ "event": "ready", "dir": dir, "network": folder.network().id() });
-    gateways.describe(Answer::new(Verdict::Success, text.trim_end(), json)).print(format);
+    let monitor = default_monitor(folder.network(), ShardId(0).replica(0));
+    Answer::new(Verdict::Success, text.trim_end(), json).paragraph(format!(
+        "Replica 0-0's metrics are at http://{monitor}/metrics, and the others' on the next ports."
+    ))
 }
 
 fn suggestions(folder: &NetworkFolder) -> [(&'static str, String); 5] {

@@ -10,14 +10,13 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use serde::Serialize;
 use serde_json::json;
 use tallyport::folder::NetworkFolder;
 use tallyport_gateway::{Error, Gateway, Limits, Scope, Settings, Tls};
 use tallyport_protocol::CooperativeId;
 use tokio::{
-    net::{TcpListener, TcpSocket},
     runtime::{self, Runtime},
     task::JoinHandle,
 };
@@ -27,13 +26,11 @@ use crate::{
     durable,
     interrupt::Interrupt,
     session::DEFAULT_DIR,
+    web::{self, listen},
 };
 
 /// Cooperative C's gateway listens on this port plus C, unless told otherwise.
 const BASE_PORT: u32 = 8400;
-
-/// Room for a burst of callers, each of which waits on a connection of its own.
-const BACKLOG: u32 = 4_096;
 
 /// One thread carries a few thousand transfers a second, and a shard limits what more could.
 const MAX_THREADS: usize = 4;
@@ -55,15 +52,8 @@ pub struct Args {
     /// Where to listen [default: 127.0.0.1, on port 8400 + COOP]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
-    /// Serve HTTPS with this certificate chain
-    #[arg(long, value_name = "PEM", requires = "tls_key")]
-    tls_cert: Option<PathBuf>,
-    /// That certificate's key
-    #[arg(long, value_name = "PEM", requires = "tls_cert")]
-    tls_key: Option<PathBuf>,
-    /// Allow HTTP beyond the loopback, because something else encrypts it
-    #[arg(long, conflicts_with = "tls_cert")]
-    plain_http: bool,
+    #[command(flatten)]
+    encryption: web::Encryption,
     /// How long idempotency keys, receipts and entries are kept
     #[arg(long, value_name = "DAYS", default_value_t = RETENTION_DAYS)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
@@ -88,13 +78,8 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
     let mut interrupt = Interrupt::catch()?;
     let (folder, id) = (NetworkFolder::open(&args.dir)?, CooperativeId(args.cooperative));
     let settings = settings(&folder, id, args.retention_days, args.max_disk_gib)?;
-    let files = args.tls_cert.zip(args.tls_key);
-    let tls = files.map(|(chain, key)| Tls::read(&chain, &key)).transpose()?;
     let address = args.listen.unwrap_or(usual_address(id));
-    ensure!(
-        tls.is_some() || args.plain_http || address.ip().is_loopback(),
-        "tokens would cross the network in the clear: give --tls-cert and --tls-key, or --plain-http"
-    );
+    let tls = args.encryption.for_address(address)?;
 
     let threads = Threads::start()?;
     let (Door { url, .. }, serving) = threads.open(settings, address, None, tls).await?;
@@ -186,8 +171,7 @@ impl Threads {
             let (cooperative, file) = (settings.cooperative, settings.folder.join("url"));
             let gateway = Gateway::open(settings).await?;
             let listener = listen(address).or_else(|error| fallback.map_or(Err(error), listen))?;
-            let scheme = if tls.is_some() { "https" } else { "http" };
-            let url = format!("{scheme}://{}", listener.local_addr()?);
+            let url = web::url(&listener, tls.as_ref())?;
             durable::replace(&file, format!("{url}\n").as_bytes())
                 .with_context(|| format!("cannot write {}", file.display()))?;
             let [spend_token, read_token] = [Scope::Spend, Scope::Read]
@@ -221,11 +205,4 @@ fn settings(folder: &NetworkFolder, id: CooperativeId, days: u32, gib: u32) -> R
 
 fn usual_address(id: CooperativeId) -> SocketAddr {
     (Ipv4Addr::LOCALHOST, BASE_PORT.saturating_add(id.0).try_into().unwrap_or(0)).into()
-}
-
-fn listen(address: SocketAddr) -> Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    (socket.bind(address).and_then(|()| socket.listen(BACKLOG)))
-        .with_context(|| format!("cannot listen on {address}"))
 }

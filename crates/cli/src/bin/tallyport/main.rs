@@ -4,6 +4,7 @@ mod answer;
 mod audit;
 mod balance;
 mod completions;
+mod console;
 mod deploy;
 mod dev;
 mod ending;
@@ -22,6 +23,7 @@ mod statement;
 mod status;
 mod supervise;
 mod verify;
+mod web;
 
 use std::{env, process::ExitCode};
 
@@ -75,6 +77,8 @@ enum Command {
     Audit(audit::Args),
     /// Serve a cooperative's HTTP API
     Gateway(gateway::Args),
+    /// Serve a web page that shows the network live
+    Console(console::Args),
     /// Set up and maintain a network on the machines of several operators
     #[command(subcommand)]
     Deploy(deploy::Command),
@@ -115,6 +119,7 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Verify(args) => verify::run(&args),
         Command::Audit(args) => block_on(audit::run(args)),
         Command::Gateway(args) => block_on(gateway::run(args, format)),
+        Command::Console(args) => block_on(console::run(args, format)),
         Command::Deploy(command) => deploy::run(command, matches, format),
         Command::Supervise(args) => block_on(supervise::run(args, format)),
         Command::Replica(args) => Ok(replica::run(&args)),

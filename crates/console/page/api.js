@@ -1,0 +1,35 @@
+// Calls to the console, and the token that goes with them.
+//
+// A link brings the token in its fragment, which no server sees. It moves at once to this tab's
+// own storage, so that it is not left in the address bar.
+
+/** Longer than the console waits for any certificate. */
+const TIMEOUT_MS = 20_000;
+
+export const token = {
+  get: () => sessionStorage.getItem("token"),
+  set: (value) => sessionStorage.setItem("token", value.replace(/[^!-~]/g, "")),
+  forget: () => sessionStorage.removeItem("token"),
+};
+
+export function takeTokenFromLink() {
+  const given = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (!given) return;
+  token.set(given);
+  history.replaceState(null, "", location.pathname);
+}
+
+/** A GET, or a POST if there is a body. Throws an error that is fit to show. */
+export async function call(path, body, timeoutMs = TIMEOUT_MS) {
+  const headers = { "Content-Type": "application/json" };
+  if (token.get()) headers.Authorization = `Bearer ${token.get()}`;
+  const request = body ? { method: "POST", body: JSON.stringify(body) } : {};
+  const signal = AbortSignal.timeout(timeoutMs);
+  const response = await fetch(`api/${path}`, { ...request, headers, signal }).catch(() => {
+    throw new Error("the console does not answer");
+  });
+  if (response.status === 204) return null;
+  if (response.ok) return response.json();
+  const refusal = await response.json().catch(() => ({ error: response.statusText }));
+  throw new Error(refusal.error);
+}

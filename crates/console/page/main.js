@@ -1,0 +1,69 @@
+// Asks for the network's picture about once a second, while the page is visible, and draws it.
+
+import { call, takeTokenFromLink, token } from "./api.js";
+import { byId, count, fill, html } from "./dom.js";
+import { drawAudit, drawRates } from "./figures.js";
+import { startForms } from "./money.js";
+import { drawBacklogs, drawShards, drawVerdict } from "./shards.js";
+
+const PAUSE_MS = 900;
+
+/** The console waits two seconds for a replica, and may be in the middle of another's turn. */
+const PATIENCE_MS = 6_000;
+
+async function refresh() {
+  try {
+    const { picture, audit, access } = await call("network", null, PATIENCE_MS);
+    document.body.classList.remove("stale");
+    fill(byId("network"), `network ${picture.network.slice(0, 8)}`);
+    drawVerdict(picture, audit);
+    drawRates(picture);
+    drawAudit(audit, picture);
+    drawShards(picture);
+    drawBacklogs(picture);
+    drawAccess(access);
+  } catch (error) {
+    // An old picture must never pass for a healthy network.
+    document.body.classList.add("stale");
+    document.title = "No news · Tallyport";
+    byId("verdict").className = "unknown";
+    fill(byId("verdict"), html("strong", `No news: ${error.message}.`), "What is below is old.");
+  }
+}
+
+function drawAccess(access) {
+  fill(byId("access"), describe(access));
+  byId("forget").hidden = !token.get();
+  byId("locked").hidden = Boolean(access);
+  byId("unlocked").hidden = !access;
+  byId("sending").hidden = !(access?.spends && access.cooperatives.length);
+  byId("run-audit").hidden = !access?.auditor;
+}
+
+function describe(access) {
+  if (!access) return token.get() ? "That token is not this console's" : "No token: no accounts";
+  const { spends, auditor, cooperatives: keys } = access;
+  const own = keys.length === 1 ? `cooperative ${keys[0]}` : count(keys.length, "cooperative");
+  const reads = `Reads ${auditor ? "every account" : `the accounts of ${own}`}`;
+  return spends && keys.length ? `${reads} · spends for ${own}` : `${reads} · cannot spend`;
+}
+
+byId("unlock").addEventListener("submit", (event) => {
+  event.preventDefault();
+  token.set(byId("token").value);
+  event.target.reset();
+  refresh();
+});
+byId("forget").addEventListener("click", () => {
+  token.forget();
+  location.reload();
+});
+byId("run-audit").addEventListener("click", () => call("audit", {}).finally(refresh));
+addEventListener("hashchange", takeTokenFromLink);
+
+takeTokenFromLink();
+startForms();
+for (;;) {
+  if (!document.hidden) await refresh();
+  await new Promise((resume) => setTimeout(resume, PAUSE_MS));
+}

@@ -1,0 +1,116 @@
+// One transfer's path: a lane for each shard, a dot for each block, and the evidence in a table.
+
+import { duration, html, list, money, number, svg, table } from "./dom.js";
+
+/** The most legs that are spelled out on each side. */
+const NAMED_LEGS = 6;
+
+const [WIDTH, LEFT, RIGHT, LANE, RADIUS] = [880, 120, 40, 62, 11];
+
+export function outcome({ outcome, reason }) {
+  return outcome === "committed" ? html("b.good", "Committed") : html("b.bad", `Aborted: ${reason.replaceAll("_", " ")}`);
+}
+
+export function showPath(path, id) {
+  const { body, steps, is_whole } = path;
+  const row = (step, index) => [
+    html(`span.step.${step.signers ? "decided" : ""}`, index + 1),
+    `+${duration(Math.max(0, step.time_ms - path.made_ms))}`,
+    html("span", { title: `${step.digest}, led by ${step.shard}-${step.leader}` }, `${step.shard} / ${number(step.height)}`),
+    step.events.map((event) => deed(event, step, path)).join(" "),
+    step.signers
+      ? html("span.proved", `signed by ${step.signers.join(" ")}`)
+      : html("span.quiet", `linked by hash to ${1 + steps.findIndex((s) => s.shard === step.shard && s.signers)}`),
+  ];
+  return [
+    html("div.row.summary", html("p", outcome(path), body && describe(body)), body && download(body.receipt, id)),
+    diagram(path),
+    table(["", "Block time", "Shard / block", "What the block holds", "Why it is final"], steps.map(row)),
+    !is_whole && html("p.note", "Earlier blocks are not shown: they need the auditor's key, and replicas keep them only for a while."),
+  ];
+}
+
+function describe({ debits, credits, reference }) {
+  const side = (legs) => {
+    const named = legs.slice(0, NAMED_LEGS).map(([account, amount]) => `${account} (${money(amount)})`);
+    return list(legs.length > NAMED_LEGS ? [...named, `${legs.length - NAMED_LEGS} more`] : named);
+  };
+  if (debits.length === 0) return " · a change to an account";
+  return [` · from ${side(debits)} to ${side(credits)}`, reference && [" · ", html("q", html("bdi", reference))]];
+}
+
+function download(hex, id) {
+  const save = () => {
+    const href = URL.createObjectURL(new Blob([Uint8Array.from(hex.match(/../g), (pair) => parseInt(pair, 16))]));
+    html("a", { href, download: `${id}.receipt` }).click();
+    URL.revokeObjectURL(href);
+  };
+  return html("button.push", { onclick: save }, "Save receipt");
+}
+
+function deed({ kind, from }, { shard }, { home, outcome }) {
+  const decision = shard !== home ? "Home's commit, applied." : outcome === "committed" ? "The decision: commit." : "The decision: abort.";
+  return {
+    request: "The signed request.",
+    notice: "The client's notice, to vote on early.",
+    prepare: "Home's prepare.",
+    early_yes: `Shard ${from}'s early yes.`,
+    yes: `Shard ${from}'s yes.`,
+    no: `Shard ${from}'s no.`,
+    decision,
+  }[kind];
+}
+
+/** Each message that a block took, as the step that sent it, the step that took it, and its kind. */
+function messages({ steps, home }) {
+  const find = (shard, wanted) => steps.find((s) => s.shard === shard && s.events.some(({ kind }) => kind === wanted));
+  const source = ({ kind, from }, { shard }) => ({
+    prepare: () => [find(home, "request"), "prepare"],
+    early_yes: () => [find(from, "notice"), "vote"],
+    yes: () => [find(from, "prepare"), "vote"],
+    decision: () => [shard !== home && find(home, "decision"), "commit"],
+  })[kind]?.() ?? [];
+  return steps.flatMap((step) => step.events.map((event) => [step, ...source(event, step)])).filter(([, sender]) => sender);
+}
+
+function diagram(path) {
+  const { steps, home, made_ms } = path;
+  const lanes = [...new Set([home, ...steps.map(({ shard }) => shard).sort((a, b) => a - b)])];
+  const firstMs = Math.min(made_ms, steps[0].time_ms);
+  const spanMs = Math.max(1, steps.at(-1).time_ms - firstMs);
+  const y = (shard) => LANE * lanes.indexOf(shard) + LANE / 3;
+  const place = (step) => [LEFT + ((WIDTH - LEFT - RIGHT) * (step.time_ms - firstMs)) / spanMs, y(step.shard)];
+  const lane = (shard) => [
+    svg("path.rule", { d: `M${LEFT - 20} ${y(shard)}H${WIDTH}` }),
+    svg("text.lane", { x: 0, y: y(shard) }, `Shard ${shard}`, shard === home && ", home"),
+  ];
+  const dot = (step, index) => {
+    const [x, y] = place(step);
+    return svg(`g.${step.signers ? "decided" : ""}`, svg("circle", { cx: x, cy: y, r: RADIUS }), svg("text", { x, y }, index + 1));
+  };
+  const arrows = messages(path).map(([taker, sender, kind]) => arrow(place(sender), place(taker), kind));
+  const key = (kind) => html(`span.key.${kind}`, kind);
+  return html(
+    "figure",
+    svg("svg", { viewBox: `0 0 ${WIDTH} ${LANE * (lanes.length - 1 / 3)}`, role: "img" }, lanes.map(lane), arrows, steps.map(dot)),
+    html("figcaption.legend", arrows.length > 0 && ["prepare", "vote", "commit"].map(key),
+      html("span.push", `${duration(spanMs)} of block time, from the signing`)),
+  );
+}
+
+/** It is bowed, so that it does not run through a dot on its way. */
+function arrow([x1, y1], [x2, y2], kind) {
+  const distance = Math.hypot(x2 - x1, y2 - y1);
+  const bow = Math.abs(y2 - y1) > LANE ? 0.2 * distance : 0;
+  const turn = `translate(${x1} ${y1}) rotate(${degrees(y2 - y1, x2 - x1)})`;
+  const angle = Math.atan2(bow, distance / 2);
+  const [dx, dy] = [(RADIUS + 1) * Math.cos(angle), (RADIUS + 1) * Math.sin(angle)];
+  const tip = `translate(${distance - dx} ${dy}) rotate(${degrees(-dy, dx)})`;
+  return svg(
+    `g.arrow.${kind}`, { transform: turn },
+    svg("path", { d: `M${dx} ${dy}Q${distance / 2} ${bow} ${distance - dx} ${dy}` }),
+    svg("path.head", { transform: tip, d: "M-7 -3.5L0 0L-7 3.5" }),
+  );
+}
+
+const degrees = (y, x) => (Math.atan2(y, x) * 180) / Math.PI;

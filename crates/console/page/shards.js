@@ -1,0 +1,147 @@
+// The verdict, a tile for each shard, one shard's replicas, and the backlogs between shards.
+//
+// What is well is drawn quietly, so that colour on the page always means trouble.
+
+import { byId, count, duration, fill, html, list, number, svg, table } from "./dom.js";
+
+const WORST_FIRST = ["stalled", "fragile", "degraded", "healthy"];
+
+/** Beyond this many shards, tiles are small. */
+const ROOMY_SHARDS = 8;
+
+/** The most shards or replicas that a sentence names. */
+const NAMED = 6;
+
+/** The shard that was clicked. Until there is one, the sickest is shown. */
+let chosen = null;
+let shown = null;
+
+const stateOf = (replica) => (replica.caught_in == null ? replica.state : "caught");
+const severity = (shard) => WORST_FIRST.indexOf(shard.condition);
+const sickest = (shards) => shards.reduce((a, b) => (severity(b) < severity(a) ? b : a));
+
+export function drawVerdict({ shards }, audit) {
+  const replicas = shards.flatMap((shard) => shard.replicas);
+  const ofShards = (condition, is, are) =>
+    sentence("Shard", shards.filter((s) => s.condition === condition).map((s) => s.shard), is, are);
+  const ofReplicas = (state, is, are) =>
+    sentence("Replica", replicas.filter((r) => stateOf(r) === state).map((r) => r.id), is, are);
+  const isViolated = audit.latest?.balanced === false;
+  const isSilent = replicas.every(({ state }) => state === "down");
+  const stalled = isSilent ? "No replica answers this console." : ofShards("stalled", "is stalled", "are stalled");
+  const serving = shards.length === 1 ? "The shard is serving." : `All ${shards.length} shards are serving.`;
+  const troubles = [
+    ofShards("fragile", "cannot lose another replica", "cannot lose another replica"),
+    ofReplicas("caught", "was caught lying", "were caught lying"),
+    ofReplicas("down", "is down", "are down"),
+    ofReplicas("behind", "is behind", "are behind"),
+  ].filter(Boolean);
+  const headline = [isViolated && "The audit found a violation.", stalled || serving].filter(Boolean).join(" ");
+  const detail = troubles.join(" ") || `All ${replicas.length} replicas are voting.`;
+
+  const verdict = byId("verdict");
+  const condition = isViolated ? "stalled" : sickest(shards).condition;
+  // A screen reader reads out every change.
+  if (verdict.textContent !== headline + detail) fill(verdict, html("strong", headline), detail);
+  verdict.className = condition;
+  document.title = condition === "healthy" ? "Tallyport" : `${stalled || troubles[0] || headline} · Tallyport`;
+}
+
+function sentence(noun, names, is, are) {
+  if (names.length === 0) return null;
+  if (names.length === 1) return `${noun} ${names[0]} ${is}.`;
+  if (names.length > NAMED) return `${count(names.length, noun.toLowerCase())} ${are}.`;
+  return `${noun}s ${list(names)} ${are}.`;
+}
+
+export function drawShards(picture) {
+  shown = picture;
+  const { shards } = picture;
+  const grid = byId("shards");
+  // The buttons stay, so that a click or the focus outlives a refresh.
+  if (grid.children.length !== shards.length) {
+    const choose = (shard) => {
+      chosen = chosen === shard ? null : shard;
+      drawShards(shown);
+    };
+    fill(grid, shards.map(({ shard }) => html("button", { onclick: () => choose(shard) })));
+    grid.className = shards.length > ROOMY_SHARDS ? "dense" : "";
+  }
+  const open = shards[chosen] ?? sickest(shards);
+  shards.forEach((shard, index) => drawTile(grid.children[index], shard, shard === open));
+  fill(byId("shard"), details(open));
+}
+
+function drawTile(tile, { shard, condition, block, rates, replicas }, isOpen) {
+  tile.className = `tile ${condition}`;
+  tile.setAttribute("aria-pressed", isOpen);
+  tile.setAttribute("aria-label", `Shard ${shard}, ${condition}`);
+  const marks = replicas.map((replica, index) => mark(replica, index === block?.leader));
+  const note = condition === "healthy" ? `${number(rates?.per_s)}/s` : condition;
+  fill(
+    tile,
+    html("span.line", html("b", html("span.roomy", "Shard "), shard), html("span.rate", note)),
+    html("span.line", marks),
+    html("span.line.roomy.quiet", `block ${number(block?.height)}`, html("span", `p99 ${duration(rates?.p99_ms)}`)),
+  );
+}
+
+function mark(replica, isLeader) {
+  const state = stateOf(replica);
+  return html(`i.mark.${state}.${isLeader && state === "voting" ? "leader" : ""}`, { title: `${replica.id}: ${state}` });
+}
+
+function details({ shard, condition, block, rates, replicas }) {
+  const row = (replica, index) => {
+    const { id, state, caught_in, height, lag, view, missed_turn, site, address } = replica;
+    const remark =
+      caught_in != null ? html("b.lie", `caught lying in view ${number(caught_in)}`)
+      : index === block?.leader ? "led the latest block"
+      : missed_turn && "missed its turn to lead";
+    const word = html(state === "voting" ? "span" : state === "down" ? "b.bad" : "b.warn", state);
+    const name = [mark(replica, index === block?.leader), " ", id];
+    return [name, word, number(height), number(lag), number(view), html("span.quiet", `${site} ${address}`), remark];
+  };
+  const facts = block ? `Its latest block is ${number(block.height)}, ${duration(block.age_ms)} old.` : "No block of it has been seen.";
+  const speed = rates?.p99_ms && ` It starts ${number(rates.per_s)} transfers a second, with p99 ${duration(rates.p99_ms)}.`;
+  return [
+    html("h3", `Shard ${shard} is ${condition}. `, html("span.quiet", facts, speed)),
+    table(["Replica", "State", "Block", "Lag", "View", "Where", ""], replicas.map(row)),
+  ];
+}
+
+/** A square with a row for each sender and a column for each receiver. */
+export function drawBacklogs({ shards, backlogs }) {
+  const [side, margin] = [300, 22];
+  const cell = side / shards.length;
+  const at = (shard, within = 0) => margin + (shard + within) * cell;
+  const box = (kind, from, to, ...rest) =>
+    svg(`rect.${kind}`, { x: at(to), y: at(from), width: cell, height: cell }, rest);
+  const isRoomy = shards.length <= ROOMY_SHARDS;
+  const filled = backlogs.map(({ from, to, batches, overdue }) => [
+    box(overdue ? "overdue" : `level${Math.min(3, Math.floor(Math.log2(batches) / 1.5))}`, from, to,
+      svg("title", `${from} to ${to}: ${count(batches, "batch", "batches")}`)),
+    isRoomy && svg(`text.${overdue ? "inverse" : "amount"}`, { x: at(to, 0.5), y: at(from, 0.5) }, batches),
+  ]);
+  const every = shards.length <= 16 ? 1 : 5 * Math.ceil(shards.length / 60);
+  const labels = shards.filter(({ shard }) => shard % every === 0).map(({ shard }) => [
+    svg("text", { x: at(shard, 0.5), y: margin / 2 }, shard),
+    svg("text", { x: margin / 2, y: at(shard, 0.5) }, shard),
+    svg("path.rule", { d: `M${at(shard)} ${margin}v${side}M${margin} ${at(shard)}h${side}` }),
+  ]);
+  const square = svg(
+    isRoomy ? "svg.roomy" : "svg", { viewBox: `0 0 ${side + margin} ${side + margin}`, role: "img" },
+    svg("rect.empty", { x: margin, y: margin, width: side, height: side }),
+    shards.map(({ shard }) => box("own", shard, shard)), filled, labels,
+  );
+  const legend = "Batches that a row's shard has sent, and a column's has yet to take. Red ones have waited two seconds.";
+  fill(byId("backlogs"), square, html("p", summary(backlogs)), html("p.note", legend));
+}
+
+function summary(backlogs) {
+  const late = [...new Set(backlogs.filter(({ overdue }) => overdue).map(({ to }) => to))];
+  const words = "left batches waiting";
+  if (late.length) return html("b.bad", sentence("Shard", late.sort((a, b) => a - b), `has ${words}`, `have ${words}`));
+  const total = backlogs.reduce((sum, { batches }) => sum + batches, 0);
+  return total ? `${count(total, "batch", "batches")} on the way, and none overdue.` : "Nothing is waiting.";
+}

@@ -1,0 +1,59 @@
+//! The routes. They serve the page alone, so amounts are as people see them; programs have the gateway.
+
+use std::sync::Arc;
+
+use axum::{
+    Json, Router,
+    extract::{DefaultBodyLimit, State},
+    http::StatusCode,
+    middleware,
+    routing::{get, post},
+};
+use serde_json::{Value, json};
+use tallyport_client::Error;
+use tallyport_gateway::Scope;
+
+use crate::{
+    Console,
+    guard::{self, Caller, Refusal},
+    metrics, money, page,
+};
+
+/// Room for a transfer with all the legs that one can have.
+const BODY_BYTES: usize = 256 << 10;
+
+pub type Shared = Arc<Console>;
+
+pub fn router(console: Shared) -> Router {
+    page::router()
+        .route("/metrics", get(metrics::scrape))
+        .route("/api/network", get(network))
+        .route("/api/audit", post(audit))
+        .route("/api/accounts/{account}", get(money::balance))
+        .route("/api/sign", post(money::sign))
+        .route("/api/send", post(money::send))
+        .route("/api/transfers/{submitter}/{id}", get(money::follow))
+        .layer(DefaultBodyLimit::max(BODY_BYTES))
+        .layer(middleware::from_fn_with_state(console.clone(), guard::screen))
+        .with_state(console)
+}
+
+async fn network(State(console): State<Shared>, Caller(scope): Caller) -> Json<Value> {
+    let picture = console.observer.look().await;
+    let access = scope.map(|scope| {
+        let (keys, spends) = (&console.cooperatives, scope == Scope::Spend);
+        json!({ "spends": spends, "auditor": console.is_auditor, "cooperatives": keys })
+    });
+    let audit = console.auditor.report(scope.is_some());
+    Json(json!({ "picture": *picture, "audit": audit, "access": access }))
+}
+
+/// Starts an audit. Its progress and its finding come with the picture.
+async fn audit(State(console): State<Shared>, caller: Caller) -> Result<StatusCode, Refusal> {
+    caller.needs(Scope::Read)?;
+    if !console.is_auditor {
+        return Err(Error::NotAuditor.into());
+    }
+    tokio::spawn(console.auditor.clone().run());
+    Ok(StatusCode::NO_CONTENT)
+}

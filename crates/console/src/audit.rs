@@ -1,0 +1,84 @@
+//! The conservation audit. It downloads every account, so only one runs at a time.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use tallyport_client::{Client, Clock, Error, TokioClock};
+use tallyport_ledger::audit::money;
+
+#[derive(Clone)]
+pub struct Auditor {
+    client: Client,
+    report: Arc<Mutex<Report>>,
+}
+
+#[derive(Clone, Default, Serialize)]
+pub struct Report {
+    /// How many shards the audit that is running has checked.
+    checking: Option<usize>,
+    pub latest: Option<Finding>,
+    /// Why the audit after that one could not be finished. That never hides a violation.
+    obstacle: Option<String>,
+}
+
+#[derive(Clone, Serialize)]
+pub struct Finding {
+    pub time_ms: u64,
+    pub balanced: bool,
+    /// It may name an account.
+    details: Option<Details>,
+}
+
+#[derive(Clone, Serialize)]
+#[serde(untagged)]
+enum Details {
+    Sums { total: String, accounts: u64, balances: String, held: String, in_flight: String },
+    Violation { violation: String },
+}
+
+impl Auditor {
+    pub fn new(client: Client) -> Self {
+        Self { client, report: Arc::default() }
+    }
+
+    pub fn report(&self, with_details: bool) -> Report {
+        let mut report = self.report.lock().clone();
+        report.latest.iter_mut().for_each(|latest| _ = latest.details.take_if(|_| !with_details));
+        report
+    }
+
+    pub async fn repeat(self, pause: Duration) {
+        loop {
+            self.clone().run().await;
+            tokio::time::sleep(pause).await;
+        }
+    }
+
+    /// Audits, unless an audit is running.
+    pub async fn run(self) {
+        match &mut self.report.lock().checking {
+            Some(_) => return,
+            idle => *idle = Some(0),
+        }
+        let count = |_| self.report.lock().checking.iter_mut().for_each(|checked| *checked += 1);
+        let details = match self.client.audit(count).await {
+            Ok(totals) => Ok(Details::Sums {
+                total: totals.total.to_string(),
+                accounts: totals.accounts,
+                balances: money(totals.balances),
+                held: money(totals.held),
+                in_flight: money(totals.in_flight),
+            }),
+            Err(Error::Audit(found)) => Ok(Details::Violation { violation: found.to_string() }),
+            Err(obstacle) => Err(obstacle.to_string()),
+        };
+        let mut report = self.report.lock();
+        (report.checking, report.obstacle) = (None, details.as_ref().err().cloned());
+        if let Ok(details) = details {
+            let balanced = matches!(details, Details::Sums { .. });
+            let time_ms = TokioClock::default().unix_ms();
+            report.latest = Some(Finding { time_ms, balanced, details: Some(details) });
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! What keeps other people, and other sites in an operator's browser, out.
+//!
+//! - **Forged requests.** The token travels only in the `Authorization` header, which no other site
+//!   can make a browser send. There are no cookies.
+//! - **DNS rebinding.** A site can point its own name at the console, and so read what needs no
+//!   token. A request is therefore refused unless its `Host` is an address or a name of ours.
+//! - **Injected script.** Payment references come from strangers. The page only ever sets text, and
+//!   the content security policy has the browser refuse anything else.
+
+use std::net::IpAddr;
+
+use axum::{
+    Json,
+    extract::{FromRequestParts, Request, State},
+    http::{HeaderValue, StatusCode, header, request::Parts, uri::Authority},
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use serde_json::json;
+use tallyport_client::Error;
+use tallyport_gateway::Scope;
+
+use crate::api::Shared;
+
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
+    connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+    require-trusted-types-for 'script'; trusted-types 'none'";
+
+/// An answer that is not the one asked for, and why.
+pub struct Refusal(pub StatusCode, pub String);
+
+impl Refusal {
+    pub fn bad_input(problem: impl ToString) -> Self {
+        Self(StatusCode::BAD_REQUEST, problem.to_string())
+    }
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        let status = match error {
+            Error::NoKey(_) | Error::NotAuditor => StatusCode::FORBIDDEN,
+            _ if error.is_bad_input() => StatusCode::BAD_REQUEST,
+            _ => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        Self(status, error.to_string())
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        (self.0, Json(json!({ "error": self.1 }))).into_response()
+    }
+}
+
+/// Wraps every route.
+pub async fn screen(State(console): State<Shared>, request: Request, next: Next) -> Response {
+    let host = request.headers().get(header::HOST).map(HeaderValue::as_bytes);
+    let host = host.and_then(|host| Authority::try_from(host).ok());
+    let mut response = if host.is_some_and(|host| is_ours(host.host(), &console.hosts)) {
+        next.run(request).await
+    } else {
+        let problem = "the console does not answer to this name: --host adds one".to_owned();
+        Refusal(StatusCode::MISDIRECTED_REQUEST, problem).into_response()
+    };
+    let headers = [
+        (header::CONTENT_SECURITY_POLICY, POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::REFERRER_POLICY, "no-referrer"),
+        (header::CACHE_CONTROL, "no-store"),
+    ];
+    response.headers_mut().extend(headers.map(|(name, v)| (name, HeaderValue::from_static(v))));
+    response
+}
+
+fn is_ours(host: &str, names: &[String]) -> bool {
+    let mut names = names.iter().map(String::as_str).chain(["localhost"]);
+    host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+        || names.any(|name| name.eq_ignore_ascii_case(host))
+}
+
+/// What the caller's token allows, if it has one of ours.
+pub struct Caller(pub Option<Scope>);
+
+impl Caller {
+    pub fn needs(&self, scope: Scope) -> Result<(), Refusal> {
+        let (status, problem) = match (self.0, scope) {
+            (None, _) => (StatusCode::UNAUTHORIZED, "this needs one of the console's tokens"),
+            (Some(Scope::Read), Scope::Spend) => (StatusCode::FORBIDDEN, "this token only reads"),
+            _ => return Ok(()),
+        };
+        Err(Refusal(status, problem.to_owned()))
+    }
+}
+
+impl FromRequestParts<Shared> for Caller {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, console: &Shared) -> Result<Self, Refusal> {
+        let header = parts.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let token = header.and_then(|header| header.strip_prefix("Bearer "));
+        Ok(Self(token.and_then(|token| console.tokens.scope_of(token))))
+    }
+}

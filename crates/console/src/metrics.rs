@@ -1,0 +1,83 @@
+//! The whole network for Prometheus. Unlike a replica's own metrics, these are checked, so a liar
+//! can neither raise an alarm about others nor quiet one about its shard.
+
+use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
+use prometheus_client::{
+    encoding::text,
+    metrics::{family::Family, gauge::Gauge},
+    registry::Registry,
+};
+
+use crate::{
+    api::Shared,
+    audit::Report,
+    picture::{self, Condition, Picture, Replica, Shard},
+};
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+type Labels = Vec<(&'static str, String)>;
+
+pub async fn scrape(State(console): State<Shared>) -> impl IntoResponse {
+    let picture = console.observer.look().await;
+    let mut gauges = Gauges(Registry::with_prefix("tallyport"));
+    gauges.of_shards(&picture);
+    gauges.of_replicas(&picture);
+    gauges.of_audit(&console.auditor.report(false));
+    let mut body = String::new();
+    text::encode(&mut body, &gauges.0).expect("a string takes anything");
+    ([(CONTENT_TYPE, OPEN_METRICS)], body)
+}
+
+struct Gauges(Registry);
+
+impl Gauges {
+    fn of_shards(&mut self, Picture { shards, backlogs, .. }: &Picture) {
+        let mut add = |name, help, value: &dyn Fn(&Shard) -> Option<u64>| {
+            let labelled =
+                |shard: &Shard| Some((vec![("shard", shard.shard.to_string())], value(shard)?));
+            self.add(name, help, shards.iter().filter_map(labelled));
+        };
+        add("shard_serving", "Whether it has a quorum and a recent certified block", &|shard| {
+            Some((shard.condition != Condition::Stalled).into())
+        });
+        add("shard_sound_replicas", "Replicas that vote, keep up and are not caught", &|shard| {
+            Some(shard.replicas.iter().filter(|replica| replica.is_sound()).count() as u64)
+        });
+        add("shard_height", "Its latest certified block", &|s| Some(s.block.as_ref()?.height));
+        add("shard_decided", "Decisions up to that block", &|s| Some(s.block.as_ref()?.decided));
+        add("shard_block_age_seconds", "That block's age, by the console's clock", &|shard| {
+            Some(shard.block.as_ref()?.age_ms / 1_000)
+        });
+        add("shard_overdue_batches", "Sent to it seconds ago, and not yet taken", &|s| {
+            Some(backlogs.iter().filter(|b| b.to == s.shard).map(|backlog| backlog.overdue).sum())
+        });
+    }
+
+    fn of_replicas(&mut self, Picture { shards, .. }: &Picture) {
+        let mut add = |name, help, holds: fn(&Replica) -> bool| {
+            let labelled = |replica: &Replica| {
+                let id = replica.id;
+                let labels = vec![("shard", id.shard.to_string()), ("replica", id.to_string())];
+                (labels, holds(replica).into())
+            };
+            self.add(name, help, shards.iter().flat_map(|shard| &shard.replicas).map(labelled));
+        };
+        add("seen_down", "Whether it gave no answer", |r| r.state == picture::State::Down);
+        add("seen_behind", "Whether it is catching up", |r| r.state == picture::State::Behind);
+        add("seen_lying", "Whether it is proved to have equivocated", |r| r.caught_in.is_some());
+    }
+
+    fn of_audit(&mut self, Report { latest, .. }: &Report) {
+        let balanced = latest.iter().map(|finding| (vec![], finding.balanced.into()));
+        self.add("audit_balanced", "Whether the latest audit found all the money", balanced);
+        let time = latest.iter().map(|finding| (vec![], finding.time_ms / 1_000));
+        self.add("audit_timestamp_seconds", "When it ended", time);
+    }
+
+    fn add(&mut self, name: &str, help: &str, values: impl Iterator<Item = (Labels, u64)>) {
+        let family = Family::<Labels, Gauge>::default();
+        values.for_each(|(labels, value)| _ = family.get_or_create(&labels).set(value as i64));
+        self.0.register(name, help, family);
+    }
+}

@@ -1,0 +1,105 @@
+//! The routes that touch accounts. Each needs a token.
+//!
+//! Sending takes two calls. The first signs, and sends nothing. The page keeps what was signed, and
+//! may make the second as often as it likes, so no lost answer can make it pay twice.
+
+use std::{fmt::Display, str::FromStr};
+
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use tallyport_client::{Balance, Error};
+use tallyport_gateway::Scope;
+use tallyport_protocol::{
+    Action, CooperativeId, Leg, RequestId, RequestKey, SignedRequest, Transfer, decode, encode,
+};
+
+use crate::{
+    api::Shared,
+    guard::{Caller, Refusal},
+    path::{self, Verdict},
+};
+
+type Answer<T> = Result<Json<T>, Refusal>;
+
+/// The form, as it was typed.
+#[derive(Deserialize)]
+pub struct Form {
+    /// Accounts and amounts.
+    debits: Vec<(String, String)>,
+    credits: Vec<(String, String)>,
+    reference: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Signed {
+    submitter: CooperativeId,
+    id: RequestId,
+    #[serde(with = "hex")]
+    request: Vec<u8>,
+}
+
+pub async fn balance(
+    State(console): State<Shared>,
+    caller: Caller,
+    Path(account): Path<String>,
+) -> Answer<Value> {
+    caller.needs(Scope::Read)?;
+    let Balance { account, shard, height, .. } = console.client.balance(parse(&account)?).await?;
+    let (balance, held, status) =
+        (account.balance.to_string(), account.held.to_string(), account.status);
+    Ok(Json(json!({
+        "balance": balance, "held": held, "status": status, "shard": shard, "height": height
+    })))
+}
+
+pub async fn sign(
+    State(console): State<Shared>,
+    caller: Caller,
+    Json(Form { debits, credits, reference }): Json<Form>,
+) -> Answer<Signed> {
+    caller.needs(Scope::Spend)?;
+    let transfer = Transfer { debits: legs(&debits)?, credits: legs(&credits)?, reference };
+    let signed = console.client.sign(Action::Transfer(transfer))?;
+    let RequestKey { submitter, id } = signed.request.key;
+    Ok(Json(Signed { submitter, id, request: encode(&signed) }))
+}
+
+pub async fn send(
+    State(console): State<Shared>,
+    caller: Caller,
+    Json(signed): Json<Signed>,
+) -> Answer<Verdict> {
+    caller.needs(Scope::Spend)?;
+    let signed: SignedRequest = decode(&signed.request).map_err(Refusal::bad_input)?;
+    match console.client.submit(signed).await {
+        Ok(decided) => Ok(Json(decided.outcome().into())),
+        // An earlier console may have sent what this one refuses.
+        Err(Error::Unknown { .. } | Error::Refused) => Ok(Json(Verdict::Unknown)),
+        Err(error) => Err(error.into()),
+    }
+}
+
+pub async fn follow(
+    State(console): State<Shared>,
+    caller: Caller,
+    Path((submitter, id)): Path<(String, String)>,
+) -> Answer<path::Path> {
+    caller.needs(Scope::Read)?;
+    let key = RequestKey { submitter: CooperativeId(parse(&submitter)?), id: parse(&id)? };
+    Ok(Json(path::trace(&console.client, key).await?))
+}
+
+fn legs(typed: &[(String, String)]) -> Result<Vec<Leg>, Refusal> {
+    let leg = |(account, amount): &(String, String)| {
+        Ok(Leg { account: parse(account)?, amount: parse(amount)? })
+    };
+    typed.iter().map(leg).collect()
+}
+
+fn parse<T: FromStr<Err: Display>>(text: &str) -> Result<T, Refusal> {
+    text.trim().parse().map_err(Refusal::bad_input)
+}

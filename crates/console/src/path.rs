@@ -1,0 +1,254 @@
+//! One transfer's path, read from the blocks that carried it.
+//!
+//! A receipt proves the block in which each shard recorded the decision, and every header names its
+//! parent by hash. So walking back from there proves each earlier block too, with all its inputs:
+//! the request, the notice, the prepare and the votes. Nothing here is a replica's word.
+//!
+//! Only home records an abort, so only home's blocks are shown of one. A path is cut short if the
+//! console is not the auditor, or the replicas have pruned those blocks.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::future::join_all;
+use serde::Serialize;
+use tallyport_client::{Client, Error};
+use tallyport_protocol::{
+    AccountId, Block, Decision, Digest, Header, Leg, Message, Network, Outcome, Reason, Receipt,
+    Refusal, Request, RequestKey, ShardId, ShardProof, Ticket, leaders,
+};
+
+/// How far back a walk goes. It covers the vote deadline at the quickest beat.
+const MAX_BLOCKS: usize = 512;
+
+#[derive(Serialize)]
+pub struct Path {
+    #[serde(flatten)]
+    verdict: Verdict,
+    home: ShardId,
+    /// The time in its id.
+    made_ms: u64,
+    /// Unless the block that carried the request is out of reach.
+    body: Option<Body>,
+    /// In order of block time.
+    steps: Vec<Step>,
+    is_whole: bool,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "outcome", rename_all = "snake_case")]
+pub enum Verdict {
+    Committed,
+    Aborted { reason: Reason, leg: u16 },
+    Unknown,
+}
+
+#[derive(Serialize)]
+struct Body {
+    debits: Vec<(AccountId, String)>,
+    credits: Vec<(AccountId, String)>,
+    reference: String,
+    #[serde(with = "hex")]
+    receipt: Vec<u8>,
+}
+
+/// A final block, and what it did for the transfer.
+#[derive(Serialize)]
+struct Step {
+    shard: ShardId,
+    height: u64,
+    time_ms: u64,
+    leader: u8,
+    digest: Digest,
+    events: Vec<Event>,
+    /// Those in the receipt's certificate, if this block recorded the decision.
+    signers: Option<Vec<u8>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+enum Event {
+    Request,
+    Notice,
+    Prepare,
+    EarlyYes { from: ShardId },
+    Yes { from: ShardId },
+    No { from: ShardId },
+    Decision,
+}
+
+/// One shard's blocks, from its decision backwards.
+struct Walk<'a> {
+    client: &'a Client,
+    shard: ShardId,
+    decision: Decision,
+    /// The height and the digest of the next block.
+    next: (u64, Digest),
+    blocks_left: usize,
+    /// By height.
+    steps: BTreeMap<u64, Step>,
+    ticket: Option<Ticket>,
+}
+
+pub async fn trace(client: &Client, key: RequestKey) -> Result<Path, Error> {
+    let (found, network) = (client.lookup(key).await?, client.network());
+    let home = network.shard_of(key.submitter).ok_or(Error::NoSuchCooperative(key.submitter))?;
+    let proofs = found.proofs();
+    let mut others = Vec::from_iter(proofs.iter().map(|proof| Walk::new(client, proof)));
+    let at_home = others.iter().position(|walk| walk.shard == home);
+    let mut at_home = others.remove(at_home.expect("home records every decision"));
+
+    // A vote names only its prepare's ticket, so the prepares are found first.
+    join_all(others.iter_mut().map(|walk| walk.back_to(Event::Prepare))).await;
+    let request = at_home.back_to_request(&others).await;
+    let early = others.iter_mut().filter(|walk| at_home.has(Event::EarlyYes { from: walk.shard }));
+    join_all(early.map(|walk| walk.back_to(Event::Notice))).await;
+
+    let walks = Vec::from_iter(others.into_iter().chain([at_home]));
+    let is_whole = walks.iter().all(|walk| walk.blocks_left > 0);
+    let mut steps = Vec::from_iter(walks.into_iter().flat_map(|walk| walk.steps.into_values()));
+    steps.sort_by_key(|step| step.time_ms);
+    let body = request.map(|request| Body::new(&Receipt { request, proofs }));
+    let verdict = found.decision().outcome.into();
+    Ok(Path { verdict, home, made_ms: key.id.time_ms(), body, steps, is_whole })
+}
+
+impl<'a> Walk<'a> {
+    fn new(client: &'a Client, ShardProof { finality, decision }: &ShardProof) -> Self {
+        let header = finality.header();
+        let mut walk = Self {
+            client,
+            shard: header.shard,
+            decision: decision.decision,
+            next: (header.height, header.digest()),
+            blocks_left: MAX_BLOCKS,
+            steps: BTreeMap::new(),
+            ticket: None,
+        };
+        let signers = finality.certified.certificate.signed().map(|(index, _)| index);
+        walk.note(header, Event::Decision).signers = Some(signers.collect());
+        walk
+    }
+
+    /// Walks a shard other than home until it has seen `event`.
+    async fn back_to(&mut self, event: Event) {
+        let Decision { key, request: ours, .. } = self.decision;
+        while !self.has(event)
+            && let Some(block) = self.earlier().await
+        {
+            let prepare = messages(&block).find_map(|(_, message)| match *message {
+                Message::Prepare { ticket, request, .. } if request == ours => Some(ticket),
+                _ => None,
+            });
+            if prepare.is_some() {
+                self.ticket = prepare;
+                self.note(&block.header, Event::Prepare);
+            }
+            let mut notices = block.inputs.notices.iter();
+            if notices.any(|notice| notice.submitter == key.submitter && notice.request == ours) {
+                self.note(&block.header, Event::Notice);
+            }
+        }
+    }
+
+    /// Walks home, and notes the votes of `others` on the way.
+    async fn back_to_request(&mut self, others: &[Self]) -> Option<Request> {
+        let (network, Decision { key, request: ours, .. }) = (self.client.network(), self.decision);
+        let asked =
+            |from, ticket| others.iter().any(|w| (w.shard, w.ticket) == (from, Some(ticket)));
+        let mut deciding = None;
+        while let Some(block) = self.earlier().await {
+            for (from, message) in messages(&block) {
+                let event = match message {
+                    Message::EarlyVote(vote) if vote.request == ours => Event::EarlyYes { from },
+                    Message::Vote { ticket, .. } if asked(from, *ticket) => Event::Yes { from },
+                    _ => continue,
+                };
+                self.note(&block.header, event);
+            }
+            let deciding = deciding.get_or_insert_with(|| block.clone());
+            let mut requests = block.inputs.requests.iter().map(|signed| &signed.request);
+            if let Some(request) = requests.find(|r| r.key == key && r.digest(network) == ours) {
+                self.note(&block.header, Event::Request);
+                if let Some(from) = refuser(network, request, self.decision.outcome, deciding) {
+                    self.note(&deciding.header, Event::No { from });
+                }
+                return Some(request.clone());
+            }
+        }
+        None
+    }
+
+    async fn earlier(&mut self) -> Option<Arc<Block>> {
+        let (height, digest) = self.next;
+        self.blocks_left = self.blocks_left.checked_sub(1)?;
+        let Ok(block) = self.client.block(self.shard, height, digest).await else {
+            self.blocks_left = 0;
+            return None;
+        };
+        self.next = (height.saturating_sub(1), block.header.parent);
+        Some(block)
+    }
+
+    fn has(&self, event: Event) -> bool {
+        self.steps.values().any(|step| step.events.contains(&event))
+    }
+
+    fn note(&mut self, header: &Header, event: Event) -> &mut Step {
+        let Header { shard, height, time_ms, view, .. } = *header;
+        let (leader, digest) = (leaders::leader(shard, view), header.digest());
+        let blank = Step { shard, height, time_ms, leader, digest, events: vec![], signers: None };
+        let step = self.steps.entry(height).or_insert(blank);
+        if let Err(place) = step.events.binary_search(&event) {
+            step.events.insert(place, event);
+        }
+        step
+    }
+}
+
+/// What a block took from other shards, each message with its source.
+fn messages(block: &Block) -> impl Iterator<Item = (ShardId, &Message)> {
+    block.inputs.deliveries.iter().flat_map(|delivery| {
+        let messages = delivery.batches.iter().flat_map(|batch| &batch.messages);
+        messages.map(|message| (delivery.source, message))
+    })
+}
+
+/// The shard of the leg that an abort blames, if the deciding block took that refusal from it.
+fn refuser(
+    network: &Network,
+    request: &Request,
+    outcome: Outcome,
+    deciding: &Block,
+) -> Option<ShardId> {
+    let Outcome::Aborted { reason, leg } = outcome else { return None };
+    let blamed =
+        network.shard_of(request.transfer()?.legs().nth(leg.into())?.account.cooperative)?;
+    let no = Some(Refusal { reason, leg });
+    let is_no =
+        |message: &Message| matches!(message, Message::Vote { refusal, .. } if *refusal == no);
+    messages(deciding).any(|(from, message)| from == blamed && is_no(message)).then_some(blamed)
+}
+
+impl Body {
+    fn new(receipt: &Receipt) -> Self {
+        let transfer = receipt.request.transfer();
+        let shown = |legs: &[Leg]| {
+            Vec::from_iter(legs.iter().map(|leg| (leg.account, leg.amount.to_string())))
+        };
+        Self {
+            debits: transfer.map(|transfer| shown(&transfer.debits)).unwrap_or_default(),
+            credits: transfer.map(|transfer| shown(&transfer.credits)).unwrap_or_default(),
+            reference: transfer.map(|transfer| transfer.reference.clone()).unwrap_or_default(),
+            receipt: receipt.to_file(),
+        }
+    }
+}
+
+impl From<Outcome> for Verdict {
+    fn from(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Committed => Self::Committed,
+            Outcome::Aborted { reason, leg } => Self::Aborted { reason, leg },
+        }
+    }
+}

@@ -1,0 +1,97 @@
+"""A real network with its console, and headless Chromium to look at it with."""
+
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import pytest
+from playwright.sync_api import Browser, Page, expect, sync_playwright
+
+TARGET = Path(os.environ.get("CARGO_TARGET_DIR", Path(__file__).parents[3] / "target"))
+BINARY = TARGET / "debug/tallyport"
+
+# Only a hang takes this long.
+PATIENCE_MS = 120_000
+
+
+@contextmanager
+def running(*arguments: object) -> Iterator[subprocess.Popen[str]]:
+    """`tallyport ARGUMENTS --json`, until the block ends."""
+    command = [str(word) for word in (BINARY, *arguments, "--json")]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+def announcement(process: subprocess.Popen[str]) -> Any:
+    """Its line that says that it is ready, or its error."""
+    assert process.stdout
+    lines = (json.loads(line) for line in process.stdout)
+    return next(line for line in lines if line.get("event") == "ready" or "error" in line)
+
+
+@dataclass
+class Network:
+    """Three shards. Cooperative C is on shard C, and its 50 accounts open with 10,000.00."""
+
+    folder: Path
+    first_port: int
+    url: str
+
+    def token(self, scope: str) -> str:
+        return (self.folder / f"console/{scope}.token").read_text().strip()
+
+    def run(self, *arguments: object) -> Any:
+        command = [str(word) for word in (BINARY, *arguments, "--json")]
+        return json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
+
+    def balance(self, account: str) -> int:
+        return int(self.run("balance", "--dir", self.folder, account)["balance"])
+
+    def kill(self, replica: str) -> None:
+        os.kill(int((self.folder / "replicas" / replica / "pid").read_text()), signal.SIGKILL)
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
+    size = "--shards 3 --cooperatives 3 --accounts-per-cooperative 50 --no-gateways".split()
+    for port in random.sample(range(2_048, 7_000, 32), 5):
+        folder = tmp_path_factory.mktemp("network")
+        with running("dev", "--dir", folder, "--port", port, *size) as dev:
+            said = announcement(dev)
+            if "is in use" not in said.get("error", ""):
+                yield Network(folder, port, said["console"]["url"])
+                break
+    shutil.rmtree(folder)
+
+
+@pytest.fixture(scope="session")
+def browser() -> Iterator[Browser]:
+    chromium = shutil.which(os.environ.get("CHROMIUM", "chromium"))
+    assert chromium, "install Chromium, or set CHROMIUM to where it is"
+    expect.set_options(timeout=PATIENCE_MS)
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=chromium, args=["--disable-quic"])
+
+
+@pytest.fixture
+def page(browser: Browser) -> Iterator[Page]:
+    """A tab in which any uncaught error, or breach of the content security policy, fails the test."""
+    errors: list[str] = []
+    page = browser.new_page()
+    page.set_default_timeout(PATIENCE_MS)
+    page.on("pageerror", lambda error: errors.append(error.message))
+    page.on("console", lambda said: errors.append(said.text) if "violates" in said.text else None)
+    yield page
+    page.close()
+    assert errors == []

@@ -1,0 +1,169 @@
+"""The console, used as a person would use it, and attacked as a stranger would."""
+
+import json
+import re
+from http.client import HTTPConnection
+from pathlib import Path
+from typing import Any
+
+from conftest import Network, announcement, running
+from playwright.sync_api import Page, Route, expect
+
+OPENING = 1_000_000
+
+
+def ask(url: str, path: str, body: object = None, **headers: str) -> tuple[int, str]:
+    connection = HTTPConnection(url.removeprefix("http://"))
+    method, sent = ("GET", None) if body is None else ("POST", json.dumps(body))
+    connection.request(method, path, sent, {"Content-Type": "application/json", **headers})
+    answer = connection.getresponse()
+    return answer.status, answer.read().decode()
+
+
+def bearer(token: str) -> dict[str, str]:
+    return {"Authorization": f"Bearer {token}"}
+
+
+def form(payer: str, payee: str) -> Any:
+    return {"debits": [[payer, "1.00"]], "credits": [[payee, "1.00"]], "reference": ""}
+
+
+def send(page: Page, payer: str, payee: str, amount: str, reference: str = "") -> None:
+    for side, account in (("From", payer), ("To", payee)):
+        page.get_by_label(f"{side} account").fill(account)
+        page.get_by_label(f"{side} amount").fill(amount)
+    page.get_by_placeholder("Reference").fill(reference)
+    page.get_by_role("button", name="Send", exact=True).click()
+
+
+def test_a_transfer_is_sent_and_its_path_is_that_of_its_receipt(
+    network: Network, page: Page, tmp_path: Path
+) -> None:
+    page.goto(f"{network.url}/#token={network.token('spend')}")
+    expect(page).to_have_url(f"{network.url}/")
+    expect(page.locator("#rate")).to_have_text("0")
+    send(page, "1:7", "2:9", "12.50", "<img src=x onerror=alert(1)>")
+    expect(page.locator("#sent")).to_contain_text("Committed")
+    assert network.balance("2:9") == OPENING + 1_250
+    expect(page.locator("#rate-trend")).to_contain_text("peak")
+    expect(page.locator("#latency-trend")).to_contain_text("peak")
+
+    path = page.locator("#path")
+    for evidence in ("The signed request", "Home's prepare", "Shard 2's (early )?yes"):
+        expect(path).to_contain_text(re.compile(evidence))
+    expect(path.locator("q")).to_have_text("<img src=x onerror=alert(1)>")
+    with page.expect_download() as download:
+        page.get_by_role("button", name="Save receipt").click()
+    download.value.save_as(tmp_path / "receipt")
+    manifest = network.folder / "network.toml"
+    heights = network.run("verify", "--network", manifest, tmp_path / "receipt")["heights"]
+    for shard, deed in (("1", "The decision: commit"), ("2", "Home's commit, applied")):
+        row = path.get_by_role("row").filter(has_text=deed)
+        expect(row).to_contain_text(f"{shard} / {heights[shard]:,}")
+        expect(row).to_contain_text(re.compile(r"signed by( \d){5}"))
+
+    page.get_by_label("Account", exact=True).fill("2:9")
+    page.get_by_role("button", name="Read").click()
+    expect(page.locator("#balance")).to_contain_text("10,012.50")
+    page.get_by_role("button", name="Run audit").click()
+    expect(page.locator("#audit")).to_contain_text("All 1,500,000.00 is there, in 150 accounts")
+
+
+def test_an_abort_shows_the_vote_that_caused_it(network: Network, page: Page) -> None:
+    page.goto(f"{network.url}/#token={network.token('spend')}")
+    send(page, "1:8", "2:4000", "1.00")
+    expect(page.locator("#sent")).to_contain_text("Aborted: unknown account")
+    expect(page.locator("#path")).to_contain_text("Shard 2's no. The decision: abort.")
+
+
+def test_a_lost_answer_is_unknown_and_sending_again_pays_once(network: Network, page: Page) -> None:
+    def lose_the_answer(route: Route) -> None:
+        assert route.fetch().json() == {"outcome": "committed"}
+        route.abort()
+
+    page.goto(f"{network.url}/#token={network.token('spend')}")
+    page.route("**/api/send", lose_the_answer, times=1)
+    send(page, "0:1", "1:1", "5.00")
+    expect(page.locator("#sent")).to_contain_text("Outcome unknown")
+    page.reload()
+    expect(page.get_by_role("button", name="Send", exact=True)).to_be_disabled()
+    page.get_by_role("button", name="Send it again").click()
+    expect(page.locator("#sent")).to_contain_text("Committed")
+    assert network.balance("1:1") == OPENING + 500
+
+
+def test_accounts_need_a_token_and_spending_needs_the_other(network: Network, page: Page) -> None:
+    url, read, spend = network.url, bearer(network.token("read")), bearer(network.token("spend"))
+    signed = json.loads(ask(url, "/api/sign", form("0:2", "0:3"), **spend)[1])
+    reads = [("/api/accounts/0:2", None), (f"/api/transfers/0/{signed['id']}", None)]
+    spends = [("/api/sign", form("0:2", "0:3")), ("/api/send", signed)]
+    for path, body in [*reads, *spends, ("/api/audit", {})]:
+        for stranger in ({}, bearer("x" * 49), bearer("")):
+            assert ask(url, path, body, **stranger)[0] == 401, path
+    assert [ask(url, path, body, **read)[0] for path, body in spends] == [403, 403]
+    assert network.balance("0:2") == OPENING
+
+    page.goto(url)
+    expect(page.locator("#verdict")).to_contain_text("All 3 shards are serving")
+    expect(page.locator("#unlocked")).to_be_hidden()
+    page.get_by_placeholder("Token").fill(network.token("read"))
+    page.get_by_role("button", name="Use token").click()
+    page.get_by_role("button", name="Run audit").click()
+    expect(page.locator("#audit")).to_contain_text("150 accounts")
+    expect(page.locator("#sending")).to_be_hidden()
+    assert json.loads(ask(url, "/api/network")[1])["audit"]["latest"]["details"] is None
+
+
+def test_a_cooperatives_console_shows_and_spends_only_its_own(network: Network, page: Page) -> None:
+    with running("console", "--dir", network.folder, "--as", 1, "--listen", "127.0.0.1:0") as own:
+        url = announcement(own)["url"]
+        token = (network.folder / "console/1/spend.token").read_text().strip()
+        assert ask(url, "/api/accounts/1:2", **bearer(token))[0] == 200
+        assert ask(url, "/api/accounts/2:2", **bearer(token))[0] == 403
+        assert ask(url, "/api/sign", form("2:2", "1:2"), **bearer(token))[0] == 403
+        assert ask(url, "/api/audit", {}, **bearer(token))[0] == 403
+        assert ask(network.url, "/api/accounts/1:2", **bearer(token))[0] == 401
+        page.goto(f"{url}/#token={token}")
+        send(page, "1:2", "2:2", "1.00")
+        expect(page.locator("#path")).to_contain_text("Earlier blocks are not shown")
+    expect(page.locator("#verdict")).to_contain_text("No news")
+
+
+def test_a_site_that_points_its_name_at_the_console_gets_nothing(network: Network) -> None:
+    for path in ("/", "/api/network", "/metrics"):
+        assert ask(network.url, path, Host="localhost:8300")[0] == 200
+        for name in ("evil.example", "127.0.0.1.evil.example:8300", "localhost.evil.example", ""):
+            assert ask(network.url, path, Host=name)[0] == 421, name
+
+
+def test_the_alert_rules_name_only_metrics_that_exist(network: Network) -> None:
+    rules = (Path(__file__).parents[3] / "deploy/alerts.yml").read_text()
+    monitor = f"127.0.0.2:{network.first_port}"
+    served = ask(network.url, "/metrics")[1] + ask(monitor, "/metrics")[1]
+    named = set(re.findall(r"tallyport_\w+", rules))
+    assert named and named <= set(re.findall(r"tallyport_\w+", served))
+
+
+def test_a_killed_replica_shows_and_so_does_a_stalled_shard(network: Network, page: Page) -> None:
+    page.goto(f"{network.url}/#token={network.token('spend')}")
+    verdict = page.locator("#verdict")
+    expect(verdict).to_contain_text("All 21 replicas are voting")
+    network.kill("2-3")
+    expect(verdict).to_have_text("All 3 shards are serving.Replica 2-3 is down.")
+    expect(page.get_by_role("button", name="Shard 2, degraded").locator(".down")).to_have_count(1)
+    expect(page.locator("#shard").get_by_role("row", name="2-3")).to_contain_text("down")
+
+    network.kill("2-4")
+    expect(verdict).to_contain_text("Shard 2 cannot lose another replica")
+    network.kill("2-5")
+    expect(page).to_have_title("Shard 2 is stalled. · Tallyport")
+    send(page, "0:9", "2:9", "1.00")
+    expect(page.locator("#sent")).to_contain_text("Aborted: shard unavailable")
+    expect(page.locator("#backlogs")).to_contain_text("Shard 2 has left batches waiting")
+    metrics = ask(network.url, "/metrics")[1]
+    assert 'tallyport_shard_serving{shard="2"} 0' in metrics
+    assert 'tallyport_seen_down{shard="2",replica="2-3"} 1' in metrics
+
+    with running("replica", network.folder / "replicas/2-3"):
+        expect(verdict).to_contain_text("All 3 shards are serving")
+        expect(page.locator("#backlogs")).to_contain_text("Nothing is waiting")

@@ -1,0 +1,91 @@
+# Alert rules for Prometheus. docs/runbook.md says what to scrape, and what to do about each alert.
+
+groups:
+  # From a console, which checks every proof. No replica can quiet these, or raise them against another.
+  - name: tallyport-network
+    rules:
+      - alert: MoneyNotConserved
+        expr: tallyport_audit_balanced == 0
+        labels: { severity: page }
+        annotations:
+          summary: The shards' certified states do not add up.
+          runbook: docs/runbook.md#a-failed-audit
+      - alert: AuditOverdue
+        expr: time() - tallyport_audit_timestamp_seconds > 2 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: No audit has finished for two days.
+          runbook: docs/runbook.md#a-failed-audit
+      - alert: ShardStalled
+        expr: tallyport_shard_serving == 0
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: Shard {{ $labels.shard }} makes no blocks.
+          runbook: docs/runbook.md#a-stalled-shard
+      - alert: ShardCannotLoseAnother
+        expr: tallyport_shard_sound_replicas <= 5 and tallyport_shard_serving == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: Shard {{ $labels.shard }} has only {{ $value }} sound replicas.
+          runbook: docs/runbook.md#a-stalled-shard
+      - alert: ShardNotTakingBatches
+        expr: tallyport_shard_overdue_batches > 0 and tallyport_shard_serving == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: Shard {{ $labels.shard }} makes blocks, but leaves other shards' batches waiting.
+          runbook: docs/runbook.md#a-stalled-shard
+      - alert: ReplicaCaughtLying
+        expr: tallyport_seen_lying == 1
+        labels: { severity: page }
+        annotations:
+          summary: Replica {{ $labels.replica }} signed two votes that contradict each other.
+          runbook: docs/runbook.md#a-lying-replica
+      - alert: ReplicaOut
+        expr: tallyport_seen_down + tallyport_seen_behind > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: Replica {{ $labels.replica }} is down, or does not keep up.
+          runbook: docs/runbook.md#a-dead-disk
+
+  # From your own replicas, on their own word.
+  - name: tallyport-replicas
+    rules:
+      - alert: NoMetrics
+        expr: up{job=~"tallyport.*"} == 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} of {{ $labels.job }} does not answer."
+          runbook: docs/runbook.md#a-dead-disk
+      - alert: ReplicaNotReady
+        expr: tallyport_replica_voting == 0 or tallyport_replica_block_age_seconds > 5
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: Replica {{ $labels.replica }} does not vote, or has no recent block.
+          runbook: docs/runbook.md#a-stalled-shard
+      - alert: ReplicaDiskSlow
+        expr: tallyport_replica_log_backlog_bytes > 16 * 1024 * 1024
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: The disk of replica {{ $labels.replica }} does not keep up with its log.
+          runbook: docs/runbook.md#a-dead-disk
+      - alert: PeerCaughtLying
+        expr: max by (liar) (tallyport_replica_caught) > 0
+        labels: { severity: page }
+        annotations:
+          summary: A replica of yours holds proof against replica {{ $labels.liar }}.
+          runbook: docs/runbook.md#a-lying-replica
+      - alert: DecisionsSlow
+        expr: |
+          histogram_quantile(0.99, sum by (shard, le) (rate(tallyport_replica_wait_seconds_bucket[5m]))) > 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: On shard {{ $labels.shard }}, p99 is {{ $value | humanizeDuration }}.
+          runbook: docs/runbook.md#a-stalled-shard
