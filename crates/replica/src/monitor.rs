@@ -2,8 +2,8 @@
 //!
 //! | Path | 200 means |
 //! |---|---|
-//! | `/health` | The replica's loop answers. It does not while it replays its log. |
-//! | `/ready` | It also votes, and has a recent final block. |
+//! | `/healthz` | The replica's loop answers. It does not while it replays its log. |
+//! | `/readyz` | It also votes, and has a recent final block. |
 //! | `/metrics` | Here are its figures, for Prometheus. |
 //!
 //! Anything less is a 503 that says why. The port is a task on the replica's one thread, and the
@@ -93,10 +93,10 @@ impl Monitor {
 
     async fn answer(&self, path: &str) -> Result<(&'static str, String), Refusal> {
         match path {
-            "/health" => self.vitals().await.map(|_| (PLAIN, "alive\n".to_owned())),
-            "/ready" => self.vitals().await?.check_ready().map(|()| (PLAIN, "ready\n".to_owned())),
+            "/healthz" => self.vitals().await.map(|_| (PLAIN, "alive\n".to_owned())),
+            "/readyz" => self.vitals().await?.check_ready().map(|()| (PLAIN, "ready\n".to_owned())),
             "/metrics" => Ok((OPEN_METRICS, self.metrics(self.vitals().await?))),
-            _ => Err((StatusCode::NOT_FOUND, "there are /health, /ready and /metrics")),
+            _ => Err((StatusCode::NOT_FOUND, "there are /healthz, /readyz and /metrics")),
         }
     }
 

@@ -26,7 +26,7 @@ fn a_replica_counts_its_work_and_is_ready_only_while_its_shard_moves() {
     let _dev = scratch.dev(ONE_SHARD);
     let monitor = format!("127.0.0.2:{}", scratch.port());
     let says = |path, words: &str| get(&monitor, path).contains(words);
-    eventually("it is ready", || says("/ready", "200 OK"));
+    eventually("it is ready", || says("/readyz", "200 OK"));
 
     scratch.json("transfer --from 0:1=3.00 --to 1:1=3.00", 0);
     for name in ["requests_total", "decisions_total", "wait_seconds_count", "voting"] {
@@ -36,10 +36,10 @@ fn a_replica_counts_its_work_and_is_ready_only_while_its_shard_moves() {
 
     let replicas = scratch.replicas();
     ["0-4", "0-5", "0-6"].into_iter().for_each(|name| replicas.kill(replica(name)).unwrap());
-    eventually("it is not ready", || says("/ready", "503") && says("/ready", "no recent block"));
-    assert!(says("/health", "200 OK"));
+    eventually("it is not ready", || says("/readyz", "503") && says("/readyz", "no recent block"));
+    assert!(says("/healthz", "200 OK"));
     replicas.restart(replica("0-4")).unwrap();
-    eventually("it is ready again", || says("/ready", "200 OK"));
+    eventually("it is ready again", || says("/readyz", "200 OK"));
 }
 
 #[test]
@@ -51,8 +51,8 @@ fn a_replica_is_monitored_where_its_settings_say_and_logs_json() {
     fs::write(settings, format!("monitor = \"{monitor}\"")).unwrap();
     let replicas = scratch.replicas();
     replicas.restart(id).unwrap();
-    eventually("it is alive", || get(&monitor, "/health").contains("200 OK"));
-    let alone = get(&monitor, "/ready");
+    eventually("it is alive", || get(&monitor, "/healthz").contains("200 OK"));
+    let alone = get(&monitor, "/readyz");
     replicas.stop();
     assert!(alone.contains("503") && alone.contains("not voting"), "{alone}");
 
