@@ -23,6 +23,7 @@ fi
 
 cargo fmt --all --check
 (cd clients/python && ruff format --check && ruff check && mypy)
+ruff format --check --line-length 100 crates/console/tests
 cargo clippy --workspace --all-targets --locked -- -D warnings
 # The lab's tests start the `tallyport` binary, so it is built first.
 cargo build --workspace --locked

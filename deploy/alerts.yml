@@ -51,8 +51,8 @@ groups:
           summary: Replica {{ $labels.replica }} is down, or does not keep up.
           runbook: docs/runbook.md#a-dead-disk
 
-  # From your own replicas, on their own word.
-  - name: tallyport-replicas
+  # From your own processes, on their own word.
+  - name: tallyport-processes
     rules:
       - alert: NoMetrics
         expr: up{job=~"tallyport.*"} == 0
@@ -89,3 +89,10 @@ groups:
         annotations:
           summary: On shard {{ $labels.shard }}, p99 is {{ $value | humanizeDuration }}.
           runbook: docs/runbook.md#a-stalled-shard
+      - alert: GatewayFailing
+        expr: sum by (instance) (rate(tallyport_gateway_answers_total{status=~"429|5.."}[5m])) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: The gateway at {{ $labels.instance }} turns callers away.
+          runbook: docs/gateway.md#problems

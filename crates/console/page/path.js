@@ -101,7 +101,7 @@ function diagram(path) {
 /** It is bowed, so that it does not run through a dot on its way. */
 function arrow([x1, y1], [x2, y2], kind) {
   const distance = Math.hypot(x2 - x1, y2 - y1);
-  const bow = Math.abs(y2 - y1) > LANE ? 0.2 * distance : 0;
+  const bow = Math.abs(y2 - y1) > LANE ? Math.sign(y2 - y1) * 0.15 * distance : 0;
   const turn = `translate(${x1} ${y1}) rotate(${degrees(y2 - y1, x2 - x1)})`;
   const angle = Math.atan2(bow, distance / 2);
   const [dx, dy] = [(RADIUS + 1) * Math.cos(angle), (RADIUS + 1) * Math.sin(angle)];

@@ -6,6 +6,7 @@ import random
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -23,9 +24,9 @@ PATIENCE_MS = 120_000
 
 
 @contextmanager
-def running(*arguments: object) -> Iterator[subprocess.Popen[str]]:
+def running(*arguments: object, binary: Path = BINARY) -> Iterator[subprocess.Popen[str]]:
     """`tallyport ARGUMENTS --json`, until the block ends."""
-    command = [str(word) for word in (BINARY, *arguments, "--json")]
+    command = [str(word) for word in (binary, *arguments, "--json")]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
             yield process
@@ -59,12 +60,16 @@ class Network:
         return int(self.run("balance", "--dir", self.folder, account)["balance"])
 
     def kill(self, replica: str) -> None:
-        os.kill(int((self.folder / "replicas" / replica / "pid").read_text()), signal.SIGKILL)
+        """Returns once it is gone, and its port and its folder are free."""
+        pid = int((self.folder / "replicas" / replica / "pid").read_text())
+        os.kill(pid, signal.SIGKILL)
+        while Path(f"/proc/{pid}").exists():
+            time.sleep(0.01)
 
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
-    size = "--shards 3 --cooperatives 3 --accounts-per-cooperative 50 --no-gateways".split()
+    size = "--shards 3 --cooperatives 3 --accounts-per-cooperative 50 --gateways 1".split()
     for port in random.sample(range(2_048, 7_000, 32), 5):
         folder = tmp_path_factory.mktemp("network")
         with running("dev", "--dir", folder, "--port", port, *size) as dev:
@@ -86,7 +91,7 @@ def browser() -> Iterator[Browser]:
 
 @pytest.fixture
 def page(browser: Browser) -> Iterator[Page]:
-    """A tab in which any uncaught error, or breach of the content security policy, fails the test."""
+    """A tab whose uncaught errors, and breaches of the security policy, fail the test."""
     errors: list[str] = []
     page = browser.new_page()
     page.set_default_timeout(PATIENCE_MS)

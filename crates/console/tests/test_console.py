@@ -6,7 +6,7 @@ from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
 
-from conftest import Network, announcement, running
+from conftest import BINARY, Network, announcement, running
 from playwright.sync_api import Page, Route, expect
 
 OPENING = 1_000_000
@@ -139,7 +139,9 @@ def test_a_site_that_points_its_name_at_the_console_gets_nothing(network: Networ
 def test_the_alert_rules_name_only_metrics_that_exist(network: Network) -> None:
     rules = (Path(__file__).parents[3] / "deploy/alerts.yml").read_text()
     monitor = f"127.0.0.2:{network.first_port}"
-    served = ask(network.url, "/metrics")[1] + ask(monitor, "/metrics")[1]
+    gateway = (network.folder / "gateways/1/url").read_text().strip()
+    assert ask(gateway, "/v1/accounts/1:1")[0] == 401
+    served = "".join(ask(url, "/metrics")[1] for url in (network.url, monitor, gateway))
     named = set(re.findall(r"tallyport_\w+", rules))
     assert named and named <= set(re.findall(r"tallyport_\w+", served))
 
@@ -167,3 +169,19 @@ def test_a_killed_replica_shows_and_so_does_a_stalled_shard(network: Network, pa
     with running("replica", network.folder / "replicas/2-3"):
         expect(verdict).to_contain_text("All 3 shards are serving")
         expect(page.locator("#backlogs")).to_contain_text("Nothing is waiting")
+
+
+def test_a_liar_is_shown_caught_and_cannot_move_the_rate(network: Network, page: Page) -> None:
+    network.kill("0-0")
+    liar = ("liar", network.folder / "replicas/0-0", "--lies", "equivocate,inflated-view")
+    with running(*liar, binary=BINARY.with_name("tallyport-lab")):
+        page.goto(network.url)
+        expect(page.locator("#verdict")).to_contain_text("Replica 0-0 was caught lying")
+        page.get_by_role("button", name="Shard 0, degraded").click()
+        row = page.locator("#shard").get_by_role("row", name="0-0")
+        expect(row).to_contain_text("caught lying in view")
+        # Rates are taken over six seconds, in all of which it must have been boasting.
+        page.wait_for_timeout(7_000)
+        expect(row).to_contain_text("voting")
+        expect(page.locator("#rate")).to_have_text("0")
+        assert not re.search(r"peak \d+,\d", page.locator("#rate-trend").inner_text())

@@ -7,6 +7,11 @@ use std::{
 };
 
 use serde_json::Value;
+use tallyport_net::{Credentials, Event, Links, Peer, tcp};
+use tallyport_protocol::{
+    CooperativeId, decode, encode,
+    wire::{ToClient, ToReplica},
+};
 
 use crate::harness::{ONE_SHARD, Scratch, eventually, replica};
 
@@ -61,4 +66,23 @@ fn a_replica_is_monitored_where_its_settings_say_and_logs_json() {
         Vec::from_iter(log.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()));
     let recovered = lines.iter().find(|line| line["message"] == "recovered").unwrap();
     assert_eq!((&recovered["level"], &recovered["height"]), (&"INFO".into(), &0.into()));
+}
+
+#[tokio::test]
+async fn only_the_auditor_is_given_a_block() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let folder = scratch.replicas().folder().clone();
+    let ask = async |credentials: Credentials, height| {
+        let (links, mut events) = tcp::client(folder.network().clone(), &credentials);
+        links.send(Peer::Replica(replica("0-0")), encode(&ToReplica::Block(7, height)).into());
+        let Some(Event::Frame(_, frame)) = events.recv().await else { panic!("it hung up") };
+        decode::<ToClient>(&frame).unwrap()
+    };
+    let auditor = || folder.auditor_credentials().unwrap();
+    assert!(matches!(ask(auditor(), 1).await, ToClient::Block(7, b) if b.header.height == 1));
+    let cooperative = folder.credentials_of([CooperativeId(0)]).unwrap();
+    for (credentials, height) in [(cooperative, 1), (auditor(), 0), (auditor(), u64::MAX)] {
+        assert_eq!(ask(credentials, height).await, ToClient::Unavailable(7));
+    }
 }

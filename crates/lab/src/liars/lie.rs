@@ -83,7 +83,8 @@ pub enum Lie {
     FalseSnapshot,
     /// Tells a peer that is behind to fetch a snapshot, and serves one that never ends.
     EndlessSnapshot,
-    /// Shows a restarting peer votes and blocks of a far later view, and tells clients of it.
+    /// Shows a restarting peer votes and blocks of a far later view, and tells clients of it, and
+    /// of far more work than was done.
     InflatedView,
     /// Tells a peer that is behind that there is nothing new.
     NothingNew,

@@ -71,7 +71,10 @@ impl Liar {
                     proof.page.0.iter_mut().for_each(|account| account.balance.0 |= 1 << 60);
                 }
             }
-            ToClient::Status(_, status) if self.tells(Lie::InflatedView) => status.view |= 1 << 60,
+            ToClient::Status(_, status) if self.tells(Lie::InflatedView) => {
+                status.work.requests = status.view << 20;
+                status.view |= 1 << 60;
+            }
             ToClient::Entries(_, excerpt) => self.doctor(excerpt),
             ToClient::Snapshot(_, chunk) => self.spoil_chunk(chunk),
             _ => {}
