@@ -1,0 +1,41 @@
+# The console believes no replica
+
+An operator needs a picture most when replicas fail or lie, which is when their own metrics are worth
+least. So the console is one more client, and marks each figure as certified or as replicas' word.
+
+**Backlogs.** A replica could report them. But every header already has a root over the shard's
+stream heads, so a status now carries those leaves, 48 bytes a shard. One shard's `sent` less
+another's `received` is then certified. A count alone did not tell a busy stream from a stuck one, so
+a batch turns red when it was already sent two seconds earlier.
+
+**Transfers a second.** A header's `decided` is certified, but counts a commit once on each of its
+shards. A new header field would change every receipt for the sake of a graph. So replicas count the
+requests in final blocks, and the console takes the median of a shard's answers.
+
+**Latency.** Timing every decision would add a step for each transfer on each replica. A replica
+times one decision in each block, and weights it by the block's decisions. That is the time to one
+shard's decision, by two machines' clocks, and so less than a client's wait for all its certificates.
+The first histogram went from 5 s straight to 10 s, and showed aborts at the 5 s vote deadline as
+9.3 s. It has more classes now, and is still an estimate.
+
+**A transfer's path.** The options:
+
+1. **Draw it from the receipt.** That has only the blocks that recorded the decision. The prepare and
+   the votes would be invented.
+2. **Have replicas trace transfers.** Work for each transfer, and only their word.
+3. **Walk back from the receipt.** Each header names its parent, and commits to its inputs. So the
+   auditor can fetch earlier blocks from any replica's log and check them by hash alone.
+
+The third costs nothing until someone asks, and shows what really happened, such as an early vote
+that came too late to save a block. It reaches only as far back as the logs, and needs the auditor's
+key, because a block holds everyone's requests.
+
+**What it costs.** The console asks replicas only when it is asked, and shares one round among all
+viewers. With a page open on 40 shards it took 6% of a core in a debug build, by `/proc`. A replica's
+HTTP port is a task on its one thread. The loop answers it on a tick that it has anyway, so the
+simulator runs the same code, and an answer shows that the loop is alive. The port's default is the
+replica's own at `127.0.0.2`, so that a local network needs no second range of ports.
+
+**Tokens, not cookies.** A link carries the token in its fragment, and the page sends it as a header,
+so another site has nothing to ride on. The form signs in one call and sends in another. With a single
+call, a lost answer would leave the user with no id, and the choice of paying twice or not at all.
