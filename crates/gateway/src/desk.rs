@@ -238,10 +238,7 @@ impl Desk {
         let id = signed.request.key.id;
         loop {
             match self.client.submit(signed.clone()).await {
-                Ok(decided) => {
-                    let stage = Stage::Decided(decided.receipt().proofs);
-                    return self.register.update(id, |record| record.stage = stage).await;
-                }
+                Ok(decided) => return self.register.decide(id, decided.receipt().proofs).await,
                 Err(client::Error::Unknown { too_old: true, .. }) => {
                     tracing::warn!(%id, "the network no longer remembers a request");
                     return self.register.update(id, Record::note_too_old).await;

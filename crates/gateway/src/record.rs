@@ -12,7 +12,8 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallyport_protocol::{
-    CooperativeId, Network, Request, RequestId, ShardProof, Signature, SignedRequest, Tags,
+    CooperativeId, DecisionProof, Finality, Header, Network, Request, RequestId, ShardId,
+    Signature, SignedRequest, Tags,
 };
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -36,8 +37,34 @@ pub enum Stage {
     },
     /// It expired while co-payers had yet to sign.
     Lapsed,
-    /// With the proofs of its receipt, which have been verified.
-    Decided(Vec<ShardProof>),
+    /// With a verified proof from each shard that its receipt needs. Never empty.
+    Decided(Vec<Proof>),
+}
+
+/// A shard's decision. Its block's certificate is kept apart, since many requests share it.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Proof {
+    pub block: BlockId,
+    pub decision: DecisionProof,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct BlockId {
+    pub shard: ShardId,
+    pub height: u64,
+    pub time_ms: u64,
+}
+
+impl BlockId {
+    pub fn of(finality: &Finality) -> Self {
+        let &Header { shard, height, time_ms, .. } = finality.header();
+        Self { shard, height, time_ms }
+    }
+
+    /// Bytes that sort by time.
+    pub fn key(self) -> Vec<u8> {
+        [self.time_ms, self.shard.0.into(), self.height].map(u64::to_be_bytes).concat()
+    }
 }
 
 impl Record {

@@ -9,20 +9,23 @@
 
 use std::{path::Path, sync::Arc, time::Duration};
 
-use fjall::Readable;
+use fjall::{Readable, Snapshot};
 use prometheus_client::metrics::histogram::Histogram;
-use tallyport_protocol::{Digest, RequestId, ShardId};
+use tallyport_protocol::{Digest, Finality, Receipt, RequestId, ShardId, ShardProof};
 
 use crate::{
     Error,
-    record::{Record, Stage},
+    record::{BlockId, Proof, Record, Stage},
     store::{Store, Table, Transaction},
 };
 
 /// How far ahead of its request a UUIDv7 key may be dated.
 pub const KEY_LEAD_MS: u64 = 600_000;
 
-/// The most requests forgotten in one write, which holds up the writes behind it.
+/// How much longer than requests blocks are kept. No block is this much older than an id in it.
+const BLOCK_GRACE_MS: u64 = 3_600_000;
+
+/// The most requests or blocks forgotten in one write, which holds up the writes behind it.
 const FORGOTTEN_AT_ONCE: usize = 256;
 
 /// The highest block of the cooperative's shard that any answer has rested on.
@@ -42,6 +45,8 @@ struct Tables {
     /// Apart from the settled ones, so that a start finds them quickly.
     open: Table<Record>,
     settled: Table<Record>,
+    /// The certificates of their receipts.
+    blocks: Table<Finality>,
     marks: Table<u64>,
     shard: ShardId,
 }
@@ -80,6 +85,7 @@ impl Register {
             keys: store.table("keys")?,
             open: store.table("open")?,
             settled: store.table("settled")?,
+            blocks: store.table("blocks")?,
             marks: store.table("marks")?,
             shard,
         };
@@ -99,15 +105,36 @@ impl Register {
         step: impl FnOnce(&mut Record) + Send + 'static,
     ) -> Result<Option<Record>, Error> {
         let tables = self.tables.clone();
-        let update = move |transaction: &mut Transaction| {
-            let Some(mut record) = tables.open.get(transaction, id.0)? else {
-                return tables.settled.get(transaction, id.0);
-            };
-            step(&mut record);
-            tables.file(transaction, &record)?;
-            Ok(Some(record))
+        self.store.write(move |transaction| tables.update(transaction, id, step)).await
+    }
+
+    /// Settles a request with the verified proofs of its receipt, and returns it as it then is.
+    pub async fn decide(
+        &self,
+        id: RequestId,
+        proofs: Vec<ShardProof>,
+    ) -> Result<Option<Record>, Error> {
+        let tables = self.tables.clone();
+        let decide = move |transaction: &mut Transaction| {
+            let proofs = proofs.into_iter().map(|proof| tables.file_block(transaction, proof));
+            let stage = Stage::Decided(proofs.collect::<Result<_, _>>()?);
+            tables.update(transaction, id, |record| record.stage = stage)
         };
-        self.store.write(update).await
+        self.store.write(decide).await
+    }
+
+    /// A request's receipt, if it has been decided.
+    pub async fn receipt(&self, record: Record) -> Result<Option<Receipt>, Error> {
+        let Record { request, stage: Stage::Decided(proofs), .. } = record else { return Ok(None) };
+        let tables = self.tables.clone();
+        let join = move |view: &Snapshot| {
+            let proofs = proofs.into_iter().map(|Proof { block, decision }| {
+                let finality = tables.blocks.get(view, block.key())?;
+                Ok(finality.map(|finality| ShardProof { finality, decision }))
+            });
+            proofs.collect::<Result<Option<_>, _>>()
+        };
+        Ok(self.store.read(join).await?.map(|proofs| Receipt { request, proofs }))
     }
 
     pub async fn get(&self, id: RequestId) -> Result<Option<Record>, Error> {
@@ -137,10 +164,26 @@ impl Register {
         loop {
             let tables = self.tables.clone();
             let old = self.store.read(move |view| tables.old(view, from, retention)).await?;
-            let Some(last) = old.last() else { return Ok(()) };
+            let Some(last) = old.last() else { return self.forget_blocks().await };
             from = last.id();
             let tables = self.tables.clone();
             self.store.write(move |transaction| tables.forget(transaction, &old)).await?;
+        }
+    }
+
+    async fn forget_blocks(&self) -> Result<(), Error> {
+        let mut from = Vec::new();
+        loop {
+            let tables = self.tables.clone();
+            let old = self.store.read(move |view| tables.old_blocks(view, from)).await?;
+            let Some(last) = old.last() else { return Ok(()) };
+            from = last.key();
+            let tables = self.tables.clone();
+            let forget = move |transaction: &mut Transaction| {
+                old.iter().for_each(|block| tables.blocks.remove(transaction, block.key()));
+                Ok(())
+            };
+            self.store.write(forget).await?;
         }
     }
 }
@@ -170,25 +213,40 @@ impl Tables {
         }
         let Some(record) = offered else { return Ok(Entered::Absent) };
         self.keys.put(transaction, key, &record.id());
-        self.file(transaction, &record)?;
+        self.open.put(transaction, record.id().0, &record);
         Ok(Entered::New(record))
     }
 
-    fn file(&self, transaction: &mut Transaction, record: &Record) -> Result<(), Error> {
-        if !record.is_settled() {
-            self.open.put(transaction, record.id().0, record);
-            return Ok(());
+    fn update(
+        &self,
+        transaction: &mut Transaction,
+        id: RequestId,
+        step: impl FnOnce(&mut Record),
+    ) -> Result<Option<Record>, Error> {
+        let Some(mut record) = self.open.get(transaction, id.0)? else {
+            return self.settled.get(transaction, id.0);
+        };
+        step(&mut record);
+        if record.is_settled() {
+            self.open.remove(transaction, id.0);
+            self.settled.put(transaction, id.0, &record);
+        } else {
+            self.open.put(transaction, id.0, &record);
         }
-        self.open.remove(transaction, record.id().0);
-        self.settled.put(transaction, record.id().0, record);
-        if let Stage::Decided(proofs) = &record.stage {
-            let headers = proofs.iter().map(|proof| proof.finality.header());
-            for header in headers.filter(|header| header.shard == self.shard) {
-                self.marks.raise(transaction, HEIGHT, header.height)?;
-                self.marks.raise(transaction, TIME_MS, header.time_ms)?;
+        Ok(Some(record))
+    }
+
+    /// Keeps a proof's certificate, unless its block has one here, and returns the rest.
+    fn file_block(&self, transaction: &mut Transaction, proof: ShardProof) -> Result<Proof, Error> {
+        let block = BlockId::of(&proof.finality);
+        if !self.blocks.has(transaction, block.key())? {
+            self.blocks.put(transaction, block.key(), &proof.finality);
+            if block.shard == self.shard {
+                self.marks.raise(transaction, HEIGHT, block.height)?;
+                self.marks.raise(transaction, TIME_MS, block.time_ms)?;
             }
         }
-        Ok(())
+        Ok(Proof { block, decision: proof.decision })
     }
 
     /// The first settled requests from `from` on that are older than `retention`. Ids sort by time.
@@ -204,6 +262,13 @@ impl Tables {
         };
         let records = self.settled.range(view, from.0..).take(FORGOTTEN_AT_ONCE);
         records.take_while(|record| !record.as_ref().is_ok_and(is_young)).collect()
+    }
+
+    /// The first blocks from `from` on that no receipt needs any more.
+    fn old_blocks(&self, view: &impl Readable, from: Vec<u8>) -> Result<Vec<BlockId>, Error> {
+        let before_ms = self.marks.mark(view, KEPT_FROM_MS)?.saturating_sub(BLOCK_GRACE_MS);
+        let blocks = self.blocks.range(view, from..before_ms.to_be_bytes().to_vec());
+        blocks.take(FORGOTTEN_AT_ONCE).map(|finality| Ok(BlockId::of(&finality?))).collect()
     }
 
     fn forget(&self, transaction: &mut Transaction, records: &[Record]) -> Result<(), Error> {

@@ -60,7 +60,7 @@ impl Store {
     }
 
     pub fn table<V>(&self, name: &str) -> Result<Table<V>, Error> {
-        // Neighbouring receipts repeat their blocks' certificates, so they compress well.
+        // Neighbouring receipts share most of their paths, so they compress well.
         let options = || {
             KeyspaceCreateOptions::default()
                 .max_memtable_size(MEMTABLE_BYTES)
@@ -127,6 +127,10 @@ pub struct Table<V>(SingleWriterTxKeyspace, PhantomData<fn() -> V>);
 impl<V: BorshSerialize + BorshDeserialize> Table<V> {
     pub fn get(&self, view: &impl Readable, key: impl AsRef<[u8]>) -> Result<Option<V>, Error> {
         Ok(view.get(&self.0, key)?.map(|bytes| decode(&bytes)).transpose()?)
+    }
+
+    pub fn has(&self, view: &impl Readable, key: impl AsRef<[u8]>) -> Result<bool, Error> {
+        Ok(view.contains_key(&self.0, key)?)
     }
 
     pub fn range<K: AsRef<[u8]>>(

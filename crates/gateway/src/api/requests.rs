@@ -10,7 +10,7 @@ use axum::{
     },
     response::{IntoResponse, Response},
 };
-use tallyport_protocol::{Action, Receipt, RequestId, Transfer};
+use tallyport_protocol::{Action, RequestId, Transfer};
 use tokio::time::timeout;
 
 use super::{
@@ -23,7 +23,6 @@ use super::{
 use crate::{
     Gateway,
     desk::{Accepted, Progress},
-    record::Stage,
 };
 
 /// How long a `POST` waits for its outcome unless told otherwise. The network promises 10 s.
@@ -105,12 +104,12 @@ pub async fn get_account_change(
 )]
 pub async fn get_receipt(gateway: Shared, Path(Id(id)): Path<Id>) -> Answer<Response> {
     let record = find(&gateway, id).await?.borrow().clone();
-    let Stage::Decided(proofs) = record.stage else {
+    let Some(receipt) = gateway.desk.register.receipt(record).await? else {
         return Err(Kind::NoReceipt.because(format!("no certified outcome of {id} is known")));
     };
     let name = format!("attachment; filename=\"{id}.receipt\"");
     let headers = [(CONTENT_TYPE, "application/octet-stream"), (CONTENT_DISPOSITION, &name)];
-    Ok((headers, Receipt { request: record.request, proofs }.to_file()).into_response())
+    Ok((headers, receipt.to_file()).into_response())
 }
 
 async fn submit(

@@ -152,8 +152,8 @@ impl Request {
                 Self { status: Status::Aborted, reason: Some(AbortReason::Unsigned), ..pending }
             }
             Stage::Decided(proofs) => {
-                let headers = proofs.iter().map(|proof| proof.finality.header());
-                let heights = Some(headers.map(|header| (header.shard.0, header.height)).collect());
+                let blocks = proofs.iter().map(|proof| proof.block);
+                let heights = Some(blocks.map(|block| (block.shard.0, block.height)).collect());
                 let receipt = Some(format!("/v1/receipts/{}", record.id()));
                 Self { heights, receipt, ..pending }
                     .end(request, proofs[0].decision.decision.outcome)
