@@ -22,8 +22,8 @@ use crate::Error;
 /// The most writes that wait, and so the most in a group. Further writers wait for a place.
 const QUEUED_WRITES: usize = 4_096;
 
-/// What a table gathers in memory before it is written out in order.
-const MEMTABLE_BYTES: u64 = 16 << 20;
+/// What a table gathers in memory before it is written out in order. Syncs wait for that.
+const MEMTABLE_BYTES: u64 = 4 << 20;
 
 /// The most journal that a start has to replay.
 const JOURNAL_BYTES: u64 = 256 << 20;

@@ -23,7 +23,7 @@ use tokio::{
     process::{Child, Command},
 };
 
-use crate::{PAYER, Payment};
+use crate::{PAYER, Payment, REFUSAL_PAUSE};
 
 pub struct Gateway {
     process: Child,
@@ -56,8 +56,15 @@ impl Gateway {
         let asked = json!({ "debits": debits, "credits": credits, "reference": reference });
         // Callers' keys are usually random, which is the hard case for an ordered store.
         let key = format!("{:032x}", rand::random::<u128>());
-        let request = Request::post("/v1/transfers").header("idempotency-key", key);
-        let answer: Value = serde_json::from_slice(&self.call(request, asked.to_string()).await?)?;
+        let answer = loop {
+            let request = Request::post("/v1/transfers").header("idempotency-key", &key);
+            let answer: Value =
+                serde_json::from_slice(&self.call(request, asked.to_string()).await?)?;
+            if answer["retry"] != "same_key" {
+                break answer;
+            }
+            tokio::time::sleep(REFUSAL_PAUSE).await;
+        };
         let is_same = ["debits", "credits", "reference"].iter().all(|&f| answer[f] == asked[f]);
         ensure!(is_same && answer["status"] == "committed", "{answer}");
         Ok(())

@@ -8,8 +8,10 @@
 //! The same transfers of one cooperative go to two fresh networks of four shards: to one through
 //! the client, and to the other through `tallyport gateway`. The loop is open: each goes out when it
 //! is due, and its latency counts from then. Every one must commit, and every balance come out right.
+//! One that is refused is tried again, and the pause counts.
 
 mod http;
+mod probe;
 
 use std::{collections::BTreeMap, env, path::Path, sync::Arc, time::Duration};
 
@@ -22,9 +24,9 @@ use tallyport::{
     local::LocalNetwork,
     ports::Ports,
 };
-use tallyport_client::{Client, Config};
+use tallyport_client::{Client, Config, Error};
 use tallyport_protocol::{AccountId, Action, Amount, CooperativeId, Leg, Outcome, Transfer};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -33,6 +35,9 @@ const PAYER: CooperativeId = CooperativeId(1);
 
 /// Transfers that are due before this are checked, and not timed.
 const WARM_UP: Duration = Duration::from_secs(2);
+
+/// What the gateway asks of a caller that it has no room for.
+const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Parser)]
 struct Args {
@@ -69,13 +74,14 @@ async fn main() -> Result<()> {
     let mut ways = [Way::Client, Way::Gateway];
     ways.rotate_left(args.seed as usize % 2);
     for way in ways {
+        println!("{way:?}");
         let mut latencies = measure(way, &binary, &payments).await?;
         latencies.sort_unstable();
         let at = |share: f64| latencies[((latencies.len() - 1) as f64 * share) as usize];
         let (rate, [p50, p99, p999, max]) =
             (latencies.len() as u64 / args.seconds, [0.5, 0.99, 0.999, 1.0].map(at));
         println!(
-            "{way:?}: {rate}/s, p50 {p50:.1?}, p99 {p99:.1?}, p99.9 {p999:.1?}, max {max:.1?}"
+            "  {rate} committed/s, p50 {p50:.1?}, p99 {p99:.1?}, p99.9 {p999:.1?}, max {max:.1?}"
         );
     }
     Ok(())
@@ -106,6 +112,7 @@ async fn measure(way: Way, binary: &Path, payments: &[Payment]) -> Result<Vec<Du
     let local = LocalNetwork::start(binary, &folder)?;
     local.wait_ready(Duration::from_secs(60), |_| ()).await?;
     let connect = |keys| Client::connect(folder.network().clone(), keys, Config::default());
+    let probe = probe::Probe::start(scratch.path())?;
     let latencies = match way {
         Way::Client => {
             let client = connect(folder.credentials_of([PAYER])?)?;
@@ -118,6 +125,7 @@ async fn measure(way: Way, binary: &Path, payments: &[Payment]) -> Result<Vec<Du
             latencies
         }
     };
+    probe.print()?;
     check_balances(&connect(folder.auditor_credentials()?)?, payments).await?;
     Ok(latencies)
 }
@@ -146,7 +154,13 @@ where
 async fn pay(client: Client, Payment { number, from, to, amount, .. }: Payment) -> Result<()> {
     let [debits, credits] = [from, to].map(|account| vec![Leg { account, amount: Amount(amount) }]);
     let transfer = Transfer { debits, credits, reference: format!("invoice {number}") };
-    let outcome = client.submit(client.sign(Action::Transfer(transfer))?).await?.outcome();
+    let signed = client.sign(Action::Transfer(transfer))?;
+    let outcome = loop {
+        match client.submit(signed.clone()).await {
+            Err(Error::Refused | Error::Unknown { .. }) => sleep(REFUSAL_PAUSE).await,
+            decided => break decided?.outcome(),
+        }
+    };
     ensure!(outcome == Outcome::Committed, "{outcome:?}");
     Ok(())
 }
@@ -158,7 +172,7 @@ async fn check_balances(auditor: &Client, payments: &[Payment]) -> Result<()> {
         *expected.entry(*to).or_insert(opening) += amount;
     }
     // This client has seen none of the transfers, so give every replica time to have the last.
-    tokio::time::sleep(Duration::from_secs(1)).await;
+    sleep(Duration::from_secs(1)).await;
     for some in Vec::from_iter(expected).chunks(500) {
         let found = try_join_all(some.iter().map(|&(account, _)| auditor.balance(account))).await?;
         for ((account, expected), found) in some.iter().zip(found) {
