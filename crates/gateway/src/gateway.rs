@@ -2,7 +2,8 @@
 
 use std::{
     convert::Infallible,
-    fs,
+    fs::DirBuilder,
+    os::unix::fs::DirBuilderExt,
     path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -65,7 +66,8 @@ impl Gateway {
         let Settings { folder, network, cooperative, key, limits } = settings;
         let shard = network.shard_of(cooperative);
         let shard = shard.ok_or(tallyport_client::Error::NoSuchCooperative(cooperative))?;
-        fs::create_dir_all(&folder).map_err(|cause| Error::file(&folder, cause))?;
+        let created = DirBuilder::new().recursive(true).mode(0o700).create(&folder);
+        created.map_err(|cause| Error::file(&folder, cause))?;
 
         let metrics = Arc::new(Metrics::new());
         let (path, owner) = (folder.join("data/requests"), (network.id(), cooperative.0));

@@ -9,7 +9,10 @@ use std::{
 
 use serde_json::Value;
 
-use super::caller::{Caller, Process, payment};
+use super::{
+    caller::{Caller, Process, payment},
+    entries::{create_with_short_history, pay_everyone},
+};
 use crate::harness::{OPENING, Scratch, TWO_SHARDS, eventually, replica};
 
 #[test]
@@ -64,6 +67,35 @@ fn transfers_repeated_through_many_kills_pay_once_each() {
     assert_eq!(count, next.into_inner());
     assert_eq!(scratch.balance("1:1"), (OPENING - count, 0));
     assert_eq!(scratch.balance("2:1"), (OPENING + count, 0));
+}
+
+/// Putting the gateway's data back is a kill just before the outcome came, at a moment of our choice.
+#[test]
+fn a_transfer_that_the_network_has_forgotten_is_unknown_and_not_paid_again() {
+    let scratch = Scratch::new();
+    create_with_short_history(&scratch);
+    let _dev = scratch.dev("--gateways 1");
+    let mut gateway = Process::start(&scratch, "--as 3");
+    let (caller, replicas) = (Caller::spending(&scratch, 3), scratch.replicas());
+    let pay = |wait| {
+        caller.post(&format!("/v1/transfers?wait={wait}"), "rent", &payment("3:1", "3:2", 1))
+    };
+    replicas.folder().replicas().for_each(|id| replicas.pause(id).unwrap());
+    pay(0).is(202);
+    gateway.kill();
+    scratch.shell("cp -a tallyport-dev/gateways/3/data pending").exits(0);
+    replicas.folder().replicas().for_each(|id| replicas.resume(id).unwrap());
+    gateway.restart();
+    pay(60).is(200);
+
+    gateway.kill();
+    pay_everyone(&Caller::spending(&scratch, 1), 2, 20);
+    scratch
+        .shell("rm -r tallyport-dev/gateways/3/data; mv pending tallyport-dev/gateways/3/data")
+        .exits(0);
+    gateway.restart();
+    assert_eq!(pay(60).is(202)["status"], "unknown");
+    assert_eq!(caller.balance("3:1"), OPENING - 1);
 }
 
 /// Pays 1, and repeats the request until it is committed.

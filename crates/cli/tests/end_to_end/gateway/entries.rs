@@ -132,11 +132,7 @@ fn the_feed_goes_on_beyond_one_page() {
 #[test]
 fn entries_that_the_network_dropped_meanwhile_are_never_passed_over_in_silence() {
     let scratch = Scratch::new();
-    let folder = scratch.create();
-    for replica in folder.replicas() {
-        let settings = folder.replica_path(replica).join("replica.toml");
-        fs::write(settings, "[limits]\nhistory_bytes = 131072\n").unwrap();
-    }
+    create_with_short_history(&scratch);
     let _dev = scratch.dev("--gateways 1");
     let mut gateway = Process::start(&scratch, "--as 2");
     let (payer, payee) = (Caller::spending(&scratch, 1), Caller::reading(&scratch, 2));
@@ -157,10 +153,19 @@ fn entries_that_the_network_dropped_meanwhile_are_never_passed_over_in_silence()
 }
 
 /// Pays 999 members of a cooperative from 1:0, so many times.
-fn pay_everyone(caller: &Caller, cooperative: u32, times: u32) {
+pub fn pay_everyone(caller: &Caller, cooperative: u32, times: u32) {
     let credits =
         Vec::from_iter((1..1_000).map(|member| leg(&format!("{cooperative}:{member}"), 1)));
     let payroll = json!({ "debits": [leg("1:0", 999)], "credits": credits });
     (0..times)
         .for_each(|time| drop(caller.post("/v1/transfers", &time.to_string(), &payroll).is(200)));
+}
+
+/// Creates a network whose replicas remember only a few of those.
+pub fn create_with_short_history(scratch: &Scratch) {
+    let folder = scratch.create();
+    for replica in folder.replicas() {
+        let settings = folder.replica_path(replica).join("replica.toml");
+        fs::write(settings, "[limits]\nhistory_bytes = 131072\n").unwrap();
+    }
 }
