@@ -3,7 +3,7 @@
 Replicas accept a signature by ZIP-215, so a lying replica can put one in a true certificate that
 other Ed25519 libraries refuse. A Python verifier that refused it would deny a payment that was made.
 
-Each option was put in place of `is_signed`, and run on the 18 valid vectors with an unusual `R` or key:
+Each option was put in place of the signature check, and run on the 18 valid vectors with an unusual `R` or key:
 
 | Library | Accepts |
 |---|---|

@@ -12,7 +12,7 @@ from tallyport import InvalidManifest, InvalidReceipt, Network, Receipt, Transfe
 Case = dict[str, Any]
 
 VECTORS = json.loads((Path(__file__).parents[3] / "vectors/receipts.json").read_bytes())
-MANIFESTS = {case["name"]: case["toml"] for case in VECTORS["manifests"]}
+MANIFESTS: dict[str, str] = {case["name"]: case["toml"] for case in VECTORS["manifests"]}
 VALID = [case for case in VECTORS["receipts"] if "proves" in case]
 FORGED = [case for case in VECTORS["receipts"] if "fails" in case]
 
@@ -50,6 +50,27 @@ def test_a_manifest_has_its_stated_id_or_is_refused(case: Case) -> None:
             Network.from_toml(case["toml"])
     else:
         assert Network.from_toml(case["toml"]).id == case["network_id"]
+
+
+def respelled(old: str, new: str) -> str:
+    assert old in MANIFESTS["plain"]
+    return MANIFESTS["plain"].replace(old, new, 1)
+
+
+def test_hexadecimal_digits_may_be_in_either_case() -> None:
+    plain = Network.from_toml(MANIFESTS["plain"])
+    for digits in (plain.id, plain.replica_keys[0].hex()):
+        assert Network.from_toml(respelled(digits, digits.upper())) == plain
+
+
+@pytest.mark.parametrize(
+    "version",
+    ["true", "1.0", '"1"', "1" * 5_000, "[" * 5_000],
+    ids=["a boolean", "a float", "a string", "endless digits", "endless brackets"],
+)
+def test_nothing_but_an_integer_passes_for_a_number(version: str) -> None:
+    with pytest.raises(InvalidManifest):
+        Network.from_toml(respelled("version = 1", f"version = {version}"))
 
 
 @each(VALID)

@@ -1,22 +1,28 @@
-"""Decodes a receipt, and judges nothing: "Encoding" and "The file" in `docs/receipt.md`.
+"""The grammar under "The file" in `docs/receipt.md`, with a function for each of its rules.
 
-A value that is hashed keeps the bytes that it came from, so nothing is encoded again.
+It takes the first two steps of verifying. What it returns is well encoded, and may still be false.
+A value has one encoding, so one that will be hashed keeps the bytes it came from as `encoded`.
 """
 
 from collections.abc import Callable, Sequence
-from typing import NamedTuple, TypeVar, get_args
+from dataclasses import dataclass
+from typing import TypeVar, get_args
+from uuid import UUID
 
 from .errors import InvalidReceipt
 from .requests import Change, Reason
 
 QUORUM = 5
 
-_MAGIC = b"tallyport receipt 1\n"
+_FIRST_LINE = b"tallyport receipt 1\n"
+_CHANGES: Sequence[Change] = get_args(Change)
+_REASONS: Sequence[Reason] = get_args(Reason)
 
-T = TypeVar("T")
+_T = TypeVar("_T")
 
 
-class Account(NamedTuple):
+@dataclass(frozen=True)
+class Account:
     cooperative: int
     member: int
 
@@ -24,32 +30,39 @@ class Account(NamedTuple):
         return f"{self.cooperative}:{self.member}"
 
 
-class Leg(NamedTuple):
+@dataclass(frozen=True)
+class Leg:
     account: Account
     amount: int
 
 
-class Transfer(NamedTuple):
+@dataclass(frozen=True)
+class TransferAction:
     debits: list[Leg]
     credits: list[Leg]
     reference: str
 
 
-class AccountChange(NamedTuple):
+@dataclass(frozen=True)
+class AccountAction:
     account: Account
     change: Change
 
 
-class Request(NamedTuple):
+@dataclass(frozen=True)
+class Request:
     version: int
     submitter: int
-    id: bytes
+    id: UUID
     expires_ms: int
-    action: Transfer | AccountChange
+    action: TransferAction | AccountAction
     encoded: bytes
 
 
-class Header(NamedTuple):
+@dataclass(frozen=True)
+class Header:
+    """The fields that are more than hashed."""
+
     shard: int
     epoch: int
     height: int
@@ -60,21 +73,26 @@ class Header(NamedTuple):
     encoded: bytes
 
 
-class Abort(NamedTuple):
-    reason: Reason
-    leg: int
+@dataclass(frozen=True)
+class Outcome:
+    """A commit has neither."""
+
+    reason: Reason | None = None
+    leg: int | None = None
 
 
-class Decision(NamedTuple):
+@dataclass(frozen=True)
+class Decision:
     submitter: int
-    id: bytes
+    id: UUID
     request: bytes
-    abort: Abort | None
+    outcome: Outcome
     shards: int
     encoded: bytes
 
 
-class Proof(NamedTuple):
+@dataclass(frozen=True)
+class Proof:
     ancestors: list[Header]
     certified: Header
     signers: int
@@ -85,96 +103,122 @@ class Proof(NamedTuple):
 
     @property
     def block(self) -> Header:
+        """The one that is said to hold the decision."""
         return self.ancestors[0] if self.ancestors else self.certified
 
 
-def decode(file: bytes) -> tuple[Request, list[Proof]]:
-    if not file.startswith(_MAGIC):
-        raise InvalidReceipt("not_a_receipt", "it is not a Tallyport receipt")
-    reader = _Reader(file, len(_MAGIC))
-    request, proofs = reader.request(), reader.many(reader.proof)
-    if reader.place != len(file):
+def parse(file: bytes) -> tuple[Request, list[Proof]]:
+    if not file.startswith(_FIRST_LINE):
+        raise InvalidReceipt("not_a_receipt", "it does not begin as a receipt does")
+    cursor = _Cursor(file, len(_FIRST_LINE))
+    request, proofs = _request(cursor), cursor.list_of(_proof)
+    if cursor.offset != len(file):
         raise InvalidReceipt("encoding", "there are bytes after its end")
     return request, proofs
 
 
-class _Reader:
-    """Arguments are evaluated from left to right, so fields are read in the order written."""
+@dataclass
+class _Cursor:
+    """The notation under "Encoding"."""
 
-    def __init__(self, file: bytes, place: int) -> None:
-        self.file = file
-        self.place = place
+    file: bytes
+    offset: int
 
-    def take(self, size: int) -> bytes:
-        if size > len(self.file) - self.place:
-            raise InvalidReceipt("encoding", "it ends too soon")
-        self.place += size
-        return self.file[self.place - size : self.place]
+    def take(self, count: int) -> bytes:
+        start = self.offset
+        if count > len(self.file) - start:
+            raise InvalidReceipt("encoding", "it is cut short")
+        self.offset += count
+        return self.since(start)
 
     def since(self, start: int) -> bytes:
-        return self.file[start : self.place]
+        return self.file[start : self.offset]
 
-    def number(self, size: int) -> int:
-        return int.from_bytes(self.take(size), "little")
-
-    def many(self, item: Callable[[], T]) -> list[T]:
-        return [item() for _ in range(self.number(4))]
-
-    def case(self, cases: Sequence[T]) -> T:
-        tag = self.number(1)
-        if tag >= len(cases):
-            raise InvalidReceipt("encoding", f"byte {self.place - 1} is an unknown tag")
-        return cases[tag]
-
-    def text(self) -> str:
-        try:
-            return self.take(self.number(4)).decode()
-        except UnicodeDecodeError:
-            raise InvalidReceipt("encoding", "its reference is not UTF-8") from None
+    def uint(self, bits: int) -> int:
+        return int.from_bytes(self.take(bits // 8), "little")
 
     def digest(self) -> bytes:
         return self.take(32)
 
-    def account(self) -> Account:
-        return Account(self.number(4), self.number(4))
+    def uuid(self) -> UUID:
+        return UUID(bytes=self.take(16))
 
-    def leg(self) -> Leg:
-        return Leg(self.account(), self.number(8))
+    def text(self) -> str:
+        try:
+            return self.take(self.uint(32)).decode()
+        except UnicodeDecodeError as error:
+            raise InvalidReceipt("encoding", "its text is not UTF-8") from error
 
-    def action(self) -> Transfer | AccountChange:
-        if self.case(["transfer", "account"]) == "transfer":
-            return Transfer(self.many(self.leg), self.many(self.leg), self.text())
-        return AccountChange(self.account(), self.case(get_args(Change)))
+    def list_of(self, item: Callable[["_Cursor"], _T]) -> list[_T]:
+        """Every item takes bytes, so the file's length bounds the list, whatever its count says."""
+        return [item(self) for _ in range(self.uint(32))]
 
-    def request(self) -> Request:
-        start = self.place
-        fields = self.number(1), self.number(4), self.take(16), self.number(8), self.action()
-        return Request(*fields, self.since(start))
+    def case(self, cases: Sequence[_T]) -> _T:
+        tag = self.uint(8)
+        if tag >= len(cases):
+            raise InvalidReceipt("encoding", f"byte {self.offset - 1} is an unknown tag")
+        return cases[tag]
 
-    def header(self) -> Header:
-        start = self.place
-        shard, epoch, height, view, parent_view = map(self.number, [2, 4, 8, 8, 8])
-        _time_ms, _absent, _beat_ms, _decided = map(self.number, [8, 1, 2, 8])
-        parent, _inputs, _accounts, _books, decisions, _streams = (self.digest() for _ in range(6))
-        return Header(shard, epoch, height, view, parent_view, parent, decisions, self.since(start))
 
-    def abort(self) -> Abort | None:
-        if self.case(["committed", "aborted"]) == "committed":
-            return None
-        return Abort(self.case(get_args(Reason)), self.number(2))
+def _request(cursor: _Cursor) -> Request:
+    start = cursor.offset
+    return Request(
+        version=cursor.uint(8),
+        submitter=cursor.uint(32),
+        id=cursor.uuid(),
+        expires_ms=cursor.uint(64),
+        action=_action(cursor),
+        encoded=cursor.since(start),
+    )
 
-    def decision(self) -> Decision:
-        start = self.place
-        fields = self.number(4), self.take(16), self.digest(), self.abort(), self.number(2)
-        return Decision(*fields, self.since(start))
 
-    def proof(self) -> Proof:
-        return Proof(
-            ancestors=self.many(self.header),
-            certified=self.header(),
-            signers=self.number(1),
-            signatures=[self.take(64) for _ in range(QUORUM)],
-            decision=self.decision(),
-            position=self.number(4),
-            path=self.many(self.digest),
-        )
+def _action(cursor: _Cursor) -> TransferAction | AccountAction:
+    if cursor.case(["transfer", "account"]) == "account":
+        return AccountAction(_account(cursor), cursor.case(_CHANGES))
+    return TransferAction(cursor.list_of(_leg), cursor.list_of(_leg), cursor.text())
+
+
+def _leg(cursor: _Cursor) -> Leg:
+    return Leg(_account(cursor), amount=cursor.uint(64))
+
+
+def _account(cursor: _Cursor) -> Account:
+    return Account(cooperative=cursor.uint(32), member=cursor.uint(32))
+
+
+def _proof(cursor: _Cursor) -> Proof:
+    return Proof(
+        ancestors=cursor.list_of(_header),
+        certified=_header(cursor),
+        signers=cursor.uint(8),
+        signatures=[cursor.take(64) for _ in range(QUORUM)],
+        decision=_decision(cursor),
+        position=cursor.uint(32),
+        path=cursor.list_of(_Cursor.digest),
+    )
+
+
+def _header(cursor: _Cursor) -> Header:
+    start = cursor.offset
+    shard, epoch, height, view, parent_view = map(cursor.uint, (16, 32, 64, 64, 64))
+    _time_ms, _absent, _beat_ms, _decided = map(cursor.uint, (64, 8, 16, 64))
+    parent, _inputs, _accounts, _books, decisions, _streams = (cursor.digest() for _ in range(6))
+    return Header(shard, epoch, height, view, parent_view, parent, decisions, cursor.since(start))
+
+
+def _decision(cursor: _Cursor) -> Decision:
+    start = cursor.offset
+    return Decision(
+        submitter=cursor.uint(32),
+        id=cursor.uuid(),
+        request=cursor.digest(),
+        outcome=_outcome(cursor),
+        shards=cursor.uint(16),
+        encoded=cursor.since(start),
+    )
+
+
+def _outcome(cursor: _Cursor) -> Outcome:
+    if cursor.case(["committed", "aborted"]) == "committed":
+        return Outcome()
+    return Outcome(reason=cursor.case(_REASONS), leg=cursor.uint(16))

@@ -1,29 +1,22 @@
-"""The manifest, as far as a verifier needs it: "The network id" in `docs/receipt.md`."""
+"""Reads a manifest and works out its id, by "The network id" in `docs/receipt.md`.
 
-import re
+Only what is hashed is looked at, with the replicas' ids and the file's own. Whether a replica could
+run with the rest is no concern of a verifier's.
+"""
+
 import tomllib
 from dataclasses import dataclass, field
 from os import PathLike
 from pathlib import Path
-from typing import Any, Self
+from typing import Annotated, Literal, Self
 
-from ._primitives import digest, is_weak
+from pydantic import BaseModel, ConfigDict, Field, ValidationError
+
+from ._primitives import has_small_order, keyed_hash
 from .errors import InvalidManifest
 
-REPLICAS = 7
-
-_MAX_SHARDS = 4096
-_RULES = (
-    "member_limit",
-    "block_weight",
-    "stream_weight",
-    "remembered_ids",
-    "id_limit",
-    "outage_grace_ms",
-    "vote_deadline_ms",
-    "silence_limit_ms",
-    "id_lead_ms",
-)
+REPLICAS_PER_SHARD = 7
+_MAX_SHARDS = 4_096
 
 
 @dataclass(frozen=True)
@@ -31,30 +24,34 @@ class Network:
     """A manifest that has been checked. It is all that is trusted, so mind where it comes from."""
 
     id: str
-    """In hexadecimal. It binds everything else."""
+    """In lower-case hexadecimal."""
     cooperative_shards: tuple[int, ...] = field(repr=False)
+    """By the cooperative's number."""
     replica_keys: tuple[bytes, ...] = field(repr=False)
+    """Replica `i` of shard `s` is number `7s + i`."""
 
     @classmethod
     def load(cls, path: str | PathLike[str]) -> Self:
         """Reads and checks a `network.toml`."""
-        return cls.from_toml(Path(path).read_text(encoding="utf-8"))
+        try:
+            text = Path(path).read_bytes().decode()
+        except UnicodeDecodeError as error:
+            raise InvalidManifest("the manifest is not UTF-8") from error
+        return cls.from_toml(text)
 
     @classmethod
     def from_toml(cls, text: str) -> Self:
         """Checks the text of one, or raises `InvalidManifest`."""
-        try:
-            manifest = tomllib.loads(text)
-            _require(manifest["version"] == 1, "its version is not 1")
-            network_id = digest("tallyport genesis", _genesis(manifest))
-            _check_members(manifest)
-            _require(_bytes(manifest["id"]) == network_id, "it does not hash to its id")
-        except (KeyError, TypeError, ValueError, RecursionError) as error:
-            raise InvalidManifest(f"the manifest cannot be read: {error!r}") from error
+        manifest = _parse(text)
+        _check_shards(manifest)
+        _check_keys(manifest)
+        network_id = keyed_hash("tallyport genesis", manifest.genesis())
+        if network_id != bytes.fromhex(manifest.id):
+            raise InvalidManifest("the manifest's id is not that of its contents")
         return cls(
-            network_id.hex(),
-            tuple(cooperative["shard"] for cooperative in manifest["cooperatives"]),
-            tuple(_bytes(replica["key"]) for replica in manifest["replicas"]),
+            id=network_id.hex(),
+            cooperative_shards=tuple(cooperative.shard for cooperative in manifest.cooperatives),
+            replica_keys=tuple(bytes.fromhex(replica.key) for replica in manifest.replicas),
         )
 
     def shard_of(self, cooperative: int) -> int | None:
@@ -63,52 +60,126 @@ class Network:
         return shards[cooperative] if 0 <= cooperative < len(shards) else None
 
 
-def _genesis(manifest: dict[str, Any]) -> bytes:
-    cooperatives, replicas = manifest["cooperatives"], manifest["replicas"]
-    parts = [
-        _number(manifest["version"], 1),
-        _bytes(manifest["auditor"]),
-        _opening(manifest["opening"]),
-        *(_number(manifest["rules"][rule], 4) for rule in _RULES),
-        _number(len(cooperatives), 4),
-        *(_number(each["shard"], 2) + _bytes(each["key"]) for each in cooperatives),
-        _number(len(replicas), 4),
-        *(_bytes(each["key"]) for each in replicas),
-    ]
-    return b"".join(parts)
+_U16 = Annotated[int, Field(ge=0, lt=2**16)]
+_U32 = Annotated[int, Field(ge=0, lt=2**32)]
+_U64 = Annotated[int, Field(ge=0, lt=2**64)]
+_Hex = Annotated[str, Field(pattern="^[0-9a-fA-F]{64}$")]
 
 
-def _opening(opening: dict[str, Any]) -> bytes:
-    if opening["kind"] == "generated":
-        accounts, balance = opening["accounts_per_cooperative"], opening["balance"]
-        return b"\x00" + _number(accounts, 4) + _number(balance, 8)
-    _require(opening["kind"] == "imported", "its opening balances are of an unknown kind")
-    return b"\x01" + _bytes(opening["digest"]) + _number(opening["total"], 8)
+class _Table(BaseModel):
+    # Otherwise `true`, `1.0` and `"1"` would each pass for 1.
+    model_config = ConfigDict(strict=True)
 
 
-def _check_members(manifest: dict[str, Any]) -> None:
-    cooperatives, replicas = manifest["cooperatives"], manifest["replicas"]
-    shards = len(replicas) // REPLICAS
-    ids = [f"{shard}-{index}" for shard in range(shards) for index in range(REPLICAS)]
-    _require(1 <= shards <= _MAX_SHARDS, f"it needs between 1 and {_MAX_SHARDS} shards")
-    _require([each["id"] for each in replicas] == ids, "each shard needs 7 replicas, in order")
-    _require(len(cooperatives) > 0, "it needs a cooperative")
-    _require(all(each["shard"] < shards for each in cooperatives), "a cooperative is on no shard")
-    keys = [_bytes(manifest["auditor"]), *(_bytes(each["key"]) for each in cooperatives + replicas)]
-    _require(len(set(keys)) == len(keys), "a key is listed twice")
-    _require(not any(map(is_weak, keys)), "a key is one that anyone can sign with")
+class _Generated(_Table):
+    kind: Literal["generated"]
+    accounts_per_cooperative: _U32
+    balance: _U64
+
+    def encode(self) -> bytes:
+        return _uint(8, 0) + _uint(32, self.accounts_per_cooperative) + _uint(64, self.balance)
 
 
-def _number(value: int, size: int) -> bytes:
-    _require(type(value) is int and 0 <= value < 256**size, f"{value!r} is not a u{8 * size}")
-    return value.to_bytes(size, "little")
+class _Imported(_Table):
+    kind: Literal["imported"]
+    digest: _Hex
+    total: _U64
+
+    def encode(self) -> bytes:
+        return _uint(8, 1) + bytes.fromhex(self.digest) + _uint(64, self.total)
 
 
-def _bytes(text: str) -> bytes:
-    _require(re.fullmatch("[0-9a-fA-F]{64}", text) is not None, f"{text!r} is not 32 bytes")
-    return bytes.fromhex(text)
+class _Rules(_Table):
+    """The fields are in the order in which they are hashed."""
+
+    member_limit: _U32
+    block_weight: _U32
+    stream_weight: _U32
+    remembered_ids: _U32
+    id_limit: _U32
+    outage_grace_ms: _U32
+    vote_deadline_ms: _U32
+    silence_limit_ms: _U32
+    id_lead_ms: _U32
+
+    def encode(self) -> bytes:
+        return b"".join(_uint(32, value) for value in self.model_dump().values())
 
 
-def _require(holds: bool, problem: str) -> None:
-    if not holds:
-        raise InvalidManifest(f"the manifest is broken: {problem}")
+class _Cooperative(_Table):
+    shard: _U16
+    key: _Hex
+
+    def encode(self) -> bytes:
+        return _uint(16, self.shard) + bytes.fromhex(self.key)
+
+
+class _Replica(_Table):
+    id: str
+    key: _Hex
+
+
+class _Manifest(_Table):
+    id: _Hex
+    version: int = Field(ge=1, le=1)
+    auditor: _Hex
+    opening: _Generated | _Imported = Field(discriminator="kind")
+    rules: _Rules
+    cooperatives: list[_Cooperative] = Field(min_length=1)
+    replicas: list[_Replica]
+
+    def genesis(self) -> bytes:
+        return (
+            _uint(8, self.version)
+            + bytes.fromhex(self.auditor)
+            + self.opening.encode()
+            + self.rules.encode()
+            + _list([cooperative.encode() for cooperative in self.cooperatives])
+            + _list([bytes.fromhex(replica.key) for replica in self.replicas])
+        )
+
+
+def _uint(bits: int, value: int) -> bytes:
+    return value.to_bytes(bits // 8, "little")
+
+
+def _list(items: list[bytes]) -> bytes:
+    return _uint(32, len(items)) + b"".join(items)
+
+
+def _parse(text: str) -> _Manifest:
+    try:
+        return _Manifest.model_validate(tomllib.loads(text))
+    except ValidationError as error:
+        first = error.errors()[0]
+        place = ".".join(map(str, first["loc"]))
+        raise InvalidManifest(f"the manifest's `{place}` is wrong: {first['msg']}") from error
+    # Endless digits or brackets get past tomllib's own error, as these two.
+    except (ValueError, RecursionError) as error:
+        raise InvalidManifest(f"the manifest is not TOML: {error}") from error
+
+
+def _check_shards(manifest: _Manifest) -> None:
+    shards, spare = divmod(len(manifest.replicas), REPLICAS_PER_SHARD)
+    if spare or not 1 <= shards <= _MAX_SHARDS:
+        raise InvalidManifest(f"the replicas do not make 1 to {_MAX_SHARDS} whole shards")
+    for number, replica in enumerate(manifest.replicas):
+        shard, index = divmod(number, REPLICAS_PER_SHARD)
+        if replica.id != f"{shard}-{index}":
+            raise InvalidManifest(f"replica {replica.id!r} is in the place of {shard}-{index}")
+    for number, cooperative in enumerate(manifest.cooperatives):
+        if cooperative.shard >= shards:
+            raise InvalidManifest(f"cooperative {number} is on a shard that does not exist")
+
+
+def _check_keys(manifest: _Manifest) -> None:
+    texts = [manifest.auditor]
+    texts += [cooperative.key for cooperative in manifest.cooperatives]
+    texts += [replica.key for replica in manifest.replicas]
+    seen: set[bytes] = set()
+    for key in map(bytes.fromhex, texts):
+        if key in seen:
+            raise InvalidManifest(f"the key {key.hex()} is used twice")
+        if has_small_order(key):
+            raise InvalidManifest(f"anyone can sign for the key {key.hex()}")
+        seen.add(key)

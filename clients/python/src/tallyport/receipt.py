@@ -1,4 +1,4 @@
-"""Verifies a receipt offline, step by step as in "Verifying" in `docs/receipt.md`."""
+"""Takes the steps under "Verifying" in `docs/receipt.md`, in their order and by their names."""
 
 import struct
 from collections.abc import Mapping
@@ -6,17 +6,19 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 from uuid import UUID
 
-from . import _format
-from ._format import QUORUM, Abort, Header, Leg, Proof, Request
-from ._primitives import digest, is_signed
+from ._format import QUORUM, AccountAction, Header, Outcome, Proof, Request, TransferAction, parse
+from ._primitives import keyed_hash, signature_is_valid
 from .errors import InvalidReceipt
-from .network import REPLICAS, Network
+from .network import REPLICAS_PER_SHARD, Network
 from .requests import AccountChange, Action, Reason, Transfer
 
-_MAX_LEGS = 1000
 _MAX_LIFETIME_MS = 60_000
-_MAX_PATH = 64
+_MAX_LEGS = 1_000
 _MAX_REFERENCE_BYTES = 140
+_MAX_PATH_DIGESTS = 64
+
+_FINALIZE = 2
+_MESSAGE_PREFIX = b"\x09tallyport"
 
 
 @dataclass(frozen=True)
@@ -33,11 +35,10 @@ class Receipt:
     reason: Reason | None
     """Why it was aborted, if it was."""
     leg: int | None
-    """The leg at fault in an abort, counting the debits and then the credits from 0."""
+    """An abort's, counting the debits and then the credits. It is not checked to be one of them."""
     heights: Mapping[int, int]
-    """The block that recorded the outcome, on each shard that certified it."""
-    file: bytes = field(repr=False, compare=False)
-    """The receipt itself, to keep or to pass on."""
+    """By shard, that of the block which recorded the outcome."""
+    file: bytes = field(repr=False)
 
     @property
     def committed(self) -> bool:
@@ -46,125 +47,147 @@ class Receipt:
 
 def verify_receipt(file: bytes, network: Network) -> Receipt:
     """What `file` proves, which may be an abort. Raises `InvalidReceipt` if it proves nothing."""
-    request, proofs = _format.decode(file)
-    home = _check_request(request, network)
-    _require(len(proofs) > 0, "shards", "it has no proof")
-    abort = proofs[0].decision.abort
-    shards = _involved(request, network) if abort is None else [home]
-    _require(len(proofs) == len(shards), "shards", f"it needs a proof from each of shards {shards}")
-
-    network_id = bytes.fromhex(network.id)
-    request_digest = digest("tallyport request", network_id, request.encoded)
-    for shard, proof in zip(shards, proofs, strict=True):
-        _check_decision(proof, request, request_digest, abort, len(shards))
+    request, proofs = parse(file)
+    _check_request(request, network)
+    outcome, by_shard = _pair_with_shards(request, proofs, network)
+    digest = keyed_hash("tallyport request", bytes.fromhex(network.id), request.encoded)
+    for shard, proof in by_shard.items():
+        _check_decision(proof, request, digest, outcome, len(by_shard))
         _check_path(proof)
-        _check_finality(proof, shard)
+        _check_chain(proof)
+        _check_certificate(proof, shard)
     for proof in proofs:
         _check_signatures(proof, network)
+    return Receipt(
+        submitter=request.submitter,
+        id=request.id,
+        action=_public(request.action),
+        reason=outcome.reason,
+        leg=outcome.leg,
+        heights={shard: proof.block.height for shard, proof in by_shard.items()},
+        file=file,
+    )
 
-    reason, leg = abort or (None, None)
-    heights = {shard: proof.block.height for shard, proof in zip(shards, proofs, strict=True)}
-    action = _action(request)
-    return Receipt(request.submitter, UUID(bytes=request.id), action, reason, leg, heights, file)
 
-
-def _check_request(request: Request, network: Network) -> int:
-    """Returns the submitter's shard."""
-    latest_expiry_ms = int.from_bytes(request.id[:6], "big") + _MAX_LIFETIME_MS
-    _require(request.version == 1, "request", "the request's version is not 1")
-    _require(request.expires_ms <= latest_expiry_ms, "request", "the request lives too long")
-    if isinstance(request.action, _format.Transfer):
+def _check_request(request: Request, network: Network) -> None:
+    if request.version != 1:
+        raise InvalidReceipt("request", f"its request is of version {request.version}")
+    if network.shard_of(request.submitter) is None:
+        raise InvalidReceipt("request", "its submitter is not in this network")
+    if request.expires_ms > int.from_bytes(request.id.bytes[:6], "big") + _MAX_LIFETIME_MS:
+        raise InvalidReceipt("request", "its request expires too late")
+    if isinstance(request.action, TransferAction):
         _check_transfer(request.action)
-        own = request.action.debits[0].account
+        first = request.action.debits[0].account
     else:
-        own = request.action.account
-    _require(own.cooperative == request.submitter, "request", f"{own} is not the submitter's")
-    home = network.shard_of(request.submitter)
-    if home is None:
-        raise InvalidReceipt("request", f"there is no cooperative {request.submitter}")
-    return home
+        first = request.action.account
+    if first.cooperative != request.submitter:
+        raise InvalidReceipt("request", f"account {first} is not its submitter's")
 
 
-def _check_transfer(transfer: _format.Transfer) -> None:
-    debits, credits, reference = transfer
-    legs = debits + credits
-    debited, credited = (sum(leg.amount for leg in side) for side in (debits, credits))
-    for holds, problem in [
-        (len(debits) > 0 and len(credits) > 0, "lacks a debit or a credit"),
-        (len(legs) <= _MAX_LEGS, "has too many legs"),
-        (len(reference.encode()) <= _MAX_REFERENCE_BYTES, "has too long a reference"),
-        (all(leg.amount > 0 for leg in legs), "has an amount of zero"),
-        (len({leg.account for leg in legs}) == len(legs), "names an account twice"),
-        (debited == credited < 2**64, "does not balance"),
-    ]:
-        _require(holds, "request", f"the transfer {problem}")
+def _check_transfer(transfer: TransferAction) -> None:
+    legs = transfer.debits + transfer.credits
+    if not transfer.debits or not transfer.credits:
+        raise InvalidReceipt("request", "its transfer lacks a debit or a credit")
+    if len(legs) > _MAX_LEGS:
+        raise InvalidReceipt("request", f"its transfer has over {_MAX_LEGS} legs")
+    if len(transfer.reference.encode()) > _MAX_REFERENCE_BYTES:
+        raise InvalidReceipt("request", f"its reference has over {_MAX_REFERENCE_BYTES} bytes")
+    if any(leg.amount == 0 for leg in legs):
+        raise InvalidReceipt("request", "its transfer has an amount of 0")
+    if len({leg.account for leg in legs}) != len(legs):
+        raise InvalidReceipt("request", "its transfer names an account twice")
+    total = sum(leg.amount for leg in transfer.debits)
+    if total != sum(leg.amount for leg in transfer.credits):
+        raise InvalidReceipt("request", "its debits and credits have different sums")
+    if total >= 2**64:
+        raise InvalidReceipt("request", "its transfer's sum is too large")
 
 
-def _involved(request: Request, network: Network) -> list[int]:
-    action = request.action
-    legs = action.debits + action.credits if isinstance(action, _format.Transfer) else []
-    cooperatives = {request.submitter, *(leg.account.cooperative for leg in legs)}
-    return sorted({shard for shard in map(network.shard_of, cooperatives) if shard is not None})
+def _pair_with_shards(
+    request: Request, proofs: list[Proof], network: Network
+) -> tuple[Outcome, dict[int, Proof]]:
+    """The outcome that is claimed, and which proof has to be which shard's."""
+    if not proofs:
+        raise InvalidReceipt("shards", "it holds no proof")
+    outcome = proofs[0].decision.outcome
+    cooperatives = {request.submitter}
+    if outcome.reason is None and isinstance(request.action, TransferAction):
+        legs = request.action.debits + request.action.credits
+        cooperatives |= {leg.account.cooperative for leg in legs}
+    required = sorted({shard for shard in map(network.shard_of, cooperatives) if shard is not None})
+    if len(proofs) != len(required):
+        raise InvalidReceipt("shards", f"it does not hold one proof for each shard of {required}")
+    return outcome, dict(zip(required, proofs, strict=True))
 
 
 def _check_decision(
-    proof: Proof, request: Request, request_digest: bytes, abort: Abort | None, shards: int
+    proof: Proof, request: Request, digest: bytes, outcome: Outcome, shards: int
 ) -> None:
-    found = proof.decision
-    _require(
-        (found.submitter, found.id, found.request, found.abort, found.shards)
-        == (request.submitter, request.id, request_digest, abort, shards),
-        "decision",
-        "a shard decided something else, or in another network",
-    )
+    decision = proof.decision
+    if (decision.submitter, decision.id, decision.request) != (
+        request.submitter,
+        request.id,
+        digest,
+    ):
+        raise InvalidReceipt("decision", "a decision is of another request, or another network")
+    if decision.outcome != outcome:
+        raise InvalidReceipt("decision", "its decisions have different outcomes")
+    if decision.shards != shards:
+        raise InvalidReceipt("decision", "a decision counts another number of shards")
 
 
 def _check_path(proof: Proof) -> None:
-    fits = len(proof.path) <= _MAX_PATH and proof.position >> len(proof.path) == 0
-    _require(fits, "path", "a position does not fit its path")
-    node = digest("tallyport decision", proof.decision.encoded)
-    for level, sibling in enumerate(proof.path):
-        pair = (sibling, node) if proof.position >> level & 1 else (node, sibling)
-        node = digest("tallyport node", *pair)
-    _require(node == proof.block.decisions, "path", "a path does not lead to its header")
+    if len(proof.path) > _MAX_PATH_DIGESTS:
+        raise InvalidReceipt("path", f"a path has over {_MAX_PATH_DIGESTS} digests")
+    if proof.position >= 2 ** len(proof.path):
+        raise InvalidReceipt("path", "a position is beyond its tree")
+    node = keyed_hash("tallyport decision", proof.decision.encoded)
+    for place, sibling in enumerate(proof.path):
+        left, right = (sibling, node) if proof.position >> place & 1 else (node, sibling)
+        node = keyed_hash("tallyport node", left, right)
+    if node != proof.block.decisions:
+        raise InvalidReceipt("path", "a decision is not in its block")
 
 
-def _check_finality(proof: Proof, shard: int) -> None:
+def _check_chain(proof: Proof) -> None:
     for parent, child in pairwise([*proof.ancestors, proof.certified]):
-        _require(child.parent == _name(parent), "chain", "a chain of headers does not link")
-    _require(proof.certified.shard == shard, "shard", "a header is from another shard")
-    _require(proof.certified.epoch == 0, "epoch", "a header is from an unknown epoch")
-    is_quorum = proof.signers.bit_count() == QUORUM and proof.signers >> REPLICAS == 0
-    _require(is_quorum, "signers", f"a certificate does not name {QUORUM} replicas of its shard")
+        if child.parent != _digest(parent):
+            raise InvalidReceipt("chain", "a block does not lead to the one that is certified")
+
+
+def _check_certificate(proof: Proof, shard: int) -> None:
+    """All but its signatures, which cost the most and so come last."""
+    if proof.certified.shard != shard:
+        raise InvalidReceipt("shard", f"shard {shard}'s proof is by shard {proof.certified.shard}")
+    if proof.certified.epoch != 0:
+        raise InvalidReceipt("epoch", f"shard {shard}'s proof is of epoch {proof.certified.epoch}")
+    if proof.signers.bit_count() != QUORUM or proof.signers >> REPLICAS_PER_SHARD:
+        raise InvalidReceipt("signers", f"shard {shard}'s signers are not {QUORUM} of its replicas")
 
 
 def _check_signatures(proof: Proof, network: Network) -> None:
-    header, finalize = proof.certified, 2
+    header = proof.certified
     vote = struct.pack(
-        "<HQQBQ", header.shard, header.epoch, header.view, finalize, header.parent_view
+        "<HQQBQ", header.shard, header.epoch, header.view, _FINALIZE, header.parent_view
     )
-    voted = digest("tallyport vote", bytes.fromhex(network.id), vote, _name(header))
-    signers = [index for index in range(REPLICAS) if proof.signers >> index & 1]
+    digest = keyed_hash("tallyport vote", bytes.fromhex(network.id), vote, _digest(header))
+    signers = [index for index in range(REPLICAS_PER_SHARD) if proof.signers >> index & 1]
     for index, signature in zip(signers, proof.signatures, strict=True):
-        key = network.replica_keys[REPLICAS * header.shard + index]
-        is_valid = is_signed(key, b"\x09tallyport" + voted, signature)
-        _require(is_valid, "signature", f"replica {header.shard}-{index}'s signature is wrong")
+        key = network.replica_keys[REPLICAS_PER_SHARD * header.shard + index]
+        if not signature_is_valid(signature, _MESSAGE_PREFIX + digest, key):
+            raise InvalidReceipt("signature", f"replica {header.shard}-{index} did not sign it")
 
 
-def _name(header: Header) -> bytes:
-    return digest("tallyport header", header.encoded)
+def _digest(header: Header) -> bytes:
+    return keyed_hash("tallyport header", header.encoded)
 
 
-def _action(request: Request) -> Action:
-    def amounts(legs: list[Leg]) -> dict[str, int]:
-        return {str(account): amount for account, amount in legs}
-
-    action = request.action
-    if isinstance(action, _format.Transfer):
-        return Transfer(amounts(action.debits), amounts(action.credits), action.reference)
-    return AccountChange(str(action.account), action.change)
-
-
-def _require(holds: bool, step: str, why: str) -> None:
-    if not holds:
-        raise InvalidReceipt(step, why)
+def _public(action: TransferAction | AccountAction) -> Action:
+    if isinstance(action, AccountAction):
+        return AccountChange(str(action.account), action.change)
+    return Transfer(
+        debits={str(leg.account): leg.amount for leg in action.debits},
+        credits={str(leg.account): leg.amount for leg in action.credits},
+        reference=action.reference,
+    )
