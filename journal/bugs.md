@@ -42,3 +42,4 @@
 | One lying replica could make the auditor hold 4 GiB for each shard that it was fetching. | Listing the limits | A size beyond what the manifest makes likely needs the word of three replicas. |
 | Clients that did not read could each hold 16 MiB of a replica's memory, and there may be 2,048. | The same | They share 32 MiB, and the slowest are disconnected. |
 | Each lying leader could leave 32 MiB of proposals with a replica, and many times that once decoded. | The same | All leaders share 32 MiB, counted as memory. |
+| A replica's histogram of waits had no `+Inf` class, so Prometheus made no quantile of it, and the alert on it could never fire. | Trying the runbook under a real Prometheus | It has one. |

@@ -39,3 +39,15 @@ replica's own at `127.0.0.2`, so that a local network needs no second range of p
 **Tokens, not cookies.** A link carries the token in its fragment, and the page sends it as a header,
 so another site has nothing to ride on. The form signs in one call and sends in another. With a single
 call, a lost answer would leave the user with no id, and the choice of paying twice or not at all.
+
+## Trying the runbook
+
+Two shards were deployed on seven loopback addresses, each with its supervisor, under a console,
+Prometheus 2.42 and a loop of transfers. A machine was restored from its keys, all were restarted in
+turn, one was replaced by a liar, three were stopped, all were stopped, and three lost their disks at
+once. Of 219 transfers, 210 were seen to commit and 9 timed out during the stalls. The payee ended
+with exactly 219 of them, and the audit balanced.
+
+Three lost disks stalled the shard for good, as they must, although four replicas had everything. The
+runbook's way out is safe because the new quorum is those four and one more: any older quorum shares
+two of the four, which remember their votes.

@@ -185,7 +185,7 @@ impl Exposition<'_> {
     }
 
     fn waits(&mut self, name: &str, help: &str, work: &Work) -> fmt::Result {
-        let bounds = Work::WAIT_BOUNDS_MS.map(seconds).into_iter().chain([f64::MAX]);
+        let bounds = Work::WAIT_BOUNDS_MS.map(seconds).into_iter().chain([f64::INFINITY]);
         let buckets = Vec::from_iter(bounds.zip(work.waits));
         let (sum, count) = (seconds(work.waited_ms), work.waits.iter().sum());
         let mut histogram = self.0.encode_descriptor(name, help, None, MetricType::Histogram)?;

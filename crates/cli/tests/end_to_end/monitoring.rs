@@ -38,6 +38,7 @@ fn a_replica_counts_its_work_and_is_ready_only_while_its_shard_moves() {
         let line = format!("tallyport_replica_{name}{{shard=\"0\",replica=\"0-0\"}} 1\n");
         eventually(&line, || says("/metrics", &line));
     }
+    assert!(says("/metrics", "le=\"+Inf\"} 1\n"), "without it Prometheus has no quantiles");
 
     let replicas = scratch.replicas();
     ["0-4", "0-5", "0-6"].into_iter().for_each(|name| replicas.kill(replica(name)).unwrap());
