@@ -31,11 +31,26 @@ fn a_transfer_that_is_pending_when_the_gateway_dies_is_no_failure_and_pays_once(
     gateway.kill();
     stalled.iter().for_each(|&id| replicas.resume(id).unwrap());
 
-    // Nobody asks for it, and it is pursued all the same.
     gateway.restart();
     eventually("the payee is paid", || scratch.balance("2:1") == (OPENING + 100, 0));
     assert_eq!(caller.pay("rent", "1:1", "2:1", 100).is(200)["id"], pending["id"]);
     assert_eq!(scratch.balance("1:1"), (OPENING - 100, 0));
+}
+
+#[test]
+fn a_transfer_that_was_accepted_and_never_sent_is_sent_after_a_restart_unasked() {
+    let scratch = Scratch::new();
+    scratch.create();
+    let mut gateway = Process::start(&scratch, "--as 1");
+    let caller = Caller::spending(&scratch, 1);
+    let pending = caller.post("/v1/transfers?wait=0", "rent", &payment("1:1", "3:1", 100)).is(202);
+    gateway.kill();
+
+    // If the network is slow to start, the transfer expires. That too is an outcome.
+    let _dev = scratch.dev("--no-gateways");
+    gateway.restart();
+    let lookup = format!("lookup {} --as 1 --json", pending["id"].as_str().unwrap());
+    assert_ne!(scratch.run(&lookup).json()["outcome"].as_str().unwrap(), "unknown");
 }
 
 #[test]
