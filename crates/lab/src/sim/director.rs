@@ -82,8 +82,10 @@ impl<'a> Director<'a> {
             self.await_feeds().await;
         };
         let readers = self.readers.iter().zip(&self.cooperatives);
-        let feeds = together(readers.map(|(reader, whose)| reader.follow(self.world, whose)));
+        let feeds =
+            together(readers.clone().map(|(reader, whose)| reader.follow(self.world, whose)));
         select(pin!(traffic), pin!(join(feeds, pending::<()>()))).await;
+        together(readers.map(|(reader, whose)| reader.reread(self.world, whose))).await;
 
         inquest::roll_call(self.world).await;
         self.check_disks().await;

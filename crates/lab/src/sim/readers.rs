@@ -8,7 +8,7 @@ use std::{
 use tallyport_client::{Error, Statement};
 use tallyport_protocol::{self as protocol, Outcome, RequestId};
 
-use super::{clients::Cooperative, findings::RarePath, world::World};
+use super::{PROMISE, clients::Cooperative, findings::RarePath, world::World};
 use crate::{entries::Entry, run::followers::entry};
 
 /// How long a wait for entries lasts before it is dropped, to see whether the client is still there.
@@ -52,6 +52,22 @@ impl Reader {
                     Some(Err(error)) => return world.findings.violation(error),
                 }
             }
+        }
+    }
+
+    /// Asks for the first page again, as a cooperative would that had lost its own records.
+    pub async fn reread(&self, world: &World, cooperative: &Cooperative<'_>) {
+        let asked = cooperative.next_client().await.statement(cooperative.id, 0);
+        let is_as_before = |page: &Statement| {
+            let entries = Vec::from_iter(page.entries.iter().map(entry));
+            self.has_skipped.get() || self.entries.borrow().starts_with(&entries)
+        };
+        match world.time.by(world.time.now() + PROMISE, asked).await {
+            Some(Ok(page)) if is_as_before(&page) => {}
+            Some(Err(Error::TooOld { .. })) if world.scenario.has_short_history() => {
+                world.findings.reached(RarePath::EntriesTooOld);
+            }
+            other => world.findings.violation(format_args!("a first page was {other:?}")),
         }
     }
 
