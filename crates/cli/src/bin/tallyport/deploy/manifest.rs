@@ -20,8 +20,8 @@ use crate::{
     layout::{count, table},
 };
 
-/// A vote on a transfer takes about eight round trips, and must be home well within five seconds.
-const MAX_ROUND_TRIP_MS: i64 = 300;
+/// A cross-shard commit takes about 18 round trips, and its votes must be home within five seconds.
+const MAX_ROUND_TRIP_MS: i64 = 200;
 
 #[derive(clap::Args)]
 pub struct PlanArgs {
