@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use tallyport_protocol::{DecodeError, Header, Network, PAGE_ACCOUNTS, Page, decode, encode};
+use borsh::BorshSerialize;
+use tallyport_protocol::{DecodeError, Header, Network, PAGE_ACCOUNTS, Page, decode, encode_large};
 
 use crate::{Ledger, accounts::Table, books::Books, ids::Used};
 
@@ -19,7 +20,12 @@ pub enum SnapshotError {
 impl Ledger {
     /// The state after the latest final block, without its header.
     pub fn snapshot(&self) -> Vec<u8> {
-        encode(&(self.accounts.pages(), &self.books, &self.ids))
+        self.snapshot_after(&())
+    }
+
+    /// The same, after the encoding of something else.
+    pub fn snapshot_after(&self, prefix: &impl BorshSerialize) -> Vec<u8> {
+        encode_large(&(prefix, self.accounts.pages(), &self.books, &self.ids))
     }
 
     /// Rebuilds the state that `header` commits to. The bytes may come from anyone.

@@ -14,7 +14,29 @@ pub struct DecodeError(#[from] std::io::Error);
 
 /// Encodes a value.
 pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
-    borsh::to_vec(value).expect("writing to memory cannot fail")
+    with_encoding(value, <[u8]>::to_vec)
+}
+
+/// Encodes a value of many megabytes, which is worth measuring first so that it is never copied.
+pub fn encode_large(value: &impl BorshSerialize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(borsh::object_length(value).unwrap_or_default());
+    append(value, &mut bytes);
+    bytes
+}
+
+/// Lends a value's encoding.
+pub fn with_encoding<T>(
+    value: &(impl BorshSerialize + ?Sized),
+    read: impl FnOnce(&[u8]) -> T,
+) -> T {
+    with_buffer(|buffer| {
+        append(value, buffer);
+        read(buffer)
+    })
+}
+
+pub(crate) fn append(value: &(impl BorshSerialize + ?Sized), buffer: &mut Vec<u8>) {
+    value.serialize(buffer).expect("writing to memory cannot fail");
 }
 
 /// Decodes a value from exactly these bytes. Memory grows with the bytes that are really there,

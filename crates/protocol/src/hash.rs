@@ -13,7 +13,7 @@ use blake3::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
-use crate::encoding::with_buffer;
+use crate::encoding::{append, with_buffer};
 
 /// How many inputs are hashed together: as many as the widest registers have lanes.
 const LANES: usize = 16;
@@ -167,7 +167,7 @@ type Hashes = [[u8; OUT_LEN]; LANES];
 /// Appends what is hashed of a value, and returns where that lies.
 fn append_padded(value: &(impl BorshSerialize + ?Sized), buffer: &mut Vec<u8>) -> Range<usize> {
     let start = buffer.len();
-    value.serialize(buffer).expect("writing to memory cannot fail");
+    append(value, buffer);
     buffer.resize(buffer.len().next_multiple_of(BLOCK_LEN), 0);
     start..buffer.len()
 }

@@ -1,19 +1,25 @@
 //! Ed25519 keys and signatures. A signature has the same verdict alone and in any batch (ZIP-215).
 
-use std::{fmt, str::FromStr};
+use std::{fmt, panic, str::FromStr, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{DecodeExt, Encode};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing::{self, SigningKey, VerifyingKey};
 use commonware_parallel::Sequential;
-use rand::CryptoRng;
+use rand::{CryptoRng, SeedableRng, rngs::StdRng};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use crate::Digest;
 
 /// Keys sign only digests, and a digest's domain says what it is a digest of.
 const NAMESPACE: &[u8] = b"tallyport";
+
+/// A batch is shared out between threads if each would get this many, about 2 ms of work. Only a
+/// shard near its ceiling has such blocks, and every replica waits while its leader checks them.
+const CLAIMS_PER_THREAD: usize = 512;
+
+const MAX_THREADS: usize = 8;
 
 /// A replica's, a cooperative's or an auditor's secret.
 #[derive(Clone)]
@@ -131,7 +137,9 @@ impl fmt::Debug for Signature {
 /// Signatures to be checked together, which costs a fraction of checking each.
 #[derive(Default)]
 #[must_use = "nothing is checked until `verify`"]
-pub struct SignatureBatch(Vec<(VerifyingKey, Digest, signing::Signature)>);
+pub struct SignatureBatch(Vec<Claim>);
+
+type Claim = (VerifyingKey, Digest, signing::Signature);
 
 impl SignatureBatch {
     /// Adds the claim that `key` signed `digest`.
@@ -142,19 +150,35 @@ impl SignatureBatch {
     /// Whether every claim is true. Whoever made the signatures must not be able to predict `rng`.
     #[must_use]
     pub fn verify(self, rng: &mut impl CryptoRng) -> bool {
-        self.0.is_empty()
-            || VerifyingKey::verify_batch(
-                rng,
-                &self.0,
-                |_, (public_key, digest, signature)| BatchEntry {
-                    namespace: NAMESPACE,
-                    message: &digest.0,
-                    public_key,
-                    signature,
-                },
-                &Sequential,
-            )
+        let threads = (self.0.len() / CLAIMS_PER_THREAD).min(MAX_THREADS);
+        if threads < 2 {
+            return self.0.is_empty() || all_true(&self.0, rng);
+        }
+        thread::scope(|scope| {
+            let parts = self.0.chunks(self.0.len().div_ceil(threads)).map(|part| {
+                let mut rng = StdRng::from_rng(rng);
+                (part, thread::Builder::new().spawn_scoped(scope, move || all_true(part, &mut rng)))
+            });
+            Vec::from_iter(parts).into_iter().all(|(part, thread)| match thread {
+                Ok(thread) => thread.join().unwrap_or_else(|cause| panic::resume_unwind(cause)),
+                Err(_) => all_true(part, rng),
+            })
+        })
     }
+}
+
+fn all_true(claims: &[Claim], rng: &mut impl CryptoRng) -> bool {
+    VerifyingKey::verify_batch(
+        rng,
+        claims,
+        |_, (public_key, digest, signature)| BatchEntry {
+            namespace: NAMESPACE,
+            message: &digest.0,
+            public_key,
+            signature,
+        },
+        &Sequential,
+    )
 }
 
 fn from_bytes<T: DecodeExt<()>>(bytes: &[u8]) -> T {

@@ -14,11 +14,13 @@ use std::{
 use rand::CryptoRng;
 use tallyport_ledger::{Branch, Decisions, Draft, Ledger};
 use tallyport_protocol::{
-    Block, Certificate, Certified, Digest, Finality, Header, Network, SliceProof, TagKeys, Verified,
+    Block, Certificate, Certified, Digest, Finality, Header, Inputs, Network, SliceProof, TagKeys,
+    Verified,
 };
 use tallyport_store::{Log, Position};
 
 use crate::{
+    Plan,
     recovery::Record,
     unvouched::{Unvouched, footprint},
 };
@@ -167,11 +169,13 @@ impl Chain {
         (view..).find(|view| !self.proposals.contains_key(view)).unwrap_or(view)
     }
 
-    /// Takes in a block that its view's leader sent, unless that leader has sent another.
+    /// Takes in a block that its view's leader sent, unless that leader has sent another. `draft` is
+    /// what [came of](Self::rehearse) these inputs and proofs.
     pub fn add_proposal(
         &mut self,
         block: Arc<Block>,
         proofs: Vec<SliceProof>,
+        draft: Option<Draft>,
         bytes: usize,
         now: Duration,
     ) -> Option<Digest> {
@@ -179,8 +183,11 @@ impl Chain {
         if self.proposals.contains_key(&view) {
             return None;
         }
-        let memory_bytes = footprint(&block, &proofs, bytes);
-        let digest = self.add(block, Standing::Proposed(proofs), bytes, now)?;
+        let memory_bytes = footprint(&block.inputs, &proofs, bytes);
+        let draft = draft.filter(|draft| *draft.header() == block.header);
+        let standing = if draft.is_some() { Standing::Valid } else { Standing::Proposed(proofs) };
+        let digest =
+            self.add(Candidate { draft, ..Candidate::new(block, standing, bytes, now) })?;
         self.proposals.insert(view, digest);
         self.make_room(view, memory_bytes);
         Some(digest)
@@ -189,7 +196,7 @@ impl Chain {
     /// Takes in a block that the caller knows to be wanted. `logged` says where the log has it.
     pub fn add_bare(&mut self, block: Arc<Block>, logged: Option<Position>, now: Duration) {
         let bytes = borsh::object_length(&block).unwrap_or_default();
-        if let Some(digest) = self.add(block, Standing::Bare, bytes, now)
+        if let Some(digest) = self.add(Candidate::new(block, Standing::Bare, bytes, now))
             && let Some(candidate) = self.candidates.get_mut(&digest)
         {
             candidate.logged = logged.or(candidate.logged);
@@ -201,27 +208,22 @@ impl Chain {
         let digest = block.header.digest();
         self.proposals.insert(block.header.view, digest);
         let bytes = borsh::object_length(&block).unwrap_or_default();
-        let (standing, draft) = (Standing::Valid, Some(draft));
-        let mut candidate = Candidate { block, bytes, arrived: now, standing, draft, logged: None };
+        let mut candidate =
+            Candidate { draft: Some(draft), ..Candidate::new(block, Standing::Valid, bytes, now) };
         candidate.log(log);
         self.candidates.insert(digest, candidate);
         digest
     }
 
-    fn add(
-        &mut self,
-        block: Arc<Block>,
-        standing: Standing,
-        bytes: usize,
-        arrived: Duration,
-    ) -> Option<Digest> {
-        let (header, tip) = (&block.header, self.tip());
+    fn add(&mut self, candidate: Candidate) -> Option<Digest> {
+        let (Block { header, inputs }, tip) = (&*candidate.block, self.tip());
         let is_new = header.height > tip.height && header.view > tip.view;
-        if !is_new || header.shard != tip.shard || header.inputs != block.inputs.digest() {
+        // A draft's header was made from these inputs.
+        let is_whole = || candidate.draft.is_some() || header.inputs == inputs.digest();
+        if !is_new || header.shard != tip.shard || !is_whole() {
             return None;
         }
         let digest = header.digest();
-        let candidate = Candidate { block, bytes, arrived, standing, draft: None, logged: None };
         self.candidates.entry(digest).or_insert(candidate);
         Some(digest)
     }
@@ -283,17 +285,40 @@ impl Chain {
         };
         let Block { header, inputs } = &**block;
         let draft = self.on_branch(header.parent, |parent| {
-            let inputs =
-                inputs.verify_tagged(&self.network, header.shard, proofs, Some(keys), rng).ok()?;
-            overhear(proofs);
-            let is_later = header.view > parent.header().view;
-            is_later.then(|| parent.execute(header.view, header.time_ms, inputs))
+            let inputs = self.verify(inputs, proofs, keys, rng, overhear)?;
+            execute(parent, header.view, header.time_ms, inputs)
         })?;
         let draft = draft.filter(|draft| draft.header() == header);
         let candidate = self.candidates.get_mut(&digest)?;
         candidate.standing = if draft.is_some() { Standing::Valid } else { Standing::Invalid };
         candidate.draft = draft;
         Some(candidate.draft.is_some())
+    }
+
+    /// Examines a block that has no header yet. `None` if it is invalid, or its parent not at hand.
+    pub fn rehearse(
+        &self,
+        Plan { view, parent, time_ms, inputs, proofs }: &Plan,
+        keys: &TagKeys,
+        rng: &mut impl CryptoRng,
+        overhear: impl FnOnce(&[SliceProof]),
+    ) -> Option<Draft> {
+        self.on_branch(*parent, |parent| {
+            execute(parent, *view, *time_ms, self.verify(inputs, proofs, keys, rng, overhear)?)
+        })?
+    }
+
+    fn verify<'a>(
+        &self,
+        inputs: &'a Inputs,
+        proofs: &[SliceProof],
+        keys: &TagKeys,
+        rng: &mut impl CryptoRng,
+        overhear: impl FnOnce(&[SliceProof]),
+    ) -> Option<Verified<&'a Inputs>> {
+        let verified =
+            inputs.verify_tagged(&self.network, self.tip().shard, proofs, Some(keys), rng);
+        verified.ok().inspect(|_| overhear(proofs))
     }
 
     /// Executes and logs a block and its ancestors, all of which must be valid: examined here, or
@@ -406,7 +431,21 @@ impl Chain {
     }
 }
 
+/// A block's view must be after its parent's.
+fn execute(
+    parent: Branch<'_>,
+    view: u64,
+    time_ms: u64,
+    inputs: Verified<&Inputs>,
+) -> Option<Draft> {
+    (view > parent.header().view).then(|| parent.execute(view, time_ms, inputs))
+}
+
 impl Candidate {
+    fn new(block: Arc<Block>, standing: Standing, bytes: usize, arrived: Duration) -> Self {
+        Self { block, bytes, arrived, standing, draft: None, logged: None }
+    }
+
     fn sighting(&self) -> Sighting {
         let Block { header, inputs } = &*self.block;
         let has_batches = || inputs.deliveries.iter().any(|delivery| !delivery.batches.is_empty());

@@ -12,6 +12,7 @@ use crate::{
     chain::Gap,
     engine::{Call, Engine},
     node::Node,
+    proposing::Turn,
 };
 
 /// This replica's part in consensus.
@@ -23,9 +24,8 @@ pub(crate) struct Consensus {
     pub view: u64,
     /// The latest view that the engine has seen finalized.
     final_view: u64,
-    /// The latest view in which our proposal has fallen due, and the latest for which we have then
-    /// read what was waiting.
-    gathering: (u64, u64),
+    /// Our turn to propose, once it has come.
+    pub turn: Option<Turn>,
     /// The engine's open questions, and when each was asked.
     questions: Vec<(Call, Duration)>,
 }
@@ -33,15 +33,6 @@ pub(crate) struct Consensus {
 impl Consensus {
     pub fn start(&mut self, engine: Engine, final_view: u64) {
         *self = Self { engine: Some(engine), view: final_view + 1, final_view, ..Self::default() };
-    }
-
-    /// Whether a proposal waits only for the links to be read.
-    pub fn is_gathering(&self) -> bool {
-        self.gathering.0 > self.gathering.1
-    }
-
-    pub fn gathered(&mut self) {
-        self.gathering.1 = self.gathering.0;
     }
 
     pub fn is_voting(&self) -> bool {
@@ -119,8 +110,7 @@ impl Node {
         match question {
             Call::Propose { view, parent, reply } if !reply.has_lapsed() => {
                 match self.await_turn(view, parent, asked) {
-                    // Without an answer the engine gives the view up at once.
-                    Ok(()) => reply.send(self.propose(view, parent)?),
+                    Ok(()) => self.consensus.turn = Some(Turn { view, parent, reply }),
                     Err(wait) => return Some((Call::Propose { view, parent, reply }, wait)),
                 }
             }
@@ -144,11 +134,7 @@ impl Node {
     fn await_turn(&mut self, view: u64, parent: Digest, asked: Duration) -> Result<(), Wait> {
         self.chain.realize(parent, Some(&self.log))?;
         let time = self.proposal_time(parent).max(asked + self.proposer.delay(view));
-        if time > self.clock.elapsed() {
-            return Err(Wait::Time(time));
-        }
-        self.consensus.gathering.0 = view;
-        if self.consensus.is_gathering() { Err(Wait::Event) } else { Ok(()) }
+        if time > self.clock.elapsed() { Err(Wait::Time(time)) } else { Ok(()) }
     }
 
     fn verify(&mut self, view: u64, parent: Digest, digest: Digest) -> Result<bool, Wait> {
@@ -168,14 +154,15 @@ impl Node {
     /// executed: the ledger's deadlines would overflow at the end of time. One that is too deep
     /// waits likewise.
     pub(crate) fn examine(&mut self, digest: Digest) -> Option<bool> {
-        let tolerance_ms = u64::from(self.network.timing().clock_tolerance_ms);
         let block = self.chain.candidate(&digest)?;
-        if block.header.time_ms > self.clock.unix_ms() + tolerance_ms
-            || self.chain.is_too_deep(block)
-        {
+        if self.is_future(block.header.time_ms) || self.chain.is_too_deep(block) {
             return None;
         }
         let overhear = |proofs: &[_]| self.courier.overhear(proofs);
         self.chain.examine(digest, &self.tag_keys, &mut self.rng, overhear)
+    }
+
+    pub(crate) fn is_future(&self, time_ms: u64) -> bool {
+        time_ms > self.clock.unix_ms() + u64::from(self.network.timing().clock_tolerance_ms)
     }
 }

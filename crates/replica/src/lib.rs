@@ -30,6 +30,7 @@ mod pool;
 mod process;
 mod proposing;
 mod recovery;
+mod rehearsal;
 mod service;
 mod statements;
 mod sync;

@@ -6,11 +6,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::{
-    Block, BlockDecisions, Certificate, Digest, Nonce, REPLICAS, ReplicaId, ShardId, SignedRequest,
-    SignedVote, Slice, SliceProof, Tags, encode,
+    Block, BlockDecisions, Certificate, Digest, Header, Nonce, REPLICAS, ReplicaId, ShardId,
+    SignedRequest, SignedVote, Slice, SliceProof, Tags, encode,
     wire::{Chunk, ChunkRequest, ToClient},
 };
 
+use crate::Plan;
 pub use crate::engine::{read_vote, write_vote};
 
 /// One of the consensus engine's three conversations.
@@ -29,8 +30,10 @@ pub enum Channel {
 pub enum PeerMessage {
     /// The engine's own bytes.
     Engine(Channel, Vec<u8>),
-    /// A leader's block, with the proof of each delivery.
-    Proposal(Arc<Block>, Vec<SliceProof>),
+    /// What a leader is about to execute.
+    Plan(Arc<Plan>),
+    /// The header that came of the sender's last plan. With that plan's inputs it is a block.
+    Proposal(Box<Header>),
     /// Part of a stream, from its source or passed on within the receiving shard.
     Slice(Box<Slice>),
     /// Requests, passed on to a replica that will propose soon.
@@ -62,6 +65,15 @@ pub enum PeerMessage {
     /// The sender has none of the decisions that were asked for. It knows that history has been
     /// dropped up to this block time.
     NoHistory(u64),
+}
+
+impl PeerMessage {
+    /// The two messages that propose a block, for whoever has the whole of it at once.
+    pub fn proposal(Block { header, inputs }: Block, proofs: Vec<SliceProof>) -> [Self; 2] {
+        let Header { view, parent, time_ms, .. } = header;
+        let plan = Plan { view, parent, time_ms, inputs, proofs };
+        [Self::Plan(Arc::new(plan)), Self::Proposal(Box::new(header))]
+    }
 }
 
 /// Encodes and sends.

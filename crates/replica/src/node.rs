@@ -13,7 +13,6 @@ use rand_chacha::ChaCha20Rng;
 use tallyport_net::{ClientId, Clock, Event, Events, Links, Peer};
 use tallyport_protocol::{
     Digest, Network, Nonce, REPLICAS, ReplicaId, ShardId, SignedVote, TagKeys, Work, decode,
-    leaders,
 };
 use tallyport_store::{Disk, History, Log, Position};
 
@@ -32,6 +31,7 @@ use crate::{
     pace::Pace,
     pool::Pool,
     recovery::{self, Recovered},
+    rehearsal::Rehearsals,
     service::{Session, Sessions},
     sync::{Downloads, Exports, Fetcher, Rations, Refill, Rejoin},
     timeouts::Timeouts,
@@ -78,6 +78,7 @@ pub(crate) struct Node {
 
     pub chain: Chain,
     pub consensus: Consensus,
+    pub rehearsals: Rehearsals,
     pub ballots: Ballots,
     pub bench: Bench,
     pub pace: Pace,
@@ -148,6 +149,7 @@ impl Node {
             signer: parts.signer,
             consensus: Consensus::default(),
             tag_keys: parts.tag_keys,
+            rehearsals: Rehearsals::default(),
             ballots: Ballots::default(),
             bench: Bench::default(),
             pace: Pace::new(network.timing()),
@@ -193,8 +195,9 @@ impl Node {
                 self.on_call(call);
             }
             let wake = self.advance();
-            if self.consensus.is_gathering() {
+            if let Some(turn) = self.consensus.turn.take() {
                 self.gather(&mut events).await;
+                self.propose(turn).await;
                 continue;
             }
             if alarm.0.abs_diff(wake) >= ALARM_SLACK {
@@ -240,7 +243,6 @@ impl Node {
                 break;
             }
         }
-        self.consensus.gathered();
     }
 
     fn on_done(&mut self, done: Done) {
@@ -298,16 +300,8 @@ impl Node {
                     engine.receive(peer, channel, bytes);
                 }
             }
-            PeerMessage::Proposal(block, proofs) => {
-                let view = block.header.view;
-                // The work can start now, while the leader's vote is still on its way to its disk.
-                if peer == leaders::leader(self.me.shard, view)
-                    && let Some(digest) = self.chain.add_proposal(block, proofs, frame_bytes, now)
-                    && view <= self.consensus.view + 1
-                {
-                    self.examine(digest);
-                }
-            }
+            PeerMessage::Plan(plan) => self.on_plan(peer, plan, frame_bytes),
+            PeerMessage::Proposal(header) => self.on_proposal(peer, *header),
             PeerMessage::Tags(view, tags) => self.courier.keep_tags(peer, view, tags),
             PeerMessage::Requests(requests) => self.on_requests(peer, requests),
             PeerMessage::Rejoin(nonce) => self.nonces[usize::from(peer)] = Some(nonce),
@@ -354,7 +348,10 @@ impl Node {
             self.chase_certificates(now),
             self.watch_view(now),
         ];
-        wakes.into_iter().flatten().fold(self.next_tick, Duration::min)
+        // Blocks wake a replica that votes often enough, and each wake-up costs more than a tick.
+        let tick =
+            self.next_tick + if self.consensus.is_voting() { TICK * 2 } else { Duration::ZERO };
+        wakes.into_iter().flatten().fold(tick, Duration::min)
     }
 
     fn tick(&mut self, now: Duration) {
@@ -390,7 +387,7 @@ impl Node {
             }
             self.answer_waiting_reads();
             self.answer_waiting_readers();
-            self.pool.sweep(self.chain.ledger().settled());
+            self.pool.sweep(self.chain.ledger().settled(), self.clock.elapsed());
             self.inbox.sweep(self.chain.ledger().settled());
         }
         missing
@@ -431,7 +428,7 @@ impl Node {
 }
 
 /// Lets the runtime's other tasks run, whatever the runtime.
-async fn yield_now() {
+pub(crate) async fn yield_now() {
     let mut has_yielded = false;
     poll_fn(|context| {
         if mem::replace(&mut has_yielded, true) {

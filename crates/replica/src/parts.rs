@@ -2,11 +2,13 @@
 
 use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tallyport_ledger::GenesisError;
 use tallyport_net::{Clock, Events, tcp::ListenError};
 use tallyport_protocol::{
-    Inputs, Network, OpeningBalances, ReplicaId, SecretKey, Signature, SliceProof, TagKeys, Vote,
+    Digest, Inputs, Network, OpeningBalances, ReplicaId, SecretKey, Signature, SliceProof, TagKeys,
+    Vote,
 };
 use tallyport_store::{Disk, StoreError};
 
@@ -91,9 +93,13 @@ impl Signer for SecretKey {
     }
 }
 
-/// What a leader is about to propose.
-#[derive(Clone, Debug)]
+/// All that a leader chooses of a block. The header follows from it.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Plan {
+    /// The view that it leads.
+    pub view: u64,
+    /// The block's parent.
+    pub parent: Digest,
     /// The block's time.
     pub time_ms: u64,
     /// Its inputs.
@@ -110,7 +116,7 @@ pub trait Proposer: Send + 'static {
     }
 
     /// May change a plan before it is executed.
-    fn amend(&mut self, _view: u64, _plan: &mut Plan) {}
+    fn amend(&mut self, _plan: &mut Plan) {}
 }
 
 /// Proposes all that it can, as soon as it may.

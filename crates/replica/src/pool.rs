@@ -77,15 +77,16 @@ impl Pool {
 
     /// Drops, from the front of each lane, what a final state has used or forgotten. That finds the
     /// requests of blocks that this replica jumped over.
-    pub fn sweep(&mut self, settled: Branch<'_>) {
-        for lane in self.lanes.values_mut() {
+    pub fn sweep(&mut self, settled: Branch<'_>, now: Duration) {
+        self.lanes.retain(|_, lane| {
             while let Some((&id, oldest)) = lane.requests.first_key_value()
                 && let Some(Admission::Used | Admission::Forgotten) =
                     settled.admission(oldest.request.key, 0)
             {
                 lane.remove(&id);
             }
-        }
+            !lane.requests.is_empty() || now < lane.suspect_until
+        });
     }
 
     /// Chooses up to `room` of weight for a child of `parent`. The work depends on the room and

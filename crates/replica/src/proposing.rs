@@ -2,15 +2,23 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tallyport_ledger::{Branch, Draft};
+use tallyport_ledger::Branch;
 use tallyport_protocol::{Block, Digest, Inputs, MAX_LEGS, leaders};
 
 use crate::{
     Plan,
     chain::{Sighting, WORKING_DEPTH},
+    engine::Reply,
     messages::PeerMessage,
-    node::Node,
+    node::{Node, yield_now},
 };
+
+/// A view that this replica leads, and whose block is due.
+pub(crate) struct Turn {
+    pub view: u64,
+    pub parent: Digest,
+    pub reply: Reply<Digest>,
+}
 
 impl Node {
     /// The two replicas that are likely to propose next.
@@ -51,50 +59,58 @@ impl Node {
         }
     }
 
-    /// Builds a child of `parent`, sends it to the shard, and returns its digest.
-    pub(crate) fn propose(&mut self, view: u64, parent: Digest) -> Option<Digest> {
+    /// Builds a block, sends it to the shard, and names it to the engine, which without an answer
+    /// gives the view up at once.
+    pub(crate) async fn propose(&mut self, Turn { view, parent, reply }: Turn) {
         // The first try trusts what is waiting. The second checks each source by itself.
-        let mut attempt = |is_wary| self.try_plan(view, parent, is_wary);
-        let (plan, draft) = attempt(false).or_else(|| attempt(true))?;
-        let block = Arc::new(Block { header: draft.header().clone(), inputs: plan.inputs });
-        tracing::debug!(view, beat_ms = block.header.beat_ms, pace = ?self.pace, "proposing");
-        self.courier.overhear(&plan.proofs);
-        self.post.to_shard(&PeerMessage::Proposal(block.clone(), plan.proofs));
-        Some(self.chain.add_own(block, draft, &self.log, self.clock.elapsed()))
+        for is_wary in [false, true] {
+            let Some(plan) = self.plan(view, parent, is_wary).map(Arc::new) else { return };
+            let Self { network, me, rng, .. } = self;
+            let Ok(inputs) = plan.inputs.verify(network, me.shard, &plan.proofs, rng) else {
+                continue;
+            };
+            // The plan leaves first, so that the others execute it while we do.
+            self.post.to_shard(&PeerMessage::Plan(plan.clone()));
+            yield_now().await;
+            let execute = |parent: Branch<'_>| parent.execute(view, plan.time_ms, inputs);
+            let draft = self.chain.on_branch(parent, execute).expect("it was there for the plan");
+            let header = draft.header().clone();
+            tracing::debug!(view, beat_ms = header.beat_ms, pace = ?self.pace, "proposing");
+            self.post.to_shard(&PeerMessage::Proposal(Box::new(header.clone())));
+            self.courier.overhear(&plan.proofs);
+            let block = Arc::new(Block { header, inputs: Arc::unwrap_or_clone(plan).inputs });
+            return reply.send(self.chain.add_own(block, draft, &self.log, self.clock.elapsed()));
+        }
     }
 
-    fn try_plan(&mut self, view: u64, parent: Digest, is_wary: bool) -> Option<(Plan, Draft)> {
+    fn plan(&mut self, view: u64, parent: Digest, is_wary: bool) -> Option<Plan> {
         let Self { network, chain, pool, notices, inbox, rng, me, .. } = self;
         let (now, time_ms) = (self.clock.elapsed(), self.clock.unix_ms());
         let room = self
             .pace
             .room(self.limits.proposal_weight)
             .clamp(2 * MAX_LEGS as u32, network.rules().block_weight);
-        let plan = chain.on_branch(parent, |parent| {
+        let nonces = self.nonces.iter().flatten().copied().collect();
+        let inputs = Inputs { nonces, ..Inputs::default() };
+        let mut plan = Plan { view, parent, time_ms, inputs, proofs: Vec::new() };
+        chain.on_branch(parent, |parent| {
+            // Half, since the others may have seen less become final than we have.
+            if parent.header().height >= chain.tip().height + WORKING_DEPTH / 2 {
+                return;
+            }
             let mut selection = pool.select(parent, (time_ms, now), room, view);
             pool.screen(&mut selection, network, now, rng);
             if is_wary {
                 pool.blame(&mut selection, network, now, rng);
                 inbox.purge(network, me.shard, rng);
             }
-            let requests = selection.into_iter().map(|(_, signed)| signed).collect();
+            plan.inputs.requests = selection.into_iter().map(|(_, signed)| signed).collect();
             let slices = inbox.select(parent, room, view).into_iter();
-            let (deliveries, proofs) = slices.map(|slice| (slice.delivery, slice.proof)).unzip();
-            let nonces = self.nonces.iter().flatten().copied().collect();
-            let notices = notices.select(parent, now, view);
-            let inputs = Inputs { deliveries, requests, notices, nonces };
-            let mut plan = Plan { time_ms, inputs, proofs };
-            // Half, since the others may have seen less become final than we have.
-            if parent.header().height >= chain.tip().height + WORKING_DEPTH / 2 {
-                (plan.inputs, plan.proofs) =
-                    (Inputs { nonces: plan.inputs.nonces, ..Inputs::default() }, Vec::new());
-            }
-            self.proposer.amend(view, &mut plan);
-
-            let inputs = plan.inputs.verify(network, me.shard, &plan.proofs, rng).ok()?;
-            let draft = parent.execute(view, plan.time_ms, inputs);
-            Some((plan, draft))
-        });
-        plan.flatten()
+            (plan.inputs.deliveries, plan.proofs) =
+                slices.map(|slice| (slice.delivery, slice.proof)).unzip();
+            plan.inputs.notices = notices.select(parent, now, view);
+        })?;
+        self.proposer.amend(&mut plan);
+        Some(plan)
     }
 }

@@ -16,7 +16,7 @@ use rand::CryptoRng;
 use tallyport_ledger::{Decisions, Ledger};
 use tallyport_protocol::{
     Block, BlockDecisions, Certificate, Certified, Digest, Network, OpeningBalances, ReplicaId,
-    decode, encode,
+    decode, encode, with_encoding,
 };
 use tallyport_store::{Disk, History, Log, LogConfig, Position, StoreError, Writer};
 
@@ -44,7 +44,7 @@ pub(crate) enum Record {
 
 impl Record {
     pub fn append_to(&self, log: &Log) -> Position {
-        log.append(&encode(self))
+        with_encoding(self, |bytes| log.append(bytes))
     }
 }
 
@@ -160,7 +160,7 @@ pub(crate) fn record(history: &History, finalized: Finalized) {
 
 /// The contents of the `snapshot` file.
 pub(crate) fn save_snapshot(certified: &Certified, ledger: &Ledger) -> Bytes {
-    [encode(certified), ledger.snapshot()].concat().into()
+    ledger.snapshot_after(certified).into()
 }
 
 /// Trusts the file no more than it would a peer.

@@ -6,10 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use tallyport_protocol::{Batch, Block, REPLICAS, ShardId, SliceProof, leaders};
+use tallyport_protocol::{Batch, Inputs, REPLICAS, ShardId, SliceProof, leaders};
 
 /// The memory of them all.
-const BYTES: usize = 32 << 20;
+pub(crate) const BYTES: usize = 32 << 20;
 
 /// How many one leader may have.
 const BLOCKS_PER_LEADER: usize = 32;
@@ -42,8 +42,7 @@ impl Unvouched {
 
 /// About the memory of a proposal that came in a frame of this length. A short item takes many times
 /// its encoding, so each counts for its place in its list as well.
-pub(crate) fn footprint(block: &Block, proofs: &[SliceProof], frame_bytes: usize) -> usize {
-    let inputs = &block.inputs;
+pub(crate) fn footprint(inputs: &Inputs, proofs: &[SliceProof], frame_bytes: usize) -> usize {
     let batches = inputs.deliveries.iter().flat_map(|delivery| &delivery.batches);
     frame_bytes
         + size_of_val(proofs)

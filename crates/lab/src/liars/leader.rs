@@ -40,7 +40,11 @@ const TURNS: usize = 8;
 const HOUR_MS: u64 = 3_600_000;
 
 #[derive(Default)]
-pub(super) struct Memory(BTreeMap<u64, Turn>);
+pub(super) struct Memory {
+    turns: BTreeMap<u64, Turn>,
+    /// The replica's last plan, which is held back until its header is known.
+    pub plan: Option<Arc<Plan>>,
+}
 
 /// One view that the liar leads.
 #[derive(Default)]
@@ -57,13 +61,13 @@ struct Turn {
 impl Memory {
     /// The block that `peer` was shown in place of the true one.
     pub fn shown(&self, view: u64, peer: ReplicaId) -> Option<Digest> {
-        let turn = self.0.get(&view).filter(|turn| turn.victims.contains(&peer))?;
+        let turn = self.turns.get(&view).filter(|turn| turn.victims.contains(&peer))?;
         Some(turn.forgery.as_ref()?.0.header.digest())
     }
 
     /// The turn in which the liar made this block, if it is one that no leader may propose.
     fn invalid(&self, view: u64, block: Digest) -> Option<&Turn> {
-        let turn = self.0.get(&view).filter(|turn| turn.lie != Some(Lie::Equivocate))?;
+        let turn = self.turns.get(&view).filter(|turn| turn.lie != Some(Lie::Equivocate))?;
         (turn.forgery.as_ref()?.0.header.digest() == block).then_some(turn)
     }
 }
@@ -77,9 +81,9 @@ impl Proposer for LyingProposer {
         if liar.turn(view).lie == Some(Lie::Dawdle) { timeout * 4 / 5 } else { Duration::ZERO }
     }
 
-    fn amend(&mut self, view: u64, plan: &mut Plan) {
+    fn amend(&mut self, plan: &mut Plan) {
         let mut liar = self.0.lock();
-        if let Some(lie) = liar.turn(view).lie
+        if let Some(lie) = liar.turn(plan.view).lie
             && liar.amend(lie, plan)
         {
             liar.count(lie);
@@ -99,7 +103,7 @@ impl Liar {
     }
 
     fn turn(&mut self, view: u64) -> &mut Turn {
-        if !self.leader.0.contains_key(&view) {
+        if !self.leader.turns.contains_key(&view) {
             let lie = self.own(LIES).choose(&mut self.rng).copied();
             let mut victims = Vec::from_iter(self.me.shard.replicas().filter(|&id| id != self.me));
             victims.shuffle(&mut self.rng);
@@ -115,9 +119,14 @@ impl Liar {
                 }
                 _ => 0,
             });
-            remember(&mut self.leader.0, view, Turn { lie, victims, spared, forgery: None }, TURNS);
+            remember(
+                &mut self.leader.turns,
+                view,
+                Turn { lie, victims, spared, forgery: None },
+                TURNS,
+            );
         }
-        self.leader.0.entry(view).or_default()
+        self.leader.turns.entry(view).or_default()
     }
 
     /// Returns whether that made a difference.
@@ -167,16 +176,13 @@ impl Liar {
         ShardId(((victim + u64::from(victim == u64::from(self.me.shard.0))) % shards) as u16)
     }
 
-    pub(super) fn send_proposal(
-        &mut self,
-        to: ReplicaId,
-        block: Arc<Block>,
-        proofs: Vec<SliceProof>,
-    ) {
-        let view = block.header.view;
+    pub(super) fn send_proposal(&mut self, to: ReplicaId, header: Header) {
+        let plan = self.leader.plan.as_deref().expect("a plan comes before its header");
+        let Plan { view, inputs, proofs, .. } = plan.clone();
+        let block = Arc::new(Block { header, inputs });
         let turn = self.turn(view);
         let Some(lie) = turn.lie.filter(|_| turn.victims.contains(&to)) else {
-            return self.send(to, &PeerMessage::Proposal(block, proofs));
+            return self.show(to, &block, proofs);
         };
         let earlier = turn.forgery.take();
         if lie != Lie::SplitByTags {
@@ -184,9 +190,13 @@ impl Liar {
         }
         if lie != Lie::WithholdBlock {
             let (block, proofs) = earlier.unwrap_or_else(|| self.forge(lie, &block, proofs));
-            self.send(to, &PeerMessage::Proposal(block.clone(), proofs.clone()));
+            self.show(to, &block, proofs.clone());
             self.turn(view).forgery = Some((block, proofs));
         }
+    }
+
+    fn show(&mut self, to: ReplicaId, block: &Block, proofs: Vec<SliceProof>) {
+        PeerMessage::proposal(block.clone(), proofs).iter().for_each(|part| self.send(to, part));
     }
 
     fn forge(

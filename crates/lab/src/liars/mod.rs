@@ -170,7 +170,8 @@ impl Liar {
                 self.speak_to_client(client, decode(frame).expect("the replica encoded it"));
             }
             Peer::Replica(to) => match decode(frame).expect("the replica encoded it") {
-                PeerMessage::Proposal(block, proofs) => self.send_proposal(to, block, proofs),
+                PeerMessage::Plan(plan) => self.leader.plan = Some(plan),
+                PeerMessage::Proposal(header) => self.send_proposal(to, *header),
                 PeerMessage::Engine(channel, bytes) => self.send_for_engine(to, channel, bytes),
                 PeerMessage::Tags(view, mut tags) => {
                     self.tamper(tags.iter_mut().map(|(_, tags)| tags));

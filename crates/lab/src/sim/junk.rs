@@ -44,8 +44,8 @@ impl Proposer for Fitted {
         self.liar.delay(view)
     }
 
-    fn amend(&mut self, view: u64, plan: &mut Plan) {
-        self.liar.amend(view, plan);
+    fn amend(&mut self, plan: &mut Plan) {
+        self.liar.amend(plan);
         if self.valve.is_shut.load(Relaxed) {
             plan.inputs.notices.retain(|notice| !is_junk(notice));
         }

@@ -17,10 +17,10 @@ use memchr::memmem;
 use parking_lot::Mutex;
 use tallyport_net::{Links, Peer};
 use tallyport_protocol::{
-    Header, Network, Nonce, ReplicaId, SecretKey, Signature, Vote, VoteKind, decode, encode,
+    Block, Header, Network, Nonce, ReplicaId, SecretKey, Signature, Vote, VoteKind, decode, encode,
     wire::ToClient,
 };
-use tallyport_replica::{Signer, messages::PeerMessage};
+use tallyport_replica::{Plan, Signer, messages::PeerMessage};
 use tallyport_store::MemoryDisk;
 
 use super::{
@@ -71,6 +71,8 @@ struct Life {
     last_frame: Bytes,
     /// The height of the snapshot that it was sent last.
     offered: Option<u64>,
+    /// The plan that it sent last.
+    plan: Option<Arc<Plan>>,
     witnesses: Witnesses,
 }
 
@@ -177,9 +179,14 @@ impl Watch {
         tracing::trace!(%to, "{:.300}", format!("{message:?}"));
         let Subject { machine, life, .. } = &mut self.subjects[host];
         match message {
-            PeerMessage::Proposal(block, _) | PeerMessage::Block(block) => {
-                self.chains.saw_block(block);
+            PeerMessage::Plan(plan) => life.plan = Some(plan),
+            PeerMessage::Proposal(header) => {
+                if let Some(plan) = &life.plan {
+                    let (header, inputs) = (*header, plan.inputs.clone());
+                    self.chains.saw_block(Arc::new(Block { header, inputs }));
+                }
             }
+            PeerMessage::Block(block) => self.chains.saw_block(block),
             _ if !machine.role.is_correct() => {}
             PeerMessage::Rejoin(nonce) => {
                 life.nonce = Some(nonce);

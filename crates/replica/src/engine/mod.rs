@@ -33,7 +33,7 @@ use self::{
     time::{FOR_EVER, Time},
 };
 pub(crate) use self::{
-    application::{Call, Phase},
+    application::{Call, Phase, Reply},
     journal::{Journal, Sections},
 };
 use crate::{

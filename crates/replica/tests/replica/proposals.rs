@@ -22,7 +22,9 @@ fn propose(stage: &Stage, leader: u8, turn: usize, messages: usize) -> Digest {
     let genesis = stage.genesis().header().clone();
     let header = Header { height: view, view, inputs: inputs.digest(), ..genesis };
     let digest = header.digest();
-    stage.say(leader, &PeerMessage::Proposal(Arc::new(Block { header, inputs }), Vec::new()));
+    for part in PeerMessage::proposal(Block { header, inputs }, Vec::new()) {
+        stage.say(leader, &part);
+    }
     digest
 }
 
