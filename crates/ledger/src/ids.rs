@@ -54,12 +54,12 @@ pub(crate) struct Tally {
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Used {
     order: VecDeque<RequestId>,
-    /// The same ids, as numbers.
+    /// The same ids, for searching.
     #[borsh(skip)]
-    index: BTreeSet<u128>,
+    index: BTreeSet<RequestId>,
     /// No id here is greater. Most new ones are, and that spares them a search.
     #[borsh(skip)]
-    ceiling: u128,
+    ceiling: RequestId,
 }
 
 /// What one block did to one cooperative's ids.
@@ -72,27 +72,27 @@ pub(crate) struct Turnover {
 
 impl Used {
     fn contains(&self, id: RequestId) -> bool {
-        number(id) <= self.ceiling && self.index.contains(&number(id))
+        id <= self.ceiling && self.index.contains(&id)
     }
 
     fn push(&mut self, id: RequestId) {
         self.order.push_back(id);
-        self.index.insert(number(id));
-        self.ceiling = self.ceiling.max(number(id));
+        self.index.insert(id);
+        self.ceiling = self.ceiling.max(id);
     }
 
     /// Takes on what a final block did.
     pub fn apply(&mut self, turnover: Turnover) {
         turnover.used.order.into_iter().for_each(|id| self.push(id));
         for id in self.order.drain(..turnover.forgotten.len()) {
-            self.index.remove(&number(id));
+            self.index.remove(&id);
         }
     }
 
     /// Rebuilds what a snapshot leaves out, if these are the ids that `tally` commits to.
     pub fn restore(self, tally: &Tally) -> Option<Self> {
         let head = self.order.iter().copied().fold(tally.base, link);
-        let index = BTreeSet::from_iter(self.order.iter().copied().map(number));
+        let index = BTreeSet::from_iter(self.order.iter().copied());
         let ceiling = index.last().copied().unwrap_or_default();
         (head == tally.head).then_some(Self { index, ceiling, ..self })
     }
@@ -196,8 +196,4 @@ impl Grace {
 
 fn link(before: Digest, id: RequestId) -> Digest {
     LINK.hash(&(before, id))
-}
-
-fn number(id: RequestId) -> u128 {
-    u128::from_be_bytes(id.0)
 }

@@ -1,6 +1,6 @@
 //! The names of things.
 
-use std::{fmt, str::FromStr};
+use std::{cmp::Ordering, fmt, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::Rng;
@@ -129,9 +129,22 @@ fn pair<A: FromStr, B: FromStr>(text: &str, separator: char) -> Option<(A, B)> {
 }
 
 /// A UUIDv7, so ids sort by the time at which they were made.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 #[derive(BorshSerialize, BorshDeserialize, SerializeDisplay, DeserializeFromStr)]
 pub struct RequestId(pub [u8; 16]);
+
+/// The order of the bytes. As a number it takes two instructions, and as an array a call.
+impl Ord for RequestId {
+    fn cmp(&self, other: &Self) -> Ordering {
+        u128::from_be_bytes(self.0).cmp(&u128::from_be_bytes(other.0))
+    }
+}
+
+impl PartialOrd for RequestId {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl RequestId {
     /// A new id, made at `now_ms` since the Unix epoch.

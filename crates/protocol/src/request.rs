@@ -177,10 +177,14 @@ impl Request {
     /// The cooperatives that must sign, ascending. One that does not exist cannot, and its debit
     /// aborts the transfer.
     pub fn signers(&self, network: &Network) -> Vec<CooperativeId> {
+        ascending(self.payers(network))
+    }
+
+    /// The same in any order, and perhaps repeated.
+    fn payers(&self, network: &Network) -> impl Iterator<Item = CooperativeId> {
         let debits = self.transfer().map_or(&[][..], |transfer| &transfer.debits);
         let payers = debits.iter().map(|leg| leg.account.cooperative);
-        let known = payers.chain([self.key.submitter]).filter(|&c| network.shard_of(c).is_some());
-        ascending(known)
+        payers.chain([self.key.submitter]).filter(|&c| network.shard_of(c).is_some())
     }
 
     /// The shards involved, ascending.
@@ -259,14 +263,16 @@ impl SignedRequest {
         batch: &mut SignatureBatch,
     ) -> Result<ShardId, Malformed> {
         let home = self.request.check(network)?;
+        let submitter = self.request.key.submitter;
+        if let (Some(keys), Some(tags), [_]) = (keys, &self.tags, &self.signatures[..])
+            && self.request.payers(network).all(|payer| payer == submitter)
+            && keys.is_by_cooperative(submitter, &digest, tags)
+        {
+            return Ok(home);
+        }
         let signers = self.request.signers(network);
         if signers.len() != self.signatures.len() {
             return Err(Malformed::Signatures);
-        }
-        if let (Some(keys), Some(tags), [signer]) = (keys, &self.tags, &signers[..])
-            && keys.is_by_cooperative(*signer, &digest, tags)
-        {
-            return Ok(home);
         }
         for (signer, signature) in signers.into_iter().zip(&self.signatures) {
             let cooperative = network.cooperative(signer).ok_or(Malformed::Signatures)?;

@@ -1,7 +1,8 @@
 //! The accounts as one block sees them while it executes, and hashing what it did to them.
 
-use std::{collections::HashMap, hint::black_box};
+use std::hint::black_box;
 
+use foldhash::{HashMap, HashMapExt};
 use tallyport_protocol::{
     Account, AccountId, Network, Page, ShardId,
     merkle::{self, Tree},
