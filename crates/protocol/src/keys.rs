@@ -1,6 +1,6 @@
 //! Ed25519 keys and signatures. A signature has the same verdict alone and in any batch (ZIP-215).
 
-use std::{fmt, panic, str::FromStr, thread};
+use std::{fmt, str::FromStr, sync::LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{DecodeExt, Encode};
@@ -8,6 +8,7 @@ use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing::{self, SigningKey, VerifyingKey};
 use commonware_parallel::Sequential;
 use rand::{CryptoRng, SeedableRng, rngs::StdRng};
+use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use crate::Digest;
@@ -19,7 +20,11 @@ const NAMESPACE: &[u8] = b"tallyport";
 /// shard near its ceiling has such blocks, and every replica waits while its leader checks them.
 const CLAIMS_PER_THREAD: usize = 512;
 
-const MAX_THREADS: usize = 8;
+const THREADS: usize = 6;
+
+/// Started by the first such batch. Threads that lived for one batch spent most of it on page faults.
+static POOL: LazyLock<Option<ThreadPool>> =
+    LazyLock::new(|| ThreadPoolBuilder::new().num_threads(THREADS).build().ok());
 
 /// A replica's, a cooperative's or an auditor's secret.
 #[derive(Clone)]
@@ -150,20 +155,13 @@ impl SignatureBatch {
     /// Whether every claim is true. Whoever made the signatures must not be able to predict `rng`.
     #[must_use]
     pub fn verify(self, rng: &mut impl CryptoRng) -> bool {
-        let threads = (self.0.len() / CLAIMS_PER_THREAD).min(MAX_THREADS);
-        if threads < 2 {
+        let parts = (self.0.len() / CLAIMS_PER_THREAD).min(THREADS);
+        let Some(threads) = (parts > 1).then(|| POOL.as_ref()).flatten() else {
             return self.0.is_empty() || all_true(&self.0, rng);
-        }
-        thread::scope(|scope| {
-            let parts = self.0.chunks(self.0.len().div_ceil(threads)).map(|part| {
-                let mut rng = StdRng::from_rng(rng);
-                (part, thread::Builder::new().spawn_scoped(scope, move || all_true(part, &mut rng)))
-            });
-            Vec::from_iter(parts).into_iter().all(|(part, thread)| match thread {
-                Ok(thread) => thread.join().unwrap_or_else(|cause| panic::resume_unwind(cause)),
-                Err(_) => all_true(part, rng),
-            })
-        })
+        };
+        let parts = self.0.chunks(self.0.len().div_ceil(parts));
+        let parts = Vec::from_iter(parts.map(|part| (part, StdRng::from_rng(rng))));
+        threads.install(|| parts.into_par_iter().all(|(part, mut rng)| all_true(part, &mut rng)))
     }
 }
 
