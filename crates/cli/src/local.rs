@@ -322,6 +322,12 @@ impl LocalNetwork {
         if let Ok(ours) = getpriority_process(None) {
             _ = setpriority_process(Some(Pid::from_child(&child)), ours + self.niceness);
         }
+        // Or a leader would lose its core to each peer that it wakes, before it has told the rest.
+        _ = scheduler::set_policy(
+            Pid::from_child(&child).as_raw_pid(),
+            scheduler::Policy::Batch,
+            0,
+        );
         self.children().insert(id, Started { child, log_offset });
         Ok(())
     }

@@ -54,6 +54,8 @@ pub(crate) struct Chain {
 struct Candidate {
     block: Arc<Block>,
     bytes: usize,
+    /// The weight of its requests.
+    weight: u32,
     arrived: Duration,
     standing: Standing,
     draft: Option<Draft>,
@@ -77,6 +79,8 @@ pub(crate) struct Sighting {
     pub beat: Duration,
     /// Whether it had any work. If so its child follows promptly, with work or without.
     pub is_busy: bool,
+    /// The weight of its requests.
+    pub weight: u32,
 }
 
 /// A final block that peers can fetch.
@@ -443,7 +447,9 @@ fn execute(
 
 impl Candidate {
     fn new(block: Arc<Block>, standing: Standing, bytes: usize, arrived: Duration) -> Self {
-        Self { block, bytes, arrived, standing, draft: None, logged: None }
+        let weights = block.inputs.requests.iter().map(|signed| signed.request.weight());
+        let weight = weights.fold(0, u32::saturating_add);
+        Self { block, bytes, weight, arrived, standing, draft: None, logged: None }
     }
 
     fn sighting(&self) -> Sighting {
@@ -455,6 +461,7 @@ impl Candidate {
             time_ms: header.time_ms,
             beat: Duration::from_millis(header.beat_ms.into()),
             is_busy,
+            weight: self.weight,
         }
     }
 

@@ -152,7 +152,7 @@ impl Node {
             rehearsals: Rehearsals::default(),
             ballots: Ballots::default(),
             bench: Bench::default(),
-            pace: Pace::new(network.timing()),
+            pace: Pace::new(&network, me.shard),
             timeouts: Timeouts::default(),
             watch: Watch::default(),
             pool: Pool::new(limits.queue_weight),

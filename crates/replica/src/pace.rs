@@ -11,10 +11,15 @@
 //!
 //! Each replica has evidence of its own. So that none is given up on for going by it, the beat slows
 //! only a step at a time from what the last header shows, and that is what followers wait for.
+//!
+//! At the shortest interval shards keep to a timetable, each with a slot of its own. So a block that
+//! is late does not delay the next, and shards that share machines do not all want them at once.
 
 use std::{collections::VecDeque, time::Duration};
 
-use tallyport_protocol::{FAULTS, REPLICAS, Timing};
+use tallyport_protocol::{FAULTS, Network, REPLICAS, ShardId};
+
+use crate::chain::Sighting;
 
 /// A round trip may be this much longer than the best seen without meaning anything. Each block
 /// adds twice any excess to the interval, and takes twice any shortfall off it again.
@@ -41,6 +46,8 @@ const MAX_STRETCH: f32 = 64.0;
 #[derive(Debug)]
 pub(crate) struct Pace {
     interval: Duration,
+    /// Where in each interval since the Unix epoch this shard's blocks are due.
+    slot_ms: u64,
     heartbeat: Duration,
     /// How late the manifest lets a leader be.
     slack: Duration,
@@ -57,10 +64,12 @@ pub(crate) struct Pace {
 }
 
 impl Pace {
-    pub fn new(timing: &Timing) -> Self {
+    pub fn new(network: &Network, shard: ShardId) -> Self {
+        let (timing, shards) = (network.timing(), network.shards().len() as u64);
         let ms = |count: u32| Duration::from_millis(count.into());
         Self {
             interval: ms(timing.block_interval_ms),
+            slot_ms: u64::from(timing.block_interval_ms) * u64::from(shard.0) / shards,
             heartbeat: ms(timing.heartbeat_ms),
             slack: ms(timing.leader_timeout_ms - timing.heartbeat_ms),
             latency: Typical::default(),
@@ -76,11 +85,25 @@ impl Pace {
         self.interval + self.pressure
     }
 
-    /// How long we leave after a block whose header shows this beat.
-    pub fn interval_after(&self, beat: Duration) -> Duration {
+    /// How long we leave after a block.
+    pub fn interval_after(&self, parent: &Sighting) -> Duration {
         // While nothing becomes final, blocks only pile up. This is a third of the extra patience.
         let backoff = (self.slack / 3).mul_f32(self.stretch - 1.0);
-        self.interval().min(self.expected_after(beat) + self.slack / 3) + backoff
+        let interval =
+            if self.pressure.is_zero() { self.to_slot(parent.time_ms) } else { self.interval() };
+        interval.min(self.expected_after(parent.beat) + self.slack / 3) + backoff
+    }
+
+    /// About one interval, but ending nearer to the shard's slot.
+    fn to_slot(&self, time_ms: u64) -> Duration {
+        let interval_ms = self.interval.as_millis() as u64;
+        let late_ms = (time_ms % interval_ms + interval_ms - self.slot_ms) % interval_ms;
+        let (step, late) = (self.interval / 4, Duration::from_millis(late_ms));
+        if late <= self.interval * 3 / 4 {
+            self.interval - late.min(step)
+        } else {
+            self.interval + (self.interval - late)
+        }
     }
 
     /// How long another leader is expected to.

@@ -22,7 +22,7 @@ const TURN: usize = 16;
 
 /// The most that one cooperative's requests may [`cost`] in a block. Without it one flood would fill
 /// every block, and a shard that is short of CPU would take seconds over each for everyone.
-const SHARE: u32 = 8 * MAX_LEGS as u32;
+const SHARE: u32 = 16 * MAX_LEGS as u32;
 
 /// How many of a lane's requests are checked together in the search for a bad one.
 const SAMPLE: usize = 256;

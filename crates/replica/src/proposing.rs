@@ -36,26 +36,34 @@ impl Node {
 
     /// When a block was proposed, by our monotonic clock. Going by its own time keeps the beat
     /// regular, so that others can foresee it, but its leader's clock may be wrong either way.
-    pub(crate) fn birth(&self, block: &Sighting) -> Duration {
+    fn birth(&self, block: &Sighting) -> Duration {
         let age = Duration::from_millis(self.clock.unix_ms().saturating_sub(block.time_ms));
-        let earliest = block.arrived.saturating_sub(self.pace.interval() / 4);
+        let earliest = block.arrived.saturating_sub(self.pace.interval() / 2);
         self.clock.elapsed().saturating_sub(age).clamp(earliest, block.arrived)
     }
 
-    /// When to propose a child of `parent`, which has been executed: one interval after it, unless
-    /// it had no work and there is still none.
+    /// When a child of this block is due, if there is work for it.
+    pub(crate) fn due_after(&self, parent: &Sighting) -> Duration {
+        // Waiting makes blocks larger, and so cheaper, but only up to a point.
+        if parent.weight >= self.limits.proposal_weight / 2 {
+            return parent.arrived;
+        }
+        self.birth(parent) + self.pace.interval_after(parent)
+    }
+
+    /// When to propose a child of `parent`, which has been executed: when it is due, unless the
+    /// parent had no work and there is still none.
     pub(crate) fn proposal_time(&self, parent: Digest) -> Duration {
         let (now, sighting) = (self.clock.elapsed(), self.chain.sighting(&parent));
         let has_work = |parent: Branch<'_>| {
             let sample = self.pool.select(parent, (self.clock.unix_ms(), now), MAX_LEGS as u32, 0);
             !sample.is_empty() || self.inbox.has_batches(parent) || self.notices.any(now)
         };
-        let born = self.birth(&sighting);
-        let paced = born + self.pace.interval_after(sighting.beat);
+        let paced = self.due_after(&sighting);
         if now < paced || sighting.is_busy || self.chain.on_branch(parent, has_work) == Some(true) {
             paced
         } else {
-            paced.max(born + self.pace.heartbeat())
+            paced.max(self.birth(&sighting) + self.pace.heartbeat())
         }
     }
 

@@ -114,7 +114,7 @@ impl Node {
         let is_quiet = !engine.is_saving_vote() && self.chain.proposal(view).is_none();
         let parent = self.chain.newest_before(view);
         let is_next = self.next_proposers().contains(&self.me.index);
-        let due = self.birth(&parent) + self.pace.interval_after(parent.beat);
-        (is_quiet && parent.is_busy && is_next).then(|| due.saturating_sub(WAKE_AHEAD))
+        let wake = || self.due_after(&parent).saturating_sub(WAKE_AHEAD);
+        (is_quiet && parent.is_busy && is_next).then(wake)
     }
 }
