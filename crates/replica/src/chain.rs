@@ -168,6 +168,12 @@ impl Chain {
         Some((candidate.arrived, matches!(candidate.standing, Standing::Invalid)))
     }
 
+    /// A view's proposal, if it has been executed.
+    pub fn executed_proposal(&self, view: u64) -> Option<Digest> {
+        let digest = self.proposals.get(&view)?;
+        self.candidates.get(digest)?.draft.as_ref().map(|_| *digest)
+    }
+
     /// The first view from `view` on whose leader has not been heard from.
     pub fn next_open_view(&self, view: u64) -> u64 {
         (view..).find(|view| !self.proposals.contains_key(view)).unwrap_or(view)

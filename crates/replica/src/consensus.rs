@@ -12,7 +12,7 @@ use crate::{
     chain::Gap,
     engine::{Call, Engine},
     node::Node,
-    proposing::Turn,
+    proposing::{Built, Turn},
 };
 
 /// This replica's part in consensus.
@@ -26,6 +26,8 @@ pub(crate) struct Consensus {
     final_view: u64,
     /// Our turn to propose, once it has come.
     pub turn: Option<Turn>,
+    /// The latest view for which we tried to build ahead of our turn, and what came of it.
+    pub ahead: (u64, Option<Built>),
     /// The engine's open questions, and when each was asked.
     questions: Vec<(Call, Duration)>,
 }
@@ -110,7 +112,7 @@ impl Node {
         match question {
             Call::Propose { view, parent, reply } if !reply.has_lapsed() => {
                 match self.await_turn(view, parent, asked) {
-                    Ok(()) => self.consensus.turn = Some(Turn { view, parent, reply }),
+                    Ok(()) => self.consensus.turn = Some(Turn { view, parent, reply: Some(reply) }),
                     Err(wait) => return Some((Call::Propose { view, parent, reply }, wait)),
                 }
             }

@@ -195,9 +195,9 @@ impl Node {
                 self.on_call(call);
             }
             let wake = self.advance();
-            if let Some(turn) = self.consensus.turn.take() {
+            if let Some(turn) = self.consensus.turn.take().or_else(|| self.turn_ahead()) {
                 self.gather(&mut events).await;
-                self.propose(turn).await;
+                self.take_turn(turn).await;
                 continue;
             }
             if alarm.0.abs_diff(wake) >= ALARM_SLACK {

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tallyport_ledger::Branch;
+use tallyport_ledger::{Branch, Draft};
 use tallyport_protocol::{Block, Digest, Inputs, MAX_LEGS, leaders};
 
 use crate::{
@@ -13,12 +13,16 @@ use crate::{
     node::{Node, yield_now},
 };
 
-/// A view that this replica leads, and whose block is due.
+/// A view that this replica leads, and whose block is to be built now.
 pub(crate) struct Turn {
     pub view: u64,
     pub parent: Digest,
-    pub reply: Reply<Digest>,
+    /// `None` if the engine has not asked yet.
+    pub reply: Option<Reply<Digest>>,
 }
+
+/// A block of ours whose plan has been sent, and whose header has not.
+pub(crate) type Built = (Arc<Block>, Draft);
 
 impl Node {
     /// The two replicas that are likely to propose next.
@@ -44,8 +48,7 @@ impl Node {
 
     /// When a child of this block is due, if there is work for it.
     pub(crate) fn due_after(&self, parent: &Sighting) -> Duration {
-        // Waiting makes blocks larger, and so cheaper, but only up to a point.
-        if parent.weight >= self.limits.proposal_weight / 2 {
+        if self.is_full(parent) {
             return parent.arrived;
         }
         self.birth(parent) + self.pace.interval_after(parent)
@@ -67,12 +70,46 @@ impl Node {
         }
     }
 
-    /// Builds a block, sends it to the shard, and names it to the engine, which without an answer
-    /// gives the view up at once.
-    pub(crate) async fn propose(&mut self, Turn { view, parent, reply }: Turn) {
+    /// Whether a block is so large that waiting would not make its child any cheaper.
+    fn is_full(&self, block: &Sighting) -> bool {
+        block.weight >= self.limits.proposal_weight / 2
+    }
+
+    /// Our turn, if it is next and the present view's block is full. Ours can then be built while
+    /// the others vote on that one, which will nearly always be its parent.
+    pub(crate) fn turn_ahead(&mut self) -> Option<Turn> {
+        let view = self.consensus.view + 1;
+        if leaders::leader(self.me.shard, view) != self.me.index || self.consensus.ahead.0 >= view {
+            return None;
+        }
+        let parent = self.chain.executed_proposal(view - 1)?;
+        (self.consensus.is_voting() && self.is_full(&self.chain.sighting(&parent)))
+            .then_some(Turn { view, parent, reply: None })
+    }
+
+    /// Builds a block, unless that was done ahead. If the engine has asked, proposes it.
+    pub(crate) async fn take_turn(&mut self, Turn { view, parent, reply }: Turn) {
+        let fits = |(block, _): &Built| (block.header.view, block.header.parent) == (view, parent);
+        let built = match self.consensus.ahead.1.take().filter(fits) {
+            None => self.build(view, parent).await,
+            built => built,
+        };
+        match (reply, built) {
+            (None, built) => self.consensus.ahead = (view, built),
+            (Some(reply), Some((block, draft))) => {
+                tracing::debug!(view, beat_ms = block.header.beat_ms, pace = ?self.pace, "proposing");
+                self.post.to_shard(&PeerMessage::Proposal(Box::new(block.header.clone())));
+                reply.send(self.chain.add_own(block, draft, &self.log, self.clock.elapsed()));
+            }
+            // Without an answer the engine gives the view up at once.
+            (Some(_), None) => {}
+        }
+    }
+
+    async fn build(&mut self, view: u64, parent: Digest) -> Option<Built> {
         // The first try trusts what is waiting. The second checks each source by itself.
         for is_wary in [false, true] {
-            let Some(plan) = self.plan(view, parent, is_wary).map(Arc::new) else { return };
+            let plan = Arc::new(self.plan(view, parent, is_wary)?);
             let Self { network, me, rng, .. } = self;
             let Ok(inputs) = plan.inputs.verify(network, me.shard, &plan.proofs, rng) else {
                 continue;
@@ -80,15 +117,12 @@ impl Node {
             // The plan leaves first, so that the others execute it while we do.
             self.post.to_shard(&PeerMessage::Plan(plan.clone()));
             yield_now().await;
-            let execute = |parent: Branch<'_>| parent.execute(view, plan.time_ms, inputs);
-            let draft = self.chain.on_branch(parent, execute).expect("it was there for the plan");
-            let header = draft.header().clone();
-            tracing::debug!(view, beat_ms = header.beat_ms, pace = ?self.pace, "proposing");
-            self.post.to_shard(&PeerMessage::Proposal(Box::new(header.clone())));
+            let draft = self.chain.on_branch(parent, |p| p.execute(view, plan.time_ms, inputs))?;
             self.courier.overhear(&plan.proofs);
-            let block = Arc::new(Block { header, inputs: Arc::unwrap_or_clone(plan).inputs });
-            return reply.send(self.chain.add_own(block, draft, &self.log, self.clock.elapsed()));
+            let (header, inputs) = (draft.header().clone(), Arc::unwrap_or_clone(plan).inputs);
+            return Some((Arc::new(Block { header, inputs }), draft));
         }
+        None
     }
 
     fn plan(&mut self, view: u64, parent: Digest, is_wary: bool) -> Option<Plan> {

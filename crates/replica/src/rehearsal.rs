@@ -51,11 +51,13 @@ impl Node {
         };
         let Rehearsal { plan: Plan { inputs, proofs, .. }, frame_bytes, draft } = rehearsal;
         let (block, now) = (Arc::new(Block { header, inputs }), self.clock.elapsed());
-        // Otherwise the work starts now, while the leader's vote is on its way to its disk.
+        // What is left to do starts now, while the leader's vote is on its way to its disk.
         if let Some(digest) = self.chain.add_proposal(block, proofs, draft, frame_bytes, now)
             && view <= self.consensus.view + 1
+            && self.examine(digest) == Some(true)
+            && view == self.consensus.view
         {
-            self.examine(digest);
+            _ = self.chain.realize(digest, Some(&self.log));
         }
     }
 }
