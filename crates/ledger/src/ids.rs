@@ -54,12 +54,12 @@ pub(crate) struct Tally {
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Used {
     order: VecDeque<RequestId>,
-    /// The same ids, for searching.
+    /// Those that were greater than all before them. Ids carry their time, so most are.
     #[borsh(skip)]
-    index: BTreeSet<RequestId>,
-    /// No id here is greater. Most new ones are, and that spares them a search.
+    ascending: VecDeque<RequestId>,
+    /// The others.
     #[borsh(skip)]
-    ceiling: RequestId,
+    stragglers: BTreeSet<RequestId>,
 }
 
 /// What one block did to one cooperative's ids.
@@ -72,29 +72,36 @@ pub(crate) struct Turnover {
 
 impl Used {
     fn contains(&self, id: RequestId) -> bool {
-        id <= self.ceiling && self.index.contains(&id)
+        let is_ascending = || self.ascending.binary_search(&id).is_ok();
+        (Some(&id) <= self.ascending.back() && is_ascending())
+            || (Some(&id) <= self.stragglers.last() && self.stragglers.contains(&id))
     }
 
     fn push(&mut self, id: RequestId) {
         self.order.push_back(id);
-        self.index.insert(id);
-        self.ceiling = self.ceiling.max(id);
+        if Some(&id) > self.ascending.back() {
+            self.ascending.push_back(id);
+        } else {
+            self.stragglers.insert(id);
+        }
     }
 
     /// Takes on what a final block did.
     pub fn apply(&mut self, turnover: Turnover) {
         turnover.used.order.into_iter().for_each(|id| self.push(id));
         for id in self.order.drain(..turnover.forgotten.len()) {
-            self.index.remove(&id);
+            if self.ascending.pop_front_if(|oldest| *oldest == id).is_none() {
+                self.stragglers.remove(&id);
+            }
         }
     }
 
     /// Rebuilds what a snapshot leaves out, if these are the ids that `tally` commits to.
     pub fn restore(self, tally: &Tally) -> Option<Self> {
         let head = self.order.iter().copied().fold(tally.base, link);
-        let index = BTreeSet::from_iter(self.order.iter().copied());
-        let ceiling = index.last().copied().unwrap_or_default();
-        (head == tally.head).then_some(Self { index, ceiling, ..self })
+        let mut restored = Self::default();
+        self.order.into_iter().for_each(|id| restored.push(id));
+        (head == tally.head).then_some(restored)
     }
 }
 

@@ -12,6 +12,7 @@
 
 mod workspace;
 
+use foldhash::HashMap;
 use tallyport_protocol::{
     Account, AccountId, AccountStatus, CooperativeId, Digest, Network, Opening, OpeningBalances,
     PAGE_ACCOUNTS, Page, ShardId,
@@ -55,6 +56,8 @@ struct Register {
 #[derive(Clone)]
 pub(crate) struct Changes {
     accounts: Vec<(u64, Account)>,
+    /// The same accounts, for searching.
+    by_place: HashMap<u64, Account>,
     levels: Vec<Vec<(u64, Digest)>>,
     top: Tree,
 }

@@ -38,9 +38,6 @@ impl<'a> Workspace<'a> {
         for place in Vec::from_iter(ids.filter_map(|id| self.place(id))) {
             black_box(self.table.account(place));
         }
-        for (place, _) in self.ancestors.iter().flat_map(|changes| &changes.accounts) {
-            black_box(*place);
-        }
     }
 
     /// Any account at all. One that cannot be on this shard is unknown.
@@ -63,7 +60,7 @@ impl<'a> Workspace<'a> {
     /// Hashes the edited accounts up to the root, a level at a time.
     pub fn seal(self) -> Changes {
         let Self { table, ancestors, edited, .. } = self;
-        let mut accounts = Vec::from_iter(edited);
+        let mut accounts = Vec::from_iter(edited.iter().map(|(&place, &account)| (place, account)));
         accounts.sort_unstable_by_key(|&(place, _)| place);
 
         let earlier = ancestors.iter().map(|changes| &changes.accounts[..]);
@@ -80,15 +77,13 @@ impl<'a> Workspace<'a> {
         let before = ancestors.last().map_or(&table.top, |changes| &changes.top);
         let mut roots = before.leaves().to_vec();
         levels[table.depth()].iter().for_each(|&(slot, root)| roots[slot as usize] = root);
-        Changes { accounts, levels, top: Tree::new(roots) }
+        Changes { accounts, by_place: edited, levels, top: Tree::new(roots) }
     }
 }
 
 /// An account before the block.
 fn original(table: &Table, ancestors: &[&Changes], place: u64) -> Account {
-    let changed = ancestors.iter().rev().find_map(|Changes { accounts, .. }| {
-        accounts.binary_search_by_key(&place, |&(at, _)| at).ok().map(|index| accounts[index].1)
-    });
+    let changed = ancestors.iter().rev().find_map(|changes| changes.by_place.get(&place).copied());
     changed.unwrap_or_else(|| table.account(place))
 }
 
