@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallyport_protocol::{
-    CooperativeId, DecisionProof, Finality, Header, Network, Request, RequestId, ShardId,
+    CooperativeId, DecisionProof, Few, Finality, Header, Network, Request, RequestId, ShardId,
     Signature, SignedRequest, Tags,
 };
 
@@ -30,7 +30,7 @@ pub enum Stage {
     Collecting(BTreeMap<CooperativeId, Signature>),
     /// It may have been sent.
     Signed {
-        signatures: Vec<Signature>,
+        signatures: Few<Signature>,
         tags: Option<Tags>,
         /// Whether the network has said that it no longer remembers the id.
         too_old: bool,

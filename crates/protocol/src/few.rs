@@ -14,6 +14,11 @@ impl<T> Few<T> {
     pub fn push(&mut self, item: T) {
         self.0.push(item);
     }
+
+    /// Removes the last item.
+    pub fn pop(&mut self) -> Option<T> {
+        self.0.pop()
+    }
 }
 
 impl<T> Default for Few<T> {

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
 use crate::{
-    AccountId, Amount, CooperativeId, Digest, Domain, Network, RequestId, RequestKey, SecretKey,
-    ShardId, Signature, SignatureBatch, TagKeys, Tags, VERSION,
+    AccountId, Amount, CooperativeId, Digest, Domain, Few, Network, RequestId, RequestKey,
+    SecretKey, ShardId, Signature, SignatureBatch, TagKeys, Tags, VERSION,
 };
 
 const REQUEST: Domain = Domain::new("tallyport request");
@@ -32,9 +32,9 @@ pub struct Leg {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Transfer {
     /// The payers. The first belongs to the submitter, and its shard is the transfer's home.
-    pub debits: Vec<Leg>,
+    pub debits: Few<Leg>,
     /// The payees.
-    pub credits: Vec<Leg>,
+    pub credits: Few<Leg>,
     /// What the payment is for.
     pub reference: String,
 }
@@ -239,7 +239,7 @@ pub struct SignedRequest {
     /// The body.
     pub request: Request,
     /// One for each of [`Request::signers`], in that order.
-    pub signatures: Vec<Signature>,
+    pub signatures: Few<Signature>,
     /// The submitter's tags on the digest, for home. They count only if it is the one signer.
     pub tags: Option<Tags>,
 }

@@ -42,7 +42,7 @@ pub(crate) struct Pool {
 #[derive(Default)]
 struct Lane {
     /// Oldest first.
-    requests: BTreeMap<RequestId, SignedRequest>,
+    requests: BTreeMap<RequestId, Box<SignedRequest>>,
     weight: u32,
     suspect_until: Duration,
 }
@@ -64,7 +64,7 @@ impl Pool {
         let fits = lane.weight + signed.request.weight() <= self.lane_weight;
         if fits {
             lane.weight += signed.request.weight();
-            lane.requests.insert(id, signed);
+            lane.requests.insert(id, Box::new(signed));
         }
         fits
     }
@@ -104,7 +104,7 @@ impl Pool {
         let waiting = self.lanes.iter().filter(|(_, lane)| !lane.requests.is_empty());
         let mut lanes = Vec::from_iter(waiting.map(|(&id, lane)| {
             let most = if lane.suspect_until > now { TURN } else { usize::MAX };
-            (id, lane.requests.values().filter(is_fresh).take(most).peekable())
+            (id, lane.oldest_first().filter(is_fresh).take(most).peekable())
         }));
         let first = (turn % lanes.len().max(1) as u64) as usize;
         lanes.rotate_left(first);
@@ -176,7 +176,7 @@ impl Pool {
 
         let involved = BTreeSet::from_iter(guilty.iter().map(|(cooperative, _)| cooperative));
         for (id, lane) in self.lanes.iter_mut().filter(|(id, _)| involved.contains(&id.0)) {
-            if guilty.contains(id) || !all_signed(lane.requests.values().take(TURN), network, rng) {
+            if guilty.contains(id) || !all_signed(lane.oldest_first().take(TURN), network, rng) {
                 lane.suspect_until = now + PROBATION;
             }
         }
@@ -184,6 +184,10 @@ impl Pool {
 }
 
 impl Lane {
+    fn oldest_first(&self) -> impl Iterator<Item = &SignedRequest> {
+        self.requests.values().map(Box::as_ref)
+    }
+
     fn remove(&mut self, id: &RequestId) {
         if let Some(signed) = self.requests.remove(id) {
             self.weight -= signed.request.weight();

@@ -15,7 +15,7 @@ fn transfer(payers: &[u32], credited: u64) -> Action {
         |cooperative, units| Leg { account: AccountId::new(cooperative, 0), amount: Amount(units) };
     Action::Transfer(Transfer {
         debits: payers.iter().map(|&payer| leg(payer, 1)).collect(),
-        credits: vec![leg(5, credited)],
+        credits: vec![leg(5, credited)].into(),
         reference: String::new(),
     })
 }
@@ -47,7 +47,7 @@ async fn what_could_never_be_answered_is_not_sent() {
     let stage = Stage::acting_for(credentials, shards, Config::default(), 0);
     let client = &stage.client;
     let mut unsigned = client.sign(transfer(&[1], 1)).unwrap();
-    unsigned.signatures.clear();
+    unsigned.signatures.pop();
 
     assert!(matches!(client.submit(unsigned).await, Err(Error::Malformed(Malformed::Signatures))));
     assert!(matches!(client.lookup(others.request.key).await, Err(Error::NoKey(_))));

@@ -169,7 +169,7 @@ pub fn payment(payer: u32, payees: &[u32]) -> Action {
     let leg = |account, units| Leg { account, amount: Amount(units) };
     let credits = payees.iter().zip(1..).map(|(&to, member)| leg(AccountId::new(to, member), 1));
     Action::Transfer(Transfer {
-        debits: vec![leg(AccountId::new(payer, 0), payees.len() as u64)],
+        debits: vec![leg(AccountId::new(payer, 0), payees.len() as u64)].into(),
         credits: credits.collect(),
         reference: String::new(),
     })

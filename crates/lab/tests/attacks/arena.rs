@@ -240,5 +240,9 @@ pub fn payment(payer: AccountId, payees: impl IntoIterator<Item = AccountId>) ->
     let credits =
         Vec::from_iter(payees.into_iter().map(|account| Leg { account, amount: Amount(1) }));
     let debits = vec![Leg { account: payer, amount: Amount(credits.len() as u64) }];
-    Action::Transfer(Transfer { debits, credits, reference: String::new() })
+    Action::Transfer(Transfer {
+        debits: debits.into(),
+        credits: credits.into(),
+        reference: String::new(),
+    })
 }

@@ -76,8 +76,10 @@ impl Flood {
             Self::Payrolls => Vec::from_iter((0..8).map(|_| sign(now_ms, pay(999)))),
             Self::FutureIds => [transfers(now_ms + 9_000), transfers(now_ms + 3_600_000)].concat(),
             Self::BadSignatures => {
-                let spoil =
-                    |signed| SignedRequest { signatures: vec![Signature([1; 64])], ..signed };
+                let spoil = |signed| SignedRequest {
+                    signatures: vec![Signature([1; 64])].into(),
+                    ..signed
+                };
                 transfers(now_ms).into_iter().map(spoil).collect()
             }
             Self::Notices => {

@@ -91,8 +91,11 @@ fn transfer(network: &Network, time_ms: u64, rng: &mut ChaCha8Rng) -> Request {
     };
     let debit = leg();
     let credit = std::iter::repeat_with(leg).find(|leg| *leg != debit).unwrap();
-    let transfer =
-        Transfer { debits: vec![debit], credits: vec![credit], reference: String::new() };
+    let transfer = Transfer {
+        debits: vec![debit].into(),
+        credits: vec![credit].into(),
+        reference: String::new(),
+    };
     let id = RequestId::new(time_ms - ID_AGE_MS - rng.random_range(0..BLOCK_MS), rng);
     let submitter = debit.account.cooperative;
     Request::new(submitter, id, MAX_LIFETIME_MS, Action::Transfer(transfer))
@@ -112,7 +115,11 @@ fn submit(
         }
         let tags = Some(taggers[request.key.submitter.0 as usize].tag(&digest));
         let signatures = vec![UNSIGNED];
-        inputs[home.index()].requests.push(SignedRequest { request, signatures, tags });
+        inputs[home.index()].requests.push(SignedRequest {
+            request,
+            signatures: signatures.into(),
+            tags,
+        });
     }
     inputs
 }

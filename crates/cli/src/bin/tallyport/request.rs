@@ -72,7 +72,7 @@ pub async fn transfer(args: TransferArgs) -> Result<Answer> {
     if let Some(payroll) = args.payroll {
         return payroll::run(payroll, &reference, Ending::prepare(args.ending)?).await;
     }
-    let transfer = Transfer { debits: args.from, credits: args.to, reference };
+    let transfer = Transfer { debits: args.from.into(), credits: args.to.into(), reference };
     transfer.check()?;
     let payers = Vec::from_iter(transfer.debits.iter().map(|leg| leg.account));
     send_new(&Ending::prepare(args.ending)?, Action::Transfer(transfer), &payers).await

@@ -98,8 +98,8 @@ pub fn action(text: &str) -> Action {
     if let Some((debits, credits)) = text.split_once("->") {
         let reference = "invoice 7".to_owned();
         return Action::Transfer(Transfer {
-            debits: legs(debits),
-            credits: legs(credits),
+            debits: legs(debits).into(),
+            credits: legs(credits).into(),
             reference,
         });
     }

@@ -139,7 +139,7 @@ impl Shards {
         let (mut inputs, mut time_ms) = (Inputs::default(), before.ledger.header().time_ms);
         let unsigned = |number: usize| SignedRequest {
             request: self.requests[number].clone(),
-            signatures: Vec::new(),
+            signatures: Vec::new().into(),
             tags: None,
         };
         match step {

@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, fs::File, io::Read, path::Path};
 use anyhow::{Context, Result, anyhow, ensure};
 use csv::{ReaderBuilder, StringRecord, Trim};
 use serde::Deserialize;
-use tallyport_protocol::{AccountId, Amount, Leg, MAX_LEGS, Malformed, Transfer};
+use tallyport_protocol::{AccountId, Amount, Few, Leg, MAX_LEGS, Malformed, Transfer};
 
 /// Every line's request and receipt are held in memory, a few kilobytes each.
 const MAX_LINES: usize = 50_000;
@@ -61,7 +61,8 @@ impl Sheet {
     /// All the lines together, with one leg for each account, in the order of their first lines.
     pub fn as_one_transfer(&self) -> Result<Transfer> {
         let reference = self.lines[0].reference.clone();
-        let mut transfer = Transfer { debits: Vec::new(), credits: Vec::new(), reference };
+        let mut transfer =
+            Transfer { debits: Vec::new().into(), credits: Vec::new().into(), reference };
         for Line { number, from, to, amount, reference } in &self.lines {
             ensure!(*reference == transfer.reference, "line {number} has another reference");
             add(&mut transfer.debits, *from, *amount)?;
@@ -94,7 +95,7 @@ impl Line {
     pub fn transfer(&self) -> Transfer {
         let side = |account| vec![Leg { account, amount: self.amount }];
         let reference = self.reference.clone();
-        Transfer { debits: side(self.from), credits: side(self.to), reference }
+        Transfer { debits: side(self.from).into(), credits: side(self.to).into(), reference }
     }
 }
 
@@ -105,7 +106,7 @@ fn line_number(text: &str, cells: &StringRecord) -> u64 {
     position.line() + after.take_while(|&&byte| byte == b'\n').count() as u64
 }
 
-fn add(legs: &mut Vec<Leg>, account: AccountId, amount: Amount) -> Result<(), Malformed> {
+fn add(legs: &mut Few<Leg>, account: AccountId, amount: Amount) -> Result<(), Malformed> {
     if let Some(leg) = legs.iter_mut().find(|leg| leg.account == account) {
         leg.amount = leg.amount.checked_add(amount).ok_or(Malformed::Overflow)?;
     } else if legs.len() < MAX_LEGS {
