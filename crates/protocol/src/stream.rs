@@ -292,17 +292,17 @@ pub struct Slice {
 }
 
 impl Slice {
-    /// Whether the replica with these keys would vote for a block with this slice in it.
+    /// Whether the replica with these keys, or else any, would vote for a block with this slice.
     pub fn convinces(
         &self,
         network: &Network,
         receiver: ShardId,
-        keys: &TagKeys,
+        keys: Option<&TagKeys>,
         rng: &mut impl CryptoRng,
     ) -> bool {
         let (delivery, proof) = (from_ref(&self.delivery), from_ref(&self.proof));
         let mut batch = SignatureBatch::default();
-        SliceProof::check_each(network, receiver, delivery, proof, Some(keys), &mut batch).is_ok()
+        SliceProof::check_each(network, receiver, delivery, proof, keys, &mut batch).is_ok()
             && batch.verify(rng)
     }
 

@@ -139,6 +139,12 @@ impl Node {
         {
             return;
         }
+        // A suspect in the source is a liar. One here may have been fooled by tags, and is still heard.
+        let now = self.clock.elapsed();
+        let is_suspect = self.inbox.suspects(sender, now);
+        if is_direct && is_suspect {
+            return;
+        }
         let settled = self.chain.ledger().settled();
         if is_direct
             && !slice.delivery.batches.is_empty()
@@ -152,10 +158,11 @@ impl Node {
             let [next, _] = self.next_proposers();
             let is_passed_on = is_direct && next != self.me.index;
             // A forgery passed on in our name would displace a true slice that we passed on.
-            if (is_passed_on || frame_bytes > UNCHECKED_BYTES)
-                && !slice.convinces(&self.network, self.me.shard, &self.tag_keys, &mut self.rng)
+            let keys = Some(&self.tag_keys).filter(|_| !is_suspect);
+            if (is_passed_on || is_suspect || frame_bytes > UNCHECKED_BYTES)
+                && !slice.convinces(&self.network, self.me.shard, keys, &mut self.rng)
             {
-                return;
+                return self.inbox.suspect(sender, now);
             }
             if is_passed_on {
                 self.post.to_peers([next], &PeerMessage::Slice(slice.clone()));

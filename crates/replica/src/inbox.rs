@@ -2,24 +2,37 @@
 //!
 //! A slice has everything that its source knows to be unacknowledged, so only the latest matters.
 //! But certificates are not checked until a leader needs them, so the latest is kept *from each
-//! sender*, and a liar's cannot displace a correct one.
+//! sender*, and a liar's cannot displace a correct one. A false slice spoils a leader's batch of
+//! signatures, so whoever sends one is a suspect for a good while.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use rand::CryptoRng;
 use tallyport_ledger::Branch;
-use tallyport_protocol::{Batch, Network, ReplicaId, ShardId, SignatureBatch, Slice};
+use tallyport_protocol::{Batch, Network, ReplicaId, ShardId, Slice};
+
+const SUSPICION: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub(crate) struct Inbox {
     /// By source, then by sender.
     slices: BTreeMap<ShardId, BTreeMap<ReplicaId, Slice>>,
+    /// Until when each sender of a false slice is a suspect.
+    suspects: BTreeMap<ReplicaId, Duration>,
 }
 
 impl Inbox {
     /// Keeps a slice whose source is another shard of the network.
     pub fn insert(&mut self, sender: ReplicaId, slice: Slice) {
         self.slices.entry(slice.delivery.source).or_default().insert(sender, slice);
+    }
+
+    pub fn suspect(&mut self, sender: ReplicaId, now: Duration) {
+        self.suspects.insert(sender, now + SUSPICION);
+    }
+
+    pub fn suspects(&self, sender: ReplicaId, now: Duration) -> bool {
+        self.suspects.get(&sender).is_some_and(|&until| now < until)
     }
 
     /// Drops what a final state has no use for.
@@ -65,12 +78,16 @@ impl Inbox {
     }
 
     /// Checks every slice by itself, and drops the false ones.
-    pub fn purge(&mut self, network: &Network, me: ShardId, rng: &mut impl CryptoRng) {
+    pub fn purge(
+        &mut self,
+        network: &Network,
+        me: ShardId,
+        now: Duration,
+        rng: &mut impl CryptoRng,
+    ) {
         for slices in self.slices.values_mut() {
-            slices.retain(|_, Slice { delivery, proof }| {
-                let mut batch = SignatureBatch::default();
-                proof.check(network, me, delivery, &mut batch).is_ok() && batch.verify(rng)
-            });
+            let lies = slices.extract_if(.., |_, slice| !slice.convinces(network, me, None, rng));
+            self.suspects.extend(lies.map(|(sender, _)| (sender, now + SUSPICION)));
         }
     }
 }

@@ -31,6 +31,9 @@ const SAMPLE: usize = 256;
 /// one turn in a block.
 const PROBATION: Duration = Duration::from_secs(2);
 
+/// For how long it is closed instead, if it is for a peer's copies. The client has others to ask.
+const CLOSURE: Duration = Duration::from_secs(60);
+
 /// A cooperative, and the peer that passed its requests on, if any.
 type LaneId = (CooperativeId, Option<u8>);
 
@@ -55,10 +58,13 @@ impl Pool {
         Self { lanes: BTreeMap::new(), lane_weight }
     }
 
-    /// Adds a well-formed request whose home is this shard, unless its lane is full.
-    pub fn insert(&mut self, via: Option<u8>, signed: SignedRequest) -> bool {
+    /// Adds a well-formed request whose home is this shard, unless its lane is full or closed.
+    pub fn insert(&mut self, via: Option<u8>, signed: SignedRequest, now: Duration) -> bool {
         let RequestKey { submitter, id } = signed.request.key;
         let lane = self.lanes.entry((submitter, via)).or_default();
+        if via.is_some() && now < lane.suspect_until {
+            return false;
+        }
         // A new copy replaces the old, which may have had a co-payer's signature wrong.
         lane.remove(&id);
         let fits = lane.weight + signed.request.weight() <= self.lane_weight;
@@ -157,8 +163,8 @@ impl Pool {
     }
 
     /// Checks what each lane gave by itself, and drops all that came from one with a bad signature.
-    /// That lane goes on probation, and so does any other of its cooperative's that starts as badly:
-    /// their copies were passed over this time, and would each spoil a later batch.
+    /// That lane is a suspect, and so is any other of its cooperative's or its peer's that starts as
+    /// badly: their copies were passed over this time, and would each spoil a later batch.
     pub fn blame(
         &mut self,
         selection: &mut Selection,
@@ -174,10 +180,15 @@ impl Pool {
         let guilty = BTreeSet::from_iter(given.into_keys());
         selection.retain(|(id, _)| !guilty.contains(id));
 
-        let involved = BTreeSet::from_iter(guilty.iter().map(|(cooperative, _)| cooperative));
-        for (id, lane) in self.lanes.iter_mut().filter(|(id, _)| involved.contains(&id.0)) {
+        let is_involved = |&(cooperative, via): &LaneId| {
+            guilty.iter().any(|other| other.0 == cooperative || (via.is_some() && other.1 == via))
+        };
+        for (id, lane) in self.lanes.iter_mut().filter(|(id, _)| is_involved(id)) {
             if guilty.contains(id) || !all_signed(lane.oldest_first().take(TURN), network, rng) {
-                lane.suspect_until = now + PROBATION;
+                match id.1 {
+                    None => lane.suspect_until = now + PROBATION,
+                    Some(_) => *lane = Lane { suspect_until: now + CLOSURE, ..Lane::default() },
+                }
             }
         }
     }

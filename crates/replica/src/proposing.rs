@@ -89,6 +89,10 @@ impl Node {
 
     /// Builds a block, unless that was done ahead. If the engine has asked, proposes it.
     pub(crate) async fn take_turn(&mut self, Turn { view, parent, reply }: Turn) {
+        // A leader that comes too late has no time to waste on a block that nobody will vote for.
+        if self.timeouts.is_abandoned(view) {
+            return;
+        }
         let fits = |(block, _): &Built| (block.header.view, block.header.parent) == (view, parent);
         let built = match self.consensus.ahead.1.take().filter(fits) {
             None => self.build(view, parent).await,
@@ -144,7 +148,7 @@ impl Node {
             pool.screen(&mut selection, network, now, rng);
             if is_wary {
                 pool.blame(&mut selection, network, now, rng);
-                inbox.purge(network, me.shard, rng);
+                inbox.purge(network, me.shard, now, rng);
             }
             plan.inputs.requests = selection.into_iter().map(|(_, signed)| signed).collect();
             let slices = inbox.select(parent, room, view).into_iter();

@@ -123,13 +123,15 @@ impl Node {
     }
 
     fn submit(&mut self, client: ClientId, requests: Vec<SignedRequest>) {
-        let proposers = self.better_proposers();
+        let (proposers, now) = (self.better_proposers(), self.clock.elapsed());
         let (mut passed_on, mut old, mut busy) = (Vec::new(), Vec::new(), Vec::new());
         for signed in requests {
             let key = signed.request.key;
             let copy = proposers.is_some().then(|| signed.clone());
             match self.admission(&signed) {
-                Some(Admission::Fresh) if self.pool.insert(None, signed) => passed_on.extend(copy),
+                Some(Admission::Fresh) if self.pool.insert(None, signed, now) => {
+                    passed_on.extend(copy)
+                }
                 Some(Admission::Fresh | Admission::Early) => busy.push(key),
                 Some(Admission::Used | Admission::Forgotten) => old.push(key),
                 None => {}
@@ -146,9 +148,10 @@ impl Node {
 
     /// Takes requests that a peer has passed on.
     pub(crate) fn on_requests(&mut self, peer: u8, requests: Vec<SignedRequest>) {
+        let now = self.clock.elapsed();
         for signed in requests.into_iter().take(MAX_ITEMS) {
             if self.admission(&signed) == Some(Admission::Fresh) {
-                self.pool.insert(Some(peer), signed);
+                self.pool.insert(Some(peer), signed, now);
             }
         }
     }
