@@ -206,9 +206,9 @@ impl Lane {
     }
 }
 
-/// Roughly the work of checking and executing a request, in legs. Any one request fits a share.
+/// Roughly the work of checking and executing a request, in half legs. Any one request fits a share.
 fn cost(signed: &SignedRequest) -> u32 {
-    signed.request.weight() + 6 * signed.signatures.len() as u32
+    2 * signed.request.weight() + 4 * signed.signatures.len() as u32
 }
 
 fn all_signed<'a>(

@@ -70,9 +70,10 @@ impl Node {
         }
     }
 
-    /// Whether a block is so large that waiting would not make its child any cheaper.
+    /// Whether a block is so large that waiting would not make its child any cheaper. One
+    /// cooperative's share is less.
     fn is_full(&self, block: &Sighting) -> bool {
-        block.weight >= self.limits.proposal_weight / 2
+        block.weight >= self.limits.proposal_weight / 4 * 3
     }
 
     /// Our turn, if it is next and the present view's block is full. Ours can then be built while
@@ -89,12 +90,10 @@ impl Node {
 
     /// Builds a block, unless that was done ahead. If the engine has asked, proposes it.
     pub(crate) async fn take_turn(&mut self, Turn { view, parent, reply }: Turn) {
-        // A leader that comes too late has no time to waste on a block that nobody will vote for.
-        if self.timeouts.is_abandoned(view) {
-            return;
-        }
         let fits = |(block, _): &Built| (block.header.view, block.header.parent) == (view, parent);
         let built = match self.consensus.ahead.1.take().filter(fits) {
+            // A leader that comes too late has no time for a block that nobody will vote for.
+            _ if self.timeouts.is_abandoned(view) => None,
             None => self.build(view, parent).await,
             built => built,
         };

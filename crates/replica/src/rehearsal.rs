@@ -22,15 +22,25 @@ pub(crate) struct Rehearsals {
 struct Rehearsal {
     plan: Plan,
     frame_bytes: usize,
+    memory_bytes: usize,
     /// What came of it, if it could be executed and is valid.
     draft: Option<Draft>,
 }
 
+impl Rehearsals {
+    /// All the plans share one room, and when it is full the largest goes.
+    fn keep(&mut self, peer: u8, rehearsal: Rehearsal) {
+        self.waiting[usize::from(peer)] = Some(rehearsal);
+        let bytes = |place: &Option<Rehearsal>| place.as_ref().map_or(0, |held| held.memory_bytes);
+        while self.waiting.iter().map(bytes).sum::<usize>() > unvouched::BYTES {
+            self.waiting.iter_mut().max_by_key(|place| bytes(place)).and_then(Option::take);
+        }
+    }
+}
+
 impl Node {
     pub(crate) fn on_plan(&mut self, peer: u8, plan: Arc<Plan>, frame_bytes: usize) {
-        if peer != leaders::leader(self.me.shard, plan.view)
-            || unvouched::footprint(&plan.inputs, &plan.proofs, frame_bytes) > unvouched::BYTES
-        {
+        if peer != leaders::leader(self.me.shard, plan.view) {
             return;
         }
         let is_now = self.rehearsals.view < plan.view && plan.view <= self.consensus.view + 1;
@@ -41,7 +51,8 @@ impl Node {
             draft = self.chain.rehearse(&plan, &self.tag_keys, &mut self.rng, overhear);
         }
         let plan = Arc::unwrap_or_clone(plan);
-        self.rehearsals.waiting[usize::from(peer)] = Some(Rehearsal { plan, frame_bytes, draft });
+        let memory_bytes = unvouched::footprint(&plan.inputs, &plan.proofs, frame_bytes);
+        self.rehearsals.keep(peer, Rehearsal { plan, frame_bytes, memory_bytes, draft });
     }
 
     pub(crate) fn on_proposal(&mut self, peer: u8, header: Header) {
@@ -49,7 +60,7 @@ impl Node {
         let Some(rehearsal) = waiting.take_if(|rehearsal| rehearsal.plan.view == view) else {
             return;
         };
-        let Rehearsal { plan: Plan { inputs, proofs, .. }, frame_bytes, draft } = rehearsal;
+        let Rehearsal { plan: Plan { inputs, proofs, .. }, frame_bytes, draft, .. } = rehearsal;
         let (block, now) = (Arc::new(Block { header, inputs }), self.clock.elapsed());
         // What is left to do starts now, while the leader's vote is on its way to its disk.
         if let Some(digest) = self.chain.add_proposal(block, proofs, draft, frame_bytes, now)
