@@ -92,8 +92,6 @@ impl Node {
     pub(crate) async fn take_turn(&mut self, Turn { view, parent, reply }: Turn) {
         let fits = |(block, _): &Built| (block.header.view, block.header.parent) == (view, parent);
         let built = match self.consensus.ahead.1.take().filter(fits) {
-            // A leader that comes too late has no time for a block that nobody will vote for.
-            _ if self.timeouts.is_abandoned(view) => None,
             None => self.build(view, parent).await,
             built => built,
         };

@@ -39,11 +39,6 @@ impl Timeouts {
         (self.heard_in[usize::from(peer)], self.hung_up[usize::from(peer)]) = (view, false);
     }
 
-    /// Whether so many peers have given up on this view, or a later one, that it has no quorum left.
-    pub fn is_abandoned(&self, view: u64) -> bool {
-        self.gave_up.iter().filter(|&&latest| latest >= view).count() > FAULTS
-    }
-
     pub fn hung_up(&mut self, peer: u8) {
         self.hung_up[usize::from(peer)] = true;
     }
