@@ -153,7 +153,11 @@ where
 
 async fn pay(client: Client, Payment { number, from, to, amount, .. }: Payment) -> Result<()> {
     let [debits, credits] = [from, to].map(|account| vec![Leg { account, amount: Amount(amount) }]);
-    let transfer = Transfer { debits, credits, reference: format!("invoice {number}") };
+    let transfer = Transfer {
+        debits: debits.into(),
+        credits: credits.into(),
+        reference: format!("invoice {number}"),
+    };
     let signed = client.sign(Action::Transfer(transfer))?;
     let outcome = loop {
         match client.submit(signed.clone()).await {
