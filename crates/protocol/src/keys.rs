@@ -16,11 +16,11 @@ use crate::Digest;
 /// Keys sign only digests, and a digest's domain says what it is a digest of.
 const NAMESPACE: &[u8] = b"tallyport";
 
-/// A batch is shared out between threads if each would get this many, about 2 ms of work. Only a
-/// shard near its ceiling has such blocks, and every replica waits while its leader checks them.
-const CLAIMS_PER_THREAD: usize = 512;
+/// A batch of this many, about 10 ms of work, is shared out between threads. Only a shard near its
+/// ceiling has such blocks, and every replica waits while its leader checks them.
+const MANY: usize = 2_500;
 
-const THREADS: usize = 6;
+const THREADS: usize = 4;
 
 /// Started by the first such batch. Threads that lived for one batch spent most of it on page faults.
 static POOL: LazyLock<Option<ThreadPool>> =
@@ -155,11 +155,10 @@ impl SignatureBatch {
     /// Whether every claim is true. Whoever made the signatures must not be able to predict `rng`.
     #[must_use]
     pub fn verify(self, rng: &mut impl CryptoRng) -> bool {
-        let parts = (self.0.len() / CLAIMS_PER_THREAD).min(THREADS);
-        let Some(threads) = (parts > 1).then(|| POOL.as_ref()).flatten() else {
+        let Some(threads) = (self.0.len() >= MANY).then(|| POOL.as_ref()).flatten() else {
             return self.0.is_empty() || all_true(&self.0, rng);
         };
-        let parts = self.0.chunks(self.0.len().div_ceil(parts));
+        let parts = self.0.chunks(self.0.len().div_ceil(THREADS));
         let parts = Vec::from_iter(parts.map(|part| (part, StdRng::from_rng(rng))));
         threads.install(|| parts.into_par_iter().all(|(part, mut rng)| all_true(part, &mut rng)))
     }

@@ -4,7 +4,7 @@
 //! proposal, which is judged like any other. But if the plan's parent is at hand the work is done at
 //! once, and when the header comes it only has to be the same.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tallyport_ledger::Draft;
 use tallyport_protocol::{Block, Header, REPLICAS, leaders};
@@ -23,11 +23,19 @@ struct Rehearsal {
     plan: Plan,
     frame_bytes: usize,
     memory_bytes: usize,
+    /// When we had done what we could with it.
+    ready: Duration,
     /// What came of it, if it could be executed and is valid.
     draft: Option<Draft>,
 }
 
 impl Rehearsals {
+    /// Since when we have held a valid plan for this view, and waited for its header.
+    pub fn ready_since(&self, view: u64) -> Option<Duration> {
+        let mut valid = self.waiting.iter().flatten().filter(|held| held.draft.is_some());
+        valid.find(|held| held.plan.view == view).map(|held| held.ready)
+    }
+
     /// All the plans share one room, and when it is full the largest goes.
     fn keep(&mut self, peer: u8, rehearsal: Rehearsal) {
         self.waiting[usize::from(peer)] = Some(rehearsal);
@@ -52,7 +60,8 @@ impl Node {
         }
         let plan = Arc::unwrap_or_clone(plan);
         let memory_bytes = unvouched::footprint(&plan.inputs, &plan.proofs, frame_bytes);
-        self.rehearsals.keep(peer, Rehearsal { plan, frame_bytes, memory_bytes, draft });
+        let ready = self.clock.elapsed();
+        self.rehearsals.keep(peer, Rehearsal { plan, frame_bytes, memory_bytes, ready, draft });
     }
 
     pub(crate) fn on_proposal(&mut self, peer: u8, header: Header) {

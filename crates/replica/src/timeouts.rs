@@ -90,7 +90,9 @@ impl Node {
         let parent = self.chain.newest_before(view);
         let expected = self.pace.expected_after(parent.beat);
         let wait = if parent.is_busy { expected } else { expected.max(self.pace.heartbeat()) };
-        entered.max(parent.arrived + wait) + self.pace.patience()
+        // A leader that has sent its plan is alive, and executing what took us until then.
+        let planned = self.rehearsals.ready_since(view).unwrap_or_default();
+        entered.max(parent.arrived + wait).max(planned) + self.pace.patience()
     }
 
     fn is_benched(&self, leader: u8, view: u64) -> bool {
