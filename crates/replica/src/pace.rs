@@ -21,9 +21,10 @@ use tallyport_protocol::{FAULTS, Network, REPLICAS, ShardId};
 
 use crate::chain::Sighting;
 
-/// A round trip may be this much longer than the best seen without meaning anything. Each block
-/// adds twice any excess to the interval, and takes twice any shortfall off it again.
-const USUAL_QUEUEING: Duration = Duration::from_millis(5);
+/// A round trip may be this much longer than the best seen, and a quarter of that more, without
+/// meaning anything. Each block adds half of any excess to the interval, and takes half of any
+/// shortfall off it again.
+const USUAL_QUEUEING: Duration = Duration::from_micros(1_750);
 
 /// The most that the interval grows.
 const MAX_PRESSURE: Duration = Duration::from_millis(400);
@@ -146,8 +147,8 @@ impl Pace {
             self.best_round_trip = self.best_round_trip.min(self.round_trip.value);
             let queueing = self.round_trip.value - self.best_round_trip;
             // It leaks, so that replicas which see much the same do not drift apart.
-            let pressure =
-                (self.pressure * 15 / 16 + queueing * 2).saturating_sub(USUAL_QUEUEING * 2);
+            let usual = USUAL_QUEUEING + self.best_round_trip / 4;
+            let pressure = (self.pressure * 63 / 64 + queueing / 2).saturating_sub(usual / 2);
             self.pressure = pressure.min(MAX_PRESSURE);
         }
     }

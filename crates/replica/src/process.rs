@@ -27,6 +27,9 @@ const DIAL_GAP: Duration = Duration::from_millis(10);
 /// A loopback address that the replicas do not use, so that a monitor needs no port of its own.
 const MONITOR_HOST: &str = "127.0.0.2";
 
+/// By this long after its start a replica has loaded its accounts.
+const LOADING: Duration = Duration::from_secs(2);
+
 /// `replica.toml`. Its paths are relative to the replica's folder.
 #[derive(Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -122,6 +125,7 @@ impl Folder {
                 fs::write(path.join("pid"), format!("{}\n", std::process::id()))?;
                 _ = dozer.set(links.dozer());
                 let tag_keys = TagKeys::new(network.clone(), id, key.clone());
+                tokio::spawn(end_huge_pages());
                 tokio::spawn(dial_ahead(network.clone(), id, links.clone()));
                 let (asker, probes) = Probes::open();
                 tokio::spawn(Monitor { me: id, asker }.run(monitor));
@@ -164,6 +168,13 @@ async fn dial_ahead(network: Arc<Network>, me: ReplicaId, links: TcpLinks) {
         tokio::time::sleep(DIAL_GAP).await;
         links.connect(replica);
     }
+}
+
+/// The accounts are read at random, and gain from the huge pages that the allocator asks for. What
+/// grows later grows when the replica is busiest, and must not be cleared 2 MB at a time.
+async fn end_huge_pages() {
+    tokio::time::sleep(LOADING).await;
+    _ = rustix::thread::disable_transparent_huge_pages(true);
 }
 
 /// One thread does all but the disk's work, so nothing is handed between cores.
