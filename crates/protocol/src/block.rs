@@ -81,6 +81,11 @@ impl Inputs {
         INPUTS.hash(self)
     }
 
+    /// The weight of its requests.
+    pub fn request_weight(&self) -> u32 {
+        self.requests.iter().map(|signed| signed.request.weight()).fold(0, u32::saturating_add)
+    }
+
     /// Checks every limit, proof and signature, the signatures all in one batch.
     pub fn verify(
         &self,
@@ -104,8 +109,7 @@ impl Inputs {
     ) -> Result<Verified<&Self>, InvalidInputs> {
         let Self { deliveries, requests, notices, nonces } = self;
         let limit = network.rules().block_weight;
-        if requests.iter().map(|signed| u64::from(signed.request.weight())).sum::<u64>()
-            > limit.into()
+        if self.request_weight() > limit
             || deliveries.iter().map(Delivery::weight).sum::<u32>() > limit
             || notices.iter().map(|notice| notice.weight()).sum::<u32>()
                 > Notice::block_limit(network)

@@ -272,9 +272,20 @@ impl Chain {
 
     /// Looks at the state after a block, if it and its ancestors have been executed.
     pub fn on_branch<T>(&self, digest: Digest, look: impl FnOnce(Branch<'_>) -> T) -> Option<T> {
-        let lineage = self.lineage(digest).ok()?;
+        self.on_branch_or(digest, None, look)
+    }
+
+    /// The same, but the block may be one that has only been `rehearsed`, as this draft.
+    pub fn on_branch_or<T>(
+        &self,
+        digest: Digest,
+        rehearsed: Option<&Draft>,
+        look: impl FnOnce(Branch<'_>) -> T,
+    ) -> Option<T> {
+        let lineage = self.lineage(rehearsed.map_or(digest, |draft| draft.header().parent)).ok()?;
         let drafts = lineage.iter().map(|digest| self.candidates[digest].draft.as_ref());
-        Some(look(self.ledger.after(&drafts.collect::<Option<Vec<_>>>()?)))
+        let drafts = drafts.chain(rehearsed.map(Some)).collect::<Option<Vec<_>>>()?;
+        Some(look(self.ledger.after(&drafts)))
     }
 
     /// Whether a proposal is valid, once that can be told. `overhear` is shown its proofs if they
@@ -309,11 +320,12 @@ impl Chain {
     pub fn rehearse(
         &self,
         Plan { view, parent, time_ms, inputs, proofs }: &Plan,
+        rehearsed: Option<&Draft>,
         keys: &TagKeys,
         rng: &mut impl CryptoRng,
         overhear: impl FnOnce(&[SliceProof]),
     ) -> Option<Draft> {
-        self.on_branch(*parent, |parent| {
+        self.on_branch_or(*parent, rehearsed, |parent| {
             execute(parent, *view, *time_ms, self.verify(inputs, proofs, keys, rng, overhear)?)
         })?
     }
@@ -453,8 +465,7 @@ fn execute(
 
 impl Candidate {
     fn new(block: Arc<Block>, standing: Standing, bytes: usize, arrived: Duration) -> Self {
-        let weights = block.inputs.requests.iter().map(|signed| signed.request.weight());
-        let weight = weights.fold(0, u32::saturating_add);
+        let weight = block.inputs.request_weight();
         Self { block, bytes, weight, arrived, standing, draft: None, logged: None }
     }
 

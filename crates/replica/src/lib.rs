@@ -29,6 +29,7 @@ mod parts;
 mod pool;
 mod process;
 mod proposing;
+mod quotas;
 mod recovery;
 mod rehearsal;
 mod service;

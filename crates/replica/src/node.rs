@@ -30,6 +30,7 @@ use crate::{
     notices::Notices,
     pace::Pace,
     pool::Pool,
+    quotas::Quotas,
     recovery::{self, Recovered},
     rehearsal::Rehearsals,
     service::{Session, Sessions},
@@ -91,6 +92,7 @@ pub(crate) struct Node {
     pub nonces: [Option<Nonce>; REPLICAS],
     pub courier: Courier,
     pub sessions: Sessions,
+    pub quotas: Quotas,
     pub probes: Probes,
     pub work: Work,
 
@@ -163,6 +165,7 @@ impl Node {
             sessions: Sessions::new(),
             probes: parts.probes,
             work: Work::default(),
+            quotas: Quotas::default(),
             fetcher: Fetcher::default(),
             downloads: Downloads::default(),
             exports: Exports::default(),

@@ -24,6 +24,9 @@ const TURN: usize = 16;
 /// every block, and a shard that is short of CPU would take seconds over each for everyone.
 const SHARE: u32 = 16 * MAX_LEGS as u32;
 
+/// The weight of 500 simple transfers.
+const BACKLOG: u32 = 1_000;
+
 /// How many of a lane's requests are checked together in the search for a bad one.
 const SAMPLE: usize = 256;
 
@@ -73,6 +76,11 @@ impl Pool {
             lane.requests.insert(id, Box::new(signed));
         }
         fits
+    }
+
+    /// Whether a cooperative's clients have left more here than a block usually takes of it.
+    pub fn has_backlog(&self, submitter: CooperativeId) -> bool {
+        self.lanes.get(&(submitter, None)).is_some_and(|lane| lane.weight > BACKLOG)
     }
 
     /// Drops every copy of a request.

@@ -48,7 +48,7 @@ impl Node {
 
     /// When a child of this block is due, if there is work for it.
     pub(crate) fn due_after(&self, parent: &Sighting) -> Duration {
-        if self.is_full(parent) {
+        if self.is_full(parent.weight) {
             return parent.arrived;
         }
         self.birth(parent) + self.pace.interval_after(parent)
@@ -72,8 +72,8 @@ impl Node {
 
     /// Whether a block is so large that waiting would not make its child any cheaper. One
     /// cooperative's share is less.
-    fn is_full(&self, block: &Sighting) -> bool {
-        block.weight >= self.limits.proposal_weight / 4 * 3
+    fn is_full(&self, weight: u32) -> bool {
+        weight >= self.limits.proposal_weight / 4 * 3
     }
 
     /// Our turn, if it is next and the present view's block is full. Ours can then be built while
@@ -83,9 +83,15 @@ impl Node {
         if leaders::leader(self.me.shard, view) != self.me.index || self.consensus.ahead.0 >= view {
             return None;
         }
-        let parent = self.chain.executed_proposal(view - 1)?;
-        (self.consensus.is_voting() && self.is_full(&self.chain.sighting(&parent)))
-            .then_some(Turn { view, parent, reply: None })
+        let (parent, weight) = match self.chain.executed_proposal(view - 1) {
+            Some(digest) => (digest, self.chain.sighting(&digest).weight),
+            None => self.rehearsals.valid(view - 1).map(|plan| (plan.digest, plan.weight))?,
+        };
+        (self.consensus.is_voting() && self.is_full(weight)).then_some(Turn {
+            view,
+            parent,
+            reply: None,
+        })
     }
 
     /// Builds a block, unless that was done ahead. If the engine has asked, proposes it.
@@ -111,14 +117,15 @@ impl Node {
         // The first try trusts what is waiting. The second checks each source by itself.
         for is_wary in [false, true] {
             let plan = Arc::new(self.plan(view, parent, is_wary)?);
+            // The plan leaves first, so that the others work on it while we do.
+            self.post.to_shard(&PeerMessage::Plan(plan.clone()));
+            yield_now().await;
             let Self { network, me, rng, .. } = self;
             let Ok(inputs) = plan.inputs.verify(network, me.shard, &plan.proofs, rng) else {
                 continue;
             };
-            // The plan leaves first, so that the others execute it while we do.
-            self.post.to_shard(&PeerMessage::Plan(plan.clone()));
-            yield_now().await;
-            let draft = self.chain.on_branch(parent, |p| p.execute(view, plan.time_ms, inputs))?;
+            let execute = |parent: Branch<'_>| parent.execute(view, plan.time_ms, inputs);
+            let draft = self.chain.on_branch_or(parent, self.rehearsals.draft(parent), execute)?;
             self.courier.overhear(&plan.proofs);
             let (header, inputs) = (draft.header().clone(), Arc::unwrap_or_clone(plan).inputs);
             return Some((Arc::new(Block { header, inputs }), draft));
@@ -136,7 +143,7 @@ impl Node {
         let nonces = self.nonces.iter().flatten().copied().collect();
         let inputs = Inputs { nonces, ..Inputs::default() };
         let mut plan = Plan { view, parent, time_ms, inputs, proofs: Vec::new() };
-        chain.on_branch(parent, |parent| {
+        chain.on_branch_or(parent, self.rehearsals.draft(parent), |parent| {
             // Half, since the others may have seen less become final than we have.
             if parent.header().height >= chain.tip().height + WORKING_DEPTH / 2 {
                 return;

@@ -3,11 +3,13 @@
 //! A leader sends its [`Plan`] before it executes it, and the header afterwards. The two make a
 //! proposal, which is judged like any other. But if the plan's parent is at hand the work is done at
 //! once, and when the header comes it only has to be the same.
+//!
+//! The leader has not checked the plan's signatures either. If one is false it sends another plan.
 
 use std::{sync::Arc, time::Duration};
 
 use tallyport_ledger::Draft;
-use tallyport_protocol::{Block, Header, REPLICAS, leaders};
+use tallyport_protocol::{Block, Digest, Header, REPLICAS, leaders};
 
 use crate::{Plan, node::Node, unvouched};
 
@@ -23,17 +25,32 @@ struct Rehearsal {
     plan: Plan,
     frame_bytes: usize,
     memory_bytes: usize,
-    /// When we had done what we could with it.
-    ready: Duration,
     /// What came of it, if it could be executed and is valid.
-    draft: Option<Draft>,
+    done: Option<Rehearsed>,
+}
+
+pub(crate) struct Rehearsed {
+    draft: Draft,
+    pub digest: Digest,
+    /// The weight of its requests.
+    pub weight: u32,
+    /// When it had been executed.
+    pub ready: Duration,
 }
 
 impl Rehearsals {
-    /// Since when we have held a valid plan for this view, and waited for its header.
-    pub fn ready_since(&self, view: u64) -> Option<Duration> {
-        let mut valid = self.waiting.iter().flatten().filter(|held| held.draft.is_some());
-        valid.find(|held| held.plan.view == view).map(|held| held.ready)
+    /// A valid plan for this view that waits for its header.
+    pub fn valid(&self, view: u64) -> Option<&Rehearsed> {
+        self.done().find(|done| done.draft.header().view == view)
+    }
+
+    /// The draft of this block, if it is such a plan's.
+    pub fn draft(&self, digest: Digest) -> Option<&Draft> {
+        self.done().find(|done| done.digest == digest).map(|done| &done.draft)
+    }
+
+    fn done(&self) -> impl Iterator<Item = &Rehearsed> {
+        self.waiting.iter().flatten().filter_map(|held| held.done.as_ref())
     }
 
     /// All the plans share one room, and when it is full the largest goes.
@@ -56,12 +73,18 @@ impl Node {
         if is_now && !self.is_future(plan.time_ms) {
             self.rehearsals.view = plan.view;
             let overhear = |proofs: &[_]| self.courier.overhear(proofs);
-            draft = self.chain.rehearse(&plan, &self.tag_keys, &mut self.rng, overhear);
+            let parent = self.rehearsals.draft(plan.parent);
+            draft = self.chain.rehearse(&plan, parent, &self.tag_keys, &mut self.rng, overhear);
         }
         let plan = Arc::unwrap_or_clone(plan);
         let memory_bytes = unvouched::footprint(&plan.inputs, &plan.proofs, frame_bytes);
-        let ready = self.clock.elapsed();
-        self.rehearsals.keep(peer, Rehearsal { plan, frame_bytes, memory_bytes, ready, draft });
+        let done = draft.map(|draft| Rehearsed {
+            digest: draft.header().digest(),
+            weight: plan.inputs.request_weight(),
+            ready: self.clock.elapsed(),
+            draft,
+        });
+        self.rehearsals.keep(peer, Rehearsal { plan, frame_bytes, memory_bytes, done });
     }
 
     pub(crate) fn on_proposal(&mut self, peer: u8, header: Header) {
@@ -69,7 +92,8 @@ impl Node {
         let Some(rehearsal) = waiting.take_if(|rehearsal| rehearsal.plan.view == view) else {
             return;
         };
-        let Rehearsal { plan: Plan { inputs, proofs, .. }, frame_bytes, draft, .. } = rehearsal;
+        let Rehearsal { plan: Plan { inputs, proofs, .. }, frame_bytes, done, .. } = rehearsal;
+        let draft = done.map(|done| done.draft);
         let (block, now) = (Arc::new(Block { header, inputs }), self.clock.elapsed());
         // What is left to do starts now, while the leader's vote is on its way to its disk.
         if let Some(digest) = self.chain.add_proposal(block, proofs, draft, frame_bytes, now)

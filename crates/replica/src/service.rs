@@ -73,12 +73,15 @@ impl Node {
             }
             ToReplica::Lookup(mut keys) => {
                 keys.truncate(MAX_ITEMS);
-                keys.retain(|key| session.rights.may_read(key.submitter));
                 self.look_up(client, keys);
             }
             ToReplica::Read { tag, account, min_height }
                 if is_voting
-                    && session.rights.may_read(account.cooperative)
+                    && self.quotas.allow(
+                        &session.rights,
+                        account.cooperative,
+                        self.clock.elapsed(),
+                    )
                     && session.reads.len() < WAITING_READS =>
             {
                 let deadline = self.clock.elapsed() + READ_PATIENCE;
@@ -127,7 +130,9 @@ impl Node {
         let (mut passed_on, mut old, mut busy) = (Vec::new(), Vec::new(), Vec::new());
         for signed in requests {
             let key = signed.request.key;
-            let copy = proposers.is_some().then(|| signed.clone());
+            // What must queue gains nothing by being with the next proposer too.
+            let is_urgent = proposers.is_some() && !self.pool.has_backlog(key.submitter);
+            let copy = is_urgent.then(|| signed.clone());
             match self.admission(&signed) {
                 Some(Admission::Fresh) if self.pool.insert(None, signed, now) => {
                     passed_on.extend(copy)
@@ -165,9 +170,12 @@ impl Node {
         self.chain.ledger().settled().admission(signed.request.key, self.clock.unix_ms())
     }
 
-    fn look_up(&mut self, client: ClientId, keys: Vec<RequestKey>) {
+    fn look_up(&mut self, client: ClientId, mut keys: Vec<RequestKey>) {
         let Some(session) = self.sessions.get_mut(&client) else { return };
-        if keys.is_empty() || session.lookups >= LOOKUPS || !self.consensus.is_voting() {
+        let (is_able, now) =
+            (session.lookups < LOOKUPS && self.consensus.is_voting(), self.clock.elapsed());
+        keys.retain(|key| is_able && self.quotas.allow(&session.rights, key.submitter, now));
+        if keys.is_empty() {
             return;
         }
         session.lookups += 1;

@@ -91,7 +91,7 @@ impl Node {
         let expected = self.pace.expected_after(parent.beat);
         let wait = if parent.is_busy { expected } else { expected.max(self.pace.heartbeat()) };
         // A leader that has sent its plan is alive, and executing what took us until then.
-        let planned = self.rehearsals.ready_since(view).unwrap_or_default();
+        let planned = self.rehearsals.valid(view).map_or(Duration::ZERO, |plan| plan.ready);
         entered.max(parent.arrived + wait).max(planned) + self.pace.patience()
     }
 
