@@ -16,8 +16,8 @@ question was whether to keep the engine's beside them, and what to build ours fr
    It seals each message separately (twice, in its current version), and authenticates none of a
    message until all of it has arrived. Its size limit is set before the handshake, when we do not yet
    know whether the dialler is owed 70 bytes or 16 MiB.
-3. **Ours for everything, on the parts under commonware-stream:** the SAKE handshake and the
-   ChaCha20-Poly1305 cipher, neither of which does I/O. We add only framing: records of at most 16 KiB
+3. **Ours for everything, on the parts under commonware-stream:** the SAKE handshake and a
+   cipher, neither of which does I/O. We add only framing: records of at most 16 KiB
    that carry a stream of frames. The manifest's Ed25519 keys serve as they are, where Noise would need
    a second key for each replica and TLS a certificate.
 

@@ -9,12 +9,10 @@ use std::{io, sync::Arc};
 
 use commonware_codec::{Copying, DecodeExt, Encode, FixedSize};
 use commonware_cryptography::{
-    ChaCha20Poly1305,
     handshake::sake::{self, Context, Version},
     transcript::Transcript,
 };
 use commonware_cryptography_curve25519::signing::{SigningKey, VerifyingKey};
-use commonware_math::algebra::Random;
 use tallyport_protocol::{Domain, Network, PublicKey, ReplicaId, SecretKey, WIRE_VERSION};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -22,6 +20,7 @@ use tokio::{
 };
 
 use super::{
+    cipher::Cipher,
     connection::Connection,
     grants::Grants,
     hello::{self, Complaints, Incompatible},
@@ -122,7 +121,7 @@ fn encrypt(
     incoming: &'static [u8],
     outgoing: &'static [u8],
 ) -> Box<Connection> {
-    let cipher = |direction| ChaCha20Poly1305::random(secret.noise(direction));
+    let cipher = |direction| Cipher::new(secret.noise(direction));
     let (read_half, write_half) = stream.into_split();
     Box::new(Connection {
         reader: Reader::new(read_half, cipher(incoming)),

@@ -21,6 +21,7 @@
 //! Every task ends, and the port closes, once the [`Events`] and all clones of the [`TcpLinks`]
 //! have been dropped.
 
+mod cipher;
 mod clients;
 mod connection;
 mod doze;

@@ -5,7 +5,7 @@
 //! frame  = length: u32 | body: length bytes
 //! ```
 //!
-//! Lengths are little-endian. Records are sealed with ChaCha20-Poly1305 under one key per direction
+//! Lengths are little-endian. Records are sealed with AES-256-GCM under one key per direction
 //! and a counter, so one that is altered, replayed or reordered ends the connection. Their
 //! plaintexts, end to end, are a sequence of frames. Many small frames thus share one seal, and a
 //! large one is authenticated piece by piece before any memory is given to it.
@@ -23,18 +23,18 @@ use std::{
 };
 
 use bytes::Bytes;
-use commonware_codec::{Copying, DecodeExt};
-use commonware_cryptography::{ChaCha20Poly1305, Cipher};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf},
     net::tcp::{OwnedReadHalf, OwnedWriteHalf},
 };
 
-use super::refused;
+use super::{
+    cipher::{Cipher, TAG_BYTES},
+    refused,
+};
 
 const RECORD_PREFIX_BYTES: usize = size_of::<u16>();
 const FRAME_PREFIX_BYTES: usize = size_of::<u32>();
-const TAG_BYTES: usize = 16;
 const MAX_PLAINTEXT_BYTES: usize = 16 << 10;
 
 /// About the most that one system call reads or writes.
@@ -45,28 +45,13 @@ thread_local! {
     static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; BURST_BYTES]);
 }
 
-/// One direction's cipher. It is gone after its first failure.
-struct Key(Option<ChaCha20Poly1305>);
-
-impl Key {
-    /// Seals the record that begins at `start` and runs to the end of the buffer.
-    fn seal(&mut self, buffer: &mut Vec<u8>, start: usize) -> io::Result<()> {
-        let (prefix, plaintext) = buffer[start..].split_at_mut(RECORD_PREFIX_BYTES);
-        prefix.copy_from_slice(&(plaintext.len() as u16).to_le_bytes());
-        let sealed = self.0.take().and_then(|cipher| cipher.seal(&[], plaintext));
-        let (cipher, tag) = sealed.ok_or_else(|| io::Error::other("the cipher is spent"))?;
-        self.0 = Some(cipher);
-        buffer.extend_from_slice(&tag);
-        Ok(())
-    }
-
-    /// Opens a ciphertext and its tag in place.
-    fn open<'a>(&mut self, sealed: &'a mut [u8]) -> io::Result<&'a [u8]> {
-        let (text, tag) = sealed.split_at_mut(sealed.len() - TAG_BYTES);
-        let tag = DecodeExt::decode(Copying(&*tag)).map_err(refused)?;
-        self.0 = self.0.take().and_then(|cipher| cipher.open(&[], text, &tag));
-        if self.0.is_some() { Ok(text) } else { Err(refused("a record is not authentic")) }
-    }
+/// Seals the record that begins at `start` and runs to the end of the buffer.
+fn seal(cipher: &mut Cipher, buffer: &mut Vec<u8>, start: usize) -> io::Result<()> {
+    let (prefix, plaintext) = buffer[start..].split_at_mut(RECORD_PREFIX_BYTES);
+    prefix.copy_from_slice(&(plaintext.len() as u16).to_le_bytes());
+    let tag = cipher.seal(plaintext)?;
+    buffer.extend_from_slice(tag.as_ref());
+    Ok(())
 }
 
 /// How many bytes follow a record's prefix.
@@ -78,18 +63,18 @@ fn sealed_bytes(prefix: [u8; RECORD_PREFIX_BYTES], max_bytes: usize) -> io::Resu
 /// The sending half of a connection. It is of no use after an error or a cancelled call.
 pub struct Writer {
     socket: OwnedWriteHalf,
-    key: Key,
+    cipher: Cipher,
 }
 
 impl Writer {
-    pub fn new(socket: OwnedWriteHalf, cipher: ChaCha20Poly1305) -> Self {
-        Self { socket, key: Key(Some(cipher)) }
+    pub fn new(socket: OwnedWriteHalf, cipher: Cipher) -> Self {
+        Self { socket, cipher }
     }
 
     /// Writes a note.
     pub async fn note(&mut self, note: &[u8]) -> io::Result<()> {
         let mut buffer = [&[0; RECORD_PREFIX_BYTES], note].concat();
-        self.key.seal(&mut buffer, 0)?;
+        seal(&mut self.cipher, &mut buffer, 0)?;
         self.socket.write_all(&buffer).await
     }
 
@@ -110,7 +95,7 @@ impl Writer {
                     buffer.extend_from_slice(piece);
                     unwritten -= piece.len();
                     if piece.len() == room || unwritten == 0 {
-                        self.key.seal(&mut buffer, record)?;
+                        seal(&mut self.cipher, &mut buffer, record)?;
                         if buffer.len() >= BURST_BYTES || unwritten == 0 {
                             self.socket.write_all(&buffer).await?;
                             buffer.clear();
@@ -139,16 +124,15 @@ fn take<'a>(bytes: &mut &'a [u8], count: usize) -> &'a [u8] {
 /// The receiving half of a connection. It is of no use after an error.
 pub struct Reader {
     socket: OwnedReadHalf,
-    key: Key,
+    cipher: Cipher,
     /// The start of a record whose end has not arrived.
     partial_record: Vec<u8>,
     assembler: Assembler,
 }
 
 impl Reader {
-    pub fn new(socket: OwnedReadHalf, cipher: ChaCha20Poly1305) -> Self {
-        let key = Key(Some(cipher));
-        Self { socket, key, partial_record: Vec::new(), assembler: Assembler::default() }
+    pub fn new(socket: OwnedReadHalf, cipher: Cipher) -> Self {
+        Self { socket, cipher, partial_record: Vec::new(), assembler: Assembler::default() }
     }
 
     pub fn socket(&self) -> BorrowedFd<'_> {
@@ -161,7 +145,7 @@ impl Reader {
         self.socket.read_exact(&mut prefix).await?;
         let mut sealed = vec![0; sealed_bytes(prefix, max_bytes)?];
         self.socket.read_exact(&mut sealed).await?;
-        Ok(self.key.open(&mut sealed)?.to_vec())
+        Ok(self.cipher.open(&mut sealed)?.to_vec())
     }
 
     /// Reads the next frame. One longer than `max_bytes` is an error.
@@ -198,7 +182,7 @@ impl Reader {
                 break;
             }
             let (record, tail) = rest.split_at_mut(length);
-            let plaintext = self.key.open(&mut record[RECORD_PREFIX_BYTES..])?;
+            let plaintext = self.cipher.open(&mut record[RECORD_PREFIX_BYTES..])?;
             self.assembler.feed(plaintext, max_frame_bytes)?;
             rest = tail;
         }

@@ -1,11 +1,9 @@
 //! A dialler that speaks the wire format by hand, so that it can say what an honest one would not.
 
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use commonware_codec::{Copying, DecodeExt, Encode};
-use commonware_cryptography::{
-    ChaCha20Poly1305, Cipher,
-    handshake::sake::{self, Context, Version},
-};
-use commonware_math::algebra::Random;
+use commonware_cryptography::handshake::sake::{self, Context, Version};
+use rand::RngExt;
 use tallyport_protocol::{Digest, Domain, PublicKey, ReplicaId, SecretKey, WIRE_VERSION, encode};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -20,7 +18,8 @@ const WELCOME_BYTES: usize = 18;
 
 pub struct Impostor {
     pub stream: TcpStream,
-    cipher: Option<ChaCha20Poly1305>,
+    key: LessSafeKey,
+    records: u128,
 }
 
 /// What a dialler says and holds.
@@ -56,8 +55,9 @@ impl Impostor {
         let syn_ack = DecodeExt::decode(Copying(&syn_ack[..])).unwrap();
         let (ack, secret) = sake::dial_end(state, syn_ack).unwrap();
         stream.write_all(&ack.encode()).await.unwrap();
-        let cipher = ChaCha20Poly1305::random(secret.noise(b"from the dialler"));
-        Some(Self { stream, cipher: Some(cipher) })
+        let key: [u8; 32] = secret.noise(b"from the dialler").random();
+        let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key).unwrap());
+        Some(Self { stream, key, records: 0 })
     }
 
     /// Dials as a client, and presents these grants.
@@ -92,9 +92,10 @@ impl Impostor {
 
     pub fn seal(&mut self, plaintext: &[u8]) -> Vec<u8> {
         let mut text = plaintext.to_vec();
-        let (cipher, tag) = self.cipher.take().unwrap().seal(&[], &mut text).unwrap();
-        self.cipher = Some(cipher);
-        [&(text.len() as u16).to_le_bytes(), &text[..], &tag].concat()
+        let nonce = Nonce::try_assume_unique_for_key(&self.records.to_le_bytes()[..12]).unwrap();
+        let tag = self.key.seal_in_place_separate_tag(nonce, Aad::empty(), &mut text).unwrap();
+        self.records += 1;
+        [&(text.len() as u16).to_le_bytes(), &text[..], tag.as_ref()].concat()
     }
 
     /// Sends a record, whether or not anyone is still there.
