@@ -16,8 +16,6 @@ pub struct Config {
     /// fewer once they would wait over two seconds. It is capped at three quarters of the network's
     /// `remembered_ids`.
     pub window: usize,
-    /// Whether to send notices, which take a block out of most cross-shard commits and cost packets.
-    pub notices: bool,
     /// What an earlier client had seen: its [`Client::heights`](crate::Client::heights).
     pub heights: Heights,
 }
@@ -29,7 +27,6 @@ impl Default for Config {
             lifetime: Duration::from_secs(30),
             // Room for 10,000 requests a second that take over a second each.
             window: 12_000,
-            notices: true,
             heights: Heights::default(),
         }
     }

@@ -176,9 +176,6 @@ struct RunArgs {
     /// How many clients share the load [default: to suit the rate and the cores]
     #[arg(long, value_name = "N")]
     clients: Option<NonZero<usize>>,
-    /// Send no notices, so that every cross-shard commit takes four blocks
-    #[arg(long)]
-    no_notices: bool,
     /// Have every cooperative follow its feed, and check what the feeds say
     #[arg(long)]
     follow_feeds: bool,
@@ -236,7 +233,6 @@ impl RunArgs {
         };
         let duration_us = self.seconds.map_or(trace.last_us(), |seconds| (seconds * 1e6) as u64);
         let venue = self.dir.map_or(Venue::Fresh { pace, retention, keep }, Venue::Running);
-        let notices = !self.no_notices;
         let flood =
             self.flood.map(|per_s| Flood::against(&trace, duration_us, per_s)).transpose()?;
         let surges = self.surge > 1.0;
@@ -252,7 +248,6 @@ impl RunArgs {
             faults,
             seed,
             clients,
-            notices,
             follow_feeds,
         };
         Ok((plan, trace))

@@ -55,10 +55,9 @@ impl Load {
         heights: &Heights,
         mut followers: Option<&mut Followers>,
     ) -> Result<Self> {
-        let Plan { clients, notices, flood, .. } = *plan;
+        let Plan { clients, flood, .. } = *plan;
         let keys = folder.credentials()?;
-        let config =
-            Config { deadline: DEADLINE, notices, heights: heights.clone(), ..Config::default() };
+        let config = Config { deadline: DEADLINE, heights: heights.clone(), ..Config::default() };
         let start = watch::Sender::new(None);
         let (mut readiness, mut histories) = (Vec::new(), Vec::new());
         let mut shares = share_out(trace, clients.map_or_else(|| clients_for(trace), NonZero::get));

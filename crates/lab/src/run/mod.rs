@@ -105,8 +105,6 @@ pub struct Plan {
     pub seed: u64,
     /// How many clients share the load, if not as many as it needs.
     pub clients: Option<NonZero<usize>>,
-    /// Whether they send notices.
-    pub notices: bool,
     /// Whether every cooperative follows its feed.
     pub follow_feeds: bool,
 }

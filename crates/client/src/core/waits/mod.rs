@@ -60,7 +60,6 @@ pub struct Waits {
     rules: Rules,
     block_interval: Duration,
     deadline: Duration,
-    sends_notices: bool,
 }
 
 impl Waits {
@@ -76,7 +75,6 @@ impl Waits {
             rules: network.rules().clone(),
             block_interval: Duration::from_millis(network.timing().block_interval_ms.into()),
             deadline: config.deadline,
-            sends_notices: config.notices,
         }
     }
 
@@ -105,7 +103,7 @@ impl Waits {
         for (replica, due) in proposers.into_iter().flatten() {
             routes.outbox.submit(replica, &signed, due);
         }
-        for (shard, notice) in notices.iter().filter(|_| self.sends_notices) {
+        for (shard, notice) in &notices {
             for (replica, due) in routes.proposers(now, now_ms, *shard).into_iter().flatten() {
                 routes.outbox.notify(replica, notice, due);
             }
