@@ -34,10 +34,14 @@ const LIES: &[Lie] = &[
     Lie::TimeBack,
 ];
 
+/// Those that are told by the `planner`.
+const MISPAIRINGS: &[Lie] =
+    &[Lie::PlanAlone, Lie::TwoPlans, Lie::StrayPlan, Lie::StrayHeader, Lie::FarPlans];
+
 /// How many of its latest turns a leader remembers.
 const TURNS: usize = 8;
 
-const HOUR_MS: u64 = 3_600_000;
+pub(super) const HOUR_MS: u64 = 3_600_000;
 
 #[derive(Default)]
 pub(super) struct Memory {
@@ -104,7 +108,7 @@ impl Liar {
 
     fn turn(&mut self, view: u64) -> &mut Turn {
         if !self.leader.turns.contains_key(&view) {
-            let lie = self.own(LIES).choose(&mut self.rng).copied();
+            let lie = self.own(&[LIES, MISPAIRINGS].concat()).choose(&mut self.rng).copied();
             let mut victims = Vec::from_iter(self.me.shard.replicas().filter(|&id| id != self.me));
             victims.shuffle(&mut self.rng);
             // With one or two left out the block may still become final, and they must then take it.
@@ -117,6 +121,10 @@ impl Liar {
                 Some(Lie::InvalidBlock | Lie::WrongRoots | Lie::SplitByTags | Lie::TimeLeap) => {
                     REPLICAS
                 }
+                Some(Lie::PlanAlone | Lie::TwoPlans | Lie::StrayPlan) => {
+                    self.rng.random_range(1..REPLICAS)
+                }
+                Some(Lie::StrayHeader | Lie::FarPlans) => REPLICAS,
                 _ => 0,
             });
             remember(
@@ -177,8 +185,8 @@ impl Liar {
     }
 
     pub(super) fn send_proposal(&mut self, to: ReplicaId, header: Header) {
-        let plan = self.leader.plan.as_deref().expect("a plan comes before its header");
-        let Plan { view, inputs, proofs, .. } = plan.clone();
+        let plan = self.leader.plan.clone().expect("a plan comes before its header");
+        let Plan { view, inputs, proofs, .. } = Plan::clone(&plan);
         let block = Arc::new(Block { header, inputs });
         let turn = self.turn(view);
         let Some(lie) = turn.lie.filter(|_| turn.victims.contains(&to)) else {
@@ -188,7 +196,10 @@ impl Liar {
         if lie != Lie::SplitByTags {
             self.count(lie);
         }
-        if lie != Lie::WithholdBlock {
+        if MISPAIRINGS.contains(&lie) {
+            let forgery = self.mispair(lie, to, Plan::clone(&plan), block.header.clone());
+            self.turn(view).forgery = forgery.map(|block| (Arc::new(block), proofs));
+        } else if lie != Lie::WithholdBlock {
             let (block, proofs) = earlier.unwrap_or_else(|| self.forge(lie, &block, proofs));
             self.show(to, &block, proofs.clone());
             self.turn(view).forgery = Some((block, proofs));

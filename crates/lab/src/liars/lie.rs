@@ -40,6 +40,17 @@ pub enum Lie {
     /// Dates its blocks no later than their parents.
     TimeBack,
 
+    /// Sends some a plan, and never its header.
+    PlanAlone,
+    /// Sends some two valid plans, and the header of one.
+    TwoPlans,
+    /// Sends some a true header, after a plan with another time or parent.
+    StrayPlan,
+    /// Sends a true plan, and then its header with another time or parent.
+    StrayHeader,
+    /// Sends plans for later views too, up to the last that there is.
+    FarPlans,
+
     /// Votes to notarize, finalize and nullify whatever any peer votes for.
     VoteForAll,
     /// Sends its votes to only some, and certificates to nobody.
@@ -88,8 +99,10 @@ pub enum Lie {
     InflatedView,
     /// Tells a peer that is behind that there is nothing new.
     NothingNew,
-    /// Serves history with its outcomes reversed, or its entries changed.
-    FalseHistory,
+    /// Serves history with its outcomes reversed.
+    ReversedHistory,
+    /// Serves history with its entries changed.
+    AlteredHistory,
 
     /// Sends random bytes, damaged frames and absurd questions.
     Garbage,

@@ -12,6 +12,7 @@ mod clerk;
 mod leader;
 mod lie;
 mod noise;
+mod planner;
 mod tagger;
 mod teller;
 mod tutor;
@@ -135,6 +136,7 @@ struct Liar {
     tally: Tally,
     outbox: Vec<(Peer, Bytes)>,
     leader: leader::Memory,
+    planner: planner::Memory,
     voter: voter::Memory,
     teller: teller::Memory,
     clerk: clerk::Memory,
@@ -155,6 +157,7 @@ impl Liar {
             tally: Tally::default(),
             outbox: Vec::new(),
             leader: leader::Memory::default(),
+            planner: planner::Memory::default(),
             voter: voter::Memory::default(),
             teller: teller::Memory::default(),
             clerk: clerk::Memory::default(),
@@ -191,6 +194,10 @@ impl Liar {
             Peer::Replica(from) => decode(frame).is_ok_and(|message| match message {
                 PeerMessage::Engine(channel, bytes) => {
                     self.overhear_engine(from, channel, &bytes);
+                    true
+                }
+                PeerMessage::Proposal(header) => {
+                    self.planner.grandparent = header.parent;
                     true
                 }
                 PeerMessage::Slice(_) => !self.tells(Lie::SwallowSlices),

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use rand::RngExt;
+use rand::{RngExt, seq::IndexedRandom};
 use tallyport_protocol::{
-    Block, Certificate, Certified, Digest, QUORUM, ReplicaId, Vote, VoteKind,
+    Block, BlockDecisions, Certificate, Certified, Digest, QUORUM, ReplicaId, Vote, VoteKind,
     wire::{Chunk, ChunkRequest},
 };
 use tallyport_replica::messages::PeerMessage;
@@ -52,17 +52,29 @@ impl Liar {
                     self.inflate_block(block, certificate);
                 }
             }
-            PeerMessage::History(blocks) if !blocks.is_empty() && self.tells(Lie::FalseHistory) => {
-                if self.rng.random() {
-                    blocks.iter_mut().flat_map(|b| &mut b.decisions).for_each(teller::reverse);
-                } else {
-                    let extracts = blocks.iter_mut().flat_map(|block| &mut block.entries.extracts);
-                    extracts.for_each(|extract| extract.movements[0].1.amount.0 += 1);
-                }
-            }
+            PeerMessage::History(blocks) => self.rewrite_history(blocks),
             _ => {}
         }
         self.send(to, &message);
+    }
+
+    /// A lie counts as told only if there was something for it to change.
+    fn rewrite_history(&mut self, blocks: &mut [BlockDecisions]) {
+        let lies = self.own(&[Lie::ReversedHistory, Lie::AlteredHistory]);
+        let Some(&lie) = lies.choose(&mut self.rng) else { return };
+        let mut is_changed = false;
+        for BlockDecisions { decisions, entries, .. } in blocks {
+            if lie == Lie::ReversedHistory {
+                is_changed |= !decisions.is_empty();
+                decisions.iter_mut().for_each(teller::reverse);
+            } else {
+                is_changed |= !entries.extracts.is_empty();
+                entries.extracts.iter_mut().for_each(|one| one.movements[0].1.amount.0 += 1);
+            }
+        }
+        if is_changed {
+            self.count(lie);
+        }
     }
 
     /// Invites a peer to fetch a snapshot, if this liar has a bad one to give.

@@ -90,6 +90,12 @@ async fn attack_16_blocks_and_votes_go_to_only_some() {
 }
 
 #[tokio::test]
+async fn attack_16_plans_come_alone_in_twos_unlike_their_headers_and_for_far_views() {
+    withstand(&[Lie::PlanAlone, Lie::TwoPlans, Lie::StrayPlan, Lie::StrayHeader, Lie::FarPlans])
+        .await;
+}
+
+#[tokio::test]
 async fn attack_16_garbage_stops_no_replica_and_no_client() {
     withstand(&[Lie::Garbage]).await;
 }
@@ -162,8 +168,8 @@ async fn attack_19_entries_are_hidden_and_forged_and_feeds_stalled() {
 
 #[tokio::test]
 async fn attack_20_a_wiped_replica_returns_with_the_truth_whatever_liars_serve_it() {
-    let first = [Lie::FalseSnapshot, Lie::NothingNew, Lie::FalseHistory];
-    let second = [Lie::EndlessSnapshot, Lie::InflatedView, Lie::FalseHistory];
+    let first = [Lie::FalseSnapshot, Lie::NothingNew, Lie::ReversedHistory];
+    let second = [Lie::EndlessSnapshot, Lie::InflatedView, Lie::AlteredHistory];
     let liars = Some([liar(&first), liar(&second)]);
     let arena = Arena::new(Setup { liars, limits: short_log() }).await;
     let client = arena.client();
