@@ -36,6 +36,8 @@ pub enum RarePath {
     Busy,
     /// A block became final only through a descendant.
     FinalByDescendant,
+    /// A leader sent its plan before the parent could have had a quorum.
+    BuiltAhead,
     /// Two blocks were proposed in one view.
     Equivocation,
     /// A replica went on from a peer's snapshot.

@@ -187,6 +187,7 @@ fn timing(rng: &mut ChaCha8Rng) -> Timing {
 fn machines(shards: u16, rng: &mut ChaCha8Rng) -> Vec<Machine> {
     use Role::{Doomed, Forgetful, Liar, Sound, Twin};
     let history_bytes = pick(rng, [16 << 10, 48 << 10, AMPLE, AMPLE, AMPLE]).into();
+    let proposal_weight = proposal_weight(rng);
     let mut machines = Vec::new();
     for shard in (0..shards).map(ShardId) {
         let mut roles = [Sound; REPLICAS];
@@ -199,13 +200,21 @@ fn machines(shards: u16, rng: &mut ChaCha8Rng) -> Vec<Machine> {
                 log_segment_bytes: pick(rng, [8 << 10, 16 << 10, 64 << 10]),
                 history_bytes,
                 queue_weight: pick(rng, [12, 64, 32_768]),
-                ..Limits::default()
+                proposal_weight,
             };
             machines.push(Machine { id, role, limits });
         }
     }
     machines.extend(machines.clone().into_iter().filter(|machine| machine.role == Twin));
     machines
+}
+
+/// In a quarter of seeds two transfers fill a block, so that leaders build theirs ahead. It is drawn
+/// from a stream of its own, and has no bearing on a seed's other draws.
+fn proposal_weight(rng: &ChaCha8Rng) -> u32 {
+    let mut aside = rng.clone();
+    aside.set_stream(1);
+    if aside.random_ratio(1, 4) { 4 } else { Limits::default().proposal_weight }
 }
 
 /// One lie may hide another, so some liars tell very few.

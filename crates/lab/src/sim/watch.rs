@@ -17,8 +17,8 @@ use memchr::memmem;
 use parking_lot::Mutex;
 use tallyport_net::{Links, Peer};
 use tallyport_protocol::{
-    Block, Header, Network, Nonce, ReplicaId, SecretKey, Signature, Vote, VoteKind, decode, encode,
-    wire::ToClient,
+    Block, FAULTS, Header, Network, Nonce, QUORUM, ReplicaId, SecretKey, Signature, Vote, VoteKind,
+    decode, encode, wire::ToClient,
 };
 use tallyport_replica::{Plan, Signer, messages::PeerMessage};
 use tallyport_store::MemoryDisk;
@@ -179,7 +179,12 @@ impl Watch {
         tracing::trace!(%to, "{:.300}", format!("{message:?}"));
         let Subject { machine, life, .. } = &mut self.subjects[host];
         match message {
-            PeerMessage::Plan(plan) => life.plan = Some(plan),
+            PeerMessage::Plan(plan) => {
+                life.plan = Some(plan.clone());
+                if self.is_ahead(host, &plan) {
+                    self.findings.reached(RarePath::BuiltAhead);
+                }
+            }
             PeerMessage::Proposal(header) => {
                 if let Some(plan) = &life.plan {
                     let (header, inputs) = (*header, plan.inputs.clone());
@@ -207,6 +212,21 @@ impl Watch {
             }
             _ => {}
         }
+    }
+
+    /// Whether a correct leader has built on a block of the view before, for which too few have
+    /// voted so far.
+    fn is_ahead(&self, host: Host, plan: &Plan) -> bool {
+        let is_parent = |header: &&Header| header.height > 0 && header.view + 1 == plan.view;
+        let is_correct = self.subjects[host].machine.role.is_correct();
+        let parent = self.chains.header(&plan.parent).filter(|_| is_correct).filter(is_parent);
+        parent.is_some_and(|parent| {
+            let votes = self.subjects.iter().filter_map(|subject| subject.votes.get(&parent.view));
+            let is_for = |kind: &&VoteKind| {
+                matches!(kind, VoteKind::Notarize { block, .. } if *block == plan.parent)
+            };
+            votes.flatten().filter(is_for).count() + FAULTS < QUORUM
+        })
     }
 
     fn left(&mut self, host: Host, vote: Vote, signature: Signature) {
