@@ -10,7 +10,7 @@
 //! `unknown_account`. One that no shard could answer, because the account can have no place on any,
 //! is `refused` for that reason. One that got no proof in time is `unknown`.
 
-use std::fmt;
+use std::{fmt, ops::Not};
 
 use serde::{Deserialize, Serialize};
 use serde_with::{Map, serde_as};
@@ -111,6 +111,9 @@ pub struct Record {
     /// The held amount read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub held: Option<u64>,
+    /// Whether it was part of a flood, and so went round its cooperative's client.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub flood: bool,
 }
 
 impl Record {
@@ -118,7 +121,7 @@ impl Record {
     pub fn new(op: Op, sent_us: u64, done_us: u64, outcome: Outcome) -> Self {
         let heights = Vec::new();
         let (reason, leg, balance, held) = (None, None, None, None);
-        Self { op, sent_us, done_us, outcome, reason, leg, heights, balance, held }
+        Self { op, sent_us, done_us, outcome, reason, leg, heights, balance, held, flood: false }
     }
 
     /// The height that it gives for a shard.

@@ -1,6 +1,7 @@
 //! Once every shard involved has a quorum, a transfer reaches a certified outcome within 10 s.
 //!
-//! The 10 s start when it is sent, and start again whenever one of those quorums comes back.
+//! The 10 s start when it is sent, and start again whenever one of those quorums comes back. A
+//! cooperative that floods forfeits the promise where those 10 s overlap its flood or the draining.
 
 use std::ops::Range;
 
@@ -40,10 +41,12 @@ pub fn check(case: &Case, quorums: &Quorums, verdict: &mut Verdict) {
         let unknown = record.outcome == Outcome::Unknown;
         if (unknown || record.is_decision() && waited_us > PROMISE_US)
             && let Some((_, transfer)) = case.trace.transfer(record.op)
-            && !case.is_flooders(record.op)
         {
             let deadline_us = quorums.deadline_us(&transfer.shards(case.size), record.sent_us);
-            if deadline_us < if unknown { u64::MAX } else { record.done_us } {
+            let is_flooded = case.flood_by(record.op).is_some_and(|flood| {
+                record.sent_us < flood.drained_us() && flood.from_us < deadline_us
+            });
+            if !is_flooded && deadline_us < if unknown { u64::MAX } else { record.done_us } {
                 let how = if unknown { "was still unknown" } else { "was certified only" };
                 let (op, sent_ms, waited_ms) = (record.op, record.sent_us / 1000, waited_us / 1000);
                 let detail = format!("op {op}, sent at {sent_ms} ms, {how} {waited_ms} ms later");

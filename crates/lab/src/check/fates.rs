@@ -7,6 +7,7 @@ use super::{Kind, Verdict};
 use crate::{
     balances::{Opening, Status},
     evidence::Evidence,
+    faults::Flood,
     history::{Outcome, Reason, Record},
     size::{Account, Size},
     trace::{Action, Leg, Op, Trace, Transfer},
@@ -29,7 +30,7 @@ pub struct Case<'a> {
     pub trace: &'a Trace,
     pub size: &'a Size,
     pub opening: &'a Opening,
-    flooder: Option<u32>,
+    flood: Option<Flood>,
     records: Vec<Option<&'a Record>>,
     /// Kept under the first operation of each transfer.
     fates: Vec<Option<Fate<'a>>>,
@@ -40,8 +41,8 @@ impl<'a> Case<'a> {
         let Evidence { trace, opening, .. } = evidence;
         let count = trace.operations().len();
         let (records, fates) = (vec![None; count], vec![None; count]);
-        let flooder = evidence.flood.map(|flood| flood.cooperative);
-        let mut case = Self { trace, size: trace.size(), opening, flooder, records, fates };
+        let flood = evidence.flood;
+        let mut case = Self { trace, size: trace.size(), opening, flood, records, fates };
         for record in &evidence.history {
             let mut bad =
                 |why| verdict.add(Kind::BadHistory, format_args!("op {} {why}", record.op));
@@ -85,10 +86,9 @@ impl<'a> Case<'a> {
         })
     }
 
-    /// Whether an operation is by a cooperative that flooded. Its money is judged like anyone's, but
-    /// not its waits or the age of its reads: those are promised to one who uses the client.
-    pub fn is_flooders(&self, op: Op) -> bool {
-        self.flooder.is_some() && self.trace.cooperative(op) == self.flooder
+    /// The flood, if this operation's cooperative made one.
+    pub fn flood_by(&self, op: Op) -> Option<Flood> {
+        self.flood.filter(|flood| self.trace.cooperative(op) == Some(flood.cooperative))
     }
 
     /// Whether anything but a lack of money stands in a transfer's way.
@@ -116,6 +116,9 @@ impl<'a> Case<'a> {
             Kind::BadHistory,
             "was sent before it was due, or done before it was sent",
         )?;
+        let is_in = |flood: Flood| (flood.from_us..flood.drained_us()).contains(&record.sent_us);
+        let may_be_flood = self.flood_by(op).is_some_and(is_in);
+        require(!record.flood || may_be_flood, Kind::BadHistory, "is of a flood that never was")?;
         let unexplained = matches!(record.outcome, Outcome::Aborted | Outcome::Refused);
         require(!unexplained || record.reason.is_some(), Kind::BadHistory, "has no reason")?;
         match (&operation.action, self.trace.transfer(op)) {

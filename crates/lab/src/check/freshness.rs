@@ -1,4 +1,6 @@
 //! A read is no older than any commit or read that its cooperative had seen on that shard.
+//!
+//! What a flood's own transfers came to does not count as seen, since the client never heard of them.
 
 use std::collections::HashMap;
 
@@ -13,14 +15,14 @@ pub fn check(case: &Case, verdict: &mut Verdict) {
     };
     let readers = case.reads().flat_map(|(record, _)| sightings(record));
     let mut seen: HashMap<_, _> = readers.map(|(reader, _)| (reader, Vec::new())).collect();
-    for record in case.records().filter(|r| matches!(r.outcome, Outcome::Committed | Outcome::Read))
-    {
+    let is_seen = |r: &&Record| !r.flood && matches!(r.outcome, Outcome::Committed | Outcome::Read);
+    for record in case.records().filter(is_seen) {
         for (reader, height) in sightings(record) {
             seen.entry(reader).and_modify(|seen| seen.push((record.done_us, height)));
         }
     }
     let seen: HashMap<_, _> = seen.into_iter().map(|(who, seen)| (who, Seen::new(seen))).collect();
-    for (record, account) in case.reads().filter(|(read, _)| !case.is_flooders(read.op)) {
+    for (record, account) in case.reads() {
         for (reader, height) in sightings(record) {
             let known = seen[&reader].before(record.sent_us);
             if height < known {

@@ -16,7 +16,8 @@ const MAX_PER_S: u32 = 1_000_000;
 /// Who floods its shard, when, and how hard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Flood {
-    /// The flooder. It ignores back-pressure, so it is promised no answer in time.
+    /// The flooder. It ignores back-pressure, so until its flood has drained it is promised no
+    /// answer in time.
     pub cooperative: u32,
     /// When it starts, from the start of the run.
     pub from_us: u64,
@@ -27,6 +28,14 @@ pub struct Flood {
 }
 
 impl Flood {
+    /// How long its transfers are valid.
+    pub const LIFETIME_MS: u64 = 5_000;
+
+    /// By when its transfers have expired, and had the 10 s that they are promised.
+    pub fn drained_us(&self) -> u64 {
+        self.until_us.saturating_add(Self::LIFETIME_MS * 1_000 + 10_000_000)
+    }
+
     /// The flood that can do most harm to a trace: by the quietest cooperative of the busiest shard,
     /// for the middle half of the time.
     pub fn against(trace: &Trace, duration_us: u64, per_s: u32) -> Result<Self> {

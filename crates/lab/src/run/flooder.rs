@@ -43,10 +43,6 @@ use crate::{
 
 const VOLLEYS_PER_S: u32 = 40;
 const CROSS_SHARD: f64 = 0.3;
-const LIFETIME_MS: u64 = 5_000;
-
-/// By this long after the flood its transfers have expired, or had the 10 s that they are promised.
-const SETTLING_US: u64 = LIFETIME_MS * 1_000 + 10_000_000;
 
 /// How often the bookkeeper asks to follow, in case a link was lost.
 const FOLLOW_PERIOD: Duration = Duration::from_secs(1);
@@ -105,7 +101,10 @@ impl Flooder {
         let decided = Vec::from_iter(sent.into_iter().filter_map(|(key, operation)| {
             let Entry { decision, heights, done_us } = books.remove(&key)?;
             let record = Record::new(0, operation.at_us, done_us, Outcome::Unknown);
-            Some((operation, with_outcome(record, decision.outcome, heights)))
+            Some((
+                operation,
+                with_outcome(Record { flood: true, ..record }, decision.outcome, heights),
+            ))
         }));
         toll.decided = decided.len();
         toll.committed = decided.iter().filter(|d| d.1.outcome == Outcome::Committed).count();
@@ -154,7 +153,7 @@ impl Flooder {
         let submitter = CooperativeId(self.flood.cooperative);
         let sign = |_| {
             let (transfer, id) = (self.transfer(), RequestId::new(now_ms, &mut rand::rng()));
-            let request = Request::new(submitter, id, LIFETIME_MS, action(&transfer));
+            let request = Request::new(submitter, id, Flood::LIFETIME_MS, action(&transfer));
             sent.push((request.key, Operation { at_us, action: Action::Transfer(transfer) }));
             let signed = request.sign(&self.network, |payer| self.keys.cooperatives.get(&payer));
             signed.expect("it is the only payer")
@@ -192,7 +191,7 @@ impl Flooder {
         let followed = self.network.shards().flat_map(|shard| shard.replicas().take(FAULTS + 1));
         let follow = Bytes::from(encode(&ToReplica::Follow(true)));
         let (mut books, mut beat) = (HashMap::new(), interval(FOLLOW_PERIOD));
-        let mut end = pin!(sleep_until(clock.instant(self.flood.until_us + SETTLING_US)));
+        let mut end = pin!(sleep_until(clock.instant(self.flood.drained_us())));
         loop {
             tokio::select! {
                 biased;
