@@ -6,13 +6,13 @@
 use std::sync::Arc;
 
 use rand::{RngExt, seq::SliceRandom};
-use tallyport_protocol::{Block, Digest, Header, REPLICAS, ReplicaId, leaders::TERM_VIEWS};
+use tallyport_protocol::{Block, Digest, Header, REPLICAS, ReplicaId};
 use tallyport_replica::{Plan, messages::PeerMessage};
 
 use super::{Liar, Lie, leader::HOUR_MS};
 
 /// A replica leads again after this many views.
-const ROTATION: u64 = REPLICAS as u64 * TERM_VIEWS;
+const ROTATION: u64 = REPLICAS as u64;
 
 #[derive(Default)]
 pub(super) struct Memory {
@@ -76,7 +76,7 @@ impl Liar {
     fn send_far_plans(&mut self, to: ReplicaId, plan: &Plan, header: &Header) {
         let last = u64::MAX - (u64::MAX - plan.view) % ROTATION;
         let distant = plan.view + ROTATION * self.rng.random_range(1 << 20..1 << 60);
-        for view in [plan.view + TERM_VIEWS, plan.view + ROTATION, last, distant] {
+        for view in [plan.view + 1, plan.view + ROTATION, last, distant] {
             self.send(to, &PeerMessage::Plan(Arc::new(Plan { view, ..plan.clone() })));
         }
         self.send(to, &PeerMessage::Proposal(Box::new(Header { view: distant, ..header.clone() })));
