@@ -23,6 +23,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, getpriority_process, setpriority_process};
+use scheduler::Policy;
 use tallyport_client::{Client, Config};
 use tallyport_protocol::{QUORUM, ReplicaId};
 
@@ -35,6 +36,9 @@ use crate::{
 
 /// How much lower than their owner's the replicas' priority is.
 const NICENESS: i32 = 10;
+
+/// With more replicas than this for each core, they mostly wait for each other.
+const CROWD: usize = 4;
 
 /// How long a replica has to obey a signal. A sync to a busy disk cannot be interrupted.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -60,6 +64,7 @@ pub struct LocalNetwork {
     stand_ins: Mutex<BTreeMap<ReplicaId, StandIn>>,
     ownership: Option<Ownership>,
     niceness: i32,
+    is_crowded: bool,
 }
 
 /// A command that runs in place of `tallyport replica`, and is given the same further arguments.
@@ -156,6 +161,8 @@ impl LocalNetwork {
 
     /// Takes hold of a network that another process started.
     pub fn attach(binary: &Path, folder: &NetworkFolder) -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let is_crowded = folder.held().len() > cores * CROWD;
         let (binary, folder) = (binary.to_owned(), folder.clone());
         Self {
             binary,
@@ -164,6 +171,7 @@ impl LocalNetwork {
             stand_ins: Mutex::default(),
             ownership: None,
             niceness: NICENESS,
+            is_crowded,
         }
     }
 
@@ -322,12 +330,10 @@ impl LocalNetwork {
         if let Ok(ours) = getpriority_process(None) {
             _ = setpriority_process(Some(Pid::from_child(&child)), ours + self.niceness);
         }
-        // Or a leader would lose its core to each peer that it wakes, before it has told the rest.
-        _ = scheduler::set_policy(
-            Pid::from_child(&child).as_raw_pid(),
-            scheduler::Policy::Batch,
-            0,
-        );
+        if self.is_crowded {
+            // Or a leader would lose its core to each peer that it wakes, before it has told the rest.
+            _ = scheduler::set_policy(Pid::from_child(&child).as_raw_pid(), Policy::Batch, 0);
+        }
         self.children().insert(id, Started { child, log_offset });
         Ok(())
     }
