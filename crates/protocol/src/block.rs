@@ -81,9 +81,18 @@ impl Inputs {
         INPUTS.hash(self)
     }
 
-    /// The weight of its requests.
-    pub fn request_weight(&self) -> u32 {
+    /// The weight of its requests and deliveries.
+    pub fn weight(&self) -> u32 {
+        self.request_weight().saturating_add(self.delivery_weight())
+    }
+
+    fn request_weight(&self) -> u32 {
         self.requests.iter().map(|signed| signed.request.weight()).fold(0, u32::saturating_add)
+    }
+
+    /// The weight of its deliveries.
+    pub fn delivery_weight(&self) -> u32 {
+        self.deliveries.iter().map(Delivery::weight).sum()
     }
 
     /// Checks every limit, proof and signature, the signatures all in one batch.
@@ -110,7 +119,7 @@ impl Inputs {
         let Self { deliveries, requests, notices, nonces } = self;
         let limit = network.rules().block_weight;
         if self.request_weight() > limit
-            || deliveries.iter().map(Delivery::weight).sum::<u32>() > limit
+            || self.delivery_weight() > limit
             || notices.iter().map(|notice| notice.weight()).sum::<u32>()
                 > Notice::block_limit(network)
             || nonces.len() > REPLICAS

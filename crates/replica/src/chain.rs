@@ -54,7 +54,7 @@ pub(crate) struct Chain {
 struct Candidate {
     block: Arc<Block>,
     bytes: usize,
-    /// The weight of its requests.
+    /// The weight of its requests and deliveries.
     weight: u32,
     arrived: Duration,
     standing: Standing,
@@ -79,7 +79,7 @@ pub(crate) struct Sighting {
     pub beat: Duration,
     /// Whether it had any work. If so its child follows promptly, with work or without.
     pub is_busy: bool,
-    /// The weight of its requests.
+    /// The weight of its requests and deliveries.
     pub weight: u32,
 }
 
@@ -465,7 +465,7 @@ fn execute(
 
 impl Candidate {
     fn new(block: Arc<Block>, standing: Standing, bytes: usize, arrived: Duration) -> Self {
-        let weight = block.inputs.request_weight();
+        let weight = block.inputs.weight();
         Self { block, bytes, weight, arrived, standing, draft: None, logged: None }
     }
 

@@ -7,6 +7,7 @@
 //! |---|---|---|
 //! | Votes take longer to come back than they used to | The machines are short of CPU | Fewer, larger blocks, which cost less |
 //! | Blocks are slow to become final | The network or the disks are slow | Longer waits, and smaller blocks |
+//! | Blocks are slow to execute | This replica gets little of a core | Smaller blocks, or they would be given up on |
 //! | Views pass with no final block | The waits are still too short | Ever more of both |
 //!
 //! Each replica has evidence of its own. So that none is given up on for going by it, the beat slows
@@ -31,6 +32,12 @@ const MAX_PRESSURE: Duration = Duration::from_millis(400);
 
 /// Blocks shrink when they take longer than this to become final.
 const SLOW_BLOCK: Duration = Duration::from_millis(150);
+
+/// A block may have as much as lately took this long to execute. Its leader needs three times that.
+const EXECUTION_BUDGET: Duration = Duration::from_millis(30);
+
+/// A lighter block counts as this heavy, since its time is mostly that of any block.
+const LIGHT: u32 = 2_000;
 
 /// Waits stretch this far on a count of views alone. Views can pass in no time, and a lying leader
 /// wastes three whole waits, so going further takes evidence in time.
@@ -62,6 +69,8 @@ pub(crate) struct Pace {
     /// What is added to the interval.
     pressure: Duration,
     stretch: f32,
+    /// Fading sums of the weight that has been executed, and of the time that it took by the clock.
+    executed: (f32, Duration),
 }
 
 impl Pace {
@@ -78,6 +87,7 @@ impl Pace {
             best_round_trip: Duration::MAX,
             pressure: Duration::ZERO,
             stretch: 1.0,
+            executed: (0.0, Duration::ZERO),
         }
     }
 
@@ -138,7 +148,18 @@ impl Pace {
 
     /// The part of a full block that fits the present timeouts.
     pub fn room(&self, full: u32) -> u32 {
-        (full as f32 / self.stretch.max(self.latency.value.div_duration_f32(SLOW_BLOCK))) as u32
+        let slowness = self.stretch.max(self.latency.value.div_duration_f32(SLOW_BLOCK));
+        let (weight, took) = self.executed;
+        let affordable =
+            (!took.is_zero()).then(|| weight * EXECUTION_BUDGET.div_duration_f32(took));
+        (full as f32 / slowness).min(affordable.unwrap_or(f32::MAX)) as u32
+    }
+
+    pub fn executed(&mut self, weight: u32, took: Duration) {
+        let (weights, times) = self.executed;
+        // A pause of the process says nothing about the next block.
+        let took = took.min(EXECUTION_BUDGET * 8);
+        self.executed = (weights * 0.75 + weight.max(LIGHT) as f32, times * 3 / 4 + took);
     }
 
     pub fn vote_came_back(&mut self, round_trip: Duration) {

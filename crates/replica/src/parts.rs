@@ -137,7 +137,7 @@ pub struct Limits {
     pub history_bytes: u64,
     /// The weight of one cooperative's requests that may wait here, from each sender.
     pub queue_weight: u32,
-    /// The weight of requests, and separately of deliveries, that this replica puts in a block.
+    /// The weight of deliveries and requests that this replica puts in a block.
     pub proposal_weight: u32,
 }
 

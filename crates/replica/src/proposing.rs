@@ -71,9 +71,15 @@ impl Node {
     }
 
     /// Whether a block is so large that waiting would not make its child any cheaper. One
-    /// cooperative's share is less.
+    /// cooperative's share is less, unless blocks have had to shrink.
     fn is_full(&self, weight: u32) -> bool {
-        weight >= self.limits.proposal_weight / 4 * 3
+        weight >= self.room().min(self.limits.proposal_weight) / 4 * 3
+    }
+
+    /// The weight of requests and deliveries that we would put in a block.
+    fn room(&self) -> u32 {
+        let room = self.pace.room(self.limits.proposal_weight);
+        room.clamp(2 * MAX_LEGS as u32, self.network.rules().block_weight)
     }
 
     /// Our turn, if it is next and the present view's block is full. Ours can then be built while
@@ -134,12 +140,9 @@ impl Node {
     }
 
     fn plan(&mut self, view: u64, parent: Digest, is_wary: bool) -> Option<Plan> {
+        let room = self.room();
         let Self { network, chain, pool, notices, inbox, rng, me, .. } = self;
         let (now, time_ms) = (self.clock.elapsed(), self.clock.unix_ms());
-        let room = self
-            .pace
-            .room(self.limits.proposal_weight)
-            .clamp(2 * MAX_LEGS as u32, network.rules().block_weight);
         let nonces = self.nonces.iter().flatten().copied().collect();
         let inputs = Inputs { nonces, ..Inputs::default() };
         let mut plan = Plan { view, parent, time_ms, inputs, proofs: Vec::new() };
@@ -148,16 +151,20 @@ impl Node {
             if parent.header().height >= chain.tip().height + WORKING_DEPTH / 2 {
                 return;
             }
+            if is_wary {
+                inbox.purge(network, me.shard, now, rng);
+            }
+            let slices = inbox.select(parent, room, view).into_iter();
+            (plan.inputs.deliveries, plan.proofs) =
+                slices.map(|slice| (slice.delivery, slice.proof)).unzip();
+            // What has been started is finished first, but any one request still fits.
+            let room = (room - plan.inputs.delivery_weight()).max(MAX_LEGS as u32);
             let mut selection = pool.select(parent, (time_ms, now), room, view);
             pool.screen(&mut selection, network, now, rng);
             if is_wary {
                 pool.blame(&mut selection, network, now, rng);
-                inbox.purge(network, me.shard, now, rng);
             }
             plan.inputs.requests = selection.into_iter().map(|(_, signed)| signed).collect();
-            let slices = inbox.select(parent, room, view).into_iter();
-            (plan.inputs.deliveries, plan.proofs) =
-                slices.map(|slice| (slice.delivery, slice.proof)).unzip();
             plan.inputs.notices = notices.select(parent, now, view);
         })?;
         self.proposer.amend(&mut plan);

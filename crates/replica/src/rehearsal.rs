@@ -32,7 +32,7 @@ struct Rehearsal {
 pub(crate) struct Rehearsed {
     draft: Draft,
     pub digest: Digest,
-    /// The weight of its requests.
+    /// The weight of its requests and deliveries.
     pub weight: u32,
     /// When it had been executed.
     pub ready: Duration,
@@ -73,14 +73,18 @@ impl Node {
         if is_now && !self.is_future(plan.time_ms) {
             self.rehearsals.view = plan.view;
             let overhear = |proofs: &[_]| self.courier.overhear(proofs);
-            let parent = self.rehearsals.draft(plan.parent);
+            let (parent, began) = (self.rehearsals.draft(plan.parent), self.clock.elapsed());
             draft = self.chain.rehearse(&plan, parent, &self.tag_keys, &mut self.rng, overhear);
+            if draft.is_some() {
+                let weight = plan.inputs.weight();
+                self.pace.executed(weight, self.clock.elapsed() - began);
+            }
         }
         let plan = Arc::unwrap_or_clone(plan);
         let memory_bytes = unvouched::footprint(&plan.inputs, &plan.proofs, frame_bytes);
         let done = draft.map(|draft| Rehearsed {
             digest: draft.header().digest(),
-            weight: plan.inputs.request_weight(),
+            weight: plan.inputs.weight(),
             ready: self.clock.elapsed(),
             draft,
         });

@@ -52,15 +52,19 @@ impl Watch {
         }
     }
 
-    /// Does the same with the votes in a certificate, which only their view's leader was sent.
+    /// Does the same with the votes in a certificate, which only their view's leader was sent, and
+    /// keeps them: what contradicts one may come later.
     pub fn compare_all(
         &mut self,
         network: &Network,
         Certified { header, certificate }: &Certified,
     ) {
         let vote = header.finalize_vote();
+        self.forget_before(vote.view.saturating_sub(VIEWS));
         for (index, &signature) in certificate.signed() {
-            self.compare(network, header.shard.replica(index), SignedVote { vote, signature });
+            let (replica, signed) = (header.shard.replica(index), SignedVote { vote, signature });
+            self.compare(network, replica, signed);
+            self.keep(network, replica, signed);
         }
     }
 
