@@ -7,12 +7,20 @@
 //! - It holds more than has been decided in the last [`TARGET`]. By Little's law a new request would
 //!   then wait longer than that. So under overload each decision makes
 //!   room for one request, which keeps the network busy.
+//!
+//! All that is offered during that patience is admitted, and at five times capacity takes most of the
+//! 10 s that are promised. So a backlog whose rate is [known](KNOWN_AFTER) has less of it.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use crate::clock::Moment;
 
 const PATIENCE: Duration = Duration::from_millis(1_500);
+
+/// A backlog that has had decisions for this long has measured their rate.
+const KNOWN_AFTER: Duration = Duration::from_secs(3);
+
+const PATIENCE_WHEN_KNOWN: Duration = Duration::from_millis(500);
 
 /// The wait that overload settles at.
 const TARGET: Duration = Duration::from_secs(2);
@@ -30,6 +38,8 @@ pub struct Backlog {
     len: usize,
     /// A count of decisions that fades over [`TARGET`], as of the latest.
     decided: (f64, Moment),
+    /// When the first was.
+    first_decided: Option<Moment>,
     /// A moving average of how long they took.
     delay: Duration,
 }
@@ -44,7 +54,9 @@ impl Backlog {
     }
 
     pub fn is_full(&self, now: Moment) -> bool {
-        let late = self.sent.iter().take_while(|&(&sent, _)| sent + PATIENCE <= now);
+        let is_known = self.first_decided.is_some_and(|first| first + KNOWN_AFTER <= now);
+        let patience = if is_known { PATIENCE_WHEN_KNOWN } else { PATIENCE };
+        let late = self.sent.iter().take_while(|&(&sent, _)| sent + patience <= now);
         late.take(FEW).map(|(_, count)| count).sum::<usize>() >= FEW
             && self.len as f64 >= self.lately_decided(now).max(MODEST as f64)
     }
@@ -64,6 +76,7 @@ impl Backlog {
         self.len -= 1;
         if let Some(now) = decided {
             self.decided = (self.lately_decided(now) + 1.0, now);
+            self.first_decided.get_or_insert(now);
             self.delay = (self.delay * 15 + (now - sent)) / 16;
         }
     }
