@@ -179,6 +179,11 @@ impl Ledger {
         self.books.streams[receiver.index()].unacknowledged()
     }
 
+    /// The weight of the oldest `count` of them.
+    pub fn unacknowledged_weight(&self, receiver: ShardId, count: usize) -> u32 {
+        self.books.streams[receiver.index()].batches().take(count).map(|batch| batch.weight()).sum()
+    }
+
     /// What is in those batches, oldest first.
     pub fn unacknowledged_messages(&self, receiver: ShardId) -> impl Iterator<Item = &Message> {
         self.books.streams[receiver.index()].batches().flat_map(|batch| &batch.messages)

@@ -22,6 +22,10 @@ use crate::{inbox::is_news, messages::PeerMessage, node::Node};
 /// The most weight in a slice.
 const SLICE_WEIGHT: u32 = 8_192;
 
+/// A slice has this many batches at most, and twice as many more as were last acknowledged at once.
+/// A shard that has fallen behind would otherwise spend its time on reading what it cannot take yet.
+const WINDOW: u64 = 8;
+
 /// The longest frame that a slice of that weight can need.
 const SLICE_BYTES: usize = 2 << 20;
 
@@ -42,6 +46,8 @@ struct Route {
     heard: Option<Header>,
     /// How many batches have been sent, and when the last of them was first sent.
     sent: (u64, Duration),
+    /// How many have been acknowledged, and by how many that last rose.
+    acknowledged: (u64, u64),
 }
 
 impl Courier {
@@ -109,6 +115,9 @@ impl Node {
         for receiver in self.network.shards() {
             let (batches, route) =
                 (ledger.unacknowledged(receiver), &mut self.courier.routes[receiver.index()]);
+            if batches.start > route.acknowledged.0 {
+                route.acknowledged = (batches.start, batches.start - route.acknowledged.0);
+            }
             let is_new = batches.end > route.sent.0;
             if is_new {
                 route.sent = (batches.end, now);
@@ -125,7 +134,9 @@ impl Node {
                 // A repeat must not depend on a guess that may be what went wrong.
                 _ => self.rng.random_range(0..REPLICAS as u8),
             };
-            let mut slice = Box::new(ledger.slice(receiver, SLICE_WEIGHT, certificate));
+            let window = (WINDOW + 2 * route.acknowledged.1) as usize;
+            let room = ledger.unacknowledged_weight(receiver, window).min(SLICE_WEIGHT);
+            let mut slice = Box::new(ledger.slice(receiver, room, certificate));
             slice.proof.tags = self.courier.tags_for(receiver, view);
             self.post.to_replica(receiver.replica(index), &PeerMessage::Slice(slice));
         }

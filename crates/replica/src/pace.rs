@@ -33,9 +33,6 @@ const MAX_PRESSURE: Duration = Duration::from_millis(400);
 /// Blocks shrink when they take longer than this to become final.
 const SLOW_BLOCK: Duration = Duration::from_millis(150);
 
-/// A block may have as much as lately took this long to execute. Its leader needs three times that.
-const EXECUTION_BUDGET: Duration = Duration::from_millis(30);
-
 /// A lighter block counts as this heavy, since its time is mostly that of any block.
 const LIGHT: u32 = 2_000;
 
@@ -150,15 +147,15 @@ impl Pace {
     pub fn room(&self, full: u32) -> u32 {
         let slowness = self.stretch.max(self.latency.value.div_duration_f32(SLOW_BLOCK));
         let (weight, took) = self.executed;
-        let affordable =
-            (!took.is_zero()).then(|| weight * EXECUTION_BUDGET.div_duration_f32(took));
+        let budget = self.usual_patience() / 2;
+        let affordable = (!took.is_zero()).then(|| weight * budget.div_duration_f32(took));
         (full as f32 / slowness).min(affordable.unwrap_or(f32::MAX)) as u32
     }
 
     pub fn executed(&mut self, weight: u32, took: Duration) {
         let (weights, times) = self.executed;
         // A pause of the process says nothing about the next block.
-        let took = took.min(EXECUTION_BUDGET * 8);
+        let took = took.min(self.usual_patience() * 4);
         self.executed = (weights * 0.75 + weight.max(LIGHT) as f32, times * 3 / 4 + took);
     }
 
