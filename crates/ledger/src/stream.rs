@@ -45,7 +45,7 @@ struct Counts {
     early_load: u32,
     /// The heard ones bind until this many batches have been taken.
     bound_until: u64,
-    /// For how long it has owed an acknowledgement and given none.
+    /// For how long it has owed an acknowledgement and given none, or too few to keep up.
     silence_ms: u64,
     /// The net amount that our commits add to its accounts.
     paid: i128,
@@ -60,6 +60,17 @@ pub(crate) enum Heard {
     NotYet,
 }
 
+/// What is left of a shard's silence once it has acknowledged one batch, and still owes `owed`.
+///
+/// If that wiped it out, a shard could fall any distance behind and still be sent more. It comes to
+/// one and a half times a steady lag, since a transfer waits in the stream twice.
+fn remaining_ms(silence_ms: u64, owed: usize) -> u64 {
+    match owed as u64 {
+        0 => 0,
+        owed => silence_ms - 2 * silence_ms / (3 * (owed + 1)),
+    }
+}
+
 impl Stream {
     /// Takes a delivery's acknowledgement, and returns those of its batches whose turn it is.
     pub fn receive<'a>(&mut self, delivery: &'a Delivery) -> &'a [Arc<Batch>] {
@@ -67,7 +78,8 @@ impl Stream {
             && let Some(link) = self.unacknowledged.pop()
         {
             self.counts.acknowledged += 1;
-            self.counts.silence_ms = 0;
+            self.counts.silence_ms =
+                remaining_ms(self.counts.silence_ms, self.unacknowledged.batches().len());
             let mut weight = link.weight;
             for vote in link.batch.early_votes() {
                 weight -= vote.weight();

@@ -80,7 +80,8 @@ pub struct Rules {
     pub outage_grace_ms: u32,
     /// Home aborts a transfer when a vote is this late by block time.
     pub vote_deadline_ms: u32,
-    /// Home refuses new transfers to a shard that has acknowledged nothing for this long.
+    /// Home refuses new transfers to a shard that has acknowledged nothing for this long, or that
+    /// stays two thirds of this behind.
     pub silence_limit_ms: u32,
     /// How far ahead of block time an id may be dated.
     pub id_lead_ms: u32,

@@ -157,8 +157,8 @@ impl Node {
             let slices = inbox.select(parent, room, view).into_iter();
             (plan.inputs.deliveries, plan.proofs) =
                 slices.map(|slice| (slice.delivery, slice.proof)).unzip();
-            // What has been started is finished first, but any one request still fits.
-            let room = (room - plan.inputs.delivery_weight()).max(MAX_LEGS as u32);
+            // What has been started comes first, but does not starve what waits.
+            let room = (room - plan.inputs.delivery_weight()).max(room / 2);
             let mut selection = pool.select(parent, (time_ms, now), room, view);
             pool.screen(&mut selection, network, now, rng);
             if is_wary {
