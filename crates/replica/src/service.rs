@@ -29,6 +29,9 @@ const WAITING_READS: usize = 1_024;
 /// For how long.
 const READ_PATIENCE: Duration = Duration::from_secs(1);
 
+/// A client keeps its queue shorter than this, so an older request has been left behind.
+const OVERDUE_MS: u64 = 2_500;
+
 pub(crate) type Sessions = BTreeMap<ClientId, Session>;
 
 pub(crate) struct Session {
@@ -127,12 +130,15 @@ impl Node {
 
     fn submit(&mut self, client: ClientId, requests: Vec<SignedRequest>) {
         let (proposers, now) = (self.better_proposers(), self.clock.elapsed());
+        let now_ms = self.clock.unix_ms();
         let (mut passed_on, mut old, mut busy) = (Vec::new(), Vec::new(), Vec::new());
         for signed in requests {
             let key = signed.request.key;
-            // What must queue gains nothing by being with the next proposer too.
-            let is_urgent = proposers.is_some() && !self.pool.has_backlog(key.submitter);
-            let copy = is_urgent.then(|| signed.clone());
+            // What must queue gains nothing by being with the next proposer too, unless it is older
+            // than that queue.
+            let is_urgent =
+                key.id.time_ms() + OVERDUE_MS < now_ms || !self.pool.has_backlog(key.submitter);
+            let copy = (proposers.is_some() && is_urgent).then(|| signed.clone());
             match self.admission(&signed) {
                 Some(Admission::Fresh) if self.pool.insert(None, signed, now) => {
                     passed_on.extend(copy)

@@ -28,7 +28,7 @@ use crate::{Config, Decided, Error, Found, answers::Evidence, clock::Moment};
 const SLACK: Duration = Duration::from_millis(200);
 
 /// However long the queue, a request that has waited this long is overdue.
-const LONGEST_QUEUE: Duration = Duration::from_secs(4);
+const LONGEST_QUEUE: Duration = Duration::from_secs(3);
 
 /// The interval between retries grows by this, up to [`LONGEST_INTERVAL`].
 const INTERVAL_STEP: Duration = Duration::from_millis(250);
