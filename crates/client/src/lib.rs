@@ -14,7 +14,7 @@
 //!
 //! let (payer, payee, amount) = ("1:7".parse()?, "2:9".parse()?, "12.50".parse()?);
 //! let request = client.sign(Action::Transfer(Transfer {
-//!     debits: vec![Leg { account: payer, amount }],
+//!     debits: vec![Leg { account: payer, amount }].into(),
 //!     credits: vec![Leg { account: payee, amount }].into(),
 //!     reference: "invoice 42".to_owned(),
 //! }))?;
