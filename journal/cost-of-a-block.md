@@ -52,6 +52,21 @@ The paths that lost are all in `baseline`. The single copy was not measured by i
 - Load generators were starved by the replicas beside them, and that looked like the network
   collapsing: operations went out up to 6 s late. Local replicas now run at a lower priority.
 
+**As shards are added.** `baseline`, in which every replica verifies every slice, against `aac751d`.
+They ran in turn, three times each, on a slower 32-core machine with no other work: `clearing` at 300 a
+second for each shard, for 10 s, with 160 ms blocks for both (`--block-interval-ms 160 --heartbeat-ms 160
+--leader-timeout-ms 320`), seeds 7100 to 7102. The segments are TCP's count for the whole command,
+start-up included. The two commits differ in more than their slices.
+
+| Shards | Replica µs per transfer: `baseline` | Now | Segments per transfer: `baseline` | Now |
+|---|---|---|---|---|
+| 10 | 1,123, 1,030, 1,165 | 471, 449, 525 | 10.0, 9.5, 9.5 | 6.1, 6.2, 6.2 |
+| 20 | 1,452, 1,327, 1,487 | 552, 530, 570 | 13.9, 12.9, 12.6 | 9.1, 9.1, 9.0 |
+| 40 | 2,022, 1,949, 2,019 | 651, 624, 713 | 22.0, 18.7, 18.7 | 16.1, 16.1, 16.2 |
+
+From 10 shards to 40 the pairs add about 900 µs to a transfer in `baseline`, and 180 now. Packets still
+grow about as fast as they did.
+
 **The interval.** `leader-churn` at 50,000 a second for 15 s, one seed, one run each. Other load on
 the machine varied, and was least in the run at 60 ms.
 

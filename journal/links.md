@@ -23,6 +23,10 @@ question was whether to keep the engine's beside them, and what to build ours fr
 
 We chose 3. Options 1 and 2 were judged from their source, and were not built or measured.
 
+The cipher was at first commonware's ChaCha20-Poly1305. It took 0.3 of a core on [one busy
+shard](one-shards-ceiling.md), most of it while six replicas waited for their leader, so it is now
+AES-256-GCM. That shard went from 87,000 transfers a second to 90,000, in one run each.
+
 ## What it costs
 
 `cargo run --release -p tallyport-net --example cost` has 279 replicas send to one over loopback, all on

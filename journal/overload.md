@@ -44,13 +44,46 @@ With the player's refusals too, and replicas at a lower priority than clients:
 | 8,000, 4, 24 | 20,800 | 8.1 s | 3 s |
 | 10,000, 4, 24, `--faults leader-churn` | 8,100 and 10,100 in two runs | 25.9 s and 22.3 s | Not in the 6 s left |
 
+## The busiest shard
+
+That last row missed the 10 s promise, and so did a surge at full size. Each time the late transfers
+were those of the busiest shard. A full machine gives each of its replicas the same small share of a
+core as any other, and we found four ways in which that went wrong.
+
+1. **Its blocks were given up on.** A full one took a second to build, and the shard cut none for 2 to
+   3 s at a time. A block's room now follows how long blocks lately took to execute (`pace.rs`). A fixed
+   budget of 30 ms was too mean, so it is half of the wait for a leader.
+2. **It read more than it could take.** Every block of every other shard sent it that stream's whole
+   backlog. A slice now has a window, which follows the acknowledgements (`courier.rs`).
+3. **Nobody stopped sending.** Any acknowledgement made it count as available, however far behind it
+   was. A lag of 2 s now counts as silence does (`ledger/stream.rs`).
+4. **Clients were too patient.** One that knows its rate now refuses after 0.5 s, and not 1.5.
+
+We also let deliveries take a block's room before requests. That starved the shard's own cooperatives
+for 13 s, so requests keep half.
+
+The row above, on four cores, for seeds 1 and 2:
+
+| | Commits/s in the worst second | Longest wait |
+|---|---|---|
+| Before (`a4ef7f1`) | 3,600 and 5,100 | 15.6 and 17.4 s |
+| 1, with the fixed budget | 7,800 and 6,300 | 15.3 and 18.5 s |
+| And 4 | 10,600 and 6,100 | 9.3 and 15.7 s |
+
+At full size, `--rate 50000 --surge 4 --seconds 24`, one run each:
+
+| | Commits/s in the surge | Later than 10 s | Longest wait |
+|---|---|---|---|
+| 1 and 4 (`9673e14`) | 75,000 | 25,301 | 16.9 s |
+| And 2, and the budget that follows the wait | 90,000 | 12,437 | 16.2 s |
+| And 3, and half the room for requests | 99,000 | 3,490 | 14.0 s |
+| And a request that a queue has left behind is passed on (`6edaf5d`, another seed) | 100,000 | 2,207 | 13.6 s |
+
 ## What is left
 
-- **The last row misses the promise.** The busiest shard's views took a second or more, and up to
-  three. A leader's blocks shrink only after five views with no final block, which was rare: the
-  stretch was 1.0 in most proposals. So the shard drained what it had admitted at a few thousand a
-  second. A block's room should follow how long blocks take.
-- Everything offered is admitted until some of it is 1.5 s old. At `k` times capacity the worst wait
-  is about `1.5 k` seconds, so beyond six times the promise is not kept.
-- A cooperative that sends nothing on home alone, and spreads thinly over many sets of shards, is
-  held back only by the window.
+- **At 200,000 a second one transfer in a thousand is still late.** It waits at home, then for the vote
+  deadline of 5 s or in a stream, then in a stream again, and the busiest shard's rate swings
+  threefold meanwhile. One deadline for the whole path, counted from the id's time, is the next thing
+  to try.
+- Some of the excess is aborted as `shard_unavailable`, and not refused unsent. A cooperative that
+  spreads thinly over many sets of shards cannot tell that one of them is behind.
