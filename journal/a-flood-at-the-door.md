@@ -4,10 +4,9 @@
 retries and as many reads a second (`--flood`). Lanes and shares kept it out of the others' place in a
 block, and their p99 still went from about 300 ms to 2,100.
 
-**How we knew.** The shard's replicas were busy before any block was chosen. Five of the seven passed
-every copy on to the next two proposers, every retry of a decided id was proved again from history, and
-every read was proved and then dropped for want of room on the link. Votes queued behind all that, and
-the shard took it for a full machine and slowed its beat.
+**How we knew.** The profile had 0.6 of a core in proving retried ids again from history, and reading
+the code gave the rest. Five of the seven replicas passed every copy on to the next two proposers, and
+nothing limited reads. All of that is work before any block is chosen, and votes queue behind it.
 
 **What changed.**
 

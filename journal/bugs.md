@@ -44,7 +44,4 @@
 | Each lying leader could leave 32 MiB of proposals with a replica, and many times that once decoded. | The same | All leaders share 32 MiB, counted as memory. |
 | A replica's histogram of waits had no `+Inf` class, so Prometheus made no quantile of it, and the alert on it could never fire. | Trying the runbook under a real Prometheus | It has one. |
 | A peer of another version or network was turned away in silence, exactly as a forger is, so a bad upgrade looked like a dead network. | Writing the guide to upgrading | Each end first says its version and network, and logs a mismatch. |
-
-A replica compared a certificate's votes with those that it held, and did not keep them. So it missed
-an equivocation whose second vote came after the certificate. Found by the twins' test, which failed
-about one run in twelve. The votes are now kept (`watch.rs`).
+| A replica compared a certificate's votes with those that it held, and did not keep them, so it missed an equivocation whose second vote came later. | Reading, after the twins' test failed about one run in twelve | It keeps them. |

@@ -1,0 +1,60 @@
+# The journal
+
+One entry for each design decision: the problem, the options with their numbers, and the wrong guesses.
+An entry says what was true when it was written.
+
+## Where it stands
+
+- [Where the system stands at full size](measurements.md)
+- [The baseline](baseline.md)
+- [A fair PostgreSQL](a-fair-postgres.md)
+- [What really limits Hyperscale](hyperscale.md)
+
+## The commit
+
+- [S-BAC, its flaws, and what closes them](s-bac.md)
+- [Who decides, and in how many blocks](who-decides.md)
+- [Streams are hash chains, and a slice repeats all that is unacknowledged](streams-as-hash-chains.md)
+- [Sharing a stream](sharing-a-stream.md)
+- [Unfinalized blocks are drafts over a flat table](drafts-over-a-flat-table.md)
+- [Entries are kept beside their block's decisions](entries-beside-decisions.md)
+
+## A replica
+
+- [The engine runs inside the replica's one future, on two fsyncs a block](the-engine-in-one-future.md)
+- [One log, in stamped sectors](one-log.md)
+- [History needs no index per decision](history-index.md)
+- [A replica rejoins when its nonce is in a final block](rejoining-by-nonce.md)
+- [Our own links, not the engine's p2p](links.md)
+- [Catching equivocation](catching-equivocation.md)
+
+## Speed
+
+- [What a block costs, and what a pair of shards costs](cost-of-a-block.md)
+- [What a block costs a replica](execution-cost.md)
+- [How long to wait for a leader, and how fast to cut blocks](waiting-for-leaders.md)
+- [A block mostly waited for a core](waiting-for-a-core.md)
+- [One shard's ceiling](one-shards-ceiling.md)
+- [Liars on a full machine](liars-on-a-full-machine.md)
+- [Overload](overload.md)
+- [A flood at the door](a-flood-at-the-door.md)
+
+## Clients and operators
+
+- [The client follows two replicas and sends to two](client-redundancy.md)
+- [A command that may die at any moment](a-command-that-may-die.md)
+- [A payroll that can be run again](payroll-from-a-file.md)
+- [What a gateway keeps, and what that costs](the-gateway.md)
+- [One verdict in two languages](one-verdict-in-two-languages.md)
+- [A verifier from the document](a-verifier-from-the-document.md)
+- [The console believes no replica](the-console.md)
+- [Deploying without a dealer](deploying-without-a-dealer.md)
+- [Rehearsing four sites on one machine](rehearsing-four-sites.md)
+
+## Testing
+
+- [The checker rebuilds each account from heights, and searches for no order](checker.md)
+- [The simulator](simulator.md)
+- [The workload generator keeps its own books](workload-amounts.md)
+- [Bugs found in the first review of the ledger](ledger-bugs.md)
+- [Bugs](bugs.md)
