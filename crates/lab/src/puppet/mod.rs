@@ -41,7 +41,7 @@ pub struct Role {
     /// Start a second process with the same key, which takes over the links to these peers
     #[arg(long, value_name = "INDEX,...", value_delimiter = ',')]
     pub twin_for: Vec<u8>,
-    /// Speak to these peers and to nobody else, as a twin does
+    /// Be a twin: speak only to these peers, and hear the first process on standard input
     #[arg(long, value_name = "INDEX,...", value_delimiter = ',', conflicts_with = "twin_for")]
     pub only_for: Vec<u8>,
     /// Drop what the partition in this file cuts off
@@ -89,13 +89,20 @@ impl Puppet {
         }
         let folder = Folder::open(&path)?;
         let has_twin = !role.twin_for.is_empty();
-        let _twin = has_twin.then(|| Twin::start(&path, &folder, &role)).transpose()?;
+        let mut twin = has_twin.then(|| Twin::start(&path, &folder, &role)).transpose()?;
         let (key, lies) = (folder.key.clone(), role.lies.iter().copied().collect());
+        let mut dress = |mut parts| {
+            if let Some(twin) = &mut twin {
+                twin.confide(&mut parts);
+            } else if !role.only_for.is_empty() {
+                twin::overhear(&mut parts);
+            }
+            CutLinks::wrap(parts, &role)
+        };
         let ran = match role.lies.is_empty() {
-            true => folder.run(|parts| CutLinks::wrap(parts, &role)),
+            true => folder.run(dress),
             false => folder.run(|parts| {
-                let parts = CutLinks::wrap(parts, &role);
-                let (parts, listening) = liars::corrupt(parts, key, lies, role.seed);
+                let (parts, listening) = liars::corrupt(dress(parts), key, lies, role.seed);
                 tokio::spawn(listening);
                 tokio::spawn(keep_tally(parts.links.clone(), path.join(TALLY)));
                 parts

@@ -3,22 +3,34 @@
 //! The twin has a disk and a port of its own, in a copy of the manifest: addresses are not part of
 //! the network id. A replica keeps one connection for each key and prefers the newest, so the twin
 //! takes over a peer just by dialling it. The two speak to different peers, and so keep them.
+//!
+//! The first process tells the twin all that it hears from its own peers, down the twin's standard
+//! input. So both know when their turn to lead has come, and each proposes a block of its own.
 
 use std::{
     env, fs,
+    io::{self, Write},
+    mem,
     path::{Path, PathBuf},
-    process::{Child, Command, Stdio},
+    process::{self, Child, Command, Stdio},
+    thread,
 };
 
 use anyhow::Result;
+use borsh::BorshDeserialize;
 use tallyport::ports::Ports;
-use tallyport_protocol::Network;
-use tallyport_replica::{Folder, provision};
+use tallyport_net::{Event, Peer};
+use tallyport_protocol::{Network, ReplicaId, encode};
+use tallyport_replica::{Folder, Parts, provision};
+use tokio::sync::mpsc;
 
 use super::Role;
 
 /// Where, in a replica's folder, its twin's network folder is.
 pub const FOLDER: &str = "twin";
+
+/// How many events may wait on their way to a replica, or to its twin.
+const EVENTS: usize = 1_024;
 
 /// The second process. It ends with this value, or with the first process.
 pub struct Twin {
@@ -34,9 +46,50 @@ impl Twin {
         let role = Role { only_for, twin_for: Vec::new(), ..role.clone() };
         let stand_in = role.stand_in(&env::current_exe()?);
         let mut command = Command::new(stand_in.program);
-        command.args(stand_in.arguments).arg(folder).arg("--exit-with-stdin");
+        command.args(stand_in.arguments).arg(folder);
         Ok(Self { child: command.stdin(Stdio::piped()).spawn()?, _port: port })
     }
+
+    /// Copies to the twin what these parts hear from their shard. Must be called inside a runtime.
+    pub fn confide<L>(&mut self, parts: &mut Parts<L>) {
+        let mut pipe = self.child.stdin.take().expect("it was piped");
+        let (copies, mut waiting) = mpsc::channel::<Vec<u8>>(EVENTS);
+        thread::spawn(move || {
+            while waiting.blocking_recv().is_some_and(|copy| pipe.write_all(&copy).is_ok()) {}
+        });
+        let shard = parts.id.shard;
+        tap(parts, move |event| match event {
+            Event::Frame(Peer::Replica(from), frame) if from.shard == shard => {
+                _ = copies.try_send(encode(&(from, &frame[..])));
+            }
+            _ => {}
+        });
+    }
+}
+
+/// Gives a twin's parts what the first process confides, and exits when that has gone. Must be
+/// called inside a runtime.
+pub fn overhear<L>(parts: &mut Parts<L>) {
+    let heard = tap(parts, |_| {});
+    thread::spawn(move || {
+        while let Ok((from, frame)) = <(ReplicaId, Vec<u8>)>::deserialize_reader(&mut io::stdin()) {
+            _ = heard.blocking_send(Event::Frame(Peer::Replica(from), frame.into()));
+        }
+        process::exit(1)
+    });
+}
+
+/// Shows `look` each event on its way to the replica, and returns a way to add more.
+fn tap<L>(parts: &mut Parts<L>, look: impl Fn(&Event) + Send + 'static) -> mpsc::Sender<Event> {
+    let (heard, tapped) = mpsc::channel(EVENTS);
+    let (mut events, sender) = (mem::replace(&mut parts.events, tapped), heard.clone());
+    tokio::spawn(async move {
+        while let Some(event) = events.recv().await {
+            look(&event);
+            _ = sender.send(event).await;
+        }
+    });
+    heard
 }
 
 impl Drop for Twin {
