@@ -45,3 +45,4 @@
 | A replica's histogram of waits had no `+Inf` class, so Prometheus made no quantile of it, and the alert on it could never fire. | Trying the runbook under a real Prometheus | It has one. |
 | A peer of another version or network was turned away in silence, exactly as a forger is, so a bad upgrade looked like a dead network. | Writing the guide to upgrading | Each end first says its version and network, and logs a mismatch. |
 | A replica compared a certificate's votes with those that it held, and did not keep them, so it missed an equivocation whose second vote came later. | Reading, after the twins' test failed about one run in twelve | It keeps them. |
+| A liar that sent the next leaders its plan and no header cost them their turns, since they then looked for the parent of a block that was already final. | Review | A final block's rehearsal is ignored. |

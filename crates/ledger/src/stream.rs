@@ -163,9 +163,10 @@ impl Stream {
             && self.counts.silence_ms < rules.silence_limit_ms.into()
     }
 
-    /// Whether it is at least half full.
+    /// Whether it is at least half way to being unavailable, by either measure.
     pub fn is_crowded(&self, rules: &Rules) -> bool {
         self.counts.load >= (rules.stream_weight / 2).into()
+            || self.counts.silence_ms >= (rules.silence_limit_ms / 2).into()
     }
 
     /// Counts a prepare against the stream until it is decided, even once it is acknowledged.

@@ -282,6 +282,8 @@ impl Chain {
         rehearsed: Option<&Draft>,
         look: impl FnOnce(Branch<'_>) -> T,
     ) -> Option<T> {
+        // It may have become final without its header ever coming.
+        let rehearsed = rehearsed.filter(|_| digest != self.tip);
         let lineage = self.lineage(rehearsed.map_or(digest, |draft| draft.header().parent)).ok()?;
         let drafts = lineage.iter().map(|digest| self.candidates[digest].draft.as_ref());
         let drafts = drafts.chain(rehearsed.map(Some)).collect::<Option<Vec<_>>>()?;

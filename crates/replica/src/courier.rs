@@ -26,6 +26,9 @@ const SLICE_WEIGHT: u32 = 8_192;
 /// A shard that has fallen behind would otherwise spend its time on reading what it cannot take yet.
 const WINDOW: u64 = 8;
 
+/// This much weight may go whatever the window, which a long round trip could otherwise fill.
+const LIGHT_SLICE: u32 = 256;
+
 /// The longest frame that a slice of that weight can need.
 const SLICE_BYTES: usize = 2 << 20;
 
@@ -135,7 +138,8 @@ impl Node {
                 _ => self.rng.random_range(0..REPLICAS as u8),
             };
             let window = (WINDOW + 2 * route.acknowledged.1) as usize;
-            let room = ledger.unacknowledged_weight(receiver, window).min(SLICE_WEIGHT);
+            let room =
+                ledger.unacknowledged_weight(receiver, window).clamp(LIGHT_SLICE, SLICE_WEIGHT);
             let mut slice = Box::new(ledger.slice(receiver, room, certificate));
             slice.proof.tags = self.courier.tags_for(receiver, view);
             self.post.to_replica(receiver.replica(index), &PeerMessage::Slice(slice));

@@ -17,8 +17,9 @@ use crate::{Plan, node::Node, unvouched};
 pub(crate) struct Rehearsals {
     /// Each peer's last plan, until its header comes.
     waiting: [Option<Rehearsal>; REPLICAS],
-    /// The latest view for which a plan has been executed. No view gets a second.
-    view: u64,
+    /// The latest view for which a plan has been executed, and how many were. A correct leader
+    /// sends two at most.
+    tried: (u64, u8),
 }
 
 struct Rehearsal {
@@ -68,10 +69,11 @@ impl Node {
         if peer != leaders::leader(self.me.shard, plan.view) {
             return;
         }
-        let is_now = self.rehearsals.view < plan.view && plan.view <= self.consensus.view + 1;
+        let (latest, count) = self.rehearsals.tried;
+        let is_now = (latest, count) < (plan.view, 2) && plan.view <= self.consensus.view + 1;
         let mut draft = None;
         if is_now && !self.is_future(plan.time_ms) {
-            self.rehearsals.view = plan.view;
+            self.rehearsals.tried = (plan.view, if latest == plan.view { count + 1 } else { 1 });
             let overhear = |proofs: &[_]| self.courier.overhear(proofs);
             let (parent, began) = (self.rehearsals.draft(plan.parent), self.clock.elapsed());
             draft = self.chain.rehearse(&plan, parent, &self.tag_keys, &mut self.rng, overhear);
