@@ -369,12 +369,12 @@ fn an_outcome_is_due_ten_seconds_after_its_shards_have_quorums() {
 fn only_a_flooder_may_be_kept_waiting_and_only_until_its_flood_has_drained() {
     let late = &[Late][..];
     for (cooperative, sent_s, found) in
-        [(0, 9, late), (0, 11, &[]), (0, 20, &[]), (0, 44, &[]), (0, 45, late), (3, 20, late)]
+        [(0, 8, late), (0, 11, &[]), (0, 20, &[]), (0, 44, &[]), (0, 45, late), (3, 20, late)]
     {
         let mut story = Story::new();
         story.wait(sent_s * SECOND_US);
         let op = story.commit("0:0=1 > 3:0=1", &[(0, 5)]);
-        story.line(op).done_us += 12 * SECOND_US;
+        story.line(op).done_us += 11 * SECOND_US;
         let (from_us, until_us) = (20 * SECOND_US, 30 * SECOND_US);
         story.evidence.flood = Some(Flood { cooperative, from_us, until_us, per_s: 1 });
         story.assert_finds(found);
