@@ -1,10 +1,10 @@
-//! What a replica says of decisions that it jumped over, and that its peers have dropped since.
+//! What a replica says of decisions that it jumped over, and that its peers drop or alter.
 
 use std::{sync::Arc, time::Duration};
 
 use tallyport_protocol::{
-    AccountId, Amount, Batch, CooperativeId, Delivery, Digest, Inputs, Message, Posting, RequestId,
-    RequestKey, ShardId, Side, Ticket, Verified,
+    AccountId, Amount, Batch, BlockDecisions, CooperativeId, Delivery, Digest, Finality, Inputs,
+    Message, Posting, RequestId, RequestKey, ShardId, Side, Ticket, Verified,
     wire::{Chunk, ToClient, ToReplica},
 };
 use tallyport_replica::messages::PeerMessage;
@@ -26,30 +26,53 @@ fn committed_elsewhere(key: RequestKey) -> Inputs {
     Inputs { deliveries: vec![delivery], ..Inputs::default() }
 }
 
-/// Has the replica take a snapshot from after the decision on an id of this date. Its six peers say
-/// that they have dropped history up to these times. Returns whether it calls the id too old.
-async fn is_too_old(id_ms: u64, dropped_until_ms: [u64; 6]) -> bool {
+/// Has the replica take a snapshot from after the decision on an id of this date, and ask its peers
+/// for what it missed. `answer` is given a peer, and the truth. Returns what it then says of the id.
+async fn look_up(
+    id_ms: u64,
+    answer: impl Fn(u8, BlockDecisions) -> PeerMessage,
+) -> (RequestKey, Vec<ToClient>) {
     let mut stage = Stage::new().await;
     let key =
         RequestKey { submitter: CooperativeId(1), id: RequestId::new(id_ms, &mut rand::rng()) };
     let (mut ledger, inputs) = (stage.genesis(), committed_elsewhere(key));
     let draft = ledger.settled().execute(1, BLOCK_TIME_MS, Verified::vouched_by_quorum(&inputs));
-    assert_eq!(ledger.commit(draft).list.len(), 1);
+    let decided = ledger.commit(draft);
+    assert_eq!(decided.list.len(), 1);
     let (certified, bytes) = (stage.certify(ledger.header().clone()), ledger.snapshot());
+    let finality = Finality { ancestors: Vec::new(), certified: certified.clone() };
+    let missed = BlockDecisions { finality, decisions: decided.list, entries: decided.entries };
     let chunk = Box::new(Chunk { certified, total_bytes: bytes.len() as u64, offset: 0, bytes });
 
     let peers = |peer, question| match question {
         PeerMessage::WantChain(0) => Some(PeerMessage::Pruned),
         PeerMessage::WantChain(_) => Some(PeerMessage::Chain(Vec::new())),
         PeerMessage::WantChunk(_) => Some(PeerMessage::Chunk(Some(chunk.clone()))),
-        PeerMessage::WantHistory(..) => {
-            Some(PeerMessage::NoHistory(dropped_until_ms[usize::from(peer) - 1]))
-        }
+        PeerMessage::WantHistory(..) => Some(answer(peer, missed.clone())),
         _ => None,
     };
     stage.play(Duration::from_secs(5), peers).await;
     stage.ask(&ToReplica::Lookup(vec![key]));
-    stage.play(Duration::from_secs(1), peers).await == [ToClient::TooOld(vec![key])]
+    (key, stage.play(Duration::from_secs(1), peers).await)
+}
+
+/// Whether it calls the id too old, when its six peers have dropped history up to these times.
+async fn is_too_old(id_ms: u64, dropped_until_ms: [u64; 6]) -> bool {
+    let dropped = |peer: u8, _| PeerMessage::NoHistory(dropped_until_ms[usize::from(peer) - 1]);
+    let (key, said) = look_up(id_ms, dropped).await;
+    said == [ToClient::TooOld(vec![key])]
+}
+
+#[tokio::test(start_paused = true)]
+async fn true_decisions_are_refilled_only_with_their_true_entries() {
+    for (added, is_kept) in [(0, true), (1, false)] {
+        let altered = |_, mut block: BlockDecisions| {
+            block.entries.extracts[0].movements[0].1.amount.0 += added;
+            PeerMessage::History(vec![block])
+        };
+        let (_, said) = look_up(BLOCK_TIME_MS, altered).await;
+        assert_eq!(matches!(said[..], [ToClient::Decisions { .. }]), is_kept, "{said:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
