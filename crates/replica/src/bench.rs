@@ -29,13 +29,13 @@ pub(crate) struct Bench {
 
 impl Bench {
     pub fn pass_over(&mut self, leader: u8, view: u64) {
-        self.passed_over[usize::from(leader)] = leaders::term_end(view);
+        self.passed_over[usize::from(leader)] = view;
     }
 
     /// Scores the leaders of a final block's view, and of those since its parent's.
     pub fn score(&mut self, header: &Header) {
         let leader = |view| usize::from(leaders::leader(header.shard, view));
-        for view in leaders::skipped(header.parent_view, header.view) {
+        for view in (header.parent_view + 1..header.view).take(REPLICAS) {
             if self.passed_over[leader(view)] < view {
                 self.scores[leader(view)] = WORST.min(self.scores[leader(view)] + WASTE);
             }
@@ -53,8 +53,7 @@ impl Bench {
     ) -> bool {
         let rank = |index: u8| (Reverse(self.scores[usize::from(index)]), index);
         // Leaders get their chances in different rotations, so that two do not waste one together.
-        let has_chance = (leaders::term(view) / REPLICAS as u64 + 2 * u64::from(leader))
-            .is_multiple_of(ROTATIONS);
+        let has_chance = (view / REPLICAS as u64 + 2 * u64::from(leader)).is_multiple_of(ROTATIONS);
         self.scores[usize::from(leader)] >= BAD
             && !has_chance
             && present.filter(|&other| rank(other) < rank(leader)).count() < seats

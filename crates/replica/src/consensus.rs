@@ -6,7 +6,7 @@
 
 use std::{mem, time::Duration};
 
-use tallyport_protocol::{Digest, leaders};
+use tallyport_protocol::Digest;
 
 use crate::{
     chain::Gap,
@@ -84,8 +84,7 @@ impl Node {
             let now = self.clock.elapsed();
             let took = now.saturating_sub(self.timeouts.entered);
             (self.consensus.view, self.timeouts.entered) = (view, now);
-            let first_open = leaders::term(self.consensus.final_view + 1);
-            self.pace.entered_view((leaders::term(view) + 1).saturating_sub(first_open), took);
+            self.pace.entered_view(view.saturating_sub(self.consensus.final_view), took);
         }
     }
 

@@ -98,8 +98,7 @@ impl Node {
     fn is_benched(&self, leader: u8, view: u64) -> bool {
         let present = (0..REPLICAS as u8).filter(|&index| !self.is_gone(index));
         let seats = (present.clone().count() + FAULTS).saturating_sub(REPLICAS);
-        let is_finalizing =
-            leaders::term(view) <= leaders::term(self.chain.tip().view + 1) + FAULTS as u64;
+        let is_finalizing = view <= self.chain.tip().view + FAULTS as u64 + 1;
         leader != self.me.index && is_finalizing && self.bench.holds(leader, view, present, seats)
     }
 

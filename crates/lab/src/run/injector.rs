@@ -115,9 +115,7 @@ impl<'a> Injector<'a> {
         let mut shards = shards.clone().skip(strike.shard.into()).chain(shards);
         let shard = shards.find(|&shard| self.has_room(shard, strike.most_out))?;
         let view = survey::progress(self.client, shard).await?.view;
-        let turns = (views_ahead..)
-            .take(REPLICAS)
-            .map(|ahead| view.wrapping_add(ahead * leaders::TERM_VIEWS));
+        let turns = (views_ahead..).take(REPLICAS).map(|ahead| view.wrapping_add(ahead));
         turns.map(|view| shard.replica(leaders::leader(shard, view))).find(|id| !self.is_out(id))
     }
 

@@ -11,7 +11,7 @@ use commonware_consensus::{
 };
 use commonware_utils::channel::oneshot;
 use futures::channel::mpsc;
-use tallyport_protocol::{Certificate, Digest, Vote, leaders};
+use tallyport_protocol::{Certificate, Digest, Vote};
 
 use super::scheme::{Label, Payload, Scheme, payload};
 
@@ -141,9 +141,8 @@ impl Reporter for Application {
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
         match activity {
-            Activity::Certification(_) => self.tell(Call::Passed { view: activity.view().get() }),
-            Activity::Nullification(_) => {
-                self.tell(Call::Passed { view: leaders::term_end(activity.view().get()) });
+            Activity::Certification(_) | Activity::Nullification(_) => {
+                self.tell(Call::Passed { view: activity.view().get() });
             }
             Activity::Finalization(finalization) => self.tell(Call::Finalized {
                 view: finalization.view().get(),

@@ -5,7 +5,6 @@
 
 use std::{
     fmt,
-    num::NonZero,
     sync::{Arc, LazyLock},
 };
 
@@ -17,7 +16,7 @@ use commonware_consensus::{
         elector::{self, Scheduled, Terms},
         types::{self as simplex, Finalization, Proposal, Subject},
     },
-    types::{Epoch, Round, TermLength, View, ViewDelta},
+    types::{Epoch, Round, View},
 };
 use commonware_cryptography::{
     Digest as AnyDigest,
@@ -32,7 +31,7 @@ use tallyport_protocol::{
     Signature, SignatureBatch, Vote, VoteKind, leaders,
 };
 
-use super::{Journal, Phase, time::FOR_EVER};
+use super::{Journal, Phase};
 use crate::Signer;
 
 /// A block's digest. To the engine it is 32 opaque bytes, whatever this type's name says.
@@ -255,12 +254,7 @@ impl elector::Elector<Scheme> for Rotation {
     type Mode = Scheduled;
 
     fn terms(&self) -> Terms {
-        match NonZero::new(leaders::TERM_VIEWS as u32).filter(|views| views.get() > 1) {
-            Some(views) => {
-                Terms::stable(TermLength::new(views), FOR_EVER * 7 / 2, ViewDelta::zero())
-            }
-            None => Terms::rotating(),
-        }
+        Terms::rotating()
     }
 
     fn elect(&self, round: Round, (): ()) -> Participant {
