@@ -68,6 +68,14 @@ last three the gateway added 10 to 11 ms at the median, took 274 to 286 µs of C
 its feed included, and peaked at 149 to 211 MB. Not measured: a disk of its own, HTTPS, and runs long
 enough for deep compactions or for forgetting.
 
+With the machine to itself, at `8f78e7f` (`--seconds 10`), each run again committing all that was offered:
+
+| Seed | Committed a second | Client p50, p99 | Gateway p50, p99 | Added at p99 | Gateway µs, MB |
+|---|---|---|---|---|---|
+| 11 | 10,045 | 21, 54 | 25, 60 | **5.5** | 203, 143 |
+| 12 | 10,023 | 21, 55 | 25, 61 | **6.5** | 207, 177 |
+| 13 | 10,032 | 21, 55 | 25, 60 | **4.9** | 200, 147 |
+
 ## The tests can fail
 
 Five bugs were planted by hand: heights not restored, a read token that spends, a cursor one short,

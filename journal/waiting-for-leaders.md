@@ -37,6 +37,4 @@ second for 25 s, one seed:
 That still misses the bar of 2 s and 0.1%. Most failures are refusals in the first seconds, before the
 scores have built up and while the liars' junk fills the machine.
 
-**Not built: stable leaders.** A term of several blocks would make guesses about the next proposer
-nearly always right, and keep the leader's sockets warm, at the price of a liar leading for longer.
-The engine supports it, and rejoining by nonce stays safe as long as views are not pipelined.
+[Later work](liars-on-a-full-machine.md) found the cause. [Stable leaders](leaders-in-terms.md) were tried too.

@@ -36,7 +36,7 @@ check caught ten: it has no proofs to forge, and never fills a stream's room.
     tallyport-lab run --workload clearing --shards 40 --cooperatives 400 --accounts-per-cooperative 50000 \
         --seconds 15 --rate RATE --seed SEED [--faults leader-churn] [--no-notices]
 
-At 333c672, with the notice's lifetime of 4ec3df9. Each row is two runs, one straight after the other,
+The flag has since gone, with the path of four blocks that it chose. At 333c672, with the notice's lifetime of 4ec3df9. Each row is two runs, one straight after the other,
 and each cell is four blocks → three. The 80 ms rows add `--block-interval-ms 80 --heartbeat-ms 100
 --leader-timeout-ms 180`. None had a violation or a failed transfer. Builds shared the machine (load
 average 65 to 170), so the single-shard p99 is there to show the noise.
