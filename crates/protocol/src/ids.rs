@@ -52,7 +52,7 @@ impl fmt::Display for ShardId {
     }
 }
 
-/// A replica, written `SHARD-INDEX`.
+/// A replica, written `SHARD-INDEX`. That is its only spelling: `03-0` and `+3-0` are refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[derive(BorshSerialize, BorshDeserialize, SerializeDisplay, DeserializeFromStr)]
 pub struct ReplicaId {
@@ -75,6 +75,7 @@ impl FromStr for ReplicaId {
         pair(text, '-')
             .filter(|&(_, index): &(u16, u8)| usize::from(index) < REPLICAS)
             .map(|(shard, index)| ShardId(shard).replica(index))
+            .filter(|id| id.to_string() == text)
             .ok_or_else(|| ParseError::new(text, "a replica such as 3-0"))
     }
 }

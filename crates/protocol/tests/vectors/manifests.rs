@@ -19,6 +19,8 @@ pub fn all(plain: &Network, odd: &Network) -> Vec<Value> {
         case("an altered balance", edited("balance = 900", "balance = 901"), None),
         case("a negative number", edited("balance = 900", "balance = -900"), None),
         case("replicas out of order", edited("\"0-1\"", "\"0-2\""), None),
+        case("a replica's id with a leading zero", edited("\"0-1\"", "\"00-1\""), None),
+        case("a replica's id with a sign", edited("\"0-1\"", "\"0-+1\""), None),
         case("a key with a space in it", edited("auditor = \"", "auditor = \" "), None),
         case("an unknown opening", odd.to_toml().replace("imported", "borrowed"), None),
         case("not TOML", plain.to_toml()[..40].to_owned(), None),
