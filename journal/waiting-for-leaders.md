@@ -26,7 +26,7 @@ waited 340 ms for a certificate that could not come.
 
 **Liars** are never silent, so each cost a timeout in every rotation. Their dawdling also moved the
 median round trip, and so slowed the honest leaders. Now the third least of seven samples is used,
-and a leader that keeps wasting views sits out 15 rotations in 16 (`bench.rs`). `liars` at 50,000 a
+and a leader that keeps wasting views sits out 15 rotations in 16 (`leader_bench.rs`). `liars` at 50,000 a
 second for 25 s, one seed:
 
 | | Blocks a second | p50 | Failed | p99, by second, after the first four |

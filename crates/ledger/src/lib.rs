@@ -2,14 +2,14 @@
 //!
 //! It has no I/O and no clock. A block's [`Inputs`] and time go in, and a [`Draft`] comes out: the
 //! block's header, its decisions, and the state after it. A draft changes nothing until it is
-//! [committed](Ledger::commit), so a replica can execute competing blocks before it votes.
+//! [finalized](Ledger::finalize), so a replica can execute competing blocks before it votes.
 //!
 //! Start reading at [`commit`].
 
 mod accounts;
 pub mod audit;
+mod batch_queue;
 mod books;
-mod chain;
 pub mod commit;
 mod entries;
 mod ids;
@@ -131,7 +131,7 @@ impl Ledger {
     }
 
     /// Makes a child of the latest final block final.
-    pub fn commit(&mut self, draft: Draft) -> Decisions {
+    pub fn finalize(&mut self, draft: Draft) -> Decisions {
         assert_eq!(draft.header.parent, self.header.digest(), "a final block has another parent");
         self.accounts.apply(draft.accounts);
         self.ids.iter_mut().zip(draft.ids).for_each(|(ids, turnover)| ids.apply(turnover));

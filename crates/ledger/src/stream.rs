@@ -15,7 +15,7 @@ use tallyport_protocol::{
     merkle::Path,
 };
 
-use crate::chain::Chain;
+use crate::batch_queue::BatchQueue;
 
 /// The most that one block adds to another shard's silence. A longer gap between our own blocks is
 /// our outage, or a leader's jump in time, and says nothing about the other shard.
@@ -24,7 +24,7 @@ const MAX_SILENCE_STEP_MS: u64 = 1_000;
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Stream {
     counts: Counts,
-    unacknowledged: Chain,
+    unacknowledged: BatchQueue,
     /// Early votes that are acknowledged and still bind. Between blocks there are none, unless the
     /// acknowledgement has overtaken batches.
     heard: Vec<Notice>,

@@ -27,8 +27,8 @@ pub const MAX_EXTRACTS: usize = 128;
 /// For how long a replica holds a question about entries that have yet to be made.
 pub const ENTRIES_WAIT: Duration = Duration::from_secs(2);
 
-/// A client's number for a question, repeated in the answer.
-pub type Tag = u64;
+/// A client's serial number for a question, repeated in the answer.
+pub type Serial = u64;
 
 /// From a client to a replica.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -44,23 +44,23 @@ pub enum ToReplica {
     /// Asks for an account's state. The replica waits a little for `min_height` if it must.
     Read {
         /// Repeated in the answer.
-        tag: Tag,
+        serial: Serial,
         /// One of this client's accounts; any, for the auditor.
         account: AccountId,
         /// The oldest block that the client will accept.
         min_height: u64,
     },
     /// Asks how the replica is doing.
-    Status(Tag),
+    Status(Serial),
     /// Asks for part of the shard's whole state. Only the auditor may.
-    Snapshot(Tag, ChunkRequest),
+    Snapshot(Serial, ChunkRequest),
     /// Word of transfers that this client's cooperatives are submitting to other shards. There is
     /// no answer.
     Notify(Vec<Notice>),
     /// Asks for a cooperative's entries.
-    Entries(Tag, EntriesRequest),
+    Entries(Serial, EntriesRequest),
     /// Asks for the final block at this height. Only the auditor may.
-    Block(Tag, u64),
+    Block(Serial, u64),
 }
 
 /// From a replica to a client.
@@ -80,19 +80,19 @@ pub enum ToClient {
     /// This replica had no room for these requests. Another may have taken them all the same.
     Busy(Vec<RequestKey>),
     /// The answer to a read.
-    Balance(Tag, Box<BalanceProof>),
+    Balance(Serial, Box<BalanceProof>),
     /// The answer to a status question.
-    Status(Tag, Box<Status>),
+    Status(Serial, Box<Status>),
     /// The answer to a snapshot question.
-    Snapshot(Tag, Box<Chunk>),
+    Snapshot(Serial, Box<Chunk>),
     /// This replica cannot answer the question now; another may.
-    Unavailable(Tag),
+    Unavailable(Serial),
     /// The answer to a question about entries.
-    Entries(Tag, Box<Excerpt>),
+    Entries(Serial, Box<Excerpt>),
     /// This replica will never have the entry that was asked for. It has all after this number.
-    EntriesGone(Tag, u64),
+    EntriesGone(Serial, u64),
     /// The answer to a block question.
-    Block(Tag, Arc<Block>),
+    Block(Serial, Arc<Block>),
 }
 
 /// Which entries are wanted.

@@ -405,7 +405,7 @@ impl Chain {
                 bytes,
                 certificate: (index == ancestors.len()).then(|| certificate.clone()),
             });
-            let decisions = self.ledger.commit(draft.expect("it was realized"));
+            let decisions = self.ledger.finalize(draft.expect("it was realized"));
             let finality = || Finality {
                 ancestors: ancestors[index..].to_vec(),
                 certified: certified.clone(),

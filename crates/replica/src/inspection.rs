@@ -10,7 +10,7 @@ use futures::{
 use tallyport_net::ClientId;
 use tallyport_protocol::{
     Header, ReplicaId, ShardId, Work, decode,
-    wire::{Status, Tag, ToClient},
+    wire::{Serial, Status, ToClient},
 };
 
 use crate::{
@@ -69,7 +69,7 @@ impl Node {
     }
 
     /// Reads a final block from the log, as one of the client's lookups.
-    pub(crate) fn send_block(&mut self, client: ClientId, tag: Tag, height: u64) {
+    pub(crate) fn send_block(&mut self, client: ClientId, serial: Serial, height: u64) {
         let before = height.checked_sub(1);
         let archived = before.and_then(|before| self.chain.archived_after(before)?.next());
         let read = archived.map(|archived| self.log.read(archived.position));
@@ -80,8 +80,8 @@ impl Node {
                 None => None,
             };
             let answer = match bytes.map(|bytes| decode(&bytes)) {
-                Some(Ok(Record::Block(block))) => ToClient::Block(tag, block),
-                _ => ToClient::Unavailable(tag),
+                Some(Ok(Record::Block(block))) => ToClient::Block(serial, block),
+                _ => ToClient::Unavailable(serial),
             };
             post.to_client(client, &answer);
             Ok(Done::Lookup(client))

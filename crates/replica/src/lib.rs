@@ -12,14 +12,15 @@
 //! ```
 
 mod ballots;
-mod bench;
 mod chain;
 mod checkpoint;
 mod consensus;
 mod courier;
 mod engine;
+mod equivocation;
 mod inbox;
 mod inspection;
+mod leader_bench;
 pub mod messages;
 mod monitor;
 mod node;
@@ -37,7 +38,6 @@ mod statements;
 mod sync;
 mod timeouts;
 mod unvouched;
-mod watch;
 
 pub use inspection::Probes;
 pub use node::serve;

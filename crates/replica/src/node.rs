@@ -19,13 +19,14 @@ use tallyport_store::{Disk, History, Log, Position};
 use crate::{
     Error, Limits, Parts, Probes, Proposer, Signer,
     ballots::Ballots,
-    bench::Bench,
     chain::{Chain, Finalized},
     checkpoint::Checkpoints,
     consensus::Consensus,
     courier::Courier,
     engine::{self, Call, Engine, Journal},
+    equivocation::Watch,
     inbox::Inbox,
+    leader_bench::Bench,
     messages::{Channel, PeerMessage, Post, read_vote},
     notices::Notices,
     pace::Pace,
@@ -36,7 +37,6 @@ use crate::{
     service::{Session, Sessions},
     sync::{Downloads, Exports, Fetcher, Rations, Refill, Rejoin},
     timeouts::Timeouts,
-    watch::Watch,
 };
 
 /// How often the slow timers are looked at.

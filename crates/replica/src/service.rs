@@ -10,7 +10,7 @@ use tallyport_ledger::Admission;
 use tallyport_net::{ClientId, Peer, Rights};
 use tallyport_protocol::{
     AccountId, DecisionProof, RequestKey, SignedRequest,
-    wire::{MAX_ITEMS, Tag, ToClient, ToReplica},
+    wire::{MAX_ITEMS, Serial, ToClient, ToReplica},
 };
 
 use crate::{
@@ -43,7 +43,7 @@ pub(crate) struct Session {
 }
 
 struct Read {
-    tag: Tag,
+    serial: Serial,
     account: AccountId,
     min_height: u64,
     deadline: Duration,
@@ -78,7 +78,7 @@ impl Node {
                 keys.truncate(MAX_ITEMS);
                 self.look_up(client, keys);
             }
-            ToReplica::Read { tag, account, min_height }
+            ToReplica::Read { serial, account, min_height }
                 if is_voting
                     && self.quotas.allow(
                         &session.rights,
@@ -88,22 +88,22 @@ impl Node {
                     && session.reads.len() < WAITING_READS =>
             {
                 let deadline = self.clock.elapsed() + READ_PATIENCE;
-                let read = Read { tag, account, min_height, deadline };
+                let read = Read { serial, account, min_height, deadline };
                 match read.answer(&self.chain, self.clock.elapsed()) {
                     Some(answer) => self.post.to_client(client, &answer),
                     None => session.reads.push(read),
                 }
             }
-            ToReplica::Status(tag) => {
-                self.post.to_client(client, &ToClient::Status(tag, self.status()));
+            ToReplica::Status(serial) => {
+                self.post.to_client(client, &ToClient::Status(serial, self.status()));
             }
-            ToReplica::Block(tag, height)
+            ToReplica::Block(serial, height)
                 if session.rights.auditor && session.lookups < LOOKUPS =>
             {
                 session.lookups += 1;
-                self.send_block(client, tag, height);
+                self.send_block(client, serial, height);
             }
-            ToReplica::Snapshot(tag, request) if is_voting && session.rights.auditor => {
+            ToReplica::Snapshot(serial, request) if is_voting && session.rights.auditor => {
                 let chunk = self.exports.chunk(
                     Peer::Client(client),
                     request,
@@ -111,19 +111,19 @@ impl Node {
                     self.clock.elapsed(),
                 );
                 let answer =
-                    chunk.map_or(ToClient::Unavailable(tag), |c| ToClient::Snapshot(tag, c));
+                    chunk.map_or(ToClient::Unavailable(serial), |c| ToClient::Snapshot(serial, c));
                 self.post.to_client(client, &answer);
             }
-            ToReplica::Entries(tag, request)
+            ToReplica::Entries(serial, request)
                 if is_voting && session.rights.may_read(request.cooperative) =>
             {
-                self.on_entries(client, tag, request);
+                self.on_entries(client, serial, request);
             }
-            ToReplica::Read { tag, .. }
-            | ToReplica::Snapshot(tag, _)
-            | ToReplica::Entries(tag, _)
-            | ToReplica::Block(tag, _) => {
-                self.post.to_client(client, &ToClient::Unavailable(tag));
+            ToReplica::Read { serial, .. }
+            | ToReplica::Snapshot(serial, _)
+            | ToReplica::Entries(serial, _)
+            | ToReplica::Block(serial, _) => {
+                self.post.to_client(client, &ToClient::Unavailable(serial));
             }
         }
     }
@@ -233,11 +233,11 @@ impl Node {
 
 impl Read {
     fn answer(&self, chain: &Chain, now: Duration) -> Option<ToClient> {
-        let refusal = ToClient::Unavailable(self.tag);
+        let refusal = ToClient::Unavailable(self.serial);
         match chain.certificate().filter(|_| chain.tip().height >= self.min_height) {
             Some(certificate) => {
                 let proof = chain.ledger().prove(self.account, certificate);
-                Some(proof.map_or(refusal, |proof| ToClient::Balance(self.tag, Box::new(proof))))
+                Some(proof.map_or(refusal, |proof| ToClient::Balance(self.serial, Box::new(proof))))
             }
             None => (self.deadline <= now).then_some(refusal),
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tallyport_net::ClientId;
-use tallyport_protocol::wire::{ENTRIES_WAIT, EntriesRequest, Excerpt, Tag, ToClient};
+use tallyport_protocol::wire::{ENTRIES_WAIT, EntriesRequest, Excerpt, Serial, ToClient};
 
 use crate::node::{Done, Node};
 
@@ -23,45 +23,46 @@ const READING: usize = 16;
 #[derive(Default)]
 pub(crate) struct Readers {
     /// Each with its deadline.
-    waiting: Vec<(Tag, EntriesRequest, Duration)>,
+    waiting: Vec<(Serial, EntriesRequest, Duration)>,
     reading: usize,
 }
 
 impl Node {
     /// Takes a question about a cooperative that the client may read.
-    pub(crate) fn on_entries(&mut self, client: ClientId, tag: Tag, request: EntriesRequest) {
+    pub(crate) fn on_entries(&mut self, client: ClientId, serial: Serial, request: EntriesRequest) {
         let Some(session) = self.sessions.get_mut(&client) else { return };
         let count = self.chain.ledger().entry_count(request.cooperative);
         let must_wait = request.wait && count.is_some_and(|count| count <= request.after);
         let readers = &mut session.readers;
         if must_wait && readers.waiting.len() < WAITING {
-            readers.waiting.push((tag, request, self.clock.elapsed() + ENTRIES_WAIT));
+            readers.waiting.push((serial, request, self.clock.elapsed() + ENTRIES_WAIT));
         } else if !must_wait && readers.reading < READING {
-            self.answer_reader(client, tag, request);
+            self.answer_reader(client, serial, request);
         } else {
-            self.post.to_client(client, &ToClient::Unavailable(tag));
+            self.post.to_client(client, &ToClient::Unavailable(serial));
         }
     }
 
     /// Answers the questions whose entries have come or whose time is up.
     pub(crate) fn answer_waiting_readers(&mut self) {
         let (ledger, now) = (self.chain.ledger(), self.clock.elapsed());
-        let is_due = |(_, request, deadline): &mut (Tag, EntriesRequest, Duration)| {
+        let is_due = |(_, request, deadline): &mut (Serial, EntriesRequest, Duration)| {
             *deadline <= now || ledger.entry_count(request.cooperative) > Some(request.after)
         };
         let mut due = Vec::new();
         for (&client, session) in &mut self.sessions {
             let own = session.readers.waiting.extract_if(.., is_due);
-            due.extend(own.map(|(tag, request, _)| (client, tag, request)));
+            due.extend(own.map(|(serial, request, _)| (client, serial, request)));
         }
-        due.into_iter().for_each(|(client, tag, request)| self.answer_reader(client, tag, request));
+        due.into_iter()
+            .for_each(|(client, serial, request)| self.answer_reader(client, serial, request));
     }
 
-    fn answer_reader(&mut self, client: ClientId, tag: Tag, request: EntriesRequest) {
+    fn answer_reader(&mut self, client: ClientId, serial: Serial, request: EntriesRequest) {
         let EntriesRequest { cooperative, after, .. } = request;
         let prove = |certificate| self.chain.ledger().prove_entry_count(cooperative, certificate);
         let Some(latest) = self.chain.certificate().and_then(prove) else {
-            return self.post.to_client(client, &ToClient::Unavailable(tag));
+            return self.post.to_client(client, &ToClient::Unavailable(serial));
         };
         self.sessions.entry(client).and_modify(|session| session.readers.reading += 1);
         let wanted = after.saturating_add(1)..latest.count + 1;
@@ -70,12 +71,15 @@ impl Node {
         let answer = async move {
             let extracts = history.extracts(cooperative, wanted.clone()).await?;
             let answer = if wanted.is_empty() || !extracts.is_empty() {
-                ToClient::Entries(tag, Box::new(Excerpt { latest, extracts }))
+                ToClient::Entries(serial, Box::new(Excerpt { latest, extracts }))
             } else if history.missing(decided).is_none_or(|gap| Some(gap.end) == hopeless_end) {
-                ToClient::EntriesGone(tag, history.keeps_entries_after(cooperative, latest.count))
+                ToClient::EntriesGone(
+                    serial,
+                    history.keeps_entries_after(cooperative, latest.count),
+                )
             } else {
                 // A refill may yet bring them.
-                ToClient::Unavailable(tag)
+                ToClient::Unavailable(serial)
             };
             post.to_client(client, &answer);
             Ok(Done::Entries(client))

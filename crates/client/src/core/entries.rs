@@ -2,7 +2,7 @@
 
 use tallyport_protocol::{
     ReplicaId,
-    wire::{EntriesRequest, Excerpt, Tag},
+    wire::{EntriesRequest, Excerpt, Serial},
 };
 use tokio::sync::oneshot;
 
@@ -36,20 +36,20 @@ impl Core {
         &mut self,
         now: Moment,
         from: ReplicaId,
-        tag: Tag,
+        serial: Serial,
         excerpt: Excerpt,
     ) -> Result<(), Lie> {
-        if let Some(Question::Entries { .. }) = self.questions.awaiting(tag, from)
-            && let Some(Question::Entries { request, reply, .. }) = self.questions.close(tag)
+        if let Some(Question::Entries { .. }) = self.questions.awaiting(serial, from)
+            && let Some(Question::Entries { request, reply, .. }) = self.questions.close(serial)
         {
             let _ = reply.send(Reading::Proved(self.verify_excerpt(now, from, request, excerpt)?));
         }
         Ok(())
     }
 
-    pub(super) fn on_entries_gone(&mut self, from: ReplicaId, tag: Tag, kept_after: u64) {
-        if let Some(Question::Entries { .. }) = self.questions.awaiting(tag, from)
-            && let Some(Question::Entries { reply, .. }) = self.questions.close(tag)
+    pub(super) fn on_entries_gone(&mut self, from: ReplicaId, serial: Serial, kept_after: u64) {
+        if let Some(Question::Entries { .. }) = self.questions.awaiting(serial, from)
+            && let Some(Question::Entries { reply, .. }) = self.questions.close(serial)
         {
             let _ = reply.send(Reading::Gone(kept_after));
         }

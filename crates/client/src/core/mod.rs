@@ -27,7 +27,7 @@ use tallyport_net::{Event, Peer};
 use tallyport_protocol::{
     AccountId, BalanceProof, Block, Certified, CooperativeId, DecisionProof, Finality, Network,
     ProofError, REPLICAS, ReplicaId, RequestId, RequestKey, ShardId, decode,
-    wire::{Chunk, ChunkRequest, MAX_EXTRACTS, Status, Tag, ToClient},
+    wire::{Chunk, ChunkRequest, MAX_EXTRACTS, Serial, Status, ToClient},
 };
 use tokio::sync::oneshot;
 
@@ -182,15 +182,17 @@ impl Core {
         let messages = Vec::from_iter(events.filter_map(|event| self.open(now, event)));
         let mut needed = Vec::new();
         for (from, message) in &messages {
-            let is_awaited = |tag: &Tag| self.questions.awaiting(*tag, *from).is_some();
+            let is_awaited = |serial: &Serial| self.questions.awaiting(*serial, *from).is_some();
             match message {
                 ToClient::Decisions { finality, proofs }
                     if proofs.iter().any(|proof| self.waits.wants(from.shard, &proof.decision)) =>
                 {
                     needed.push(&finality.certified);
                 }
-                ToClient::Balance(tag, proof) if is_awaited(tag) => needed.push(&proof.certified),
-                ToClient::Entries(tag, excerpt) if is_awaited(tag) => {
+                ToClient::Balance(serial, proof) if is_awaited(serial) => {
+                    needed.push(&proof.certified)
+                }
+                ToClient::Entries(serial, excerpt) if is_awaited(serial) => {
                     needed.push(&excerpt.latest.certified);
                     needed.extend(excerpt.extracts.iter().map(|proof| &proof.finality.certified));
                 }
@@ -259,15 +261,19 @@ impl Core {
             ToClient::Decisions { finality, proofs } => {
                 self.on_decisions(now, from, finality, proofs)?;
             }
-            ToClient::Balance(tag, proof) => self.on_balance(now, from, tag, *proof)?,
-            ToClient::Status(tag, status) => self.on_status(now, from, tag, *status)?,
-            ToClient::Snapshot(tag, chunk) => self.on_chunk(now, from, tag, *chunk)?,
-            ToClient::Entries(tag, excerpt) => self.on_entries(now, from, tag, *excerpt)?,
-            ToClient::EntriesGone(tag, kept_after) => self.on_entries_gone(from, tag, kept_after),
-            ToClient::Block(tag, block) => self.on_block(from, tag, block),
+            ToClient::Balance(serial, proof) => self.on_balance(now, from, serial, *proof)?,
+            ToClient::Status(serial, status) => self.on_status(now, from, serial, *status)?,
+            ToClient::Snapshot(serial, chunk) => self.on_chunk(now, from, serial, *chunk)?,
+            ToClient::Entries(serial, excerpt) => self.on_entries(now, from, serial, *excerpt)?,
+            ToClient::EntriesGone(serial, kept_after) => {
+                self.on_entries_gone(from, serial, kept_after)
+            }
+            ToClient::Block(serial, block) => self.on_block(from, serial, block),
             ToClient::TooOld(keys) => self.waits.too_old(now, from, &keys, &mut self.routes),
             ToClient::Busy(keys) => self.waits.busy(now, from, &keys),
-            ToClient::Unavailable(tag) => self.questions.declined(now, from, tag, &mut self.routes),
+            ToClient::Unavailable(serial) => {
+                self.questions.declined(now, from, serial, &mut self.routes)
+            }
         }
         Ok(())
     }
@@ -305,11 +311,11 @@ impl Core {
         &mut self,
         now: Moment,
         from: ReplicaId,
-        tag: Tag,
+        serial: Serial,
         mut proof: BalanceProof,
     ) -> Result<(), Lie> {
         let Some(&Question::Read { shard, account, min_height, .. }) =
-            self.questions.awaiting(tag, from)
+            self.questions.awaiting(serial, from)
         else {
             return Ok(());
         };
@@ -320,7 +326,7 @@ impl Core {
         self.accept(now, shard, &mut proof.certified)?;
         let account = proof.check(&self.network, account)?;
         self.routes.favour(from);
-        if let Some(Question::Read { reply, .. }) = self.questions.close(tag) {
+        if let Some(Question::Read { reply, .. }) = self.questions.close(serial) {
             let _ = reply.send(Balance { account, shard, height, proof });
         }
         Ok(())
@@ -330,11 +336,11 @@ impl Core {
         &mut self,
         now: Moment,
         from: ReplicaId,
-        tag: Tag,
+        serial: Serial,
         mut status: Status,
     ) -> Result<(), Lie> {
-        if let Some(Question::Status { .. }) = self.questions.awaiting(tag, from)
-            && let Some(Question::Status { reply, .. }) = self.questions.close(tag)
+        if let Some(Question::Status { .. }) = self.questions.awaiting(serial, from)
+            && let Some(Question::Status { reply, .. }) = self.questions.close(serial)
         {
             if let Some(tip) = &mut status.tip {
                 self.accept(now, from.shard, tip)?;
@@ -356,11 +362,11 @@ impl Core {
         &mut self,
         now: Moment,
         from: ReplicaId,
-        tag: Tag,
+        serial: Serial,
         mut chunk: Chunk,
     ) -> Result<(), Lie> {
-        if let Some(Question::Chunk { .. }) = self.questions.awaiting(tag, from)
-            && let Some(Question::Chunk { reply, .. }) = self.questions.close(tag)
+        if let Some(Question::Chunk { .. }) = self.questions.awaiting(serial, from)
+            && let Some(Question::Chunk { reply, .. }) = self.questions.close(serial)
         {
             self.accept(now, from.shard, &mut chunk.certified)?;
             let _ = reply.send(chunk);
@@ -368,9 +374,9 @@ impl Core {
         Ok(())
     }
 
-    fn on_block(&mut self, from: ReplicaId, tag: Tag, block: Arc<Block>) {
-        if let Some(Question::Block { .. }) = self.questions.awaiting(tag, from)
-            && let Some(Question::Block { reply, .. }) = self.questions.close(tag)
+    fn on_block(&mut self, from: ReplicaId, serial: Serial, block: Arc<Block>) {
+        if let Some(Question::Block { .. }) = self.questions.awaiting(serial, from)
+            && let Some(Question::Block { reply, .. }) = self.questions.close(serial)
         {
             let _ = reply.send(block);
         }

@@ -1,4 +1,4 @@
-//! Questions with a tag and one answer: reads, status questions, chunks, entries and blocks.
+//! Questions with a serial number and one answer: reads, status questions, chunks, entries and blocks.
 //!
 //! A read goes to one replica, and to one more whenever the last is slow, declines, lies or leaves.
 //! The first verified answer from any of them counts. The other questions are for one replica only.
@@ -12,7 +12,7 @@ use std::{
 
 use tallyport_protocol::{
     AccountId, Block, ReplicaId, ShardId,
-    wire::{Chunk, ChunkRequest, EntriesRequest, Status, Tag, ToReplica},
+    wire::{Chunk, ChunkRequest, EntriesRequest, Serial, Status, ToReplica},
 };
 use tokio::sync::oneshot::Sender;
 
@@ -38,9 +38,9 @@ pub enum Question {
 
 #[derive(Default)]
 pub struct Questions {
-    open: BTreeMap<Tag, Open>,
-    schedule: BTreeSet<(Moment, Tag)>,
-    last_tag: Tag,
+    open: BTreeMap<Serial, Open>,
+    schedule: BTreeSet<(Moment, Serial)>,
+    last_serial: Serial,
 }
 
 struct Open {
@@ -56,16 +56,16 @@ struct Open {
 impl Questions {
     pub fn ask(&mut self, now: Moment, question: Question, deadline: Moment, routes: &mut Routes) {
         if self.open.len() < MAX_OPEN {
-            self.last_tag += 1;
+            self.last_serial += 1;
             let asked = ReplicaSet::default();
             let open = Open { question, asked, latest: None, due: now, deadline };
-            self.send(now, self.last_tag, open, routes);
+            self.send(now, self.last_serial, open, routes);
         }
     }
 
-    /// The open question with this tag, if it is one that `from` may answer.
-    pub fn awaiting(&self, tag: Tag, from: ReplicaId) -> Option<&Question> {
-        let question = self.open.get(&tag).map(|open| &open.question);
+    /// The open question with this serial, if it is one that `from` may answer.
+    pub fn awaiting(&self, serial: Serial, from: ReplicaId) -> Option<&Question> {
+        let question = self.open.get(&serial).map(|open| &open.question);
         question.filter(|question| match question {
             Question::Read { shard, .. } => *shard == from.shard,
             Question::Status { replica, .. }
@@ -75,30 +75,30 @@ impl Questions {
         })
     }
 
-    pub fn close(&mut self, tag: Tag) -> Option<Question> {
-        self.take(tag).map(|open| open.question)
+    pub fn close(&mut self, serial: Serial) -> Option<Question> {
+        self.take(serial).map(|open| open.question)
     }
 
     /// Moves a question on at once, if `from` is the replica that it is waiting for.
-    pub fn declined(&mut self, now: Moment, from: ReplicaId, tag: Tag, routes: &mut Routes) {
-        if self.open.get(&tag).is_some_and(|open| open.latest == Some(from)) {
-            self.move_on(now, tag, routes);
+    pub fn declined(&mut self, now: Moment, from: ReplicaId, serial: Serial, routes: &mut Routes) {
+        if self.open.get(&serial).is_some_and(|open| open.latest == Some(from)) {
+            self.move_on(now, serial, routes);
         }
     }
 
     /// Moves on every question that is waiting for a replica.
     pub fn give_up_on(&mut self, now: Moment, replica: ReplicaId, routes: &mut Routes) {
         let waiting = self.open.iter().filter(|(_, open)| open.latest == Some(replica));
-        for tag in Vec::from_iter(waiting.map(|(&tag, _)| tag)) {
-            self.move_on(now, tag, routes);
+        for serial in Vec::from_iter(waiting.map(|(&serial, _)| serial)) {
+            self.move_on(now, serial, routes);
         }
     }
 
     pub fn tick(&mut self, now: Moment, routes: &mut Routes) {
-        while let Some(&(due, tag)) = self.schedule.first()
+        while let Some(&(due, serial)) = self.schedule.first()
             && due <= now
         {
-            self.move_on(now, tag, routes);
+            self.move_on(now, serial, routes);
         }
     }
 
@@ -106,40 +106,40 @@ impl Questions {
         self.schedule.first().map(|&(due, _)| due)
     }
 
-    fn take(&mut self, tag: Tag) -> Option<Open> {
-        let open = self.open.remove(&tag)?;
-        self.schedule.remove(&(open.due, tag));
+    fn take(&mut self, serial: Serial) -> Option<Open> {
+        let open = self.open.remove(&serial)?;
+        self.schedule.remove(&(open.due, serial));
         Some(open)
     }
 
-    fn move_on(&mut self, now: Moment, tag: Tag, routes: &mut Routes) {
-        if let Some(open) = self.take(tag)
+    fn move_on(&mut self, now: Moment, serial: Serial, routes: &mut Routes) {
+        if let Some(open) = self.take(serial)
             && matches!(&open.question, Question::Read { reply, .. } if !reply.is_closed())
             && now < open.deadline
         {
-            self.send(now, tag, open, routes);
+            self.send(now, serial, open, routes);
         }
     }
 
-    fn send(&mut self, now: Moment, tag: Tag, mut open: Open, routes: &mut Routes) {
+    fn send(&mut self, now: Moment, serial: Serial, mut open: Open, routes: &mut Routes) {
         let (to, message, due) = match open.question {
             Question::Read { shard, account, min_height, .. } => {
                 let mut ranked = routes.ranked(now, shard).into_iter();
                 let next = ranked.find(|&replica| open.asked.insert(replica));
                 let pause = if next.is_some() { HEDGE_AFTER } else { ROUND_PAUSE };
-                (next, ToReplica::Read { tag, account, min_height }, now + pause)
+                (next, ToReplica::Read { serial, account, min_height }, now + pause)
             }
             Question::Status { replica, .. } => {
-                (Some(replica), ToReplica::Status(tag), open.deadline)
+                (Some(replica), ToReplica::Status(serial), open.deadline)
             }
             Question::Chunk { replica, request, .. } => {
-                (Some(replica), ToReplica::Snapshot(tag, request), open.deadline)
+                (Some(replica), ToReplica::Snapshot(serial, request), open.deadline)
             }
             Question::Entries { replica, request, .. } => {
-                (Some(replica), ToReplica::Entries(tag, request), open.deadline)
+                (Some(replica), ToReplica::Entries(serial, request), open.deadline)
             }
             Question::Block { replica, height, .. } => {
-                (Some(replica), ToReplica::Block(tag, height), open.deadline)
+                (Some(replica), ToReplica::Block(serial, height), open.deadline)
             }
         };
         match to {
@@ -148,7 +148,7 @@ impl Questions {
         }
         open.latest = to;
         open.due = due.min(open.deadline);
-        self.schedule.insert((open.due, tag));
-        self.open.insert(tag, open);
+        self.schedule.insert((open.due, serial));
+        self.open.insert(serial, open);
     }
 }

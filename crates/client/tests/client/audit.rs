@@ -31,7 +31,7 @@ fn stage_serving(faulty: usize, fault: Fault) -> Stage {
     let snapshots = ledgers.map(|it| (shards.certify(it.header().clone()), it.snapshot()));
     let (snapshots, mut downloads) = (Vec::from_iter(snapshots), 0);
     stage.script(move |replica, message| {
-        let ToReplica::Snapshot(tag, request) = *message else { return None };
+        let ToReplica::Snapshot(serial, request) = *message else { return None };
         let (certified, whole) = &snapshots[replica.shard.index()];
         let offset = match request {
             ChunkRequest::Start { .. } => 0,
@@ -42,7 +42,7 @@ fn stage_serving(faulty: usize, fault: Fault) -> Stage {
         let total_bytes = whole.len() as u64;
         let mut chunk = Chunk { certified: certified.clone(), total_bytes, offset, bytes };
         let sent = downloads > faulty || fault(&shards, &mut chunk);
-        sent.then(|| ToClient::Snapshot(tag, Box::new(chunk)))
+        sent.then(|| ToClient::Snapshot(serial, Box::new(chunk)))
     });
     stage
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tallyport_client::{Config, Error, Feed, Heights};
 use tallyport_protocol::{
     CooperativeId, CountProof, ExtractProof, Finality, Inputs, QUORUM, ReplicaId, Verified,
-    wire::{EntriesRequest, Excerpt, Tag, ToClient, ToReplica},
+    wire::{EntriesRequest, Excerpt, Serial, ToClient, ToReplica},
 };
 use tokio::time::{Instant, timeout};
 
@@ -30,7 +30,7 @@ impl Books {
             let inputs = Inputs { requests: vec![stage.transfer(&[3])], ..Inputs::default() };
             let time_ms = inputs.requests[0].request.key.id.time_ms();
             let verified = Verified::vouched_by_quorum(&inputs);
-            let made = ledger.commit(ledger.settled().execute(height, time_ms, verified));
+            let made = ledger.finalize(ledger.settled().execute(height, time_ms, verified));
             let certified = stage.shards.certify(ledger.header().clone());
             let count = ledger.prove_entry_count(OWN, &certified.certificate).unwrap();
             let finality = Finality { ancestors: Vec::new(), certified };
@@ -48,31 +48,31 @@ impl Books {
     }
 
     /// The same at the last height, where it holds a question that may wait.
-    fn answer(&self, tag: Tag, EntriesRequest { after, wait, .. }: EntriesRequest) -> Answer {
-        (after < BLOCKS || !wait).then(|| entries(tag, self.excerpt(BLOCKS, after, 7)))
+    fn answer(&self, serial: Serial, EntriesRequest { after, wait, .. }: EntriesRequest) -> Answer {
+        (after < BLOCKS || !wait).then(|| entries(serial, self.excerpt(BLOCKS, after, 7)))
     }
 }
 
 type Answer = Option<ToClient>;
 
-fn entries(tag: Tag, excerpt: Excerpt) -> ToClient {
-    ToClient::Entries(tag, Box::new(excerpt))
+fn entries(serial: Serial, excerpt: Excerpt) -> ToClient {
+    ToClient::Entries(serial, Box::new(excerpt))
 }
 
 /// The first `count` replicas to be asked answer with `first`, and the rest correctly.
 fn serve(
     stage: &Stage,
     count: usize,
-    first: impl Fn(&Books, Tag, EntriesRequest) -> Answer + Send + 'static,
+    first: impl Fn(&Books, Serial, EntriesRequest) -> Answer + Send + 'static,
 ) {
     let (books, mut asked) = (Books::new(stage), Vec::<ReplicaId>::new());
     stage.script(move |replica, message| {
-        let &ToReplica::Entries(tag, request) = message else { return None };
+        let &ToReplica::Entries(serial, request) = message else { return None };
         if asked.len() < count && !asked.contains(&replica) {
             asked.push(replica);
         }
         let is_first = asked.contains(&replica);
-        if is_first { first(&books, tag, request) } else { books.answer(tag, request) }
+        if is_first { first(&books, serial, request) } else { books.answer(serial, request) }
     });
 }
 
@@ -115,10 +115,10 @@ async fn no_liar_can_hide_reorder_or_invent_an_entry() {
     ];
     for (index, lie) in lies.into_iter().enumerate() {
         let stage = Stage::new();
-        serve(&stage, 2, move |books, tag, request| {
+        serve(&stage, 2, move |books, serial, request| {
             let mut excerpt = books.excerpt(BLOCKS, request.after, 3);
             lie(books, &mut excerpt);
-            Some(entries(tag, excerpt))
+            Some(entries(serial, excerpt))
         });
         let statement = stage.client.statement(OWN, 0).await.unwrap();
         assert_eq!((statement.entries.len(), statement.latest), (7, BLOCKS), "lie {index}");
@@ -129,8 +129,8 @@ async fn no_liar_can_hide_reorder_or_invent_an_entry() {
 async fn replicas_that_fall_silent_or_repeat_an_old_count_are_left_behind() {
     for is_silent in [true, false] {
         let (stage, start) = (Stage::new(), Instant::now());
-        serve(&stage, 2, move |books, tag, request| {
-            let answer = entries(tag, books.excerpt(5, request.after, 5));
+        serve(&stage, 2, move |books, serial, request| {
+            let answer = entries(serial, books.excerpt(5, request.after, 5));
             (request.after < 5 || !is_silent).then_some(answer)
         });
         read_all(&mut stage.client.feed(OWN, 0).unwrap()).await;
@@ -141,9 +141,9 @@ async fn replicas_that_fall_silent_or_repeat_an_old_count_are_left_behind() {
 #[tokio::test(start_paused = true)]
 async fn a_replica_that_lets_entries_out_one_by_one_is_overtaken() {
     let stage = Stage::new();
-    serve(&stage, 2, |books, tag, request| {
+    serve(&stage, 2, |books, serial, request| {
         let height = BLOCKS.min(request.after + 1);
-        Some(entries(tag, books.excerpt(height, request.after, 1)))
+        Some(entries(serial, books.excerpt(height, request.after, 1)))
     });
     let (mut feed, mut statements) = (stage.client.feed(OWN, 0).unwrap(), 0);
     while feed.cursor() < BLOCKS {
@@ -159,20 +159,22 @@ async fn a_replica_that_lets_entries_out_one_by_one_is_overtaken() {
 async fn a_statement_is_no_older_than_a_block_that_the_client_has_seen() {
     let heights = Heights::from_iter([(HOME, 6)]);
     let stage = Stage::with(Config { heights, ..Config::default() });
-    serve(&stage, 2, |books, tag, request| Some(entries(tag, books.excerpt(5, request.after, 5))));
+    serve(&stage, 2, |books, serial, request| {
+        Some(entries(serial, books.excerpt(5, request.after, 5)))
+    });
     assert_eq!(stage.client.statement(OWN, 0).await.unwrap().latest, BLOCKS);
 }
 
 #[tokio::test(start_paused = true)]
 async fn entries_are_too_old_only_on_the_word_of_a_quorum() {
     let stage = Stage::new();
-    serve(&stage, QUORUM - 1, |_, tag, _| Some(ToClient::EntriesGone(tag, 9)));
+    serve(&stage, QUORUM - 1, |_, serial, _| Some(ToClient::EntriesGone(serial, 9)));
     read_all(&mut stage.client.feed(OWN, 0).unwrap()).await;
 
     // Tags count up, so two offers are far too early or too late, and three are honest.
     let offers = [0, u64::MAX, 9, 10, 11];
-    serve(&stage, QUORUM, move |_, tag, _| {
-        Some(ToClient::EntriesGone(tag, offers[tag as usize % QUORUM]))
+    serve(&stage, QUORUM, move |_, serial, _| {
+        Some(ToClient::EntriesGone(serial, offers[serial as usize % QUORUM]))
     });
     let ended = stage.client.statement(OWN, 0).await;
     assert!(matches!(ended, Err(Error::TooOld { resume_after: 10, .. })), "{ended:?}");
@@ -181,7 +183,9 @@ async fn entries_are_too_old_only_on_the_word_of_a_quorum() {
 #[tokio::test(start_paused = true)]
 async fn a_feed_says_when_its_shard_proves_nothing_new_and_can_then_go_on() {
     let stage = Stage::new();
-    serve(&stage, 7, |books, tag, request| Some(entries(tag, books.excerpt(5, request.after, 5))));
+    serve(&stage, 7, |books, serial, request| {
+        Some(entries(serial, books.excerpt(5, request.after, 5)))
+    });
     let mut feed = stage.client.feed(OWN, 0).unwrap();
     assert_eq!(feed.next().await.unwrap().latest, 5);
     assert!(matches!(feed.next().await, Err(Error::Unavailable(HOME))));

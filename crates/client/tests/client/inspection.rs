@@ -18,7 +18,7 @@ async fn stream_heads_are_returned_only_if_they_are_those_of_the_tip() {
     let truth = Status { tip, streams: ledger.stream_heads().collect(), ..Status::default() };
     let told = truth.clone();
     stage.script(move |replica, message| {
-        let ToReplica::Status(tag) = *message else { return None };
+        let ToReplica::Status(serial) = *message else { return None };
         let mut status = Box::new(told.clone());
         match replica.index {
             1 => status.streams[1].sent += 1,
@@ -26,7 +26,7 @@ async fn stream_heads_are_returned_only_if_they_are_those_of_the_tip() {
             3 => status.tip = None,
             _ => {}
         }
-        Some(ToClient::Status(tag, status))
+        Some(ToClient::Status(serial, status))
     });
     assert_eq!(stage.client.status(HOME.replica(0)).await.unwrap(), truth);
     for liar in 1..4 {
@@ -43,14 +43,14 @@ async fn a_block_is_returned_only_if_all_of_it_has_the_digest() {
     for honest in [None, Some(4)] {
         let told = truth.clone();
         stage.script(move |replica, message| {
-            let ToReplica::Block(tag, 3) = *message else { return None };
+            let ToReplica::Block(serial, 3) = *message else { return None };
             let mut block = told.clone();
             match replica.index {
                 index if Some(index) == honest => {}
                 0..3 => block.inputs.nonces.push([7; 16]),
                 _ => block.header.time_ms += 1,
             }
-            Some(ToClient::Block(tag, Arc::new(block)))
+            Some(ToClient::Block(serial, Arc::new(block)))
         });
         let answer = stage.client.block(HOME, 3, digest).await;
         match honest {

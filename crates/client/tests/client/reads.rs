@@ -25,7 +25,7 @@ fn is_read(message: &ToReplica) -> bool {
 fn answer_reads(stage: &Stage, proofs: impl IntoIterator<Item = Box<BalanceProof>>) {
     let mut proofs = Vec::from_iter(proofs).into_iter();
     stage.script(move |_, message| match message {
-        ToReplica::Read { tag, .. } => Some(ToClient::Balance(*tag, proofs.next()?)),
+        ToReplica::Read { serial, .. } => Some(ToClient::Balance(*serial, proofs.next()?)),
         _ => None,
     });
 }
@@ -93,11 +93,11 @@ async fn no_forged_balance_is_believed() {
 async fn a_slow_read_is_hedged_and_the_late_answer_still_counts() {
     let stage = Stage::new();
     let read = stage.client.balance(ACCOUNT);
-    let [(first, ToReplica::Read { tag, .. })] = stage.heard_after(50).await.0[..] else {
+    let [(first, ToReplica::Read { serial, .. })] = stage.heard_after(50).await.0[..] else {
         panic!("one replica is asked at first")
     };
     assert!(matches!(stage.heard_after(100).await.by(is_read)[..], [second] if second != first));
-    stage.say(first, ToClient::Balance(tag, stage.shards.balance(ACCOUNT, 1)));
+    stage.say(first, ToClient::Balance(serial, stage.shards.balance(ACCOUNT, 1)));
     read.await.unwrap();
 }
 
@@ -105,10 +105,10 @@ async fn a_slow_read_is_hedged_and_the_late_answer_still_counts() {
 async fn a_read_moves_on_at_once_from_a_replica_that_declines_or_leaves() {
     let stage = Stage::new();
     let read = spawn(stage.client.balance(ACCOUNT));
-    let [(first, ToReplica::Read { tag, .. })] = stage.heard_after(1).await.0[..] else {
+    let [(first, ToReplica::Read { serial, .. })] = stage.heard_after(1).await.0[..] else {
         panic!("one replica is asked at first")
     };
-    stage.say(first, ToClient::Unavailable(tag));
+    stage.say(first, ToClient::Unavailable(serial));
     let second = stage.heard_after(1).await.by(is_read)[0];
     answer_reads(&stage, [stage.shards.balance(ACCOUNT, 1)]);
     stage.kill(second);
@@ -120,7 +120,7 @@ async fn a_read_moves_on_at_once_from_a_replica_that_declines_or_leaves() {
 async fn a_read_that_all_decline_is_repeated_calmly_until_the_deadline() {
     let stage = Stage::with(Config { deadline: Duration::from_secs(2), ..Config::default() });
     stage.script(|_, message| match message {
-        ToReplica::Read { tag, .. } => Some(ToClient::Unavailable(*tag)),
+        ToReplica::Read { serial, .. } => Some(ToClient::Unavailable(*serial)),
         _ => None,
     });
     let start = Instant::now();
@@ -140,7 +140,9 @@ async fn a_status_is_returned_only_with_a_true_tip() {
         let status =
             Box::new(Status { tip: Some(tip), view: 8, voting: true, ..Status::default() });
         match message {
-            ToReplica::Status(tag) if replica.index < 2 => Some(ToClient::Status(*tag, status)),
+            ToReplica::Status(serial) if replica.index < 2 => {
+                Some(ToClient::Status(*serial, status))
+            }
             _ => None,
         }
     });
@@ -157,7 +159,7 @@ async fn an_accusation_is_returned_only_with_its_proof() {
     let shards = stage.shards.clone();
     let accused = HOME.replica(6);
     stage.script(move |replica, message| {
-        let ToReplica::Status(tag) = message else { return None };
+        let ToReplica::Status(serial) = message else { return None };
         let sign = |signer: usize, view, kind| {
             let vote = Vote { shard: HOME, epoch: 0, view, kind };
             let key = &shards.keyring.replicas[HOME.index() * REPLICAS + signer];
@@ -174,7 +176,7 @@ async fn an_accusation_is_returned_only_with_its_proof() {
         };
         let proof = Equivocation { replica: accused, votes: [sign(6, 1, notarize(1)), second] };
         let status = Status { equivocations: vec![proof], ..Status::default() };
-        Some(ToClient::Status(*tag, Box::new(status)))
+        Some(ToClient::Status(*serial, Box::new(status)))
     });
     let status = stage.client.status(HOME.replica(0)).await.unwrap();
     assert_eq!(status.equivocations[0].replica, accused);

@@ -64,7 +64,7 @@ impl Shards {
         let nothing = Inputs::default();
         for view in 1..=height {
             let draft = ledger.settled().execute(view, 0, Verified::vouched_by_quorum(&nothing));
-            ledger.commit(draft);
+            ledger.finalize(draft);
         }
         ledger
     }

@@ -6,7 +6,7 @@ use rand::{RngExt, seq::IndexedRandom};
 use tallyport_net::ClientId;
 use tallyport_protocol::{
     CooperativeId, CountProof,
-    wire::{EntriesRequest, Excerpt, Tag, ToClient},
+    wire::{EntriesRequest, Excerpt, Serial, ToClient},
 };
 
 use super::{Liar, Lie};
@@ -22,7 +22,7 @@ impl Liar {
     pub(super) fn hear_reader(
         &mut self,
         client: ClientId,
-        tag: Tag,
+        serial: Serial,
         asked: EntriesRequest,
     ) -> bool {
         // The last two are told of the replica's own answer, so they need their share of questions.
@@ -31,11 +31,11 @@ impl Liar {
         let answer = match (drawn, self.clerk.counts.get(&asked.cooperative).cloned()) {
             (Some(lie @ Lie::StallFeeds), Some(latest)) if latest.count <= asked.after => {
                 self.count(lie);
-                ToClient::Entries(tag, Box::new(Excerpt { latest, extracts: Vec::new() }))
+                ToClient::Entries(serial, Box::new(Excerpt { latest, extracts: Vec::new() }))
             }
             (Some(lie @ Lie::FalseTooOld), _) => {
                 self.count(lie);
-                ToClient::EntriesGone(tag, self.rng.random())
+                ToClient::EntriesGone(serial, self.rng.random())
             }
             _ => return true,
         };

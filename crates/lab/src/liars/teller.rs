@@ -7,7 +7,7 @@ use tallyport_net::ClientId;
 use tallyport_protocol::{
     AccountId, BalanceProof, Decision, DecisionProof, Finality, Outcome, Reason, RequestKey,
     SignedRequest,
-    wire::{Tag, ToClient, ToReplica},
+    wire::{Serial, ToClient, ToReplica},
 };
 
 use super::{Liar, Lie, remember};
@@ -18,7 +18,7 @@ const READS: usize = 4_096;
 #[derive(Default)]
 pub(super) struct Memory {
     /// What each read that the replica has yet to answer is about.
-    asked: BTreeMap<(Tag, ClientId), AccountId>,
+    asked: BTreeMap<(Serial, ClientId), AccountId>,
     /// The first proof of each account.
     proofs: BTreeMap<AccountId, Box<BalanceProof>>,
     /// The latest proof of finality that the replica sent.
@@ -39,13 +39,13 @@ impl Liar {
                 self.hear_requests(&requests)
             }
             ToReplica::Lookup(keys) => !self.claim_too_old(client, keys),
-            ToReplica::Read { tag, account, .. } => self.hear_read(client, tag, account),
-            ToReplica::Snapshot(tag, request) => {
+            ToReplica::Read { serial, account, .. } => self.hear_read(client, serial, account),
+            ToReplica::Snapshot(serial, request) => {
                 let Some(chunk) = self.drip(request) else { return true };
-                self.answer(client, &ToClient::Snapshot(tag, chunk));
+                self.answer(client, &ToClient::Snapshot(serial, chunk));
                 false
             }
-            ToReplica::Entries(tag, request) => self.hear_reader(client, tag, request),
+            ToReplica::Entries(serial, request) => self.hear_reader(client, serial, request),
             ToReplica::Follow(_)
             | ToReplica::Status(_)
             | ToReplica::Notify(_)
@@ -63,8 +63,8 @@ impl Liar {
                     None => {}
                 }
             }
-            ToClient::Balance(tag, proof) => {
-                if let Some(account) = self.teller.asked.remove(&(*tag, client)) {
+            ToClient::Balance(serial, proof) => {
+                if let Some(account) = self.teller.asked.remove(&(*serial, client)) {
                     remember(&mut self.teller.proofs, account, proof.clone(), READS);
                 }
                 if self.tells(Lie::FalseBalances) {
@@ -114,14 +114,14 @@ impl Liar {
         self.answer(client, &ToClient::Decisions { finality, proofs: proofs.collect() });
     }
 
-    fn hear_read(&mut self, client: ClientId, tag: Tag, account: AccountId) -> bool {
+    fn hear_read(&mut self, client: ClientId, serial: Serial, account: AccountId) -> bool {
         match self.teller.proofs.get(&account).cloned() {
             Some(proof) if self.tells(Lie::StaleBalances) => {
-                self.answer(client, &ToClient::Balance(tag, proof));
+                self.answer(client, &ToClient::Balance(serial, proof));
                 return false;
             }
             Some(_) => {}
-            None => remember(&mut self.teller.asked, (tag, client), account, READS),
+            None => remember(&mut self.teller.asked, (serial, client), account, READS),
         }
         true
     }

@@ -134,7 +134,7 @@ impl Flooder {
                     for requests in volley.chunks(MAX_ITEMS).chain(last_volley.chunks(MAX_ITEMS)) {
                         send(ToReplica::Submit(requests.to_vec()));
                     }
-                    (0..volley.len() as u64).for_each(|tag| send(self.read(tag)));
+                    (0..volley.len() as u64).for_each(|serial| send(self.read(serial)));
                     last_volley = volley;
                     tokio::task::yield_now().await;
                 }
@@ -177,9 +177,9 @@ impl Flooder {
     }
 
     /// Every other read is for a block that will never come.
-    fn read(&self, tag: u64) -> ToReplica {
+    fn read(&self, serial: u64) -> ToReplica {
         let account = account_id(self.member_of(self.flood.cooperative));
-        ToReplica::Read { tag, account, min_height: tag % 2 * u64::MAX }
+        ToReplica::Read { serial, account, min_height: serial % 2 * u64::MAX }
     }
 
     fn member_of(&self, cooperative: u32) -> Account {

@@ -126,7 +126,7 @@ impl Chains {
         let fresh = (inputs.requests.iter().map(|signed| signed.request.key))
             .filter(|&key| ledger.settled().admission(key, time_ms) == Some(Admission::Fresh));
         let fresh = BTreeSet::from_iter(fresh);
-        let decisions = ledger.commit(draft).list;
+        let decisions = ledger.finalize(draft).list;
         finals.push(header.digest());
         inputs.nonces.iter().for_each(|&nonce| _ = self.nonces.entry(nonce).or_insert(view));
 

@@ -133,8 +133,8 @@ impl Debt {
                     owed.filter(|owed| owed.start == entry.number).and_then(Iterator::next);
                 }
             }
-            ToClient::EntriesGone(tag, kept_after) if self.may_drop => {
-                let owed = self.entries.entry(CooperativeId(*tag as u32));
+            ToClient::EntriesGone(serial, kept_after) if self.may_drop => {
+                let owed = self.entries.entry(CooperativeId(*serial as u32));
                 owed.and_modify(|owed| owed.start = owed.start.max(kept_after + 1));
             }
             _ => {}

@@ -90,10 +90,11 @@ impl Flood {
                 return vec![ToReplica::Notify((0..MAX_ITEMS).map(junk).collect())];
             }
             Self::Reads => {
-                let read = |tag| {
+                let read = |serial| {
                     // Every other read is for a block that will never come.
-                    let (account, min_height) = (AccountId::new(0, member()), tag % 2 * u64::MAX);
-                    ToReplica::Read { tag, account, min_height }
+                    let (account, min_height) =
+                        (AccountId::new(0, member()), serial % 2 * u64::MAX);
+                    ToReplica::Read { serial, account, min_height }
                 };
                 return (0..MAX_ITEMS as u64).map(read).collect();
             }

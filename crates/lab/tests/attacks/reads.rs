@@ -15,7 +15,7 @@ async fn a_replica_serves_no_balance_older_than_was_asked_for() {
     let (network, credentials) = (arena.folder().network(), arena.folder().credentials());
     let (links, mut events) = tcp::client(network.clone(), &credentials.unwrap());
     let mut read = async |min_height| {
-        let read = ToReplica::Read { tag: 0, account: AccountId::new(0, 7), min_height };
+        let read = ToReplica::Read { serial: 0, account: AccountId::new(0, 7), min_height };
         links.send(Peer::Replica(HOME.replica(0)), encode(&read).into());
         let event = timeout(PATIENCE, events.recv()).await.unwrap();
         let Some(Event::Frame(_, frame)) = event else { panic!("{event:?}") };

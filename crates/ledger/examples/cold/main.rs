@@ -79,7 +79,9 @@ fn replay(recording: &Recording, me: ReplicaId, in_step: &Barrier) -> [Duration;
         timed(encoding, || drop(black_box(encode(&block))));
         pending.push_back((block, draft));
         if pending.len() > 1 {
-            timed(committing, || drop(pending.pop_front().map(|(_, draft)| ledger.commit(draft))));
+            timed(committing, || {
+                drop(pending.pop_front().map(|(_, draft)| ledger.finalize(draft)))
+            });
         }
     }
     spent

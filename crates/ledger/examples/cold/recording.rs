@@ -157,6 +157,6 @@ fn propose(
     let inputs = Inputs { deliveries, ..inputs };
     let draft = state.execute(view, time_ms, Verified::vouched_by_quorum(&inputs));
     let proposal = encode(&(draft.header(), inputs, proofs));
-    ledger.commit(draft);
+    ledger.finalize(draft);
     proposal
 }

@@ -5,7 +5,7 @@
 //! waiting ahead of anyone else's.
 //!
 //! A channel counts messages, not bytes, and does not say whose message was read. So events wait in
-//! a line of our own, from which the [`Courier`] moves them to the channel, a little at a time.
+//! a line of our own, from which the [`Pump`] moves them to the channel, a little at a time.
 
 use std::sync::Arc;
 
@@ -24,10 +24,10 @@ const CHANNEL_BYTES: usize = 1 << 20;
 type Waiting = (Event, OwnedSemaphorePermit);
 
 /// Makes both ends of the line, and the channel beyond it.
-pub fn open() -> (Inbox, Courier, Events) {
+pub fn open() -> (Inbox, Pump, Events) {
     let (back, front) = mpsc::unbounded_channel();
     let (channel, events) = mpsc::channel(CHANNEL_EVENTS);
-    (Inbox(back), Courier { line: front, channel }, events)
+    (Inbox(back), Pump { line: front, channel }, events)
 }
 
 /// The back of the line, which is bounded by the allowances of those who join it.
@@ -67,12 +67,12 @@ impl Allowance {
 }
 
 /// Moves events from the front of the line to the channel.
-pub struct Courier {
+pub struct Pump {
     line: mpsc::UnboundedReceiver<Waiting>,
     channel: mpsc::Sender<Event>,
 }
 
-impl Courier {
+impl Pump {
     /// Runs until the [`Events`] are dropped.
     pub async fn run(mut self) {
         let channel = self.channel.clone();

@@ -46,7 +46,7 @@ use self::{
     clients::Clients,
     grants::Grantor,
     handshake::{Identity, Role},
-    inbox::{Courier, Inbox},
+    inbox::{Inbox, Pump},
     link::LinkHandle,
     listener::Listener,
     outbox::Outbox,
@@ -86,9 +86,9 @@ pub async fn listen(
         .map_err(|cause| ListenError::Bind { address: entry.address.clone(), cause })?;
     let role = Role::Replica(entry.id);
 
-    let (endpoint, mut tasks, courier, events) = Endpoint::new(Identity::new(network, key, role));
+    let (endpoint, mut tasks, pump, events) = Endpoint::new(Identity::new(network, key, role));
     tasks.spawn(Listener::new(socket, endpoint.clone()).run());
-    Ok((TcpLinks::new(endpoint, tasks, courier), events))
+    Ok((TcpLinks::new(endpoint, tasks, pump), events))
 }
 
 /// Opens a client's links. It dials a replica when it first has something for it.
@@ -121,8 +121,8 @@ fn session<'a>(
 ) -> (TcpLinks, Events) {
     let key = SecretKey::generate(&mut rand::rng());
     let role = Role::Client(grants::sign(&network, grantors, &key.public()));
-    let (endpoint, tasks, courier, events) = Endpoint::new(Identity::new(network, key, role));
-    (TcpLinks::new(endpoint, tasks, courier), events)
+    let (endpoint, tasks, pump, events) = Endpoint::new(Identity::new(network, key, role));
+    (TcpLinks::new(endpoint, tasks, pump), events)
 }
 
 /// One end of many links.
@@ -135,17 +135,17 @@ struct Endpoint {
 }
 
 impl Endpoint {
-    fn new(identity: Identity) -> (Arc<Self>, JoinSet<()>, Courier, Events) {
+    fn new(identity: Identity) -> (Arc<Self>, JoinSet<()>, Pump, Events) {
         socket::raise_file_limit();
         let identity = Arc::new(identity);
-        let (inbox, courier, events) = inbox::open();
+        let (inbox, pump, events) = inbox::open();
         let (mut tasks, doze) = (JoinSet::new(), Doze::default());
         let replicas = (identity.network.manifest().replicas.iter())
             .filter(|entry| identity.replica() != Some(entry.id))
             .map(|entry| (entry.id, link::spawn(&mut tasks, &identity, entry.id, &inbox, &doze)))
             .collect();
         let endpoint = Self { identity, inbox, replicas, clients: Clients::default(), doze };
-        (Arc::new(endpoint), tasks, courier, events)
+        (Arc::new(endpoint), tasks, pump, events)
     }
 
     fn with_outbox(&self, peer: Peer, act: impl FnOnce(&Outbox)) {
@@ -166,10 +166,10 @@ pub struct TcpLinks {
 }
 
 impl TcpLinks {
-    fn new(endpoint: Arc<Endpoint>, tasks: JoinSet<()>, courier: Courier) -> Self {
+    fn new(endpoint: Arc<Endpoint>, tasks: JoinSet<()>, pump: Pump) -> Self {
         let (in_use, mut unused) = mpsc::channel(1);
         tokio::spawn(async move {
-            courier.run().await;
+            pump.run().await;
             unused.recv().await;
             drop(tasks);
         });

@@ -37,7 +37,7 @@ async fn look_up(
         RequestKey { submitter: CooperativeId(1), id: RequestId::new(id_ms, &mut rand::rng()) };
     let (mut ledger, inputs) = (stage.genesis(), committed_elsewhere(key));
     let draft = ledger.settled().execute(1, BLOCK_TIME_MS, Verified::vouched_by_quorum(&inputs));
-    let decided = ledger.commit(draft);
+    let decided = ledger.finalize(draft);
     assert_eq!(decided.list.len(), 1);
     let (certified, bytes) = (stage.certify(ledger.header().clone()), ledger.snapshot());
     let finality = Finality { ancestors: Vec::new(), certified: certified.clone() };

@@ -145,7 +145,8 @@ impl World {
     pub fn finalize(&mut self, draft: Draft) {
         let header = draft.header().clone();
         let shard = header.shard;
-        let Decisions { list: decisions, entries, .. } = self.ledgers[shard.index()].commit(draft);
+        let Decisions { list: decisions, entries, .. } =
+            self.ledgers[shard.index()].finalize(draft);
         let certificate = self.certify(shard, &header.finalize_vote());
         let finality = Finality { ancestors: vec![], certified: Certified { header, certificate } };
         self.history[shard.index()].push(BlockDecisions { finality, decisions, entries });

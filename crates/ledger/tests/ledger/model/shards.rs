@@ -156,7 +156,7 @@ impl Shards {
         let view = ledger.header().view + 1;
         let draft = ledger.settled().execute(view, time_ms, Verified::vouched_by_quorum(&inputs));
         let mut decided = before.decided.clone();
-        for decision in ledger.commit(draft).list {
+        for decision in ledger.finalize(draft).list {
             let number = self.requests.iter().position(|request| {
                 request.key == decision.key && request.digest(&self.network) == decision.request
             });

@@ -7,7 +7,7 @@ use tallyport_protocol::{Batch, Digest, StreamHead};
 
 /// A first-in, first-out queue under a hash chain. A clone shares the batches.
 #[derive(Clone, Default)]
-pub(crate) struct Chain {
+pub(crate) struct BatchQueue {
     /// The hash of all that has left the queue.
     base: Digest,
     links: VecDeque<Link>,
@@ -22,7 +22,7 @@ pub(crate) struct Link {
     hash: Digest,
 }
 
-impl Chain {
+impl BatchQueue {
     /// Adds a batch, given its digest.
     pub fn push(&mut self, batch: Batch, digest: Digest) {
         let (weight, hash) = (batch.weight(), StreamHead::extend(self.head(), digest));
@@ -47,19 +47,19 @@ impl Chain {
     }
 }
 
-impl BorshSerialize for Chain {
+impl BorshSerialize for BatchQueue {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.base, Vec::from_iter(self.batches())).serialize(writer)
     }
 }
 
-impl BorshDeserialize for Chain {
+impl BorshDeserialize for BatchQueue {
     /// The head is worked out again, so that checking it checks every batch.
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (base, batches) = <(Digest, Vec<Batch>)>::deserialize_reader(reader)?;
-        let mut chain = Self { base, ..Self::default() };
+        let mut queue = Self { base, ..Self::default() };
         let digests = Batch::digests(batches.iter());
-        batches.into_iter().zip(digests).for_each(|(batch, digest)| chain.push(batch, digest));
-        Ok(chain)
+        batches.into_iter().zip(digests).for_each(|(batch, digest)| queue.push(batch, digest));
+        Ok(queue)
     }
 }
