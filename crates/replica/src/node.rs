@@ -35,7 +35,7 @@ use crate::{
     recovery::{self, Recovered},
     rehearsal::Rehearsals,
     service::{Session, Sessions},
-    sync::{Downloads, Exports, Fetcher, Rations, Refill, Rejoin},
+    sync::{Downloads, Exports, Fetcher, Refill, Rejoin},
     timeouts::Timeouts,
 };
 
@@ -101,7 +101,6 @@ pub(crate) struct Node {
     pub downloads: Downloads,
     pub exports: Exports,
     pub refill: Refill,
-    rations: Rations,
 
     /// Work that waits on the disk, and the engine itself.
     pub chores: FuturesUnordered<BoxFuture<'static, Result<Done, Error>>>,
@@ -170,7 +169,6 @@ impl Node {
             downloads: Downloads::default(),
             exports: Exports::default(),
             refill: Refill::default(),
-            rations: Rations::default(),
             chores: writers.into_iter().map(|w| w.map(|error| Err(error.into())).boxed()).collect(),
             next_tick: Duration::ZERO,
             unprepared: 0..network.shards().len() as u16,
@@ -286,7 +284,7 @@ impl Node {
 
     fn on_peer(&mut self, peer: u8, message: PeerMessage, frame_bytes: usize) {
         let now = self.clock.elapsed();
-        if !self.rations.allow(peer, &message, now) {
+        if !self.quotas.allow_peer(peer, &message, now) {
             return;
         }
         match message {

@@ -1,22 +1,36 @@
-//! How much of a replica's time each cooperative's questions may have.
+//! How much of a replica's time each asker may have.
 //!
-//! A read or a lookup costs its asker a few bytes, and the replica a proof. One beyond its quota is
-//! refused or dropped, and the client asks another replica.
+//! A question costs its asker a few bytes, and the replica a proof or up to a megabyte. So each
+//! cooperative and each peer has a quota, and a question beyond it is refused or dropped. A client
+//! then asks another replica, and a correct peer asks again.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_net::Rights;
-use tallyport_protocol::CooperativeId;
+use tallyport_protocol::{CooperativeId, REPLICAS};
 
-/// What one account or id uses up: 4,000 a second, at each replica.
-const COST: Duration = Duration::from_micros(250);
+use crate::messages::PeerMessage;
 
-/// How much can be saved up: enough to ask about a client's whole window.
-const BURST: Duration = Duration::from_secs(4);
+/// What a client's question about one account or id uses up: 4,000 a second, at each replica.
+const CLIENT_QUESTION: Duration = Duration::from_micros(250);
 
-/// Until when each cooperative's quota is spent.
+/// How much a cooperative can save up: enough to ask about a client's whole window.
+const CLIENT_BURST: Duration = Duration::from_secs(4);
+
+/// What a large answer to a peer uses up. At most 40 a second, then, or about 40 MB.
+const LARGE_ANSWER: Duration = Duration::from_millis(25);
+
+/// What an answer that is usually small does.
+const SMALL_ANSWER: Duration = Duration::from_millis(8);
+
+/// How much a peer can save up.
+const PEER_BURST: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
-pub(crate) struct Quotas(BTreeMap<CooperativeId, Duration>);
+pub(crate) struct Quotas {
+    cooperatives: BTreeMap<CooperativeId, Quota>,
+    peers: [Quota; REPLICAS],
+}
 
 impl Quotas {
     /// Whether to answer a question about this cooperative's business. The auditor has no quota.
@@ -24,10 +38,32 @@ impl Quotas {
         if !asker.cooperatives.contains(&about) {
             return asker.auditor;
         }
-        let spent_until = self.0.entry(about).or_default();
-        let is_left = *spent_until < now + BURST;
+        self.cooperatives.entry(about).or_default().spend(CLIENT_QUESTION, CLIENT_BURST, now)
+    }
+
+    /// Whether to heed a peer's message.
+    pub fn allow_peer(&mut self, peer: u8, message: &PeerMessage, now: Duration) -> bool {
+        let cost = match message {
+            PeerMessage::WantChain(_) | PeerMessage::WantChunk(_) => LARGE_ANSWER,
+            PeerMessage::WantBlock(_) | PeerMessage::WantHistory(..) => SMALL_ANSWER,
+            _ => return true,
+        };
+        self.peers[usize::from(peer)].spend(cost, PEER_BURST, now)
+    }
+}
+
+/// A quota is measured in time, and so refills by a second each second.
+#[derive(Default)]
+struct Quota {
+    spent_until: Duration,
+}
+
+impl Quota {
+    /// Takes `cost`, unless all of `burst` is spent.
+    fn spend(&mut self, cost: Duration, burst: Duration, now: Duration) -> bool {
+        let is_left = self.spent_until < now + burst;
         if is_left {
-            *spent_until = now.max(*spent_until) + COST;
+            self.spent_until = now.max(self.spent_until) + cost;
         }
         is_left
     }

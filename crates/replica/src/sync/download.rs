@@ -22,7 +22,7 @@ use crate::{messages::PeerMessage, node::Node};
 const FIRST_TIME_BUDGET: Duration = Duration::from_secs(2);
 const FIRST_BYTE_BUDGET: u64 = 64 << 20;
 
-/// After this long a question is put again. It may have been beyond our ration.
+/// After this long a question is put again. It may have been beyond our quota.
 const PATIENCE: Duration = Duration::from_millis(250);
 
 const MAX_DOUBLINGS: u32 = 6;

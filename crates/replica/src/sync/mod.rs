@@ -7,11 +7,9 @@
 mod blocks;
 mod download;
 mod exports;
-mod rations;
 mod refill;
 mod rejoin;
 
 pub(crate) use self::{
-    blocks::Fetcher, download::Downloads, exports::Exports, rations::Rations, refill::Refill,
-    rejoin::Rejoin,
+    blocks::Fetcher, download::Downloads, exports::Exports, refill::Refill, rejoin::Rejoin,
 };
