@@ -20,7 +20,9 @@ mod keys;
 pub mod leaders;
 mod manifest;
 pub mod merkle;
+mod message;
 mod money;
+mod network;
 mod notice;
 mod opening;
 mod receipt;
@@ -44,10 +46,10 @@ pub use hash::{Digest, Domain};
 pub use header::{Certificate, Certified, Finality, Header, ProofError, Vote, VoteKind};
 pub use ids::{AccountId, CooperativeId, ParseError, ReplicaId, RequestId, RequestKey, ShardId};
 pub use keys::{PublicKey, SecretKey, Signature, SignatureBatch};
-pub use manifest::{
-    Cooperative, Keyring, Manifest, ManifestError, Network, Replica, Rules, Timing,
-};
+pub use manifest::{Cooperative, Keyring, Manifest, Replica, Rules, Timing};
+pub use message::{Message, Posting, Refusal, Side, Ticket};
 pub use money::Amount;
+pub use network::{ManifestError, Network};
 pub use notice::Notice;
 pub use opening::{Opening, OpeningBalances, OpeningError};
 pub use receipt::{Receipt, ReceiptError, ShardProof};
@@ -55,10 +57,7 @@ pub use request::{
     AccountChange, Action, Leg, MAX_LEGS, MAX_LIFETIME_MS, MAX_REFERENCE_BYTES, Malformed, Request,
     SignedRequest, Transfer,
 };
-pub use stream::{
-    Batch, Delivery, Message, Posting, Refusal, Side, Slice, SliceProof, StreamHead, Ticket,
-};
-
+pub use stream::{Batch, Delivery, Slice, SliceProof, StreamHead};
 pub use tags::{TagKeys, Tagger, Tags};
 pub use work::Work;
 

@@ -1,7 +1,7 @@
 //! Early votes, which take one block out of a commit.
 //!
 //! ```text
-//!        home                              a shard that is only credited
+//!        home                              a participant that is only credited
 //!   start: hold own debits ── Prepare ─╮ ╭─ EarlyVote ──  a notice names open accounts
 //!   count it, and decide   ◀───────────┼─╯
 //!                                      ╰──────────────▶   promise
@@ -12,10 +12,11 @@
 //! whoever made the notice up, and home alone knows whether there is such a transfer. Home counts
 //! the vote in the block that takes it from the stream, or never, so it keeps no record of it.
 //!
-//! The voter cannot tell at once whether it was counted. If it was, its prepare had been sent by the
-//! end of that block. So the vote **binds** until the voter holds an acknowledgement of it *and* has
-//! taken every batch that home had sent by then (`stream.rs`). While it binds, its accounts cannot
-//! close, and the prepare that it covers gets a promise even if they have been frozen.
+//! The participant cannot tell at once whether its vote was counted. If it was, home had sent the
+//! prepare by the end of that block. So the vote **binds** until the participant holds an
+//! acknowledgement of it *and* has taken every batch that home had sent by then (`../stream.rs`).
+//! While it binds, its accounts cannot close, and the prepare that it covers gets a promise even if
+//! they have been frozen.
 
 use tallyport_protocol::{
     AccountId, AccountStatus, Digest, Few, Message, Notice, Posting, ShardId, Side,

@@ -1,7 +1,7 @@
 //! What one shard's legs of a transfer do to its accounts.
 //!
-//! Postings are checked, then held, then either applied or released. Credits commute, so they need
-//! no hold, and a hot payee is never contended.
+//! Such a leg is a [`Posting`]. Postings are checked, then held, then either applied or released.
+//! Credits commute, so they need no hold, and a hot payee is never contended.
 
 use tallyport_protocol::{AccountStatus, Amount, Posting, Reason, Refusal, Side};
 
@@ -42,8 +42,9 @@ impl Workspace<'_> {
     /// Ends a posting's hold and moves the money, even on an account that has been frozen since.
     /// Returns the new balance.
     ///
-    /// On the final chain a credit always fits. On a branch that has already lost, a vote meant for
-    /// the winner's use of a ticket can commit any amount, and that must not stop the replica.
+    /// On the final chain a credit never overflows. But a slow replica may execute a block that will
+    /// never be final, in which a ticket means another transfer than the one that was voted on. That
+    /// block can commit any amount, and must not stop the replica, so the sum saturates.
     pub(super) fn apply(&mut self, posting: &Posting) -> Amount {
         let account = self.edit(posting.account);
         match posting.side {

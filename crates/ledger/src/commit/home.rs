@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallyport_protocol::{
-    AccountId, CooperativeId, Decision, Digest, Few, MAX_LEGS, Message, Posting, Reason, Refusal,
-    RequestKey, ShardId, Side, Ticket, Transfer,
+    AccountId, Decision, Digest, Few, Message, Posting, Reason, Refusal, RequestKey, ShardId, Side,
+    Ticket, Transfer,
 };
 
 use super::{
@@ -23,12 +23,12 @@ pub(crate) struct Undecided {
     /// Home's own legs, which it holds.
     pub postings: Few<Posting>,
     reference: String,
-    voters: Few<Voter>,
+    participants: Few<Participant>,
 }
 
 /// Another shard that a transfer involves.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-struct Voter {
+struct Participant {
     shard: ShardId,
     /// The leg to blame if it is silent.
     first_leg: u16,
@@ -39,6 +39,13 @@ struct Voter {
     /// The accounts that its early vote must name, unless it has a debit.
     payees: Option<Few<AccountId>>,
     said_yes: bool,
+}
+
+impl Undecided {
+    /// The weight of its prepare to each shard.
+    pub(super) fn prepares(&self) -> impl Iterator<Item = (ShardId, u32)> {
+        self.participants.iter().map(|participant| (participant.shard, participant.weight))
+    }
 }
 
 /// How far a transfer got in its first block.
@@ -75,44 +82,29 @@ impl Execution<'_> {
             let reference = transfer.reference.clone();
             let prepare = Message::Prepare { ticket, key, request, shards, postings, reference };
             let weight = prepare.weight();
-            self.books.streams[shard.index()].reserve(weight);
+            self.take_room(key.submitter, shard, weight);
             self.send(shard, prepare);
-            if let Some(shares) = &mut self.shares {
-                *shares.entry((key.submitter, shard)).or_default() += u64::from(weight);
-            }
-            Voter { shard, first_leg, weight, net, payees, said_yes: false }
+            Participant { shard, first_leg, weight, net, payees, said_yes: false }
         };
-        let voters = elsewhere.into_iter().map(ask).collect();
+        let participants = elsewhere.into_iter().map(ask).collect();
         let deadline_ms = self.now_ms + u64::from(self.network.rules().vote_deadline_ms);
         let reference = transfer.reference.clone();
-        let undecided = Undecided { key, request, deadline_ms, postings, reference, voters };
+        let undecided = Undecided { key, request, deadline_ms, postings, reference, participants };
         self.books.undecided.insert(ticket, undecided);
         Ok(Started::Waiting)
-    }
-
-    /// Whether a cooperative may start another transfer to `shard`. The second half of a stream is
-    /// only for those who have little in it, so that no flood can fill it against the others.
-    fn has_room(&mut self, submitter: CooperativeId, shard: ShardId) -> bool {
-        let (stream, rules) = (&self.books.streams[shard.index()], self.network.rules());
-        let mut is_modest = || {
-            let shares = self.shares.get_or_insert_with(|| shares(self.books.undecided.values()));
-            let share = shares.get(&(submitter, shard)).copied().unwrap_or(0);
-            share < u64::from(rules.stream_weight / 8).max(2 * MAX_LEGS as u64)
-        };
-        stream.is_available(rules) && (!stream.is_crowded(rules) || is_modest())
     }
 
     /// Counts a vote. One that comes after the decision changes nothing: the abort that will
     /// release its sender's holds is already on its way.
     pub(super) fn count(&mut self, shard: ShardId, ticket: Ticket, refusal: Option<Refusal>) {
         let Some(undecided) = self.books.undecided.get_mut(&ticket) else { return };
-        let voters = &mut undecided.voters;
-        let Some(voter) = voters.iter_mut().find(|voter| voter.shard == shard) else { return };
+        let participants = &mut undecided.participants;
+        let Some(sender) = participants.iter_mut().find(|each| each.shard == shard) else { return };
         if let Some(refusal) = refusal {
             return self.decide(ticket, Err(refusal));
         }
-        voter.said_yes = true;
-        if voters.iter().all(|voter| voter.said_yes) {
+        sender.said_yes = true;
+        if participants.iter().all(|each| each.said_yes) {
             self.decide(ticket, Ok(()));
         }
     }
@@ -128,8 +120,8 @@ impl Execution<'_> {
         let mut yeses = Vec::new();
         for (&ticket, undecided) in self.books.undecided.iter().skip_while(|(t, _)| **t < first) {
             for (shard, vote) in taken.on(undecided.request) {
-                let voter = undecided.voters.iter().find(|voter| voter.shard == shard);
-                if voter.is_some_and(|voter| voter.payees.as_ref() == Some(&vote.accounts)) {
+                let sender = undecided.participants.iter().find(|each| each.shard == shard);
+                if sender.is_some_and(|sender| sender.payees.as_ref() == Some(&vote.accounts)) {
                     yeses.push((shard, ticket));
                 }
             }
@@ -141,7 +133,7 @@ impl Execution<'_> {
     pub(super) fn abort_overdue(&mut self) {
         let overdue = self.books.undecided.iter().take_while(|(_, u)| u.deadline_ms <= self.now_ms);
         let blamed = overdue.map(|(&ticket, undecided)| {
-            let silent = undecided.voters.iter().find(|voter| !voter.said_yes);
+            let silent = undecided.participants.iter().find(|each| !each.said_yes);
             (ticket, silent.expect("all yes would have decided it").first_leg)
         });
         for (ticket, leg) in Vec::from_iter(blamed) {
@@ -156,16 +148,16 @@ impl Execution<'_> {
             Ok(()) => self.post(&undecided.postings, &undecided.reference),
             Err(_) => self.accounts.release(&undecided.postings),
         }
-        for voter in &undecided.voters {
-            let stream = &mut self.books.streams[voter.shard.index()];
-            stream.unreserve(voter.weight);
+        for participant in &undecided.participants {
+            let stream = &mut self.books.streams[participant.shard.index()];
+            stream.unreserve(participant.weight);
             match verdict {
-                Ok(()) => stream.send(Message::Commit(ticket), voter.net),
+                Ok(()) => stream.send(Message::Commit(ticket), participant.net),
                 Err(_) => stream.send(Message::Abort(ticket), 0),
             }
         }
-        let Undecided { key, request, voters, .. } = undecided;
-        let shards = if verdict.is_ok() { 1 + voters.len() as u16 } else { 1 };
+        let Undecided { key, request, participants, .. } = undecided;
+        let shards = if verdict.is_ok() { 1 + participants.len() as u16 } else { 1 };
         self.decisions.push(Decision { key, request, outcome: outcome_of(verdict), shards });
     }
 
@@ -184,19 +176,6 @@ impl Execution<'_> {
         }
         Ok((own, elsewhere))
     }
-}
-
-/// The weight of each cooperative's undecided prepares to each shard.
-pub(crate) type Shares = BTreeMap<(CooperativeId, ShardId), u64>;
-
-fn shares<'a>(undecided: impl Iterator<Item = &'a Undecided>) -> Shares {
-    let mut shares = Shares::new();
-    for Undecided { key, voters, .. } in undecided {
-        for voter in voters {
-            *shares.entry((key.submitter, voter.shard)).or_default() += u64::from(voter.weight);
-        }
-    }
-    shares
 }
 
 type ByShard = BTreeMap<ShardId, Few<Posting>>;

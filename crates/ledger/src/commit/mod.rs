@@ -1,21 +1,34 @@
 //! Atomic commit across shards.
 //!
 //! ```text
-//!        home                              each other shard involved
+//!        home                              each participant
 //!   start: hold own debits ── Prepare ──▶  check the legs; if they pass, hold the debits
 //!   count the votes        ◀─── Vote ────  and promise to wait
 //!   decide: apply or release ─ Commit ──▶  apply
 //!                            or Abort ──▶  release
 //! ```
 //!
-//! *Home* is the shard of the first debit. It commits on all yes, and aborts on any no or when a
-//! vote is late. It is the only shard that ever decides or times out: one that has voted yes waits.
-//! A transfer with no other shard commits in its first step. A shard that is only credited may
-//! vote before it is asked (`early.rs`).
+//! *Home* is the shard of the first debit, and every other shard involved is a *participant*. Home
+//! commits on all yes, and aborts on any no or when a vote is late. It is the only shard that ever
+//! decides or times out: a participant that has voted yes waits. A transfer with no participant
+//! commits in its first step.
 //!
-//! Nothing is locked. A yes vote reserves amounts (`holds.rs`), so transfers never wait for each
-//! other. Messages arrive exactly once and in order (`stream.rs`), and each names a ticket that
-//! home never uses again, so no old message can pass for a new one.
+//! Nothing is locked. A yes vote reserves amounts, so transfers never wait for each other. Each
+//! [`Message`] arrives exactly once and in order (`../stream.rs`), and names a [`Ticket`] that home
+//! never uses again, so no old message can pass for a new one.
+//!
+//! # Reading order
+//!
+//! | File | What it adds |
+//! |---|---|
+//! | This one | The order in which a block takes its inputs |
+//! | `holds.rs` | What checking, holding, applying and releasing do to accounts |
+//! | `home.rs` | Starting a transfer, counting its votes, and deciding |
+//! | `participant.rs` | Voting, and obeying the decision |
+//! | `account_changes.rs` | Why no freeze or close can take back a yes |
+//! | `early.rs` | A short cut: a participant that is only credited may vote before it is asked |
+//!
+//! `room.rs` is back-pressure and `prefetch.rs` is speed. Neither bears on the invariants.
 //!
 //! # Invariants
 //!
@@ -32,13 +45,17 @@ mod holds;
 mod home;
 mod participant;
 mod prefetch;
+mod room;
 
 use tallyport_protocol::{
     Action, Decision, Delivery, Digest, Inputs, Message, Network, Notice, Outcome, Posting, Reason,
     Refusal, Request, ShardId, Ticket,
 };
 
-use self::early::{Given, Taken};
+use self::{
+    early::{Given, Taken},
+    home::Started,
+};
 pub(crate) use self::{home::Undecided, participant::Promise};
 use crate::{Admission, accounts::Workspace, books::Books, entries::Daybook, ids, stream::Stream};
 
@@ -48,33 +65,46 @@ pub(crate) struct Execution<'a> {
     pub shard: ShardId,
     /// Block time.
     pub now_ms: u64,
+    /// The accounts, with its edits so far.
     pub accounts: Workspace<'a>,
+    /// The ids that have been used.
     pub ids: ids::Workspace<'a>,
+    /// The rest of the state: undecided transfers, promises and streams.
     pub books: Books,
+    /// The outcomes that it has recorded so far.
     pub decisions: Vec<Decision>,
+    /// The entries that it has made so far.
     pub daybook: Daybook<'a>,
     /// Counted only once a request meets a crowded stream. By then the block's votes are all in.
-    pub shares: Option<home::Shares>,
+    pub shares: Option<room::Shares>,
 }
 
 impl Execution<'_> {
-    /// Deliveries come first, so that a vote which has arrived is not called late, and money which
-    /// has been released is there for the block's requests. Notices come last, so that every early
-    /// vote is in a closed batch when a prepare or a close looks for it.
+    /// Executes the block. `elapsed_ms` is the block time since its parent.
     pub fn run(&mut self, elapsed_ms: u64, inputs: &Inputs) {
         self.prefetch(inputs);
         self.books.streams.iter_mut().for_each(|stream| stream.wait(elapsed_ms));
+
+        // Deliveries come first, so that a vote which has arrived is not called late, and money
+        // which has been released is there for the block's requests.
         let mut early = Vec::new();
         inputs.deliveries.iter().for_each(|delivery| self.deliver(delivery, &mut early));
-        let (early, first_new) = (Taken::new(early), self.books.unused_ticket());
+        let early = Taken::new(early);
         self.count_early(&early, Ticket::default());
         self.abort_overdue();
+
+        // An early vote also counts for a transfer that starts in this same block.
+        let first_new = self.books.unused_ticket();
         let requests = inputs.requests.iter().map(|signed| &signed.request);
         let digests = Request::digests(self.network, requests.clone());
         requests.zip(digests).for_each(|(request, digest)| self.admit(request, digest));
         self.count_early(&early, first_new);
+
+        // Notices come last, so that every early vote is in a closed batch by the time that a
+        // prepare or a close looks for it.
         inputs.notices.iter().for_each(|notice| self.vote_early(notice));
         Stream::flush(&mut self.books.streams);
+
         let rules = self.network.rules();
         if self.books.grace.has_passed(elapsed_ms, rules) {
             self.ids.forget(&mut self.books.ids, self.now_ms, rules);
@@ -113,17 +143,18 @@ impl Execution<'_> {
         }
         self.ids.remember(slot, tally, key.id);
 
-        let outcome = match action {
+        let verdict = match action {
             _ if self.now_ms > *expires_ms => Err(Refusal { reason: Reason::Expired, leg: 0 }),
             Action::Account(account, change) => {
                 self.change(*account, *change).map_err(|reason| Refusal { reason, leg: 0 })
             }
             Action::Transfer(transfer) => match self.start(*key, digest, transfer) {
-                Ok(home::Started::Waiting) => return,
-                started => started.map(drop),
+                Ok(Started::Waiting) => return,
+                Ok(Started::Committed) => Ok(()),
+                Err(refusal) => Err(refusal),
             },
         };
-        let outcome = outcome_of(outcome);
+        let outcome = outcome_of(verdict);
         self.decisions.push(Decision { key: *key, request: digest, outcome, shards: 1 });
     }
 

@@ -1,4 +1,4 @@
-//! The part of every other shard involved: vote, and do as home says.
+//! A participant's part: vote, and do as home says.
 //!
 //! There is no clock here. A shard that gave up on a yes vote by itself could release money that
 //! home has already paid out.
@@ -26,8 +26,9 @@ pub(crate) struct Promise {
 impl Execution<'_> {
     /// Answers a prepare, and stands by any early vote on it.
     ///
-    /// One that home had not heard when it sent the prepare will find the transfer started, so it is
-    /// answer enough. One that home had heard may have come too soon, and been dropped.
+    /// An early vote that had not reached home when it sent this prepare will find the transfer
+    /// started, so no second vote is needed. One that had reached home may have come before the
+    /// request, and been dropped, so the vote is sent again.
     pub(super) fn vote(&mut self, home: ShardId, ticket: Ticket, promise: Promise, given: &Given) {
         let early = given.covering(promise.request, &promise.postings);
         let refusal = match early {

@@ -1,0 +1,119 @@
+//! The state after blocks that are not final yet, and executing one more on top of them.
+
+use tallyport_protocol::{
+    Decision, Digest, Header, Inputs, RequestKey, ShardId, Verified, leaders,
+};
+
+use crate::{
+    Admission, Decisions, Draft, Ledger,
+    accounts::Workspace,
+    books::Books,
+    commit::Execution,
+    entries::Daybook,
+    ids::{self, Ids},
+};
+
+/// The state at the end of a chain of drafts.
+#[derive(Clone, Copy)]
+pub struct Branch<'a> {
+    ledger: &'a Ledger,
+    drafts: &'a [&'a Draft],
+    header: &'a Header,
+    books: &'a Books,
+}
+
+impl<'a> Branch<'a> {
+    pub(crate) fn new(ledger: &'a Ledger, drafts: &'a [&'a Draft]) -> Self {
+        let (header, books) = match drafts.last() {
+            Some(draft) => (&draft.header, &draft.books),
+            None => (&ledger.header, &ledger.books),
+        };
+        assert_eq!(header.height, ledger.header.height + drafts.len() as u64, "a draft is missing");
+        Self { ledger, drafts, header, books }
+    }
+
+    /// The header of its last block.
+    pub fn header(&self) -> &'a Header {
+        self.header
+    }
+
+    /// What a block at `time_ms` would make of this id. `None` if its home is another shard.
+    pub fn admission(&self, key: RequestKey, time_ms: u64) -> Option<Admission> {
+        let network = &self.ledger.network;
+        let slot = network.slot(self.header.shard, key.submitter)?;
+        let since = self.drafts.iter().map(|draft| &draft.ids[slot]);
+        let ids = Ids { settled: &self.ledger.ids[slot], since };
+        Some(ids.admission(&self.books.ids[slot], key.id, time_ms, network.rules()))
+    }
+
+    /// The ids that this shard has voted for, and whose decision it has yet to record.
+    pub fn undecided(&self) -> impl Iterator<Item = RequestKey> + use<'a> {
+        let own = self.books.undecided.values().map(|undecided| undecided.key);
+        own.chain(self.books.promises.values().map(|promise| promise.key))
+    }
+
+    /// The number of the next batch to be taken from `source`.
+    pub fn received(&self, source: ShardId) -> u64 {
+        self.books.streams[source.index()].head().received
+    }
+
+    /// Whether `receiver` has been sent anything that it has not acknowledged.
+    pub fn awaits_acknowledgement(&self, receiver: ShardId) -> bool {
+        !self.books.streams[receiver.index()].unacknowledged().is_empty()
+    }
+
+    /// The number of batches that `receiver` is known to have taken.
+    pub fn acknowledged(&self, receiver: ShardId) -> u64 {
+        self.books.streams[receiver.index()].unacknowledged().start
+    }
+
+    /// The digests of other homes' transfers on which a yes vote stands, early or not.
+    pub fn voted(&self) -> impl Iterator<Item = Digest> {
+        let promised = self.books.promises.values().map(|promise| promise.request);
+        promised.chain(self.books.early_votes().map(|vote| vote.request))
+    }
+
+    /// Executes the next block. Any verified inputs will do: what is stale or out of turn has no
+    /// effect. A time before the parent's counts as the parent's.
+    pub fn execute(&self, view: u64, time_ms: u64, inputs: Verified<&Inputs>) -> Draft {
+        let Self { ledger, header: parent, .. } = *self;
+        let time_ms = time_ms.max(parent.time_ms);
+        let earlier = self.drafts.iter().map(|draft| &draft.accounts).collect();
+        let turnovers = self.drafts.iter().map(|draft| &draft.ids[..]).collect();
+        let mut execution = Execution {
+            network: &ledger.network,
+            shard: parent.shard,
+            now_ms: time_ms,
+            accounts: Workspace::new(&ledger.network, parent.shard, &ledger.accounts, earlier),
+            ids: ids::Workspace::new(&ledger.ids, turnovers),
+            books: self.books.clone(),
+            decisions: Vec::new(),
+            daybook: Daybook::new(ledger.network.residents(parent.shard)),
+            shares: None,
+        };
+        execution.run(time_ms - parent.time_ms, &inputs);
+
+        let Execution { accounts, ids, mut books, decisions, daybook, .. } = execution;
+        let (accounts, ids, heads) = (accounts.seal(), ids.seal(), books.heads());
+        let entries = daybook.close(&mut books, &decisions);
+        let decisions = Decisions { tree: Decision::tree(&decisions), list: decisions, entries };
+        let header = Header {
+            shard: parent.shard,
+            epoch: parent.epoch,
+            height: parent.height + 1,
+            view,
+            parent_view: parent.view,
+            time_ms,
+            absent: leaders::absent(parent, view),
+            beat_ms: leaders::beat_ms(parent, view, time_ms),
+            decided: parent.decided + decisions.list.len() as u64,
+            parent: parent.digest(),
+            inputs: inputs.digest(),
+            accounts: accounts.root(),
+            books: decisions.entries.roots.digest(),
+            decisions: decisions.tree.root(),
+            streams: heads.root(),
+        };
+        Draft { header, accounts, ids, books, heads, decisions }
+    }
+}

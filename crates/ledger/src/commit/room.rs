@@ -1,0 +1,46 @@
+//! Whether home has room to start another transfer to a shard.
+//!
+//! This is back-pressure, and no part of why a commit is atomic: a transfer that finds no room is
+//! aborted before anything is held or sent.
+//!
+//! A prepare takes room in its stream until its transfer is decided. The second half of that room
+//! is only for cooperatives that have little in it, so that no flood can fill it against the others.
+
+use std::collections::BTreeMap;
+
+use tallyport_protocol::{CooperativeId, MAX_LEGS, ShardId};
+
+use super::{Execution, Undecided};
+
+/// The weight of each cooperative's undecided prepares to each shard.
+pub(crate) type Shares = BTreeMap<(CooperativeId, ShardId), u64>;
+
+impl Execution<'_> {
+    pub(super) fn has_room(&mut self, submitter: CooperativeId, shard: ShardId) -> bool {
+        let (stream, rules) = (&self.books.streams[shard.index()], self.network.rules());
+        let mut is_modest = || {
+            let shares = self.shares.get_or_insert_with(|| shares(self.books.undecided.values()));
+            let share = shares.get(&(submitter, shard)).copied().unwrap_or(0);
+            share < u64::from(rules.stream_weight / 8).max(2 * MAX_LEGS as u64)
+        };
+        stream.is_available(rules) && (!stream.is_crowded(rules) || is_modest())
+    }
+
+    /// Counts a prepare against its stream, and against its submitter's share.
+    pub(super) fn take_room(&mut self, submitter: CooperativeId, shard: ShardId, weight: u32) {
+        self.books.streams[shard.index()].reserve(weight);
+        if let Some(shares) = &mut self.shares {
+            *shares.entry((submitter, shard)).or_default() += u64::from(weight);
+        }
+    }
+}
+
+fn shares<'a>(transfers: impl Iterator<Item = &'a Undecided>) -> Shares {
+    let mut shares = Shares::new();
+    for undecided in transfers {
+        for (shard, weight) in undecided.prepares() {
+            *shares.entry((undecided.key.submitter, shard)).or_default() += u64::from(weight);
+        }
+    }
+    shares
+}

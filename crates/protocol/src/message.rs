@@ -1,0 +1,88 @@
+//! What shards say to each other in order to commit a transfer.
+//!
+//! [Streams](crate::Batch) carry these, and the ledger's `commit` module acts on them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{AccountId, Amount, Digest, Few, Notice, Reason, RequestKey};
+
+/// Home's number for one attempt to commit across shards. It is never used twice, and it ties a
+/// vote or a decision to the prepare that it answers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Ticket(pub u64);
+
+/// Which way a leg moves money.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Side {
+    /// Out of the account.
+    Debit,
+    /// Into it.
+    Credit,
+}
+
+/// A leg, as the shard that has its account sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Posting {
+    /// The leg's number in its transfer.
+    pub leg: u16,
+    /// Which way.
+    pub side: Side,
+    /// Whose money.
+    pub account: AccountId,
+    /// How much.
+    pub amount: Amount,
+}
+
+/// A no vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Refusal {
+    /// Why.
+    pub reason: Reason,
+    /// The number of the leg at fault.
+    pub leg: u16,
+}
+
+/// One step of the commit protocol.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// Home asks a shard to vote.
+    Prepare {
+        /// Names this prepare.
+        ticket: Ticket,
+        /// The transfer's id.
+        key: RequestKey,
+        /// The transfer's digest.
+        request: Digest,
+        /// How many shards it involves, home included.
+        shards: u16,
+        /// The legs on that shard. Home has checked every payer's signature.
+        postings: Few<Posting>,
+        /// What the transfer is for, which goes into that shard's entries.
+        reference: String,
+    },
+    /// A shard tells home its vote. After a yes it holds the debits until home decides.
+    Vote {
+        /// The prepare that this answers.
+        ticket: Ticket,
+        /// `None` for yes.
+        refusal: Option<Refusal>,
+    },
+    /// Home has decided to commit.
+    Commit(Ticket),
+    /// Home has decided to abort.
+    Abort(Ticket),
+    /// A shard votes yes on a notice, before home has asked.
+    EarlyVote(Notice),
+}
+
+impl Message {
+    /// What it costs to carry, in legs.
+    pub fn weight(&self) -> u32 {
+        match self {
+            Self::Prepare { postings, .. } => 1 + postings.len() as u32,
+            Self::Vote { .. } | Self::Commit(_) | Self::Abort(_) => 1,
+            Self::EarlyVote(notice) => notice.weight(),
+        }
+    }
+}
