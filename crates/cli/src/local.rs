@@ -17,11 +17,11 @@ use std::{
     os::unix::process::{CommandExt, ExitStatusExt},
     path::{Path, PathBuf},
     process::{Child, Command, ExitStatus, Stdio},
-    sync::{Mutex, MutexGuard, PoisonError},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, getpriority_process, setpriority_process};
 use scheduler::Policy;
 use tallyport_client::{Client, Config};
@@ -235,7 +235,7 @@ impl LocalNetwork {
     /// Kills a replica with SIGKILL, and waits until it is gone.
     pub fn kill(&self, id: ReplicaId) -> Result<()> {
         let process = self.signal(id, Signal::KILL)?;
-        let started = self.children().remove(&id);
+        let started = self.children.lock().remove(&id);
         if let Some(Started { mut child, .. }) = started {
             child.wait()?;
         } else {
@@ -264,12 +264,12 @@ impl LocalNetwork {
 
     /// Says which replicas run another command from their next start on. Returns those that did.
     pub fn replace_stand_ins(&self, stand_ins: BTreeMap<ReplicaId, StandIn>) -> Vec<ReplicaId> {
-        mem::replace(&mut *self.stand_ins(), stand_ins).into_keys().collect()
+        mem::replace(&mut *self.stand_ins.lock(), stand_ins).into_keys().collect()
     }
 
     /// A replica started from here that has ended by itself. Each is reported once.
     pub fn next_exit(&self) -> Option<Exit> {
-        let mut children = self.children();
+        let mut children = self.children.lock();
         let (replica, status) = (children.iter_mut())
             .find_map(|(&id, started)| Some((id, started.child.try_wait().ok()??)))?;
         let log_offset = children.remove(&replica)?.log_offset;
@@ -290,7 +290,7 @@ impl LocalNetwork {
             let deadline = Instant::now() + EXIT_TIMEOUT;
             left.retain(|process| !process.wait_gone(deadline));
         }
-        self.children().retain(|_, started| matches!(started.child.try_wait(), Ok(None)));
+        self.children.lock().retain(|_, started| matches!(started.child.try_wait(), Ok(None)));
     }
 
     /// How many replicas have a process, provided that they can make a quorum in every shard.
@@ -315,7 +315,7 @@ impl LocalNetwork {
         let log_offset = log.metadata()?.len();
         let usual = || StandIn { program: self.binary.clone(), arguments: vec!["replica".into()] };
         let StandIn { program, arguments } =
-            self.stand_ins().get(&id).cloned().unwrap_or_else(usual);
+            self.stand_ins.lock().get(&id).cloned().unwrap_or_else(usual);
         let mut command = Command::new(&program);
         command.args(arguments).arg(self.folder.replica_path(id));
         match &self.ownership {
@@ -334,7 +334,7 @@ impl LocalNetwork {
             // Or a leader would lose its core to each peer that it wakes, before it has told the rest.
             _ = scheduler::set_policy(Pid::from_child(&child).as_raw_pid(), Policy::Batch, 0);
         }
-        self.children().insert(id, Started { child, log_offset });
+        self.children.lock().insert(id, Started { child, log_offset });
         Ok(())
     }
 
@@ -344,18 +344,10 @@ impl LocalNetwork {
     }
 
     fn process(&self, id: ReplicaId) -> Option<Process> {
-        let own = self.children().get_mut(&id).and_then(|Started { child, .. }| {
+        let own = self.children.lock().get_mut(&id).and_then(|Started { child, .. }| {
             matches!(child.try_wait(), Ok(None)).then(|| Process::of(child))
         });
         own.or_else(|| Process::find(&self.folder.replica_path(id)))
-    }
-
-    fn stand_ins(&self) -> MutexGuard<'_, BTreeMap<ReplicaId, StandIn>> {
-        self.stand_ins.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    fn children(&self) -> MutexGuard<'_, BTreeMap<ReplicaId, Started>> {
-        self.children.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

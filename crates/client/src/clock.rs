@@ -1,6 +1,4 @@
-//! The client's only source of time.
+//! Time, as the client's logic sees it.
 
-pub use tallyport_net::{Clock, TokioClock};
-
-/// A reading of [`Clock::elapsed`].
+/// A reading of [`Clock::elapsed`](crate::Clock::elapsed).
 pub(crate) type Moment = std::time::Duration;

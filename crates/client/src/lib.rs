@@ -58,9 +58,8 @@ mod heights;
 
 pub use answers::{Balance, Decided, Found, Statement};
 pub use client::Client;
-pub use clock::{Clock, TokioClock};
 pub use config::Config;
 pub use error::Error;
 pub use feed::Feed;
 pub use heights::Heights;
-pub use tallyport_net::Credentials;
+pub use tallyport_net::{Clock, Credentials, TokioClock, unix_ms};

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use serde::Serialize;
-use tallyport_client::{Client, Clock, Error, TokioClock};
+use tallyport_client::{Client, Error, unix_ms};
 use tallyport_ledger::audit::money;
 
 #[derive(Clone)]
@@ -77,7 +77,7 @@ impl Auditor {
         (report.checking, report.obstacle) = (None, details.as_ref().err().cloned());
         if let Ok(details) = details {
             let balanced = matches!(details, Details::Sums { .. });
-            let time_ms = TokioClock::default().unix_ms();
+            let time_ms = unix_ms();
             report.latest = Some(Finding { time_ms, balanced, details: Some(details) });
         }
     }

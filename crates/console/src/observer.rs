@@ -7,8 +7,9 @@ use std::{
 };
 
 use tallyport_client::{
-    Client, Clock, TokioClock,
+    Client,
     health::{ShardHealth, survey},
+    unix_ms,
 };
 use tallyport_protocol::{Header, StreamHead};
 use tokio::sync::Mutex;
@@ -80,7 +81,7 @@ impl Observer {
     }
 
     async fn sample(&self, last: Option<&Sample>) -> Sample {
-        let (taken, time_ms) = (Instant::now(), TokioClock::default().unix_ms());
+        let (taken, time_ms) = (Instant::now(), unix_ms());
         let shards = survey(&self.client).await;
         let highest = |shard: &ShardHealth| {
             let whole = shard.statuses().filter(|status| !status.streams.is_empty());

@@ -221,8 +221,7 @@ fn refuser(
     deciding: &Block,
 ) -> Option<ShardId> {
     let Outcome::Aborted { reason, leg } = outcome else { return None };
-    let blamed =
-        network.shard_of(request.transfer()?.legs().nth(leg.into())?.account.cooperative)?;
+    let blamed = network.shard_of(request.account_of(leg)?.cooperative)?;
     let no = Some(Refusal { reason, leg });
     let is_no =
         |message: &Message| matches!(message, Message::Vote { refusal, .. } if *refusal == no);

@@ -10,11 +10,11 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use parking_lot::Mutex;
-use tallyport_client::{self as client, Balance, Client};
+use tallyport_client::{self as client, Balance, Client, unix_ms};
 use tallyport_protocol::{
     AccountId, Action, CooperativeId, MAX_LIFETIME_MS, Network, Request, RequestId, SecretKey,
     Signature, SignedRequest,
@@ -170,7 +170,7 @@ impl Desk {
     fn draft(&self, key: String, action: &Action) -> Result<Record, client::Error> {
         match self.client.sign(action.clone()) {
             Err(client::Error::NoKey(_)) => {
-                let id = RequestId::new(now_ms(), &mut rand::rng());
+                let id = RequestId::new(unix_ms(), &mut rand::rng());
                 let request = Request::new(self.cooperative, id, MAX_LIFETIME_MS, action.clone());
                 let stage = Stage::Collecting([(self.cooperative, self.sign(&request))].into());
                 Ok(Record { key, request, stage })
@@ -221,7 +221,7 @@ impl Desk {
         let id = request.key.id;
         match stage {
             Stage::Collecting(_) => {
-                let left = Duration::from_millis(request.expires_ms.saturating_sub(now_ms()));
+                let left = Duration::from_millis(request.expires_ms.saturating_sub(unix_ms()));
                 tokio::select! {
                     _ = progress.changed() => Ok(Some(progress.borrow().clone())),
                     () = sleep(left) => self.register.update(id, Record::lapse).await,
@@ -266,8 +266,4 @@ async fn detached<T: Send + 'static>(
     work: impl Future<Output = Result<T, Refusal>> + Send + 'static,
 ) -> Result<T, Refusal> {
     tokio::spawn(work).await.unwrap_or(Err(Error::Stopped.into()))
-}
-
-pub fn now_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
 }

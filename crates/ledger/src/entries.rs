@@ -51,8 +51,8 @@ impl<'a> Daybook<'a> {
                 extracts.push(PackedExtract { cooperative, first, movements });
             }
         }
-        let others = (books.working_digest(), books.counts().root());
-        let entries = BlockEntries::new(others, extracts, self.references, decisions);
+        let (working, counts) = (books.working_digest(), books.counts().root());
+        let entries = BlockEntries::new(working, counts, extracts, self.references, decisions);
         books.extracts = entries.roots.extracts;
         entries
     }

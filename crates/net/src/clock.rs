@@ -17,6 +17,11 @@ pub trait Clock: Send + Sync + 'static {
     fn sleep_until(&self, elapsed: Duration) -> BoxFuture<'static, ()>;
 }
 
+/// The system's time since the Unix epoch. Whatever runs in the simulator asks its [`Clock`] instead.
+pub fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
 /// The system's date and tokio's timers.
 #[derive(Clone, Copy, Debug)]
 pub struct TokioClock {
@@ -31,7 +36,7 @@ impl Default for TokioClock {
 
 impl Clock for TokioClock {
     fn unix_ms(&self) -> u64 {
-        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+        unix_ms()
     }
 
     fn elapsed(&self) -> Duration {

@@ -13,7 +13,7 @@ use std::{collections::BTreeSet, time::Duration};
 use bytes::Bytes;
 use tallyport_protocol::{CooperativeId, ReplicaId};
 
-pub use clock::{Clock, TokioClock};
+pub use clock::{Clock, TokioClock, unix_ms};
 pub use credentials::{Credentials, CredentialsError};
 
 /// The largest frame between replicas of one shard, or from a replica to a client.

@@ -48,8 +48,8 @@ pub struct Entry {
     pub time_ms: u64,
 }
 
-/// What [`Header::books`] is the digest of. Only proofs of entries carry these, so the headers
-/// that travel between shards are no longer for them.
+/// What [`Header::books`] is the digest of. Only proofs of entries carry these three, which keeps
+/// them out of the headers that travel between shards.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BookRoots {
     /// The digest of the undecided transfers, the remembered ids and the streams' counters.
@@ -228,7 +228,8 @@ impl BlockEntries {
     ///
     /// If a movement names a decision that is not there.
     pub fn new(
-        (working, counts): (Digest, Digest),
+        working: Digest,
+        counts: Digest,
         extracts: Vec<PackedExtract>,
         references: BTreeMap<u32, String>,
         decisions: &[Decision],
@@ -255,7 +256,8 @@ impl BlockEntries {
     /// The proof of the extract that has one of a cooperative's entries, if this block made it.
     pub fn prove(
         &self,
-        (cooperative, number): (CooperativeId, u64),
+        cooperative: CooperativeId,
+        number: u64,
         decisions: &[Decision],
         finality: &Finality,
     ) -> Option<ExtractProof> {

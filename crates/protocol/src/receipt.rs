@@ -57,6 +57,11 @@ impl Receipt {
         Ok(decode(bytes.strip_prefix(MAGIC).ok_or(ReceiptError::NotAReceipt)?)?)
     }
 
+    /// The outcome that it names, which means nothing unless it has been [verified](Self::verify).
+    pub fn claimed_outcome(&self) -> Option<Outcome> {
+        Some(self.proofs.first()?.decision.decision.outcome)
+    }
+
     /// The outcome that this receipt proves.
     pub fn verify(
         &self,
@@ -64,7 +69,7 @@ impl Receipt {
         rng: &mut impl CryptoRng,
     ) -> Result<Outcome, ReceiptError> {
         let home = self.request.check(network)?;
-        let outcome = self.proofs.first().ok_or(ReceiptError::Shards)?.decision.decision.outcome;
+        let outcome = self.claimed_outcome().ok_or(ReceiptError::Shards)?;
         let shards = match outcome {
             Outcome::Committed => self.request.shards(network),
             Outcome::Aborted { .. } => vec![home],

@@ -202,6 +202,14 @@ impl Request {
         }
     }
 
+    /// The account that an [abort](crate::Outcome::Aborted) means by this number of a leg.
+    pub fn account_of(&self, leg: u16) -> Option<AccountId> {
+        match &self.action {
+            Action::Transfer(transfer) => transfer.legs().nth(leg.into()).map(|leg| leg.account),
+            Action::Account(account, _) => Some(*account),
+        }
+    }
+
     /// What it costs a shard, in legs.
     pub fn weight(&self) -> u32 {
         match &self.action {

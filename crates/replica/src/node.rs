@@ -137,7 +137,7 @@ impl Node {
         let (history, history_writer) =
             History::open(disk.clone(), limits.history_bytes, network.rules().id_lead_ms).await?;
         let Recovered { chain, log, writer, journal, checkpoint, amnesia } =
-            recovery::recover(&network, me, opening, &limits, (&disk, &history), &mut rng).await?;
+            recovery::recover(&network, me, opening, &limits, &disk, &history, &mut rng).await?;
         tracing::info!(height = chain.tip().height, amnesia, "recovered");
 
         let writers = [writer.run().boxed(), history_writer.run().boxed()];

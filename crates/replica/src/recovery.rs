@@ -15,8 +15,8 @@ use bytes::Bytes;
 use rand::CryptoRng;
 use tallyport_ledger::{Decisions, Ledger};
 use tallyport_protocol::{
-    Block, BlockDecisions, Certificate, Certified, Digest, Network, OpeningBalances, ReplicaId,
-    decode, encode, with_encoding,
+    Block, BlockDecisions, Certificate, Certified, Digest, Domain, Network, OpeningBalances,
+    ReplicaId, decode, encode, with_encoding,
 };
 use tallyport_store::{Disk, History, Log, LogConfig, Position, StoreError, Writer};
 
@@ -30,7 +30,10 @@ const IDENTITY: &str = "identity";
 pub(crate) const SNAPSHOT: &str = "snapshot";
 pub(crate) const AMNESIA: &str = "amnesia";
 
-/// An entry in the log.
+/// Tells a damaged identity from a foreign one.
+const IDENTITY_DOMAIN: Domain = Domain::new("tallyport data folder");
+
+/// What the log holds.
 #[derive(BorshSerialize, BorshDeserialize)]
 #[expect(clippy::large_enum_variant, reason = "a record lives only to be encoded")]
 pub(crate) enum Record {
@@ -82,17 +85,14 @@ pub(crate) async fn claim(disk: &dyn Disk, network: &Network, me: ReplicaId) -> 
     }
 }
 
-/// Tells a damaged identity from a foreign one.
-const IDENTITY_DOMAIN: tallyport_protocol::Domain =
-    tallyport_protocol::Domain::new("tallyport data folder");
-
 /// Loads the snapshot, and replays the log on top of it.
 pub(crate) async fn recover(
     network: &Arc<Network>,
     me: ReplicaId,
     opening: Option<OpeningBalances>,
     limits: &Limits,
-    (disk, history): (&Arc<dyn Disk>, &History),
+    disk: &Arc<dyn Disk>,
+    history: &History,
     rng: &mut impl CryptoRng,
 ) -> Result<Recovered, Error> {
     let mut amnesia = disk.read(AMNESIA).await?.is_some();

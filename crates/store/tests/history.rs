@@ -53,7 +53,8 @@ fn payrolls(blocks: usize, cooperatives: u32, each: u64) -> Vec<BlockDecisions> 
             movements: vec![(0, movement); each as usize],
         });
         let (roots, references) = Default::default();
-        block.entries = BlockEntries::new(roots, extracts.collect(), references, &block.decisions);
+        block.entries =
+            BlockEntries::new(roots.0, roots.1, extracts.collect(), references, &block.decisions);
         block.finality.certified.header.books = block.entries.roots.digest();
     }
     blocks

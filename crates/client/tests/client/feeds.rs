@@ -34,7 +34,7 @@ impl Books {
             let certified = stage.shards.certify(ledger.header().clone());
             let count = ledger.prove_entry_count(OWN, &certified.certificate).unwrap();
             let finality = Finality { ancestors: Vec::new(), certified };
-            let prove = |whose| made.entries.prove((whose, height), &made.list, &finality).unwrap();
+            let prove = |whose| made.entries.prove(whose, height, &made.list, &finality).unwrap();
             (count, [OWN, NEIGHBOUR].map(prove))
         });
         Self(blocks.collect())

@@ -8,14 +8,12 @@ use axum::{
     http::request::Parts,
 };
 use serde::{Deserialize, de::DeserializeOwned};
+use tallyport_client::unix_ms;
 use tokio::time::timeout;
 use utoipa::IntoParams;
 
 use super::problem::{Answer, Kind, Problem};
-use crate::{
-    desk::now_ms,
-    register::{KEY_LEAD_MS, key_time_ms},
-};
+use crate::register::{KEY_LEAD_MS, key_time_ms};
 
 /// Room for 1,000 legs, however they are laid out.
 const MAX_BODY_BYTES: usize = 256 << 10;
@@ -92,7 +90,7 @@ impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
                 format!("an idempotency key is 1 to {MAX_KEY_BYTES} visible ASCII characters");
             return Err(Kind::InvalidRequest.because(rule));
         }
-        if key_time_ms(key).is_some_and(|made_ms| made_ms > now_ms() + KEY_LEAD_MS) {
+        if key_time_ms(key).is_some_and(|made_ms| made_ms > unix_ms() + KEY_LEAD_MS) {
             return Err(Kind::InvalidRequest.because("the idempotency key is dated in the future"));
         }
         Ok(Self(key.to_owned()))

@@ -199,11 +199,7 @@ impl Request {
         let Outcome::Aborted { reason, leg } = outcome else {
             return Self { status: Status::Committed, ..self };
         };
-        let at_fault = match &request.action {
-            _ if reason == Reason::Expired => None,
-            Action::Transfer(transfer) => transfer.legs().nth(leg.into()).map(|leg| leg.account),
-            Action::Account(account, _) => Some(*account),
-        };
+        let at_fault = request.account_of(leg).filter(|_| reason != Reason::Expired);
         Self {
             status: Status::Aborted,
             reason: Some(AbortReason::Certified(reason)),

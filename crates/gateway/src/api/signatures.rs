@@ -6,6 +6,7 @@
 
 use axum::{Json, response::Response};
 use serde::{Deserialize, Serialize};
+use tallyport_client::unix_ms;
 use tallyport_protocol::{Action, CooperativeId, MAX_LIFETIME_MS, Request, Signature, Transfer};
 use utoipa::ToSchema;
 
@@ -16,7 +17,6 @@ use super::{
     requests::{USUAL_WAIT, after, find, not_here, report},
     shapes::{self, Id, NewTransfer, Proposal},
 };
-use crate::desk::now_ms;
 
 /// A signature that could be used later than this would be a standing order. It allows for clocks.
 const MAX_VALIDITY_MS: u64 = 2 * MAX_LIFETIME_MS;
@@ -56,7 +56,7 @@ pub async fn sign_proposal(
         let detail = format!("cooperative {own} is not a co-payer of this proposal");
         return Err(Kind::ForeignAccount.because(detail));
     }
-    if expires_ms > now_ms() + MAX_VALIDITY_MS {
+    if expires_ms > unix_ms() + MAX_VALIDITY_MS {
         return Err(Kind::InvalidRequest.because("the proposal is dated in the future"));
     }
     tracing::info!(%id, %submitter, "signed a proposal");

@@ -11,14 +11,14 @@ use std::{
     collections::{BTreeMap, HashMap},
     pin::pin,
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde::Serialize;
 use tallyport::folder::NetworkFolder;
-use tallyport_net::{Credentials, Event, Links, Peer, tcp};
+use tallyport_net::{Credentials, Event, Links, Peer, tcp, unix_ms};
 use tallyport_protocol::{
     self as protocol, CooperativeId, Decision, FAULTS, Network, Request, RequestId, RequestKey,
     ShardId, SignedRequest, decode, encode,
@@ -149,7 +149,7 @@ impl Flooder {
 
     /// Signs one beat's transfers, and adds them to `sent`.
     fn volley(&self, at_us: u64, sent: &mut Vec<(RequestKey, Operation)>) -> Vec<SignedRequest> {
-        let now_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
+        let now_ms = unix_ms();
         let submitter = CooperativeId(self.flood.cooperative);
         let sign = |_| {
             let (transfer, id) = (self.transfer(), RequestId::new(now_ms, &mut rand::rng()));

@@ -1,16 +1,12 @@
 //! Every cooperative follows its feed, through the client that sends its transfers.
 
-use std::{
-    collections::BTreeMap,
-    fmt,
-    time::{Duration, SystemTime},
-};
+use std::{collections::BTreeMap, fmt, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::future::{join_all, try_join_all};
 use serde::Serialize;
 use tallyport::folder::NetworkFolder;
-use tallyport_client::{Client, Error, Heights};
+use tallyport_client::{Client, Error, Heights, unix_ms};
 use tallyport_protocol::{self as protocol, CooperativeId, Side};
 use tokio::{
     sync::{oneshot, watch},
@@ -155,7 +151,7 @@ async fn follow(
 
 impl Heard {
     fn take(&mut self, entries: &[protocol::Entry]) {
-        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let now_ms = unix_ms();
         self.cursor = entries.last().map_or(self.cursor, |last| last.number);
         self.entries.extend(entries.iter().map(entry));
         self.lags_ms.extend(entries.iter().map(|each| now_ms.saturating_sub(each.time_ms) as u32));

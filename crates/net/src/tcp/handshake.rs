@@ -37,8 +37,9 @@ pub struct Identity {
     pub network: Arc<Network>,
     pub key: SecretKey,
     pub role: Role,
-    /// Those about replicas that we dial, and those about strangers, who must not drown them out.
-    complaints: [Complaints; 2],
+    about_replicas: Complaints,
+    /// Kept apart, so that strangers cannot drown out the complaints about replicas that we dial.
+    about_strangers: Complaints,
 }
 
 /// What makes a key worth talking to.
@@ -51,7 +52,8 @@ pub enum Role {
 
 impl Identity {
     pub fn new(network: Arc<Network>, key: SecretKey, role: Role) -> Self {
-        Self { network, key, role, complaints: Default::default() }
+        let (about_replicas, about_strangers) = Default::default();
+        Self { network, key, role, about_replicas, about_strangers }
     }
 
     /// This end's name, unless it is a client.
@@ -71,7 +73,7 @@ impl Identity {
         let hello = hello::ours(&self.network);
         stream.write_all(&[&hello, &self.key.public().0[..], &syn.encode()].concat()).await?;
         let heard = hello::hear(&mut stream, &self.network).await;
-        heard.inspect_err(|error| self.complaints[0].note(to, error))?;
+        heard.inspect_err(|error| self.about_replicas.note(to, error))?;
         let (ack, secret) = sake::dial_end(state, read(&mut stream).await?).map_err(refused)?;
         stream.write_all(&ack.encode()).await?;
 
@@ -86,7 +88,7 @@ impl Identity {
     pub async fn answer(&self, mut stream: TcpStream) -> io::Result<(PublicKey, Box<Connection>)> {
         if let Err(error) = hello::hear(&mut stream, &self.network).await {
             if Incompatible::behind(&error).is_some() {
-                self.complaints[1].note(stream.peer_addr()?.ip(), &error);
+                self.about_strangers.note(stream.peer_addr()?.ip(), &error);
                 hello::explain(stream, &self.network).await?;
             }
             return Err(error);

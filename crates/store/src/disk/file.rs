@@ -10,13 +10,14 @@ use std::{
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
-        Arc, Mutex, MutexGuard,
+        Arc,
         atomic::{AtomicBool, Ordering},
     },
     time::{Duration, Instant},
 };
 
 use bytes::{Buf, Bytes, BytesMut};
+use parking_lot::Mutex;
 use rustix::{
     fs::FallocateFlags,
     io::Errno,
@@ -114,7 +115,7 @@ impl Folder {
     }
 
     fn open_for_sectors(&self, path: &Path) -> io::Result<Arc<File>> {
-        let mut last = self.sector_file();
+        let mut last = self.sector_file.lock();
         if let Some((_, file)) = last.as_ref().filter(|(last, _)| last == path) {
             return Ok(file.clone());
         }
@@ -125,11 +126,7 @@ impl Folder {
 
     /// Must precede whatever gives this name to another file, or to none.
     fn close(&self, path: &Path) {
-        self.sector_file().take_if(|(last, _)| last == path);
-    }
-
-    fn sector_file(&self) -> MutexGuard<'_, Option<(PathBuf, Arc<File>)>> {
-        self.sector_file.lock().expect("no holder of the lock panics")
+        self.sector_file.lock().take_if(|(last, _)| last == path);
     }
 
     fn list(&self) -> io::Result<Vec<(String, u64)>> {

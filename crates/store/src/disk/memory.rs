@@ -5,11 +5,12 @@ use std::{
     collections::BTreeMap,
     io::{self, ErrorKind},
     ops::Range,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::Arc,
 };
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
+use parking_lot::{Mutex, MutexGuard};
 use rand::{Rng, RngExt};
 
 use super::{Disk, Io, SECTOR_BYTES};
@@ -117,7 +118,7 @@ impl MemoryDisk {
     }
 
     fn device(&self) -> MutexGuard<'_, Device> {
-        self.device.lock().expect("no holder of the lock panics")
+        self.device.lock()
     }
 
     fn step<T: Send + 'static>(

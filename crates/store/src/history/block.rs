@@ -57,7 +57,7 @@ impl Block {
     /// Proves the extract that has one of a cooperative's entries, if this block made it.
     pub fn prove_entry(&self, cooperative: CooperativeId, number: u64) -> Option<ExtractProof> {
         let BlockDecisions { finality, decisions, entries } = &self.contents;
-        entries.prove((cooperative, number), decisions, finality)
+        entries.prove(cooperative, number, decisions, finality)
     }
 
     /// Proves this block's decisions on any of the `wanted` keys, which are then wanted no more.

@@ -25,15 +25,12 @@ mod recovery;
 mod segment;
 mod writer;
 
-use std::{
-    collections::BTreeMap,
-    ops::Range,
-    sync::{Arc, Mutex, MutexGuard},
-};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use block::{Block, Wanted};
 use index::{Index, Source};
 use page::{Blocks, Page};
+use parking_lot::{Mutex, MutexGuard};
 use tallyport_protocol::{
     BlockDecisions, CooperativeId, DecisionProof, ExtractProof, Finality, RequestId, RequestKey,
     wire::MAX_EXTRACTS,
@@ -258,6 +255,6 @@ impl History {
     }
 
     fn index(&self) -> MutexGuard<'_, Index> {
-        self.0.index.lock().expect("no holder of the lock panics")
+        self.0.index.lock()
     }
 }

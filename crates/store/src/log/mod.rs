@@ -18,13 +18,11 @@ mod replay;
 mod sector;
 mod writer;
 
-use std::{
-    ops::Range,
-    sync::{Arc, Mutex, MutexGuard},
-};
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use layout::Layout;
+use parking_lot::{Mutex, MutexGuard};
 pub use replay::Replay;
 use sector::Stamp;
 use tokio::sync::Notify;
@@ -267,6 +265,6 @@ impl Log {
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        self.0.state.lock().expect("no holder of the lock panics")
+        self.0.state.lock()
     }
 }

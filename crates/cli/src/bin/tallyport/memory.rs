@@ -46,7 +46,8 @@ impl Memory {
         let lock = File::open(&self.path).with_context(failure)?;
         lock.lock().with_context(failure)?;
         let known = self.heights()?;
-        let heights = Heights::from_iter(known.iter().chain(seen.iter()));
+        let mut heights = known.clone();
+        heights.merge(seen);
         if heights != known {
             let bytes = serde_json::to_vec(&heights)?;
             durable::replace(&self.heights_path(), &bytes).with_context(failure)?;

@@ -27,7 +27,7 @@ pub struct Decided<'a> {
 
 /// What a verified receipt proves.
 pub fn of_receipt(network: &Network, receipt: &Receipt) -> Answer {
-    let outcome = receipt.proofs[0].decision.decision.outcome;
+    let outcome = receipt.claimed_outcome().expect("a verified receipt has a proof");
     let headers = receipt.proofs.iter().map(|proof| proof.finality.header());
     let heights = headers.map(|header| (header.shard, header.height)).collect();
     let request = &receipt.request;
@@ -45,7 +45,7 @@ impl Decided<'_> {
             json!({ "outcome": name, "id": id, "submitter": submitter, "heights": self.heights });
         let mut answer = Answer::new(verdict, format!("{}  {id}", keyword(verdict, word)), json);
         if let Outcome::Aborted { reason, leg } = self.outcome {
-            let account = self.request.and_then(|request| account_of(request, leg));
+            let account = self.request.and_then(|request| request.account_of(leg));
             let explanation = explain(network, reason, leg, account);
             answer = answer.paragraph(format!("  {reason}: {explanation}\n  Nothing has changed."));
             answer = answer.field("reason", json!(reason)).field("leg", leg);
@@ -112,13 +112,6 @@ pub fn certified_by(heights: &BTreeMap<ShardId, u64>) -> String {
     let lines = Vec::from_iter(Vec::from_iter(blocks).chunks(4).map(|line| line.join(", ")));
     let shards = if heights.len() == 1 { "shard" } else { "each of shards" };
     format!("Certified by {QUORUM} of {REPLICAS} replicas of {shards} {}.", lines.join(",\n  "))
-}
-
-fn account_of(request: &Request, leg: u16) -> Option<AccountId> {
-    match &request.action {
-        Action::Transfer(transfer) => transfer.legs().nth(leg.into()).map(|leg| leg.account),
-        Action::Account(account, _) => Some(*account),
-    }
 }
 
 /// What a reason means, and what would help.

@@ -15,7 +15,7 @@ impl World {
     /// The proof of the extract that has one of them.
     pub fn extract(&self, cooperative: CooperativeId, number: u64) -> Option<ExtractProof> {
         self.history.iter().flatten().find_map(|BlockDecisions { finality, decisions, entries }| {
-            entries.prove((cooperative, number), decisions, finality)
+            entries.prove(cooperative, number, decisions, finality)
         })
     }
 

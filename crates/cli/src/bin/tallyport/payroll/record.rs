@@ -49,7 +49,7 @@ pub struct Payment {
 impl Progress {
     pub fn outcome(&self) -> Option<Outcome> {
         let Self::Decided(receipt) = self else { return None };
-        Some(receipt.proofs.first()?.decision.decision.outcome)
+        receipt.claimed_outcome()
     }
 
     pub fn id(&self) -> Option<RequestId> {
