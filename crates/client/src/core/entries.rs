@@ -6,7 +6,7 @@ use tallyport_protocol::{
 };
 use tokio::sync::oneshot;
 
-use super::{Answer, Core, Lie, questions::Question};
+use super::{Answer, Core, hearing::Lie, questions::Question};
 use crate::{Statement, clock::Moment};
 
 /// One replica's answer to a question about entries.

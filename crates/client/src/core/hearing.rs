@@ -1,0 +1,223 @@
+//! What replicas say: checking it, and giving it to whoever waits.
+//!
+//! Nothing is passed on before its proof has been checked. A replica whose proof is false is shunned.
+
+use std::sync::Arc;
+
+use tallyport_net::{Event, Peer};
+use tallyport_protocol::{
+    BalanceProof, Block, Certified, DecisionProof, Finality, ProofError, ReplicaId, ShardId,
+    decode,
+    wire::{Chunk, MAX_EXTRACTS, Serial, Status, ToClient},
+};
+
+use super::{Core, questions::Question};
+use crate::{Balance, answers::Evidence, clock::Moment};
+
+/// What no correct replica would have said.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Lie {
+    #[error(transparent)]
+    Proof(#[from] ProofError),
+    #[error("the block is older than was asked for")]
+    Stale,
+    #[error("it accuses a replica without proof")]
+    Slander,
+    #[error("it leaves out the cooperative's next entry")]
+    Gap,
+}
+
+impl Core {
+    /// Hears a turn's events, having checked the certificates that they need in one batch.
+    pub(super) fn hear_all(&mut self, now: Moment, events: impl Iterator<Item = Event>) {
+        let messages = Vec::from_iter(events.filter_map(|event| self.open(now, event)));
+        let mut needed = Vec::new();
+        for (from, message) in &messages {
+            let is_awaited = |serial: &Serial| self.questions.awaiting(*serial, *from).is_some();
+            match message {
+                ToClient::Decisions { finality, proofs }
+                    if proofs.iter().any(|proof| self.waits.wants(from.shard, &proof.decision)) =>
+                {
+                    needed.push(&finality.certified);
+                }
+                ToClient::Balance(serial, proof) if is_awaited(serial) => {
+                    needed.push(&proof.certified)
+                }
+                ToClient::Entries(serial, excerpt) if is_awaited(serial) => {
+                    needed.push(&excerpt.latest.certified);
+                    needed.extend(excerpt.extracts.iter().map(|proof| &proof.finality.certified));
+                }
+                _ => {}
+            }
+        }
+        self.verifier.verify_together(needed.into_iter(), &mut self.rng);
+        for (from, message) in messages {
+            if let Err(lie) = self.hear(now, from, message) {
+                tracing::warn!(replica = %from, "shunning a replica: {lie}");
+                self.shun(now, from);
+            }
+        }
+    }
+
+    /// Returns the message in an event, if it has one that is worth hearing.
+    fn open(&mut self, now: Moment, event: Event) -> Option<(ReplicaId, ToClient)> {
+        match event {
+            Event::Frame(Peer::Replica(from), frame) => match decode(&frame) {
+                // These could spoil a batch of signatures unasked, again and again.
+                Ok(ToClient::Decisions { .. } | ToClient::Balance(..))
+                    if self.routes.is_shunned(now, from) => {}
+                Ok(ToClient::Entries(_, excerpt)) if excerpt.extracts.len() > MAX_EXTRACTS => {
+                    self.shun(now, from);
+                }
+                Ok(message) => return Some((from, message)),
+                Err(_) => self.shun(now, from),
+            },
+            Event::Left(Peer::Replica(replica)) => {
+                self.routes.left(now, replica);
+                self.questions.give_up_on(now, replica, &mut self.routes);
+            }
+            _ => {}
+        }
+        None
+    }
+
+    fn hear(&mut self, now: Moment, from: ReplicaId, message: ToClient) -> Result<(), Lie> {
+        match message {
+            ToClient::Decisions { finality, proofs } => {
+                self.on_decisions(now, from, finality, proofs)?;
+            }
+            ToClient::Balance(serial, proof) => self.on_balance(now, from, serial, *proof)?,
+            ToClient::Status(serial, status) => self.on_status(now, from, serial, *status)?,
+            ToClient::Snapshot(serial, chunk) => self.on_chunk(now, from, serial, *chunk)?,
+            ToClient::Entries(serial, excerpt) => self.on_entries(now, from, serial, *excerpt)?,
+            ToClient::EntriesGone(serial, kept_after) => {
+                self.on_entries_gone(from, serial, kept_after)
+            }
+            ToClient::Block(serial, block) => self.on_block(from, serial, block),
+            ToClient::TooOld(keys) => self.waits.too_old(now, from, &keys, &mut self.routes),
+            ToClient::Busy(keys) => self.waits.busy(now, from, &keys),
+            ToClient::Unavailable(serial) => {
+                self.questions.declined(now, from, serial, &mut self.routes)
+            }
+        }
+        Ok(())
+    }
+
+    fn on_decisions(
+        &mut self,
+        now: Moment,
+        from: ReplicaId,
+        mut finality: Finality,
+        mut proofs: Vec<DecisionProof>,
+    ) -> Result<(), Lie> {
+        let height = finality.header().height;
+        self.routes.delivered(from, height);
+        proofs.retain(|proof| self.waits.wants(from.shard, &proof.decision));
+        if proofs.is_empty() {
+            return Ok(());
+        }
+        finality.check_chain()?;
+        self.accept(now, from.shard, &mut finality.certified)?;
+        let finality = Arc::new(finality);
+        let mut news = None;
+        for proof in proofs {
+            proof.check(finality.header())?;
+            let evidence = Evidence { finality: finality.clone(), proof };
+            news = self.waits.record(now, from.shard, evidence, &mut self.routes).or(news);
+        }
+        self.routes.progressed(now, from.shard);
+        if let Some(awaited) = news {
+            self.routes.delivered_first(now, from, height, awaited);
+        }
+        Ok(())
+    }
+
+    fn on_balance(
+        &mut self,
+        now: Moment,
+        from: ReplicaId,
+        serial: Serial,
+        mut proof: BalanceProof,
+    ) -> Result<(), Lie> {
+        let Some(&Question::Read { shard, account, min_height, .. }) =
+            self.questions.awaiting(serial, from)
+        else {
+            return Ok(());
+        };
+        let height = proof.certified.header.height;
+        if height < min_height {
+            return Err(Lie::Stale);
+        }
+        self.accept(now, shard, &mut proof.certified)?;
+        let account = proof.check(&self.network, account)?;
+        self.routes.favour(from);
+        if let Some(Question::Read { reply, .. }) = self.questions.close(serial) {
+            let _ = reply.send(Balance { account, shard, height, proof });
+        }
+        Ok(())
+    }
+
+    fn on_status(
+        &mut self,
+        now: Moment,
+        from: ReplicaId,
+        serial: Serial,
+        mut status: Status,
+    ) -> Result<(), Lie> {
+        if let Some(Question::Status { .. }) = self.questions.awaiting(serial, from)
+            && let Some(Question::Status { reply, .. }) = self.questions.close(serial)
+        {
+            if let Some(tip) = &mut status.tip {
+                self.accept(now, from.shard, tip)?;
+            }
+            status.check_streams(&self.network)?;
+            let proofs = &status.equivocations;
+            if !proofs.is_sorted_by(|a, b| a.replica < b.replica)
+                || proofs.iter().any(|proof| proof.replica.shard != from.shard)
+                || proofs.iter().any(|proof| proof.verify(&self.network).is_err())
+            {
+                return Err(Lie::Slander);
+            }
+            let _ = reply.send(status);
+        }
+        Ok(())
+    }
+
+    fn on_chunk(
+        &mut self,
+        now: Moment,
+        from: ReplicaId,
+        serial: Serial,
+        mut chunk: Chunk,
+    ) -> Result<(), Lie> {
+        if let Some(Question::Chunk { .. }) = self.questions.awaiting(serial, from)
+            && let Some(Question::Chunk { reply, .. }) = self.questions.close(serial)
+        {
+            self.accept(now, from.shard, &mut chunk.certified)?;
+            let _ = reply.send(chunk);
+        }
+        Ok(())
+    }
+
+    fn on_block(&mut self, from: ReplicaId, serial: Serial, block: Arc<Block>) {
+        if let Some(Question::Block { .. }) = self.questions.awaiting(serial, from)
+            && let Some(Question::Block { reply, .. }) = self.questions.close(serial)
+        {
+            let _ = reply.send(block);
+        }
+    }
+
+    /// Verifies a header and learns from it. Every answer passes here before its caller gets it, so
+    /// a read that starts afterwards accepts nothing older.
+    pub(super) fn accept(
+        &mut self,
+        now: Moment,
+        shard: ShardId,
+        certified: &mut Certified,
+    ) -> Result<(), ProofError> {
+        self.verifier.verify(shard, certified, &mut self.rng)?;
+        self.heights.raise(shard, certified.header.height);
+        self.routes.saw(now, &certified.header);
+        Ok(())
+    }
+}
