@@ -1,14 +1,10 @@
 //! What the `tallyport` command shares with tests and the lab: a network's [`folder`], the
-//! [`ports`] that it listens on, its replicas as [`local`] processes, and their [`health`]; and
-//! how several operators [`deploy`] one on the [`terms`] that they agree.
+//! [`ports`] that it listens on, its replicas as [`local`] processes; and how several
+//! operators [`deploy`] one on the [`terms`] that they agree.
 
 pub mod deploy;
 pub mod durable;
 pub mod folder;
 pub mod local;
 pub mod ports;
-mod process;
-mod rotation;
 pub mod terms;
-
-pub use tallyport_client::health;

@@ -52,9 +52,9 @@ fn payrolls(blocks: usize, cooperatives: u32, each: u64) -> Vec<BlockDecisions> 
             first: earlier * each + 1,
             movements: vec![(0, movement); each as usize],
         });
-        let (roots, references) = Default::default();
+        let (working, counts, references) = Default::default();
         block.entries =
-            BlockEntries::new(roots.0, roots.1, extracts.collect(), references, &block.decisions);
+            BlockEntries::new(working, counts, extracts.collect(), references, &block.decisions);
         block.finality.certified.header.books = block.entries.roots.digest();
     }
     blocks

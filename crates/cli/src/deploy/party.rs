@@ -23,8 +23,9 @@ use super::{Holder, Part, Plan, original};
 use crate::{
     durable,
     folder::{
-        self, AUDITOR_KEY, MANIFEST, NetworkFolder, OPENING, PART, cooperative_key, read_manifest,
-        read_opening, replica_folder, sync_folder, write_file, write_key,
+        AUDITOR_KEY, MANIFEST, NetworkFolder, OPENING, PART, cooperative_key,
+        creation::{self, sync_folder, write_file, write_key},
+        read_manifest, read_opening, replica_folder,
     },
 };
 
@@ -35,7 +36,7 @@ const REPLICA_FILES: [&str; 2] = ["key", "replica.toml"];
 pub fn make_keys(dir: &Path, plan: &Plan, holders: &BTreeSet<Holder>) -> Result<PathBuf> {
     let new_key = |&holder| (holder, SecretKey::generate(&mut rand::rng()));
     let keys = BTreeMap::from_iter(holders.iter().map(new_key));
-    folder::create(dir, "set of keys", || {
+    creation::create(dir, "set of keys", || {
         for (&holder, key) in &keys {
             match holder {
                 Holder::Auditor => write_key(&dir.join(AUDITOR_KEY), key)?,
@@ -93,7 +94,7 @@ pub fn restore(dir: &Path, backup: &Path) -> Result<NetworkFolder> {
         anyhow::Ok(write_file(to, &bytes, 0o600)?)
     };
     let copy_named = |name: &str| copy(&backup.join(name), &dir.join(name));
-    folder::create(dir, "copy of the keys", || {
+    creation::create(dir, "copy of the keys", || {
         for holder in part.holders() {
             match holder {
                 Holder::Auditor => copy_named(AUDITOR_KEY)?,

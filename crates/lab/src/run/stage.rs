@@ -13,6 +13,7 @@ use tallyport::{
     folder::{self, Genesis, NetworkFolder},
     local::LocalNetwork,
     ports::Ports,
+    terms::Terms,
 };
 use tallyport_protocol::{CooperativeId, ReplicaId, ShardId, Timing};
 
@@ -119,7 +120,7 @@ impl Stage {
                     opening_balance,
                 };
                 let ports = Ports::reserve(size.replicas())?;
-                let genesis = Genesis::generate(&size, ports.first())?;
+                let genesis = Genesis::new(Terms::generate(&size)?, ports.first())?;
                 let timing = pace.applied_to(genesis.network().timing());
                 let genesis = genesis.with_timing(timing)?;
                 let path = out.join("network");

@@ -6,8 +6,8 @@ use std::{
 };
 
 use serde::Serialize;
-use tallyport::{folder::NetworkFolder, health, local::StandIn};
-use tallyport_client::Client;
+use tallyport::{folder::NetworkFolder, local::StandIn};
+use tallyport_client::{Client, health};
 use tallyport_protocol::{ReplicaId, ShardId};
 
 use super::stage::Stage;

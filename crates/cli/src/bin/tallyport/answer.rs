@@ -54,6 +54,11 @@ impl Answer {
         Self { verdict, text, json: json!({ "error": message }), is_error: true }
     }
 
+    /// The answer of a command that has served until it was told to stop.
+    pub fn stopped() -> Self {
+        Self::new(Verdict::Success, "Stopped.", json!({ "event": "stopped" }))
+    }
+
     /// Puts a paragraph before the text.
     pub fn preface(self, text: impl Display) -> Self {
         Self { text: format!("{text}\n\n{}", self.text), ..self }

@@ -17,6 +17,7 @@ use tokio::net::TcpListener;
 use crate::{
     answer::{Answer, Format, Verdict, keyword},
     interrupt::Interrupt,
+    logging,
     memory::Memory,
     session::DEFAULT_DIR,
     web::{self, listen},
@@ -46,7 +47,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, format: Format) -> Result<Answer> {
-    crate::replica::start_logging();
+    logging::start();
     let mut interrupt = Interrupt::catch()?;
     let settings = Settings {
         hosts: args.hosts,
@@ -63,7 +64,7 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
     );
     Answer::new(Verdict::Success, text, json!({ "event": "ready", "url": url })).print(format);
     interrupt.unless_raised(std::future::pending::<()>()).await;
-    Ok(Answer::new(Verdict::Success, "Stopped.", json!({ "event": "stopped" })))
+    Ok(Answer::stopped())
 }
 
 /// A console that serves until the runtime ends.

@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use clap::{ArgMatches, parser::ValueSource};
+use clap::ArgMatches;
 use console::style;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
@@ -30,6 +30,7 @@ use crate::{
     gateway::{self, Gateways},
     interrupt::Interrupt,
     layout::{count, program, quoted},
+    new_network::{NewNetwork, is_given},
     session::{DEFAULT_DIR, dir_flag},
 };
 
@@ -47,11 +48,7 @@ pub struct Args {
     #[arg(long, value_name = "FIRST", default_value_t = USUAL_PORT)]
     port: u16,
     #[command(flatten)]
-    size: Size,
-    /// Import the accounts from CSV with the columns `account,balance`, in minor units
-    #[arg(long, value_name = "FILE")]
-    #[arg(conflicts_with_all = ["accounts_per_cooperative", "opening_balance"])]
-    opening_csv: Option<PathBuf>,
+    network: NewNetwork,
     #[command(flatten)]
     gateways: gateway::DevArgs,
 }
@@ -59,11 +56,10 @@ pub struct Args {
 pub async fn run(args: Args, matches: &ArgMatches, format: Format) -> Result<Answer> {
     let began = Instant::now();
     let mut interrupt = Interrupt::catch()?;
-    let given = |flag: &str| matches.value_source(flag) == Some(ValueSource::CommandLine);
     let (folder, event, word) = if NetworkFolder::exists(&args.dir) {
-        (reopen(&args, given)?, "reopened", "Reopened")
+        (reopen(&args, matches)?, "reopened", "Reopened")
     } else {
-        (create(&args, given)?, "created", "Created")
+        (create(&args, matches)?, "created", "Created")
     };
     let local = LocalNetwork::start(&env::current_exe()?, &folder)?;
     let is_usual = first_port(folder.network()) == Some(USUAL_PORT);
@@ -82,25 +78,20 @@ pub async fn run(args: Args, matches: &ArgMatches, format: Format) -> Result<Ans
     })
 }
 
-fn create(args: &Args, given: impl Fn(&str) -> bool) -> Result<NetworkFolder> {
-    let Args { dir, port, size, opening_csv, .. } = args;
-    let cooperatives = given("cooperatives").then_some(size.cooperatives);
-    let genesis = match opening_csv {
-        Some(csv) => Genesis::import(csv, size.shards, cooperatives, *port)?,
-        None => Genesis::generate(size, *port)?,
-    };
+fn create(args: &Args, matches: &ArgMatches) -> Result<NetworkFolder> {
+    let genesis = Genesis::new(args.network.terms(matches)?, args.port)?;
     ports::check(genesis.network()).context("choose other ports with --port")?;
     let progress = ProgressBar::new_spinner().with_message("Making keys and folders");
     progress.enable_steady_tick(Duration::from_millis(100));
-    let folder = genesis.write(dir);
+    let folder = genesis.write(&args.dir);
     progress.finish_and_clear();
     folder
 }
 
 /// Opens the folder, provided that every flag given agrees with it.
-fn reopen(args: &Args, given: impl Fn(&str) -> bool) -> Result<NetworkFolder> {
+fn reopen(args: &Args, matches: &ArgMatches) -> Result<NetworkFolder> {
     let folder = NetworkFolder::open(&args.dir)?;
-    let (network, asked, size) = (folder.network(), &args.size, folder.size());
+    let (network, asked, size) = (folder.network(), &args.network.size, folder.size());
     let accounts = size.map(|size| size.accounts_per_cooperative.into());
     let cooperatives = network.manifest().cooperatives.len() as u64;
     let flags: [(&str, u64, Option<u64>); _] = [
@@ -116,11 +107,11 @@ fn reopen(args: &Args, given: impl Fn(&str) -> bool) -> Result<NetworkFolder> {
         let flag = format!("--{}", name.replace('_', "-"));
         let made = actual.map_or("--opening-csv".to_owned(), |actual| format!("{flag} {actual}"));
         ensure!(
-            !given(name) || actual == Some(asked),
+            !is_given(matches, name) || actual == Some(asked),
             "the network in {dir} was made with {made}, not {flag} {asked}: {remedy}"
         );
     }
-    if let Some(csv) = &args.opening_csv {
+    if let Some(csv) = &args.network.opening_csv {
         ensure!(
             read_opening(csv)?.1.opening() == network.manifest().opening,
             "the network in {dir} did not open with the balances in {}: {remedy}",

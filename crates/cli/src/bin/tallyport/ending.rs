@@ -4,12 +4,12 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use serde_json::json;
+use tallyport::durable;
 use tallyport_client::Error;
 use tallyport_protocol::{Receipt, RequestKey};
 
 use crate::{
     answer::{Answer, Verdict, keyword, warn},
-    durable,
     layout::quoted,
     outcome,
     session::{self, Session},

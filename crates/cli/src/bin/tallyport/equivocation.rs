@@ -4,12 +4,10 @@ use std::{fs, path::Path};
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
+use tallyport::durable;
 use tallyport_protocol::{Equivocation, VoteKind};
 
-use crate::{
-    answer::{Answer, Verdict, keyword},
-    durable,
-};
+use crate::answer::{Answer, Verdict, keyword};
 
 /// Adds to an answer who was caught, and saves each proof in `folder` if there is one.
 pub fn report(answer: Answer, proofs: &[&Equivocation], folder: Option<&Path>) -> Result<Answer> {

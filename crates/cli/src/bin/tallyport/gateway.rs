@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result};
 use serde::Serialize;
 use serde_json::json;
-use tallyport::folder::NetworkFolder;
+use tallyport::{durable, folder::NetworkFolder};
 use tallyport_gateway::{Error, Gateway, Limits, Scope, Settings, Tls};
 use tallyport_protocol::CooperativeId;
 use tokio::{
@@ -23,8 +23,8 @@ use tokio::{
 
 use crate::{
     answer::{Answer, Format, Verdict, keyword, warn},
-    durable,
     interrupt::Interrupt,
+    logging,
     session::DEFAULT_DIR,
     web::{self, listen},
 };
@@ -74,7 +74,7 @@ pub struct DevArgs {
 }
 
 pub async fn run(args: Args, format: Format) -> Result<Answer> {
-    crate::replica::start_logging();
+    logging::start();
     let mut interrupt = Interrupt::catch()?;
     let (folder, id) = (NetworkFolder::open(&args.dir)?, CooperativeId(args.cooperative));
     let settings = settings(&folder, id, args.retention_days, args.max_disk_gib)?;
@@ -91,7 +91,7 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
     let json = json!({ "event": "ready", "cooperative": id, "url": url });
     Answer::new(Verdict::Success, text, json).print(format);
     Ok(match interrupt.unless_raised(serving).await {
-        None => Answer::new(Verdict::Success, "Stopped.", json!({ "event": "stopped" })),
+        None => Answer::stopped(),
         Some(Ok(Err(error))) => Answer::error(Verdict::Negative, error),
         Some(Err(panic)) => Answer::error(Verdict::Negative, panic),
     })

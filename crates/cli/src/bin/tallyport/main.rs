@@ -12,8 +12,10 @@ mod equivocation;
 mod gateway;
 mod interrupt;
 mod layout;
+mod logging;
 mod lookup;
 mod memory;
+mod new_network;
 mod outcome;
 mod payroll;
 mod replica;
@@ -29,8 +31,6 @@ use std::{env, process::ExitCode};
 
 use anyhow::Result;
 use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
-
-use tallyport::durable;
 
 use crate::answer::{Answer, Format, Verdict};
 
@@ -99,16 +99,13 @@ fn main() -> ExitCode {
     };
     let format = if cli.json { Format::Json } else { Format::Text };
     // A command fails only before it has changed anything. After that it has an answer.
-    let answer = run(cli.command, &matches, format);
+    let answer = run(cli.command, innermost(&matches), format);
     answer.unwrap_or_else(|error| Answer::error(Verdict::BadInput, error)).print(format)
 }
 
 fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer> {
     match command {
-        Command::Dev(args) => {
-            let matches = matches.subcommand_matches("dev").expect("it was parsed from these");
-            block_on(dev::run(args, matches, format))
-        }
+        Command::Dev(args) => block_on(dev::run(args, matches, format)),
         Command::Status(args) => block_on(status::run(args)),
         Command::Transfer(args) => block_on(request::transfer(args)),
         Command::Balance(args) => block_on(balance::run(args)),
@@ -125,6 +122,11 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Replica(args) => Ok(replica::run(&args)),
         Command::Completions(args) => completions::run(&args, Cli::command()),
     }
+}
+
+/// The flags of the command that is to run, however deep it is.
+fn innermost(matches: &ArgMatches) -> &ArgMatches {
+    matches.subcommand().map_or(matches, |(_, inner)| innermost(inner))
 }
 
 fn block_on(command: impl Future<Output = Result<Answer>>) -> Result<Answer> {

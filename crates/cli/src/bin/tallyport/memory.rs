@@ -15,10 +15,9 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use tallyport::durable;
 use tallyport_client::Heights;
 use tallyport_protocol::{RequestId, SignedRequest, decode, encode};
-
-use crate::durable;
 
 /// How many of the latest requests stay on file.
 const KEPT_REQUESTS: usize = 10_000;

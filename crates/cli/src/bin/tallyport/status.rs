@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use console::style;
 use serde_json::{Value, json};
-use tallyport::health::{ShardHealth, survey};
+use tallyport_client::health::{ShardHealth, survey};
 use tallyport_protocol::{FAULTS, QUORUM, ReplicaId, wire::Status};
 
 use crate::{

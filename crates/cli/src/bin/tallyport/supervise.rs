@@ -43,5 +43,5 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
             json!({ "event": "exited", "replica": replica, "cause": cause, "pause_ms": pause_ms });
         Answer::new(Verdict::Success, text, json).print(format);
     }
-    Ok(Answer::new(Verdict::Success, "Stopped.", json!({ "event": "stopped" })))
+    Ok(Answer::stopped())
 }

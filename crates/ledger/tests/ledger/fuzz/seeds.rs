@@ -10,7 +10,7 @@ use tallyport_protocol::{
 
 use super::targets::{self, Target, VICTIM, WORLD};
 
-/// An input in pieces: each number, serial, length prefix and digest, or each word of a text.
+/// An input in pieces: each number, tag, length prefix and digest, or each word of a text.
 pub type Fields = Vec<Vec<u8>>;
 
 /// Makes a target's valid inputs.
@@ -63,7 +63,7 @@ fn questions() -> Vec<Fields> {
         ToReplica::Submit(signed),
         ToReplica::Notify(notices()),
         ToReplica::Follow(true),
-        ToReplica::Read { serial: 1, account: AccountId::new(0, 0), min_height: 2 },
+        ToReplica::Read { tag: 1, account: AccountId::new(0, 0), min_height: 2 },
         ToReplica::Entries(
             1,
             EntriesRequest { cooperative: CooperativeId(0), after: 2, wait: true },

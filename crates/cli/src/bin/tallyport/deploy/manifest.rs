@@ -7,20 +7,18 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use clap::ArgMatches;
 use serde_json::json;
-use tallyport::{
-    deploy::{self, Machine, Plan},
-    folder::Size,
-    terms::Terms,
-};
+use tallyport::deploy::{self, Machine, Plan};
 use tallyport_protocol::Timing;
 
 use crate::{
     answer::{Answer, Verdict, keyword},
     layout::{count, table},
+    new_network::NewNetwork,
 };
 
-/// A cross-shard commit takes about 18 round trips, and its votes must be home within five seconds.
+/// A cross-shard commit takes about 18 round trips, and home waits only five seconds for votes.
 const MAX_ROUND_TRIP_MS: i64 = 200;
 
 #[derive(clap::Args)]
@@ -32,11 +30,7 @@ pub struct PlanArgs {
     #[arg(long, value_name = "FIRST", default_value_t = 7400)]
     port: u16,
     #[command(flatten)]
-    size: Size,
-    /// Import the accounts from CSV with the columns `account,balance`, in minor units
-    #[arg(long, value_name = "FILE")]
-    #[arg(conflicts_with_all = ["accounts_per_cooperative", "opening_balance"])]
-    opening_csv: Option<PathBuf>,
+    network: NewNetwork,
     /// Where to write the plan
     #[arg(long, value_name = "FILE", default_value = "plan.toml")]
     out: PathBuf,
@@ -58,13 +52,9 @@ pub struct AssembleArgs {
     parts: Vec<PathBuf>,
 }
 
-pub fn plan(args: &PlanArgs, has_cooperatives: bool) -> Result<Answer> {
-    let PlanArgs { machines, port, size, opening_csv, out } = args;
-    let terms = match opening_csv {
-        Some(csv) => Terms::import(csv, size.shards, has_cooperatives.then_some(size.cooperatives)),
-        None => Terms::generate(size),
-    };
-    let plan = Plan::new(terms?, &Machine::read_all(machines)?, *port)?;
+pub fn plan(args: &PlanArgs, matches: &ArgMatches) -> Result<Answer> {
+    let PlanArgs { machines, port, network, out } = args;
+    let plan = Plan::new(network.terms(matches)?, &Machine::read_all(machines)?, *port)?;
     write(out, &plan.to_toml())?;
 
     let mut hosts = BTreeMap::<_, Vec<_>>::new();

@@ -6,7 +6,7 @@ mod probe;
 mod restart;
 
 use anyhow::Result;
-use clap::{ArgMatches, parser::ValueSource};
+use clap::ArgMatches;
 
 use crate::{
     answer::{Answer, Format},
@@ -33,11 +33,7 @@ pub enum Command {
 
 pub fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer> {
     match command {
-        Command::Plan(args) => {
-            let flags = matches.subcommand().and_then(|(_, deploy)| deploy.subcommand());
-            let source = flags.and_then(|(_, flags)| flags.value_source("cooperatives"));
-            manifest::plan(&args, source == Some(ValueSource::CommandLine))
-        }
+        Command::Plan(args) => manifest::plan(&args, matches),
         Command::Keygen(args) => keys::keygen(&args),
         Command::Assemble(args) => manifest::assemble(&args),
         Command::Join(args) => keys::join(&args),

@@ -17,12 +17,13 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use tallyport::durable;
 use tallyport_protocol::{
     Digest, Domain, Outcome, Receipt, RequestId, SignedRequest, Transfer, decode, encode,
 };
 
 use super::sheet::Sheet;
-use crate::{durable, layout::quoted, memory::read_if_there};
+use crate::{layout::quoted, memory::read_if_there};
 
 /// How many transfers are put on record together, and then under way together.
 const WAVE: usize = 256;

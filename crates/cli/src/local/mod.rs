@@ -7,16 +7,20 @@
 //!
 //! Nothing here restarts a replica unasked.
 
+mod exit;
+mod process;
+mod readiness;
+mod rotation;
+
 use std::{
     collections::BTreeMap,
     ffi::OsString,
-    fmt,
-    fs::{self, File, OpenOptions},
-    io::{self, PipeReader, PipeWriter, Read, Seek, SeekFrom},
+    fs::{self, OpenOptions},
+    io::{self, PipeReader, PipeWriter},
     mem,
-    os::unix::process::{CommandExt, ExitStatusExt},
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
-    process::{Child, Command, ExitStatus, Stdio},
+    process::{Child, Command, Stdio},
     time::{Duration, Instant},
 };
 
@@ -24,14 +28,13 @@ use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, getpriority_process, setpriority_process};
 use scheduler::Policy;
-use tallyport_client::{Client, Config};
-use tallyport_protocol::{QUORUM, ReplicaId};
+use tallyport_protocol::ReplicaId;
 
+pub use self::{exit::Exit, readiness::Progress};
+use self::{process::Process, rotation::Rotation};
 use crate::{
     folder::{FolderLock, NetworkFolder},
-    health, ports,
-    process::Process,
-    rotation::Rotation,
+    ports,
 };
 
 /// How much lower than their owner's the replicas' priority is.
@@ -42,18 +45,6 @@ const CROWD: usize = 4;
 
 /// How long a replica has to obey a signal. A sync to a busy disk cannot be interrupted.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// The pause between asking all replicas whether they are ready.
-const SURVEY_PAUSE: Duration = Duration::from_millis(100);
-
-/// How long a network that serves waits for its last replicas before it counts as ready.
-const STRAGGLER_GRACE: Duration = Duration::from_secs(10);
-/// How long another process's replicas may take to write the pid files by which they are found.
-const PID_GRACE: Duration = Duration::from_secs(10);
-
-/// How much of a log's end is searched for a replica's last words, and how many lines are kept.
-const LAST_WORDS_BYTES: u64 = 4_096;
-const LAST_WORDS_LINES: usize = 3;
 
 /// The replicas of the network in one folder.
 #[derive(Debug)]
@@ -90,35 +81,6 @@ struct Started {
     /// Where this run begins in the replica's log.
     log_offset: u64,
 }
-
-/// How far a network is from being ready.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Progress {
-    /// Replicas that take part in consensus.
-    pub voting: usize,
-    /// Shards that have a certified block and a quorum of such replicas.
-    pub serving: usize,
-}
-
-/// A replica that ended without being asked to by its [`LocalNetwork`].
-#[derive(Debug)]
-pub struct Exit {
-    /// Which.
-    pub replica: ReplicaId,
-    /// How.
-    pub status: ExitStatus,
-    /// The last lines that it logged, unless it was killed, which they could not explain.
-    pub last_words: Vec<String>,
-}
-
-impl fmt::Display for Exit {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "replica {} ended with {}", self.replica, self.status)?;
-        self.last_words.iter().try_for_each(|line| write!(f, "\n    {line}"))
-    }
-}
-
-impl std::error::Error for Exit {}
 
 impl LocalNetwork {
     /// Starts every replica, as `binary replica FOLDER`. Starts none if one is running already or
@@ -180,48 +142,6 @@ impl LocalNetwork {
         &self.folder
     }
 
-    /// Waits until every shard serves and every running replica votes, but not long for stragglers.
-    ///
-    /// Fails if a shard has too few processes to serve, and with an [`Exit`] for a replica that
-    /// ends meanwhile. After that the caller may choose to wait again.
-    pub async fn wait_ready(
-        &self,
-        timeout: Duration,
-        mut progress: impl FnMut(Progress),
-    ) -> Result<()> {
-        let (network, credentials) = (self.folder.network(), self.folder.auditor_credentials()?);
-        let client = Client::connect(network.clone(), credentials, Config::default())?;
-        let began = Instant::now();
-        let mut serving_since = None;
-        loop {
-            let starting = self.ownership.is_none() && began.elapsed() < PID_GRACE;
-            let running = match self.count_running() {
-                Err(error) if starting && !error.is::<Exit>() => {
-                    tokio::time::sleep(SURVEY_PAUSE).await;
-                    continue;
-                }
-                running => running?,
-            };
-            let shards = health::survey(&client).await;
-            let voting = shards.iter().map(|shard| shard.voting()).sum();
-            let serving = shards.iter().filter(|shard| shard.is_serving()).count();
-            progress(Progress { voting, serving });
-            if let Some(late) = shards.iter().find(|shard| !shard.is_serving()) {
-                ensure!(
-                    began.elapsed() < timeout,
-                    "shard {} is not serving after {timeout:?}: see the logs in {}",
-                    late.shard,
-                    self.folder.logs_path().display()
-                );
-            } else if voting >= running
-                || serving_since.get_or_insert_with(Instant::now).elapsed() >= STRAGGLER_GRACE
-            {
-                return Ok(());
-            }
-            tokio::time::sleep(SURVEY_PAUSE).await;
-        }
-    }
-
     /// A replica's process id, if it is running or paused.
     pub fn pid(&self, id: ReplicaId) -> Option<u32> {
         self.process(id).map(Process::pid)
@@ -273,12 +193,7 @@ impl LocalNetwork {
         let (replica, status) = (children.iter_mut())
             .find_map(|(&id, started)| Some((id, started.child.try_wait().ok()??)))?;
         let log_offset = children.remove(&replica)?.log_offset;
-        let last_words = if status.signal() == Some(Signal::KILL.as_raw()) {
-            Vec::new()
-        } else {
-            last_words(&self.folder.log_path(replica), log_offset).unwrap_or_default()
-        };
-        Some(Exit { replica, status, last_words })
+        Some(Exit::new(replica, status, &self.folder.log_path(replica), log_offset))
     }
 
     /// Stops every replica, paused or not and whoever started it, and waits until all are gone.
@@ -291,20 +206,6 @@ impl LocalNetwork {
             left.retain(|process| !process.wait_gone(deadline));
         }
         self.children.lock().retain(|_, started| matches!(started.child.try_wait(), Ok(None)));
-    }
-
-    /// How many replicas have a process, provided that they can make a quorum in every shard.
-    fn count_running(&self) -> Result<usize> {
-        // In this order, whichever is missed here is explained by an exit.
-        let pids = self.pids();
-        if let Some(exit) = self.next_exit() {
-            return Err(exit.into());
-        }
-        for shard in self.folder.network().shards() {
-            let running = shard.replicas().filter(|id| pids.contains_key(id)).count();
-            ensure!(running >= QUORUM, "shard {shard} has {running} replicas, and needs {QUORUM}");
-        }
-        Ok(pids.len())
     }
 
     fn spawn(&self, id: ReplicaId) -> Result<()> {
@@ -357,17 +258,4 @@ impl Drop for LocalNetwork {
             self.stop();
         }
     }
-}
-
-fn last_words(log: &Path, offset: u64) -> io::Result<Vec<String>> {
-    let mut file = File::open(log)?;
-    let length = file.metadata()?.len();
-    // A log that is shorter than it was has been rotated.
-    let start = if offset <= length { offset } else { 0 };
-    file.seek(SeekFrom::Start(start.max(length.saturating_sub(LAST_WORDS_BYTES))))?;
-    let mut bytes = Vec::new();
-    file.take(LAST_WORDS_BYTES).read_to_end(&mut bytes)?;
-    let text = String::from_utf8_lossy(&bytes);
-    let mut lines = Vec::from_iter(text.lines().filter(|line| !line.is_empty()).map(str::to_owned));
-    Ok(lines.split_off(lines.len().saturating_sub(LAST_WORDS_LINES)))
 }

@@ -1,0 +1,86 @@
+//! A folder is created whole or not at all.
+//!
+//! While it is being filled it has a file named `unfinished`. A failure removes what was written;
+//! after a crash, the next creation does.
+
+use std::{
+    fs::{self, File, OpenOptions},
+    io::{self, Write},
+    os::unix::fs::OpenOptionsExt,
+    path::Path,
+};
+
+use anyhow::{Context, Result, ensure};
+use tallyport_protocol::SecretKey;
+
+use super::{
+    AUDITOR_KEY, COOPERATIVES, FolderLock, LOGS, MANIFEST, OPENING, PART, REPLICA_FOLDERS,
+    UNFINISHED,
+};
+
+pub(crate) fn write_key(path: &Path, key: &SecretKey) -> io::Result<()> {
+    write_file(path, format!("{}\n", key.reveal()).as_bytes(), 0o600)
+}
+
+pub(crate) fn write_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
+    let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?;
+    file.write_all(bytes)?;
+    file.sync_all()
+}
+
+pub(crate) fn sync_folder(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+/// Creates a folder, which must be empty if it exists, with its three subfolders and whatever `fill`
+/// writes. A failure changes nothing.
+pub(crate) fn create(path: &Path, what: &str, fill: impl FnOnce() -> Result<()>) -> Result<()> {
+    let missing = Vec::from_iter(path.ancestors().take_while(|folder| !folder.exists()));
+    let written = fs::create_dir_all(path)
+        .with_context(|| format!("cannot create {}", path.display()))
+        .and_then(|()| create_alone(path, what, fill));
+    if written.is_err() {
+        missing.into_iter().for_each(|folder| drop(fs::remove_dir(folder)));
+    }
+    written
+}
+
+fn create_alone(path: &Path, what: &str, fill: impl FnOnce() -> Result<()>) -> Result<()> {
+    let _lock = FolderLock::acquire(path)?;
+    if path.join(UNFINISHED).exists() {
+        discard_unfinished(path);
+    }
+    // The root of a file system is as good as empty.
+    ensure!(
+        fs::read_dir(path)?.all(|entry| entry.is_ok_and(|it| it.file_name() == "lost+found")),
+        "{} is not empty, so no new {what} can be created there",
+        path.display()
+    );
+    (fill_marked(path, fill).inspect_err(|_| discard_unfinished(path)))
+        .with_context(|| format!("cannot create a {what} in {}", path.display()))
+}
+
+fn fill_marked(path: &Path, fill: impl FnOnce() -> Result<()>) -> Result<()> {
+    write_file(&path.join(UNFINISHED), b"", 0o644)?;
+    sync_folder(path)?;
+    for name in [COOPERATIVES, REPLICA_FOLDERS, LOGS] {
+        fs::create_dir(path.join(name))?;
+    }
+    fill()?;
+    for name in [COOPERATIVES, REPLICA_FOLDERS, "."] {
+        sync_folder(&path.join(name))?;
+    }
+    fs::remove_file(path.join(UNFINISHED))?;
+    sync_folder(path)?;
+    Ok(sync_folder(&path.join(".."))?)
+}
+
+/// Removes only what creation writes, and the mark last.
+fn discard_unfinished(path: &Path) {
+    for name in [COOPERATIVES, REPLICA_FOLDERS, LOGS] {
+        let _ = fs::remove_dir_all(path.join(name));
+    }
+    for name in [MANIFEST, OPENING, AUDITOR_KEY, PART, UNFINISHED] {
+        let _ = fs::remove_file(path.join(name));
+    }
+}

@@ -1,0 +1,84 @@
+//! A new network for one machine, with every key in one folder.
+
+use std::{path::Path, sync::Arc, thread};
+
+use anyhow::{Context, Result, ensure};
+use tallyport_protocol::{
+    CooperativeId, Keyring, Manifest, Network, REPLICAS, ReplicaId, SecretKey, Timing,
+};
+
+use super::{
+    AUDITOR_KEY, MANIFEST, NetworkFolder, OPENING, cooperative_key,
+    creation::{create, write_file, write_key},
+    replica_folder,
+};
+use crate::terms::Terms;
+
+/// A new network that has been checked, and is not yet on disk.
+pub struct Genesis {
+    network: Network,
+    keyring: Keyring,
+    csv: Option<Vec<u8>>,
+}
+
+impl Genesis {
+    /// Makes the keys, and gives the replicas consecutive ports on the loopback.
+    pub fn new(terms: Terms, first_port: u16) -> Result<Self> {
+        let Terms { shards, cooperatives, opening, rules, csv } = terms;
+        let ports = usize::from(shards) * REPLICAS;
+        ensure!(
+            first_port > 0 && usize::from(first_port) + ports <= 1 << 16,
+            "the replicas need {ports} ports in a row, and there is no room from port {first_port}"
+        );
+        let (manifest, keyring) =
+            Manifest::generate(shards, cooperatives, opening, rules, first_port, &mut rand::rng());
+        let network = Network::new(manifest).context("there can be no such network")?;
+        Ok(Self { network, keyring, csv })
+    }
+
+    /// The same network with other pacing and timeouts.
+    pub fn with_timing(self, timing: Timing) -> Result<Self> {
+        let network = Network::new(Manifest { timing, ..self.network.manifest().clone() })?;
+        Ok(Self { network, ..self })
+    }
+
+    /// The network that this will be.
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
+    /// Writes the network's folder, which must be empty if it exists. A failure changes nothing.
+    pub fn write(self, path: &Path) -> Result<NetworkFolder> {
+        create(path, "network", || self.fill(path))?;
+        Ok(NetworkFolder { path: path.to_owned(), network: Arc::new(self.network) })
+    }
+
+    fn fill(&self, path: &Path) -> Result<()> {
+        write_file(&path.join(MANIFEST), self.network.to_toml().as_bytes(), 0o644)?;
+        if let Some(csv) = &self.csv {
+            write_file(&path.join(OPENING), csv, 0o600)?;
+        }
+        write_key(&path.join(AUDITOR_KEY), &self.keyring.auditor)?;
+        for (number, key) in (0..).zip(&self.keyring.cooperatives) {
+            write_key(&cooperative_key(path, CooperativeId(number)), key)?;
+        }
+        self.provision_replicas(path)
+    }
+
+    /// Provisioning mostly waits for the disk, so several threads share it.
+    fn provision_replicas(&self, path: &Path) -> Result<()> {
+        let ids = self.network.manifest().replicas.iter().map(|replica| replica.id);
+        let replicas = Vec::from_iter(ids.zip(&self.keyring.replicas));
+        let provision = |share: &[(ReplicaId, &SecretKey)]| {
+            share.iter().try_for_each(|&(id, key)| {
+                tallyport_replica::provision(&replica_folder(path, id), key)
+                    .with_context(|| format!("replica {id}"))
+            })
+        };
+        thread::scope(|scope| {
+            let shares = replicas.chunks(replicas.len() / REPLICAS);
+            let threads = Vec::from_iter(shares.map(|share| scope.spawn(|| provision(share))));
+            threads.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
+        })
+    }
+}
