@@ -24,4 +24,5 @@ pub mod service;
 pub mod sim;
 pub mod size;
 pub mod trace;
+mod translate;
 pub mod workload;

@@ -6,6 +6,17 @@
 //!
 //! A liar tells its [`Lie`]s at every chance, and draws one where several fit. It keeps a [`Tally`],
 //! so that a test can tell an attack that failed from one that never took place.
+//!
+//! | File | Lies told |
+//! |---|---|
+//! | `leader`, `planner` | In its blocks, and in the plans that go ahead of them |
+//! | `voter` | In consensus votes |
+//! | `carrier` | In the slices and requests that it passes on |
+//! | `tagger` | In tags |
+//! | `teller` | To clients, about outcomes and balances |
+//! | `clerk` | To clients, about entries |
+//! | `tutor` | To a peer that is catching up |
+//! | `noise` | Garbage, to anyone |
 
 mod carrier;
 mod clerk;

@@ -30,15 +30,13 @@ use tokio::{
     time::{MissedTickBehavior, interval, sleep_until},
 };
 
-use super::{
-    clock::RunClock,
-    player::{account_id, action, with_outcome},
-};
+use super::clock::RunClock;
 use crate::{
     faults::Flood,
     history::{Outcome, Record},
     size::{Account, Size},
     trace::{Action, Operation, Transfer},
+    translate::{account_id, action, with_outcome},
 };
 
 const VOLLEYS_PER_S: u32 = 40;

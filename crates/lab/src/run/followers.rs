@@ -7,7 +7,7 @@ use futures::future::{join_all, try_join_all};
 use serde::Serialize;
 use tallyport::folder::NetworkFolder;
 use tallyport_client::{Client, Error, Heights, unix_ms};
-use tallyport_protocol::{self as protocol, CooperativeId, Side};
+use tallyport_protocol::{self as protocol, CooperativeId};
 use tokio::{
     sync::{oneshot, watch},
     time::sleep,
@@ -17,7 +17,7 @@ use super::survey;
 use crate::{
     check::{Kind, Verdict},
     entries::Entry,
-    size::Account,
+    translate::entry,
 };
 
 /// The pause before a replica that is a little behind is asked again.
@@ -156,14 +156,6 @@ impl Heard {
         self.entries.extend(entries.iter().map(entry));
         self.lags_ms.extend(entries.iter().map(|each| now_ms.saturating_sub(each.time_ms) as u32));
     }
-}
-
-/// An entry as the checker takes it.
-pub fn entry(entry: &protocol::Entry) -> Entry {
-    let &protocol::Entry { number, account, height, leg, side, amount, balance, .. } = entry;
-    let account = Account { cooperative: account.cooperative.0, member: account.member };
-    let is_credit = side == Side::Credit;
-    Entry { number, account, height, leg, is_credit, amount: amount.0, balance: balance.0 }
 }
 
 impl fmt::Display for Following {

@@ -4,46 +4,48 @@
 //! 2. Connect the clients. Then play the trace and the faults side by side, and meter the cost.
 //! 3. Wait for quiet, and take every balance from the shards' certified states.
 //! 4. Write the evidence, check it, and report. Meanwhile stop the network, if it is the run's own.
+//!
+//! | Files | Are about |
+//! |---|---|
+//! | `stage`, `troupe` | The network's processes, and those of them that lie |
+//! | `load`, `player`, `flooder`, `followers` | The clients: transfers and reads, a flood, and feeds |
+//! | `injector`, `damage` | Faults, in processes and on disks |
+//! | `survey`, `meter`, `footprint` | What is observed: certified balances, CPU, memory and files |
+//! | `judging`, `report`, `page`, `output` | What is made of it |
+//! | [`shares`] | The same with clients on many machines |
 
 mod clock;
 mod damage;
 mod flooder;
-pub(crate) mod followers;
+mod followers;
 mod footprint;
 mod injector;
+mod judging;
 mod load;
 mod meter;
+mod output;
 mod page;
-pub(crate) mod player;
+mod player;
 mod report;
 pub mod shares;
 mod stage;
 mod survey;
 mod troupe;
 
-use std::{
-    collections::BTreeMap,
-    fs,
-    num::NonZero,
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
-};
+use std::{num::NonZero, path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::future::OptionFuture;
-use rayon::slice::ParallelSliceMut;
-use serde::Serialize;
 use tallyport_client::{Client, Heights};
-use tallyport_protocol::Timing;
 use tokio::{task::spawn_blocking, time::sleep_until};
 
 use self::{
     clock::RunClock,
-    flooder::{Aftermath, Flooder},
+    flooder::Flooder,
     followers::Followers,
     footprint::Gauge,
     injector::Injector,
+    judging::{Observed, judge},
     load::Load,
     meter::Meter,
     stage::Stage,
@@ -60,19 +62,12 @@ pub use self::{
 };
 use crate::{
     balances::{Balance, Opening},
-    check::{Kind, Verdict, check},
-    entries::Entry,
-    episodes::{Neighbours, Outage, Surge},
-    evidence::Evidence,
-    faults::{Absence, Faults, Flood, Strike},
-    history::{Outcome, Record},
-    service::Service,
+    check::{Kind, Verdict},
+    faults::{Faults, Flood, Strike},
+    history::Record,
     trace::Trace,
-    workload::{Workload, middle_half},
+    workload::Workload,
 };
-
-const REPORT: &str = "report.json";
-const PAGE: &str = "report.html";
 
 /// How long a fresh network is left before its first operation.
 const SETTLING_PER_SHARD: Duration = Duration::from_millis(60);
@@ -117,23 +112,6 @@ pub struct Run {
     stage: Stage,
 }
 
-/// All that is learned while the network is up.
-struct Observed {
-    opening: Opening,
-    histories: Vec<Vec<Record>>,
-    absences: Vec<Absence>,
-    recoveries: Vec<Recovery>,
-    lying: Lying,
-    balances: Vec<Balance>,
-    feeds: Option<(Vec<Entry>, Following)>,
-    verdict: Verdict,
-    usage: Usage,
-    gauge: Gauge,
-    aftermath: Option<Aftermath>,
-    blocks_per_s: BTreeMap<u16, f64>,
-    timing: Timing,
-}
-
 impl Run {
     /// Starts the network's processes, or finds them. An error here is one of bad input.
     pub fn new(plan: Plan, trace: Trace) -> Result<Self> {
@@ -141,9 +119,7 @@ impl Run {
         let cast = |faults| Troupe::new(&plan.lab, faults, trace.size().shards, plan.seed);
         let troupe = plan.faults.map(cast).unwrap_or_default();
         let stage = Stage::set(venue, binary, out, trace.size(), troupe)?;
-        fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
-        // An earlier run's report must not pass for this one's, should this one be cut short.
-        let _ = fs::remove_file(out.join(REPORT));
+        output::prepare(out)?;
         let schedule = |f: Faults| f.schedule(trace.size().shards, plan.duration_us, plan.seed);
         let strikes = plan.faults.map(schedule).unwrap_or_default();
         Ok(Self { plan, trace: Arc::new(trace), strikes, stage })
@@ -254,71 +230,4 @@ impl Run {
         }
         (balances, verdict)
     }
-}
-
-fn judge(plan: &Plan, trace: Trace, strikes: usize, observed: Observed) -> Result<Report> {
-    let Observed { opening, histories, absences, balances, mut verdict, usage, .. } = observed;
-    let clients = histories.len();
-    let mut history = Vec::from_iter(histories.into_iter().flatten());
-    history.par_sort_unstable_by_key(|record| record.op);
-    let ((service, outage), surge) = rayon::join(
-        || {
-            rayon::join(
-                || Service::measure(&trace, &history, plan.duration_us),
-                || Outage::measure(&trace, &history, &absences),
-            )
-        },
-        || plan.surges.then(|| Surge::measure(&trace, &history, &middle_half(plan.duration_us))),
-    );
-    let ((entries, feeds), flood) = (observed.feeds.unzip(), plan.flood);
-    let mut evidence =
-        Evidence { trace, opening, history, absences, flood, clock_error_us: 0, balances, entries };
-    let mut flooding = None;
-    if let Some((flood, Aftermath { toll, decided })) = plan.flood.zip(observed.aftermath) {
-        let neighbours = Neighbours::measure(&evidence.trace, &evidence.history, &flood);
-        flooding = Some(Flooding { flood, toll, neighbours });
-        evidence.add(decided)?;
-    }
-    let (written, checked) = rayon::join(|| evidence.write(&plan.out), || check(&evidence));
-    written?;
-    verdict.merge(checked);
-
-    let decided = service.outcomes[&Outcome::Committed] + service.outcomes[&Outcome::Aborted];
-    let per_transfer_us = |cpu_s: f64| cpu_s * 1e6 / decided.max(1) as f64;
-    let size = *evidence.trace.size();
-    let report = Report {
-        workload: plan.workload,
-        seed: plan.seed,
-        size,
-        timing: observed.timing,
-        clients,
-        faults: plan.faults.map(|name| {
-            FaultCount::new(name, strikes, &evidence.absences, observed.recoveries, observed.lying)
-        }),
-        feeds,
-        verdict,
-        replica_cpu_us_per_transfer: per_transfer_us(usage.replica_cpu_s),
-        client_cpu_us_per_transfer: per_transfer_us(usage.client_cpu_s),
-        packets_per_transfer: usage.packets as f64 / decided.max(1) as f64,
-        fsyncs_per_transfer: usage.replica_writes as f64 / decided.max(1) as f64,
-        outage,
-        surge,
-        flood: flooding,
-        footprint: observed.gauge.finish(&service.per_second, plan.duration_us, decided),
-        usage,
-        blocks_per_s_per_shard: observed.blocks_per_s.values().sum::<f64>()
-            / f64::from(size.shards),
-        blocks_per_s_by_shard: observed.blocks_per_s,
-        service,
-    };
-    write_report(&plan.out, &report, page::render(&report, &evidence.absences)?)?;
-    Ok(report)
-}
-
-fn write_report(out: &Path, report: &impl Serialize, page: String) -> Result<()> {
-    let json = serde_json::to_string_pretty(report)? + "\n";
-    [(REPORT, json), (PAGE, page)].into_iter().try_for_each(|(name, text)| {
-        let path = out.join(name);
-        fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))
-    })
 }

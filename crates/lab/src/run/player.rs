@@ -2,7 +2,7 @@
 //! is outstanding. A player that cannot keep up refuses what has grown stale, as its client would.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet, hash_map::Entry},
+    collections::{HashMap, HashSet, hash_map::Entry},
     pin::pin,
     sync::Arc,
 };
@@ -13,17 +13,15 @@ use futures::{
     future::{Either, join_all},
     stream::FuturesUnordered,
 };
-use tallyport_client::{Balance, Client, Config, Credentials, Decided, Error};
-use tallyport_protocol::{
-    self as protocol, AccountId, AccountStatus, Amount, Malformed, Network, ShardId, SignedRequest,
-};
+use tallyport_client::{Client, Config, Credentials, Error};
+use tallyport_protocol::{Network, ShardId, SignedRequest};
 use tokio::{task::yield_now, time::sleep_until};
 
 use super::clock::RunClock;
 use crate::{
-    history::{Outcome, Reason, Record},
-    size::Account,
-    trace::{Action, Leg, Op, Operation, Trace, Transfer},
+    history::{Outcome, Record},
+    trace::{Action, Op, Operation, Trace},
+    translate::{account_id, action, with_balance, with_decision},
 };
 
 /// A player that has fallen behind lets its client work after this many operations.
@@ -150,79 +148,5 @@ impl Player {
                 Ok(slot.insert(self.signer.sign(action(transfer))?).clone())
             }
         }
-    }
-}
-
-pub fn account_id(account: Account) -> AccountId {
-    AccountId::new(account.cooperative, account.member)
-}
-
-pub fn action(transfer: &Transfer) -> protocol::Action {
-    let leg = |&(a, amount): &Leg| protocol::Leg { account: account_id(a), amount: Amount(amount) };
-    protocol::Action::Transfer(protocol::Transfer {
-        debits: transfer.debits.iter().map(leg).collect(),
-        credits: transfer.credits.iter().map(leg).collect(),
-        reference: String::new(),
-    })
-}
-
-pub fn with_decision(record: Record, answer: Result<Decided, Error>) -> Record {
-    match answer {
-        Ok(decided) => with_outcome(record, decided.outcome(), decided.heights()),
-        Err(error) => with_error(record, &error),
-    }
-}
-
-pub fn with_outcome(
-    record: Record,
-    outcome: protocol::Outcome,
-    heights: BTreeMap<ShardId, u64>,
-) -> Record {
-    let heights = heights.into_iter().map(|(shard, height)| (shard.0, height)).collect();
-    let (outcome, reason, leg) = match outcome {
-        protocol::Outcome::Committed => (Outcome::Committed, None, None),
-        protocol::Outcome::Aborted { reason, leg } => (Outcome::Aborted, name(reason), Some(leg)),
-    };
-    Record { outcome, reason, leg, heights, ..record }
-}
-
-pub fn with_balance(record: Record, answer: Result<Balance, Error>) -> Record {
-    match answer {
-        Err(error) => with_error(record, &error),
-        Ok(Balance { account, shard, height, .. }) => Record {
-            outcome: Outcome::Read,
-            reason: (account.status == AccountStatus::Unknown).then_some(Reason::UnknownAccount),
-            heights: vec![(shard.0, height)],
-            balance: Some(account.balance.0),
-            held: Some(account.held.0),
-            ..record
-        },
-    }
-}
-
-/// The outcome stays unknown unless the error says that nothing was sent.
-fn with_error(record: Record, error: &Error) -> Record {
-    let reason = match error {
-        Error::Refused => Reason::Overloaded,
-        Error::Malformed(Malformed::UnknownSubmitter(_))
-        | Error::NoSuchCooperative(_)
-        | Error::MemberLimit(_) => Reason::UnknownAccount,
-        Error::Malformed(_) => Reason::Malformed,
-        _ => return record,
-    };
-    Record { outcome: Outcome::Refused, reason: Some(reason), ..record }
-}
-
-/// A reason that no transfer can have gets no name, and the checker reports the abort.
-fn name(reason: protocol::Reason) -> Option<Reason> {
-    match reason {
-        protocol::Reason::InsufficientFunds => Some(Reason::InsufficientFunds),
-        protocol::Reason::FundsHeld => Some(Reason::FundsHeld),
-        protocol::Reason::UnknownAccount => Some(Reason::UnknownAccount),
-        protocol::Reason::AccountFrozen => Some(Reason::AccountFrozen),
-        protocol::Reason::AccountClosed => Some(Reason::AccountClosed),
-        protocol::Reason::Expired => Some(Reason::Expired),
-        protocol::Reason::ShardUnavailable => Some(Reason::ShardUnavailable),
-        protocol::Reason::AccountExists | protocol::Reason::AccountInUse => None,
     }
 }

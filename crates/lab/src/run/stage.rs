@@ -48,7 +48,7 @@ impl Pace {
 /// Changes to what a fresh network's replicas keep on disk. A long run of many fills one disk.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct Retention {
-    /// The cap on each replica's history of outcomes [default: 128]
+    /// The cap on each replica's history of outcomes [default: 256]
     #[arg(long, value_name = "MIB", conflicts_with = "dir", value_parser = value_parser!(u32).range(1..))]
     pub history_mib: Option<u32>,
     /// The log between two snapshots, unless twice a snapshot is more [default: 32]
@@ -111,14 +111,7 @@ impl Stage {
         match *venue {
             Venue::Running(ref path) => Self::attach(binary, path, size, troupe),
             Venue::Fresh { pace, retention, keep } => {
-                let Size { shards, cooperatives, accounts_per_cooperative, opening_balance } =
-                    *size;
-                let size = folder::Size {
-                    shards,
-                    cooperatives,
-                    accounts_per_cooperative,
-                    opening_balance,
-                };
+                let size = folder::Size::from(*size);
                 let ports = Ports::reserve(size.replicas())?;
                 let genesis = Genesis::new(Terms::generate(&size)?, ports.first())?;
                 let timing = pace.applied_to(genesis.network().timing());

@@ -12,7 +12,7 @@ use rayon::slice::ParallelSliceMut;
 use tallyport::folder::NetworkFolder;
 use tallyport_client::{Client, Config, Heights};
 use tallyport_ledger::audit::{self, Position};
-use tallyport_protocol::{self as protocol, AccountId, AccountStatus, FAULTS, ShardId, wire};
+use tallyport_protocol::{self as protocol, AccountStatus, FAULTS, ShardId, wire};
 use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep},
@@ -23,6 +23,7 @@ use crate::{
     check::{Kind, Verdict},
     history::Record,
     size::Account,
+    translate::account,
 };
 
 /// How long holds may take to end after the last answer.
@@ -146,7 +147,6 @@ async fn download(
     shard: ShardId,
 ) -> Result<(Position, Vec<(Account, protocol::Account)>)> {
     let ledger = client.state(shard).await?;
-    let account = |id: AccountId| Account { cooperative: id.cooperative.0, member: id.member };
     let unpack = move || {
         let accounts = ledger.accounts().map(|(id, state)| (account(id), state)).collect();
         Ok((ledger.position()?, accounts))

@@ -23,9 +23,9 @@ use super::{
 };
 use crate::{
     history::{Outcome, Record},
-    run::player::{account_id, action, with_balance, with_decision},
     size::Account,
     trace::{Op, Transfer},
+    translate::{account_id, action, with_balance, with_decision},
 };
 
 /// The pause before a request that its client could not take is offered again.

@@ -21,7 +21,7 @@ use super::{
     wire::{Identity, Socket},
     world::World,
 };
-use crate::{balances::Balance, size::Account};
+use crate::{balances::Balance, translate};
 
 /// How often a replica is asked again.
 const ROUND: Duration = Duration::from_millis(250);
@@ -39,7 +39,7 @@ pub async fn balances(world: &World) -> Result<Vec<Balance>, tallyport_client::E
         watch.lock().chains.confirm(ledger.header());
         positions.push(ledger.position()?);
         balances.extend(ledger.accounts().map(|(id, state)| Balance {
-            account: Account { cooperative: id.cooperative.0, member: id.member },
+            account: translate::account(id),
             balance: state.balance.0,
             held: state.held.0,
         }));

@@ -9,7 +9,7 @@ use tallyport_client::{Error, Statement};
 use tallyport_protocol::{self as protocol, Outcome, RequestId};
 
 use super::{PROMISE, clients::Cooperative, findings::RarePath, world::World};
-use crate::{entries::Entry, run::followers::entry};
+use crate::{entries::Entry, translate::entry};
 
 /// How long a wait for entries lasts before it is dropped, to see whether the client is still there.
 const GLANCE: Duration = Duration::from_millis(300);

@@ -1,7 +1,7 @@
 //! Makes one run of all the players' parts, and judges it.
 
 use std::{
-    fs, mem,
+    mem,
     path::{Path, PathBuf},
 };
 
@@ -19,7 +19,7 @@ use crate::{
     check::check,
     evidence::Evidence,
     lines,
-    run::{REPORT, page, survey, write_report},
+    run::{output, page, survey},
     service::Service,
     trace::Trace,
 };
@@ -57,9 +57,7 @@ pub async fn merge(
     let auditor = survey::auditor(folder, Heights::default())?;
     let (absences, machines) = (read_optional(&merge.faults)?, read_optional(&merge.meters)?);
     let opening = merge.opening.as_deref().map(Opening::read).transpose()?;
-    fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
-    // An earlier run's report must not pass for this one's, should this one be cut short.
-    let _ = fs::remove_file(out.join(REPORT));
+    output::prepare(out)?;
 
     progress("reading the parts");
     let mut parts: Vec<_> =
@@ -96,7 +94,7 @@ pub async fn merge(
     let clock_error_ms = *clock_error_ms;
     let merged =
         Merged { recipe, size, timing, clock_error_ms, verdict, players, machines, service };
-    write_report(out, &merged, page::render_merged(&merged, &evidence.absences)?)?;
+    output::write_report(out, &merged, page::render_merged(&merged, &evidence.absences)?)?;
     Ok(merged)
 }
 

@@ -102,9 +102,8 @@ pub async fn play(
 }
 
 fn size_of(folder: &NetworkFolder) -> Result<Size> {
-    let tallyport::folder::Size { shards, cooperatives, accounts_per_cooperative, opening_balance } =
-        folder.size().context("a workload needs a network whose accounts were generated")?;
-    let size = Size { shards, cooperatives, accounts_per_cooperative, opening_balance };
+    let size =
+        folder.size().context("a workload needs a network whose accounts were generated")?.into();
     check_fits(&size, folder).map(|()| size)
 }
 

@@ -1,0 +1,143 @@
+//! `tallyport-lab run`: one workload through real replicas, on this machine.
+
+use std::{env, num::NonZero, path::PathBuf, time::Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use clap::Args;
+use tallyport_lab::{
+    faults::{Faults, Flood},
+    run::{Pace, Plan, Report, Retention, Run, Venue},
+    trace::Trace,
+    workload::Workload,
+};
+use tokio::{
+    runtime,
+    signal::unix::{SignalKind, signal},
+};
+
+use crate::{Exit, Failure, exit_of, print, size::SizeArgs};
+
+const MAX_IDLE_S: f64 = 86_400.0;
+
+#[derive(Args)]
+pub struct RunArgs {
+    /// The folder to write to
+    #[arg(long)]
+    out: PathBuf,
+    /// Play this trace
+    #[arg(long, value_name = "FILE", required_unless_present_any = ["workload", "idle"])]
+    #[arg(conflicts_with_all = ["workload", "rate", "seconds", "surge", "SizeArgs"])]
+    trace: Option<PathBuf>,
+    /// Generate a trace of this kind
+    #[arg(long, value_name = "NAME", requires_all = ["rate", "seconds"])]
+    workload: Option<Workload>,
+    /// Transfers a second
+    #[arg(long, value_name = "R")]
+    rate: Option<f64>,
+    /// For how long
+    #[arg(long, value_name = "T")]
+    seconds: Option<f64>,
+    /// Multiply the rate by this for the middle half of the run
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
+    surge: f64,
+    /// For the middle half of the run, one cooperative of the busiest shard sends each replica there
+    /// this many transfers a second, and as many retries and reads, whatever it is answered
+    #[arg(long, value_name = "R", num_args = 0..=1, default_missing_value = "20000")]
+    #[arg(conflicts_with_all = ["faults", "idle"])]
+    flood: Option<u32>,
+    /// Send nothing for `--seconds`, and see what the replicas spend
+    #[arg(long, requires = "seconds", conflicts_with_all = ["trace", "workload", "rate", "surge"])]
+    idle: bool,
+    /// What the workload and the faults are drawn from
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    seed: u64,
+    #[command(flatten)]
+    size: SizeArgs,
+    /// What to do to the replicas meanwhile
+    #[arg(long, value_name = "NAME")]
+    faults: Option<Faults>,
+    /// Use the running network in this folder, and not a fresh one
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Keep the fresh network's keys and data in OUT/network
+    #[arg(long, conflicts_with = "dir")]
+    keep: bool,
+    #[command(flatten)]
+    pace: Pace,
+    #[command(flatten)]
+    retention: Retention,
+    /// How many clients share the load [default: to suit the rate and the cores]
+    #[arg(long, value_name = "N")]
+    clients: Option<NonZero<usize>>,
+    /// Have every cooperative follow its feed, and check what the feeds say
+    #[arg(long)]
+    follow_feeds: bool,
+}
+
+impl RunArgs {
+    fn into_plan(self) -> Result<(Plan, Trace)> {
+        let Self {
+            out, workload, faults, seed, pace, retention, keep, clients, follow_feeds, ..
+        } = self;
+        let lab = env::current_exe()?;
+        let binary = lab.with_file_name("tallyport");
+        ensure!(binary.exists(), "{} is missing: `cargo build` makes it", binary.display());
+        let trace = match (workload, self.rate, self.seconds) {
+            (Some(workload), Some(rate), Some(seconds)) => {
+                let size = self.size.resolve(self.dir.as_deref())?;
+                workload.generate_with_surge(size, rate, self.surge, seconds, seed)?
+            }
+            (None, _, Some(seconds)) if self.idle => {
+                ensure!((0.0..=MAX_IDLE_S).contains(&seconds), "--idle is for a day at most");
+                Trace::new(self.size.resolve(self.dir.as_deref())?)?
+            }
+            _ => Trace::read(&self.trace.context("a run needs --trace or --workload")?)?,
+        };
+        let duration_us = self.seconds.map_or(trace.last_us(), |seconds| (seconds * 1e6) as u64);
+        let venue = self.dir.map_or(Venue::Fresh { pace, retention, keep }, Venue::Running);
+        let flood =
+            self.flood.map(|per_s| Flood::against(&trace, duration_us, per_s)).transpose()?;
+        let surges = self.surge > 1.0;
+        let plan = Plan {
+            out,
+            binary,
+            lab,
+            venue,
+            workload,
+            duration_us,
+            surges,
+            flood,
+            faults,
+            seed,
+            clients,
+            follow_feeds,
+        };
+        Ok((plan, trace))
+    }
+}
+
+pub fn run(arguments: RunArgs, json: bool) -> Result<Exit, Failure> {
+    let began = Instant::now();
+    let (plan, trace) = arguments.into_plan().map_err(|error| (Exit::BadInput, error))?;
+    let runtime = runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
+    let runtime = runtime.map_err(|error| (Exit::Unknown, error.into()))?;
+    let report = runtime.block_on(run_until_signalled(plan, trace, began));
+    runtime.shutdown_background();
+    let report = report?;
+    print(&report, json);
+    Ok(exit_of(&report.verdict, &report.service))
+}
+
+async fn run_until_signalled(plan: Plan, trace: Trace, began: Instant) -> Result<Report, Failure> {
+    let listen = |kind| signal(kind).map_err(|error| (Exit::Unknown, error.into()));
+    let mut interrupt = listen(SignalKind::interrupt())?;
+    let mut terminate = listen(SignalKind::terminate())?;
+    let run = Run::new(plan, trace).map_err(|error| (Exit::BadInput, error))?;
+    let progress = |step: &str| eprintln!("{step}, at {:.1} s", began.elapsed().as_secs_f64());
+    let report = tokio::select! {
+        report = run.finish(progress) => report,
+        _ = interrupt.recv() => Err(anyhow!("interrupted")),
+        _ = terminate.recv() => Err(anyhow!("terminated")),
+    };
+    report.map_err(|error| (Exit::Unknown, error))
+}

@@ -1,0 +1,44 @@
+//! `tallyport-lab sim`: seeds of the deterministic simulator.
+
+use std::{num::NonZero, thread};
+
+use anyhow::Context;
+use clap::Args;
+use tallyport_lab::sim;
+
+use crate::{Exit, Failure, print};
+
+#[derive(Args)]
+pub struct SimArgs {
+    /// The first seed
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    seed: u64,
+    /// How many to run
+    #[arg(long, value_name = "COUNT", default_value_t = 1)]
+    seeds: u64,
+    /// How many to run at once [default: one for each core]
+    #[arg(long, value_name = "N")]
+    jobs: Option<NonZero<usize>>,
+    /// Print what happens in one seed; `tallyport=trace` adds every message
+    #[arg(long, value_name = "FILTER", num_args = 0..=1, conflicts_with = "seeds")]
+    #[arg(default_missing_value = "tallyport=debug")]
+    trace: Option<String>,
+}
+
+pub fn simulate(
+    SimArgs { seed, seeds, jobs, trace }: SimArgs,
+    json: bool,
+) -> Result<Exit, Failure> {
+    let mut summary = sim::Summary::default();
+    if let Some(filter) = trace {
+        let filter = filter.parse().context("--trace").map_err(|error| (Exit::BadInput, error))?;
+        summary.add(seed, sim::simulate(seed, Some(filter)));
+    } else {
+        let jobs = jobs.or(thread::available_parallelism().ok()).unwrap_or(NonZero::<usize>::MIN);
+        summary = sim::sweep(seed..seed.saturating_add(seeds), jobs, |seed, report| {
+            report.violations.iter().take(1).for_each(|first| eprintln!("seed {seed}: {first}"));
+        });
+    }
+    print(&summary, json);
+    Ok(if summary.failures.is_empty() { Exit::Clean } else { Exit::Violation })
+}

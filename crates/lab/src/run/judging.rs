@@ -1,0 +1,100 @@
+//! After a run: writing its evidence, checking it, and working out its figures.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use rayon::slice::ParallelSliceMut;
+use tallyport_protocol::Timing;
+
+use super::{
+    FaultCount, Flooding, Following, Lying, Plan, Recovery, Report, Usage, flooder::Aftermath,
+    footprint::Gauge, output, page,
+};
+use crate::{
+    balances::{Balance, Opening},
+    check::{Verdict, check},
+    entries::Entry,
+    episodes::{Neighbours, Outage, Surge},
+    evidence::Evidence,
+    faults::Absence,
+    history::{Outcome, Record},
+    service::Service,
+    trace::Trace,
+    workload::middle_half,
+};
+
+/// All that is learned while the network is up.
+pub struct Observed {
+    pub opening: Opening,
+    pub histories: Vec<Vec<Record>>,
+    pub absences: Vec<Absence>,
+    pub recoveries: Vec<Recovery>,
+    pub lying: Lying,
+    pub balances: Vec<Balance>,
+    pub feeds: Option<(Vec<Entry>, Following)>,
+    pub verdict: Verdict,
+    pub usage: Usage,
+    pub gauge: Gauge,
+    pub aftermath: Option<Aftermath>,
+    pub blocks_per_s: BTreeMap<u16, f64>,
+    pub timing: Timing,
+}
+
+pub fn judge(plan: &Plan, trace: Trace, strikes: usize, observed: Observed) -> Result<Report> {
+    let Observed { opening, histories, absences, balances, mut verdict, usage, .. } = observed;
+    let clients = histories.len();
+    let mut history = Vec::from_iter(histories.into_iter().flatten());
+    history.par_sort_unstable_by_key(|record| record.op);
+    let ((service, outage), surge) = rayon::join(
+        || {
+            rayon::join(
+                || Service::measure(&trace, &history, plan.duration_us),
+                || Outage::measure(&trace, &history, &absences),
+            )
+        },
+        || plan.surges.then(|| Surge::measure(&trace, &history, &middle_half(plan.duration_us))),
+    );
+    let ((entries, feeds), flood) = (observed.feeds.unzip(), plan.flood);
+    let mut evidence =
+        Evidence { trace, opening, history, absences, flood, clock_error_us: 0, balances, entries };
+    let mut flooding = None;
+    if let Some((flood, Aftermath { toll, decided })) = plan.flood.zip(observed.aftermath) {
+        let neighbours = Neighbours::measure(&evidence.trace, &evidence.history, &flood);
+        flooding = Some(Flooding { flood, toll, neighbours });
+        evidence.add(decided)?;
+    }
+    let (written, checked) = rayon::join(|| evidence.write(&plan.out), || check(&evidence));
+    written?;
+    verdict.merge(checked);
+
+    let decided = service.outcomes[&Outcome::Committed] + service.outcomes[&Outcome::Aborted];
+    let per_transfer_us = |cpu_s: f64| cpu_s * 1e6 / decided.max(1) as f64;
+    let size = *evidence.trace.size();
+    let report = Report {
+        workload: plan.workload,
+        seed: plan.seed,
+        size,
+        timing: observed.timing,
+        clients,
+        faults: plan.faults.map(|name| {
+            FaultCount::new(name, strikes, &evidence.absences, observed.recoveries, observed.lying)
+        }),
+        feeds,
+        verdict,
+        replica_cpu_us_per_transfer: per_transfer_us(usage.replica_cpu_s),
+        client_cpu_us_per_transfer: per_transfer_us(usage.client_cpu_s),
+        packets_per_transfer: usage.packets as f64 / decided.max(1) as f64,
+        fsyncs_per_transfer: usage.replica_writes as f64 / decided.max(1) as f64,
+        outage,
+        surge,
+        flood: flooding,
+        footprint: observed.gauge.finish(&service.per_second, plan.duration_us, decided),
+        usage,
+        blocks_per_s_per_shard: observed.blocks_per_s.values().sum::<f64>()
+            / f64::from(size.shards),
+        blocks_per_s_by_shard: observed.blocks_per_s,
+        service,
+    };
+    output::write_report(&plan.out, &report, page::render(&report, &evidence.absences)?)?;
+    Ok(report)
+}
