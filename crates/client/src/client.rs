@@ -62,6 +62,7 @@ impl Client {
         Self::spawn(network, Credentials::default(), Config::default(), links)
     }
 
+    #[expect(clippy::disallowed_methods, reason = "this plugs the real world in")]
     fn spawn(
         network: Arc<Network>,
         credentials: Credentials,

@@ -43,6 +43,8 @@
 //! The logic is a state machine without I/O. [`Client::connect`] runs it on tokio over TCP, and
 //! [`Client::over`] on any links and any clock.
 
+#![warn(clippy::disallowed_methods)]
+
 mod answers;
 mod audit;
 mod blocks;

@@ -7,6 +7,8 @@
 //!
 //! Start reading at [`commit`].
 
+#![warn(clippy::disallowed_methods)]
+
 mod accounts;
 pub mod audit;
 mod batch_queue;

@@ -6,6 +6,8 @@
 //! One [`Certificate`] per block certifies everything. It covers a [`Header`], and a decision, a
 //! balance, a stream's head and a cooperative's entries are each a Merkle path to that header.
 
+#![warn(clippy::disallowed_methods)]
+
 mod account;
 mod block;
 mod decision;

@@ -11,6 +11,8 @@
 //!                              engine ┘  └ sync (blocks and snapshots from peers)
 //! ```
 
+#![warn(clippy::disallowed_methods)]
+
 mod ballots;
 mod chain;
 mod checkpoint;
@@ -22,12 +24,14 @@ mod inbox;
 mod inspection;
 mod leader_bench;
 pub mod messages;
+#[expect(clippy::disallowed_methods, reason = "only a real process has a monitor")]
 mod monitor;
 mod node;
 mod notices;
 mod pace;
 mod parts;
 mod pool;
+#[expect(clippy::disallowed_methods, reason = "this plugs the real world in")]
 mod process;
 mod proposing;
 mod quotas;

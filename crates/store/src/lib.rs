@@ -5,6 +5,8 @@
 //! operating system: everything else spawns no task, reads no clock and draws no randomness, so it
 //! runs unchanged in a simulator.
 
+#![warn(clippy::disallowed_methods)]
+
 mod checksum;
 mod disk;
 mod error;

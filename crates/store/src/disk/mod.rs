@@ -1,5 +1,6 @@
 //! Named files in one folder.
 
+#[expect(clippy::disallowed_methods, reason = "this is the real disk")]
 mod file;
 #[cfg(feature = "memory")]
 mod memory;
