@@ -34,7 +34,7 @@ pub enum Admission {
     /// It is too old to tell, and will never be admitted.
     Forgotten,
     /// It cannot be admitted yet: it is dated in the future, or its cooperative is at its limit.
-    Early,
+    Premature,
 }
 
 /// All that a header commits to of one cooperative's ids, and so of those that are remembered.
@@ -123,7 +123,7 @@ impl<'a, Turnovers: Iterator<Item = &'a Turnover> + Clone> Ids<'a, Turnovers> {
         } else if id.time_ms() > now_ms.saturating_add(rules.id_lead_ms.into())
             || tally.count >= rules.id_limit
         {
-            Admission::Early
+            Admission::Premature
         } else {
             Admission::Fresh
         }

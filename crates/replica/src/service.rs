@@ -143,7 +143,7 @@ impl Node {
                 Some(Admission::Fresh) if self.pool.insert(None, signed, now) => {
                     passed_on.extend(copy)
                 }
-                Some(Admission::Fresh | Admission::Early) => busy.push(key),
+                Some(Admission::Fresh | Admission::Premature) => busy.push(key),
                 Some(Admission::Used | Admission::Forgotten) => old.push(key),
                 None => {}
             }

@@ -154,7 +154,7 @@ fn an_id_from_the_future_waits_for_its_time() {
     let mut world = World::new();
     let ahead = world.sign(request(world.now_ms + 10_001, 0, action("0:0=1 -> 0:1=1")));
     world.named.insert("a".to_owned(), ahead);
-    assert_eq!(admission(&world, "a"), Admission::Early);
+    assert_eq!(admission(&world, "a"), Admission::Premature);
     world.play("submit a \n expect a undecided \n wait 1 \n submit a \n expect a committed");
     world.aftermath();
 }

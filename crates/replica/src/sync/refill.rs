@@ -102,7 +102,7 @@ impl Node {
         let settled = self.chain.ledger().settled();
         let undecided = LazyCell::new(|| BTreeSet::from_iter(settled.undecided()));
         let is_too_old = |key: &RequestKey| match settled.admission(*key, 0) {
-            Some(Admission::Fresh | Admission::Early) => false,
+            Some(Admission::Fresh | Admission::Premature) => false,
             Some(Admission::Forgotten) if is_refilled => !undecided.contains(key),
             _ => is_beyond_history(key.id) && !undecided.contains(key),
         };
