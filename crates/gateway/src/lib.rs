@@ -10,6 +10,9 @@
 //!   never will. Whatever is not known is not a failure.
 //! - The feed and the statements leave out no entry without saying so.
 //!
+//! The `desk` takes requests in and pursues them, the `register` keeps a `record` of each on disk, and
+//! the `archive` keeps the cooperative's entries. `api` has the routes.
+//!
 //! Stopping is the same as crashing. `docs/gateway.md` describes the routes.
 
 mod api;
