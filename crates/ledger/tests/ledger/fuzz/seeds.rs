@@ -63,7 +63,7 @@ fn questions() -> Vec<Fields> {
         ToReplica::Submit(signed),
         ToReplica::Notify(notices()),
         ToReplica::Follow(true),
-        ToReplica::Read { tag: 1, account: AccountId::new(0, 0), min_height: 2 },
+        ToReplica::Read { serial: 1, account: AccountId::new(0, 0), min_height: 2 },
         ToReplica::Entries(
             1,
             EntriesRequest { cooperative: CooperativeId(0), after: 2, wait: true },
