@@ -12,11 +12,10 @@ use std::{
 use serde_json::Value;
 use tallyport::{
     folder::{NetworkFolder, Size},
-    health,
     local::LocalNetwork,
     ports::Ports,
 };
-use tallyport_client::{Client, Config, Heights};
+use tallyport_client::{Client, Config, Heights, health};
 use tallyport_lab::{
     evidence::Evidence,
     liars::{Lie, Tally},
