@@ -190,7 +190,7 @@ impl Chain {
         now: Duration,
     ) -> Option<Digest> {
         let view = block.header.view;
-        if self.proposals.contains_key(&view) {
+        if self.proposals.contains_key(&view) || !self.unvouched.admits(self.tip().shard, view) {
             return None;
         }
         let memory_bytes = footprint(&block.inputs, &proofs, bytes);

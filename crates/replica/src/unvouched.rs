@@ -3,8 +3,11 @@
 //! A liar can send one for each view that it will ever lead. All leaders share the room, and when
 //! it is full the one who has the most in it loses its earliest. So liars crowd out only each other,
 //! and what goes is fetched again if a quorum wants it.
+//!
+//! Its leader may not send it again. A view's time runs from its proposal's arrival, so a liar that
+//! could have its own dropped, and repeat it, would keep its view open for ever.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, iter::zip};
 
 use tallyport_protocol::{Batch, Inputs, REPLICAS, ShardId, SliceProof, leaders};
 
@@ -14,29 +17,41 @@ pub(crate) const BYTES: usize = 32 << 20;
 /// How many one leader may have.
 const BLOCKS_PER_LEADER: usize = 32;
 
-/// Each leader's proposals: their views and their memory.
 #[derive(Default)]
-pub(crate) struct Unvouched([BTreeMap<u64, usize>; REPLICAS]);
+pub(crate) struct Unvouched {
+    /// Each leader's proposals: their views and their memory.
+    held: [BTreeMap<u64, usize>; REPLICAS],
+    /// The latest view whose proposal each leader has lost.
+    lost: [u64; REPLICAS],
+}
 
 impl Unvouched {
+    /// Whether this view is later than any whose proposal its leader has lost.
+    pub fn admits(&self, shard: ShardId, view: u64) -> bool {
+        view > self.lost[usize::from(leaders::leader(shard, view))]
+    }
+
     /// Forgets the views whose proposals have been voted for, or are gone.
     pub fn retain(&mut self, waits: impl Fn(u64) -> bool) {
-        self.0.iter_mut().for_each(|proposals| proposals.retain(|&view, _| waits(view)));
+        self.held.iter_mut().for_each(|proposals| proposals.retain(|&view, _| waits(view)));
     }
 
     pub fn insert(&mut self, shard: ShardId, view: u64, bytes: usize) {
-        self.0[usize::from(leaders::leader(shard, view))].insert(view, bytes);
+        self.held[usize::from(leaders::leader(shard, view))].insert(view, bytes);
     }
 
     /// The view of a proposal that must go, if any must.
     pub fn evict(&mut self) -> Option<u64> {
         let bytes = |proposals: &BTreeMap<_, usize>| proposals.values().sum::<usize>();
-        let loser = if self.0.iter().map(bytes).sum::<usize>() > BYTES {
-            self.0.iter_mut().max_by_key(|proposals| bytes(proposals))
+        let is_full = self.held.iter().map(bytes).sum::<usize>() > BYTES;
+        let mut leaders = zip(&mut self.held, &mut self.lost);
+        let (proposals, lost) = if is_full {
+            leaders.max_by_key(|(proposals, _)| bytes(proposals))
         } else {
-            self.0.iter_mut().find(|proposals| proposals.len() > BLOCKS_PER_LEADER)
-        };
-        loser?.pop_first().map(|(view, _)| view)
+            leaders.find(|(proposals, _)| proposals.len() > BLOCKS_PER_LEADER)
+        }?;
+        (*lost, _) = proposals.pop_first()?;
+        Some(*lost)
     }
 }
 

@@ -1,11 +1,11 @@
-//! Liars' proposals for views that are far away, which nobody will vote for.
+//! Liars' proposals, which nobody will vote for.
 
 use std::{sync::Arc, time::Duration};
 
 use tallyport_protocol::{
-    Batch, Block, Delivery, Digest, Header, Inputs, Message, ShardId, Ticket, leaders,
+    Batch, Block, Delivery, Digest, Header, Inputs, Message, ShardId, Ticket, VoteKind, leaders,
 };
-use tallyport_replica::messages::PeerMessage;
+use tallyport_replica::messages::{Channel, PeerMessage, read_vote};
 
 use crate::stage::{ME, Stage};
 
@@ -15,6 +15,11 @@ const MEBIBYTE: usize = (1 << 20) / size_of::<Message>();
 /// Has a leader propose a block of so many messages, for its turn with this number.
 fn propose(stage: &Stage, leader: u8, turn: usize, messages: usize) -> Digest {
     let view = (100..).filter(|&view| leaders::leader(ME.shard, view) == leader).nth(turn).unwrap();
+    propose_in(stage, view, messages)
+}
+
+/// Its parent is unknown, so it is found neither valid nor invalid.
+fn propose_in(stage: &Stage, view: u64, messages: usize) -> Digest {
     let batches =
         vec![Arc::new(Batch { messages: vec![Message::Abort(Ticket(1)); messages], paid: 0 })];
     let delivery = Delivery { source: ShardId(1), first: 0, batches, acknowledged: 0, sent: 1 };
@@ -23,7 +28,7 @@ fn propose(stage: &Stage, leader: u8, turn: usize, messages: usize) -> Digest {
     let header = Header { height: view, view, inputs: inputs.digest(), ..genesis };
     let digest = header.digest();
     for part in PeerMessage::proposal(Block { header, inputs }, Vec::new()) {
-        stage.say(leader, &part);
+        stage.say(leaders::leader(ME.shard, view), &part);
     }
     digest
 }
@@ -58,4 +63,26 @@ async fn only_the_latest_32_of_a_leaders_small_proposals_are_kept() {
     let mut stage = Stage::new().await;
     let junk = Vec::from_iter((0..50).map(|turn| propose(&stage, 2, turn, 1)));
     assert_eq!(kept(&mut stage, &junk).await, junk[18..]);
+}
+
+/// Each large proposal for a far view pushes out the one for the present view, which then comes anew.
+#[tokio::test(start_paused = true)]
+async fn attack_17_a_leader_keeps_its_view_open_by_proposing_again_and_again() {
+    let (mut stage, liar) = (Stage::new().await, leaders::leader(ME.shard, 1));
+    let mut has_given_up = false;
+    for turn in 0..50 {
+        propose(&stage, liar, turn, 11 * MEBIBYTE);
+        propose_in(&stage, 1, 1);
+        let peers = |_, message| match message {
+            PeerMessage::WantChain(_) => Some(PeerMessage::Chain(Vec::new())),
+            PeerMessage::Engine(Channel::Votes, bytes) => {
+                let (_, vote, _) = read_vote(ME.shard, &bytes).unwrap();
+                has_given_up |= (vote.view, vote.kind) == (1, VoteKind::Nullify);
+                None
+            }
+            _ => None,
+        };
+        stage.play(Duration::from_millis(100), peers).await;
+    }
+    assert!(has_given_up);
 }
