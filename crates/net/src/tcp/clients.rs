@@ -3,8 +3,12 @@
 //! Each takes a seat. Seats are bounded in all and for each grantor, so that no cooperative can take
 //! the others'. A client that finds none is turned away, and those already seated are undisturbed.
 //!
-//! Their queues are bounded together too. To make room, the clients whose frames have waited longest
-//! are hung up on. Were new frames dropped instead, those who do not read would silence those who do.
+//! More seats must not mean more weight. So each client has a *sponsor*, its last grantor, and all of
+//! a sponsor's clients share one allowance of unread bytes.
+//!
+//! Their queues are bounded together too. To make room, clients are hung up on: first those whose
+//! sponsor has more than its share waiting, then those whose frames have waited longest. Were new
+//! frames dropped instead, those who do not read would silence those who do.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -15,6 +19,7 @@ use super::{
     Endpoint,
     connection::Connection,
     grants::{self, Grantor, Grantors},
+    inbox::{Allowance, Inbox},
     limits::{Limits, MAX_CLIENT_BACKLOG_BYTES, MAX_CLIENTS, MAX_CLIENTS_PER_GRANTOR, footprint},
     outbox::Outbox,
 };
@@ -23,6 +28,9 @@ use crate::{ClientId, Event, Peer};
 /// What is kept when room is made. The rest is how much can be sent before the next count.
 const KEPT_BACKLOG_BYTES: usize = MAX_CLIENT_BACKLOG_BYTES / 4 * 3;
 
+/// One sponsor's share of that.
+const SPONSOR_BACKLOG_BYTES: usize = KEPT_BACKLOG_BYTES / 3;
+
 /// The clients that are seated.
 #[derive(Default)]
 pub struct Clients(Mutex<Seats>);
@@ -30,20 +38,27 @@ pub struct Clients(Mutex<Seats>);
 #[derive(Default)]
 struct Seats {
     next_id: u64,
-    outboxes: BTreeMap<ClientId, Arc<Outbox>>,
+    /// Each with its client's sponsor.
+    outboxes: BTreeMap<ClientId, (Grantor, Arc<Outbox>)>,
     taken: BTreeMap<Grantor, usize>,
+    /// They outlive their clients, who could otherwise earn one after another by reconnecting.
+    allowances: BTreeMap<Grantor, Allowance>,
     /// What the queues held when they were last counted, and all that has been sent since.
     most_backlog_bytes: usize,
 }
 
 impl Seats {
     fn make_room(&mut self) {
-        let backlogs =
-            self.outboxes.values().filter_map(|outbox| Some((outbox.backlog()?, outbox)));
-        let mut backlogs = Vec::from_iter(backlogs);
-        backlogs.sort_by_key(|(backlog, _)| backlog.since);
-        self.most_backlog_bytes = backlogs.iter().map(|(backlog, _)| backlog.bytes).sum();
-        for (backlog, outbox) in backlogs {
+        let (mut backlogs, mut shares) = (Vec::new(), BTreeMap::<Grantor, usize>::new());
+        for (sponsor, outbox) in self.outboxes.values() {
+            let Some(backlog) = outbox.backlog() else { continue };
+            *shares.entry(*sponsor).or_default() += backlog.bytes;
+            backlogs.push((sponsor, backlog, outbox));
+        }
+        let is_modest = |sponsor| shares[sponsor] <= SPONSOR_BACKLOG_BYTES;
+        backlogs.sort_by_key(|&(sponsor, backlog, _)| (is_modest(sponsor), backlog.since));
+        self.most_backlog_bytes = shares.values().sum();
+        for (_, backlog, outbox) in backlogs {
             if self.most_backlog_bytes <= KEPT_BACKLOG_BYTES {
                 return;
             }
@@ -57,13 +72,13 @@ impl Seats {
 impl Clients {
     /// A seated client's queue.
     pub fn outbox(&self, id: ClientId) -> Option<Arc<Outbox>> {
-        self.0.lock().outboxes.get(&id).cloned()
+        self.0.lock().outboxes.get(&id).map(|(_, outbox)| outbox.clone())
     }
 
     /// Queues a frame, if the client is seated.
     pub fn send(&self, id: ClientId, frame: Bytes) {
         let seats = &mut *self.0.lock();
-        let Some(outbox) = seats.outboxes.get(&id) else { return };
+        let Some((_, outbox)) = seats.outboxes.get(&id) else { return };
         seats.most_backlog_bytes += footprint(&frame);
         outbox.push(frame);
         if seats.most_backlog_bytes > MAX_CLIENT_BACKLOG_BYTES {
@@ -71,8 +86,12 @@ impl Clients {
         }
     }
 
-    fn seat(&self, grantors: &Grantors) -> Option<(ClientId, Arc<Outbox>)> {
-        let mut seats = self.0.lock();
+    fn seat(
+        &self,
+        grantors: &Grantors,
+        inbox: &Inbox,
+    ) -> Option<(ClientId, Arc<Outbox>, Allowance)> {
+        let (mut seats, &sponsor) = (self.0.lock(), grantors.last()?);
         let is_full = |grantor| seats.taken.get(grantor) == Some(&MAX_CLIENTS_PER_GRANTOR);
         if seats.outboxes.len() == MAX_CLIENTS || grantors.iter().any(is_full) {
             return None;
@@ -82,8 +101,9 @@ impl Clients {
         }
         let (id, outbox) = (ClientId(seats.next_id), Arc::new(Outbox::new(Limits::TO_CLIENT)));
         seats.next_id += 1;
-        seats.outboxes.insert(id, outbox.clone());
-        Some((id, outbox))
+        seats.outboxes.insert(id, (sponsor, outbox.clone()));
+        let allowance = seats.allowances.entry(sponsor).or_insert_with(|| inbox.allowance());
+        Some((id, outbox, allowance.clone()))
     }
 
     fn unseat(&self, id: ClientId, grantors: &Grantors) {
@@ -97,12 +117,12 @@ impl Clients {
 
 /// Serves a client that has proved its rights, from `Joined` to `Left`.
 pub async fn serve(endpoint: Arc<Endpoint>, connection: Box<Connection>, grantors: Grantors) {
-    let Some((id, outbox)) = endpoint.clients.seat(&grantors) else {
+    let Some((id, outbox, allowance)) = endpoint.clients.seat(&grantors, &endpoint.inbox) else {
         tracing::debug!("turned a client away: it has too many connections, or all clients have");
         return;
     };
     if let Ok(connection) = connection.welcome().await {
-        let (peer, allowance) = (Peer::Client(id), endpoint.inbox.allowance());
+        let peer = Peer::Client(id);
         allowance.report(Event::Joined(id, grants::rights(&grantors))).await;
         tokio::select! {
             biased;
@@ -110,8 +130,6 @@ pub async fn serve(endpoint: Arc<Endpoint>, connection: Box<Connection>, grantor
             () = connection.carry(peer, &outbox, &allowance) => {}
         }
         allowance.report(Event::Left(peer)).await;
-        // Otherwise a client could earn one allowance after another by reconnecting.
-        allowance.drained().await;
     }
     endpoint.clients.unseat(id, &grantors);
 }

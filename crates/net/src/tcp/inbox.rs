@@ -35,14 +35,15 @@ pub fn open() -> (Inbox, Pump, Events) {
 pub struct Inbox(mpsc::UnboundedSender<Waiting>);
 
 impl Inbox {
-    /// A new link's allowance.
+    /// A new allowance, for one link or for several.
     pub fn allowance(&self) -> Allowance {
         let bytes = Arc::new(Semaphore::new(ALLOWANCE_BYTES as usize));
         Allowance { inbox: self.clone(), bytes }
     }
 }
 
-/// One link's right to report events.
+/// One link's right to report events. Clones share it.
+#[derive(Clone)]
 pub struct Allowance {
     inbox: Inbox,
     bytes: Arc<Semaphore>,
@@ -51,18 +52,10 @@ pub struct Allowance {
 impl Allowance {
     /// Puts an event in line, once there is room for it.
     pub async fn report(&self, event: Event) {
-        let room = self.spend(cost(&event).min(ALLOWANCE_BYTES as usize) as u32).await;
+        let bytes = cost(&event).min(ALLOWANCE_BYTES as usize) as u32;
+        let room = self.bytes.clone().acquire_many_owned(bytes).await.expect("it is never closed");
         // This fails only if nobody is listening, which is no reason to stop sending.
         _ = self.inbox.0.send((event, room));
-    }
-
-    /// Waits until all of this link's events have left the line.
-    pub async fn drained(&self) {
-        drop(self.spend(ALLOWANCE_BYTES).await);
-    }
-
-    async fn spend(&self, bytes: u32) -> OwnedSemaphorePermit {
-        self.bytes.clone().acquire_many_owned(bytes).await.expect("the semaphore is never closed")
     }
 }
 

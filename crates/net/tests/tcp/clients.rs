@@ -161,6 +161,54 @@ async fn a_flooding_client_keeps_only_a_bounded_number_of_bytes_ahead_of_others(
 }
 
 #[tokio::test]
+async fn a_cooperative_gets_no_further_ahead_of_others_by_flooding_on_many_connections() {
+    let fixture = Fixture::new();
+    let (mut replica, b) = (fixture.replica(A).await, fixture.replica(B).await);
+    let flooders = Vec::from_iter((0..64).map(|_| fixture.client(&fixture.credentials([0]))));
+    for flooder in &flooders {
+        flooder.links.connect(A);
+        replica.joined().await;
+    }
+    b.send(A, "connected");
+    replica.frame_from(B).await;
+
+    let frame = Bytes::from(vec![0; 1_000]);
+    for flooder in &flooders {
+        (0..256).for_each(|_| flooder.send(A, frame.clone()));
+        sleep(Duration::from_millis(2)).await;
+    }
+    b.send(A, "my turn");
+    sleep(Duration::from_millis(20)).await;
+
+    let mut bytes_ahead = 0;
+    while !matches!(replica.next().await, Event::Frame(Peer::Replica(B), _)) {
+        bytes_ahead += frame.len();
+    }
+    assert!((1..2 << 20).contains(&bytes_ahead), "{bytes_ahead}");
+}
+
+#[tokio::test]
+async fn a_cooperative_that_is_sent_too_much_at_once_loses_its_own_connections_and_no_others() {
+    let fixture = Fixture::new();
+    let mut replica = fixture.replica(A).await;
+    let mut bystander = fixture.client(&fixture.credentials([1]));
+    bystander.links.connect(A);
+    let to_bystander = Peer::Client(replica.joined().await.0);
+    let (mut greedy, mut sockets) = (Vec::new(), Vec::new());
+    for _ in 0..40 {
+        sockets.push(Impostor::join(&fixture, A, 0).await);
+        greedy.push(Peer::Client(replica.joined().await.0));
+    }
+
+    // No link has a turn in between, so the bystander's frame is the one that has waited longest.
+    let frame = numbered(1, 1 << 20);
+    replica.links.send(to_bystander, "first".into());
+    greedy.iter().for_each(|&peer| replica.links.send(peer, frame.clone()));
+    assert_eq!(bystander.frame_from(A).await, "first");
+    assert!(greedy.contains(&replica.left().await));
+}
+
+#[tokio::test]
 async fn clients_that_do_not_read_are_dropped_beyond_32_mebibytes_and_one_that_reads_is_not() {
     let fixture = Fixture::new();
     let mut replica = fixture.replica(A).await;
