@@ -92,7 +92,7 @@ impl Console {
         if let Some(pause) = self.audit_every {
             tokio::spawn(self.auditor.clone().repeat(pause));
         }
-        let router = api::router(Arc::new(self));
-        tallyport_gateway::serve(listener, tls, router, Default::default()).await
+        let (tokens, router) = (self.tokens.clone(), api::router(Arc::new(self)));
+        tallyport_gateway::serve(listener, tls, router, tokens, Default::default()).await
     }
 }

@@ -97,9 +97,10 @@ impl Gateway {
     pub async fn serve(self, listener: TcpListener, tls: Option<Tls>) -> Result<Infallible, Error> {
         let gateway = Arc::new(self);
         let (router, connections) = (api::router(&gateway), gateway.metrics.connections.clone());
+        let tokens = gateway.tokens.clone();
         let Desk { client, cooperative, register, .. } = &*gateway.desk;
         tokio::select! {
-            never = server::serve(listener, tls, router, connections) => Ok(never),
+            never = server::serve(listener, tls, router, tokens, connections) => Ok(never),
             failure = gateway.sweep() => failure,
             failure = gateway.archive.follow(client, *cooperative) => failure,
             () = register.store.stopped() => Err(Error::Stopped),

@@ -22,6 +22,7 @@ mod entry;
 mod error;
 mod gateway;
 mod metrics;
+mod places;
 mod record;
 mod register;
 mod server;

@@ -3,7 +3,12 @@
 use std::{convert::Infallible, io, path::Path, sync::Arc, time::Duration};
 
 use axum::Router;
-use hyper::server::conn::http1;
+use hyper::{
+    Request,
+    body::Incoming,
+    server::conn::http1,
+    service::{Service, service_fn},
+};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
@@ -12,7 +17,6 @@ use prometheus_client::metrics::gauge::Gauge;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
-    sync::Semaphore,
     time::{sleep, timeout},
 };
 use tokio_rustls::{
@@ -24,10 +28,11 @@ use tokio_rustls::{
     },
 };
 
-use crate::Error;
-
-/// One for each request that can be outstanding. Further callers wait to be accepted.
-const MAX_CONNECTIONS: usize = 16_384;
+use crate::{
+    Error, Tokens,
+    places::{Place, Places},
+    tokens::bearer,
+};
 
 /// How long a handshake may take.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -62,49 +67,64 @@ impl Tls {
     }
 }
 
-/// Serves `router` for ever, and counts the open connections in `connections`.
+/// Serves `router` for ever, and counts the open connections in `connections`. One that has shown any
+/// of `tokens` is never closed to make room.
 pub async fn serve(
     listener: TcpListener,
     tls: Option<Tls>,
     router: Router,
+    tokens: Tokens,
     connections: Gauge,
 ) -> Infallible {
-    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    let (mut places, server) = (Places::new(connections), Arc::new(Server { tls, router, tokens }));
     loop {
-        let place = places.clone().acquire_owned().await.expect("it is never closed");
-        let stream = match listener.accept().await {
-            Ok((stream, _)) => stream,
+        match listener.accept().await {
+            Ok((stream, _)) => places.seat(|place| server.clone().attend(stream, place)).await,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 sleep(ACCEPT_PAUSE).await;
-                continue;
             }
-        };
-        let (tls, router, connections) = (tls.clone(), router.clone(), connections.clone());
-        tokio::spawn(async move {
-            connections.inc();
-            if let Err(error) = attend(stream, tls, router).await {
-                tracing::debug!(%error, "a connection ended");
-            }
-            connections.dec();
-            drop(place);
-        });
-    }
-}
-
-async fn attend(stream: TcpStream, tls: Option<Tls>, router: Router) -> io::Result<()> {
-    stream.set_nodelay(true)?;
-    match tls {
-        Some(Tls(tls)) => {
-            converse(timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await??, router).await
         }
-        None => converse(stream, router).await,
     }
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router) -> io::Result<()> {
-    let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(HEAD_BYTES);
-    let connection = http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
-    connection.await.map_err(io::Error::other)
+struct Server {
+    tls: Option<Tls>,
+    router: Router,
+    tokens: Tokens,
+}
+
+impl Server {
+    async fn attend(self: Arc<Self>, stream: TcpStream, place: Place) {
+        if let Err(error) = self.open(stream, &place).await {
+            tracing::debug!(%error, "a connection ended");
+        }
+    }
+
+    async fn open(&self, stream: TcpStream, place: &Place) -> io::Result<()> {
+        stream.set_nodelay(true)?;
+        match &self.tls {
+            Some(Tls(tls)) => {
+                self.converse(timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await??, place).await
+            }
+            None => self.converse(stream, place).await,
+        }
+    }
+
+    async fn converse(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        place: &Place,
+    ) -> io::Result<()> {
+        let router = TowerToHyperService::new(self.router.clone());
+        let service = service_fn(|request: Request<Incoming>| {
+            if bearer(request.headers()).and_then(|token| self.tokens.scope_of(token)).is_some() {
+                place.keep();
+            }
+            router.call(request)
+        });
+        let mut http = http1::Builder::new();
+        http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(HEAD_BYTES);
+        http.serve_connection(TokioIo::new(stream), service).await.map_err(io::Error::other)
+    }
 }

@@ -10,6 +10,7 @@ use std::{
     path::Path,
 };
 
+use axum::http::{HeaderMap, header::AUTHORIZATION};
 use tempfile::NamedTempFile;
 
 use crate::Error;
@@ -27,6 +28,7 @@ pub enum Scope {
 }
 
 /// The tokens that a gateway accepts.
+#[derive(Clone)]
 pub struct Tokens(Vec<(Scope, String, blake3::Hash)>);
 
 impl Tokens {
@@ -52,6 +54,12 @@ impl Tokens {
         let offered = blake3::hash(token.as_bytes());
         self.0.iter().find(|(.., hash)| *hash == offered).map(|&(scope, ..)| scope)
     }
+}
+
+/// The token that a request shows, if it shows any.
+pub fn bearer(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
 }
 
 fn read_or_make(folder: &Path, path: &Path, name: &str) -> io::Result<Vec<String>> {

@@ -1,21 +1,19 @@
 //! Who may ask for what. Any token may `GET`, and only a spending token may do anything else.
 
-use axum::{extract::Request, http::header::AUTHORIZATION, middleware::Next, response::Response};
+use axum::{extract::Request, middleware::Next, response::Response};
 use tallyport_protocol::AccountId;
 
 use super::{
     Shared,
     problem::{Answer, Kind},
 };
-use crate::{Gateway, Scope};
+use crate::{Gateway, Scope, tokens::bearer};
 
 pub async fn check_token(gateway: Shared, request: Request, next: Next) -> Answer<Response> {
-    let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let parts = header.and_then(|header| header.split_once(' '));
-    let Some((_, token)) = parts.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) else {
+    let Some(token) = bearer(request.headers()) else {
         return Err(Kind::Unauthorized.because("the request has no bearer token"));
     };
-    match gateway.tokens.scope_of(token.trim()) {
+    match gateway.tokens.scope_of(token) {
         None => Err(Kind::Unauthorized.because("the token is not one of this gateway's")),
         Some(Scope::Read) if !request.method().is_safe() => {
             Err(Kind::ReadOnlyToken.because("this token may only read"))

@@ -1,6 +1,12 @@
 //! Who is let in. A refusal must also have moved no money.
 
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::{
+    fs,
+    io::{BufRead, BufReader, Write},
+    iter::repeat_with,
+    net::TcpStream,
+    os::unix::fs::PermissionsExt,
+};
 
 use serde_json::{Value, json};
 
@@ -99,6 +105,29 @@ fn beyond_the_loopback_it_needs_https() {
 
     let plain = Caller { url: caller.url.replace("https", "http"), ..caller };
     assert!(plain.try_post("/v1/transfers", "key", &json!({})).is_none());
+}
+
+/// With few files to open, it takes few connections to hold every place, or to use up every file.
+#[test]
+fn attack_23_a_stranger_holds_more_connections_than_a_gateway_has_places_or_files() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let _gateway = Process::start_with_files(&scratch, "--as 1", 512);
+    let flags = ["--max-time", "30"].map(str::to_owned).into();
+    let caller = Caller { flags, ..Caller::spending(&scratch, 1) };
+    let connect = || TcpStream::connect(caller.url.trim_start_matches("http://")).unwrap();
+
+    let (mut regular, token) = (connect(), caller.token.as_ref().unwrap());
+    let mut is_answered = || {
+        let call = format!("HEAD /v1/network HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
+        regular.write_all(call.as_bytes()).unwrap();
+        let head = BufReader::new(&regular).lines().map(Result::unwrap);
+        Vec::from_iter(head.take_while(|line| !line.is_empty())).contains(&"HTTP/1.1 200 OK".into())
+    };
+    assert!(is_answered());
+    let _held = Vec::from_iter(repeat_with(connect).take(600));
+    caller.pay("rent", "1:1", "2:1", 100).is(200);
+    assert!(is_answered(), "a connection that has shown a token keeps its place");
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::{
 use serde_json::{Value, json};
 use tallyport::ports::Ports;
 
-use crate::harness::Scratch;
+use crate::harness::{BINARY, Scratch};
 
 /// Someone who has a gateway's address, and perhaps a token.
 #[derive(Clone)]
@@ -133,6 +133,16 @@ impl Process {
         let port = Ports::reserve(1).unwrap();
         let mut command =
             scratch.command(&format!("gateway --listen 127.0.0.1:{} {flags}", port.first()));
+        Self { child: spawn(&mut command), command, _port: port }
+    }
+
+    /// One that may have only so many files open.
+    pub fn start_with_files(scratch: &Scratch, flags: &str, files: u32) -> Self {
+        let port = Ports::reserve(1).unwrap();
+        let gateway = format!("gateway --listen 127.0.0.1:{} {flags}", port.first());
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!("ulimit -n {files} && exec \"$0\" {gateway}"), BINARY]);
+        command.current_dir(scratch.path("."));
         Self { child: spawn(&mut command), command, _port: port }
     }
 

@@ -1,0 +1,90 @@
+//! The places for connections, which strangers must not be able to hold against callers.
+//!
+//! A connection is a stranger's until it has shown a token. When every place is taken and strangers
+//! have many of them, the oldest stranger makes room for the newest connection.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::future::{AbortHandle, Abortable};
+use parking_lot::Mutex;
+use prometheus_client::metrics::gauge::Gauge;
+use rustix::process::{Resource, getrlimit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// One for each request that can be outstanding.
+const MAX_PLACES: u64 = 16_384;
+
+/// Files that are kept for the stores and the links. A store that cannot open one stops the gateway.
+const KEPT_FILES: u64 = 3_072;
+
+type Strangers = Arc<Mutex<BTreeMap<u64, AbortHandle>>>;
+
+pub struct Places {
+    count: usize,
+    free: Arc<Semaphore>,
+    /// In order of arrival.
+    strangers: Strangers,
+    arrivals: u64,
+    taken: Gauge,
+}
+
+/// One connection's place, until it is dropped.
+pub struct Place {
+    number: u64,
+    strangers: Strangers,
+    taken: Gauge,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Places {
+    /// As many as the process has files for. `taken` counts those in use.
+    pub fn new(taken: Gauge) -> Self {
+        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let count = files.saturating_sub(KEPT_FILES).max(files / 4).min(MAX_PLACES) as usize;
+        let free = Arc::new(Semaphore::new(count));
+        Self { count, free, strangers: Strangers::default(), arrivals: 0, taken }
+    }
+
+    /// Waits for a place, and starts a stranger's conversation in it.
+    pub async fn seat<F>(&mut self, converse: impl FnOnce(Place) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        self.make_room();
+        let _permit = self.free.clone().acquire_owned().await.expect("it is never closed");
+        self.arrivals += 1;
+        self.taken.inc();
+        let (number, strangers, taken) =
+            (self.arrivals, self.strangers.clone(), self.taken.clone());
+        // It is listed before it starts, since it may leave the list at once.
+        let (handle, registration) = AbortHandle::new_pair();
+        self.strangers.lock().insert(number, handle);
+        let place = Place { number, strangers, taken, _permit };
+        tokio::spawn(Abortable::new(converse(place), registration));
+    }
+
+    /// A few strangers may well be callers who have only just come, and those are left alone.
+    fn make_room(&self) {
+        let mut strangers = self.strangers.lock();
+        if self.free.available_permits() == 0
+            && strangers.len() > self.count / 4
+            && let Some((_, oldest)) = strangers.pop_first()
+        {
+            oldest.abort();
+        }
+    }
+}
+
+impl Place {
+    /// Notes that the connection has shown a token.
+    pub fn keep(&self) {
+        self.strangers.lock().remove(&self.number);
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.strangers.lock().remove(&self.number);
+        self.taken.dec();
+    }
+}
