@@ -4,9 +4,9 @@
 //! after a crash, the next creation does.
 
 use std::{
-    fs::{self, File, OpenOptions},
+    fs::{self, DirBuilder, File, OpenOptions},
     io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::Path,
 };
 
@@ -64,7 +64,7 @@ fn fill_marked(path: &Path, fill: impl FnOnce() -> Result<()>) -> Result<()> {
     write_file(&path.join(UNFINISHED), b"", 0o644)?;
     sync_folder(path)?;
     for name in [COOPERATIVES, REPLICA_FOLDERS, LOGS] {
-        fs::create_dir(path.join(name))?;
+        DirBuilder::new().mode(0o700).create(path.join(name))?;
     }
     fill()?;
     for name in [COOPERATIVES, REPLICA_FOLDERS, "."] {

@@ -86,6 +86,13 @@ fn only_their_owner_can_read_the_keys() {
 }
 
 #[test]
+fn only_its_owner_can_reach_a_replicas_copy_of_the_accounts() {
+    let scratch = Scratch::new();
+    let replicas = scratch.create().path().join("replicas");
+    assert_eq!(replicas.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+}
+
+#[test]
 fn a_creation_that_was_cut_short_is_begun_again() {
     let scratch = Scratch::new();
     let first = scratch.create();
