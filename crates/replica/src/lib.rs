@@ -24,6 +24,7 @@ mod inbox;
 mod inspection;
 mod leader_bench;
 pub mod messages;
+mod meters;
 #[expect(clippy::disallowed_methods, reason = "only a real process has a monitor")]
 mod monitor;
 mod node;

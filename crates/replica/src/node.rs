@@ -28,6 +28,7 @@ use crate::{
     inbox::Inbox,
     leader_bench::Bench,
     messages::{Channel, PeerMessage, Post, read_vote},
+    meters::{Asker, Meters},
     notices::Notices,
     pace::Pace,
     pool::Pool,
@@ -93,6 +94,7 @@ pub(crate) struct Node {
     pub courier: Courier,
     pub sessions: Sessions,
     pub quotas: Quotas,
+    pub meters: Meters,
     pub probes: Probes,
     pub work: Work,
 
@@ -117,6 +119,7 @@ pub(crate) enum Done {
     Entries(ClientId),
     Chain(u8),
     History(u8),
+    Metered { asker: Asker, took: Duration, done: Box<Done> },
 }
 
 /// Recovers from the disk, rejoins the shard, and serves until something fails.
@@ -165,6 +168,7 @@ impl Node {
             probes: parts.probes,
             work: Work::default(),
             quotas: Quotas::default(),
+            meters: Meters::default(),
             fetcher: Fetcher::default(),
             downloads: Downloads::default(),
             exports: Exports::default(),
@@ -255,6 +259,10 @@ impl Node {
             Done::Entries(client) => self.reader_answered(client),
             Done::Chain(peer) => self.chain_answered(peer),
             Done::History(peer) => self.history_answered(peer),
+            Done::Metered { asker, took, done } => {
+                self.metered_answer_sent(asker, took);
+                self.on_done(*done);
+            }
         }
     }
 
@@ -272,13 +280,21 @@ impl Node {
                     self.on_client(client, message);
                 }
             }
-            Event::Frame(Peer::Replica(sender), frame) => match decode(&frame) {
-                Ok(PeerMessage::Slice(slice)) => self.on_slice(sender, slice, frame.len()),
-                Ok(message) if sender.shard == self.me.shard && sender != self.me => {
-                    self.on_peer(sender.index, message, frame.len());
+            Event::Frame(Peer::Replica(sender), frame) if sender.shard != self.me.shard => {
+                if self.quotas.allow_outsider(sender, self.network.timing(), self.clock.elapsed())
+                    && let Ok(PeerMessage::Slice(slice)) = decode(&frame)
+                {
+                    self.on_slice(sender, slice, frame.len());
                 }
-                _ => {}
-            },
+            }
+            Event::Frame(Peer::Replica(sender), frame) => {
+                if let Ok(message) = decode(&frame)
+                    && sender != self.me
+                {
+                    let asker = Asker::peer(sender.index, &message);
+                    self.metered(asker, |node| node.on_peer(sender.index, message, frame.len()));
+                }
+            }
         }
     }
 
@@ -327,7 +343,9 @@ impl Node {
             PeerMessage::Hearsay(signer, vote) => {
                 self.watch.compare(&self.network, self.me.shard.replica(signer), vote);
             }
-            PeerMessage::Slice(_) => unreachable!("slices are taken from any shard"),
+            PeerMessage::Slice(slice) => {
+                self.on_slice(self.me.shard.replica(peer), slice, frame_bytes)
+            }
         }
     }
 

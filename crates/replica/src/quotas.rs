@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_net::Rights;
-use tallyport_protocol::{CooperativeId, REPLICAS};
+use tallyport_protocol::{CooperativeId, REPLICAS, ReplicaId, Timing};
 
 use crate::messages::PeerMessage;
 
@@ -23,13 +23,14 @@ const LARGE_ANSWER: Duration = Duration::from_millis(25);
 /// What an answer that is usually small does.
 const SMALL_ANSWER: Duration = Duration::from_millis(8);
 
-/// How much a peer can save up.
+/// How much another replica can save up.
 const PEER_BURST: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Quotas {
     cooperatives: BTreeMap<CooperativeId, Quota>,
     peers: [Quota; REPLICAS],
+    outsiders: BTreeMap<ReplicaId, Quota>,
 }
 
 impl Quotas {
@@ -49,6 +50,13 @@ impl Quotas {
             _ => return true,
         };
         self.peers[usize::from(peer)].spend(cost, PEER_BURST, now)
+    }
+
+    /// Whether to read a frame from another shard's replica. There are many liars among those, and
+    /// a correct one sends us a slice for only a few of its blocks, so each may send one a block.
+    pub fn allow_outsider(&mut self, sender: ReplicaId, timing: &Timing, now: Duration) -> bool {
+        let cost = Duration::from_millis(timing.block_interval_ms.into());
+        self.outsiders.entry(sender).or_default().spend(cost, PEER_BURST, now)
     }
 }
 

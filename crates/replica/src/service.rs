@@ -5,7 +5,6 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use futures::FutureExt;
 use tallyport_ledger::Admission;
 use tallyport_net::{ClientId, Peer, Rights};
 use tallyport_protocol::{
@@ -16,6 +15,7 @@ use tallyport_protocol::{
 use crate::{
     chain::{Chain, Finalized},
     messages::PeerMessage,
+    meters::Asker,
     node::{Done, Node},
     statements::Readers,
 };
@@ -29,13 +29,16 @@ const WAITING_READS: usize = 1_024;
 /// For how long.
 const READ_PATIENCE: Duration = Duration::from_secs(1);
 
+/// Once a block has cost this many proofs for one cooperative, its further followers must ask.
+const ANNOUNCED_PROOFS: usize = 8_192;
+
 /// A client keeps its queue shorter than this, so an older request has been left behind.
 const OVERDUE_MS: u64 = 2_500;
 
 pub(crate) type Sessions = BTreeMap<ClientId, Session>;
 
 pub(crate) struct Session {
-    rights: Rights,
+    pub rights: Rights,
     follows: bool,
     lookups: usize,
     reads: Vec<Read>,
@@ -181,10 +184,14 @@ impl Node {
         let (is_able, now) =
             (session.lookups < LOOKUPS && self.consensus.is_voting(), self.clock.elapsed());
         keys.retain(|key| is_able && self.quotas.allow(&session.rights, key.submitter, now));
-        if keys.is_empty() {
-            return;
+        if let Some(first) = keys.first() {
+            let asker = Asker::client(&session.rights, first.submitter);
+            self.metered(asker, |node| node.search(asker, client, keys));
         }
-        session.lookups += 1;
+    }
+
+    fn search(&mut self, asker: Option<Asker>, client: ClientId, keys: Vec<RequestKey>) {
+        self.sessions.entry(client).and_modify(|session| session.lookups += 1);
         let mut too_old = self.too_old(&keys);
         let (found, post) = (self.history.lookup(keys), self.post.clone());
         let answer = async move {
@@ -197,7 +204,7 @@ impl Node {
             }
             Ok(Done::Lookup(client))
         };
-        self.chores.push(answer.boxed());
+        self.answer_later(asker, answer);
     }
 
     pub(crate) fn lookup_done(&mut self, client: ClientId) {
@@ -207,12 +214,18 @@ impl Node {
     /// Sends a block's decisions to those who follow them.
     pub(crate) fn announce(&self, finalized: &Finalized) {
         let Some((decisions, finality)) = &finalized.decided else { return };
+        let mut proved = BTreeMap::<_, usize>::new();
         for (&client, session) in self.sessions.iter().filter(|(_, session)| session.follows) {
+            let proved = proved.entry(&session.rights.cooperatives).or_default();
+            if *proved >= ANNOUNCED_PROOFS {
+                continue;
+            }
             let own = decisions.list.iter().enumerate().filter(|(_, decision)| {
                 session.rights.cooperatives.contains(&decision.key.submitter)
             });
             let prove = |(at, _)| DecisionProof::new(&decisions.list, &decisions.tree, at);
             for proofs in Vec::from_iter(own.map(prove)).chunks(MAX_ITEMS) {
+                *proved += proofs.len();
                 let (finality, proofs) = (finality.clone(), proofs.to_vec());
                 self.post.to_client(client, &ToClient::Decisions { finality, proofs });
             }

@@ -7,11 +7,13 @@
 
 use std::time::Duration;
 
-use futures::FutureExt;
 use tallyport_net::ClientId;
 use tallyport_protocol::wire::{ENTRIES_WAIT, EntriesRequest, Excerpt, Serial, ToClient};
 
-use crate::node::{Done, Node};
+use crate::{
+    meters::Asker,
+    node::{Done, Node},
+};
 
 /// How many of one client's questions may wait for a block.
 const WAITING: usize = 256;
@@ -59,6 +61,20 @@ impl Node {
     }
 
     fn answer_reader(&mut self, client: ClientId, serial: Serial, request: EntriesRequest) {
+        let Some(session) = self.sessions.get(&client) else { return };
+        let asker = Asker::client(&session.rights, request.cooperative);
+        if !self.metered(asker, |node| node.excerpt(asker, client, serial, request)) {
+            self.post.to_client(client, &ToClient::Unavailable(serial));
+        }
+    }
+
+    fn excerpt(
+        &mut self,
+        asker: Option<Asker>,
+        client: ClientId,
+        serial: Serial,
+        request: EntriesRequest,
+    ) {
         let EntriesRequest { cooperative, after, .. } = request;
         let prove = |certificate| self.chain.ledger().prove_entry_count(cooperative, certificate);
         let Some(latest) = self.chain.certificate().and_then(prove) else {
@@ -84,7 +100,7 @@ impl Node {
             post.to_client(client, &answer);
             Ok(Done::Entries(client))
         };
-        self.chores.push(answer.boxed());
+        self.answer_later(asker, answer);
     }
 
     pub(crate) fn reader_answered(&mut self, client: ClientId) {

@@ -153,7 +153,7 @@ impl Toll {
 }
 
 /// The other cooperatives pay within the flooded shard, out of it and into it, and read from it.
-async fn serve_the_others(arena: &Arena) {
+pub async fn serve_the_others(arena: &Arena) {
     let others = arena.folder().credentials_of([1, 2].map(CooperativeId)).unwrap();
     let config = Config { deadline: Duration::from_secs(10), ..Config::default() };
     let client = Client::connect(arena.folder().network().clone(), others, config).unwrap();

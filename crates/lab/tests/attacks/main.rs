@@ -1,9 +1,10 @@
-//! Attacks 16 to 24 of `docs/attacks.md`, failing disks and the fault schedules, on real processes.
+//! Attacks 16 to 26 of `docs/attacks.md`, failing disks and the fault schedules, on real processes.
 //!
 //! These need the `tallyport` binary, which `cargo build --workspace` makes.
 
 mod arena;
 mod disks;
+mod drudgery;
 mod floods;
 mod liars;
 mod reads;

@@ -2,11 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{FutureExt, future::try_join_all};
+use futures::future::try_join_all;
 use tallyport_protocol::{Block, Certificate, Digest, REPLICAS, SignatureBatch, decode};
 
 use crate::{
     messages::{PeerMessage, next_peer},
+    meters::Asker,
     node::{Done, Node},
     recovery::Record,
 };
@@ -26,6 +27,9 @@ const MAX_ANSWER_BYTES: usize = 12 << 20;
 /// The same, within this many blocks that have none. Each is proved by all the headers up to the
 /// next certificate, so a liar that left certificates out could take memory by the square.
 const MAX_UNCERTIFIED: usize = 128;
+
+/// The most blocks in an answer. A liar's could otherwise have all the signatures that fit a frame.
+const MAX_BLOCKS: usize = 2_048;
 
 #[derive(Default)]
 pub(crate) struct Fetcher {
@@ -74,7 +78,8 @@ impl Node {
         };
         let is_useful = first.header.height <= height + 1 && height < last.header.height;
         let uncertified = blocks.iter().filter(|(_, certificate)| certificate.is_none()).count();
-        if !is_useful || uncertified > MAX_UNCERTIFIED || !self.is_final(&blocks) {
+        let is_bounded = blocks.len() <= MAX_BLOCKS && uncertified <= MAX_UNCERTIFIED;
+        if !is_useful || !is_bounded || !self.is_final(&blocks) {
             return;
         }
         for (block, certificate) in blocks {
@@ -112,7 +117,7 @@ impl Node {
         }
         let (mut bytes, mut uncertified, mut is_enough) = (0, 0, false);
         let wanted = self.chain.archived_after(after).map(|archive| {
-            Vec::from_iter(archive.map_while(|archived| {
+            Vec::from_iter(archive.take(MAX_BLOCKS).map_while(|archived| {
                 uncertified += usize::from(archived.certificate.is_none());
                 let is_wanted = !is_enough
                     && bytes + archived.bytes <= MAX_ANSWER_BYTES
@@ -141,7 +146,7 @@ impl Node {
             post.to_peers([peer], &answer);
             Ok(Done::Chain(peer))
         };
-        self.chores.push(answer.boxed());
+        self.answer_later(Some(Asker::Peer(peer)), answer);
     }
 
     pub(crate) fn chain_answered(&mut self, peer: u8) {

@@ -11,7 +11,6 @@
 
 use std::{cell::LazyCell, collections::BTreeSet, ops::Range, time::Duration};
 
-use futures::FutureExt;
 use tallyport_ledger::Admission;
 use tallyport_protocol::{
     BlockDecisions, Decision, FAULTS, QUORUM, REPLICAS, RequestId, RequestKey, SignatureBatch,
@@ -19,6 +18,7 @@ use tallyport_protocol::{
 
 use crate::{
     messages::{PeerMessage, next_peer},
+    meters::Asker,
     node::{Done, Node},
 };
 
@@ -169,7 +169,7 @@ impl Node {
             post.to_peers([peer], &answer);
             Ok(Done::History(peer))
         };
-        self.chores.push(answer.boxed());
+        self.answer_later(Some(Asker::Peer(peer)), answer);
     }
 
     pub(crate) fn history_answered(&mut self, peer: u8) {

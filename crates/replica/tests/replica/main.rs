@@ -2,4 +2,5 @@
 
 mod lost_history;
 mod proposals;
+mod slices;
 mod stage;

@@ -7,8 +7,8 @@ use rand::{SeedableRng, rngs::StdRng};
 use tallyport_ledger::Ledger;
 use tallyport_net::{ClientId, Event, Links, Peer, Rights, TokioClock};
 use tallyport_protocol::{
-    Amount, Certificate, Certified, Header, Keyring, Manifest, Network, Opening, QUORUM, ReplicaId,
-    Rules, ShardId, TagKeys, decode, encode,
+    Amount, Certificate, Certified, Header, Keyring, Manifest, Network, Opening, QUORUM, REPLICAS,
+    ReplicaId, Rules, ShardId, TagKeys, decode, encode,
     wire::{ToClient, ToReplica},
 };
 use tallyport_replica::{Honest, Limits, Parts, format, messages::PeerMessage, serve};
@@ -37,7 +37,7 @@ impl Links for Wires {
 }
 
 pub struct Stage {
-    network: Arc<Network>,
+    pub network: Arc<Network>,
     keyring: Keyring,
     events: mpsc::Sender<Event>,
     sent: mpsc::UnboundedReceiver<(Peer, Bytes)>,
@@ -78,7 +78,8 @@ impl Stage {
 
     pub fn certify(&self, header: Header) -> Certified {
         let vote = header.finalize_vote().digest(&self.network);
-        let signatures = std::array::from_fn(|index| self.keyring.replicas[index + 1].sign(&vote));
+        let keys = &self.keyring.replicas[header.shard.index() * REPLICAS..];
+        let signatures = std::array::from_fn(|index| keys[index + 1].sign(&vote));
         let signers = ((1 << QUORUM) - 1) << 1;
         Certified { header, certificate: Certificate { signers, signatures } }
     }
@@ -91,7 +92,7 @@ impl Stage {
         self.deliver(Peer::Client(AUDITOR), encode(question));
     }
 
-    fn deliver(&self, from: Peer, frame: Vec<u8>) {
+    pub fn deliver(&self, from: Peer, frame: Vec<u8>) {
         self.events.try_send(Event::Frame(from, frame.into())).unwrap();
     }
 

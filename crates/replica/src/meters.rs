@@ -1,0 +1,128 @@
+//! Charging each asker for the time that it really takes.
+//!
+//! [Quotas](crate::quotas) count questions, but the asker chooses what each one costs: an answer can
+//! be a thousand times the usual, and a false signature costs as much to check as a true one. So
+//! such work is timed too, and whoever has had a fifth of this replica's time is not heard until it
+//! has had less. A correct asker stays far below that, and asks again if it is not heard.
+//!
+//! What a peer only passes on for others is not charged to its votes, or they could have it silenced.
+
+use std::{collections::BTreeMap, future::poll_fn, pin::pin, time::Duration};
+
+use futures::FutureExt;
+use tallyport_net::Rights;
+use tallyport_protocol::CooperativeId;
+
+use crate::{
+    Error,
+    messages::PeerMessage,
+    node::{Done, Node},
+};
+
+/// An asker may have one part in this many of the replica's time.
+const PARTS: u32 = 5;
+
+/// How much of that time it can save up. No job is charged more, since the process may have paused.
+const BURST: Duration = Duration::from_millis(200);
+
+/// How many of an asker's answers may be waiting for the disk, and so not yet paid for.
+const UNFINISHED: usize = 32;
+
+/// Whom work is charged to.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Asker {
+    /// A cooperative, on all its connections together.
+    Cooperative(CooperativeId),
+    /// A peer, for its part in consensus.
+    Voter(u8),
+    /// A peer, for its questions, and for proofs that nobody need have asked it for.
+    Peer(u8),
+}
+
+impl Asker {
+    /// Who pays for a question about this cooperative's business. The auditor does not.
+    pub fn client(rights: &Rights, about: CooperativeId) -> Option<Self> {
+        rights.cooperatives.contains(&about).then_some(Self::Cooperative(about))
+    }
+
+    /// Who pays for a peer's message. Nobody does if its cost goes with its length.
+    pub fn peer(peer: u8, message: &PeerMessage) -> Option<Self> {
+        match message {
+            PeerMessage::Engine(..) => Some(Self::Voter(peer)),
+            PeerMessage::WantBlock(_)
+            | PeerMessage::WantChain(_)
+            | PeerMessage::WantChunk(_)
+            | PeerMessage::WantHistory(..)
+            | PeerMessage::Chain(_)
+            | PeerMessage::Hearsay(..)
+            | PeerMessage::Slice(_) => Some(Self::Peer(peer)),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Meters(BTreeMap<Asker, Meter>);
+
+#[derive(Default)]
+struct Meter {
+    spent_until: Duration,
+    unfinished: usize,
+}
+
+impl Meters {
+    fn of(&mut self, asker: Asker) -> &mut Meter {
+        self.0.entry(asker).or_default()
+    }
+
+    fn has_time_for(&mut self, asker: Asker, now: Duration) -> bool {
+        let meter = self.of(asker);
+        meter.spent_until <= now + BURST * PARTS && meter.unfinished < UNFINISHED
+    }
+
+    fn charge(&mut self, asker: Asker, took: Duration, now: Duration) {
+        let meter = self.of(asker);
+        meter.spent_until = meter.spent_until.max(now) + took.min(BURST) * PARTS;
+    }
+}
+
+impl Node {
+    /// Does `work` unless its asker has had its time, and returns whether it did.
+    pub(crate) fn metered(&mut self, asker: Option<Asker>, work: impl FnOnce(&mut Self)) -> bool {
+        let began = self.clock.elapsed();
+        if asker.is_some_and(|asker| !self.meters.has_time_for(asker, began)) {
+            return false;
+        }
+        work(self);
+        let now = self.clock.elapsed();
+        asker.inspect(|&asker| self.meters.charge(asker, now - began, now));
+        true
+    }
+
+    /// Starts an answer that needs the disk. Its asker pays for the work, and not for the waiting.
+    pub(crate) fn answer_later(
+        &mut self,
+        asker: Option<Asker>,
+        answer: impl Future<Output = Result<Done, Error>> + Send + 'static,
+    ) {
+        let Some(asker) = asker else { return self.chores.push(answer.boxed()) };
+        self.meters.of(asker).unfinished += 1;
+        let clock = self.clock.clone();
+        let timed = async move {
+            let (mut answer, mut took) = (pin!(answer), Duration::ZERO);
+            let done = poll_fn(|context| {
+                let (began, step) = (clock.elapsed(), answer.as_mut().poll(context));
+                took += clock.elapsed() - began;
+                step
+            });
+            let done = Box::new(done.await?);
+            Ok(Done::Metered { asker, took, done })
+        };
+        self.chores.push(timed.boxed());
+    }
+
+    pub(crate) fn metered_answer_sent(&mut self, asker: Asker, took: Duration) {
+        self.meters.of(asker).unfinished -= 1;
+        self.meters.charge(asker, took, self.clock.elapsed());
+    }
+}

@@ -1,0 +1,46 @@
+//! What the liars of another shard can make a replica do with true slices.
+
+use std::time::Duration;
+
+use tallyport_ledger::Ledger;
+use tallyport_net::Peer;
+use tallyport_protocol::{
+    AccountId, CooperativeId, Digest, Inputs, Notice, ShardId, Verified, encode,
+};
+use tallyport_replica::messages::PeerMessage;
+
+use crate::stage::{ME, Stage};
+
+const SOURCE: ShardId = ShardId(1);
+
+/// A true slice that is news. It has no tags, so each copy costs five signatures.
+fn slice(stage: &Stage) -> PeerMessage {
+    let accounts = vec![AccountId::new(1, 0)].into();
+    let notice = Notice { submitter: CooperativeId(0), request: Digest::ZERO, accounts };
+    let inputs = Inputs { notices: vec![notice], ..Inputs::default() };
+    let mut ledger = Ledger::genesis(stage.network.clone(), SOURCE, None).unwrap();
+    ledger.finalize(ledger.settled().execute(1, 1, Verified::vouched_by_quorum(&inputs)));
+    let certificate = stage.certify(ledger.header().clone()).certificate;
+    PeerMessage::Slice(Box::new(ledger.slice(ME.shard, u32::MAX, &certificate)))
+}
+
+/// How many of the copies that a replica of the source sends at once are checked and passed on.
+async fn passed_on(stage: &mut Stage, sender: u8, copies: usize) -> usize {
+    let frame = encode(&slice(stage));
+    (0..copies).for_each(|_| stage.deliver(Peer::Replica(SOURCE.replica(sender)), frame.clone()));
+    let mut count = 0;
+    let note = |_, message| {
+        count += usize::from(matches!(message, PeerMessage::Slice(_)));
+        None
+    };
+    stage.play(Duration::from_millis(1), note).await;
+    count
+}
+
+#[tokio::test(start_paused = true)]
+async fn attack_26_a_liar_of_another_shard_repeats_a_true_slice_without_end() {
+    let mut stage = Stage::new().await;
+    let blocks_a_second = 1_000_usize.div_ceil(stage.network.timing().block_interval_ms as usize);
+    assert_eq!(passed_on(&mut stage, 2, 1_000).await, blocks_a_second);
+    assert_eq!(passed_on(&mut stage, 3, 1).await, 1, "a correct replica is still heard");
+}
