@@ -1,5 +1,6 @@
 //! Attacks 1 to 15, and 24, of `docs/attacks.md`. Each is carried out, and its aftermath checked.
 
+mod beyond_two_faults;
 mod certificates;
 mod early_votes;
 mod receipts;
