@@ -46,3 +46,9 @@
 | A peer of another version or network was turned away in silence, exactly as a forger is, so a bad upgrade looked like a dead network. | Writing the guide to upgrading | Each end first says its version and network, and logs a mismatch. |
 | A replica compared a certificate's votes with those that it held, and did not keep them, so it missed an equivocation whose second vote came later. | Reading, after the twins' test failed about one run in twelve | It keeps them. |
 | A liar that sent the next leaders its plan and no header cost them their turns, since they then looked for the parent of a block that was already final. | Review | A final block's rehearsal is ignored. |
+| One lying leader could halt its shard. It had its proposal pushed out of the room for unvouched ones and sent it again, and the view's time ran from each arrival. | The review as an attacker | A leader may not repeat a proposal that it has lost. |
+| Two liars could stall their shard by asking again and again for a 16 MB proposal, or by sending long chains with false signatures. So could one cooperative, with 256 questions about entries on each of 63 connections. | The same | Each asker is charged for the time that it takes, and may have a fifth. |
+| A cooperative's 64 connections each had a share of a replica's attention, and each a copy of every proof. When its frames filled the queues, another cooperative's client was hung up on. | The same | They share one allowance, and the greedy go first. |
+| A liar of another shard could have a true slice checked and passed on without end. | The same | It is heard once for each block. |
+| A stranger's idle connections could take all of a gateway's places or files. | The same | The oldest that has shown no token makes room, and files are kept back for the stores. |
+| Any user of the machine could read a local network's accounts and logs. | The same | Their folders are the owner's alone. |
