@@ -20,13 +20,13 @@ const PATIENCE: Duration = Duration::from_millis(1_500);
 /// A backlog that has had decisions for this long has measured their rate.
 const KNOWN_AFTER: Duration = Duration::from_secs(3);
 
-const PATIENCE_WHEN_KNOWN: Duration = Duration::from_millis(500);
+pub const PATIENCE_WHEN_KNOWN: Duration = Duration::from_millis(500);
 
 /// The wait that overload settles at.
 const TARGET: Duration = Duration::from_secs(2);
 
 /// Fewer late requests than this are stragglers, and no sign of a queue.
-const FEW: usize = 16;
+pub const FEW: usize = 16;
 
 /// A smaller backlog is never full. If it is late, the queue is of someone else's making.
 const MODEST: usize = 64;
@@ -36,8 +36,7 @@ pub struct Backlog {
     /// How many were sent at each moment.
     sent: BTreeMap<Moment, usize>,
     len: usize,
-    /// A count of decisions that fades over [`TARGET`], as of the latest.
-    decided: (f64, Moment),
+    decided: Rate,
     /// When the first was.
     first_decided: Option<Moment>,
     /// A moving average of how long they took.
@@ -58,7 +57,7 @@ impl Backlog {
         let patience = if is_known { PATIENCE_WHEN_KNOWN } else { PATIENCE };
         let late = self.sent.iter().take_while(|&(&sent, _)| sent + patience <= now);
         late.take(FEW).map(|(_, count)| count).sum::<usize>() >= FEW
-            && self.len as f64 >= self.lately_decided(now).max(MODEST as f64)
+            && self.decided.is_outrun_by(self.len, now)
     }
 
     pub fn enter(&mut self, now: Moment) {
@@ -75,14 +74,31 @@ impl Backlog {
         }
         self.len -= 1;
         if let Some(now) = decided {
-            self.decided = (self.lately_decided(now) + 1.0, now);
+            self.decided.add(now);
             self.first_decided.get_or_insert(now);
             self.delay = (self.delay * 15 + (now - sent)) / 16;
         }
     }
+}
 
-    fn lately_decided(&self, now: Moment) -> f64 {
-        let (count, at) = self.decided;
-        count * (-(now - at).div_duration_f64(TARGET)).exp()
+/// A count of decisions that fades over [`TARGET`].
+#[derive(Clone, Default)]
+pub struct Rate {
+    count: f64,
+    as_of: Moment,
+}
+
+impl Rate {
+    pub fn add(&mut self, now: Moment) {
+        *self = Self { count: self.lately(now) + 1.0, as_of: now };
+    }
+
+    /// Whether one more than this many requests would wait longer than [`TARGET`].
+    pub fn is_outrun_by(&self, outstanding: usize, now: Moment) -> bool {
+        outstanding >= MODEST && outstanding as f64 >= self.lately(now)
+    }
+
+    fn lately(&self, now: Moment) -> f64 {
+        self.count * (-(now - self.as_of).div_duration_f64(TARGET)).exp()
     }
 }

@@ -5,6 +5,7 @@
 //! | [`waits`] | Which decisions are awaited, and when to ask again |
 //! | [`window`] | Whether a cooperative may send another request |
 //! | [`backlog`] | Whether another would wait too long |
+//! | [`congestion`] | Which shards are behind with what others send them |
 //! | [`questions`] | Which reads, status questions and chunks are unanswered |
 //! | [`hearing`] | What to make of each thing that a replica says |
 //! | [`entries`] | Whether an answer has a cooperative's next entries |
@@ -13,6 +14,7 @@
 //! | [`verifier`] | Which headers are final |
 
 mod backlog;
+mod congestion;
 mod entries;
 mod hearing;
 mod outbox;
@@ -92,7 +94,8 @@ impl Core {
     }
 
     pub fn has_room(&self, now: Moment, submitter: CooperativeId, shards: &[ShardId]) -> bool {
-        self.waits.has_room(now, submitter, shards)
+        let home = self.network.shard_of(submitter);
+        home.is_none_or(|home| self.waits.has_room(now, submitter, home, shards))
     }
 
     pub fn submit(

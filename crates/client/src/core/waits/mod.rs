@@ -21,7 +21,7 @@ use tokio::sync::oneshot;
 
 pub use self::wait::Submission;
 use self::wait::{Call, Part, Wait};
-use super::{Answer, routes::Routes, window::Window};
+use super::{Answer, congestion::Congestion, routes::Routes, window::Window};
 use crate::{Config, Decided, Error, Found, answers::Evidence, clock::Moment};
 
 /// How late a decision may be, beyond the blocks that it takes, before it is overdue.
@@ -56,6 +56,7 @@ pub struct Waits {
     calls: u64,
     lookups: usize,
     windows: BTreeMap<CooperativeId, Window>,
+    congestion: Congestion,
     window_size: usize,
     rules: Rules,
     block_interval: Duration,
@@ -71,6 +72,7 @@ impl Waits {
             calls: 0,
             lookups: 0,
             windows: BTreeMap::new(),
+            congestion: Congestion::new(network),
             window_size: config.window,
             rules: network.rules().clone(),
             block_interval: Duration::from_millis(network.timing().block_interval_ms.into()),
@@ -78,8 +80,15 @@ impl Waits {
         }
     }
 
-    pub fn has_room(&self, now: Moment, submitter: CooperativeId, shards: &[ShardId]) -> bool {
-        self.windows.get(&submitter).is_none_or(|window| window.has_room(now, shards))
+    pub fn has_room(
+        &self,
+        now: Moment,
+        submitter: CooperativeId,
+        home: ShardId,
+        shards: &[ShardId],
+    ) -> bool {
+        self.congestion.has_room(now, home, shards)
+            && self.windows.get(&submitter).is_none_or(|window| window.has_room(now, shards))
     }
 
     pub fn submit(
@@ -94,10 +103,12 @@ impl Waits {
         let new_window = || Window::new(home, self.window_size, &self.rules);
         let window = self.windows.entry(key.submitter).or_insert_with(new_window);
         let sent_before = window.may_have_sent(key.id);
-        if !window.enter(now, key.id, &shards) {
+        let may_go = sent_before || self.congestion.has_room(now, home, &shards);
+        if !(may_go && window.enter(now, key.id, &shards)) {
             let unknown = Error::Unknown { key, too_old: false };
             return Err(if sent_before { unknown } else { Error::Refused });
         }
+        self.congestion.enter(home, &shards);
         shards.iter().for_each(|&shard| routes.follow(now, shard));
         let proposers = routes.proposers(now, now_ms, home);
         for (replica, due) in proposers.into_iter().flatten() {
@@ -293,6 +304,8 @@ impl Waits {
             Call::Submit { .. } => {
                 let window = self.windows.get_mut(&wait.key.submitter).expect("it entered one");
                 window.leave(&wait.shards, wait.began, decided);
+                let committed = decided.filter(|_| wait.has_committed());
+                self.congestion.leave((wait.home, &wait.shards), wait.began, committed);
             }
             Call::Lookup { .. } => self.lookups -= 1,
         }

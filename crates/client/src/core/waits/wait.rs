@@ -104,6 +104,10 @@ impl Wait {
         })
     }
 
+    pub fn has_committed(&self) -> bool {
+        self.home_decision().is_some_and(|decision| self.is_awaited_commit(&decision))
+    }
+
     /// Whether too few shards are left that could still certify the decision.
     pub fn is_hopeless(&self) -> bool {
         let is_lost = |part: &&Part| part.evidence.is_none() && part.said_too_old.len() > FAULTS;
