@@ -27,6 +27,10 @@ use crate::chain::Sighting;
 /// shortfall off it again.
 const USUAL_QUEUEING: Duration = Duration::from_micros(1_750);
 
+/// The share of that addition which every block takes off, and the further share with no queueing.
+const LEAK: f32 = 1.0 / 64.0;
+const DRAIN: f32 = 1.0 / 8.0;
+
 /// The most that the interval grows.
 const MAX_PRESSURE: Duration = Duration::from_millis(400);
 
@@ -166,7 +170,10 @@ impl Pace {
             let queueing = self.round_trip.value - self.best_round_trip;
             // It leaks, so that replicas which see much the same do not drift apart.
             let usual = USUAL_QUEUEING + self.best_round_trip / 4;
-            let pressure = (self.pressure * 63 / 64 + queueing / 2).saturating_sub(usual / 2);
+            // And drains once the queues have gone, or a surge would be felt long after its end.
+            let calm = 1.0 - queueing.div_duration_f32(usual).min(1.0);
+            let kept = self.pressure.mul_f32(1.0 - LEAK - calm * DRAIN);
+            let pressure = (kept + queueing / 2).saturating_sub(usual / 2);
             self.pressure = pressure.min(MAX_PRESSURE);
         }
     }
