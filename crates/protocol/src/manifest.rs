@@ -73,7 +73,8 @@ pub struct Rules {
     pub id_limit: u32,
     /// For how long a shard forgets no id once it is back from an outage.
     pub outage_grace_ms: u32,
-    /// Home aborts a transfer when a vote is this late by block time.
+    /// Home aborts a transfer when a vote is this late by block time. Up to half of it may have
+    /// passed before home took the request.
     pub vote_deadline_ms: u32,
     /// Home refuses new transfers to a shard that has acknowledged nothing for this long, or that
     /// stays two thirds of this behind.

@@ -87,11 +87,21 @@ impl Execution<'_> {
             Participant { shard, first_leg, weight, net, payees, said_yes: false }
         };
         let participants = elsewhere.into_iter().map(ask).collect();
-        let deadline_ms = self.now_ms + u64::from(self.network.rules().vote_deadline_ms);
+        let deadline_ms = self.deadline_ms(key);
         let reference = transfer.reference.clone();
         let undecided = Undecided { key, request, deadline_ms, postings, reference, participants };
         self.books.undecided.insert(ticket, undecided);
         Ok(Started::Waiting)
+    }
+
+    /// When the votes on a transfer that starts now will be late.
+    ///
+    /// A commit must still reach its participants, and all within the 10 s that are promised. So
+    /// the time since the id was made comes off the wait, though never more than half of it.
+    fn deadline_ms(&self, key: RequestKey) -> u64 {
+        let wait_ms = u64::from(self.network.rules().vote_deadline_ms);
+        let age_ms = self.now_ms.saturating_sub(key.id.time_ms());
+        self.now_ms + wait_ms - age_ms.min(wait_ms / 2)
     }
 
     /// Counts a vote. One that comes after the decision changes nothing: the abort that will
@@ -129,9 +139,9 @@ impl Execution<'_> {
         yeses.into_iter().for_each(|(shard, ticket)| self.count(shard, ticket, None));
     }
 
-    /// Gives up on late votes. Deadlines rise with tickets, since block time never goes back.
+    /// Gives up on late votes.
     pub(super) fn abort_overdue(&mut self) {
-        let overdue = self.books.undecided.iter().take_while(|(_, u)| u.deadline_ms <= self.now_ms);
+        let overdue = self.books.undecided.iter().filter(|(_, u)| u.deadline_ms <= self.now_ms);
         let blamed = overdue.map(|(&ticket, undecided)| {
             let silent = undecided.participants.iter().find(|each| !each.said_yes);
             (ticket, silent.expect("all yes would have decided it").first_leg)
