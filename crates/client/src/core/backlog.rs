@@ -15,7 +15,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use crate::clock::Moment;
 
-const PATIENCE: Duration = Duration::from_millis(1_500);
+const PATIENCE: Duration = Duration::from_secs(1);
 
 /// A backlog that has had decisions for this long has measured their rate.
 const KNOWN_AFTER: Duration = Duration::from_secs(3);
