@@ -3,9 +3,9 @@
 The client had a fixed window of 12,000 requests for each cooperative. With 60 cooperatives that is
 720,000, so a surge went into the replicas' queues and stayed there long after it had ended.
 
-## What the client does now
+## What the client does first
 
-It refuses a request when 16 like it have waited 1.5 s *and* more are outstanding than were decided
+It refuses a request when 16 like it have waited 1.5 s (now [1 s](#a-cold-start)) *and* more are outstanding than were decided
 in the last 2 s (`crates/client/src/core/backlog.rs`). Each test alone is wrong. Age alone stops all
 sending until the queue is empty, and leaves the shard idle. Little's law alone refuses a burst from
 an idle client, unless it has a floor, and a floor of 1,000 for each of 400 cooperatives is the old
@@ -79,11 +79,52 @@ At full size, `--rate 50000 --surge 4 --seconds 24`, one run each:
 | And 3, and half the room for requests | 99,000 | 3,490 | 14.0 s |
 | And a request that a queue has left behind is passed on (`6edaf5d`, another seed) | 100,000 | 2,207 | 13.6 s |
 
+## A shard that is behind, whoever sends to it
+
+One transfer in a thousand was still late, and much of the excess was aborted as `shard_unavailable`
+and not refused unsent. Both had one cause. A backlog is for one cooperative and one set of shards, and
+nearly every set is too rare to measure. So no client could tell that the busiest shard was behind, and
+39 shards went on feeding it until their streams filled.
+
+A slow transfer does not say which of its shards was slow, but a quick one clears them all. So the
+client now also counts each request at every shard that it visits. When 16 commits in a row there were
+slow, that shard gets only as many requests as it has lately committed (`congestion.rs`). A stalled
+shard commits nothing, and so taints no other.
+
+| | Commits/s in the surge | Later than 10 s | Longest wait | `shard_unavailable` |
+|---|---|---|---|---|
+| Full size, seed 11, before (`176a595`) | 149,300 | 128 | 10.6 s | 50,610 |
+| After | 165,700 | 0 | 4.6 s | 0 |
+| Four cores with churn, seeds 1 and 2, before | 10,800 and 12,800 | 1,100 and 224 | 13.2 and 11.8 s | 25,517 and 18,310 |
+| After | 18,400 and 20,700 | 0 | 8.2 and 7.7 s | 68 and 76 |
+
+Sending less committed more, since a transfer that is aborted late has cost as much as one that commits.
+
+After a surge p99 stayed near 900 ms for over 6 s, with no queue left: the block interval shrank by only
+1/64 a block. It now shrinks by a further eighth while votes come back at once. The "after" rows on four
+cores have that too.
+
+## One deadline for the whole path
+
+When the host took 28% of the machine, a surge to 300,000 a second left 42 of 5.2 million late. In those
+that we looked at, home had committed 5.5 to 8 s after the send, and a participant took up to 3.7 s more.
+The wait in home's queue and the 5 s for votes had simply added up.
+
+So the time since the id was made now comes off the wait for votes. It takes at most half, since an id may
+be old for a good reason, such as a co-payer who signed late. An abort needs only home's certificate. On
+four cores the longest waits were 8.4 and 6.3 s, which two runs cannot tell from 8.2 and 7.7. We kept it
+for the bound that it gives, and not for a measured gain.
+
+## A cold start
+
+A client that has had no decision knows no rate, and admitted all that was offered for 1.5 s. Offered
+200,000 a second from its first moment, the busiest shard then had 8 s of work. With 1 s of patience, on
+seed 22, the transfers on that shard alone that took over 6.5 s fell from 9,608 to 741. The longest wait
+hardly moved, from 9.3 to 9.1 s, of which up to 2 s is the player's own lateness.
+
 ## What is left
 
-- **At 200,000 a second one transfer in a thousand is still late.** It waits at home, then for the vote
-  deadline of 5 s or in a stream, then in a stream again, and the busiest shard's rate swings
-  threefold meanwhile. One deadline for the whole path, counted from the id's time, is the next thing
-  to try.
-- Some of the excess is aborted as `shard_unavailable`, and not refused unsent. A cooperative that
-  spreads thinly over many sets of shards cannot tell that one of them is behind.
+- **Nothing bounds the wait in home's queue but the clients' manners.** With the host taking 28% of the
+  machine, and before the last two changes, two cold starts at 150,000 a second had thousands of transfers
+  late, the longest after 18.7 s. A starved shard cannot shed them either: even an abort takes a block.
+- The count for each shard is one client's. Forty small clients each get their 64 requests.
