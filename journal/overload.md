@@ -120,7 +120,8 @@ for the bound that it gives, and not for a measured gain.
 A client that has had no decision knows no rate, and admitted all that was offered for 1.5 s. Offered
 200,000 a second from its first moment, the busiest shard then had 8 s of work. With 1 s of patience, on
 seed 22, the transfers on that shard alone that took over 6.5 s fell from 9,608 to 741. The longest wait
-hardly moved, from 9.3 to 9.1 s, of which up to 2 s is the player's own lateness.
+hardly moved, from 9.3 to 9.1 s, of which up to 2 s is the player's own lateness. It has a price: `liars`,
+in a minute when the host took 18% of the machine, failed 6.0% over 15 s with all of these changes, and 4.6% with none.
 
 ## What is left
 

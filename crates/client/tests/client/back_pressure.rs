@@ -94,7 +94,7 @@ async fn a_shard_whose_commits_are_all_slow_is_sent_no_more_until_one_is_quick()
     };
     let sent = Vec::from_iter((0..200).map(|_| stage.transfer(&[2])));
     assert!(sent.iter().all(|request| !is_refused(&stage, request)));
-    pass(1_000).await;
+    pass(900).await;
     let quick = stage.transfer(&[2]);
     assert!(!is_refused(&stage, &quick));
     commit(1, &sent[..20]).await;
@@ -147,7 +147,8 @@ async fn a_request_that_every_replica_calls_busy_can_still_commit() {
 
 #[tokio::test(start_paused = true)]
 async fn the_window_shrinks_only_when_more_than_f_replicas_of_home_are_busy_and_grows_back() {
-    let stage = stage_with_window(100);
+    // So small that no backlog in it is ever full.
+    let stage = stage_with_window(60);
     let busy = |from, requests: &[SignedRequest]| {
         stage.say(from, ToClient::Busy(requests.iter().map(|it| it.request.key).collect()));
     };
@@ -157,17 +158,17 @@ async fn the_window_shrinks_only_when_more_than_f_replicas_of_home_are_busy_and_
     }
     decide(&stage, 1, &sent).await;
     let sent = fill(&stage);
-    assert_eq!(sent.len(), 100);
+    assert_eq!(sent.len(), 60);
 
     busy(HOME.replica(2), &sent);
     decide(&stage, 2, &sent).await;
     let halved = fill(&stage);
-    assert_eq!(halved.len(), 50);
+    assert_eq!(halved.len(), 30);
     pass(1_000).await;
     let regrown = fill(&stage);
-    assert_eq!(regrown.len(), 50);
+    assert_eq!(regrown.len(), 30);
 
     decide(&stage, 3, &[halved, regrown].concat()).await;
     pass(5_000).await;
-    assert_eq!(fill(&stage).len(), 100, "it grows no further than the whole");
+    assert_eq!(fill(&stage).len(), 60, "it grows no further than the whole");
 }
