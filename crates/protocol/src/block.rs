@@ -22,6 +22,7 @@ pub struct Inputs {
     /// At most one from each other shard, ascending by source.
     pub deliveries: Vec<Delivery>,
     /// Requests whose home is this shard.
+    #[borsh(deserialize_with = "crate::bulky_list")]
     pub requests: Vec<SignedRequest>,
     /// Word of transfers whose home is elsewhere. Any will do, up to [`Notice::block_limit`].
     pub notices: Vec<Notice>,

@@ -37,7 +37,9 @@ mod work;
 pub use account::{Account, AccountStatus, BalanceProof, PAGE_ACCOUNTS, Page};
 pub use block::{Block, Inputs, InvalidInputs, Nonce, Verified};
 pub use decision::{BlockDecisions, Decision, DecisionProof, Outcome, Reason};
-pub use encoding::{DecodeError, decode, encode, encode_large, with_encoding};
+pub use encoding::{
+    DecodeError, bulky_list, decode, decode_within, encode, encode_large, with_encoding,
+};
 pub use entry::{
     BlockEntries, BookRoots, CountProof, Entry, Extract, ExtractProof, Line, Movement,
     PackedExtract,

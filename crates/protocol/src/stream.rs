@@ -24,6 +24,7 @@ const HEAD: Domain = Domain::new("tallyport stream head");
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Batch {
     /// The messages, in order.
+    #[borsh(deserialize_with = "crate::bulky_list")]
     pub messages: Vec<Message>,
     /// The net amount that all of the stream's commits so far, these included, add to the
     /// receiver's accounts. It lets an audit tell money in flight from money gone.

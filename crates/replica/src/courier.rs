@@ -30,7 +30,7 @@ const WINDOW: u64 = 8;
 const LIGHT_SLICE: u32 = 256;
 
 /// The longest frame that a slice of that weight can need.
-const SLICE_BYTES: usize = 2 << 20;
+pub(crate) const SLICE_BYTES: usize = 2 << 20;
 
 /// The longest frame whose slice is kept unchecked. A forgery that claims to be far ahead is never
 /// chosen, so never found out, and liars can leave four for each shard.

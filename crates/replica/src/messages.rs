@@ -37,7 +37,7 @@ pub enum PeerMessage {
     /// Part of a stream, from its source or passed on within the receiving shard.
     Slice(Box<Slice>),
     /// Requests, passed on to a replica that will propose soon.
-    Requests(Vec<SignedRequest>),
+    Requests(#[borsh(deserialize_with = "tallyport_protocol::bulky_list")] Vec<SignedRequest>),
     /// The sender has started, and will vote once this nonce is in a final block.
     Rejoin(Nonce),
     /// Asks for a block that is not final yet.

@@ -6,17 +6,24 @@
 //! has had less. A correct asker stays far below that, and asks again if it is not heard.
 //!
 //! What a peer only passes on for others is not charged to its votes, or they could have it silenced.
+//!
+//! Decoding is timed apart, before it is known what a frame says. One of very short items takes
+//! many times as long as any that a correct replica sends.
 
 use std::{collections::BTreeMap, future::poll_fn, pin::pin, time::Duration};
 
 use futures::FutureExt;
-use tallyport_net::Rights;
-use tallyport_protocol::CooperativeId;
+use tallyport_net::{MAX_CLIENT_FRAME_BYTES, Rights};
+use tallyport_protocol::{
+    CooperativeId, FAULTS, ReplicaId, decode, decode_within, wire::MAX_ITEMS,
+};
 
 use crate::{
     Error,
+    courier::SLICE_BYTES,
     messages::PeerMessage,
     node::{Done, Node},
+    unvouched,
 };
 
 /// An asker may have one part in this many of the replica's time.
@@ -28,6 +35,18 @@ const BURST: Duration = Duration::from_millis(200);
 /// How many of an asker's answers may be waiting for the disk, and so not yet paid for.
 const UNFINISHED: usize = 32;
 
+/// A frame this short is always decoded. Every vote and certificate is.
+const SHORT_FRAME_BYTES: usize = 4 << 10;
+
+/// The most that decoding a byte is charged, since the process may have paused.
+const SLOWEST_BYTE: Duration = Duration::from_nanos(30);
+
+/// A peer's longer frames may take one part in this many to decode. Hashing and freeing come on top.
+const DECODING_PARTS: u32 = 15;
+
+/// Those of other shards' liars may take one part in this many, all together.
+const OUTSIDE_PARTS: u32 = 5;
+
 /// Whom work is charged to.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Asker {
@@ -37,6 +56,8 @@ pub(crate) enum Asker {
     Voter(u8),
     /// A peer, for its questions, and for proofs that nobody need have asked it for.
     Peer(u8),
+    /// A replica of any shard, for decoding what it sends.
+    Sender(ReplicaId),
 }
 
 impl Asker {
@@ -45,7 +66,8 @@ impl Asker {
         rights.cooperatives.contains(&about).then_some(Self::Cooperative(about))
     }
 
-    /// Who pays for a peer's message. Nobody does if its cost goes with its length.
+    /// Who pays for a peer's message. Nobody does if it costs little more than its decoding, or
+    /// is a leader's work.
     pub fn peer(peer: u8, message: &PeerMessage) -> Option<Self> {
         match message {
             PeerMessage::Engine(..) => Some(Self::Voter(peer)),
@@ -81,12 +103,38 @@ impl Meters {
     }
 
     fn charge(&mut self, asker: Asker, took: Duration, now: Duration) {
+        self.defer(asker, took.min(BURST) * PARTS, now);
+    }
+
+    fn defer(&mut self, asker: Asker, by: Duration, now: Duration) {
         let meter = self.of(asker);
-        meter.spent_until = meter.spent_until.max(now) + took.min(BURST) * PARTS;
+        meter.spent_until = meter.spent_until.max(now) + by;
     }
 }
 
 impl Node {
+    /// Decodes a replica's frame, unless it is long and its sender has had its time.
+    pub(crate) fn decode_from(&mut self, sender: ReplicaId, frame: &[u8]) -> Option<PeerMessage> {
+        if frame.len() <= SHORT_FRAME_BYTES {
+            return decode(frame).ok();
+        }
+        let (asker, began) = (Asker::Sender(sender), self.clock.elapsed());
+        let is_peer = sender.shard == self.me.shard;
+        if !self.meters.has_time_for(asker, began) || (!is_peer && frame.len() > SLICE_BYTES) {
+            return None;
+        }
+        let (message, now) = (decode_within(frame, unvouched::BYTES).ok(), self.clock.elapsed());
+        let is_a_clients = matches!(&message, Some(PeerMessage::Requests(requests))
+            if is_peer && requests.len() <= MAX_ITEMS && frame.len() <= MAX_CLIENT_FRAME_BYTES);
+        if !is_a_clients {
+            let liars = (FAULTS * self.network.shards().len()) as u32;
+            let parts = if is_peer { DECODING_PARTS } else { OUTSIDE_PARTS * liars };
+            let took = (now - began).min(SLOWEST_BYTE * frame.len() as u32);
+            self.meters.defer(asker, took * parts, now);
+        }
+        message
+    }
+
     /// Does `work` unless its asker has had its time, and returns whether it did.
     pub(crate) fn metered(&mut self, asker: Option<Asker>, work: impl FnOnce(&mut Self)) -> bool {
         let began = self.clock.elapsed();

@@ -282,13 +282,13 @@ impl Node {
             }
             Event::Frame(Peer::Replica(sender), frame) if sender.shard != self.me.shard => {
                 if self.quotas.allow_outsider(sender, self.network.timing(), self.clock.elapsed())
-                    && let Ok(PeerMessage::Slice(slice)) = decode(&frame)
+                    && let Some(PeerMessage::Slice(slice)) = self.decode_from(sender, &frame)
                 {
                     self.on_slice(sender, slice, frame.len());
                 }
             }
             Event::Frame(Peer::Replica(sender), frame) => {
-                if let Ok(message) = decode(&frame)
+                if let Some(message) = self.decode_from(sender, &frame)
                     && sender != self.me
                 {
                     let asker = Asker::peer(sender.index, &message);

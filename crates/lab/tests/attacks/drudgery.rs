@@ -13,8 +13,8 @@ use tallyport::folder::NetworkFolder;
 use tallyport_client::{Client, Config};
 use tallyport_net::{Event, Events, Links, Peer, tcp};
 use tallyport_protocol::{
-    AccountId, Action, Block, Certificate, CooperativeId, Digest, Header, Inputs,
-    MAX_REFERENCE_BYTES, Transfer, decode, encode, leaders,
+    AccountId, Action, Batch, Block, Certificate, CooperativeId, Delivery, Digest, Header, Inputs,
+    MAX_REFERENCE_BYTES, Message, ShardId, Ticket, Transfer, decode, encode, leaders,
     wire::{EntriesRequest, ToClient, ToReplica},
 };
 use tallyport_replica::messages::PeerMessage;
@@ -136,15 +136,18 @@ fn long_payroll(payer: u32) -> Action {
     Action::Transfer(Transfer { reference: "x".repeat(MAX_REFERENCE_BYTES), ..transfer })
 }
 
-/// Both liars of [`HOME`] send nothing but their volleys, so the shard needs every other replica.
-/// Each sends its first volley once, and its second without end.
-async fn withstand_liars(volleys: fn(&NetworkFolder, u8, &Header) -> [Vec<PeerMessage>; 2]) {
+/// Both liars of a shard send nothing but their volleys, so it needs every other replica. Each sends
+/// [`HOME`] its first volley once, and its second without end.
+async fn withstand_liars(
+    shard: ShardId,
+    volleys: fn(&NetworkFolder, u8, &Header) -> [Vec<PeerMessage>; 2],
+) {
     let arena = Arena::new(Setup::default()).await;
     let tip = arena.client().status(HOME.replica(0)).await.unwrap().tip.unwrap().header;
-    LIARS.iter().for_each(|&index| arena.replicas.kill(HOME.replica(index)).unwrap());
+    LIARS.iter().for_each(|&index| arena.replicas.kill(shard.replica(index)).unwrap());
     withstand(&arena, async move |folder, begin| {
         let lie = async |liar| {
-            let key = folder.replica_key(HOME.replica(liar)).unwrap();
+            let key = folder.replica_key(shard.replica(liar)).unwrap();
             let links = drain(tcp::listen(folder.network().clone(), key).await.unwrap());
             let frames = |volley: Vec<_>| Vec::from_iter(volley.iter().map(|m| encode(m).into()));
             let [first, repeated] = volleys(&folder, liar, &tip).map(frames);
@@ -167,7 +170,7 @@ async fn withstand_liars(volleys: fn(&NetworkFolder, u8, &Header) -> [Vec<PeerMe
 /// Each is for a view too far away for anyone to look at it, and the two just fit their room.
 #[tokio::test]
 async fn attack_26_liars_leave_huge_proposals_and_ask_for_them_again_and_again() {
-    withstand_liars(|_, liar, tip| {
+    withstand_liars(HOME, |_, liar, tip| {
         let view = (1 << 40..).find(|&view| leaders::leader(HOME, view) == liar).unwrap();
         let inputs = Inputs { nonces: vec![[0; 16]; 1_000_000], ..Inputs::default() };
         let header = Header { height: view, view, inputs: inputs.digest(), ..tip.clone() };
@@ -179,7 +182,7 @@ async fn attack_26_liars_leave_huge_proposals_and_ask_for_them_again_and_again()
 
 #[tokio::test]
 async fn attack_26_liars_send_long_chains_whose_signatures_are_false() {
-    withstand_liars(|folder, liar, tip| {
+    withstand_liars(HOME, |folder, liar, tip| {
         let key = folder.replica_key(HOME.replica(liar)).unwrap();
         let certificate = Certificate { signers: 31, signatures: [key.sign(&Digest::ZERO); 5] };
         let first = Header { height: 1, inputs: Inputs::default().digest(), ..tip.clone() };
@@ -192,4 +195,31 @@ async fn attack_26_liars_send_long_chains_whose_signatures_are_false() {
         [vec![PeerMessage::Pruned], vec![PeerMessage::Chain(blocks.collect())]]
     })
     .await;
+}
+
+/// A plan of about so many bytes, all in the shortest message, which grows most when it is decoded.
+fn bloated_plan(tip: &Header, bytes: usize) -> [Vec<PeerMessage>; 2] {
+    let messages = vec![Message::Abort(Ticket(1)); Batch::MAX_WEIGHT as usize];
+    let batch = Arc::new(Batch { messages, paid: 0 });
+    let batches = vec![batch.clone(); bytes / encode(&batch).len()];
+    let delivery = Delivery { source: ShardId(1), first: 0, batches, acknowledged: 0, sent: 1 };
+    let inputs = Inputs { deliveries: vec![delivery], ..Inputs::default() };
+    let [plan, _] = PeerMessage::proposal(Block { header: tip.clone(), inputs }, Vec::new());
+    [vec![PeerMessage::Pruned], vec![plan]]
+}
+
+#[tokio::test]
+async fn attack_26_liars_send_the_longest_frames_of_the_shortest_items() {
+    withstand_liars(HOME, |_, _, tip| bloated_plan(tip, 16_000_000)).await;
+}
+
+/// These are no longer than a correct leader's can be.
+#[tokio::test]
+async fn attack_26_liars_send_middling_frames_of_the_shortest_items() {
+    withstand_liars(HOME, |_, _, tip| bloated_plan(tip, 2_000_000)).await;
+}
+
+#[tokio::test]
+async fn attack_26_liars_of_another_shard_send_frames_of_the_shortest_items() {
+    withstand_liars(ShardId(1), |_, _, tip| bloated_plan(tip, 2_000_000)).await;
 }

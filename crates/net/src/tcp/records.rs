@@ -26,6 +26,7 @@ use bytes::Bytes;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf},
     net::tcp::{OwnedReadHalf, OwnedWriteHalf},
+    task::yield_now,
 };
 
 use super::{
@@ -39,6 +40,10 @@ const MAX_PLAINTEXT_BYTES: usize = 16 << 10;
 
 /// About the most that one system call reads or writes.
 const BURST_BYTES: usize = 128 << 10;
+
+/// Beyond this much of a frame, other tasks have a turn between reads. A sender that never pauses
+/// would otherwise have the thread for all of a long one.
+const UNBROKEN_BYTES: usize = 1 << 20;
 
 thread_local! {
     /// All connections read into one buffer, so that a quiet one holds none.
@@ -153,6 +158,9 @@ impl Reader {
         loop {
             if let Some(frame) = self.assembler.pop() {
                 return Ok(frame);
+            }
+            if self.assembler.body.len() >= UNBROKEN_BYTES {
+                yield_now().await;
             }
             poll_fn(|cx| SCRATCH.with_borrow_mut(|scratch| self.poll_read(cx, scratch, max_bytes)))
                 .await?;

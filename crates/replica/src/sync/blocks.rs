@@ -10,6 +10,7 @@ use crate::{
     meters::Asker,
     node::{Done, Node},
     recovery::Record,
+    unvouched,
 };
 
 /// How long a block may be missing before it is asked for. Usually it is on its way.
@@ -137,8 +138,12 @@ impl Node {
         let records = try_join_all(wanted.iter().map(|archived| self.log.read(archived.position)));
         let post = self.post.clone();
         let answer = async move {
+            // The asker decodes nothing that takes more memory than this.
+            let mut room = unvouched::BYTES;
             let blocks = records.await?.into_iter().zip(wanted).map(|(bytes, archived)| {
                 let Ok(Record::Block(block)) = decode(&bytes?) else { return None };
+                room =
+                    room.checked_sub(unvouched::footprint(&block.inputs, &[], archived.bytes))?;
                 Some((block, archived.certificate))
             });
             let answer =
