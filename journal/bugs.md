@@ -53,3 +53,4 @@
 | A stranger's idle connections could take all of a gateway's places or files. | The same | The oldest that has shown no token makes room, and files are kept back for the stores. |
 | Any user of the machine could read a local network's accounts and logs. | The same | Their folders are the owner's alone. |
 | Two liars could stall their shard with frames of 2 MB, all in the shortest messages, which take many times that once decoded. One of 16 MB took a replica to 460 MB. | The same review | Decoding is bounded in memory and timed, and a sender that has had its share is heard only in short frames. |
+| One cooperative could stall its shard by repeating one long request. Every replica passed every copy on, ahead of its votes. | The same | Its long frames, and the repeats that are passed on, each have a quota. |

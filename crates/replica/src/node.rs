@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use tallyport_net::{ClientId, Clock, Event, Events, Links, Peer};
 use tallyport_protocol::{
-    Digest, Network, Nonce, REPLICAS, ReplicaId, ShardId, SignedVote, TagKeys, Work, decode,
+    Digest, Network, Nonce, REPLICAS, ReplicaId, ShardId, SignedVote, TagKeys, Work,
 };
 use tallyport_store::{Disk, History, Log, Position};
 
@@ -275,11 +275,7 @@ impl Node {
                 self.timeouts.hung_up(peer.index);
             }
             Event::Left(Peer::Replica(_)) => {}
-            Event::Frame(Peer::Client(client), frame) => {
-                if let Ok(message) = decode(&frame) {
-                    self.on_client(client, message);
-                }
-            }
+            Event::Frame(Peer::Client(client), frame) => self.on_client(client, &frame),
             Event::Frame(Peer::Replica(sender), frame) if sender.shard != self.me.shard => {
                 if self.quotas.allow_outsider(sender, self.network.timing(), self.clock.elapsed())
                     && let Some(PeerMessage::Slice(slice)) = self.decode_from(sender, &frame)

@@ -6,7 +6,7 @@
 //! lying peer can crowd out or spoil anyone else's.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     time::Duration,
 };
 
@@ -53,6 +53,13 @@ struct Lane {
     suspect_until: Duration,
 }
 
+/// What a lane made of a request.
+pub(crate) enum Arrival {
+    New,
+    Repeated,
+    Refused,
+}
+
 /// Requests chosen for a block, each with its lane.
 pub(crate) type Selection = Vec<(LaneId, SignedRequest)>;
 
@@ -62,20 +69,26 @@ impl Pool {
     }
 
     /// Adds a well-formed request whose home is this shard, unless its lane is full or closed.
-    pub fn insert(&mut self, via: Option<u8>, signed: SignedRequest, now: Duration) -> bool {
-        let RequestKey { submitter, id } = signed.request.key;
+    pub fn insert(&mut self, via: Option<u8>, signed: SignedRequest, now: Duration) -> Arrival {
+        let (RequestKey { submitter, id }, weight) = (signed.request.key, signed.request.weight());
         let lane = self.lanes.entry((submitter, via)).or_default();
         if via.is_some() && now < lane.suspect_until {
-            return false;
+            return Arrival::Refused;
         }
-        // A new copy replaces the old, which may have had a co-payer's signature wrong.
-        lane.remove(&id);
-        let fits = lane.weight + signed.request.weight() <= self.lane_weight;
-        if fits {
-            lane.weight += signed.request.weight();
-            lane.requests.insert(id, Box::new(signed));
+        match lane.requests.entry(id) {
+            Entry::Vacant(place) if lane.weight + weight <= self.lane_weight => {
+                lane.weight += weight;
+                place.insert(Box::new(signed));
+                Arrival::New
+            }
+            // A new copy replaces the old, which may have had a co-payer's signature wrong. It may
+            // not be lighter, or its cooperative could make room for new requests without end.
+            Entry::Occupied(mut old) if old.get().request.weight() == weight => {
+                **old.get_mut() = signed;
+                Arrival::Repeated
+            }
+            _ => Arrival::Refused,
         }
-        fits
     }
 
     /// Whether a cooperative's clients have left more here than a block usually takes of it.

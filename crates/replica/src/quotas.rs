@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_net::Rights;
-use tallyport_protocol::{CooperativeId, REPLICAS, ReplicaId, Timing};
+use tallyport_protocol::{CooperativeId, REPLICAS, ReplicaId, Request, Timing};
 
 use crate::messages::PeerMessage;
 
@@ -17,18 +17,29 @@ const CLIENT_QUESTION: Duration = Duration::from_micros(250);
 /// How much a cooperative can save up: enough to ask about a client's whole window.
 const CLIENT_BURST: Duration = Duration::from_secs(4);
 
+/// What each leg of a request uses up when it is passed on again: 20,000 a second.
+const REPEATED_LEG: Duration = Duration::from_micros(50);
+
+/// A client's frame uses up this much for each byte: about 16 MB a second, at each replica.
+const CLIENT_BYTE: Duration = Duration::from_nanos(60);
+
+/// Unless it is this short. Few such frames can be ahead of a vote, so they cannot hold it up.
+const FREE_FRAME_BYTES: usize = 16 << 10;
+
 /// What a large answer to a peer uses up. At most 40 a second, then, or about 40 MB.
 const LARGE_ANSWER: Duration = Duration::from_millis(25);
 
 /// What an answer that is usually small does.
 const SMALL_ANSWER: Duration = Duration::from_millis(8);
 
-/// How much another replica can save up.
-const PEER_BURST: Duration = Duration::from_secs(1);
+/// How much of any other quota can be saved up.
+const BURST: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Quotas {
     cooperatives: BTreeMap<CooperativeId, Quota>,
+    frames: BTreeMap<CooperativeId, Quota>,
+    repeats: BTreeMap<CooperativeId, Quota>,
     peers: [Quota; REPLICAS],
     outsiders: BTreeMap<ReplicaId, Quota>,
 }
@@ -42,6 +53,21 @@ impl Quotas {
         self.cooperatives.entry(about).or_default().spend(CLIENT_QUESTION, CLIENT_BURST, now)
     }
 
+    /// Whether to decode a client's frame. Its first cooperative pays its part, and stands for the rest.
+    pub fn allow_frame(&mut self, sender: &Rights, bytes: usize, now: Duration) -> bool {
+        let payer = sender.cooperatives.first().filter(|_| bytes > FREE_FRAME_BYTES);
+        let Some(&payer) = payer else { return bytes <= FREE_FRAME_BYTES || sender.auditor };
+        let cost = CLIENT_BYTE * (bytes / sender.cooperatives.len()) as u32;
+        self.frames.entry(payer).or_default().spend(cost, BURST, now)
+    }
+
+    /// Whether to pass on a request that is here already. New ones come no faster than blocks make
+    /// room for them, but repeats could fill the links that votes must share.
+    pub fn allow_repeat(&mut self, request: &Request, now: Duration) -> bool {
+        let quota = self.repeats.entry(request.key.submitter).or_default();
+        quota.spend(REPEATED_LEG * request.weight(), BURST, now)
+    }
+
     /// Whether to heed a peer's message.
     pub fn allow_peer(&mut self, peer: u8, message: &PeerMessage, now: Duration) -> bool {
         let cost = match message {
@@ -49,14 +75,14 @@ impl Quotas {
             PeerMessage::WantBlock(_) | PeerMessage::WantHistory(..) => SMALL_ANSWER,
             _ => return true,
         };
-        self.peers[usize::from(peer)].spend(cost, PEER_BURST, now)
+        self.peers[usize::from(peer)].spend(cost, BURST, now)
     }
 
     /// Whether to read a frame from another shard's replica. There are many liars among those, and
     /// a correct one sends us a slice for only a few of its blocks, so each may send one a block.
     pub fn allow_outsider(&mut self, sender: ReplicaId, timing: &Timing, now: Duration) -> bool {
         let cost = Duration::from_millis(timing.block_interval_ms.into());
-        self.outsiders.entry(sender).or_default().spend(cost, PEER_BURST, now)
+        self.outsiders.entry(sender).or_default().spend(cost, BURST, now)
     }
 }
 

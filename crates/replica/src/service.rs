@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tallyport_ledger::Admission;
 use tallyport_net::{ClientId, Peer, Rights};
 use tallyport_protocol::{
-    AccountId, DecisionProof, RequestKey, SignedRequest,
+    AccountId, DecisionProof, RequestKey, SignedRequest, decode,
     wire::{MAX_ITEMS, Serial, ToClient, ToReplica},
 };
 
@@ -17,6 +17,7 @@ use crate::{
     messages::PeerMessage,
     meters::Asker,
     node::{Done, Node},
+    pool::Arrival,
     statements::Readers,
 };
 
@@ -59,9 +60,11 @@ impl Session {
 }
 
 impl Node {
-    pub(crate) fn on_client(&mut self, client: ClientId, message: ToReplica) {
-        let is_voting = self.consensus.is_voting();
+    pub(crate) fn on_client(&mut self, client: ClientId, frame: &[u8]) {
+        let (is_voting, now) = (self.consensus.is_voting(), self.clock.elapsed());
         let Some(session) = self.sessions.get_mut(&client) else { return };
+        let is_allowed = self.quotas.allow_frame(&session.rights, frame.len(), now);
+        let Some(Ok(message)) = is_allowed.then(|| decode(frame)) else { return };
         match message {
             ToReplica::Follow(follows) => session.follows = follows,
             ToReplica::Submit(mut requests) => {
@@ -71,7 +74,7 @@ impl Node {
                 self.submit(client, requests);
             }
             ToReplica::Notify(notices) => {
-                let (own, now) = (&session.rights.cooperatives, self.clock.elapsed());
+                let own = &session.rights.cooperatives;
                 let notices = notices.into_iter().take(MAX_ITEMS);
                 for notice in notices.filter(|notice| own.contains(&notice.submitter)) {
                     self.notices.insert(notice, now, &self.pace);
@@ -83,16 +86,12 @@ impl Node {
             }
             ToReplica::Read { serial, account, min_height }
                 if is_voting
-                    && self.quotas.allow(
-                        &session.rights,
-                        account.cooperative,
-                        self.clock.elapsed(),
-                    )
+                    && self.quotas.allow(&session.rights, account.cooperative, now)
                     && session.reads.len() < WAITING_READS =>
             {
-                let deadline = self.clock.elapsed() + READ_PATIENCE;
+                let deadline = now + READ_PATIENCE;
                 let read = Read { serial, account, min_height, deadline };
-                match read.answer(&self.chain, self.clock.elapsed()) {
+                match read.answer(&self.chain, now) {
                     Some(answer) => self.post.to_client(client, &answer),
                     None => session.reads.push(read),
                 }
@@ -107,12 +106,7 @@ impl Node {
                 self.send_block(client, serial, height);
             }
             ToReplica::Snapshot(serial, request) if is_voting && session.rights.auditor => {
-                let chunk = self.exports.chunk(
-                    Peer::Client(client),
-                    request,
-                    &self.chain,
-                    self.clock.elapsed(),
-                );
+                let chunk = self.exports.chunk(Peer::Client(client), request, &self.chain, now);
                 let answer =
                     chunk.map_or(ToClient::Unavailable(serial), |c| ToClient::Snapshot(serial, c));
                 self.post.to_client(client, &answer);
@@ -143,10 +137,16 @@ impl Node {
                 key.id.time_ms() + OVERDUE_MS < now_ms || !self.pool.has_backlog(key.submitter);
             let copy = (proposers.is_some() && is_urgent).then(|| signed.clone());
             match self.admission(&signed) {
-                Some(Admission::Fresh) if self.pool.insert(None, signed, now) => {
-                    passed_on.extend(copy)
-                }
-                Some(Admission::Fresh | Admission::Premature) => busy.push(key),
+                Some(Admission::Fresh) => match self.pool.insert(None, signed, now) {
+                    Arrival::New => passed_on.extend(copy),
+                    Arrival::Repeated => {
+                        passed_on.extend(
+                            copy.filter(|copy| self.quotas.allow_repeat(&copy.request, now)),
+                        );
+                    }
+                    Arrival::Refused => busy.push(key),
+                },
+                Some(Admission::Premature) => busy.push(key),
                 Some(Admission::Used | Admission::Forgotten) => old.push(key),
                 None => {}
             }

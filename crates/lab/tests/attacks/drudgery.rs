@@ -14,7 +14,8 @@ use tallyport_client::{Client, Config};
 use tallyport_net::{Event, Events, Links, Peer, tcp};
 use tallyport_protocol::{
     AccountId, Action, Batch, Block, Certificate, CooperativeId, Delivery, Digest, Header, Inputs,
-    MAX_REFERENCE_BYTES, Message, ShardId, Ticket, Transfer, decode, encode, leaders,
+    MAX_REFERENCE_BYTES, Message, ShardId, SignedRequest, Ticket, Transfer, decode, encode,
+    leaders,
     wire::{EntriesRequest, ToClient, ToReplica},
 };
 use tallyport_replica::messages::PeerMessage;
@@ -127,6 +128,30 @@ async fn attack_25_a_cooperative_follows_its_decisions_on_every_connection_that_
     }
     assert!(blocks.values().any(|&(_, proved)| proved >= 8_192), "{blocks:?}");
     assert!(blocks.values().all(|&(decided, proved)| proved < 8_192 + decided), "{blocks:?}");
+}
+
+/// Each replica would pass every copy on to two others, ahead of its votes. Nobody has signed it, so
+/// it is never decided.
+#[tokio::test]
+async fn attack_25_a_cooperative_fills_frame_after_frame_with_one_request() {
+    let arena = Arena::new(Setup::default()).await;
+    withstand(&arena, async |folder, begin| {
+        let (keys, network) =
+            (folder.credentials_of([CooperativeId(0)]).unwrap(), folder.network());
+        let client = Client::connect(network.clone(), keys.clone(), Config::default()).unwrap();
+        let signed = client.sign(long_payroll(0)).unwrap();
+        let unsigned = SignedRequest { signatures: Default::default(), tags: None, ..signed };
+        let frame = encode(&ToReplica::Submit(vec![unsigned; 64])).into();
+        let senders = repeat_with(|| drain(tcp::client(network.clone(), &keys)));
+        let senders = Vec::from_iter(senders.take(60));
+        begin.send(()).unwrap();
+        loop {
+            senders.iter().for_each(|links| send_to_home(links, &frame));
+            sleep(Duration::from_millis(20)).await;
+        }
+    })
+    .await;
+    arena.assert_unharmed().await;
 }
 
 /// A thousand entries for cooperative 0, each with the longest reference.

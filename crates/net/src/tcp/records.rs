@@ -41,8 +41,8 @@ const MAX_PLAINTEXT_BYTES: usize = 16 << 10;
 /// About the most that one system call reads or writes.
 const BURST_BYTES: usize = 128 << 10;
 
-/// Beyond this much of a frame, other tasks have a turn between reads. A sender that never pauses
-/// would otherwise have the thread for all of a long one.
+/// Beyond this much of a frame, or an eighth of the longest, other tasks have a turn between reads.
+/// Senders that never pause would otherwise each have the thread for a whole frame.
 const UNBROKEN_BYTES: usize = 1 << 20;
 
 thread_local! {
@@ -159,7 +159,7 @@ impl Reader {
             if let Some(frame) = self.assembler.pop() {
                 return Ok(frame);
             }
-            if self.assembler.body.len() >= UNBROKEN_BYTES {
+            if self.assembler.body.len() > UNBROKEN_BYTES.min(max_bytes / 8) {
                 yield_now().await;
             }
             poll_fn(|cx| SCRATCH.with_borrow_mut(|scratch| self.poll_read(cx, scratch, max_bytes)))
