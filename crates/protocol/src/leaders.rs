@@ -33,11 +33,13 @@ pub fn beat_ms(parent: &Header, view: u64, time_ms: u64) -> u16 {
     if view == parent.view + 1 { step_ms } else { step_ms.min(parent.beat_ms) }
 }
 
-/// The next two likely proposers of a shard, judging by a header of it that is `age_ms` old.
+/// The next two likely proposers of a shard when a message that leaves now gets there, judging by a
+/// header of it that is `age_ms` old.
 pub fn expected(header: &Header, age_ms: u64, timing: &Timing) -> [u8; 2] {
     let present = REPLICAS.saturating_sub(header.absent.count_ones() as usize).max(2);
     let beat_ms = timing.block_interval_ms.max(header.beat_ms.into());
-    let blocks_since = age_ms / u64::from(beat_ms) % present as u64;
+    let blocks_since =
+        age_ms.saturating_add(timing.crossing_ms()) / u64::from(beat_ms) % present as u64;
     let mut leaders = upcoming(header.shard, header.view.wrapping_add(1), header.absent)
         .skip(blocks_since as usize);
     [(); 2].map(|()| leaders.next().expect("the rotation has no end"))

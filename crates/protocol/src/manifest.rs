@@ -113,6 +113,13 @@ pub struct Timing {
     pub leader_timeout_ms: u32,
     /// How far ahead of its own clock a replica lets block time run.
     pub clock_tolerance_ms: u32,
+    /// The longest usual round trip between two machines. Senders aim this much ahead.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub round_trip_ms: u32,
+}
+
+fn is_zero(number: &u32) -> bool {
+    *number == 0
 }
 
 impl Timing {
@@ -124,6 +131,7 @@ impl Timing {
             heartbeat_ms: 200,
             leader_timeout_ms: 250,
             clock_tolerance_ms: 2_500,
+            round_trip_ms: 0,
         }
     }
 
@@ -139,8 +147,20 @@ impl Timing {
             block_interval_ms,
             heartbeat_ms,
             leader_timeout_ms: heartbeat_ms + slack_ms,
+            round_trip_ms,
             ..local
         }
+    }
+
+    /// How long a message takes to cross the network.
+    pub fn crossing_ms(&self) -> u64 {
+        u64::from(self.round_trip_ms) / 2
+    }
+
+    /// How much of its age a block has gained on the way when a client hears of it. The block, two
+    /// rounds of votes, their certificates and the news have each crossed once.
+    pub fn news_delay_ms(&self) -> u64 {
+        6 * self.crossing_ms()
     }
 }
 

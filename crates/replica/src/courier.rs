@@ -111,7 +111,7 @@ impl Node {
         let senders = if self.ballots.was_let_down_in(view) { 3 } else { 1 };
         let is_sender =
             leaders::upcoming(shard, view, absent).take(senders).any(|i| i == self.me.index);
-        let (now, now_ms) = (self.clock.elapsed(), self.clock.unix_ms());
+        let (now, now_ms) = (self.clock.elapsed(), self.date_ms());
         // An acknowledgement takes a block there and a block here.
         let patience = (self.pace.interval() * 4).max(self.pace.heartbeat());
 
@@ -170,7 +170,7 @@ impl Node {
             self.post.to_replica(sender, &PeerMessage::Slice(acknowledgement));
         }
         if is_news(&slice, settled) {
-            let [next, _] = self.next_proposers();
+            let proposers @ [next, _] = self.next_proposers();
             let is_passed_on = is_direct && next != self.me.index;
             // A forgery passed on in our name would displace a true slice that we passed on.
             let keys = Some(&self.tag_keys).filter(|_| !is_suspect);
@@ -180,7 +180,10 @@ impl Node {
                 return self.inbox.suspect(sender, now);
             }
             if is_passed_on {
-                self.post.to_peers([next], &PeerMessage::Slice(slice.clone()));
+                // Over a distance the next may have proposed before this reaches it.
+                let copies = if self.pace.crossing().is_zero() { 1 } else { 2 };
+                let takers = proposers.into_iter().take(copies);
+                self.post.to_peers(takers, &PeerMessage::Slice(slice.clone()));
             }
             self.inbox.insert(sender, *slice);
         }

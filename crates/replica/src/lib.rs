@@ -16,6 +16,7 @@
 mod ballots;
 mod chain;
 mod checkpoint;
+mod clocks;
 mod consensus;
 mod courier;
 mod engine;

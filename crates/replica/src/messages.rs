@@ -65,6 +65,8 @@ pub enum PeerMessage {
     /// The sender has none of the decisions that were asked for. It knows that history has been
     /// dropped up to this block time.
     NoHistory(u64),
+    /// What the sender's own clock shows, in milliseconds since the Unix epoch.
+    Clock(u64),
 }
 
 impl PeerMessage {

@@ -21,6 +21,7 @@ use crate::{
     ballots::Ballots,
     chain::{Chain, Finalized},
     checkpoint::Checkpoints,
+    clocks::Clocks,
     consensus::Consensus,
     courier::Courier,
     engine::{self, Call, Engine, Journal},
@@ -84,6 +85,7 @@ pub(crate) struct Node {
     pub ballots: Ballots,
     pub bench: Bench,
     pub pace: Pace,
+    pub clocks: Clocks,
     pub timeouts: Timeouts,
     pub watch: Watch,
     pub pool: Pool,
@@ -157,6 +159,7 @@ impl Node {
             ballots: Ballots::default(),
             bench: Bench::default(),
             pace: Pace::new(&network, me.shard),
+            clocks: Clocks::default(),
             timeouts: Timeouts::default(),
             watch: Watch::default(),
             pool: Pool::new(limits.queue_weight),
@@ -339,6 +342,7 @@ impl Node {
             PeerMessage::Hearsay(signer, vote) => {
                 self.watch.compare(&self.network, self.me.shard.replica(signer), vote);
             }
+            PeerMessage::Clock(unix_ms) => self.clocks.heard(peer, unix_ms, now),
             PeerMessage::Slice(slice) => {
                 self.on_slice(self.me.shard.replica(peer), slice, frame_bytes)
             }

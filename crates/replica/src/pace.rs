@@ -23,8 +23,9 @@ use tallyport_protocol::{FAULTS, Network, REPLICAS, ShardId};
 use crate::chain::Sighting;
 
 /// A round trip may be this much longer than the best seen, and a quarter of that more, without
-/// meaning anything. Each block adds half of any excess to the interval, and takes half of any
-/// shortfall off it again.
+/// meaning anything. Over a distance it may also double: fewer blocks would not shorten the queues
+/// on the way by as much as they cost. Each block adds half of any excess to the interval, and takes
+/// half of any shortfall off it again.
 const USUAL_QUEUEING: Duration = Duration::from_micros(1_750);
 
 /// The share of that addition which every block takes off, and the further share with no queueing.
@@ -60,6 +61,8 @@ pub(crate) struct Pace {
     heartbeat: Duration,
     /// How late the manifest lets a leader be.
     slack: Duration,
+    /// How long the manifest says that a message takes.
+    crossing: Duration,
     /// From a block's arrival to its being final.
     latency: Typical,
     /// From a finalize vote to the certificate. Unlike the latency, it does not grow with the
@@ -83,6 +86,7 @@ impl Pace {
             slot_ms: u64::from(timing.block_interval_ms) * u64::from(shard.0) / shards,
             heartbeat: ms(timing.heartbeat_ms),
             slack: ms(timing.leader_timeout_ms - timing.heartbeat_ms),
+            crossing: Duration::from_millis(timing.crossing_ms()),
             latency: Typical::default(),
             round_trip: Typical::default(),
             best_round_trip: Duration::MAX,
@@ -128,6 +132,11 @@ impl Pace {
         self.heartbeat
     }
 
+    /// How long a message takes to cross the network.
+    pub fn crossing(&self) -> Duration {
+        self.crossing
+    }
+
     /// How late a proposal may be.
     pub fn patience(&self) -> Duration {
         self.usual_patience().mul_f32(self.stretch)
@@ -169,7 +178,7 @@ impl Pace {
             self.best_round_trip = self.best_round_trip.min(self.round_trip.value);
             let queueing = self.round_trip.value - self.best_round_trip;
             // It leaks, so that replicas which see much the same do not drift apart.
-            let usual = USUAL_QUEUEING + self.best_round_trip / 4;
+            let usual = USUAL_QUEUEING + self.best_round_trip / 4 + self.crossing * 2;
             // And drains once the queues have gone, or a surge would be felt long after its end.
             let calm = 1.0 - queueing.div_duration_f32(usual).min(1.0);
             let kept = self.pressure.mul_f32(1.0 - LEAK - calm * DRAIN);

@@ -41,7 +41,7 @@ impl Node {
     /// When a block was proposed, by our monotonic clock. Going by its own time keeps the beat
     /// regular, so that others can foresee it, but its leader's clock may be wrong either way.
     fn birth(&self, block: &Sighting) -> Duration {
-        let age = Duration::from_millis(self.clock.unix_ms().saturating_sub(block.time_ms));
+        let age = Duration::from_millis(self.date_ms().saturating_sub(block.time_ms));
         let earliest = block.arrived.saturating_sub(self.pace.interval() / 2);
         self.clock.elapsed().saturating_sub(age).clamp(earliest, block.arrived)
     }
@@ -59,7 +59,7 @@ impl Node {
     pub(crate) fn proposal_time(&self, parent: Digest) -> Duration {
         let (now, sighting) = (self.clock.elapsed(), self.chain.sighting(&parent));
         let has_work = |parent: Branch<'_>| {
-            let sample = self.pool.select(parent, (self.clock.unix_ms(), now), MAX_LEGS as u32, 0);
+            let sample = self.pool.select(parent, (self.date_ms(), now), MAX_LEGS as u32, 0);
             !sample.is_empty() || self.inbox.has_batches(parent) || self.notices.any(now)
         };
         let paced = self.due_after(&sighting);
@@ -112,6 +112,7 @@ impl Node {
             (Some(reply), Some((block, draft))) => {
                 tracing::debug!(view, beat_ms = block.header.beat_ms, pace = ?self.pace, "proposing");
                 self.post.to_shard(&PeerMessage::Proposal(Box::new(block.header.clone())));
+                self.post.to_shard(&PeerMessage::Clock(self.clock.unix_ms()));
                 reply.send(self.chain.add_own(block, draft, &self.log, self.clock.elapsed()));
             }
             // Without an answer the engine gives the view up at once.
@@ -140,9 +141,8 @@ impl Node {
     }
 
     fn plan(&mut self, view: u64, parent: Digest, is_wary: bool) -> Option<Plan> {
-        let room = self.room();
+        let (room, now, time_ms) = (self.room(), self.clock.elapsed(), self.date_ms());
         let Self { network, chain, pool, notices, inbox, rng, me, .. } = self;
-        let (now, time_ms) = (self.clock.elapsed(), self.clock.unix_ms());
         let nonces = self.nonces.iter().flatten().copied().collect();
         let inputs = Inputs { nonces, ..Inputs::default() };
         let mut plan = Plan { view, parent, time_ms, inputs, proofs: Vec::new() };

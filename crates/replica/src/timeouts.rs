@@ -115,8 +115,9 @@ impl Node {
         let (engine, view) = (self.consensus.engine.as_ref()?, self.consensus.view);
         let is_quiet = !engine.is_saving_vote() && self.chain.proposal(view).is_none();
         let parent = self.chain.newest_before(view);
-        let is_next = self.next_proposers().contains(&self.me.index);
-        let wake = || self.due_after(&parent).saturating_sub(WAKE_AHEAD);
-        (is_quiet && parent.is_busy && is_next).then(wake)
+        let place = self.next_proposers().iter().position(|&index| index == self.me.index)?;
+        // The second wakes in time to pass on what was meant for the first.
+        let ahead = WAKE_AHEAD + self.pace.crossing() * 3 * place as u32;
+        (is_quiet && parent.is_busy).then(|| self.due_after(&parent).saturating_sub(ahead))
     }
 }

@@ -130,9 +130,10 @@ impl Routes {
         // The header's own time also counts its way here, if the two clocks seem to agree.
         let (here_ms, interval_ms) =
             ((now - *arrived).as_millis() as u64, u64::from(self.timing.block_interval_ms));
-        let age_ms = Some(now_ms.saturating_sub(tip.time_ms));
-        let age_ms = age_ms.filter(|age_ms| (here_ms..here_ms + interval_ms).contains(age_ms));
-        let expected = leaders::expected(tip, age_ms.unwrap_or(here_ms), &self.timing);
+        let way_ms = self.timing.news_delay_ms();
+        let plausible = here_ms..here_ms + interval_ms + 2 * way_ms;
+        let age_ms = Some(now_ms.saturating_sub(tip.time_ms)).filter(|it| plausible.contains(it));
+        let expected = leaders::expected(tip, age_ms.unwrap_or(here_ms + way_ms), &self.timing);
         let later = (1..REPLICAS as u8).map(|step| (expected[1] + step) % REPLICAS as u8);
         let later = later.filter(|&index| index != expected[0] && tip.absent & (1 << index) == 0);
         let likely = expected.into_iter().chain(later).map(|index| shard.replica(index));

@@ -59,7 +59,8 @@ pub struct Waits {
     congestion: Congestion,
     window_size: usize,
     rules: Rules,
-    block_interval: Duration,
+    /// From one block of a commit to the next.
+    block_time: Duration,
     deadline: Duration,
 }
 
@@ -75,7 +76,9 @@ impl Waits {
             congestion: Congestion::new(network),
             window_size: config.window,
             rules: network.rules().clone(),
-            block_interval: Duration::from_millis(network.timing().block_interval_ms.into()),
+            block_time: Duration::from_millis(
+                u64::from(network.timing().block_interval_ms) + network.timing().news_delay_ms(),
+            ),
             deadline: config.deadline,
         }
     }
@@ -280,7 +283,7 @@ impl Waits {
         // One block on one shard and four across shards, after waiting for the first to start.
         let blocks = if shards.len() == 1 { 2 } else { 5 };
         let deadline = now.saturating_add(self.deadline);
-        let due = on_tick(now + self.block_interval * blocks + SLACK).min(deadline);
+        let due = on_tick(now + self.block_time * blocks + SLACK).min(deadline);
         let parts = shards.iter().copied().map(Part::new).collect();
         Wait { call, key, home, shards, parts, repeat: true, retries: 0, began: now, due, deadline }
     }
