@@ -175,8 +175,11 @@ impl Pace {
     pub fn vote_came_back(&mut self, round_trip: Duration) {
         self.round_trip.add(round_trip, self.slack);
         if self.round_trip.is_full() {
-            self.best_round_trip = self.best_round_trip.min(self.round_trip.value);
-            let queueing = self.round_trip.value - self.best_round_trip;
+            // A replica that lags votes when the certificate is already on its way, so its round
+            // trips seem shorter than the network allows.
+            let round_trip = self.round_trip.value.max(self.crossing * 2);
+            self.best_round_trip = self.best_round_trip.min(round_trip);
+            let queueing = round_trip - self.best_round_trip;
             // It leaks, so that replicas which see much the same do not drift apart.
             let usual = USUAL_QUEUEING + self.best_round_trip / 4 + self.crossing * 2;
             // And drains once the queues have gone, or a surge would be felt long after its end.

@@ -92,6 +92,16 @@ async fn a_request_goes_at_once_to_the_next_proposer_that_is_up_and_half_a_block
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_distant_client_allows_for_the_blocks_that_pass_while_news_and_requests_travel() {
+    let stage = Stage::on(Shards::new(16).apart(20), Config::default(), 0);
+    let followed = follow_home(&stage).await;
+    commit(&stage, 10, &followed).await;
+    // With a block every 40 ms, block 10 was 60 ms old when it came, and a request takes 10.
+    assert_eq!(copies_sent(&stage, 25).await, [(leader(12), 0), (leader(13), 20)]);
+    assert_eq!(copies_sent(&stage, 25).await, [(leader(13), 0), (leader(14), 20)]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_second_copy_does_not_wait_when_a_frame_goes_its_way_sooner() {
     let stage = Stage::new();
     let followed = follow_home(&stage).await;

@@ -7,7 +7,7 @@ use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     AccountId, Amount, BalanceProof, Certificate, Certified, Decision, DecisionProof, Finality,
     Header, Inputs, Keyring, Manifest, Network, Opening, Outcome, QUORUM, REPLICAS, Rules, ShardId,
-    SignedRequest, Verified, wire::ToClient,
+    SignedRequest, Timing, Verified, wire::ToClient,
 };
 
 pub const OPENING_BALANCE: Amount = Amount(1_000);
@@ -26,6 +26,13 @@ impl Shards {
         let (manifest, keyring) =
             Manifest::generate(3, 6, opening, rules, 20_000, &mut StdRng::seed_from_u64(0));
         Self { network: Arc::new(Network::new(manifest).unwrap()), keyring: Arc::new(keyring) }
+    }
+
+    /// The same shards, with their replicas this far apart.
+    pub fn apart(self, round_trip_ms: u16) -> Self {
+        let timing = Timing::for_round_trip(3, round_trip_ms);
+        let manifest = Manifest { timing, ..self.network.manifest().clone() };
+        Self { network: Arc::new(Network::new(manifest).unwrap()), ..self }
     }
 
     pub fn decision(&self, signed: &SignedRequest, outcome: Outcome) -> Decision {

@@ -38,7 +38,7 @@ impl Links for Wires {
 
 pub struct Stage {
     pub network: Arc<Network>,
-    keyring: Keyring,
+    pub keyring: Keyring,
     events: mpsc::Sender<Event>,
     sent: mpsc::UnboundedReceiver<(Peer, Bytes)>,
 }
