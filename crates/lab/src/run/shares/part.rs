@@ -97,7 +97,11 @@ impl Part {
             match serde_json::from_str(line)? {
                 Line::Heading(found) => heading = Some(*found),
                 Line::Dealt(op, operation) => operations.push((op, operation)),
-                Line::Played(record) => history.push(record),
+                Line::Played(mut record) => {
+                    // Parsing leaves room for four shards, which is gigabytes over a long run.
+                    record.heights.shrink_to_fit();
+                    history.push(record);
+                }
                 Line::Ending(found) => ending = Some(*found),
             }
             Ok(())
