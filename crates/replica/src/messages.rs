@@ -83,14 +83,21 @@ impl PeerMessage {
 pub(crate) struct Post {
     me: ReplicaId,
     send: Arc<dyn Fn(Peer, Bytes) + Send + Sync>,
+    connect: Arc<dyn Fn(ReplicaId) + Send + Sync>,
     doze: Arc<dyn Fn(Duration) + Send + Sync>,
 }
 
 impl Post {
     pub fn new(me: ReplicaId, links: impl Links) -> Self {
-        let sender = links.clone();
+        let (sender, dialler) = (links.clone(), links.clone());
         let send = Arc::new(move |to, frame| sender.send(to, frame));
-        Self { me, send, doze: Arc::new(move |duration| links.doze(duration)) }
+        let connect = Arc::new(move |to| dialler.connect(to));
+        Self { me, send, connect, doze: Arc::new(move |duration| links.doze(duration)) }
+    }
+
+    /// See [`Links::connect`].
+    pub fn connect(&self, to: ReplicaId) {
+        (self.connect)(to);
     }
 
     /// See [`Links::doze`].

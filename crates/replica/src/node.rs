@@ -110,7 +110,7 @@ pub(crate) struct Node {
     pub chores: FuturesUnordered<BoxFuture<'static, Result<Done, Error>>>,
     calls: mpsc::UnboundedSender<Call>,
     next_tick: Duration,
-    /// The shards whose tag keys have not been agreed ahead of need.
+    /// The shards whose tag keys and links have not been prepared ahead of need.
     unprepared: Range<u16>,
 }
 
@@ -375,7 +375,13 @@ impl Node {
 
     fn tick(&mut self, now: Duration) {
         // A little at a time, so that neither the start nor the first busy block waits for it.
-        self.unprepared.by_ref().take(2).for_each(|shard| self.tag_keys.prepare(ShardId(shard)));
+        for shard in self.unprepared.by_ref().take(2).map(ShardId) {
+            self.tag_keys.prepare(shard);
+            // A dial takes several round trips, and the first load would otherwise start them all.
+            if !self.pace.crossing().is_zero() && shard != self.me.shard {
+                shard.replicas().for_each(|replica| self.post.connect(replica));
+            }
+        }
         self.ask_to_rejoin();
         self.answer_waiting_reads();
         self.answer_waiting_readers();

@@ -28,6 +28,7 @@ use super::{
     inbox::{Allowance, Inbox},
     limits::{Limits, OPENING_TIMEOUT},
     outbox::Outbox,
+    socket::probe_rarely,
 };
 use crate::{Event, Peer};
 
@@ -175,6 +176,10 @@ impl Link {
         let peer = Peer::Replica(self.peer);
         let mut closed = pin!(async {
             let socket = connection.reader.socket();
+            if self.identity.replica().is_some_and(|me| me.shard != self.peer.shard) {
+                // Failing that, it is only probed too often.
+                _ = probe_rarely(socket);
+            }
             let _urgent = self.doze.as_ref().and_then(|doze| doze.watch(self.peer, socket));
             connection.carry(peer, &self.outbox, &self.allowance).await;
             self.outbox.clear();

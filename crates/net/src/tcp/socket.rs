@@ -1,6 +1,6 @@
 //! Sockets and their options.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{io, net::SocketAddr, os::fd::BorrowedFd, time::Duration};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{SockRef, TcpKeepalive};
@@ -15,6 +15,10 @@ const BACKLOG: u32 = 4096;
 /// An idle connection is probed after this long, and then every second until `DEAD_AFTER`.
 const PROBE_AFTER: Duration = Duration::from_secs(3);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The same, between shards. Those links are many and mostly idle: at 142 shards, probing each every
+/// three seconds would take more packets than the slices do.
+const RARE_PROBE_AFTER: Duration = Duration::from_secs(120);
 
 /// A connection closes when the other machine has acknowledged nothing for this long. Otherwise
 /// TCP's own backoff would keep it silent for minutes after a partition has healed.
@@ -55,6 +59,11 @@ pub fn tune(stream: &TcpStream) -> io::Result<()> {
     let probes = (DEAD_AFTER - PROBE_AFTER).div_duration_f32(PROBE_INTERVAL) as u32;
     let keepalive = TcpKeepalive::new().with_time(PROBE_AFTER).with_interval(PROBE_INTERVAL);
     socket.set_tcp_keepalive(&keepalive.with_retries(probes))
+}
+
+/// Leaves it mostly to a connection's frames to find out that the other machine has fallen silent.
+pub fn probe_rarely(socket: BorrowedFd<'_>) -> io::Result<()> {
+    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(RARE_PROBE_AFTER))
 }
 
 /// Lets the process open as many files as it may. The usual 1,024 would not even hold the strangers.

@@ -1,12 +1,14 @@
 //! A partition that nothing announces: packets vanish, and no reset comes.
 #![cfg(target_os = "linux")]
 
+use std::time::Duration;
+
 use socket2::{SockFilter, SockRef};
 use tallyport_net::{Links, Peer};
 
 use crate::{
-    fixture::{A, End, Fixture},
-    impostor::{Impostor, frame},
+    fixture::{A, B, End, FAR, Fixture},
+    impostor::{Impostor, Pose, frame},
 };
 
 /// A socket filter of one instruction, `ret 0`. The kernel then drops all that comes for the socket
@@ -40,4 +42,24 @@ async fn an_idle_link_closes_when_its_probes_vanish() {
 #[tokio::test]
 async fn a_busy_link_closes_when_its_frames_vanish() {
     only_the_cut_link_closes(|replica, peer| replica.links.send(peer, "anyone?".into())).await;
+}
+
+#[tokio::test]
+async fn a_link_to_another_shard_is_left_unprobed_and_closes_when_its_frames_vanish() {
+    let fixture = Fixture::new();
+    let mut replica = fixture.replica(A).await;
+    let mut cut = Vec::new();
+    for id in [FAR, B] {
+        let mut peer = Impostor::dial(&fixture, A, Pose::honest(fixture.key(id))).await.unwrap();
+        assert!(peer.is_welcomed().await);
+        peer.record(&frame(b"here")).await;
+        replica.frame_from(id).await;
+        SockRef::from(&peer.stream).attach_filter(&DROP_ALL).unwrap();
+        cut.push(peer);
+        // So that the kernel's coarse timers could not put the two in the other order.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    assert_eq!(replica.left().await, Peer::Replica(B));
+    replica.send(FAR, "anyone?");
+    assert_eq!(replica.left().await, Peer::Replica(FAR));
 }

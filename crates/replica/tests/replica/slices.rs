@@ -44,3 +44,15 @@ async fn attack_26_a_liar_of_another_shard_repeats_a_true_slice_without_end() {
     assert_eq!(passed_on(&mut stage, 2, 1_000).await, blocks_a_second);
     assert_eq!(passed_on(&mut stage, 3, 1).await, 1, "a correct replica is still heard");
 }
+
+#[tokio::test(start_paused = true)]
+async fn over_a_distance_a_stray_slice_is_passed_on_to_two_proposers() {
+    assert_eq!(passed_on(&mut Stage::apart(20).await, 2, 1).await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn over_a_distance_other_shards_are_dialled_before_there_is_anything_to_send() {
+    let mut stage = Stage::apart(20).await;
+    stage.play(Duration::from_secs(1), |_, _| None).await;
+    assert!(std::iter::from_fn(|| stage.dialled.try_recv().ok()).eq(SOURCE.replicas()));
+}

@@ -8,7 +8,7 @@ use tallyport_ledger::Ledger;
 use tallyport_net::{ClientId, Event, Links, Peer, Rights, TokioClock};
 use tallyport_protocol::{
     Amount, Certificate, Certified, Header, Keyring, Manifest, Network, Opening, QUORUM, REPLICAS,
-    ReplicaId, Rules, ShardId, TagKeys, decode, encode,
+    ReplicaId, Rules, ShardId, TagKeys, Timing, decode, encode,
     wire::{ToClient, ToReplica},
 };
 use tallyport_replica::{Honest, Limits, Parts, format, messages::PeerMessage, serve};
@@ -24,14 +24,19 @@ pub const ME: ReplicaId = ReplicaId { shard: ShardId(0), index: 0 };
 const AUDITOR: ClientId = ClientId(0);
 
 #[derive(Clone)]
-struct Wires(mpsc::UnboundedSender<(Peer, Bytes)>);
+struct Wires {
+    frames: mpsc::UnboundedSender<(Peer, Bytes)>,
+    dials: mpsc::UnboundedSender<ReplicaId>,
+}
 
 impl Links for Wires {
     fn send(&self, to: Peer, frame: Bytes) {
-        _ = self.0.send((to, frame));
+        _ = self.frames.send((to, frame));
     }
 
-    fn connect(&self, _: ReplicaId) {}
+    fn connect(&self, to: ReplicaId) {
+        _ = self.dials.send(to);
+    }
 
     fn disconnect(&self, _: Peer) {}
 }
@@ -40,18 +45,27 @@ pub struct Stage {
     pub network: Arc<Network>,
     pub keyring: Keyring,
     events: mpsc::Sender<Event>,
+    pub dialled: mpsc::UnboundedReceiver<ReplicaId>,
     sent: mpsc::UnboundedReceiver<(Peer, Bytes)>,
 }
 
 impl Stage {
     pub async fn new() -> Self {
+        Self::apart(0).await
+    }
+
+    /// In a network whose replicas are this far apart.
+    pub async fn apart(round_trip_ms: u16) -> Self {
         let opening = Opening::Generated { accounts_per_cooperative: 8, balance: Amount(100) };
         let rng = &mut StdRng::seed_from_u64(0);
         let (manifest, keyring) = Manifest::generate(2, 2, opening, Rules::new(2, 8), 20_000, rng);
+        let manifest = Manifest { timing: Timing::for_round_trip(2, round_trip_ms), ..manifest };
         let (network, key) = (Arc::new(Network::new(manifest).unwrap()), &keyring.replicas[0]);
         let (disk, limits) = (Arc::new(MemoryDisk::new()), Limits::default());
         format(disk.clone(), &limits).await.unwrap();
-        let ((events, received), (wires, sent)) = (mpsc::channel(4_096), mpsc::unbounded_channel());
+        let ((events, received), (frames, sent)) =
+            (mpsc::channel(4_096), mpsc::unbounded_channel());
+        let (dials, dialled) = mpsc::unbounded_channel();
         tokio::spawn(serve(Parts {
             network: network.clone(),
             id: ME,
@@ -60,7 +74,7 @@ impl Stage {
             signer: Arc::new(key.clone()),
             tag_keys: TagKeys::new(network.clone(), ME, key.clone()),
             proposer: Box::new(Honest),
-            links: Wires(wires),
+            links: Wires { frames, dials },
             events: received,
             probes: Default::default(),
             disk,
@@ -69,7 +83,7 @@ impl Stage {
         }));
         let rights = Rights { auditor: true, ..Rights::default() };
         events.try_send(Event::Joined(AUDITOR, rights)).unwrap();
-        Self { network, keyring, events, sent }
+        Self { network, keyring, events, dialled, sent }
     }
 
     pub fn genesis(&self) -> Ledger {
