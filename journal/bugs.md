@@ -54,3 +54,7 @@
 | Any user of the machine could read a local network's accounts and logs. | The same | Their folders are the owner's alone. |
 | Two liars could stall their shard with frames of 2 MB, all in the shortest messages, which take many times that once decoded. One of 16 MB took a replica to 460 MB. | The same review | Decoding is bounded in memory and timed, and a sender that has had its share is heard only in short frames. |
 | One cooperative could stall its shard by repeating one long request. Every replica passed every copy on, ahead of its votes. | The same | Its long frames, and the repeats that are passed on, each have a quota. |
+| Over a distance a client took a header for newer than it was, and sent to leaders that had already proposed. | Reading, after a cross-shard commit took 18 round trips | The manifest has the round trip, and senders aim ahead by it. |
+| A few milliseconds of jitter on a round trip of 20 slowed the beat from 60 ms to 170. And a replica that had lagged took 461 ns for the network's round trip, and the rest for queueing. | 40 shards on separate machines | The declared round trip is the least, and may double without meaning anything. |
+| After a leader whose clock was 2 s ahead, block time stood still, and nobody could guess who led next. | The rehearsal of four sites | A leader goes by the median of its shard's clocks. |
+| At 142 shards the first load started half a million dials, and transfers took up to 23 s. Each of those links was then probed every 3 s. | 994 replicas on 94 cores | Over a distance they are dialled at the start. Links between shards are probed every two minutes. |
