@@ -14,3 +14,7 @@ mod reference;
 mod snapshots;
 mod streams;
 mod transfers;
+
+/// The model check spends much of its time allocating.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -5,12 +5,13 @@
 //! of far fewer states of shards.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet},
     fmt,
     hash::{Hash, Hasher},
     sync::Arc,
 };
 
+use foldhash::HashMap;
 use tallyport_ledger::{
     Admission, Ledger,
     audit::{AuditError, Position},
@@ -96,9 +97,12 @@ pub struct Shards {
     states: HashMap<Identity, Arc<Shard>>,
     /// By the stream before a batch, and that batch.
     streams: HashMap<(Option<usize>, Arc<Batch>), usize>,
-    /// By the state, the step, and the stream that it delivers from.
-    steps: HashMap<(usize, Step, Option<usize>), Arc<Shard>>,
+    /// By the state's number. A table for each keeps its steps together in the processor's cache.
+    steps: Vec<Steps>,
 }
+
+/// Where one state leads, by the step and the stream that it delivers from.
+type Steps = HashMap<(Step, Option<usize>), Arc<Shard>>;
 
 impl Shards {
     pub fn new(network: Arc<Network>, requests: Vec<Request>, notices: Vec<Notice>) -> Self {
@@ -108,7 +112,7 @@ impl Shards {
 
     /// How many states there are, and how many blocks were executed.
     pub fn counts(&self) -> (usize, usize) {
-        (self.states.len(), self.steps.len())
+        (self.states.len(), self.steps.iter().map(Steps::len).sum())
     }
 
     pub fn genesis(&mut self, shard: ShardId) -> Arc<Shard> {
@@ -126,12 +130,12 @@ impl Shards {
             }
             Step::Submit(_) | Step::Notify(_) | Step::Timeout => &[],
         };
-        let key = (before.number, step, batches.last().map(|batch| batch.1));
-        if let Some(known) = self.steps.get(&key) {
+        let key = (step, batches.last().map(|batch| batch.1));
+        if let Some(known) = self.steps[before.number].get(&key) {
             return known.clone();
         }
         let after = self.execute(before, step, batches.iter().map(|b| b.0.clone()).collect());
-        self.steps.insert(key, after.clone());
+        self.steps[before.number].insert(key, after.clone());
         after
     }
 
@@ -199,6 +203,7 @@ impl Shards {
             decided,
         });
         self.states.insert(identity, shard.clone());
+        self.steps.push(Steps::default());
         shard
     }
 
