@@ -29,7 +29,11 @@ cargo fmt --all --check
 (cd clients/python && ruff format --check && ruff check && mypy)
 ruff format --check --line-length 100 crates/console/tests
 cargo clippy --workspace --all-targets --locked -- -D warnings
+# Some kernels let only root make a socket's packets vanish.
+for_root=()
+((EUID == 0)) || for_root=(--skip silence::)
 # This also builds the `tallyport` binary, which the lab's tests and the Python ones start.
-cargo test --workspace --locked --no-fail-fast
+cargo test --workspace --locked --no-fail-fast -- "${for_root[@]}"
 (cd clients/python && pytest --quiet)
 pytest --quiet crates/console/tests
+((EUID == 0)) || echo "NOT RUN: the tests in crates/net/tests/tcp/silence.rs, which need root." >&2

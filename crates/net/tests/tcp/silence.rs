@@ -12,8 +12,13 @@ use crate::{
 };
 
 /// A socket filter of one instruction, `ret 0`. The kernel then drops all that comes for the socket
-/// before TCP sees it, and needs no privilege to be asked.
+/// before TCP sees it.
 const DROP_ALL: [SockFilter; 1] = [SockFilter::new(0x06, 0, 0, 0)];
+
+fn cut_off(peer: &Impostor) {
+    let filtered = SockRef::from(&peer.stream).attach_filter(&DROP_ALL);
+    filtered.expect("some kernels let only root filter a TCP socket");
+}
 
 async fn join(fixture: &Fixture, replica: &mut End) -> (Impostor, Peer) {
     (Impostor::join(fixture, A, 0).await, Peer::Client(replica.joined().await.0))
@@ -26,7 +31,7 @@ async fn only_the_cut_link_closes(meanwhile: impl FnOnce(&End, Peer)) {
     let mut replica = fixture.replica(A).await;
     let (mut idle, idle_peer) = join(&fixture, &mut replica).await;
     let (cut, cut_peer) = join(&fixture, &mut replica).await;
-    SockRef::from(&cut.stream).attach_filter(&DROP_ALL).unwrap();
+    cut_off(&cut);
     meanwhile(&replica, cut_peer);
 
     assert_eq!(replica.left().await, cut_peer);
@@ -54,7 +59,7 @@ async fn a_link_to_another_shard_is_left_unprobed_and_closes_when_its_frames_van
         assert!(peer.is_welcomed().await);
         peer.record(&frame(b"here")).await;
         replica.frame_from(id).await;
-        SockRef::from(&peer.stream).attach_filter(&DROP_ALL).unwrap();
+        cut_off(&peer);
         cut.push(peer);
         // So that the kernel's coarse timers could not put the two in the other order.
         tokio::time::sleep(Duration::from_secs(1)).await;
