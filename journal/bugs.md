@@ -58,3 +58,4 @@
 | A few milliseconds of jitter on a round trip of 20 slowed the beat from 60 ms to 170. And a replica that had lagged took 461 ns for the network's round trip, and the rest for queueing. | 40 shards on separate machines | The declared round trip is the least, and may double without meaning anything. |
 | After a leader whose clock was 2 s ahead, block time stood still, and nobody could guess who led next. | The rehearsal of four sites | A leader goes by the median of its shard's clocks. |
 | At 142 shards the first load started half a million dials, and transfers took up to 23 s. Each of those links was then probed every 3 s. | 994 replicas on 94 cores | Over a distance they are dialled at the start. Links between shards are probed every two minutes. |
+| A replica that was short of CPU could still be stalled by floods that it dropped, since nobody paid for reading and decrypting them. Nor did two liars pay for the sending of their own 16 MB proposals. | Attacks 25 and 26 on two cores, where three of their eight tests failed | Long reads are timed, and a link that has had a sixteenth rests. A block of over 1 MiB is served only once it has been vouched for. |

@@ -152,6 +152,12 @@ impl Chain {
         self.candidates.get(digest).map(|candidate| &candidate.block)
     }
 
+    /// A candidate that is no longer than this, or that this replica or a quorum has vouched for.
+    pub fn short_or_vouched(&self, digest: &Digest, bytes: usize) -> Option<&Arc<Block>> {
+        let candidate = self.candidates.get(digest)?;
+        (candidate.bytes <= bytes || candidate.logged.is_some()).then_some(&candidate.block)
+    }
+
     /// A candidate's sighting, or else the tip's.
     pub fn sighting(&self, digest: &Digest) -> Sighting {
         self.candidates.get(digest).map_or(self.sighting, Candidate::sighting)

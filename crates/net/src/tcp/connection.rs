@@ -52,7 +52,8 @@ async fn receive(
     allowance: &Allowance,
 ) -> io::Result<Infallible> {
     loop {
-        allowance.report(Event::Frame(peer, reader.frame(max_bytes).await?)).await;
+        let frame = reader.frame(max_bytes, &allowance.meter).await?;
+        allowance.report(Event::Frame(peer, frame)).await;
     }
 }
 

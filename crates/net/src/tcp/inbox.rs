@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use super::limits::footprint;
+use super::{limits::footprint, meter::Meter};
 use crate::{Event, Events};
 
 /// One link's share of the line. A larger frame takes all of it.
@@ -38,7 +38,7 @@ impl Inbox {
     /// A new allowance, for one link or for several.
     pub fn allowance(&self) -> Allowance {
         let bytes = Arc::new(Semaphore::new(ALLOWANCE_BYTES as usize));
-        Allowance { inbox: self.clone(), bytes }
+        Allowance { inbox: self.clone(), bytes, meter: Meter::new() }
     }
 }
 
@@ -47,6 +47,8 @@ impl Inbox {
 pub struct Allowance {
     inbox: Inbox,
     bytes: Arc<Semaphore>,
+    /// The time that reading for it has taken.
+    pub meter: Meter,
 }
 
 impl Allowance {

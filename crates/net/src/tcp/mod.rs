@@ -32,6 +32,7 @@ mod inbox;
 mod limits;
 mod link;
 mod listener;
+mod meter;
 mod outbox;
 mod records;
 mod socket;

@@ -27,10 +27,12 @@ use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf},
     net::tcp::{OwnedReadHalf, OwnedWriteHalf},
     task::yield_now,
+    time::Instant,
 };
 
 use super::{
     cipher::{Cipher, TAG_BYTES},
+    meter::Meter,
     refused,
 };
 
@@ -154,7 +156,7 @@ impl Reader {
     }
 
     /// Reads the next frame. One longer than `max_bytes` is an error.
-    pub async fn frame(&mut self, max_bytes: usize) -> io::Result<Bytes> {
+    pub async fn frame(&mut self, max_bytes: usize, meter: &Meter) -> io::Result<Bytes> {
         loop {
             if let Some(frame) = self.assembler.pop() {
                 return Ok(frame);
@@ -162,18 +164,24 @@ impl Reader {
             if self.assembler.body.len() > UNBROKEN_BYTES.min(max_bytes / 8) {
                 yield_now().await;
             }
-            poll_fn(|cx| SCRATCH.with_borrow_mut(|scratch| self.poll_read(cx, scratch, max_bytes)))
-                .await?;
+            let read = poll_fn(|cx| {
+                let began = Instant::now();
+                let read =
+                    SCRATCH.with_borrow_mut(|scratch| self.poll_read(cx, scratch, max_bytes));
+                read.map_ok(|bytes| (bytes, began))
+            });
+            let (bytes, began) = read.await?;
+            meter.pay(bytes, began).await;
         }
     }
 
-    /// Reads once, and opens every record that is then whole.
+    /// Reads once, opens every record that is then whole, and returns how many bytes came.
     fn poll_read(
         &mut self,
         cx: &mut Context<'_>,
         scratch: &mut [u8],
         max_frame_bytes: usize,
-    ) -> Poll<io::Result<()>> {
+    ) -> Poll<io::Result<usize>> {
         let kept = self.partial_record.len();
         let mut space = ReadBuf::new(&mut scratch[kept..]);
         ready!(Pin::new(&mut self.socket).poll_read(cx, &mut space))?;
@@ -195,7 +203,7 @@ impl Reader {
             rest = tail;
         }
         self.partial_record = rest.to_vec();
-        Poll::Ready(Ok(()))
+        Poll::Ready(Ok(arrived))
     }
 }
 

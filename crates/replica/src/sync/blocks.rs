@@ -106,8 +106,10 @@ impl Node {
             && batch.verify(&mut self.rng)
     }
 
+    /// A long block that nobody has vouched for could be a liar's own, sent only to be asked for.
+    /// A correct peer wants only one that has a quorum's votes, so it can have that from the voters.
     pub(crate) fn on_want_block(&self, peer: u8, digest: Digest) {
-        if let Some(block) = self.chain.candidate(&digest) {
+        if let Some(block) = self.chain.short_or_vouched(&digest, ANSWER_BYTES) {
             self.post.to_peers([peer], &PeerMessage::Block(block.clone()));
         }
     }

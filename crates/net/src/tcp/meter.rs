@@ -1,0 +1,53 @@
+//! How much of a thread's time a sender may take by sheer volume.
+//!
+//! A frame is read and decrypted before anyone can decide to drop it, so a sender that never pauses
+//! could keep the thread busy with frames that all go unheard. Long reads are therefore timed, and a
+//! link that has had its share rests, while TCP slows its sender. Nothing is lost.
+//!
+//! It goes by the clock and not by bytes, so that it also holds on a slow or a crowded machine.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+/// A sender may have one part in this many of the time.
+const PARTS: u32 = 16;
+
+/// How much of that time it can save up. No read is charged more, since the process may have paused.
+const BURST: Duration = Duration::from_millis(50);
+
+/// A shorter read is free: the thread is keeping up with that sender, and has turns for the others.
+const LONG_READ_BYTES: usize = 64 << 10;
+
+/// The time that one sender has had. Clones share it.
+#[derive(Clone)]
+pub struct Meter {
+    spent_until: Arc<Mutex<Instant>>,
+}
+
+impl Meter {
+    pub fn new() -> Self {
+        Self { spent_until: Arc::new(Mutex::new(Instant::now())) }
+    }
+
+    /// Charges for a read that has just ended, and waits until the sender may have another.
+    pub async fn pay(&self, bytes: usize, began: Instant) {
+        if bytes < LONG_READ_BYTES {
+            return;
+        }
+        let now = Instant::now();
+        let debt = self.charge(now - began, now);
+        if debt > BURST * PARTS {
+            // Boxed, or every link would carry a timer for life.
+            Box::pin(sleep_until(now + (debt - BURST * PARTS))).await;
+        }
+    }
+
+    /// Returns how long it will take to earn all that has been spent.
+    fn charge(&self, took: Duration, now: Instant) -> Duration {
+        let mut spent_until = self.spent_until.lock();
+        *spent_until = now.max(*spent_until) + took.min(BURST) * PARTS;
+        *spent_until - now
+    }
+}
