@@ -43,6 +43,7 @@ An entry says what was true when it was written.
 ## Clients and operators
 
 - [The client follows two replicas and sends to two](client-redundancy.md)
+- [A client that falls behind](a-client-that-falls-behind.md)
 - [A command that may die at any moment](a-command-that-may-die.md)
 - [A payroll that can be run again](payroll-from-a-file.md)
 - [What a gateway keeps, and what that costs](the-gateway.md)

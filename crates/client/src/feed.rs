@@ -8,6 +8,9 @@
 //!
 //! So a liar delays an entry only until a correct replica has its turn, and that one then stays for
 //! as long as it is first.
+//!
+//! When even the first is slow, the reader itself may be behind, and copies would only put it further
+//! behind. So a turn is at least half as long as the last news took, which two liars cannot lengthen.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -22,11 +25,14 @@ use crate::{Client, Error, Statement, clock::Moment, core::Reading};
 /// How often another replica is asked.
 const TURN: Duration = Duration::from_secs(1);
 
+/// The same, at most, when answers are slow.
+const LONGEST_TURN: Duration = Duration::from_secs(4);
+
 /// The same, until the first answer, which no replica has any reason to hold back.
 const FIRST_TURN: Duration = Duration::from_millis(250);
 
-/// How long an answer is awaited.
-const PATIENCE: Duration = ENTRIES_WAIT.saturating_mul(2);
+/// How long an answer is awaited. One that is late is still worth more than asking again.
+const PATIENCE: Duration = ENTRIES_WAIT.saturating_add(LONGEST_TURN.saturating_mul(2));
 
 /// A cooperative's entries from some number on: each certified, in order, and once.
 ///
@@ -44,15 +50,22 @@ pub struct Feed {
     favourite: Option<ReplicaId>,
     /// Those whose turn has yet to come in this round, the next one last.
     round: Vec<ReplicaId>,
+    turn: Duration,
     next_turn: Moment,
     /// How many more may be asked before then, in place of those that are no help.
     spare_turns: usize,
     /// The length of the turns since the shard was last seen to move. It outlives a dropped future.
     fruitless: Duration,
-    /// Each with the cursor that it named.
-    questions: FuturesUnordered<BoxFuture<'static, (ReplicaId, u64, Option<Reading>)>>,
+    questions: FuturesUnordered<BoxFuture<'static, (Asked, Option<Reading>)>>,
     /// Who no longer has the entry after the cursor, and the oldest cursor that each would serve.
     gone: BTreeMap<ReplicaId, u64>,
+}
+
+/// Who was asked, for the entries after which, and when.
+struct Asked {
+    replica: ReplicaId,
+    after: u64,
+    at: Moment,
 }
 
 impl Client {
@@ -70,6 +83,7 @@ impl Client {
             has_answered: false,
             favourite: None,
             round: Vec::new(),
+            turn: TURN,
             next_turn: Moment::ZERO,
             spare_turns: 0,
             fruitless: Duration::ZERO,
@@ -115,17 +129,19 @@ impl Feed {
                 return Err(Error::Unavailable(self.shard));
             }
             self.take_turn(now);
-            let (replica, after, reading) = tokio::select! {
+            let (Asked { replica, after, at }, reading) = tokio::select! {
                 biased;
                 Some(answer) = self.questions.next() => answer,
                 () = shared.clock.sleep_until(self.next_turn) => continue,
             };
             match reading {
                 Some(Reading::Proved(statement)) => {
+                    let turn = ((shared.clock.elapsed() - at) / 2).clamp(TURN, LONGEST_TURN);
                     if let Some(statement) = self.news_in(statement) {
-                        self.favourite = Some(replica);
+                        (self.favourite, self.turn) = (Some(replica), turn);
                         return Ok(statement);
                     }
+                    self.turn = self.turn.min(turn);
                 }
                 Some(Reading::Gone(kept_after)) if after == self.cursor => {
                     self.note_gone(replica, kept_after)?;
@@ -138,7 +154,7 @@ impl Feed {
     /// Asks the next replica, if its time has come or nobody else is being asked.
     fn take_turn(&mut self, now: Moment) {
         if self.next_turn <= now {
-            let turn = if self.has_answered { TURN } else { FIRST_TURN };
+            let turn = if self.has_answered { self.turn } else { FIRST_TURN };
             (self.next_turn, self.fruitless) = (now + turn, self.fruitless + turn);
             self.spare_turns = REPLICAS - 1;
         } else if self.questions.is_empty() && self.spare_turns > 0 {
@@ -158,7 +174,8 @@ impl Feed {
         let request = EntriesRequest { cooperative, after, wait: self.has_answered };
         let answer =
             self.client.start(|core, now| core.entries(now, replica, request, now + PATIENCE));
-        self.questions.push(answer.map(move |reading| (replica, after, reading.ok())).boxed());
+        let asked = Asked { replica, after, at: self.client.shared.clock.elapsed() };
+        self.questions.push(answer.map(move |reading| (asked, reading.ok())).boxed());
     }
 
     /// What the reader should be given of an answer, if anything. Every question names a cursor that

@@ -1,6 +1,7 @@
 //! Questions with a serial number and one answer: reads, status questions, chunks, entries and blocks.
 //!
 //! A read goes to one replica, and to one more whenever the last is slow, declines, lies or leaves.
+//! Once more than f are slow the client itself may be, and further answers would only make it slower.
 //! The first verified answer from any of them counts. The other questions are for one replica only.
 //! A question that ends unanswered is simply dropped, which tells its caller.
 
@@ -11,7 +12,7 @@ use std::{
 };
 
 use tallyport_protocol::{
-    AccountId, Block, ReplicaId, ShardId,
+    AccountId, Block, FAULTS, ReplicaId, ShardId,
     wire::{Chunk, ChunkRequest, EntriesRequest, Serial, Status, ToReplica},
 };
 use tokio::sync::oneshot::Sender;
@@ -21,6 +22,9 @@ use crate::{Balance, clock::Moment};
 
 /// How long a replica has a read to itself.
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
+
+/// The same, once f have let that time pass. With this one, a correct replica has been asked.
+const CALM_HEDGE_AFTER: Duration = Duration::from_secs(2);
 
 /// The pause after all of a shard's replicas have been asked.
 const ROUND_PAUSE: Duration = Duration::from_millis(500);
@@ -49,6 +53,8 @@ struct Open {
     asked: ReplicaSet,
     /// Who was asked last, unless the round is over.
     latest: Option<ReplicaId>,
+    /// How many replicas have let their time pass.
+    slow: usize,
     due: Moment,
     deadline: Moment,
 }
@@ -58,7 +64,7 @@ impl Questions {
         if self.open.len() < MAX_OPEN {
             self.last_serial += 1;
             let asked = ReplicaSet::default();
-            let open = Open { question, asked, latest: None, due: now, deadline };
+            let open = Open { question, asked, latest: None, slow: 0, due: now, deadline };
             self.send(now, self.last_serial, open, routes);
         }
     }
@@ -98,6 +104,7 @@ impl Questions {
         while let Some(&(due, serial)) = self.schedule.first()
             && due <= now
         {
+            self.open.entry(serial).and_modify(|open| open.slow += open.latest.iter().len());
             self.move_on(now, serial, routes);
         }
     }
@@ -126,7 +133,11 @@ impl Questions {
             Question::Read { shard, account, min_height, .. } => {
                 let mut ranked = routes.ranked(now, shard).into_iter();
                 let next = ranked.find(|&replica| open.asked.insert(replica));
-                let pause = if next.is_some() { HEDGE_AFTER } else { ROUND_PAUSE };
+                let pause = match next {
+                    Some(_) if open.slow < FAULTS => HEDGE_AFTER,
+                    Some(_) => CALM_HEDGE_AFTER,
+                    None => ROUND_PAUSE,
+                };
                 (next, ToReplica::Read { serial, account, min_height }, now + pause)
             }
             Question::Status { replica, .. } => {

@@ -7,7 +7,10 @@ use tallyport_protocol::{
     CooperativeId, CountProof, ExtractProof, Finality, Inputs, QUORUM, ReplicaId, Verified,
     wire::{EntriesRequest, Excerpt, Serial, ToClient, ToReplica},
 };
-use tokio::time::{Instant, timeout};
+use tokio::{
+    spawn,
+    time::{Instant, timeout},
+};
 
 use crate::stage::{HOME, Stage};
 
@@ -153,6 +156,25 @@ async fn a_replica_that_lets_entries_out_one_by_one_is_overtaken() {
         statements += 1;
     }
     assert!(statements < BLOCKS / 2, "{statements}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_whose_answers_all_come_late_goes_on_and_asks_less_often() {
+    let stage = Stage::new();
+    let (books, mut feed) = (Books::new(&stage), stage.client.feed(OWN, 0).unwrap());
+    let reader = spawn(async move { read_all(&mut feed).await });
+    let mut seconds = Vec::new();
+    while !reader.is_finished() {
+        assert!(seconds.len() < 60, "the feed is stuck");
+        seconds.push(stage.heard_after(1_000).await.0);
+        for (replica, message) in seconds.iter().rev().nth(6).into_iter().flatten() {
+            let &ToReplica::Entries(serial, request) = message else { continue };
+            books.answer(serial, request).into_iter().for_each(|it| stage.say(*replica, it));
+        }
+    }
+    reader.await.unwrap();
+    let asked: usize = seconds.iter().rev().take(20).map(Vec::len).sum();
+    assert!(asked < 15, "{asked} questions in 20 s");
 }
 
 #[tokio::test(start_paused = true)]

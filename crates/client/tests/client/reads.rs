@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tallyport_client::{Config, Error, Heights};
 use tallyport_protocol::{
-    AccountId, AccountStatus, Amount, BalanceProof, Digest, Equivocation, REPLICAS, ShardId,
-    SignedVote, Vote, VoteKind,
+    AccountId, AccountStatus, Amount, BalanceProof, Digest, Equivocation, FAULTS, REPLICAS,
+    ShardId, SignedVote, Vote, VoteKind,
     wire::{Status, ToClient, ToReplica},
 };
 use tokio::{spawn, time::Instant};
@@ -99,6 +99,15 @@ async fn a_slow_read_is_hedged_and_the_late_answer_still_counts() {
     assert!(matches!(stage.heard_after(100).await.by(is_read)[..], [second] if second != first));
     stage.say(first, ToClient::Balance(serial, stage.shards.balance(ACCOUNT, 1)));
     read.await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_more_than_f_leave_unanswered_goes_to_the_rest_only_slowly() {
+    let stage = Stage::new();
+    let _read = stage.client.balance(ACCOUNT);
+    assert_eq!(stage.heard_after(250).await.by(is_read).len(), FAULTS + 1);
+    assert_eq!(stage.heard_after(1_500).await.by(is_read), []);
+    assert_eq!(stage.heard_after(7_000).await.by(is_read).len(), REPLICAS - FAULTS - 1);
 }
 
 #[tokio::test(start_paused = true)]

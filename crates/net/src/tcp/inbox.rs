@@ -9,7 +9,10 @@
 
 use std::sync::Arc;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    task::coop,
+};
 
 use super::{limits::footprint, meter::Meter};
 use crate::{Event, Events};
@@ -69,11 +72,14 @@ pub struct Pump {
 
 impl Pump {
     /// Runs until the [`Events`] are dropped.
+    ///
+    /// It yields only when the channel is full. With one task's usual share of a busy thread, it would
+    /// deliver less than all the other tasks ask for.
     pub async fn run(mut self) {
         let channel = self.channel.clone();
         tokio::select! {
             biased;
-            _ = self.deliver() => {}
+            _ = coop::unconstrained(self.deliver()) => {}
             () = channel.closed() => {}
         }
     }
