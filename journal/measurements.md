@@ -9,9 +9,109 @@ The 280 replicas and the load shared one virtual machine with 32 AMD EPYC cores 
 
 Latency is in ms, from when a transfer was due. CPU is in µs per transfer, all replicas summed. The
 machine has about five cores to spare at this load, so the figures hold only where it has no other
-work, and [a slower one](baseline.md#the-second-machine) will not reach this rate.
+work, and [a slower one](#on-a-slower-machine) is full.
 
-## At `8f78e7f`
+## At `f743f99`
+
+Each run lasted 60 s, and none had a violation. Two of the 32 cores had other work. **The machine's speed
+[varies](waiting-for-a-core.md) with its host's other tenants**, which the clients' CPU shows: 67 µs in a
+quick minute, and 84 in a slow one. "Failed" counts what was refused unsent or aborted by the system, and
+a percentile is "never" where those reach it.
+
+| Run | Seed | Committed/s | p50 | p99 | p99.9 | Max | Failed | Replica CPU | Client CPU | Peak RSS, MB |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| `clearing` | 1201 | 49,449 | 72 | **275** | 325 | 486 | 0% | 375 | 73 | 81 |
+|  | 1202 | 49,486 | 67 | **246** | 383 | 598 | 0% | 396 | 78 | 83 |
+|  | 1203 | 49,505 | 72 | **264** | 317 | 551 | 0% | 389 | 75 | 86 |
+| `hot-merchant` | 1201 | 49,511 | 65 | **229** | 267 | 395 | 0% | 378 | 74 | 92 |
+|  | 1202 | 49,499 | 64 | **229** | 278 | 444 | 0% | 385 | 76 | 87 |
+|  | 1203 | 49,567 | 68 | **244** | 288 | 534 | 0% | 395 | 77 | 87 |
+| `leader-churn` | 1201 | 49,449 | 68 | **263** | 330 | 613 | 0% | 390 | 75 | 107 |
+|  | 1202 | 49,486 | 71 | **295** | 392 | 639 | 0% | 394 | 76 | 128 |
+|  | 1203 | 49,505 | 71 | **293** | 374 | 778 | 0% | 404 | 78 | 113 |
+| `liars` | 1201 | 49,335 | 106 | **945** | never | 2,564 | 0.23% | 396 | 72 | 114 |
+|  | 1202 | 49,350 | 116 | **999** | never | 2,492 | 0.27% | 372 | 70 | 108 |
+| `hot-payer` | 1201 | 49,457 | 96 | **679** | 1,343 | 2,347 | 0.02% | 402 | 83 | 101 |
+| `two-down` | 1201 | 49,449 | 82 | **303** | 468 | 896 | 0% | 361 | 83 | 86 |
+| `shard-outage` | 1201 | 48,739 | 95 | **never** | never | 20,988 | 1.43% | 405 | 83 | 87 |
+| `--flood` | 1201 | 49,436 | 66 | **377** | 639 | 4,196 | 0.03% | 326 | 71 | 163 |
+|  | 1202 | 49,408 | 80 | **531** | never | 8,876 | 0.16% | 375 | 80 | 145 |
+| `--surge 5.6` | 1202 | 125,795 | 789 | **never** | never | 9,082 | 22.95% | 152 | 58 | 161 |
+|  | 1203 | 138,670 | 509 | **never** | never | 7,945 | 15.1% | 121 | 44 | 178 |
+| One shard, 102,000 a second | 1201 | 100,528 | 136 | **651** | never | 1,238 | 0.4% | 45 | 32 | 579 |
+|  | 1202 | 100,824 | 97 | **489** | never | 862 | 0.1% | 42 | 29 | 559 |
+
+- **Liars.** Nearly all that failed was refused in one spell of about 2 s in each run. A third run, of 50 s,
+  failed 0.10%, and its spell was a stall of the shared disk, with 174 processes waiting on it. We do not
+  know why that comes under liars and seldom otherwise. At `8f78e7f` these runs failed nothing, and the
+  client has [grown quicker to refuse](overload.md#a-cold-start) since.
+- **The outage** lasts 20 s. Transfers that avoided its shard had 0.89 times their calmer p99, holds at
+  healthy homes ended within 5.2 s, and all was resolved 1.1 s after its return.
+- **The flood.** The neighbours' p99 was 494 and 457 ms during it, against 192 and 386 on its calmer side.
+- **The surge** offers 280,000 a second for 30 s, which is twice 140,000. That rate is only a guess at the
+  highest that can be sustained: in a slow minute 120,000 and 140,000 each had 5 to 6% refused. In the surges
+  195,000 and 223,000 a second committed, and 84,000 and 124,000 in the worst second. Of what was not
+  committed, 0.1% was aborted and the rest refused unsent. Afterwards p99 was back near 260 ms after 8 s in
+  one run, and still above 500 after 12 s in the other.
+- **One shard** keeps the ids of a minute's transfers, and at this rate they pass the 150 MB.
+
+**Ten minutes** of `clearing` ran at `176a595`, with `--history-mib 16 --snapshot-interval-mib 16` and seed
+1001: p99 323 ms, p99.9 529, none failed, 344 µs and 96 MB. By quarters, a typical second's p99 was 213, 218,
+209 and 209 ms. Logs stayed at 59 MB, snapshots reached 23 MB, and history stayed at its cap. It takes 1,190
+bytes per transfer, on all replicas together.
+
+## On a slower machine
+
+A second 32-core machine, with no other work, needs about 440 µs for a transfer. At 50,000 a second it is
+full, so this is what the system does with no room to spare.
+
+`baseline`, `f743f99` and [PostgreSQL](../postgres/README.md) ran there in turn, for 30 s, on seeds 8500 to 8502.
+PostgreSQL is one copy with no signatures, and its CPU is its server's.
+
+| Run | Version | Committed/s | p99 | Failed | CPU |
+|---|---|---|---|---|---|
+| `clearing` | `baseline` | 24,016, stopped after 110 s, 32,271 | 41,354 and 18,028 | 0.85 and 0.01% | 992 and 779 |
+| | `f743f99` | 49,510, 49,381, 49,468 | **738, 1,204, 835** | 0% | 445, 450, 445 |
+| | PostgreSQL | 47,372, 49,381, 49,468 | 1,692, 252, 81 | 0% | 289, 302, 270 |
+| `hot-merchant` | `baseline` | 24,548, 22,782, 26,762 | 35,723, 47,337, 34,637 | 0.3 to 0.4% | 962, 977, 866 |
+| | `f743f99` | 49,388, 49,521, 49,489 | **726, 869, 1,547** | 0% | 447, 447, 447 |
+| | PostgreSQL | 21,985, 22,949, 24,175 | never | 48 to 53% | 417, 408, 365 |
+| `leader-churn` | `baseline` | 30,329, 29,451, 29,289 | 20,360, 21,718, 22,779 | up to 0.12% | 833, 850, 848 |
+| | `f743f99` | 49,327, 49,381, 49,468 | **1,678, 1,358, 659** | up to 0.02% | 447, 444, 439 |
+
+Four of `baseline`'s runs had transfers later than 10 s, and none of the others. `baseline` is beyond its
+capacity here, which makes the gap [larger than it is](#against-the-baseline) where both keep up.
+
+The other rows ran there at `5d63f99`, three times each for 60 s, on seeds from 8201 to 8315. That was before
+the [client was fixed](a-client-that-falls-behind.md).
+
+| Run | Result | Failed |
+|---|---|---|
+| `clearing` | p99 695, 1,001, never | 0, 0, 1.1% |
+| `hot-payer` | p99 1,247, 653, 2,002 | 0, 0, 0.03% |
+| `two-down` | p99 1,779, 1,291, 1,106 | 0% |
+| `liars` | p50 1,403, 546, 774; none over 5.4 s | 9.5, 3.4, 11.2% |
+| `shard-outage` | Others 0.87, 0.97 and 0.70 times; holds 5.3 s; resolved within 1.1 s | |
+| `--flood` | Over 50,000 of the neighbours' transfers failed in each. **One run had 57 later than 10 s** | 4.0% |
+| A surge to 160,000 | 116,000, 117,000 and 81,000 committed a second. **The last had 4 later than 10 s**, while its host starved it | |
+| One shard, 102,000 a second | 64,274, 96,283 and 88,941 committed a second | 36, 4.7, 12% |
+| 4 shards at 100 a second | Cross-shard p50 59, 57, 55 | 0% |
+| Idle, for 20 s | 2.8, 3.0, 2.9 cores | |
+
+Three further floods each of `176a595` and `d0cd7a7` failed 2.6 to 4.4% and 4.3 to 5.7%, with none late.
+
+## What is missed
+
+- **CPU** is 375 to 396 µs, inside the limit of 450 and above the aim of 290. Most of it is
+  [for each block](cost-of-a-block.md), and its profile is flat. Longer blocks nearly reach the aim, at half as
+  much latency again, and a surge reaches 121 µs.
+- **Liars** fail 0.1 to 0.3%, against 0.1%.
+- **A flood** took its neighbours' p99 to 2.6 times in one run, against 2. On a full machine it gets them refused.
+  Our reading is that the flooded replicas have no more of a core than any other, and spend it on reading the flood.
+- **After a surge** latency can stay at twice the usual for over 10 s.
+- **A full machine** misses most bars for latency and failures, and two of its runs broke the 10 s promise.
+
+# Earlier, at `8f78e7f`
 
 These are all of its runs at 40 shards, and one of a shard alone: 60 s unless stated, none with a
 violation. **The machine's speed [varied](waiting-for-a-core.md) with its host's other tenants.** The
@@ -54,11 +154,9 @@ clients' CPU shows it: 84 µs in a slow minute, and 67 in a quick one. Most of t
   at 25,000 a second p99 was 278, 339 and 287 ms, against 4,135, 1,394 and 6,035. At 50,000 it was 735 ms,
   never (3.6% failed) and 809 ms, while `baseline` committed at most 31,500 a second.
 
-**Missed.** A surge to 200,000 a second leaves [one transfer in a thousand later than 10 s](overload.md#what-is-left).
+**Missed then.** A surge to 200,000 a second left [one transfer in a thousand later than 10 s](overload.md#the-busiest-shard).
 So did three of nine runs of `aac751d` on that slower machine, with thousands late, while its host starved it. There `liars`
 failed 0.5 to 1% even at 20,000 a second. CPU is above the aim of 290 µs.
-
-**Not measured.** Ten minutes of load, PostgreSQL on `hot-merchant`, and further seeds of most rows.
 
 # Earlier, at `a73090f`
 
