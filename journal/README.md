@@ -6,6 +6,8 @@ An entry says what was true when it was written.
 ## Where it stands
 
 - [Where the system stands at full size](measurements.md)
+- [Separate machines](separate-machines.md)
+- [A thousand shards, on paper](a-thousand-shards.md)
 - [The baseline](baseline.md)
 - [A fair PostgreSQL](a-fair-postgres.md)
 - [What really limits Hyperscale](hyperscale.md)

@@ -1,8 +1,8 @@
 # Rehearsing four sites on one machine
 
-Separate machines could not be had, so **none of the figures that need them has been measured**:
-not 40 shards on 70 machines, a real power cut, the ceiling, or growth to 142 shards. This is a
-rehearsal of the procedure, at a twenty-fifth of the rate.
+Separate machines could not be had at first, so this is a rehearsal of the procedure, at a
+twenty-fifth of the rate. [The real runs](separate-machines.md) came later, and found the causes of
+what it showed.
 
     deploy/rehearse OUT SCHEDULE SECONDS RATE    # ROUND_TRIP_MS and DECLARED_MS default to 20
 
