@@ -57,6 +57,10 @@ The checker is told that players' clocks agree within 100 ms. We then measured t
 drifted 171 ms apart. With that figure the same history has no violation, and the one read that we
 traced by hand was right. So the clocks were set, and the run above is its repeat, judged at 100 ms.
 
+That explanation is sound, but not proved. The history, the measurement and the trace were not kept,
+and the replicas' clocks were set as well as the players'. All three reads had the right balance. But
+71 ms more is a block or two, in which a wrong amount held could narrowly hide.
+
 ## The ceiling
 
 `uniform` on 40 shards for 60 s. None of these had a violation.
