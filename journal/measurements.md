@@ -100,6 +100,10 @@ the [client was fixed](a-client-that-falls-behind.md).
 
 Three further floods each of `176a595` and `d0cd7a7` failed 2.6 to 4.4% and 4.3 to 5.7%, with none late.
 
+Ten minutes of `clearing` ran there twice at `f743f99`, with the same limits as above and seeds 8600 and 8601.
+p99 was 2,145 and 515 ms, with 0.08% and none failed, 422 µs and 100 MB. The first was slow for its first
+quarter, and waited 16 times as long for its host. Memory, logs and history were level in both.
+
 ## What is missed
 
 - **CPU** is 375 to 396 µs, inside the limit of 450 and above the aim of 290. Most of it is
