@@ -41,6 +41,7 @@ An entry says what was true when it was written.
 - [Liars on a full machine](liars-on-a-full-machine.md)
 - [Overload](overload.md)
 - [A flood at the door](a-flood-at-the-door.md)
+- [Charging by the clock](charging-by-the-clock.md)
 
 ## Clients and operators
 

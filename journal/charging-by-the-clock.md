@@ -1,0 +1,29 @@
+# Charging by the clock
+
+**The problem.** [Quotas](a-flood-at-the-door.md) count questions, but the asker chooses what each costs.
+Reviewing the code as an attacker, we found [several floods](bugs.md) that stayed inside them and still
+stalled a shard: a 16 MB proposal asked for again and again, long chains of false signatures, and frames
+of 2 MB in the shortest items. One frame of 16 MB took a replica to 460 MB. Each has a test that failed.
+
+**What was chosen.** Work is timed, and whoever has had its share of a replica's time is not heard until
+it has had less (`replica/meters.rs`). A price for each kind of question would have to foresee every
+costly one, and would be wrong on a slower machine. Memory is bounded apart, while decoding.
+
+**What we got wrong.** We timed decoding and answering, and took that for all. On two cores three of the
+eight new tests then failed, because a frame is read and decrypted before anything can drop it. So long
+reads are timed too (`net/tcp/meter.rs`), and a long block is served only once it is vouched for. The
+three passed nine times of nine, and the longest wait for a view under huge proposals fell from 2.8 s to 0.3.
+
+**What it costs.** No quota or meter of the replica fired in four honest runs of 10 s, on 1 to 8 shards at up
+to 107,000 a second. One shard at 102,000 a second for 15 s, one run each, had a p99 of 311 ms without the
+timing of reads and 373 with it. One pair cannot tell that from noise.
+
+**What is left.**
+
+- There are now three layers of limits: counts, the time of work, and the time of reads. The second may
+  make some of the first needless. We have not tried without them.
+- The clock also runs while a process waits for a core, so a crowded machine overcharges correct senders.
+  Each charge is capped for that reason.
+- The charging of votes has no test: the one that we wrote passed without it. Nor has the meter of reads
+  one of its own.
+- Shares [add up](../SECURITY.md#known-limits) over those who collude.
