@@ -11,3 +11,12 @@ fn lists_that_each_fit_the_room_are_refused_if_together_they_do_not() {
     assert!(decode_within::<Vec<Batch>>(&encode(&three), room_bytes).is_err());
     assert_eq!(decode::<Vec<Batch>>(&encode(&three)).unwrap(), three, "the bound has ended");
 }
+
+#[test]
+fn one_list_is_refused_if_it_outgrows_the_room_though_its_encoding_fits() {
+    let batch = Batch { messages: vec![Message::Abort(Ticket(1)); 100_000], paid: 0 };
+    let (bytes, needed_bytes) = (encode(&batch), size_of_val(&batch.messages[..]));
+    assert!(bytes.len() < needed_bytes / 2);
+    assert!(decode_within::<Batch>(&bytes, needed_bytes / 2).is_err());
+    assert_eq!(decode_within::<Batch>(&bytes, needed_bytes * 2).unwrap(), batch);
+}
