@@ -34,7 +34,8 @@ impl Clocks {
 }
 
 impl Node {
-    /// The time by which we date blocks and judge their age.
+    /// The time by which we date blocks and judge their age. Whether one is
+    /// [from the future](Self::is_future) is for our own clock alone to say.
     pub(crate) fn date_ms(&self) -> u64 {
         let own_ms = self.clock.unix_ms();
         let median_ms = self.clocks.median_ms(own_ms, self.clock.elapsed());

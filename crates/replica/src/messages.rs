@@ -126,9 +126,3 @@ impl Post {
         self.to_peers(0..REPLICAS as u8, message);
     }
 }
-
-/// The index of the peer that follows `peer`, going round everyone but `me`.
-pub(crate) fn next_peer(peer: u8, me: ReplicaId) -> u8 {
-    let after = |index: u8| (index + 1) % REPLICAS as u8;
-    if after(peer) == me.index { after(me.index) } else { after(peer) }
-}

@@ -160,7 +160,8 @@ pub fn default_monitor(network: &Network, id: ReplicaId) -> String {
 }
 
 /// Opens the links to other shards, gently, so that no slice has to wait for a handshake. Of each
-/// pair, only one dials.
+/// pair, only one dials, and only once. Over a distance a missing link costs more, so there the node
+/// dials them all as well, which reaches those that were not up in time for this.
 async fn dial_ahead(network: Arc<Network>, me: ReplicaId, links: TcpLinks) {
     let replicas = &network.manifest().replicas;
     let after_me = replicas.iter().map(|replica| replica.id).cycle().skip_while(|&id| id != me);

@@ -71,25 +71,20 @@ impl Node {
         }
         let (latest, count) = self.rehearsals.tried;
         let is_now = (latest, count) < (plan.view, 2) && plan.view <= self.consensus.view + 1;
-        let mut draft = None;
+        let mut done = None;
         if is_now && !self.is_future(plan.time_ms) {
             self.rehearsals.tried = (plan.view, if latest == plan.view { count + 1 } else { 1 });
             let overhear = |proofs: &[_]| self.courier.overhear(proofs);
             let (parent, began) = (self.rehearsals.draft(plan.parent), self.clock.elapsed());
-            draft = self.chain.rehearse(&plan, parent, &self.tag_keys, &mut self.rng, overhear);
-            if draft.is_some() {
-                let weight = plan.inputs.weight();
-                self.pace.executed(weight, self.clock.elapsed() - began);
+            let draft = self.chain.rehearse(&plan, parent, &self.tag_keys, &mut self.rng, overhear);
+            if let Some(draft) = draft {
+                let (weight, ready) = (plan.inputs.weight(), self.clock.elapsed());
+                self.pace.executed(weight, ready - began);
+                done = Some(Rehearsed { digest: draft.header().digest(), draft, weight, ready });
             }
         }
         let plan = Arc::unwrap_or_clone(plan);
         let memory_bytes = unvouched::footprint(&plan.inputs, &plan.proofs, frame_bytes);
-        let done = draft.map(|draft| Rehearsed {
-            digest: draft.header().digest(),
-            weight: plan.inputs.weight(),
-            ready: self.clock.elapsed(),
-            draft,
-        });
         self.rehearsals.keep(peer, Rehearsal { plan, frame_bytes, memory_bytes, done });
     }
 

@@ -2,11 +2,11 @@
 //!
 //! A backlog is *full* when both of these hold:
 //!
-//! - A [`FEW`] of its requests have waited [`PATIENCE`]. So a burst or a steep climb is never refused while
-//!   the network keeps up, and neither is what arrives while a failed leader is replaced.
+//! - A [`FEW`] of its requests have waited [`PATIENCE`]. So a burst or a steep climb is never refused
+//!   while the network keeps up, and neither is what arrives while a failed leader is replaced.
 //! - It holds more than has been decided in the last [`TARGET`]. By Little's law a new request would
-//!   then wait longer than that. So under overload each decision makes
-//!   room for one request, which keeps the network busy.
+//!   then wait longer than that. So under overload each decision makes room for one request, which
+//!   keeps the network busy.
 //!
 //! All that is offered during that patience is admitted, and at five times capacity takes most of the
 //! 10 s that are promised. So a backlog whose rate is [known](KNOWN_AFTER) has less of it.

@@ -4,9 +4,9 @@
 //! alone, which speaks for the many sets of shards too rare to measure. No request in either waits
 //! for a shard that the new one avoids, so a stalled shard holds up only those who need it.
 //!
-//! It is also refused while the window, which bounds them all, is full. The window halves when more than f replicas
-//! have lately said that they are busy, since at least one of them means it, and then doubles every
-//! second until it is whole again.
+//! It is also refused while the window, which bounds them all, is full. The window halves when more
+//! than f replicas have lately said that they are busy, since at least one of them means it, and then
+//! doubles every second until it is whole again.
 //!
 //! "Refused" promises that the request does not apply, so it cannot be said of one that may have
 //! been sent before. Such repeats go beyond the window, into room kept for them.

@@ -5,8 +5,9 @@ use std::{sync::Arc, time::Duration};
 use futures::future::try_join_all;
 use tallyport_protocol::{Block, Certificate, Digest, REPLICAS, SignatureBatch, decode};
 
+use super::next_peer;
 use crate::{
-    messages::{PeerMessage, next_peer},
+    messages::PeerMessage,
     meters::Asker,
     node::{Done, Node},
     recovery::Record,

@@ -10,6 +10,14 @@ mod exports;
 mod refill;
 mod rejoin;
 
+use tallyport_protocol::{REPLICAS, ReplicaId};
+
 pub(crate) use self::{
     blocks::Fetcher, download::Downloads, exports::Exports, refill::Refill, rejoin::Rejoin,
 };
+
+/// The index of the peer that follows `peer`, going round everyone but `me`.
+fn next_peer(peer: u8, me: ReplicaId) -> u8 {
+    let after = |index: u8| (index + 1) % REPLICAS as u8;
+    if after(peer) == me.index { after(me.index) } else { after(peer) }
+}

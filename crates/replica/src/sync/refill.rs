@@ -16,8 +16,9 @@ use tallyport_protocol::{
     BlockDecisions, Decision, FAULTS, QUORUM, REPLICAS, RequestId, RequestKey, SignatureBatch,
 };
 
+use super::next_peer;
 use crate::{
-    messages::{PeerMessage, next_peer},
+    messages::PeerMessage,
     meters::Asker,
     node::{Done, Node},
 };

@@ -1,0 +1,186 @@
+//! Blocks that are not final yet: taking them in, and what is known of each.
+//!
+//! A view has at most one proposal, the first that its leader sent. Until a proposal is in the log
+//! it has only the [room](crate::unvouched) for those that nobody has voted for.
+
+use std::{sync::Arc, time::Duration};
+
+use tallyport_ledger::Draft;
+use tallyport_protocol::{Block, Digest, SliceProof};
+use tallyport_store::{Log, Position};
+
+use super::Chain;
+use crate::{recovery::Record, unvouched::footprint};
+
+pub(super) struct Candidate {
+    pub block: Arc<Block>,
+    pub bytes: usize,
+    /// The weight of its requests and deliveries.
+    weight: u32,
+    arrived: Duration,
+    pub standing: Standing,
+    pub draft: Option<Draft>,
+    pub logged: Option<Position>,
+}
+
+pub(super) enum Standing {
+    /// Its leader sent it with these proofs, and it has not been examined.
+    Proposed(Vec<SliceProof>),
+    Valid,
+    Invalid,
+    /// It came without proofs, so it cannot be examined.
+    Bare,
+}
+
+/// What the timing of a block's child depends on.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Sighting {
+    pub arrived: Duration,
+    pub time_ms: u64,
+    pub beat: Duration,
+    /// Whether it had any work. If so its child follows promptly, with work or without.
+    pub is_busy: bool,
+    /// The weight of its requests and deliveries.
+    pub weight: u32,
+}
+
+impl Chain {
+    /// A block that is not final yet.
+    pub fn candidate(&self, digest: &Digest) -> Option<&Arc<Block>> {
+        self.candidates.get(digest).map(|candidate| &candidate.block)
+    }
+
+    /// A candidate that is no longer than this, or that this replica or a quorum has vouched for.
+    pub fn short_or_vouched(&self, digest: &Digest, bytes: usize) -> Option<&Arc<Block>> {
+        let candidate = self.candidates.get(digest)?;
+        (candidate.bytes <= bytes || candidate.logged.is_some()).then_some(&candidate.block)
+    }
+
+    /// A candidate's sighting, or else the tip's.
+    pub fn sighting(&self, digest: &Digest) -> Sighting {
+        self.candidates.get(digest).map_or(self.sighting, Candidate::sighting)
+    }
+
+    /// The sighting of the likeliest parent of a block in `view`.
+    pub fn newest_before(&self, view: u64) -> Sighting {
+        self.proposals.range(..view).next_back().map_or(self.sighting, |(_, d)| self.sighting(d))
+    }
+
+    /// When a view's proposal arrived, and whether it was found invalid.
+    pub fn proposal(&self, view: u64) -> Option<(Duration, bool)> {
+        let candidate = self.candidates.get(self.proposals.get(&view)?)?;
+        Some((candidate.arrived, matches!(candidate.standing, Standing::Invalid)))
+    }
+
+    /// A view's proposal, if it has been executed.
+    pub fn executed_proposal(&self, view: u64) -> Option<Digest> {
+        let digest = self.proposals.get(&view)?;
+        self.candidates.get(digest)?.draft.as_ref().map(|_| *digest)
+    }
+
+    /// The first view from `view` on whose leader has not been heard from.
+    pub fn next_open_view(&self, view: u64) -> u64 {
+        (view..).find(|view| !self.proposals.contains_key(view)).unwrap_or(view)
+    }
+
+    /// Takes in a block that its view's leader sent, unless that leader has sent another. `draft` is
+    /// what [came of](Self::rehearse) these inputs and proofs.
+    pub fn add_proposal(
+        &mut self,
+        block: Arc<Block>,
+        proofs: Vec<SliceProof>,
+        draft: Option<Draft>,
+        bytes: usize,
+        now: Duration,
+    ) -> Option<Digest> {
+        let view = block.header.view;
+        if self.proposals.contains_key(&view) || !self.unvouched.admits(self.tip().shard, view) {
+            return None;
+        }
+        let memory_bytes = footprint(&block.inputs, &proofs, bytes);
+        let draft = draft.filter(|draft| *draft.header() == block.header);
+        let standing = if draft.is_some() { Standing::Valid } else { Standing::Proposed(proofs) };
+        let digest =
+            self.add(Candidate { draft, ..Candidate::new(block, standing, bytes, now) })?;
+        self.proposals.insert(view, digest);
+        self.make_room(view, memory_bytes);
+        Some(digest)
+    }
+
+    /// Takes in a block that the caller knows to be wanted. `logged` says where the log has it.
+    pub fn add_bare(&mut self, block: Arc<Block>, logged: Option<Position>, now: Duration) {
+        let bytes = borsh::object_length(&block).unwrap_or_default();
+        if let Some(digest) = self.add(Candidate::new(block, Standing::Bare, bytes, now))
+            && let Some(candidate) = self.candidates.get_mut(&digest)
+        {
+            candidate.logged = logged.or(candidate.logged);
+        }
+    }
+
+    /// Takes in, and logs, a block that this replica has just built.
+    pub fn add_own(&mut self, block: Arc<Block>, draft: Draft, log: &Log, now: Duration) -> Digest {
+        let digest = block.header.digest();
+        self.proposals.insert(block.header.view, digest);
+        let bytes = borsh::object_length(&block).unwrap_or_default();
+        let mut candidate =
+            Candidate { draft: Some(draft), ..Candidate::new(block, Standing::Valid, bytes, now) };
+        candidate.log(log);
+        self.candidates.insert(digest, candidate);
+        digest
+    }
+
+    fn add(&mut self, candidate: Candidate) -> Option<Digest> {
+        let (Block { header, inputs }, tip) = (&*candidate.block, self.tip());
+        let is_new = header.height > tip.height && header.view > tip.view;
+        // A draft's header was made from these inputs.
+        let is_whole = || candidate.draft.is_some() || header.inputs == inputs.digest();
+        if !is_new || header.shard != tip.shard || !is_whole() {
+            return None;
+        }
+        let digest = header.digest();
+        self.candidates.entry(digest).or_insert(candidate);
+        Some(digest)
+    }
+
+    /// Counts a new proposal among those that are not in the log, and drops what then has no room.
+    fn make_room(&mut self, view: u64, bytes: usize) {
+        self.unvouched.insert(self.tip().shard, view, bytes);
+        self.unvouched.retain(|view| {
+            let candidate = self.proposals.get(&view).and_then(|d| self.candidates.get(d));
+            candidate.is_some_and(|candidate| candidate.logged.is_none())
+        });
+        while let Some(view) = self.unvouched.evict() {
+            self.proposals.remove(&view).and_then(|digest| self.candidates.remove(&digest));
+        }
+    }
+
+    /// Writes the logged candidates again, so that the log before this point can be pruned.
+    pub fn relog(&mut self, log: &Log) {
+        let logged = self.candidates.values_mut().filter(|candidate| candidate.logged.is_some());
+        logged.for_each(|candidate| candidate.log(log));
+    }
+}
+
+impl Candidate {
+    fn new(block: Arc<Block>, standing: Standing, bytes: usize, arrived: Duration) -> Self {
+        let weight = block.inputs.weight();
+        Self { block, bytes, weight, arrived, standing, draft: None, logged: None }
+    }
+
+    pub fn sighting(&self) -> Sighting {
+        let Block { header, inputs } = &*self.block;
+        let has_batches = || inputs.deliveries.iter().any(|delivery| !delivery.batches.is_empty());
+        let is_busy = !inputs.requests.is_empty() || !inputs.notices.is_empty() || has_batches();
+        Sighting {
+            arrived: self.arrived,
+            time_ms: header.time_ms,
+            beat: Duration::from_millis(header.beat_ms.into()),
+            is_busy,
+            weight: self.weight,
+        }
+    }
+
+    pub fn log(&mut self, log: &Log) {
+        self.logged = Some(Record::Block(self.block.clone()).append_to(log));
+    }
+}

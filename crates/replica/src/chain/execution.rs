@@ -1,0 +1,107 @@
+//! Executing candidates.
+//!
+//! A candidate is executed before anyone votes for it, in one of two ways. A leader's proposal is
+//! *examined*: every proof and signature is checked. A block that a quorum has voted for, or an
+//! ancestor of one, is *realized* on that quorum's word.
+
+use rand::CryptoRng;
+use tallyport_ledger::{Branch, Draft};
+use tallyport_protocol::{Block, Digest, Inputs, SliceProof, TagKeys, Verified};
+use tallyport_store::Log;
+
+use super::{
+    Chain, Gap,
+    candidates::{Candidate, Standing},
+};
+use crate::Plan;
+
+impl Chain {
+    /// Whether a proposal is valid, once that can be told. `overhear` is shown its proofs if they
+    /// are true. It reads no clock.
+    pub fn examine(
+        &mut self,
+        digest: Digest,
+        keys: &TagKeys,
+        rng: &mut impl CryptoRng,
+        overhear: impl FnOnce(&[SliceProof]),
+    ) -> Option<bool> {
+        let Candidate { block, standing, draft, .. } = self.candidates.get(&digest)?;
+        let proofs = match standing {
+            _ if draft.is_some() => return Some(true),
+            Standing::Proposed(proofs) => proofs,
+            Standing::Valid | Standing::Bare => return None,
+            Standing::Invalid => return Some(false),
+        };
+        let Block { header, inputs } = &**block;
+        let draft = self.on_branch(header.parent, |parent| {
+            let inputs = self.verify(inputs, proofs, keys, rng, overhear)?;
+            execute(parent, header.view, header.time_ms, inputs)
+        })?;
+        let draft = draft.filter(|draft| draft.header() == header);
+        let candidate = self.candidates.get_mut(&digest)?;
+        candidate.standing = if draft.is_some() { Standing::Valid } else { Standing::Invalid };
+        candidate.draft = draft;
+        Some(candidate.draft.is_some())
+    }
+
+    /// Examines a block that has no header yet. `None` if it is invalid, or its parent not at hand.
+    pub fn rehearse(
+        &self,
+        Plan { view, parent, time_ms, inputs, proofs }: &Plan,
+        rehearsed: Option<&Draft>,
+        keys: &TagKeys,
+        rng: &mut impl CryptoRng,
+        overhear: impl FnOnce(&[SliceProof]),
+    ) -> Option<Draft> {
+        self.on_branch_or(*parent, rehearsed, |parent| {
+            execute(parent, *view, *time_ms, self.verify(inputs, proofs, keys, rng, overhear)?)
+        })?
+    }
+
+    fn verify<'a>(
+        &self,
+        inputs: &'a Inputs,
+        proofs: &[SliceProof],
+        keys: &TagKeys,
+        rng: &mut impl CryptoRng,
+        overhear: impl FnOnce(&[SliceProof]),
+    ) -> Option<Verified<&'a Inputs>> {
+        let verified =
+            inputs.verify_tagged(&self.network, self.tip().shard, proofs, Some(keys), rng);
+        verified.ok().inspect(|_| overhear(proofs))
+    }
+
+    /// Executes and logs a block and its ancestors, all of which must be valid: examined here, or
+    /// vouched for by a quorum. There is no log while it is being replayed.
+    pub fn realize(&mut self, digest: Digest, log: Option<&Log>) -> Result<Vec<Digest>, Gap> {
+        let lineage = self.lineage(digest)?;
+        for digest in &lineage {
+            let Candidate { block, draft, .. } = &self.candidates[digest];
+            let Block { header, inputs } = &**block;
+            let execute = |parent: Branch<'_>| {
+                let inputs = Verified::vouched_by_quorum(inputs);
+                let draft = parent.execute(header.view, header.time_ms, inputs);
+                assert_eq!(draft.header(), header, "our state differs from that of a quorum");
+                draft
+            };
+            let executed =
+                if draft.is_none() { self.on_branch(header.parent, execute) } else { None };
+            let candidate = self.candidates.get_mut(digest).expect("it is in the lineage");
+            candidate.draft = candidate.draft.take().or(executed);
+            if let Some(log) = log.filter(|_| candidate.logged.is_none()) {
+                candidate.log(log);
+            }
+        }
+        Ok(lineage)
+    }
+}
+
+/// A block's view must be after its parent's.
+fn execute(
+    parent: Branch<'_>,
+    view: u64,
+    time_ms: u64,
+    inputs: Verified<&Inputs>,
+) -> Option<Draft> {
+    (view > parent.header().view).then(|| parent.execute(view, time_ms, inputs))
+}

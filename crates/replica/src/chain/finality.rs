@@ -1,0 +1,112 @@
+//! Making blocks final, and remembering where the log has them.
+//!
+//! A certificate makes its block final, with all that block's ancestors. It may come before they
+//! do, and then it waits.
+
+use std::sync::Arc;
+
+use tallyport_ledger::{Decisions, Ledger};
+use tallyport_protocol::{Block, Certificate, Certified, Digest, Finality, Header};
+use tallyport_store::{Log, Position};
+
+use super::{Candidate, Chain, Gap};
+use crate::recovery::Record;
+
+/// How many certificates may wait for their blocks. The newest implies the rest.
+const WAITING_CERTIFICATES: usize = 4_096;
+
+/// A block that has just become final.
+pub(crate) struct Finalized {
+    pub block: Arc<Block>,
+    /// Its decisions and their proof, if it has any.
+    pub decided: Option<(Decisions, Finality)>,
+}
+
+/// A final block that peers can fetch.
+#[derive(Clone)]
+pub(crate) struct Archived {
+    pub position: Position,
+    pub bytes: usize,
+    pub certificate: Option<Certificate>,
+}
+
+impl Chain {
+    /// Notes that a block is final. The certificate must have been verified.
+    pub fn add_certificate(&mut self, view: u64, block: Digest, certificate: Certificate) {
+        if view > self.tip().view {
+            self.waiting.insert(view, (block, certificate));
+        }
+        if self.waiting.len() > WAITING_CERTIFICATES {
+            self.waiting.pop_first();
+        }
+    }
+
+    /// Applies the oldest waiting certificate, and returns the blocks that it made final: none, if
+    /// no certificate waits. The error names a block that is needed first.
+    pub fn finalize(&mut self, log: Option<&Log>) -> Result<Vec<Finalized>, Digest> {
+        let Some((_, &(digest, _))) = self.waiting.first_key_value() else { return Ok(Vec::new()) };
+        let lineage = self.realize(digest, log).map_err(|gap| match gap {
+            Gap::Missing(digest) => digest,
+            Gap::Forked => panic!("two blocks are final at one height: more than f replicas lied"),
+        })?;
+        let (_, (_, certificate)) = self.waiting.pop_first().expect("it was there just now");
+        let candidates = Vec::from_iter(lineage.iter().filter_map(|d| self.candidates.remove(d)));
+        let headers = Vec::from_iter(candidates.iter().map(|c| c.block.header.clone()));
+        let (header, ancestors) = headers.split_last().expect("it is beyond the tip");
+        let certified = Certified { header: header.clone(), certificate: certificate.clone() };
+        if let Some(log) = log {
+            Record::Final { view: header.view, block: digest, certificate: certificate.clone() }
+                .append_to(log);
+        }
+
+        let commit = |(index, candidate): (usize, Candidate)| {
+            self.sighting = candidate.sighting();
+            let Candidate { block, bytes, draft, logged, .. } = candidate;
+            self.archive.push_back(Archived {
+                position: logged.expect("it was realized"),
+                bytes,
+                certificate: (index == ancestors.len()).then(|| certificate.clone()),
+            });
+            let decisions = self.ledger.finalize(draft.expect("it was realized"));
+            let finality = || Finality {
+                ancestors: ancestors[index..].to_vec(),
+                certified: certified.clone(),
+            };
+            Finalized {
+                block,
+                decided: (!decisions.list.is_empty()).then(|| (decisions, finality())),
+            }
+        };
+        let finalized = candidates.into_iter().enumerate().map(commit).collect();
+        self.move_tip(certificate);
+        Ok(finalized)
+    }
+
+    /// Jumps ahead to a verified snapshot.
+    pub fn install(&mut self, ledger: Ledger, certificate: Certificate) {
+        assert!(ledger.header().height > self.tip().height, "a snapshot would undo final blocks");
+        self.ledger = ledger;
+        self.archive.clear();
+        self.move_tip(certificate);
+    }
+
+    fn move_tip(&mut self, certificate: Certificate) {
+        let Header { height, view, .. } = *self.tip();
+        (self.tip, self.certificate) = (self.tip().digest(), Some(certificate));
+        self.candidates.retain(|_, c| c.block.header.height > height && c.block.header.view > view);
+        self.proposals = self.proposals.split_off(&(view + 1));
+        self.waiting = self.waiting.split_off(&(view + 1));
+    }
+
+    /// Stops offering what a prune of the log may remove.
+    pub fn forget_archive(&mut self, before: Position) {
+        let gone = self.archive.iter().rposition(|archived| archived.position < before);
+        self.archive.drain(..gone.map_or(0, |last| last + 1));
+    }
+
+    /// The final blocks after `height`, unless the log does not reach back so far.
+    pub fn archived_after(&self, height: u64) -> Option<impl Iterator<Item = &Archived>> {
+        let wanted = usize::try_from(self.tip().height.saturating_sub(height)).ok()?;
+        Some(self.archive.range(self.archive.len().checked_sub(wanted)?..))
+    }
+}

@@ -1,0 +1,136 @@
+//! The shard's blocks: the final state, and the tree of candidates that grows from it.
+//!
+//! | File | A block |
+//! |---|---|
+//! | [`candidates`] | Comes from its leader, from a peer, or from the log |
+//! | [`execution`] | Is executed on top of its unfinalized ancestors, and logged |
+//! | [`finality`] | Gets its certificate, and becomes part of the final state |
+
+mod candidates;
+mod execution;
+mod finality;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use tallyport_ledger::{Branch, Draft, Ledger};
+use tallyport_protocol::{Block, Certificate, Certified, Digest, Header, Network};
+
+use self::{candidates::Candidate, finality::Archived};
+pub(crate) use self::{candidates::Sighting, finality::Finalized};
+use crate::unvouched::Unvouched;
+
+/// How far beyond the final tip a block with any work in it may be. While more than f replicas fail,
+/// blocks can be notarized and not finalized, and the proof of each needs the headers of all after it.
+pub(crate) const WORKING_DEPTH: u64 = 64;
+
+pub(crate) struct Chain {
+    network: Arc<Network>,
+    ledger: Ledger,
+    /// The digest of the ledger's header.
+    tip: Digest,
+    /// Its certificate. Genesis has none.
+    certificate: Option<Certificate>,
+    /// What the pace goes by.
+    sighting: Sighting,
+    candidates: BTreeMap<Digest, Candidate>,
+    /// The first proposal of each view.
+    proposals: BTreeMap<u64, Digest>,
+    unvouched: Unvouched,
+    /// Certificates of blocks that are final and not yet applied, by view.
+    waiting: BTreeMap<u64, (Digest, Certificate)>,
+    /// Where the log has the latest final blocks, the tip last.
+    archive: VecDeque<Archived>,
+}
+
+/// Why a block cannot be executed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Gap {
+    /// It, or this ancestor of it, is not here.
+    Missing(Digest),
+    /// It does not descend from the final tip, and never will.
+    Forked,
+}
+
+impl Chain {
+    pub fn new(network: Arc<Network>, ledger: Ledger, certificate: Option<Certificate>) -> Self {
+        Self {
+            network,
+            tip: ledger.header().digest(),
+            ledger,
+            certificate,
+            sighting: Sighting::default(),
+            candidates: BTreeMap::new(),
+            proposals: BTreeMap::new(),
+            unvouched: Unvouched::default(),
+            waiting: BTreeMap::new(),
+            archive: VecDeque::new(),
+        }
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// The latest final header.
+    pub fn tip(&self) -> &Header {
+        self.ledger.header()
+    }
+
+    pub fn certificate(&self) -> Option<&Certificate> {
+        self.certificate.as_ref()
+    }
+
+    pub fn certified(&self) -> Option<Certified> {
+        Some(Certified { header: self.tip().clone(), certificate: self.certificate.clone()? })
+    }
+
+    /// Whether a block has work in it, and is [too far](WORKING_DEPTH) from the tip for that.
+    pub fn is_too_deep(&self, Block { header, inputs }: &Block) -> bool {
+        let is_empty =
+            inputs.requests.is_empty() && inputs.deliveries.is_empty() && inputs.notices.is_empty();
+        header.height > self.tip().height + WORKING_DEPTH && !is_empty
+    }
+
+    /// The candidates from the tip's child to `digest`.
+    fn lineage(&self, mut digest: Digest) -> Result<Vec<Digest>, Gap> {
+        let mut lineage = Vec::new();
+        while digest != self.tip {
+            let header = &self.candidate(&digest).ok_or(Gap::Missing(digest))?.header;
+            lineage.push(digest);
+            digest = header.parent;
+            if header.height == self.tip().height + 1 && digest != self.tip {
+                return Err(Gap::Forked);
+            }
+        }
+        lineage.reverse();
+        Ok(lineage)
+    }
+
+    /// Whether this is a candidate, and all that lies between the tip and it is here.
+    pub fn leads_to(&self, digest: Digest) -> bool {
+        self.lineage(digest).is_ok_and(|lineage| !lineage.is_empty())
+    }
+
+    /// Looks at the state after a block, if it and its ancestors have been executed.
+    pub fn on_branch<T>(&self, digest: Digest, look: impl FnOnce(Branch<'_>) -> T) -> Option<T> {
+        self.on_branch_or(digest, None, look)
+    }
+
+    /// The same, but the block may be one that has only been `rehearsed`, as this draft.
+    pub fn on_branch_or<T>(
+        &self,
+        digest: Digest,
+        rehearsed: Option<&Draft>,
+        look: impl FnOnce(Branch<'_>) -> T,
+    ) -> Option<T> {
+        // It may have become final without its header ever coming.
+        let rehearsed = rehearsed.filter(|_| digest != self.tip);
+        let lineage = self.lineage(rehearsed.map_or(digest, |draft| draft.header().parent)).ok()?;
+        let drafts = lineage.iter().map(|digest| self.candidates[digest].draft.as_ref());
+        let drafts = drafts.chain(rehearsed.map(Some)).collect::<Option<Vec<_>>>()?;
+        Some(look(self.ledger.after(&drafts)))
+    }
+}
