@@ -14,6 +14,10 @@ eight new tests then failed, because a frame is read and decrypted before anythi
 reads are timed too (`net/tcp/meter.rs`), and a long block is served only once it is vouched for. The
 three passed nine times of nine, and the longest wait for a view under huge proposals fell from 2.8 s to 0.3.
 
+**How it is tested.** Our first test of forged votes passed without their charging. The present one runs
+on a clock that moves by 100 µs with each frame sent: without the charging, 45 blocks become final in
+place of 100. Without the meter of reads, a flood has all of its receiver's thread.
+
 **What it costs.** No quota or meter of the replica fired in four honest runs of 10 s, on 1 to 8 shards at up
 to 107,000 a second. One shard at 102,000 a second for 15 s, one run each, had a p99 of 311 ms without the
 timing of reads and 373 with it. One pair cannot tell that from noise.
@@ -24,6 +28,4 @@ timing of reads and 373 with it. One pair cannot tell that from noise.
   make some of the first needless. We have not tried without them.
 - The clock also runs while a process waits for a core, so a crowded machine overcharges correct senders.
   Each charge is capped for that reason.
-- The charging of votes has no test: the one that we wrote passed without it. Nor has the meter of reads
-  one of its own.
 - Shares [add up](../SECURITY.md#known-limits) over those who collude.

@@ -4,6 +4,7 @@ mod attacks;
 mod clients;
 mod doze;
 mod fixture;
+mod floods;
 mod hello;
 mod impostor;
 mod replicas;

@@ -2,11 +2,10 @@
 
 use std::time::Duration;
 
-use tallyport_net::unix_ms;
 use tallyport_protocol::VoteKind;
 use tallyport_replica::messages::{Channel, PeerMessage, read_vote, write_vote};
 
-use crate::stage::{ME, Stage};
+use crate::stage::{ME, START_MS, Stage};
 
 const HOUR_MS: i64 = 3_600_000;
 
@@ -16,7 +15,7 @@ async fn hours_ahead(peers: [i64; 6]) -> i64 {
     let mut stage = Stage::new().await;
     let (network, keys) = (stage.network.clone(), stage.keyring.replicas.clone());
     for (peer, hours) in (1..).zip(peers) {
-        stage.say(peer, &PeerMessage::Clock(unix_ms().saturating_add_signed(hours * HOUR_MS)));
+        stage.say(peer, &PeerMessage::Clock(START_MS.saturating_add_signed(hours * HOUR_MS)));
     }
     let mut dated_ms = None;
     let script = |peer: u8, message| match message {
@@ -34,7 +33,7 @@ async fn hours_ahead(peers: [i64; 6]) -> i64 {
         _ => None,
     };
     stage.play(Duration::from_secs(20), script).await;
-    let ahead_ms = dated_ms.expect("its turn came") as i64 - unix_ms() as i64;
+    let ahead_ms = dated_ms.expect("its turn came") as i64 - START_MS as i64;
     (ahead_ms + HOUR_MS / 2).div_euclid(HOUR_MS)
 }
 

@@ -2,6 +2,9 @@
 
 mod clocks;
 mod lost_history;
+mod pace;
 mod proposals;
+mod shard;
 mod slices;
 mod stage;
+mod votes;

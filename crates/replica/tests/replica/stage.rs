@@ -3,9 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_ledger::Ledger;
-use tallyport_net::{ClientId, Event, Links, Peer, Rights, TokioClock};
+use tallyport_net::{ClientId, Clock, Event, Links, Peer, Rights, TokioClock};
 use tallyport_protocol::{
     Amount, Certificate, Certified, Header, Keyring, Manifest, Network, Opening, QUORUM, REPLICAS,
     ReplicaId, Rules, ShardId, TagKeys, Timing, decode, encode,
@@ -15,7 +16,7 @@ use tallyport_replica::{Honest, Limits, Parts, format, messages::PeerMessage, se
 use tallyport_store::MemoryDisk;
 use tokio::{
     sync::mpsc,
-    time::{Instant, timeout_at},
+    time::{Instant, advance, timeout_at},
 };
 
 /// Its shard has cooperative 0, and the other has cooperative 1.
@@ -23,14 +24,38 @@ pub const ME: ReplicaId = ReplicaId { shard: ShardId(0), index: 0 };
 
 const AUDITOR: ClientId = ClientId(0);
 
+/// The date on which every test begins.
+pub const START_MS: u64 = 1_800_000_000_000;
+
+/// A clock whose date too stands still and leaps with tokio's time.
+#[derive(Clone, Copy, Default)]
+pub struct StageClock(TokioClock);
+
+impl Clock for StageClock {
+    fn unix_ms(&self) -> u64 {
+        START_MS + self.elapsed().as_millis() as u64
+    }
+
+    fn elapsed(&self) -> Duration {
+        self.0.elapsed()
+    }
+
+    fn sleep_until(&self, elapsed: Duration) -> BoxFuture<'static, ()> {
+        self.0.sleep_until(elapsed)
+    }
+}
+
 #[derive(Clone)]
 struct Wires {
+    send_takes: Duration,
     frames: mpsc::UnboundedSender<(Peer, Bytes)>,
     dials: mpsc::UnboundedSender<ReplicaId>,
 }
 
 impl Links for Wires {
     fn send(&self, to: Peer, frame: Bytes) {
+        // Time moves on at the first poll, and the replica has had its thread all the while.
+        advance(self.send_takes).now_or_never();
         _ = self.frames.send((to, frame));
     }
 
@@ -44,7 +69,8 @@ impl Links for Wires {
 pub struct Stage {
     pub network: Arc<Network>,
     pub keyring: Keyring,
-    events: mpsc::Sender<Event>,
+    pub clock: StageClock,
+    pub events: mpsc::Sender<Event>,
     pub dialled: mpsc::UnboundedReceiver<ReplicaId>,
     sent: mpsc::UnboundedReceiver<(Peer, Bytes)>,
 }
@@ -56,6 +82,11 @@ impl Stage {
 
     /// In a network whose replicas are this far apart.
     pub async fn apart(round_trip_ms: u16) -> Self {
+        Self::open(round_trip_ms, Duration::ZERO).await
+    }
+
+    /// The same, on a machine where sending a frame takes this long. Nothing else takes any time.
+    pub async fn open(round_trip_ms: u16, send_takes: Duration) -> Self {
         let opening = Opening::Generated { accounts_per_cooperative: 8, balance: Amount(100) };
         let rng = &mut StdRng::seed_from_u64(0);
         let (manifest, keyring) = Manifest::generate(2, 2, opening, Rules::new(2, 8), 20_000, rng);
@@ -65,7 +96,7 @@ impl Stage {
         format(disk.clone(), &limits).await.unwrap();
         let ((events, received), (frames, sent)) =
             (mpsc::channel(4_096), mpsc::unbounded_channel());
-        let (dials, dialled) = mpsc::unbounded_channel();
+        let ((dials, dialled), clock) = (mpsc::unbounded_channel(), StageClock::default());
         tokio::spawn(serve(Parts {
             network: network.clone(),
             id: ME,
@@ -74,16 +105,16 @@ impl Stage {
             signer: Arc::new(key.clone()),
             tag_keys: TagKeys::new(network.clone(), ME, key.clone()),
             proposer: Box::new(Honest),
-            links: Wires { frames, dials },
+            links: Wires { send_takes, frames, dials },
             events: received,
             probes: Default::default(),
             disk,
-            clock: Arc::new(TokioClock::default()),
+            clock: Arc::new(clock),
             seed: [0; 32],
         }));
         let rights = Rights { auditor: true, ..Rights::default() };
         events.try_send(Event::Joined(AUDITOR, rights)).unwrap();
-        Self { network, keyring, events, dialled, sent }
+        Self { network, keyring, clock, events, dialled, sent }
     }
 
     pub fn genesis(&self) -> Ledger {
@@ -108,6 +139,19 @@ impl Stage {
 
     pub fn deliver(&self, from: Peer, frame: Vec<u8>) {
         self.events.try_send(Event::Frame(from, frame.into())).unwrap();
+    }
+
+    /// Waits for the first message to a peer that `pick` makes something of.
+    pub async fn hear<T>(&mut self, mut pick: impl FnMut(PeerMessage) -> Option<T>) -> T {
+        let end = Instant::now() + Duration::from_secs(60);
+        loop {
+            let sent = timeout_at(end, self.sent.recv()).await.expect("it never said that");
+            if let (Peer::Replica(_), frame) = sent.expect("the replica has stopped")
+                && let Some(picked) = pick(decode(&frame).unwrap())
+            {
+                return picked;
+            }
+        }
     }
 
     /// Lets time pass, in which each peer answers by `script`. Returns what the auditor was sent.
