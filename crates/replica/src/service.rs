@@ -11,6 +11,7 @@ use tallyport_protocol::{
     AccountId, DecisionProof, RequestKey, SignedRequest, decode,
     wire::{MAX_ITEMS, Serial, ToClient, ToReplica},
 };
+use tallyport_store::Lookup;
 
 use crate::{
     chain::{Chain, Finalized},
@@ -193,9 +194,11 @@ impl Node {
     fn search(&mut self, asker: Option<Asker>, client: ClientId, keys: Vec<RequestKey>) {
         self.sessions.entry(client).and_modify(|session| session.lookups += 1);
         let mut too_old = self.too_old(&keys);
-        let (found, post) = (self.history.lookup(keys), self.post.clone());
+        let (lookup, post) = (self.history.lookup(keys), self.post.clone());
         let answer = async move {
-            for (finality, proofs) in found.await? {
+            let Lookup { found, unsearched } = lookup.await?;
+            too_old.retain(|key| !unsearched.contains(key));
+            for (finality, proofs) in found {
                 too_old.retain(|key| proofs.iter().all(|proof| proof.decision.key != *key));
                 post.to_client(client, &ToClient::Decisions { finality, proofs });
             }

@@ -18,5 +18,5 @@ mod waiters;
 pub use disk::MemoryDisk;
 pub use disk::{Disk, FileDisk, Io, SECTOR_BYTES};
 pub use error::StoreError;
-pub use history::{History, HistoryWriter, MAX_PAGES_PER_LOOKUP};
+pub use history::{History, HistoryWriter, Lookup, MAX_PAGES_PER_LOOKUP};
 pub use log::{Log, LogConfig, MAX_RECORD_BYTES, Position, Replay, Writer};

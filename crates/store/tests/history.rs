@@ -102,7 +102,8 @@ impl Store {
     /// The decisions that a lookup proves.
     fn lookup(&self, keys: impl IntoIterator<Item = RequestKey>) -> Vec<Decision> {
         let mut decisions = Vec::new();
-        for (finality, proofs) in complete(self.history.lookup(Vec::from_iter(keys))).unwrap() {
+        for (finality, proofs) in complete(self.history.lookup(Vec::from_iter(keys))).unwrap().found
+        {
             for proof in proofs {
                 proof.check(finality.header()).unwrap();
                 decisions.push(proof.decision);

@@ -25,7 +25,11 @@ mod recovery;
 mod segment;
 mod writer;
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 use block::{Block, Wanted};
 use index::{Index, Source};
@@ -47,6 +51,15 @@ pub const MAX_PAGES_PER_LOOKUP: usize = 32;
 /// [`History::extracts`] stops once it has this many entries, or has read this many pages.
 const EXCERPT_ENTRIES: u64 = 2_048;
 const EXCERPT_PAGES: usize = 4;
+
+/// What came of a [`History::lookup`].
+#[derive(Debug, Default)]
+pub struct Lookup {
+    /// The decisions that were found, block by block.
+    pub found: Vec<(Finality, Vec<DecisionProof>)>,
+    /// The keys that may be in pages which it did not reach. Any other is found, or is not there.
+    pub unsearched: BTreeSet<RequestKey>,
+}
 
 /// A handle to the history. Nothing reaches the disk unless its [`HistoryWriter`] runs.
 #[derive(Clone)]
@@ -87,14 +100,12 @@ impl History {
         self.update(Index::sync).released()
     }
 
-    /// Proves the decisions on these keys, grouped by block. It searches from the newest page back
-    /// and stops after [`MAX_PAGES_PER_LOOKUP`], so keys that are spread more widely take further
-    /// lookups.
+    /// Proves the decisions on these keys. It searches from the newest page back and stops after
+    /// [`MAX_PAGES_PER_LOOKUP`], so keys that are spread more widely take further lookups.
     pub fn lookup(
         &self,
         keys: Vec<RequestKey>,
-    ) -> impl Future<Output = Result<Vec<(Finality, Vec<DecisionProof>)>, StoreError>> + Send + use<>
-    {
+    ) -> impl Future<Output = Result<Lookup, StoreError>> + Send + use<> {
         let history = self.clone();
         async move { history.find(Wanted::new(keys)).await }
     }
@@ -163,18 +174,17 @@ impl History {
         async move { history.collect(numbers, max_bytes as u64).await }
     }
 
-    async fn find(
-        &self,
-        mut wanted: Wanted,
-    ) -> Result<Vec<(Finality, Vec<DecisionProof>)>, StoreError> {
+    async fn find(&self, mut wanted: Wanted) -> Result<Lookup, StoreError> {
         let sources = self.index().sources(|source| match source {
             Source::Unsealed(block) => !wanted.within(&block.ids).is_empty(),
             Source::Page(page) => !wanted.within(&page.ids()).is_empty(),
         });
-        let (mut found, mut pages_left) = (Vec::new(), MAX_PAGES_PER_LOOKUP);
+        let (mut lookup, mut pages_left) = (Lookup::default(), MAX_PAGES_PER_LOOKUP);
         for source in sources {
             if let Source::Page(page) = &source {
-                if pages_left == 0 || !self.may_hold(page, wanted.within(&page.ids())).await? {
+                let likely = self.likely_in(page, wanted.within(&page.ids())).await?;
+                if likely.is_empty() || pages_left == 0 {
+                    lookup.unsearched.extend(likely);
                     continue;
                 }
                 pages_left -= 1;
@@ -182,11 +192,11 @@ impl History {
             for block in self.blocks(&source).await?.iter() {
                 let proofs = block.prove(&mut wanted);
                 if !proofs.is_empty() {
-                    found.push((block.contents.finality.clone(), proofs));
+                    lookup.found.push((block.contents.finality.clone(), proofs));
                 }
             }
         }
-        Ok(found)
+        Ok(lookup)
     }
 
     async fn collect(
@@ -219,12 +229,18 @@ impl History {
         }
     }
 
-    async fn may_hold(&self, page: &Page, keys: &[RequestKey]) -> Result<bool, StoreError> {
+    /// Those of the keys that the page's filter lets through.
+    async fn likely_in(
+        &self,
+        page: &Page,
+        keys: &[RequestKey],
+    ) -> Result<Vec<RequestKey>, StoreError> {
         if keys.is_empty() {
-            return Ok(false);
+            return Ok(Vec::new());
         }
         let filter = self.or_discard(page, page.filter(&*self.0.disk).await?);
-        Ok(filter.is_some_and(|filter| keys.iter().any(|key| filter.may_contain(key))))
+        let passes = |key: &RequestKey| filter.is_some_and(|filter| filter.may_contain(key));
+        Ok(keys.iter().copied().filter(passes).collect())
     }
 
     async fn blocks(&self, source: &Source) -> Result<Blocks, StoreError> {
