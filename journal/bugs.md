@@ -60,4 +60,4 @@
 | At 142 shards the first load started half a million dials, and transfers took up to 23 s. Each of those links was then probed every 3 s. | 994 replicas on 94 cores | Over a distance they are dialled at the start. Links between shards are probed every two minutes. |
 | A replica that was short of CPU could still be stalled by floods that it dropped, since nobody paid for reading and decrypting them. Nor did two liars pay for the sending of their own 16 MB proposals. | Attacks 25 and 26 on two cores, where three of their eight tests failed | Long reads are timed, and a link that has had a sixteenth rests. A block of over 1 MiB is served only once it has been vouched for. |
 | A client that was short of CPU asked again for what it had not yet read, and fell ever further behind. Transfers took up to 17 s. | The check from outside, at full size | [Reads and feeds slow down](a-client-that-falls-behind.md), and reading comes first. |
-| A lookup stops after 32 pages of history. Ids that the ledger had forgotten, and that lay in further pages, were called too old though their outcomes were there. A gateway stops asking when it hears that. | Reading | History says which ids it has not searched for, and nothing is said of those. |
+| A lookup stops after 32 pages of history. Ids that the ledger had forgotten, and that lay in further pages, were called too old though their outcomes were there. A gateway would then show such a transfer as unknown. | Reading | History says which ids it has not searched for, and nothing is said of those. |

@@ -10,6 +10,18 @@
 //!  other shards ─────────▶ inbox ─┘   ▲  ▲          └──▶ history
 //!                              engine ┘  └ sync (blocks and snapshots from peers)
 //! ```
+//!
+//! | Modules | Are about |
+//! |---|---|
+//! | `node`, `parts`, `process`, `messages` | The one loop, what it is given, and what replicas say |
+//! | `pool`, `notices`, `inbox` | Inputs that wait for a block |
+//! | `proposing`, `rehearsal`, `chain`, `unvouched` | Making, executing and keeping blocks |
+//! | `consensus`, `engine`, `ballots`, `equivocation` | Voting on them |
+//! | `pace`, `timeouts`, `leader_bench`, `clocks` | When to propose, and when to give up |
+//! | `courier`, `service`, `statements` | Telling other shards and clients |
+//! | `recovery`, `checkpoint`, `sync` | The disk, and catching up |
+//! | `quotas`, `meters` | Sharing the replica's time |
+//! | `inspection`, `monitor` | What it says about itself |
 
 #![warn(clippy::disallowed_methods)]
 

@@ -12,7 +12,9 @@ const PAGE: &str = "report.html";
 /// short, so it is removed.
 pub fn prepare(out: &Path) -> Result<()> {
     fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
-    let _ = fs::remove_file(out.join(REPORT));
+    for name in [REPORT, PAGE] {
+        let _ = fs::remove_file(out.join(name));
+    }
     Ok(())
 }
 
