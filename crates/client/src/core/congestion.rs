@@ -12,7 +12,10 @@ use std::time::Duration;
 
 use tallyport_protocol::{Network, ShardId};
 
-use super::backlog::{FEW, PATIENCE_WHEN_KNOWN, Rate};
+use super::{
+    backlog::{FEW, PATIENCE_WHEN_KNOWN},
+    rate::Rate,
+};
 use crate::clock::Moment;
 
 /// A commit is slow if it takes this many blocks. It needs four.
@@ -59,12 +62,13 @@ impl Congestion {
         for shard in visited(home, shards) {
             let visits = &mut self.shards[shard];
             visits.outstanding -= 1;
+            if let Some(now) = committed {
+                let is_quick = now - sent < self.slow;
+                visits.committed.add(now, is_quick);
+                visits.slow_in_a_row = if is_quick { 0 } else { visits.slow_in_a_row + 1 };
+            }
             if visits.outstanding == 0 {
-                *visits = Visits::default();
-            } else if let Some(now) = committed {
-                visits.committed.add(now);
-                visits.slow_in_a_row =
-                    if now - sent < self.slow { 0 } else { visits.slow_in_a_row + 1 };
+                visits.slow_in_a_row = 0;
             }
         }
     }

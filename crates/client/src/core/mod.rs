@@ -19,6 +19,7 @@ mod entries;
 mod hearing;
 mod outbox;
 mod questions;
+mod rate;
 mod replica_set;
 mod routes;
 mod verifier;

@@ -40,7 +40,7 @@ const DOUBLING_MS: u128 = 1_000;
 const REMEMBERED_IDS: usize = 4_096;
 
 pub struct Window {
-    /// By the shards involved, ascending. None is empty.
+    /// By the shards involved, ascending. Only that on home alone is kept while empty, for its rate.
     backlogs: BTreeMap<Vec<ShardId>, Backlog>,
     home: ShardId,
     whole: usize,
@@ -110,7 +110,7 @@ impl Window {
         self.outstanding -= 1;
         let backlog = self.backlogs.get_mut(shards).expect("a request leaves once");
         backlog.leave(sent, decided);
-        if backlog.len() == 0 {
+        if backlog.len() == 0 && shards.len() > 1 {
             self.backlogs.remove(shards);
         }
     }
