@@ -35,6 +35,9 @@ const DRAIN: f32 = 1.0 / 8.0;
 /// The most that the interval grows.
 const MAX_PRESSURE: Duration = Duration::from_millis(400);
 
+/// The most that it grows on the evidence of only f + 1 blocks.
+const MAX_SUDDEN_INTERVALS: f32 = 2.0;
+
 /// Blocks shrink when they take longer than this to become final.
 const SLOW_BLOCK: Duration = Duration::from_millis(150);
 
@@ -179,15 +182,27 @@ impl Pace {
             // trips seem shorter than the network allows.
             let round_trip = self.round_trip.value.max(self.crossing * 2);
             self.best_round_trip = self.best_round_trip.min(round_trip);
-            let queueing = round_trip - self.best_round_trip;
-            // It leaks, so that replicas which see much the same do not drift apart.
             let usual = USUAL_QUEUEING + self.best_round_trip / 4 + self.crossing * 2;
-            // And drains once the queues have gone, or a surge would be felt long after its end.
-            let calm = 1.0 - queueing.div_duration_f32(usual).min(1.0);
-            let kept = self.pressure.mul_f32(1.0 - LEAK - calm * DRAIN);
-            let pressure = (kept + queueing / 2).saturating_sub(usual / 2);
-            self.pressure = pressure.min(MAX_PRESSURE);
+            let settling = self.settling_pressure(round_trip - self.best_round_trip, usual);
+            self.pressure = settling.max(self.sudden_pressure(usual)).min(MAX_PRESSURE);
         }
+    }
+
+    /// One step towards the pressure at which the queueing is about as usual.
+    fn settling_pressure(&self, queueing: Duration, usual: Duration) -> Duration {
+        // It leaks, so that replicas which see much the same do not drift apart. And it drains once
+        // there is less queueing than would sustain it, or a surge would be felt long after its end.
+        let sustaining = usual + self.pressure.mul_f32(2.0 * LEAK);
+        let calm = 1.0 - queueing.div_duration_f32(sustaining).min(1.0);
+        let kept = self.pressure.mul_f32(1.0 - LEAK - calm * DRAIN);
+        (kept + queueing / 2).saturating_sub(usual / 2)
+    }
+
+    /// What is called for at once. Steps take seconds, in which a machine that is short of CPU would
+    /// spend what it has on timeouts.
+    fn sudden_pressure(&self, usual: Duration) -> Duration {
+        let excess = self.round_trip.latest().saturating_sub(self.best_round_trip + usual);
+        self.interval.mul_f32((excess.div_duration_f32(usual) / 2.0).min(MAX_SUDDEN_INTERVALS))
     }
 
     pub fn finalized(&mut self, latency: Duration) {
@@ -223,6 +238,11 @@ impl Typical {
         self.samples.push_back(sample.min(self.value * 2 + step));
         let mut sorted = Vec::from(self.samples.clone());
         self.value = *sorted.select_nth_unstable((self.samples.len() - 1).min(FAULTS)).1;
+    }
+
+    /// The least of the latest f + 1 samples. It is quicker to rise, and still no liar's doing.
+    fn latest(&self) -> Duration {
+        self.samples.iter().rev().take(FAULTS + 1).min().copied().unwrap_or_default()
     }
 
     fn is_full(&self) -> bool {
