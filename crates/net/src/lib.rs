@@ -79,6 +79,10 @@ pub trait Links: Clone + Send + Sync + 'static {
     /// Closes a link and drops what is queued for it.
     fn disconnect(&self, peer: Peer);
 
+    /// Says that a client has wasted this much of its time. One that wastes it faster than it passes
+    /// is read more slowly, on all of its sponsor's links. Nothing is lost.
+    fn slow(&self, _client: ClientId, _by: Duration) {}
+
     /// Says that for this long, or until the next call, only frames from the caller's own shard
     /// are worth waking it for. The others may be late, and are not lost.
     fn doze(&self, _duration: Duration) {}

@@ -84,20 +84,27 @@ pub(crate) struct Post {
     me: ReplicaId,
     send: Arc<dyn Fn(Peer, Bytes) + Send + Sync>,
     connect: Arc<dyn Fn(ReplicaId) + Send + Sync>,
+    slow: Arc<dyn Fn(ClientId, Duration) + Send + Sync>,
     doze: Arc<dyn Fn(Duration) + Send + Sync>,
 }
 
 impl Post {
     pub fn new(me: ReplicaId, links: impl Links) -> Self {
-        let (sender, dialler) = (links.clone(), links.clone());
+        let (sender, dialler, slower) = (links.clone(), links.clone(), links.clone());
         let send = Arc::new(move |to, frame| sender.send(to, frame));
         let connect = Arc::new(move |to| dialler.connect(to));
-        Self { me, send, connect, doze: Arc::new(move |duration| links.doze(duration)) }
+        let slow = Arc::new(move |client, by| slower.slow(client, by));
+        Self { me, send, connect, slow, doze: Arc::new(move |duration| links.doze(duration)) }
     }
 
     /// See [`Links::connect`].
     pub fn connect(&self, to: ReplicaId) {
         (self.connect)(to);
+    }
+
+    /// See [`Links::slow`].
+    pub fn slow(&self, client: ClientId, by: Duration) {
+        (self.slow)(client, by);
     }
 
     /// See [`Links::doze`].

@@ -37,6 +37,10 @@ const ANNOUNCED_PROOFS: usize = 8_192;
 /// A client keeps its queue shorter than this, so an older request has been left behind.
 const OVERDUE_MS: u64 = 2_500;
 
+/// What a client is charged for a request that was not new or had no room, and for a read beyond its
+/// limits. Each of its cooperatives can waste 10,000 a second before its links are slowed.
+const WASTE: Duration = Duration::from_micros(100);
+
 pub(crate) type Sessions = BTreeMap<ClientId, Session>;
 
 pub(crate) struct Session {
@@ -85,17 +89,9 @@ impl Node {
                 keys.truncate(MAX_ITEMS);
                 self.look_up(client, keys);
             }
-            ToReplica::Read { serial, account, min_height }
-                if is_voting
-                    && self.quotas.allow(&session.rights, account.cooperative, now)
-                    && session.reads.len() < WAITING_READS =>
-            {
+            ToReplica::Read { serial, account, min_height } if is_voting => {
                 let deadline = now + READ_PATIENCE;
-                let read = Read { serial, account, min_height, deadline };
-                match read.answer(&self.chain, now) {
-                    Some(answer) => self.post.to_client(client, &answer),
-                    None => session.reads.push(read),
-                }
+                self.read(client, Read { serial, account, min_height, deadline }, now);
             }
             ToReplica::Status(serial) => {
                 self.post.to_client(client, &ToClient::Status(serial, self.status()));
@@ -126,10 +122,33 @@ impl Node {
         }
     }
 
+    fn read(&mut self, client: ClientId, read: Read, now: Duration) {
+        let Some(session) = self.sessions.get_mut(&client) else { return };
+        if !self.quotas.allow(&session.rights, read.account.cooperative, now)
+            || session.reads.len() == WAITING_READS
+        {
+            self.post.to_client(client, &ToClient::Unavailable(read.serial));
+            return self.charge_for_waste(client, 1);
+        }
+        match read.answer(&self.chain, now) {
+            Some(answer) => self.post.to_client(client, &answer),
+            None => session.reads.push(read),
+        }
+    }
+
+    /// Refusing costs nearly as much as accepting, so a client that heeds no refusal is left unread.
+    fn charge_for_waste(&self, client: ClientId, count: usize) {
+        if let Some(session) = self.sessions.get(&client).filter(|_| count > 0) {
+            let cooperatives = session.rights.cooperatives.len().max(1);
+            self.post.slow(client, WASTE * count as u32 / cooperatives as u32);
+        }
+    }
+
     fn submit(&mut self, client: ClientId, requests: Vec<SignedRequest>) {
         let (proposers, now) = (self.better_proposers(), self.clock.elapsed());
         let now_ms = self.clock.unix_ms();
         let (mut passed_on, mut old, mut busy) = (Vec::new(), Vec::new(), Vec::new());
+        let mut wasted = requests.len();
         for signed in requests {
             let key = signed.request.key;
             // What must queue gains nothing by being with the next proposer too, unless it is older
@@ -139,7 +158,10 @@ impl Node {
             let copy = (proposers.is_some() && is_urgent).then(|| signed.clone());
             match self.admission(&signed) {
                 Some(Admission::Fresh) => match self.pool.insert(None, signed, now) {
-                    Arrival::New => passed_on.extend(copy),
+                    Arrival::New => {
+                        wasted -= 1;
+                        passed_on.extend(copy);
+                    }
                     Arrival::Repeated => {
                         passed_on.extend(
                             copy.filter(|copy| self.quotas.allow_repeat(&copy.request, now)),
@@ -158,6 +180,7 @@ impl Node {
         if !busy.is_empty() {
             self.post.to_client(client, &ToClient::Busy(busy));
         }
+        self.charge_for_waste(client, wasted);
         self.look_up(client, old);
     }
 

@@ -131,6 +131,10 @@ impl<L: Links> Links for LyingLinks<L> {
         self.links.disconnect(peer);
     }
 
+    fn slow(&self, client: ClientId, by: Duration) {
+        self.links.slow(client, by);
+    }
+
     fn doze(&self, duration: Duration) {
         self.links.doze(duration);
     }

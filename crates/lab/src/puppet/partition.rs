@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyport_net::{Links, Peer};
+use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::ReplicaId;
 use tallyport_replica::Parts;
 
@@ -84,6 +84,10 @@ impl<L: Links> Links for CutLinks<L> {
 
     fn disconnect(&self, peer: Peer) {
         self.links.disconnect(peer);
+    }
+
+    fn slow(&self, client: ClientId, by: Duration) {
+        self.links.slow(client, by);
     }
 
     fn doze(&self, duration: Duration) {

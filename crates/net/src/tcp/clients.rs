@@ -10,7 +10,7 @@
 //! sponsor has more than its share waiting, then those whose frames have waited longest. Were new
 //! frames dropped instead, those who do not read would silence those who do.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -83,6 +83,14 @@ impl Clients {
         outbox.push(frame);
         if seats.most_backlog_bytes > MAX_CLIENT_BACKLOG_BYTES {
             seats.make_room();
+        }
+    }
+
+    /// Charges a client's sponsor.
+    pub fn slow(&self, id: ClientId, by: Duration) {
+        let seats = self.0.lock();
+        if let Some((sponsor, _)) = seats.outboxes.get(&id) {
+            seats.allowances[sponsor].meter.defer(by);
         }
     }
 

@@ -4,6 +4,8 @@
 //! could keep the thread busy with frames that all go unheard. Long reads are therefore timed, and a
 //! link that has had its share rests, while TCP slows its sender. Nothing is lost.
 //!
+//! The reader of the frames can add to the charge, for those that it found to be a waste.
+//!
 //! It goes by the clock and not by bytes, so that it also holds on a slow or a crowded machine.
 
 use std::{sync::Arc, time::Duration};
@@ -33,21 +35,19 @@ impl Meter {
 
     /// Charges for a read that has just ended, and waits until the sender may have another.
     pub async fn pay(&self, bytes: usize, began: Instant) {
-        if bytes < LONG_READ_BYTES {
-            return;
+        if bytes >= LONG_READ_BYTES {
+            self.defer(began.elapsed().min(BURST) * PARTS);
         }
-        let now = Instant::now();
-        let debt = self.charge(now - began, now);
+        let debt = self.spent_until.lock().saturating_duration_since(began);
         if debt > BURST * PARTS {
             // Boxed, or every link would carry a timer for life.
-            Box::pin(sleep_until(now + (debt - BURST * PARTS))).await;
+            Box::pin(sleep_until(began + (debt - BURST * PARTS))).await;
         }
     }
 
-    /// Returns how long it will take to earn all that has been spent.
-    fn charge(&self, took: Duration, now: Instant) -> Duration {
+    /// Adds to the time that it will take the sender to earn all that it has spent.
+    pub fn defer(&self, by: Duration) {
         let mut spent_until = self.spent_until.lock();
-        *spent_until = now.max(*spent_until) + took.min(BURST) * PARTS;
-        *spent_until - now
+        *spent_until = Instant::now().max(*spent_until) + by;
     }
 }

@@ -56,7 +56,7 @@ pub use self::{
     doze::Doze,
     hello::{Incompatible, probe},
 };
-use crate::{Credentials, Events, Links, Peer};
+use crate::{ClientId, Credentials, Events, Links, Peer};
 
 /// Why a replica cannot listen.
 #[derive(Debug, thiserror::Error)]
@@ -197,6 +197,10 @@ impl Links for TcpLinks {
 
     fn disconnect(&self, peer: Peer) {
         self.endpoint.with_outbox(peer, Outbox::hang_up);
+    }
+
+    fn slow(&self, client: ClientId, by: Duration) {
+        self.endpoint.clients.slow(client, by);
     }
 
     fn doze(&self, duration: Duration) {
