@@ -2,8 +2,8 @@
 //!
 //! A backlog is *full* when both of these hold:
 //!
-//! - A [`FEW`] of its requests have waited [`PATIENCE`]. So a burst or a steep climb is never refused while
-//!   the network keeps up, and neither is what arrives while a failed leader is replaced.
+//! - A [`FEW`] of its requests have waited [`PATIENCE`]. So a burst or a steep climb is never refused
+//!   while the network keeps up, and neither is what arrives while a failed leader is replaced.
 //! - It has outrun the [`Rate`] of its decisions. So under overload each decision makes room for one
 //!   request, which keeps the network busy.
 //!

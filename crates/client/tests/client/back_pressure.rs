@@ -59,6 +59,23 @@ async fn under_overload_the_excess_is_refused_and_home_is_neither_swamped_nor_id
     assert!(copies < accepted * 5 / 2, "{copies} copies of {accepted} requests were sent");
 }
 
+/// Home decides all that it has in each tenth of a second, and then stops.
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_stops_is_sent_its_usual_load_for_two_seconds_and_not_for_four() {
+    let stage = Stage::new();
+    for tenth in 1..=100 {
+        let offered = Vec::from_iter((0..20).map(|_| stage.transfer(&[0])));
+        let refused = offered.iter().filter(|request| is_refused(&stage, request)).count();
+        pass(99).await;
+        match tenth {
+            ..=60 => decide(&stage, tenth, &offered).await,
+            _ => pass(1).await,
+        }
+        assert!(tenth > 80 || refused == 0, "{refused} were refused in tenth {tenth}");
+        assert!(tenth < 100 || refused == offered.len());
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_burst_is_not_refused_even_behind_a_straggler() {
     let stage = Stage::new();
