@@ -8,15 +8,16 @@ mod twin;
 
 use std::{
     ffi::OsString,
-    fs,
+    fs::{self, File},
     io::{self, IsTerminal},
+    iter,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     process, thread,
     time::Duration,
 };
 
 use anyhow::Result;
-use serde::Serialize;
 use tallyport::local::StandIn;
 use tallyport_net::Links;
 use tallyport_replica::Folder;
@@ -114,8 +115,10 @@ impl Puppet {
 
 /// What the liar in this replica's folder had done a moment ago.
 pub fn tally(folder: &Path) -> Tally {
-    let bytes = fs::read(folder.join(TALLY)).unwrap_or_default();
-    serde_json::from_slice(&bytes).unwrap_or_default()
+    let read = || fs::read(folder.join(TALLY)).unwrap_or_default();
+    // A read that met a write may be torn, and then differs from the next.
+    let whole = iter::repeat_with(read).find(|bytes| *bytes == read()).unwrap_or_default();
+    serde_json::from_slice(&whole).unwrap_or_default()
 }
 
 /// Removes what a puppet has left in a replica's folder.
@@ -124,15 +127,12 @@ pub fn tidy(folder: &Path) {
     _ = fs::remove_dir_all(folder.join(twin::FOLDER));
 }
 
-async fn keep_tally(links: LyingLinks<impl Links>, file: PathBuf) {
-    while publish(&file, &links.tally()).is_ok() {
+/// Overwrites one file, whose text only grows. Replacing it would free a block each time, and eighty
+/// liars doing so can stall the disk that the whole run shares.
+async fn keep_tally(links: LyingLinks<impl Links>, path: PathBuf) -> io::Result<()> {
+    let file = File::create(path)?;
+    loop {
+        file.write_all_at(&serde_json::to_vec(&links.tally())?, 0)?;
         tokio::time::sleep(TALLY_PERIOD).await;
     }
-}
-
-/// Replaces a file so that no reader sees a part of it.
-fn publish(file: &Path, value: &impl Serialize) -> io::Result<()> {
-    let partial = file.with_extension("partial");
-    fs::write(&partial, serde_json::to_vec(value)?)?;
-    fs::rename(partial, file)
 }

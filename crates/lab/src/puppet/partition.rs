@@ -16,7 +16,7 @@ use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::ReplicaId;
 use tallyport_replica::Parts;
 
-use super::{Role, publish};
+use super::Role;
 use crate::faults::Harm;
 
 /// How often the file is read.
@@ -30,7 +30,10 @@ pub struct Partition(pub BTreeMap<ReplicaId, Harm>);
 impl Partition {
     /// Puts it in force, for the puppets that obey this file.
     pub fn impose(&self, file: &Path) -> io::Result<()> {
-        publish(file, self)
+        // Replaced whole, so that no puppet reads a part of it.
+        let partial = file.with_extension("partial");
+        fs::write(&partial, serde_json::to_vec(self)?)?;
+        fs::rename(partial, file)
     }
 
     fn cuts(&self, from: ReplicaId, to: ReplicaId) -> bool {
