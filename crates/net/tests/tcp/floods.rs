@@ -68,3 +68,22 @@ async fn a_cooperative_gets_no_more_of_the_thread_by_flooding_on_many_connection
     }
     assert_rests(&mut replica, &flooders).await;
 }
+
+#[tokio::test]
+async fn a_client_that_is_slowed_holds_up_no_other_and_loses_nothing() {
+    let fixture = Fixture::new();
+    let mut replica = fixture.replica(A).await;
+    let [wasteful, other] = [0, 1].map(|own| fixture.client(&fixture.credentials([own])));
+    wasteful.links.connect(A);
+    let (id, _) = replica.joined().await;
+    other.links.connect(A);
+    replica.joined().await;
+
+    let began = Instant::now();
+    replica.links.slow(id, Duration::from_secs(3));
+    wasteful.send(A, "first");
+    other.send(A, "second");
+    assert_eq!(replica.frame().await.1, "second");
+    assert_eq!(replica.frame().await.1, "first");
+    assert!(began.elapsed() > Duration::from_secs(2));
+}

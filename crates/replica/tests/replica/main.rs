@@ -9,3 +9,4 @@ mod shard;
 mod slices;
 mod stage;
 mod votes;
+mod waste;

@@ -50,6 +50,7 @@ struct Wires {
     send_takes: Duration,
     frames: mpsc::UnboundedSender<(Peer, Bytes)>,
     dials: mpsc::UnboundedSender<ReplicaId>,
+    slowings: mpsc::UnboundedSender<ClientId>,
 }
 
 impl Links for Wires {
@@ -64,6 +65,10 @@ impl Links for Wires {
     }
 
     fn disconnect(&self, _: Peer) {}
+
+    fn slow(&self, client: ClientId, _: Duration) {
+        _ = self.slowings.send(client);
+    }
 }
 
 pub struct Stage {
@@ -72,6 +77,7 @@ pub struct Stage {
     pub clock: StageClock,
     pub events: mpsc::Sender<Event>,
     pub dialled: mpsc::UnboundedReceiver<ReplicaId>,
+    pub slowed: mpsc::UnboundedReceiver<ClientId>,
     sent: mpsc::UnboundedReceiver<(Peer, Bytes)>,
 }
 
@@ -97,6 +103,7 @@ impl Stage {
         let ((events, received), (frames, sent)) =
             (mpsc::channel(4_096), mpsc::unbounded_channel());
         let ((dials, dialled), clock) = (mpsc::unbounded_channel(), StageClock::default());
+        let (slowings, slowed) = mpsc::unbounded_channel();
         tokio::spawn(serve(Parts {
             network: network.clone(),
             id: ME,
@@ -105,7 +112,7 @@ impl Stage {
             signer: Arc::new(key.clone()),
             tag_keys: TagKeys::new(network.clone(), ME, key.clone()),
             proposer: Box::new(Honest),
-            links: Wires { send_takes, frames, dials },
+            links: Wires { send_takes, frames, dials, slowings },
             events: received,
             probes: Default::default(),
             disk,
@@ -114,7 +121,7 @@ impl Stage {
         }));
         let rights = Rights { auditor: true, ..Rights::default() };
         events.try_send(Event::Joined(AUDITOR, rights)).unwrap();
-        Self { network, keyring, clock, events, dialled, sent }
+        Self { network, keyring, clock, events, dialled, slowed, sent }
     }
 
     pub fn genesis(&self) -> Ledger {

@@ -1,0 +1,59 @@
+//! Which clients a replica has its links read more slowly.
+
+use std::time::Duration;
+
+use rand::{SeedableRng, rngs::StdRng};
+use tallyport_net::{ClientId, Clock, Event, Peer, Rights};
+use tallyport_protocol::{
+    AccountId, Action, Amount, CooperativeId, Leg, Request, RequestId, Transfer, encode,
+    wire::ToReplica,
+};
+
+use crate::{shard::Shard, stage::Stage};
+
+const CLIENT: ClientId = ClientId(77);
+const OWN: CooperativeId = CooperativeId(0);
+
+async fn stage_with_client() -> Stage {
+    let mut shard = Shard::join(Stage::new().await).await;
+    shard.play_view(Duration::ZERO).await.expect("nobody is late");
+    let rights = Rights { cooperatives: [OWN].into(), auditor: false };
+    shard.stage.events.try_send(Event::Joined(CLIENT, rights)).unwrap();
+    shard.stage
+}
+
+async fn is_slowed_for(stage: &mut Stage, message: &ToReplica, times: usize) -> bool {
+    (0..times).for_each(|_| stage.deliver(Peer::Client(CLIENT), encode(message)));
+    stage.play(Duration::from_millis(1), |_, _| None).await;
+    stage.slowed.try_recv() == Ok(CLIENT)
+}
+
+fn account(member: u32) -> AccountId {
+    AccountId { cooperative: OWN, member }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_is_charged_for_repeating_a_request_and_not_for_sending_it() {
+    let mut stage = stage_with_client().await;
+    let [debits, credits] = [0, 1]
+        .map(|member| [Leg { account: account(member), amount: Amount(1) }].into_iter().collect());
+    let id = RequestId::new(stage.clock.unix_ms(), &mut StdRng::seed_from_u64(0));
+    let request = Request::new(
+        OWN,
+        id,
+        5_000,
+        Action::Transfer(Transfer { debits, credits, reference: String::new() }),
+    );
+    let signed = request.sign(&stage.network, |_| stage.keyring.cooperatives.first()).unwrap();
+    let submit = ToReplica::Submit(vec![signed]);
+    assert!(!is_slowed_for(&mut stage, &submit, 1).await);
+    assert!(is_slowed_for(&mut stage, &submit, 1).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_is_charged_only_for_the_reads_beyond_its_limits() {
+    let mut stage = stage_with_client().await;
+    let read = ToReplica::Read { serial: 0, account: account(0), min_height: u64::MAX };
+    assert!(!is_slowed_for(&mut stage, &read, 1_000).await);
+    assert!(is_slowed_for(&mut stage, &read, 1_000).await);
+}
