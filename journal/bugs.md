@@ -61,3 +61,4 @@
 | A replica that was short of CPU could still be stalled by floods that it dropped, since nobody paid for reading and decrypting them. Nor did two liars pay for the sending of their own 16 MB proposals. | Attacks 25 and 26 on two cores, where three of their eight tests failed | Long reads are timed, and a link that has had a sixteenth rests. A block of over 1 MiB is served only once it has been vouched for. |
 | A client that was short of CPU asked again for what it had not yet read, and fell ever further behind. Transfers took up to 17 s. | The check from outside, at full size | [Reads and feeds slow down](a-client-that-falls-behind.md), and reading comes first. |
 | A lookup stops after 32 pages of history. Ids that the ledger had forgotten, and that lay in further pages, were called too old though their outcomes were there. A gateway would then show such a transfer as unknown. | Reading | History says which ids it has not searched for, and nothing is said of those. |
+| Home could commit on an early vote, and then be cut off before its prepare had arrived. Once the other shard's history had moved on, it called the id too old, though its commit was still to come. A gateway then says `unknown`, and stops asking. | Reading | A shard calls none of a home's ids too old while its early votes to that home are overdue. |

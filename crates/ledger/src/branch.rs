@@ -52,6 +52,14 @@ impl<'a> Branch<'a> {
         own.chain(self.books.promises.values().map(|promise| promise.key))
     }
 
+    /// Whether a commit on this id may be held up on its way here, though it is not
+    /// [undecided](Self::undecided). Home can commit on an early vote, which names no id.
+    pub fn may_be_held_up(&self, key: RequestKey) -> bool {
+        let network = &self.ledger.network;
+        let stream = network.shard_of(key.submitter).map(|home| &self.books.streams[home.index()]);
+        stream.is_some_and(|stream| stream.has_overdue_early_votes(network.rules()))
+    }
+
     /// The number of the next batch to be taken from `source`.
     pub fn received(&self, source: ShardId) -> u64 {
         self.books.streams[source.index()].head().received

@@ -114,6 +114,11 @@ impl Stream {
         heard.chain(unheard.map(|vote| (vote, Heard::NotYet)))
     }
 
+    /// Whether early votes bind while the other shard's word is held up.
+    pub fn has_overdue_early_votes(&self, rules: &Rules) -> bool {
+        !self.heard.is_empty() || (self.counts.early_load > 0 && self.is_quiet(rules))
+    }
+
     /// The weight of further early votes that may be sent.
     pub fn early_room(&self, network: &Network) -> u32 {
         let room = Notice::stream_limit(network) - self.counts.early_load;
@@ -165,8 +170,11 @@ impl Stream {
 
     /// Whether it is at least half way to being unavailable, by either measure.
     pub fn is_crowded(&self, rules: &Rules) -> bool {
-        self.counts.load >= (rules.stream_weight / 2).into()
-            || self.counts.silence_ms >= (rules.silence_limit_ms / 2).into()
+        self.counts.load >= (rules.stream_weight / 2).into() || self.is_quiet(rules)
+    }
+
+    fn is_quiet(&self, rules: &Rules) -> bool {
+        self.counts.silence_ms >= (rules.silence_limit_ms / 2).into()
     }
 
     /// Counts a prepare against the stream until it is decided, even once it is acknowledged.

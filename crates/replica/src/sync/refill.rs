@@ -102,10 +102,11 @@ impl Node {
         };
         let settled = self.chain.ledger().settled();
         let undecided = LazyCell::new(|| BTreeSet::from_iter(settled.undecided()));
+        let is_awaited = |key: &RequestKey| settled.may_be_held_up(*key) || undecided.contains(key);
         let is_too_old = |key: &RequestKey| match settled.admission(*key, 0) {
             Some(Admission::Fresh | Admission::Premature) => false,
-            Some(Admission::Forgotten) if is_refilled => !undecided.contains(key),
-            _ => is_beyond_history(key.id) && !undecided.contains(key),
+            Some(Admission::Forgotten) if is_refilled => !is_awaited(key),
+            _ => is_beyond_history(key.id) && !is_awaited(key),
         };
         keys.iter().copied().filter(is_too_old).collect()
     }

@@ -2,9 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
+use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     AccountId, Amount, Batch, BlockDecisions, CooperativeId, Delivery, Digest, Finality, Inputs,
-    Message, Posting, RequestId, RequestKey, ShardId, Side, Ticket, Verified,
+    Message, Notice, Posting, RequestId, RequestKey, ShardId, Side, Ticket, Verified,
     wire::{Chunk, ToClient, ToReplica},
 };
 use tallyport_replica::messages::PeerMessage;
@@ -39,21 +40,32 @@ async fn look_up(
     let draft = ledger.settled().execute(1, BLOCK_TIME_MS, Verified::vouched_by_quorum(&inputs));
     let decided = ledger.finalize(draft);
     assert_eq!(decided.list.len(), 1);
-    let (certified, bytes) = (stage.certify(ledger.header().clone()), ledger.snapshot());
-    let finality = Finality { ancestors: Vec::new(), certified: certified.clone() };
+    let certified = stage.certify(ledger.header().clone());
+    let finality = Finality { ancestors: Vec::new(), certified };
     let missed = BlockDecisions { finality, decisions: decided.list, entries: decided.entries };
-    let chunk = Box::new(Chunk { certified, total_bytes: bytes.len() as u64, offset: 0, bytes });
+    (key, look_up_after_jump(&mut stage, &ledger, key, |peer| answer(peer, missed.clone())).await)
+}
 
+/// What the replica says of an id once it has jumped to this state. Asked for what it missed, each
+/// peer answers by `history`.
+async fn look_up_after_jump(
+    stage: &mut Stage,
+    ledger: &Ledger,
+    key: RequestKey,
+    history: impl Fn(u8) -> PeerMessage,
+) -> Vec<ToClient> {
+    let (certified, bytes) = (stage.certify(ledger.header().clone()), ledger.snapshot());
+    let chunk = Box::new(Chunk { certified, total_bytes: bytes.len() as u64, offset: 0, bytes });
     let peers = |peer, question| match question {
         PeerMessage::WantChain(0) => Some(PeerMessage::Pruned),
         PeerMessage::WantChain(_) => Some(PeerMessage::Chain(Vec::new())),
         PeerMessage::WantChunk(_) => Some(PeerMessage::Chunk(Some(chunk.clone()))),
-        PeerMessage::WantHistory(..) => Some(answer(peer, missed.clone())),
+        PeerMessage::WantHistory(..) => Some(history(peer)),
         _ => None,
     };
     stage.play(Duration::from_secs(5), peers).await;
     stage.ask(&ToReplica::Lookup(vec![key]));
-    (key, stage.play(Duration::from_secs(1), peers).await)
+    stage.play(Duration::from_secs(1), peers).await
 }
 
 /// Whether it calls the id too old, when its six peers have dropped history up to these times.
@@ -90,4 +102,37 @@ async fn an_id_far_newer_than_its_block_is_too_old_if_three_peers_have_dropped_t
 #[tokio::test(start_paused = true)]
 async fn two_liars_cannot_make_an_id_too_old() {
     assert!(!is_too_old(BLOCK_TIME_MS + HOUR_MS, [u64::MAX, u64::MAX, 0, 0, 0, 0]).await);
+}
+
+/// Home can commit on an early vote, and then be cut off before its prepare has arrived. The shard
+/// that voted knows the transfer only by its digest, and its history moves on meanwhile.
+#[tokio::test(start_paused = true)]
+async fn an_id_is_not_too_old_while_its_commit_may_be_held_up_behind_an_early_vote() {
+    let submitter = CooperativeId(1);
+    let [dropped, held_up] = [(); 2]
+        .map(|()| RequestKey { submitter, id: RequestId::new(BLOCK_TIME_MS, &mut rand::rng()) });
+    let accounts = vec![AccountId::new(0, 1)].into();
+    let notices = vec![Notice { submitter, request: Digest([1; 32]), accounts }];
+    let voting = Inputs { notices, ..committed_elsewhere(dropped) };
+    let acknowledging = |sent| {
+        let delivery =
+            Delivery { source: ShardId(1), first: 1, batches: Vec::new(), acknowledged: 1, sent };
+        Inputs { deliveries: vec![delivery], ..Inputs::default() }
+    };
+    for (case, last, is_too_old) in [
+        ("home is silent", Inputs::default(), false),
+        ("its acknowledgement has overtaken a batch", acknowledging(2), false),
+        ("it has sent nothing more", acknowledging(1), true),
+    ] {
+        let mut stage = Stage::new().await;
+        let (mut ledger, idle) = (stage.genesis(), Inputs::default());
+        for (view, inputs) in (1..).zip([&voting, &idle, &idle, &idle, &last]) {
+            let (time_ms, inputs) =
+                (BLOCK_TIME_MS + view * 1_000, Verified::vouched_by_quorum(inputs));
+            ledger.finalize(ledger.settled().execute(view, time_ms, inputs));
+        }
+        let said =
+            look_up_after_jump(&mut stage, &ledger, held_up, |_| PeerMessage::NoHistory(0)).await;
+        assert_eq!(said == [ToClient::TooOld(vec![held_up])], is_too_old, "{case}: {said:?}");
+    }
 }
