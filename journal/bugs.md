@@ -62,3 +62,6 @@
 | A client that was short of CPU asked again for what it had not yet read, and fell ever further behind. Transfers took up to 17 s. | The check from outside, at full size | [Reads and feeds slow down](a-client-that-falls-behind.md), and reading comes first. |
 | A lookup stops after 32 pages of history. Ids that the ledger had forgotten, and that lay in further pages, were called too old though their outcomes were there. A gateway would then show such a transfer as unknown. | Reading | History says which ids it has not searched for, and nothing is said of those. |
 | Home could commit on an early vote, and then be cut off before its prepare had arrived. Once the other shard's history had moved on, it called the id too old, though its commit was still to come. A gateway then says `unknown`, and stops asking. | Reading | A shard calls none of a home's ids too old while its early votes to that home are overdue. |
+| The lookup that first found a page of history to be damaged called that page's forgotten ids too old, though peers could refill it. | Reading | A lookup during which a gap opens calls nothing too old. |
+| A replica could never fetch a snapshot from a moving shard if the first chunk took over about 600 ms to arrive. It repeated its question, and the repeat replaced the snapshot that it was about to go on with. | The same | A peer keeps the snapshot that it holds, if that is new enough. |
+| Nor could it fetch a large one over a link of 14 Mbit/s. It repeated each question four times a second, and the copies filled the link. | The same | Its patience grows with its budgets, to a second. A link that needs longer for a chunk can still choke. |

@@ -218,6 +218,8 @@ impl Node {
         self.sessions.entry(client).and_modify(|session| session.lookups += 1);
         let mut too_old = self.too_old(&keys);
         let (lookup, post) = (self.history.lookup(keys), self.post.clone());
+        let (history, decided) = (self.history.clone(), self.chain.tip().decided);
+        let gap = history.missing(decided);
         let answer = async move {
             let Lookup { found, unsearched } = lookup.await?;
             too_old.retain(|key| !unsearched.contains(key));
@@ -225,7 +227,8 @@ impl Node {
                 too_old.retain(|key| proofs.iter().all(|proof| proof.decision.key != *key));
                 post.to_client(client, &ToClient::Decisions { finality, proofs });
             }
-            if !too_old.is_empty() {
+            // A page that was found to be damaged meanwhile is a new gap, and may yet be refilled.
+            if !too_old.is_empty() && history.missing(decided) == gap {
                 post.to_client(client, &ToClient::TooOld(too_old));
             }
             Ok(Done::Lookup(client))

@@ -17,13 +17,14 @@ use tallyport_protocol::{
     wire::{Chunk, ChunkRequest, MAX_SNAPSHOT_BYTES},
 };
 
+use super::exports::IDLE;
 use crate::{messages::PeerMessage, node::Node};
 
 const FIRST_TIME_BUDGET: Duration = Duration::from_secs(2);
 const FIRST_BYTE_BUDGET: u64 = 64 << 20;
 
 /// After this long a question is put again. It may have been beyond our quota.
-const PATIENCE: Duration = Duration::from_millis(250);
+const FIRST_PATIENCE: Duration = Duration::from_millis(250);
 
 const MAX_DOUBLINGS: u32 = 6;
 const _: () = assert!(FIRST_BYTE_BUDGET << MAX_DOUBLINGS == MAX_SNAPSHOT_BYTES);
@@ -47,6 +48,12 @@ struct Download {
 }
 
 impl Downloads {
+    /// Each repeat brings another copy, which a slow link has no room for. So this grows with the
+    /// budgets, as far as it can without the peer letting go of its snapshot.
+    fn patience(&self) -> Duration {
+        (FIRST_PATIENCE * (1 << self.doublings)).min(IDLE / 2)
+    }
+
     fn end_turn(&mut self) {
         self.tried |= self.current.take().map_or(0, |download| 1 << download.peer);
         if self.tried.count_ones() as usize > FAULTS {
@@ -58,11 +65,11 @@ impl Downloads {
 impl Node {
     /// Ends a try that is over its time, and repeats a question that has gone unanswered.
     pub(crate) fn tend_download(&mut self, now: Duration) {
-        let is_behind = self.is_fetching();
+        let (is_behind, patience) = (self.is_fetching(), self.downloads.patience());
         match &mut self.downloads.current {
             None if !is_behind => self.downloads.doublings = 0,
             Some(download) if download.deadline <= now => self.downloads.end_turn(),
-            Some(Download { peer, asked: (request, when), .. }) if *when + PATIENCE <= now => {
+            Some(Download { peer, asked: (request, when), .. }) if *when + patience <= now => {
                 self.post.to_peers([*peer], &PeerMessage::WantChunk(*request));
                 *when = now;
             }

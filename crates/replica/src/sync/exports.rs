@@ -20,7 +20,7 @@ const AUDITORS: usize = 4;
 const FRESH: Duration = Duration::from_millis(500);
 
 /// For how long one is kept after its last use.
-const IDLE: Duration = Duration::from_secs(2);
+pub(super) const IDLE: Duration = Duration::from_secs(2);
 
 /// Each asker's snapshot, and when it last asked.
 #[derive(Default)]
@@ -70,6 +70,12 @@ impl Exports {
             || (is_auditor(&asker) && other_auditors.count() >= AUDITORS)
         {
             return None;
+        }
+        // A peer repeats its question while the answer is on its way, and goes on from the first.
+        if let Some((held, _)) = self.0.get(&asker).filter(|_| !is_auditor(&asker))
+            && held.certified.header.height >= min_height
+        {
+            return Some(held.clone());
         }
         let newest = self.0.values().map(|(export, _)| export).max_by_key(|export| export.made);
         match newest.filter(|export| now < export.made + FRESH) {

@@ -84,3 +84,17 @@ async fn an_id_is_not_too_old_just_because_one_lookup_did_not_reach_its_page() {
     assert!(!keys.is_empty(), "one lookup reached them all");
     assert_eq!(look_up(&mut stage, keys.clone()).await, [BTreeSet::from_iter(keys), [].into()]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_id_is_not_too_old_just_because_its_page_is_found_to_be_damaged() {
+    let (mut stage, rng) = (Stage::new().await, &mut StdRng::seed_from_u64(0));
+    let forgotten = catch_up(&mut stage, 2 + REMEMBERED_BLOCKS, rng).await[0];
+    let unused = RequestKey { id: RequestId::new(forgotten.id.time_ms(), rng), ..forgotten };
+    assert_eq!(
+        look_up(&mut stage, vec![forgotten, unused]).await,
+        [[forgotten].into(), [unused].into()]
+    );
+
+    assert!(stage.disk.corrupt("history-0000000000", 100_000));
+    assert_eq!(look_up(&mut stage, vec![forgotten]).await, [[].into(), [].into()]);
+}

@@ -1,6 +1,7 @@
 //! One real replica, among peers that the tests play.
 
 mod clocks;
+mod downloads;
 mod lookups;
 mod lost_history;
 mod pace;

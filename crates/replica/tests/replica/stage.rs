@@ -75,6 +75,7 @@ pub struct Stage {
     pub network: Arc<Network>,
     pub keyring: Keyring,
     pub clock: StageClock,
+    pub disk: Arc<MemoryDisk>,
     pub events: mpsc::Sender<Event>,
     pub dialled: mpsc::UnboundedReceiver<ReplicaId>,
     pub slowed: mpsc::UnboundedReceiver<ClientId>,
@@ -115,13 +116,13 @@ impl Stage {
             links: Wires { send_takes, frames, dials, slowings },
             events: received,
             probes: Default::default(),
-            disk,
+            disk: disk.clone(),
             clock: Arc::new(clock),
             seed: [0; 32],
         }));
         let rights = Rights { auditor: true, ..Rights::default() };
         events.try_send(Event::Joined(AUDITOR, rights)).unwrap();
-        Self { network, keyring, clock, events, dialled, slowed, sent }
+        Self { network, keyring, clock, disk, events, dialled, slowed, sent }
     }
 
     pub fn genesis(&self) -> Ledger {
