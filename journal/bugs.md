@@ -65,3 +65,4 @@
 | The lookup that first found a page of history to be damaged called that page's forgotten ids too old, though peers could refill it. | Reading | A lookup during which a gap opens calls nothing too old. |
 | A replica could never fetch a snapshot from a moving shard if the first chunk took over about 600 ms to arrive. It repeated its question, and the repeat replaced the snapshot that it was about to go on with. | The same | A peer keeps the snapshot that it holds, if that is new enough. |
 | Nor could it fetch a large one over a link of 14 Mbit/s. It repeated each question four times a second, and the copies filled the link. | The same | Its patience grows with its budgets, to a second. A link that needs longer for a chunk can still choke. |
+| A replica that had lost its snapshot, and had 32,000 views in its log, stopped whenever it tried to save a peer's. It wrote the engine's whole journal as one record, of over 32 MiB. Replaying that journal also took time by the square. | The same | Each view is a record, and replay adds each by itself. |

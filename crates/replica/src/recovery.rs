@@ -124,7 +124,7 @@ pub(crate) async fn recover(
                     finalized.into_iter().for_each(|block| record(history, block));
                     Journal::trim(&mut sections, chain.tip().view);
                 }
-                Record::Journal(mut changed) => sections.append(&mut changed),
+                Record::Journal(changed) => sections.extend(changed),
             }
         }
         intact = replay.finish().await?;

@@ -47,8 +47,12 @@ impl Journal {
     }
 
     /// Writes all of it to the log again, so that the log before this point can be pruned.
+    ///
+    /// One record might not hold it: a replay without its snapshot trims nothing.
     pub fn relog(&self) {
-        Record::Journal(self.state.lock().sections.clone()).append_to(&self.log);
+        for (name, bytes) in &self.state.lock().sections {
+            Record::Journal([(name.clone(), bytes.clone())].into()).append_to(&self.log);
+        }
     }
 
     pub(super) fn vote_signed(&self) {

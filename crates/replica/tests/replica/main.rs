@@ -4,6 +4,7 @@ mod clocks;
 mod downloads;
 mod lookups;
 mod lost_history;
+mod lost_snapshot;
 mod pace;
 mod proposals;
 mod shard;

@@ -94,13 +94,18 @@ impl Stage {
 
     /// The same, on a machine where sending a frame takes this long. Nothing else takes any time.
     pub async fn open(round_trip_ms: u16, send_takes: Duration) -> Self {
+        let disk = Arc::new(MemoryDisk::new());
+        format(disk.clone(), &Limits::default()).await.unwrap();
+        Self::start(disk, round_trip_ms, send_takes)
+    }
+
+    /// The same, from whatever is on this disk.
+    pub fn start(disk: Arc<MemoryDisk>, round_trip_ms: u16, send_takes: Duration) -> Self {
         let opening = Opening::Generated { accounts_per_cooperative: 8, balance: Amount(100) };
         let rng = &mut StdRng::seed_from_u64(0);
         let (manifest, keyring) = Manifest::generate(2, 2, opening, Rules::new(2, 8), 20_000, rng);
         let manifest = Manifest { timing: Timing::for_round_trip(2, round_trip_ms), ..manifest };
         let (network, key) = (Arc::new(Network::new(manifest).unwrap()), &keyring.replicas[0]);
-        let (disk, limits) = (Arc::new(MemoryDisk::new()), Limits::default());
-        format(disk.clone(), &limits).await.unwrap();
         let ((events, received), (frames, sent)) =
             (mpsc::channel(4_096), mpsc::unbounded_channel());
         let ((dials, dialled), clock) = (mpsc::unbounded_channel(), StageClock::default());
@@ -109,7 +114,7 @@ impl Stage {
             network: network.clone(),
             id: ME,
             opening: None,
-            limits,
+            limits: Limits::default(),
             signer: Arc::new(key.clone()),
             tag_keys: TagKeys::new(network.clone(), ME, key.clone()),
             proposer: Box::new(Honest),
