@@ -45,6 +45,7 @@ mod notices;
 mod pace;
 mod parts;
 mod pool;
+mod pressure;
 #[expect(clippy::disallowed_methods, reason = "this plugs the real world in")]
 mod process;
 mod proposing;
@@ -55,6 +56,7 @@ mod service;
 mod statements;
 mod sync;
 mod timeouts;
+mod typical;
 mod unvouched;
 
 pub use inspection::Probes;

@@ -67,6 +67,8 @@ pub enum PeerMessage {
     NoHistory(u64),
     /// What the sender's own clock shows, in milliseconds since the Unix epoch.
     Clock(u64),
+    /// How many milliseconds the sender would add to the interval between blocks.
+    Pressure(u16),
 }
 
 impl PeerMessage {

@@ -342,6 +342,7 @@ impl Node {
             PeerMessage::Hearsay(signer, vote) => {
                 self.watch.compare(&self.network, self.me.shard.replica(signer), vote);
             }
+            PeerMessage::Pressure(wish_ms) => self.pace.pressure.heard(peer, wish_ms),
             PeerMessage::Clock(unix_ms) => self.clocks.heard(peer, unix_ms, now),
             PeerMessage::Slice(slice) => {
                 self.on_slice(self.me.shard.replica(peer), slice, frame_bytes)

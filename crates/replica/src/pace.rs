@@ -5,7 +5,7 @@
 //!
 //! | Evidence | Means | So |
 //! |---|---|---|
-//! | Votes take longer to come back than they used to | The machines are short of CPU | Fewer, larger blocks, which cost less |
+//! | Votes take longer to come back than they used to | The machines are short of CPU | [Fewer, larger blocks](crate::pressure), which cost less |
 //! | Blocks are slow to become final | The network or the disks are slow | Longer waits, and smaller blocks |
 //! | Blocks are slow to execute | This replica gets little of a core | Smaller blocks, or they would be given up on |
 //! | Views pass with no final block | The waits are still too short | Ever more of both |
@@ -16,27 +16,15 @@
 //! At the shortest interval shards keep to a timetable, each with a slot of its own. So a block that
 //! is late does not delay the next, and shards that share machines do not all want them at once.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
-use tallyport_protocol::{FAULTS, Network, REPLICAS, ShardId};
+use tallyport_protocol::{FAULTS, Network, ShardId};
 
-use crate::chain::Sighting;
-
-/// A round trip may be this much longer than the best seen, and a quarter of that more, without
-/// meaning anything. Over a distance it may also double: fewer blocks would not shorten the queues
-/// on the way by as much as they cost. Each block adds half of any excess to the interval, and takes
-/// half of any shortfall off it again.
-const USUAL_QUEUEING: Duration = Duration::from_micros(1_750);
-
-/// The share of that addition which every block takes off, and the further share with no queueing.
-const LEAK: f32 = 1.0 / 64.0;
-const DRAIN: f32 = 1.0 / 8.0;
-
-/// The most that the interval grows.
-const MAX_PRESSURE: Duration = Duration::from_millis(400);
-
-/// The most that it grows on the evidence of only f + 1 blocks.
-const MAX_SUDDEN_INTERVALS: f32 = 2.0;
+use crate::{
+    chain::Sighting,
+    pressure::{MAX_PRESSURE, Pressure},
+    typical::Typical,
+};
 
 /// Blocks shrink when they take longer than this to become final.
 const SLOW_BLOCK: Duration = Duration::from_millis(150);
@@ -68,13 +56,7 @@ pub(crate) struct Pace {
     crossing: Duration,
     /// From a block's arrival to its being final.
     latency: Typical,
-    /// From a finalize vote to the certificate. Unlike the latency, it does not grow with the
-    /// blocks, so slowing down cannot feed on itself.
-    round_trip: Typical,
-    /// The least that the round trip has been: the network's part of it.
-    best_round_trip: Duration,
-    /// What is added to the interval.
-    pressure: Duration,
+    pub pressure: Pressure,
     stretch: f32,
     /// Fading sums of the weight that has been executed, and of the time that it took by the clock.
     executed: (f32, Duration),
@@ -91,9 +73,7 @@ impl Pace {
             slack: ms(timing.leader_timeout_ms - timing.heartbeat_ms),
             crossing: Duration::from_millis(timing.crossing_ms()),
             latency: Typical::default(),
-            round_trip: Typical::default(),
-            best_round_trip: Duration::MAX,
-            pressure: Duration::ZERO,
+            pressure: Pressure::new(timing),
             stretch: 1.0,
             executed: (0.0, Duration::ZERO),
         }
@@ -101,15 +81,18 @@ impl Pace {
 
     /// How long we would leave between blocks when there is work.
     pub fn interval(&self) -> Duration {
-        self.interval + self.pressure
+        self.interval + self.pressure.agreed()
     }
 
     /// How long we leave after a block.
     pub fn interval_after(&self, parent: &Sighting) -> Duration {
         // While nothing becomes final, blocks only pile up. This is a third of the extra patience.
         let backoff = (self.slack / 3).mul_f32(self.stretch - 1.0);
-        let interval =
-            if self.pressure.is_zero() { self.to_slot(parent.time_ms) } else { self.interval() };
+        let interval = if self.pressure.agreed().is_zero() {
+            self.to_slot(parent.time_ms)
+        } else {
+            self.interval()
+        };
         interval.min(self.expected_after(parent.beat) + self.slack / 3) + backoff
     }
 
@@ -146,12 +129,12 @@ impl Pace {
     }
 
     fn usual_patience(&self) -> Duration {
-        self.slack + self.latency.value + self.pressure / 2
+        self.slack + self.latency.value + self.pressure.wish() / 2
     }
 
     /// How long a leader has to turn a vote into a certificate.
     pub fn collection_time(&self) -> Duration {
-        self.slack / 2 + self.latency.value + self.pressure / 2
+        self.slack / 2 + self.latency.value + self.pressure.wish() / 2
     }
 
     /// How long a proposal has to be notarized, even if its leader fails to collect the votes.
@@ -176,33 +159,7 @@ impl Pace {
     }
 
     pub fn vote_came_back(&mut self, round_trip: Duration) {
-        self.round_trip.add(round_trip, self.slack);
-        if self.round_trip.is_full() {
-            // A replica that lags votes when the certificate is already on its way, so its round
-            // trips seem shorter than the network allows.
-            let round_trip = self.round_trip.value.max(self.crossing * 2);
-            self.best_round_trip = self.best_round_trip.min(round_trip);
-            let usual = USUAL_QUEUEING + self.best_round_trip / 4 + self.crossing * 2;
-            let settling = self.settling_pressure(round_trip - self.best_round_trip, usual);
-            self.pressure = settling.max(self.sudden_pressure(usual)).min(MAX_PRESSURE);
-        }
-    }
-
-    /// One step towards the pressure at which the queueing is about as usual.
-    fn settling_pressure(&self, queueing: Duration, usual: Duration) -> Duration {
-        // It leaks, so that replicas which see much the same do not drift apart. And it drains once
-        // there is less queueing than would sustain it, or a surge would be felt long after its end.
-        let sustaining = usual + self.pressure.mul_f32(2.0 * LEAK);
-        let calm = 1.0 - queueing.div_duration_f32(sustaining).min(1.0);
-        let kept = self.pressure.mul_f32(1.0 - LEAK - calm * DRAIN);
-        (kept + queueing / 2).saturating_sub(usual / 2)
-    }
-
-    /// What is called for at once. Steps take seconds, in which a machine that is short of CPU would
-    /// spend what it has on timeouts.
-    fn sudden_pressure(&self, usual: Duration) -> Duration {
-        let excess = self.round_trip.latest().saturating_sub(self.best_round_trip + usual);
-        self.interval.mul_f32((excess.div_duration_f32(usual) / 2.0).min(MAX_SUDDEN_INTERVALS))
+        self.pressure.vote_came_back(round_trip, self.slack);
     }
 
     pub fn finalized(&mut self, latency: Duration) {
@@ -218,34 +175,5 @@ impl Pace {
             let most = (self.stretch + earned).max(FREE_STRETCH);
             self.stretch = (self.stretch * 1.5).min(most).min(MAX_STRETCH);
         }
-    }
-}
-
-/// The third least of one sample from each of the latest seven leaders. That is the median of the
-/// correct ones if f of them dawdle.
-#[derive(Debug, Default)]
-struct Typical {
-    samples: VecDeque<Duration>,
-    value: Duration,
-}
-
-impl Typical {
-    /// A sample counts for at most twice the value plus `step`, so an outage leaves no long wait.
-    fn add(&mut self, sample: Duration, step: Duration) {
-        if self.is_full() {
-            self.samples.pop_front();
-        }
-        self.samples.push_back(sample.min(self.value * 2 + step));
-        let mut sorted = Vec::from(self.samples.clone());
-        self.value = *sorted.select_nth_unstable((self.samples.len() - 1).min(FAULTS)).1;
-    }
-
-    /// The least of the latest f + 1 samples. It is quicker to rise, and still no liar's doing.
-    fn latest(&self) -> Duration {
-        self.samples.iter().rev().take(FAULTS + 1).min().copied().unwrap_or_default()
-    }
-
-    fn is_full(&self) -> bool {
-        self.samples.len() == REPLICAS
     }
 }

@@ -3,6 +3,7 @@
 use std::{iter::repeat_n, time::Duration};
 
 use tallyport_protocol::leaders;
+use tallyport_replica::messages::PeerMessage;
 
 use crate::{
     shard::Shard,
@@ -62,5 +63,21 @@ async fn three_slow_views_in_a_row_slow_the_beat_at_once_and_two_liars_cannot() 
         let trips_ms = repeat_n(1, 19 - slow).chain(repeat_n(10, slow)).chain([1]);
         let [_, usual, last] = beats_ms(0, trips_ms).await[..] else { panic!("not three turns") };
         assert_eq!(last > usual, is_slowed, "{usual} ms, and then {last} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_beat_slows_for_four_peers_that_wish_it_and_not_for_three() {
+    for (wishers, is_slowed) in [(3, false), (4, true)] {
+        let mut shard = Shard::join(Stage::apart(ROUND_TRIP_MS as u16).await).await;
+        (1..=wishers).for_each(|peer| shard.stage.say(peer, &PeerMessage::Pressure(u16::MAX)));
+        let mut slowest_ms = 0;
+        for _ in 0..21 {
+            let header = shard.play_view(Duration::ZERO).await.expect("nobody is late");
+            if leaders::leader(ME.shard, header.view) == ME.index {
+                slowest_ms = slowest_ms.max(header.beat_ms);
+            }
+        }
+        assert_eq!(slowest_ms > INTERVAL_MS * 3 / 2, is_slowed, "{slowest_ms} ms");
     }
 }
