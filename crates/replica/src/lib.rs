@@ -17,7 +17,7 @@
 //! | `pool`, `notices`, `inbox` | Inputs that wait for a block |
 //! | `proposing`, `rehearsal`, `chain`, `unvouched` | Making, executing and keeping blocks |
 //! | `consensus`, `engine`, `ballots`, `equivocation` | Voting on them |
-//! | `pace`, `timeouts`, `leader_bench`, `clocks` | When to propose, and when to give up |
+//! | `pace`, `pressure`, `timeouts`, `leader_bench`, `clocks` | When to propose, and when to give up |
 //! | `courier`, `service`, `statements` | Telling other shards and clients |
 //! | `recovery`, `checkpoint`, `sync` | The disk, and catching up |
 //! | `quotas`, `meters` | Sharing the replica's time |

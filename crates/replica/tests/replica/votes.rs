@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyport_net::{Clock, Event, Peer};
-use tallyport_protocol::{Digest, Signature, Vote, VoteKind, encode};
+use tallyport_protocol::{Digest, Signature, Vote, VoteKind, encode, leaders};
 use tallyport_replica::messages::{Channel, PeerMessage, write_vote};
 use tokio::time::interval;
 
@@ -21,7 +21,8 @@ const WAITING_VOTES: usize = 750;
 /// Ten such votes a millisecond ask for four times what this machine can send.
 const SEND_TAKES: Duration = Duration::from_micros(100);
 
-/// How many blocks become final in four seconds, while the liar forges so many votes a millisecond.
+/// How many of the correct leaders' blocks become final in four seconds, while the liar forges so
+/// many votes a millisecond. Its own proposal is one of its votes, and may go unheard with them.
 async fn final_blocks(votes_per_ms: usize) -> usize {
     let mut shard = Shard::join(Stage::open(20, SEND_TAKES).await).await;
     let kind = VoteKind::Notarize { parent_view: 0, block: Digest::ZERO };
@@ -40,7 +41,8 @@ async fn final_blocks(votes_per_ms: usize) -> usize {
     });
     let mut blocks = 0;
     while shard.stage.clock.elapsed() < Duration::from_secs(4) {
-        blocks += usize::from(shard.play_view(Duration::ZERO).await.is_some());
+        let header = shard.play_view(Duration::ZERO).await;
+        blocks += usize::from(header.is_some_and(|it| leaders::leader(ME.shard, it.view) != LIAR));
     }
     blocks
 }
@@ -48,5 +50,5 @@ async fn final_blocks(votes_per_ms: usize) -> usize {
 #[tokio::test(start_paused = true)]
 async fn attack_26_a_liar_floods_its_peer_with_forged_votes() {
     let (usual, flooded) = (final_blocks(0).await, final_blocks(10).await);
-    assert!(flooded >= usual * 9 / 10, "{flooded} blocks, and {usual} without the flood");
+    assert!(flooded >= usual * 19 / 20, "{flooded} blocks, and {usual} without the flood");
 }
