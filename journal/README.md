@@ -39,7 +39,9 @@ An entry says what was true when it was written.
 - [A block mostly waited for a core](waiting-for-a-core.md)
 - [One shard's ceiling](one-shards-ceiling.md)
 - [Liars on a full machine](liars-on-a-full-machine.md)
+- [A machine that runs short](a-machine-that-runs-short.md)
 - [Overload](overload.md)
+- [A stumble is not a surge](a-stumble-is-not-a-surge.md)
 - [A flood at the door](a-flood-at-the-door.md)
 - [Charging by the clock](charging-by-the-clock.md)
 

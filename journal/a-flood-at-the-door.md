@@ -20,3 +20,22 @@ run had a profiler on. [measurements.md](measurements.md) has the final figures.
 **Not chosen: a smaller share.** The flooder still commits about 14,000 transfers a second, and the
 machine pays for them. But nothing tells a flood of valid transfers from a big cooperative's busy hour,
 and [one shard at its ceiling](one-shards-ceiling.md) needs 2,000 a block for its largest.
+
+## Refusing is not free
+
+The neighbours' p99 still rose by up to 2.6 times, and on a full machine they were refused. The flooded
+replicas each had a third of a core, which is all that a crowded machine gives anyone. In 15 s they said
+"busy" 1.7 million times, each time after reading, decrypting and decoding the request.
+
+So a replica now stops reading. A request that is not new or has no room, and a read beyond its quota, cost
+their sender 100 µs on [the meter](charging-by-the-clock.md) that its links already had, and TCP does the
+rest. A client that heeds "busy" and retries as ours does stays under the 10,000 a second that this allows.
+
+| Seed 1303, 30 s, one run each | Neighbours' p99 before and during, ms | The flooder's commits | Peak RSS |
+|---|---|---|---|
+| Refusing (`f743f99`), in a slow minute | 270, 651 | 223,245 | 140 MB |
+| Not reading, in a quick minute | 198, 199 | 41,000 | 86 MB |
+
+[measurements.md](measurements.md) has more runs. A flood with no waste in it is not slowed: it is a big
+cooperative's busy hour, and gets its share of each block. We thought of shrinking the share of a
+cooperative whose lane has overflowed, and did not, since what is already in that lane is promised an answer in 10 s.

@@ -128,5 +128,5 @@ in a minute when the host took 18% of the machine, failed 6.0% over 15 s with al
 - **Nothing bounds the wait in home's queue but the clients' manners.** With the host taking 28% of the
   machine, and before the last two changes, two cold starts at 150,000 a second had thousands of transfers
   late, the longest after 18.7 s. A starved shard cannot shed them either: even an abort takes a block.
-- After a surge p99 can still stay at twice the usual for over 10 s. We have not found why.
+- After a surge p99 can still stay at twice the usual for over 10 s. [We later found why](a-machine-that-runs-short.md#coming-down).
 - The count for each shard is one client's. Forty small clients each get their 64 requests.

@@ -1,0 +1,63 @@
+# A machine that runs short
+
+**The problem.** On a machine with no cores to spare, p99 was 0.7 to 1.7 s, and up to 11% failed under liars.
+Held to 17 cores, ours showed why. Once the beat had slowed to about 100 ms, a second's p99 was near 500 ms.
+All the damage was done in the two or three seconds that it took to get there.
+
+**How we knew.** We logged each leader's pressure, and counted timeouts. For the first second of a load the
+pressure was zero, while replicas gave up on a view 400 times and sent 930 late votes to everyone, which
+costs CPU as well. The evidence was the third least of seven round trips, so it took five slow blocks to
+move, and then added about 5 ms a block.
+
+We first guessed at handshakes. But the links were already open, and dialling sooner changed nothing.
+
+## Jumping
+
+Three slow round trips in a row come from three leaders, so one of them is correct. The pressure now jumps
+to a multiple of their least excess. `clearing` at 50,000 a second for 8 s on 17 cores, seed 2, in turn:
+
+| The jump, and its limit | Failed | Longest wait, ms |
+|---|---|---|
+| None | 2.8 and 2.4% | 2,990 and 3,345 |
+| 6 times the excess, up to one interval | 1.2 and 0.8% | 2,452 and 2,076 |
+| 12 times, up to two | 0.02 and 0.5% | 1,275 and 1,804 |
+
+On 18 cores 25 times was no better than 12. We took 16, as a share of the usual queueing, so that jitter
+over a distance does not set it off.
+
+## Agreeing
+
+The jumps cost a tenth on a machine that was only busy. Each replica jumped by itself, on noise, and a shard's
+beats ran 63, 82, 68, 86, 71, 54, 75. A transfer waits for three blocks, and is likeliest to meet the long
+ones. So leaders now tell each other their pressure, and go by the median. `leader-churn` for 12 s on all 32
+cores, in a slow quarter of an hour, seeds 3 to 5 in turn:
+
+| | p99, ms |
+|---|---|
+| No jumps (`f743f99`) | 751, 255, 254 |
+| Each jumps by itself (`50acb37`) | 279, 275, 285 |
+| The median, or none if it is under 6 ms | 276, 252, 802 |
+| The median, or none if it is under 15 ms | 280, 255, 296 |
+
+The 751 and the 802 look like the host's doing, but we did not trace them. On 22 cores the median made no
+difference that two runs could show. Jumping only on a larger excess was worse there, in three pairs of four.
+We kept the third row, and a leader now skips the median only for a jump of half an interval (`pressure.rs`).
+
+## Coming down
+
+After a surge p99 stayed doubled for up to 12 s. Most shards were back at 60 ms in three, but a few replicas
+still had 150 ms of pressure after seven. The pressure drained only while queueing was well under the usual, and otherwise
+leaked by 1/64 of itself with each block, when blocks were few. It now drains whenever there is less queueing than
+would sustain it.
+
+## A shorter interval, again
+
+With a quicker brake we tried a faster beat. `leader-churn` for 15 s on seeds 1 and 2, in a quick minute:
+
+| Interval | p99, ms | Replica µs |
+|---|---|---|
+| **60 ms** | 204, 210 | 298, 305 |
+| 50 | 185, 186 | 353, 350 |
+| 40 | 180, 185 | 424, 417 |
+
+A tenth of the wait would cost a sixth more CPU, and all of the margin that a slow minute needs.
