@@ -10,7 +10,7 @@ use tallyport_store::Position;
 use crate::{
     Limits,
     node::{Done, Node},
-    recovery::{AMNESIA, SNAPSHOT, save_snapshot},
+    recovery::{AMNESIA, Record, SNAPSHOT, save_snapshot},
 };
 
 pub(crate) struct Checkpoints {
@@ -72,6 +72,10 @@ impl Node {
         let Some(certified) = self.chain.certified() else { return };
         self.journal.relog();
         self.chain.relog(&self.log);
+        // Should the snapshot be lost, this says up to where the log may lack votes.
+        let (header, certificate) = (&certified.header, certified.certificate.clone());
+        Record::Final { view: header.view, block: header.digest(), certificate }
+            .append_to(&self.log);
         let snapshot = save_snapshot(&certified, self.chain.ledger());
         let interval_bytes = self.limits.snapshot_interval_bytes.max(2 * snapshot.len() as u64);
         self.checkpoints =

@@ -41,6 +41,11 @@ impl Chain {
         }
     }
 
+    /// Whether a block beyond the tip is known to be final.
+    pub fn is_behind(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
     /// Applies the oldest waiting certificate, and returns the blocks that it made final: none, if
     /// no certificate waits. The error names a block that is needed first.
     pub fn finalize(&mut self, log: Option<&Log>) -> Result<Vec<Finalized>, Digest> {

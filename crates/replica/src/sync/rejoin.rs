@@ -12,6 +12,8 @@
 //! and four peers keep saying that there is nothing new, it trusts the log. If that log was in fact
 //! rolled back, the replica is one of the shard's f faults until it next applies a final block
 //! proposed after its start. A replica with [amnesia](crate::recovery) never takes this short cut.
+//! Nor does one that has yet to reach a block that its log calls final: it has lost its snapshot,
+//! and the log need not have its votes from before that.
 
 use std::time::Duration;
 
@@ -66,7 +68,8 @@ impl Node {
         }
         let timeout = Duration::from_millis(self.network.timing().leader_timeout_ms.into());
         let witnesses = rejoin.answers.iter().filter(|&&answers| answers >= STILL_ANSWERS).count();
-        let is_needed = rejoin.still.1 + timeout * STILL_TIMEOUTS <= now && witnesses >= QUORUM - 1;
+        let is_still = rejoin.still.1 + timeout * STILL_TIMEOUTS <= now && !self.chain.is_behind();
+        let is_needed = is_still && witnesses >= QUORUM - 1;
         if rejoin.is_final || (is_needed && !self.amnesia) {
             tracing::info!(height, trusting_the_log = !rejoin.is_final, "voting");
             self.rejoin = None;

@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use tallyport_protocol::{Inputs, Verified, encode, wire::Chunk};
+use tallyport_protocol::{Block, Certified, Inputs, Verified, encode, wire::Chunk};
 use tallyport_replica::messages::PeerMessage;
-use tallyport_store::{Log, LogConfig, MAX_RECORD_BYTES, MemoryDisk};
+use tallyport_store::{Disk, Log, LogConfig, MAX_RECORD_BYTES, MemoryDisk};
 
 use crate::stage::{START_MS, Stage};
 
@@ -45,4 +45,64 @@ async fn it_saves_a_peers_snapshot_however_many_views_its_log_has() {
     };
     stage.play(Duration::from_secs(1), peers).await;
     assert!(stage.disk.files().iter().any(|(name, _)| name == "snapshot"));
+}
+
+/// Has the replica jump to a snapshot. If it is to `rejoin`, a block with its nonce follows.
+async fn catch_up(stage: &mut Stage, rejoin: bool) {
+    let nonce = |message| if let PeerMessage::Rejoin(nonce) = message { Some(nonce) } else { None };
+    let (mut ledger, idle) = (stage.genesis(), Inputs::default());
+    ledger.finalize(ledger.settled().execute(1, START_MS - 1, Verified::vouched_by_quorum(&idle)));
+    let (certified, bytes) = (stage.certify(ledger.header().clone()), ledger.snapshot());
+    let chunk = Box::new(Chunk { certified, total_bytes: bytes.len() as u64, offset: 0, bytes });
+
+    let inputs = Inputs { nonces: vec![stage.hear(nonce).await], ..Inputs::default() };
+    ledger.finalize(ledger.settled().execute(2, START_MS, Verified::vouched_by_quorum(&inputs)));
+    let Certified { header, certificate } = stage.certify(ledger.header().clone());
+    let next = vec![(Arc::new(Block { header, inputs }), Some(certificate))];
+    let peers = |_, question| match question {
+        PeerMessage::WantChain(0) => Some(PeerMessage::Pruned),
+        PeerMessage::WantChain(1) if rejoin => Some(PeerMessage::Chain(next.clone())),
+        PeerMessage::WantChunk(_) => Some(PeerMessage::Chunk(Some(chunk.clone()))),
+        _ => None,
+    };
+    stage.play(Duration::from_secs(5), peers).await;
+}
+
+/// Whether the replica votes while four peers keep saying that there is nothing new.
+async fn votes_in_a_still_shard(stage: &mut Stage) -> bool {
+    let mut has_voted = false;
+    let peers = |peer, message| {
+        has_voted |= matches!(message, PeerMessage::Engine(..));
+        (peer <= 4 && matches!(message, PeerMessage::WantChain(_)))
+            .then_some(PeerMessage::Chain(Vec::new()))
+    };
+    stage.play(Duration::from_secs(30), peers).await;
+    has_voted
+}
+
+async fn restart_without_the_snapshot(stage: &Stage) -> Stage {
+    let disk = Arc::new(stage.disk.crash());
+    let has = |file| disk.files().iter().any(|(name, _)| name == file);
+    assert!(has("snapshot") && !has("amnesia"));
+    disk.remove("snapshot").await.unwrap();
+    Stage::start(disk, 0, Duration::ZERO)
+}
+
+/// Two liars, and two peers that are still at genesis, would make a quorum with it.
+#[tokio::test(start_paused = true)]
+async fn it_does_not_vote_again_in_the_views_that_it_forgot_with_an_earlier_log() {
+    let mut stage = Stage::start(Arc::new(MemoryDisk::new()), 0, Duration::ZERO);
+    catch_up(&mut stage, true).await;
+    let mut stage = restart_without_the_snapshot(&stage).await;
+    assert!(!votes_in_a_still_shard(&mut stage).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_trusts_its_log_only_once_it_is_back_where_its_snapshot_was() {
+    let mut stage = Stage::new().await;
+    catch_up(&mut stage, false).await;
+    let mut stage = restart_without_the_snapshot(&stage).await;
+    assert!(!votes_in_a_still_shard(&mut stage).await);
+    catch_up(&mut stage, false).await;
+    assert!(votes_in_a_still_shard(&mut stage).await);
 }
