@@ -66,3 +66,7 @@
 | A replica could never fetch a snapshot from a moving shard if the first chunk took over about 600 ms to arrive. It repeated its question, and the repeat replaced the snapshot that it was about to go on with. | The same | A peer keeps the snapshot that it holds, if that is new enough. |
 | Nor could it fetch a large one over a link of 14 Mbit/s. It repeated each question four times a second, and the copies filled the link. | The same | Its patience grows with its budgets, to a second. A link that needs longer for a chunk can still choke. |
 | A replica that had lost its snapshot, and had 32,000 views in its log, stopped whenever it tried to save a peer's. It wrote the engine's whole journal as one record, of over 32 MiB. Replaying that journal also took time by the square. | The same | Each view is a record, and replay adds each by itself. |
+| A gateway counted a request's retention from its making. One that was settled later than that was forgotten within 10 s, so a caller that was still repeating its key, as told, paid twice unless the key was a UUIDv7. | Reading | Retention counts from the settlement. |
+| A replica that had lost its snapshot could trust a log that lacked its earlier votes. With two liars, and two peers still at genesis, it could vote again in those views and fork the shard. | The same | Each snapshot's certificate is also in the log, and the log is not trusted until the replica has reached every block that it calls final. |
+| A gateway dropped a block that a receipt still needed, if that shard's time had lagged by over an hour. | The same | It counts the receipts that need each block. |
+| A feed or a statement without a cursor was a 410 if the archive began with two gaps in a row. | The same | It begins after all of them. |

@@ -17,7 +17,8 @@ runs, so that target is not yet shown.**
 - **An abort is a 402, and anything undecided a 202.** With 200 for all, a caller that looks only at
   the status takes an abort for a payment; with 504 for a timeout, it pays again.
 - **Age is block time, and a UUIDv7 key that may have been forgotten is refused.** Any bounded
-  retention lets a late repeat pay twice, unless the key tells its age.
+  retention lets a late repeat pay twice, unless the key tells its age. Retention counts from the
+  outcome, and a block is kept by a count of its receipts. Both writes came after the figures below.
 - **Co-payers sign plain fields, and gateways never call each other.** The submitter's signature
   stays inside until the last has come, so "unsigned" is an abort that needs no certificate.
 - **Entries are copied into an archive**, since replicas keep them briefly and have no index by account.

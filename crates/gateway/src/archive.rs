@@ -143,7 +143,8 @@ impl Archive {
         }
     }
 
-    async fn append(&self, entries: impl Iterator<Item = Entry>) -> Result<(), Error> {
+    /// Adds the entries that follow the head.
+    pub async fn append(&self, entries: impl Iterator<Item = Entry>) -> Result<(), Error> {
         let (tables, entries) = (self.tables.clone(), Vec::from_iter(entries));
         let Some(&Entry { cursor, height, time_ms, .. }) = entries.last() else { return Ok(()) };
         self.advance(cursor, move |transaction| {
@@ -158,7 +159,8 @@ impl Archive {
         .await
     }
 
-    async fn skip(&self, gap: Gap) -> Result<(), Error> {
+    /// Moves the head past entries that are lost.
+    pub async fn skip(&self, gap: Gap) -> Result<(), Error> {
         tracing::error!(gap.after, gap.until, "the network no longer has some entries");
         let tables = self.tables.clone();
         let note = move |to: &mut Transaction| tables.gaps.put(to, gap.until.to_be_bytes(), &gap);
@@ -192,7 +194,7 @@ impl Tables {
         let head = self.marks.mark(view, HEAD)?;
         let after = match wanted.after {
             Some(after) => after.min(head),
-            None => self.gap_beyond(view, 0)?.filter(|gap| gap.after == 0).map_or(0, |g| g.until),
+            None => self.beginning(view)?,
         };
         let gap_ahead = self.gap_beyond(view, after)?;
         if let Some(gap) = gap_ahead.filter(|gap| gap.after <= after) {
@@ -204,6 +206,15 @@ impl Tables {
         entries.truncate(wanted.limit);
         let next = entries.last().filter(|_| is_cut).map_or(end, |last| last.cursor);
         Ok(Ok(Page { entries, next, has_more: next < head, gap_ahead }))
+    }
+
+    /// The cursor before the oldest entry. Several gaps in a row may lead up to it.
+    fn beginning(&self, view: &impl Readable) -> Result<u64, Error> {
+        let mut cursor = 0;
+        while let Some(gap) = self.gap_beyond(view, cursor)?.filter(|gap| gap.after <= cursor) {
+            cursor = gap.until;
+        }
+        Ok(cursor)
     }
 
     fn gap_beyond(&self, view: &impl Readable, cursor: u64) -> Result<Option<Gap>, Error> {

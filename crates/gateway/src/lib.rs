@@ -16,18 +16,24 @@
 //! Stopping is the same as crashing. `docs/gateway.md` describes the routes.
 
 mod api;
-mod archive;
 mod desk;
-mod entry;
 mod error;
 mod gateway;
 mod metrics;
 mod places;
-mod record;
-mod register;
 mod server;
 mod store;
 mod tokens;
+
+// Open to the tests, which cannot wait for a month to pass.
+#[doc(hidden)]
+pub mod archive;
+#[doc(hidden)]
+pub mod entry;
+#[doc(hidden)]
+pub mod record;
+#[doc(hidden)]
+pub mod register;
 
 pub use error::Error;
 pub use gateway::{Gateway, Limits, Settings};

@@ -1,16 +1,18 @@
 //! The register: every request of the retention period, by its idempotency key and by its id.
 //!
-//! A settled request is forgotten, with its key, once it is older than the retention. Age is
-//! measured against certified block time, so a wrong clock here forgets nothing early, and a
-//! request that is not settled is never forgotten.
+//! A request is forgotten, with its key, once it has been settled for longer than the retention:
+//! until it was settled, its caller was told to repeat it. The present is certified block time, so a
+//! fast clock here forgets nothing early. A block goes with the last receipt that needs it.
 //!
 //! A key that comes again after that would pay again, unless it says how old it is. So a key that
 //! is a UUIDv7 is refused if it is unknown and old enough to have been forgotten.
 
 use std::{path::Path, sync::Arc, time::Duration};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fjall::{Readable, Snapshot};
 use prometheus_client::metrics::histogram::Histogram;
+use tallyport_client::unix_ms;
 use tallyport_protocol::{Digest, Finality, Receipt, RequestId, ShardId, ShardProof};
 
 use crate::{
@@ -22,10 +24,7 @@ use crate::{
 /// How far ahead of its request a UUIDv7 key may be dated.
 pub const KEY_LEAD_MS: u64 = 600_000;
 
-/// How much longer than requests blocks are kept. No block is this much older than an id in it.
-const BLOCK_GRACE_MS: u64 = 3_600_000;
-
-/// The most requests or blocks forgotten in one write, which holds up the writes behind it.
+/// The most requests forgotten in one write, which holds up the writes behind it.
 const FORGOTTEN_AT_ONCE: usize = 256;
 
 /// The highest block of the cooperative's shard that any answer has rested on.
@@ -45,10 +44,28 @@ struct Tables {
     /// Apart from the settled ones, so that a start finds them quickly.
     open: Table<Record>,
     settled: Table<Record>,
+    /// The order in which they are forgotten.
+    settlements: Table<Settlement>,
     /// The certificates of their receipts.
     blocks: Table<Finality>,
+    /// How many receipts need each block.
+    uses: Table<u64>,
     marks: Table<u64>,
     shard: ShardId,
+}
+
+/// When a request was settled.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Settlement {
+    time_ms: u64,
+    id: RequestId,
+}
+
+impl Settlement {
+    /// Bytes that sort by time.
+    fn key(self) -> Vec<u8> {
+        [&self.time_ms.to_be_bytes()[..], &self.id.0].concat()
+    }
 }
 
 /// What an idempotency key stands for.
@@ -85,7 +102,9 @@ impl Register {
             keys: store.table("keys")?,
             open: store.table("open")?,
             settled: store.table("settled")?,
+            settlements: store.table("settlements")?,
             blocks: store.table("blocks")?,
+            uses: store.table("uses")?,
             marks: store.table("marks")?,
             shard,
         };
@@ -116,6 +135,9 @@ impl Register {
     ) -> Result<Option<Record>, Error> {
         let tables = self.tables.clone();
         let decide = move |transaction: &mut Transaction| {
+            if !tables.open.has(transaction, id.0)? {
+                return tables.settled.get(transaction, id.0);
+            }
             let proofs = proofs.into_iter().map(|proof| tables.file_block(transaction, proof));
             let stage = Stage::Decided(proofs.collect::<Result<_, _>>()?);
             tables.update(transaction, id, |record| record.stage = stage)
@@ -158,32 +180,16 @@ impl Register {
         self.store.write(move |transaction| tables.marks.raise(transaction, HEIGHT, height)).await
     }
 
-    /// Forgets the settled requests that are older than `retention`.
+    /// Forgets the requests that were settled more than `retention` ago.
     pub async fn forget(&self, retention: Duration) -> Result<(), Error> {
-        let mut from = RequestId::default();
+        let mut from = Settlement::default();
         loop {
             let tables = self.tables.clone();
             let old = self.store.read(move |view| tables.old(view, from, retention)).await?;
-            let Some(last) = old.last() else { return self.forget_blocks().await };
-            from = last.id();
+            let Some(&(last, _)) = old.last() else { return Ok(()) };
+            from = last;
             let tables = self.tables.clone();
             self.store.write(move |transaction| tables.forget(transaction, &old)).await?;
-        }
-    }
-
-    async fn forget_blocks(&self) -> Result<(), Error> {
-        let mut from = Vec::new();
-        loop {
-            let tables = self.tables.clone();
-            let old = self.store.read(move |view| tables.old_blocks(view, from)).await?;
-            let Some(last) = old.last() else { return Ok(()) };
-            from = last.key();
-            let tables = self.tables.clone();
-            let forget = move |transaction: &mut Transaction| {
-                old.iter().for_each(|block| tables.blocks.remove(transaction, block.key()));
-                Ok(())
-            };
-            self.store.write(forget).await?;
         }
     }
 }
@@ -230,6 +236,10 @@ impl Tables {
         if record.is_settled() {
             self.open.remove(transaction, id.0);
             self.settled.put(transaction, id.0, &record);
+            // Block time alone would not do: after a long absence, the latest that is known is old.
+            let time_ms = unix_ms().max(self.marks.mark(transaction, TIME_MS)?);
+            let settlement = Settlement { time_ms, id };
+            self.settlements.put(transaction, settlement.key(), &settlement);
         } else {
             self.open.put(transaction, id.0, &record);
         }
@@ -239,7 +249,9 @@ impl Tables {
     /// Keeps a proof's certificate, unless its block has one here, and returns the rest.
     fn file_block(&self, transaction: &mut Transaction, proof: ShardProof) -> Result<Proof, Error> {
         let block = BlockId::of(&proof.finality);
-        if !self.blocks.has(transaction, block.key())? {
+        let uses = self.uses.get(transaction, block.key())?.unwrap_or(0);
+        self.uses.put(transaction, block.key(), &(uses + 1));
+        if uses == 0 {
             self.blocks.put(transaction, block.key(), &proof.finality);
             if block.shard == self.shard {
                 self.marks.raise(transaction, HEIGHT, block.height)?;
@@ -249,32 +261,47 @@ impl Tables {
         Ok(Proof { block, decision: proof.decision })
     }
 
-    /// The first settled requests from `from` on that are older than `retention`. Ids sort by time.
+    fn release_block(&self, transaction: &mut Transaction, block: BlockId) -> Result<(), Error> {
+        if let Some(uses @ 2..) = self.uses.get(transaction, block.key())? {
+            self.uses.put(transaction, block.key(), &(uses - 1));
+        } else {
+            self.uses.remove(transaction, block.key());
+            self.blocks.remove(transaction, block.key());
+        }
+        Ok(())
+    }
+
+    /// The first settlements from `from` on that are older than `retention`, and their requests.
     fn old(
         &self,
         view: &impl Readable,
-        from: RequestId,
+        from: Settlement,
         retention: Duration,
-    ) -> Result<Vec<Record>, Error> {
-        let now = Duration::from_millis(self.marks.mark(view, TIME_MS)?);
-        let is_young = |record: &Record| {
-            now.saturating_sub(Duration::from_millis(record.id().time_ms())) <= retention
-        };
-        let records = self.settled.range(view, from.0..).take(FORGOTTEN_AT_ONCE);
-        records.take_while(|record| !record.as_ref().is_ok_and(is_young)).collect()
+    ) -> Result<Vec<(Settlement, Record)>, Error> {
+        let now_ms = self.marks.mark(view, TIME_MS)?;
+        let mut old = Vec::new();
+        for settlement in self.settlements.range(view, from.key()..).take(FORGOTTEN_AT_ONCE) {
+            let settlement = settlement?;
+            if Duration::from_millis(now_ms.saturating_sub(settlement.time_ms)) <= retention {
+                break;
+            }
+            old.extend(self.settled.get(view, settlement.id.0)?.map(|record| (settlement, record)));
+        }
+        Ok(old)
     }
 
-    /// The first blocks from `from` on that no receipt needs any more.
-    fn old_blocks(&self, view: &impl Readable, from: Vec<u8>) -> Result<Vec<BlockId>, Error> {
-        let before_ms = self.marks.mark(view, KEPT_FROM_MS)?.saturating_sub(BLOCK_GRACE_MS);
-        let blocks = self.blocks.range(view, from..before_ms.to_be_bytes().to_vec());
-        blocks.take(FORGOTTEN_AT_ONCE).map(|finality| Ok(BlockId::of(&finality?))).collect()
-    }
-
-    fn forget(&self, transaction: &mut Transaction, records: &[Record]) -> Result<(), Error> {
-        for record in records {
+    fn forget(
+        &self,
+        transaction: &mut Transaction,
+        old: &[(Settlement, Record)],
+    ) -> Result<(), Error> {
+        for (settlement, record) in old {
+            if let Stage::Decided(proofs) = &record.stage {
+                proofs.iter().try_for_each(|proof| self.release_block(transaction, proof.block))?;
+            }
             self.keys.remove(transaction, &record.key);
             self.settled.remove(transaction, record.id().0);
+            self.settlements.remove(transaction, settlement.key());
             self.marks.raise(transaction, KEPT_FROM_MS, record.id().time_ms() + 1)?;
         }
         Ok(())
