@@ -21,11 +21,18 @@ Worse, a backlog forgot its rate whenever it was empty, which for most cooperati
   [that broke the 10 s promise](overload.md#a-cold-start).
 - *The highest rate of the last few seconds*, as BBR does. Decisions come a block at a time, so a maximum
   overstates the rate most when blocks are slow, which is in overload. Not built.
-- **The rate at the last quick decision still counts for 3 s** (`client/core/rate.rs`). A stumble at the usual
-  load is then refused nothing for nearly 3 s. A surge gains little, since the old rate is small beside it.
+- **The count at the last quick decision holds for 2 s** (`client/core/rate.rs`). A stumble at the usual
+  load is then refused nothing for nearly that long. A surge gains little, since the old count is small beside it.
 
-The price is in a lasting loss of capacity. If it falls to a third, the last transfer admitted waits about
-6 s where it would have waited under 4. That is on paper.
+**The price** is in a lasting loss of speed, which at first looks the same. We began with 3 s, and reckoned
+that a fall to a third would mean waits of 6 s. A reviewer played it against the real client:
 
-With it a surge to 280,000 a second had a longest wait of 8.7 s, against 7.9 and 9.1 before.
-[measurements.md](measurements.md) has the runs under liars. The two changes were not measured apart.
+| Speed falls to | Longest wait with no allowance | With 3 s | With 2 s |
+|---|---|---|---|
+| A third | 3.8 s | 7.4 s | 5.0 s |
+| A fifth | 6.1 s | **12.0 s** | 8.0 s |
+| 15% | 8.0 s | **16.4 s** | **11.0 s** |
+
+No client can keep the 10 s promise through any fall at all, but 3 s gave away too much of the margin.
+
+[measurements.md](measurements.md) has the runs under liars. This and the tally were not measured apart.

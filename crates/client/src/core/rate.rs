@@ -2,8 +2,8 @@
 //!
 //! By Little's law, a request behind more than were decided in the last [`TARGET`] will wait longer
 //! than that. But such a count also falls when the network only stumbles, as on a slow disk, and a
-//! stumble is no reason to refuse the usual load. So for a [`STUMBLE`] after the last quick decision,
-//! the rate at that moment still counts. A surge gains little by it, since that rate is an old one.
+//! stumble is no reason to refuse the usual load. So the count at the last quick decision holds for
+//! as long again. A surge gains little by that, since it is the count of the old load.
 
 use std::time::Duration;
 
@@ -11,9 +11,6 @@ use crate::clock::Moment;
 
 /// The wait that overload settles at.
 const TARGET: Duration = Duration::from_secs(2);
-
-/// For how long a network that has stopped is sent its usual load.
-const STUMBLE: Duration = Duration::from_secs(3);
 
 /// After decisions for this long their rate is known, and after none for this long it is not.
 const KNOWN_AFTER: Duration = Duration::from_secs(3);
@@ -55,8 +52,7 @@ impl Rate {
     /// Whether this many requests are as many as may be outstanding.
     pub fn is_outrun_by(&self, outstanding: usize, now: Moment) -> bool {
         let Count { value, as_of } = self.at_last_quick;
-        let usual =
-            if now < as_of + STUMBLE { value * STUMBLE.div_duration_f64(TARGET) } else { 0.0 };
+        let usual = if now < as_of + TARGET { value } else { 0.0 };
         outstanding >= MODEST && outstanding as f64 >= self.latest.at(now).max(usual)
     }
 }

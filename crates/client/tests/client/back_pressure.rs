@@ -61,9 +61,9 @@ async fn under_overload_the_excess_is_refused_and_home_is_neither_swamped_nor_id
 
 /// Home decides all that it has in each tenth of a second, and then stops.
 #[tokio::test(start_paused = true)]
-async fn a_shard_that_stops_is_sent_its_usual_load_for_two_seconds_and_not_for_four() {
+async fn a_shard_that_stops_is_sent_its_usual_load_for_most_of_two_seconds_and_not_for_three() {
     let stage = Stage::new();
-    for tenth in 1..=100 {
+    for tenth in 1..=90 {
         let offered = Vec::from_iter((0..20).map(|_| stage.transfer(&[0])));
         let refused = offered.iter().filter(|request| is_refused(&stage, request)).count();
         pass(99).await;
@@ -71,8 +71,22 @@ async fn a_shard_that_stops_is_sent_its_usual_load_for_two_seconds_and_not_for_f
             ..=60 => decide(&stage, tenth, &offered).await,
             _ => pass(1).await,
         }
-        assert!(tenth > 80 || refused == 0, "{refused} were refused in tenth {tenth}");
-        assert!(tenth < 100 || refused == offered.len());
+        assert!(tenth > 78 || refused == 0, "{refused} were refused in tenth {tenth}");
+        assert!(tenth < 90 || refused == offered.len());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_is_sent_to_a_shard_that_falls_to_a_fifth_of_its_speed_is_still_decided_in_time() {
+    let (stage, mut queue) = (Stage::new(), Vec::new());
+    for tenth in 1..=250 {
+        let offered = (0..100).map(|_| stage.transfer(&[0]));
+        queue.extend(offered.filter(|it| !is_refused(&stage, it)).map(|it| (tenth, it)));
+        pass(99).await;
+        let speed = queue.len().min(if tenth <= 80 { 100 } else { 20 });
+        let (sent, decided): (Vec<_>, Vec<_>) = queue.drain(..speed).unzip();
+        assert!(tenth - sent[0] < 90, "one waited for {} tenths", tenth - sent[0]);
+        decide(&stage, tenth, &decided).await;
     }
 }
 

@@ -81,3 +81,17 @@ async fn the_beat_slows_for_four_peers_that_wish_it_and_not_for_three() {
         assert_eq!(slowest_ms > INTERVAL_MS * 3 / 2, is_slowed, "{slowest_ms} ms");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_votes_queue_tells_its_peers_so() {
+    let mut shard = Shard::join(Stage::apart(ROUND_TRIP_MS as u16).await).await;
+    // Its turn comes in view 28.
+    for trip_ms in repeat_n(ROUND_TRIP_MS, 14).chain(repeat_n(3 * ROUND_TRIP_MS, 12)) {
+        shard.play_view(Duration::from_millis(trip_ms)).await.expect("nobody is late");
+    }
+    let wish_ms = shard.stage.hear(|message| match message {
+        PeerMessage::Pressure(wish_ms) => Some(wish_ms),
+        _ => None,
+    });
+    assert!(wish_ms.await > INTERVAL_MS / 2);
+}
