@@ -4,7 +4,7 @@
 |---|---|---|
 | [Four sites, with faults](#four-sites) | p99 1 s, none over 10 s, under 0.1% failed | Met on 70 machines: p99 607 ms, longest 2.6 s, 0.002% failed |
 | [Every machine loses power](#beyond-the-fault-limit) | Nothing lost, and all certified within 10 s | Met: within 7.2 s of the replicas' start |
-| [The ceiling](#the-ceiling) | 500,000 a second, on up to 560 cores | **Missed: 250,000, on 112 cores** |
+| [The ceiling](#the-ceiling) | 500,000 a second, on up to 560 cores | Met on 224 cores, 3 ms apart: p99 496 to 899 ms in four runs. The most was 780,000, once |
 | [142 shards](#growth) | p99 1 s, and 1.5 times the CPU per transfer of 40 | Met: 789 ms, and 1.24 times |
 
 ![Latency and commits, second by second](separate-machines/plots.png)
@@ -15,8 +15,8 @@ traffic went through a tunnel on the machine's own cores, which also made the de
 "Busy" counts all of a machine's work, and the tunnel is 15 to 30% of it.
 
 Networks were [deployed](../docs/deploying.md) without a dealer, and [loaded](../docs/load.md) by
-`tallyport-lab play` with seed 1. Fsync and all verification were on. The code was `d0cd7a7` unless
-another is named. Each row is one run, and [its summary](separate-machines/summaries.txt) is kept. Times are in ms.
+`tallyport-lab play` with seed 1 and the code of `d0cd7a7`, unless others are named. Fsync and all
+verification were on. Each row is one run, and [its summary](separate-machines/summaries.txt) is kept. Times are in ms.
 
 ## Four sites
 
@@ -31,7 +31,7 @@ A fault began about every 25 s, on at most two machines at a time: a power cut t
 writes, a pause, a partition both ways or either one way, a disk held to 50 or 100 operations a second,
 a clock 2 s ahead or behind, or an emptied disk. One machine was destroyed and replaced by a new one. One
 site was cut off for a minute, and meanwhile had a power cut and a pause of its own. The run on 23
-machines twice went about a minute with no new fault, and its clocks had drifted. Three runs of the ceiling
+machines twice went about a minute with no new fault, and its clocks had drifted. Three early runs of the ceiling
 overlapped the run on 70, on other machines.
 
 ## Beyond the fault limit
@@ -57,33 +57,89 @@ The checker is told that players' clocks agree within 100 ms. We then measured t
 drifted 171 ms apart. With that figure the same history has no violation, and the one read that we
 traced by hand was right. So the clocks were set, and the run above is its repeat, judged at 100 ms.
 
-That explanation is sound, but not proved. The history, the measurement and the trace were not kept,
-and the replicas' clocks were set as well as the players'. All three reads had the right balance. But
-71 ms more is a block or two, in which a wrong amount held could narrowly hide.
+That history was not kept, and 71 ms more is a block or two, in which a wrong amount could hide. So we
+made the same three cuts twice more, with `8be0826` and new seeds, and measured the clocks before and after.
+
+| Players' clocks apart | The checker allows | Wrong reads | All certified within |
+|---|---:|---:|---:|
+| 2 to 9 | 100, and then 20 | 0 | 7.1 s |
+| 172 to 174, on purpose, and the replicas' up to 139 | 100 | **27** | 7.2 s |
+| The same history | 175 | 0 | |
+| The same history, with each player's measured offset taken out | 20 | 0 | |
+
+Wrong clocks bring the same reports back, and correcting only the players' times removes them, under a
+check five times as strict. We traced three. Each showed exactly the debit of a transfer that its
+player had sent 60 to 90 ms before, and that was decided four or five blocks later. That player's clock was the
+one furthest ahead, so the transfer seemed to have been sent after others had seen the block.
 
 ## The ceiling
 
-`uniform` on 40 shards for 60 s. None of these had a violation.
+`uniform` on 40 shards for 60 s, each time on a new network. The replicas had 28 machines with 224 cores, and
+40 players had 10 with 80 cores, of which 34 to 45 were busy. We could not get more than 40 machines, so
+the 560 cores allowed were never tried. *Declared* is the manifest's round trip. These are all the
+runs, and none had a violation. A refusal counts in p99 as never answered.
+
+The first set of machines, with `f743f99`:
+
+| Offered | Round trip, idle | Declared | Seed | Replicas' cores busy | Refused | p50 | p99 |
+|---:|---:|---:|---:|---:|---:|---:|---:|
+| **500,000** | 2 | 3 | 1 | 88 | 0.03% | 111 | **496** |
+| **500,000** | 2 | 3 | 7102 | 89 | none | 129 | **588** |
+| **500,000** | 2 | 3 | 7103 | 89 | 15 transfers | 138 | **624** |
+| 600,000 | 2 | 3 | 7105 | 100 | 0.08% | 160 | 864 |
+| 700,000 | 2 | 3 | 7104 | 117 | 0.19% | 208 | 1,167 |
+| The same, with probes | 2 | 3 | 7104 | 123 | 0.24% | 220 | 1,176 |
+| The same, notices lingering 20 ms and not 5 | 2 | 3 | 7104 | 120 | 0.25% | 231 | 1,329 |
+| The same, `leader_timeout_ms` 400 | 2 | 3 | 7104 | 124 | 0.23% | 299 | 1,486 |
+| **700,000** | 2 | 14 | 7104 | 106 | 0.02% | 137 | **744** |
+| **700,000** | 2 | 14 | 7107 | 103 | 0.002% | 124 | **514** |
+| **700,000** | 2 | 14 | 7108 | 106 | 0.02% | 129 | **649** |
+| 780,000 | 2 | 14 | 7109 | 118 | 0.07% | 162 | 939 |
+| 850,000 | 2 | 14 | 7106 | 122 | 0.25% | 184 | 1,226 |
+| 500,000 | 20 | 20 | 7110 | 97 | 0.24% | 224 | 1,018 |
+| 500,000 | 20 | 30 | 7110 | 93 | 0.21% | 188 | 870 |
+
+A second set of the same shape, where one players' machine lost 2.6 to 3.4 of its 8 cores to its host:
+
+| Offered | Code | Round trip, idle | Declared | Seed | Replicas' cores busy | Refused | p50 | p99 |
+|---:|---|---:|---:|---:|---:|---:|---:|---:|
+| **500,000** | `8be0826` | 3 | 3 | 7111 | 91 | 0.13% | 137 | **899** |
+| 700,000 | `8be0826` | 3 | 14 | 7112 | 119 | 0.13% | 258 | 1,522 |
+| 700,000 | `f743f99` | 3 | 14 | 7112 | 110 | 0.91% | 166 | 2,716 |
+
+So 500,000 held on both sets, and 700,000 on one. In the last row that one machine's players fell 2 s
+behind, and made three quarters of the refusals. The later code had the worse median, while hosts took 20
+of its replicas' cores against 15. One run of each cannot say which was the cause.
+
+**Queueing between machines limits it, and next the players. The replicas' cores do not.**
+
+- **The tunnels queue.** At 700,000 each machine sent about 120 MB and 130,000 segments a second. A bare
+  round trip rose from 2.3 ms to 6.5, and to 14 on the machine whose host took most. An fsync took 1 ms, and
+  no replica used over 0.42 of a core in any run.
+- **Replicas took that for a lack of CPU.** Votes came back in 10 ms where the manifest said 3, so
+  they [added](../crates/replica/src/pressure.rs) 130 ms to the beat, and blocks went only when they were full. Declaring
+  the round trip that the network has under load took the addition to nothing, and p99 from 1,170 ms to 744.
+  We had first guessed the clients' packets, and then short timeouts. Neither change helped.
+- **At 850,000** the beat held, and 847,900 a second were committed, but the tail did not. Blocks took 43 ms to become
+  final at the 90th percentile, of a beat of 60. And each player, which is one thread, used 0.67 to 0.91
+  of a core, and sent 1% of its transfers 100 ms late or more. We did not tell these two apart.
+
+### An earlier attempt missed
+
+It had fewer machines, or more players. The plot above is of these runs.
 
 | Offered | Round trip | Replicas' machines | Their cores, busy | Players, on machines | Committed a second | Failed | p50 | p99 |
 |---:|---:|---:|---:|---:|---:|---:|---:|---:|
-| **250,000** | 20 | 14 | 59 of 112 | 21 on 7 | 249,920 | 0.03% | 169 | **683** |
+| 250,000 | 20 | 14 | 59 of 112 | 21 on 7 | 249,920 | 0.03% | 169 | 683 |
 | 250,000 | 20 | 14 | 69 of 112 | 42 on 7 | 244,086 | 2.4% | 320 | never |
 | 300,000 | 20 | 14 | 65 of 112 | 21 on 7 | 298,847 | 0.38% | 243 | 1,447 |
 | 400,000 | 3 | 22 | 83 of 176 | 56 on 8 | 394,335 | 1.4% | 182 | never |
 | 500,000 | 3 | 23 | 96 of 184 | 56 on 8 | 484,941 | 3.0% | 209 | never |
 | 520,000 | 3 | 28 | 120 of 224 | 70 on 70 | 472,868 | 8.9% | 472 | never |
 
-**Packets for each machine limit it, and not cores.** Every run left about half of the cores idle, while
-the tunnel, which is one thread, took 0.6 to 0.9 of a core on each large machine. At 500,000 two
-players' machines resent over 2,500 segments a second and the rest under 30: one had the busiest tunnel,
-and the other lost three cores to its host. Packets grow with the number of clients, since each sends
-notices to every shard. Halving the players turned the second row into the first.
-
-We saw that too late. The three largest runs came first, with too many players, and were not repeated.
-Machines were scarce, and no run had more than 224 of the 560 cores allowed. At 200 µs per transfer 500,000 a second
-needs 100 busy cores, so we expect that it can be reached, but have not shown it. Nor was the ceiling
-run again after `c2a8621`, which helps a client that has fallen behind.
+Each client sends notices to every shard, so packets grow with the clients. At 500,000 a players'
+machine sent 120,000 segments a second and resent 660, where it later sent 79,000 and resent 9. These runs
+also came before `c2a8621`, which helps a client that has fallen behind. We changed both at once.
 
 ## Growth
 
