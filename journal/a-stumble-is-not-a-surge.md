@@ -22,7 +22,7 @@ Worse, a backlog forgot its rate whenever it was empty, which for most cooperati
 - *The highest rate of the last few seconds*, as BBR does. Decisions come a block at a time, so a maximum
   overstates the rate most when blocks are slow, which is in overload. Not built.
 - **The count at the last quick decision holds for 2 s** (`client/core/rate.rs`). A stumble at the usual
-  load is then refused nothing for nearly that long. A surge gains little, since the old count is small beside it.
+  load is then mostly refused nothing for nearly that long. A surge gains little, since the old count is small beside it.
 
 **The price** is in a lasting loss of speed, which at first looks the same. We began with 3 s, and reckoned
 that a fall to a third would mean waits of 6 s. A reviewer played it against the real client:
@@ -34,5 +34,10 @@ that a fall to a third would mean waits of 6 s. A reviewer played it against the
 | 15% | 8.0 s | **16.4 s** | **11.0 s** |
 
 No client can keep the 10 s promise through any fall at all, but 3 s gave away too much of the margin.
+
+**It is not whole.** The [outside check](../docs/promises.md#what-did-not-hold) paused each of 4 shards for 1.5 s,
+and 4% of what was due there was refused, from 0.9 s on. All of that crossed shards, and most was one
+cooperative's. A backlog on several shards still forgets its rate when it is empty, since there are too
+many such sets to keep, and we take that to be the cause. Keeping the busy ones would be the next step.
 
 [measurements.md](measurements.md) has the runs under liars. This and the tally were not measured apart.
