@@ -61,3 +61,15 @@ With a quicker brake we tried a faster beat. `leader-churn` for 15 s on seeds 1 
 | 40 | 180, 185 | 424, 417 |
 
 A tenth of the wait would cost a sixth more CPU, and all of the margin that a slow minute needs.
+
+## What is left
+
+The first seconds of a steep rise still do harm on a machine that was full before it. Of three surges to
+280,000 a second, the one in the slowest minute had 13 transfers later than 10 s. All had one home, and were sent in
+the surge's first moments. Its clients heard of two blocks of that shard in 3.6 s.
+
+That run had no logs of views. In a surge on 18 cores that had, the worst shards lost 14 views each. Most of those that we
+read were lost narrowly: the leader was alive and short of a core, and its proposal left up to 150 ms after its peers
+had given up. Each such view wastes a block's work, and counts towards [the bench](waiting-for-leaders.md).
+Patience now grows by half of the pressure. It should perhaps follow how late the proposals of lost views were, which f liars could not
+move. That is not built.

@@ -9,9 +9,112 @@ The 280 replicas and the load shared one virtual machine with 32 AMD EPYC cores 
 
 Latency is in ms, from when a transfer was due. CPU is in µs per transfer, all replicas summed. The
 machine has about five cores to spare at this load, so the figures hold only where it has no other
-work, and [a slower one](#on-a-slower-machine) is full.
+work, and [a slower one](#on-a-full-machine) is full.
 
-## At `f743f99`
+## At `58fb586`
+
+Each run lasted 60 s, and these are all of them. **The machine's speed [varies](waiting-for-a-core.md) by a
+factor of two with its host's other tenants**, which the clients' CPU shows: 49 µs in the quickest minute, and 95 in
+the slowest. That explains most of the spread between seeds. "Failed" counts what was refused unsent or aborted by the system, and
+a percentile is "never" where those reach it. One run had a violation: the second surge.
+
+| Run | Seed | Committed/s | p50 | p99 | p99.9 | Max | Failed | Replica CPU | Client CPU | Peak RSS, MB |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| `clearing` | 1401 | 49,508 | 90 | **344** | 407 | 581 | 0% | 380 | 82 | 83 |
+|  | 1402 | 49,469 | 67 | **335** | 608 | 1,030 | 0% | 315 | 66 | 81 |
+|  | 1403 | 49,530 | 58 | **202** | 242 | 441 | 0% | 346 | 72 | 82 |
+| `hot-merchant` | 1401 | 49,484 | 98 | **389** | 798 | 1,315 | 0.012% | 407 | 89 | 93 |
+|  | 1402 | 49,524 | 52 | **187** | 218 | 308 | 0% | 237 | 49 | 86 |
+|  | 1403 | 49,533 | 58 | **200** | 239 | 319 | 0% | 328 | 68 | 88 |
+| `hot-payer` | 1401 | 49,519 | 94 | **346** | 415 | 660 | 0% | 400 | 86 | 97 |
+|  | 1402 | 49,529 | 52 | **188** | 219 | 402 | 0% | 236 | 49 | 87 |
+|  | 1403 | 49,516 | 58 | **201** | 241 | 330 | 0% | 325 | 67 | 92 |
+| `leader-churn` | 1401 | 49,508 | 92 | **378** | 480 | 788 | 0% | 407 | 86 | 124 |
+|  | 1402 | 49,469 | 53 | **200** | 266 | 544 | 0% | 258 | 52 | 123 |
+|  | 1403 | 49,530 | 61 | **232** | 290 | 628 | 0% | 367 | 74 | 124 |
+| `two-down` | 1401 | 49,508 | 88 | **334** | 434 | 877 | 0% | 349 | 84 | 85 |
+|  | 1402 | 49,469 | 52 | **189** | 244 | 759 | 0% | 215 | 50 | 83 |
+|  | 1403 | 49,530 | 59 | **210** | 304 | 840 | 0% | 323 | 75 | 81 |
+| `liars` | 1401 | 49,506 | 104 | **536** | 781 | 1,634 | 0.004% | 378 | 75 | 104 |
+|  | 1402 | 49,357 | 136 | **787** | never | 2,575 | 0.226% | 411 | 84 | 106 |
+|  | 1403 | 49,530 | 70 | **352** | 458 | 1,011 | 0% | 385 | 66 | 103 |
+| `shard-outage` | 1401 | 48,558 | 93 | **never** | never | 20,689 | 1.912% | 413 | 89 | 88 |
+|  | 1402 | 48,979 | 52 | **19,841** | never | 20,270 | 0.987% | 241 | 50 | 80 |
+|  | 1403 | 48,653 | 61 | **never** | never | 20,696 | 1.765% | 362 | 74 | 98 |
+| `--flood` | 1401 | 49,508 | 80 | **320** | 425 | 2,633 | 0% | 378 | 85 | 142 |
+|  | 1402 | 49,432 | 100 | **436** | 706 | 10,810 | 0.076% | 407 | 95 | 162 |
+|  | 1403 | 49,530 | 60 | **211** | 260 | 986 | 0% | 357 | 77 | 127 |
+| `--surge 5.6` | 1401 | 129,012 | 981 | **never** | never | 8,380 | 21.014% | 149 | 60 | 163 |
+|  | 1402 | 116,931 | 1,992 | **never** | never | 10,930 | 28.411% | 168 | 69 | 149 |
+|  | 1403 | 144,279 | 428 | **never** | never | 7,038 | 11.699% | 129 | 49 | 196 |
+| One shard, 102,000 a second | 1401 | 89,890 | 489 | **never** | never | 2,316 | 10.854% | 58 | 44 | 572 |
+|  | 1402 | 100,969 | 27 | **125** | 228 | 312 | 0% | 31 | 20 | 467 |
+|  | 1403 | 100,885 | 102 | **439** | 755 | 774 | 0.092% | 42 | 29 | 554 |
+
+- **Liars.** All that the second run failed was refused in its second and third seconds, while the load
+  started on a slow machine.
+- **The outage** lasts 20 s. Transfers that avoided its shard had 0.96 to 1.00 times their calmer p99, also on
+  accounts with a stuck transfer. Holds at healthy homes ended within 5.2 s, and all was resolved within 1.1 s of its return.
+- **The flood** took the neighbours' p99 to 1.31, 1.21 and 1.08 times that of its calmer side. The 10.8 s is
+  no violation, so it was the flooding cooperative's own, which is promised no time.
+- **The highest sustainable rate** is about 120,000 a second in a slow minute: for 20 s that had 0.2% refused, all
+  in its first second, and a p99 near 1 s. At 150,000, 5.5% was refused. A quick minute was not tried.
+- **The surge** offers 280,000 a second for 30 s. 202,000, 175,000 and 233,000 a second committed, and 77,000, 72,000
+  and 124,000 in the worst second. p99 was back within twice the usual 4 s or less after its end.
+  **In the second, 13 of 7 million transfers took over 10 s**, up to 10.9: [one shard stalled](a-machine-that-runs-short.md#what-is-left) as it began.
+- **One shard** held 100,000 a second in two runs, and 90,000 in the slowest minute. It keeps the ids of a minute's
+  transfers, and at this rate they pass the 150 MB.
+- **Four shards at 100 a second** had a cross-shard median of 47, 48 and 50 ms. **Idle**, the 280 replicas took
+  2.5, 2.4 and 2.5 cores. These two ran side by side.
+
+### On a full machine
+
+A second 32-core machine, with no other work, is as slow as the first at its slowest, so 50,000 a second fills it.
+Two versions ran there in turn, for 30 s. Against `baseline`, on seeds 9200 to 9202:
+
+| Run | Version | Committed/s | p99 | Failed | CPU |
+|---|---|---|---|---|---|
+| `clearing` | `baseline` | 21,092, 22,815, 28,538 | 50,402, 41,808, 23,928 | up to 0.5% | 1,049, 1,033, 877 |
+| | `58fb586` | 49,472, 49,498, 49,490 | **518, 524, 533** | 0% | 424, 426, 419 |
+| `hot-merchant` | `baseline` | 23,297, 17,082, 24,916 | 40,984, 67,758, 35,848 | up to 0.3% | 997, 1,349, 961 |
+| | `58fb586` | 49,513, 49,464, 49,381 | **500, 486, 950** | 0, 0, 0.1% | 423, 424, 375 |
+| `leader-churn` | `baseline` | 19,933, 13,482, 21,913 | 55,916, never, 48,479 | up to 3.3% | 1,080, 1,565, 1,011 |
+| | `58fb586` | 49,472, 49,498, 49,487 | **540, 499, 1,276** | up to 0.006% | 421, 422, 413 |
+
+Eight of `baseline`'s nine runs had violations, and none of the others. It is beyond its capacity here, which makes the gap
+[larger than it is](#against-the-baseline) where both keep up. In the last round of `58fb586` the cores waited
+134 s for their host, against 14 and 2 in the other two. PostgreSQL was [not run again](#on-a-slower-machine).
+
+What [the quicker brake](a-machine-that-runs-short.md) and [not reading waste](a-flood-at-the-door.md#refusing-is-not-free)
+changed there, on seeds 9100 to 9102, none with a violation:
+
+| Run | Version | p99 | Failed, % | CPU |
+|---|---|---|---|---|
+| `leader-churn` | `f743f99` | never, 2,119, 1,010 | 10.0, 0, 0.2 | 470, 441, 442 |
+| | `8be0826` | **569, 629, 664** | 0, 0.003, 0 | 417, 415, 397 |
+| `liars` | `f743f99` | never, never, never | 19.5, 5.8, 1.2 | 583, 493, 460 |
+| | `8be0826` | **never, 1,796, 1,951** | 1.2, 0.7, 0.8 | 460, 430, 427 |
+| `--flood` | `f743f99` | never, never, never | 8.3, 4.5, 4.5 | 505, 474, 466 |
+| | `8be0826` | **882, 1,012, 1,121** | 0.005, 0.003, 0 | 418, 419, 418 |
+
+The host was hardest on the first round of `f743f99`, and easiest on its third.
+
+**Ten minutes** of `clearing` ran there three times at `58fb586`, with `--history-mib 16 --snapshot-interval-mib 16`, on seeds
+9300 to 9302. p99 was 503, 430 and 481 ms, with at most 0.016% failed, no violation, 403 to 408 µs and 102 MB. Latency
+and memory were level, logs stayed at 59 MB, snapshots under 24 MB, and history at its cap. It takes 1,160 bytes per
+transfer, on all replicas together.
+
+### What is missed
+
+- **The 10 s promise at the start of a surge**, in one run of three.
+- **Liars** failed 0.23% in one run of three, against 0.1%. On the full machine they fail about 1%.
+- **A flood** on the full machine takes its neighbours' p99 to 2.9 to 3.7 times that of its calmer side, against 2.
+- **One shard** fell short of 100,000 a second in one run of three.
+- **CPU** under `clearing` is 315 to 380 µs, inside the limit of 450. The aim of 290 is reached only in the host's
+  quickest minutes. Most of it is [for each block](cost-of-a-block.md). In a profile, executing takes a fifth,
+  signatures a sixth, the sockets a sixth, and the log 7%.
+
+# Earlier, at `f743f99`
 
 Each run lasted 60 s, and none had a violation. Two of the 32 cores had other work. **The machine's speed
 [varies](waiting-for-a-core.md) with its host's other tenants**, which the clients' CPU shows: 67 µs in a
@@ -104,7 +207,7 @@ Ten minutes of `clearing` ran there twice at `f743f99`, with the same limits as 
 p99 was 2,145 and 515 ms, with 0.08% and none failed, 422 µs and 100 MB. The first was slow for its first
 quarter, and waited 16 times as long for its host. Memory, logs and history were level in both.
 
-## What is missed
+## What was missed then
 
 - **CPU** is 375 to 396 µs, inside the limit of 450 and above the aim of 290. Most of it is
   [for each block](cost-of-a-block.md), and its profile is flat. Longer blocks nearly reach the aim, at half as
