@@ -71,5 +71,14 @@ the surge's first moments. Its clients heard of two blocks of that shard in 3.6 
 That run had no logs of views. In a surge on 18 cores that had, the worst shards lost 14 views each. Most of those that we
 read were lost narrowly: the leader was alive and short of a core, and its proposal left up to 150 ms after its peers
 had given up. Each such view wastes a block's work, and counts towards [the bench](waiting-for-leaders.md).
-Patience now grows by half of the pressure. It should perhaps follow how late the proposals of lost views were, which f liars could not
-move. That is not built.
+
+Patience grows by half of the pressure, so we tried twice the pressure. That surge, for 8 s on 18 cores, on seeds 1402, 1404 and 1405 in turn:
+
+| Patience grows by | Views that the worst shard lost | Longest wait, s | Thousands committed a second |
+|---|---|---|---|
+| **Half of the pressure** | 7, 27, 15 | 8.5, 7.8, 7.9 | 102, 110, 101 |
+| Twice | 4, 4, 4 | 7.5, 8.1, 8.3 | 100, 99, 100 |
+
+It saves the views and not the wait, so we left it. Lost views may have tipped that one run over, but about 8 s are there
+without them. We take those to be what [clients admit](overload.md#a-cold-start) in the half second before they first
+refuse, and the player's own lateness of up to 2 s. A bound on how fast a backlog may outgrow its known rate has not been tried.
