@@ -27,13 +27,15 @@ Worse, a backlog forgot its rate whenever it was empty, which for most cooperati
 **The price** is in a lasting loss of speed, which at first looks the same. We began with 3 s, and reckoned
 that a fall to a third would mean waits of 6 s. A reviewer played it against the real client:
 
-| Speed falls to | Longest wait with no allowance | With 3 s | With 2 s |
+| Speed falls to | Longest wait with no allowance | With 3 s | With 2.1 s |
 |---|---|---|---|
-| A third | 3.8 s | 7.4 s | 5.0 s |
-| A fifth | 6.1 s | **12.0 s** | 8.0 s |
-| 15% | 8.0 s | **16.4 s** | **11.0 s** |
+| A third | 3.8 s | 7.4 s | 5.2 s |
+| A fifth | 6.1 s | **12.0 s** | 8.4 s |
+| 15% | 8.0 s | **16.4 s** | **11.5 s** |
 
-No client can keep the 10 s promise through any fall at all, but 3 s gave away too much of the margin.
+No client can keep the 10 s promise through any fall at all, but 3 s gave away too much of the margin. With exactly 2 s
+(`58fb586`, where the full-size figures were taken) our test of a stop of 2 s failed, and we wrongly eased it to 1.8.
+A reviewer showed that a twentieth more meets both tests, so it has its old limit again.
 
 **It is not whole.** The [outside check](../docs/promises.md#what-did-not-hold) paused each of 4 shards for 1.5 s,
 and 4% of what was due there was refused, from 0.9 s on. All of that crossed shards, and most was one

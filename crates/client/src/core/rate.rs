@@ -12,6 +12,9 @@ use crate::clock::Moment;
 /// The wait that overload settles at.
 const TARGET: Duration = Duration::from_secs(2);
 
+/// A count takes several times [`TARGET`] to reach a steady rate, so one that holds is raised a little.
+const SLACK: f64 = 1.05;
+
 /// After decisions for this long their rate is known, and after none for this long it is not.
 const KNOWN_AFTER: Duration = Duration::from_secs(3);
 
@@ -52,7 +55,7 @@ impl Rate {
     /// Whether this many requests are as many as may be outstanding.
     pub fn is_outrun_by(&self, outstanding: usize, now: Moment) -> bool {
         let Count { value, as_of } = self.at_last_quick;
-        let usual = if now < as_of + TARGET { value } else { 0.0 };
+        let usual = if now < as_of + TARGET { value * SLACK } else { 0.0 };
         outstanding >= MODEST && outstanding as f64 >= self.latest.at(now).max(usual)
     }
 }

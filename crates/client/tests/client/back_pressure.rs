@@ -61,9 +61,9 @@ async fn under_overload_the_excess_is_refused_and_home_is_neither_swamped_nor_id
 
 /// Home decides all that it has in each tenth of a second, and then stops.
 #[tokio::test(start_paused = true)]
-async fn a_shard_that_stops_is_sent_its_usual_load_for_most_of_two_seconds_and_not_for_three() {
+async fn a_shard_that_stops_is_sent_its_usual_load_for_two_seconds_and_not_for_three() {
     let stage = Stage::new();
-    for tenth in 1..=90 {
+    for tenth in 1..=100 {
         let offered = Vec::from_iter((0..20).map(|_| stage.transfer(&[0])));
         let refused = offered.iter().filter(|request| is_refused(&stage, request)).count();
         pass(99).await;
@@ -71,7 +71,7 @@ async fn a_shard_that_stops_is_sent_its_usual_load_for_most_of_two_seconds_and_n
             ..=60 => decide(&stage, tenth, &offered).await,
             _ => pass(1).await,
         }
-        assert!(tenth > 78 || refused == 0, "{refused} were refused in tenth {tenth}");
+        assert!(tenth > 80 || refused == 0, "{refused} were refused in tenth {tenth}");
         assert!(tenth < 90 || refused == offered.len());
     }
 }
