@@ -44,7 +44,9 @@ impl Auditor {
 
     pub fn report(&self, with_details: bool) -> Report {
         let mut report = self.report.lock().clone();
-        report.latest.iter_mut().for_each(|latest| _ = latest.details.take_if(|_| !with_details));
+        if !with_details && let Some(latest) = &mut report.latest {
+            latest.details = None;
+        }
         report
     }
 

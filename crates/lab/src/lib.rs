@@ -2,12 +2,13 @@
 //!
 //! A [`workload`] makes a [`trace`]. Playing it leaves a [`history`], a log of [`faults`] and the
 //! final [`balances`], and perhaps the [`entries`] of feeds. Together they are the [`evidence`],
-//! which [`check`] judges, and [`service`] says how quickly clients were served, and [`episodes`]
-//! how that changed under stress.
+//! which [`check`] judges. [`service`] says with what [`latency`] clients were served, and
+//! [`episodes`] how that changed under stress.
 //!
 //! None of those modules uses anything of the system under test, not even its types, so a mistake
-//! there cannot be repeated here and cancel out. Only [`run`] does, with its [`liars`]
-//! and the [`puppet`] processes that they run in, and [`sim`], the deterministic simulator.
+//! there cannot be repeated here and cancel out. Those that do are [`run`], which plays a trace
+//! through real processes; [`sim`], the deterministic simulator; the [`liars`] of both; and the
+//! [`puppet`] processes that a run's liars live in. They reach the others through `translate`.
 
 pub mod balances;
 pub mod check;
@@ -16,6 +17,7 @@ pub mod episodes;
 pub mod evidence;
 pub mod faults;
 pub mod history;
+pub mod latency;
 pub mod liars;
 mod lines;
 pub mod puppet;
@@ -26,3 +28,6 @@ pub mod size;
 pub mod trace;
 mod translate;
 pub mod workload;
+
+/// How long a transfer may wait for its certified outcome, once its shards have quorums.
+const PROMISE_US: u64 = 10_000_000;

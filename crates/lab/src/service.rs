@@ -1,8 +1,7 @@
 //! How well clients were served, from a trace and its history.
 //!
-//! Latency counts from when a transfer was due. A transfer *failed* if it ended in anything but a
-//! commit or a true decline, and then counts in the percentiles as never answered. Retries and
-//! reads are not transfers, and are counted apart.
+//! [`crate::latency`] says how a wait is counted, and what it is to fail. Retries and reads are not
+//! transfers, and are counted apart.
 
 use std::{collections::BTreeMap, fmt};
 
@@ -11,52 +10,11 @@ use serde::Serialize;
 
 use crate::{
     history::{Outcome, Reason, Record},
-    trace::{Action, Trace},
+    latency::{Latency, Milliseconds, Wait, Waits, percentile},
+    trace::{Action, Trace, Transfer},
 };
 
 pub(crate) const SECOND_US: u64 = 1_000_000;
-const NEVER: u64 = u64::MAX;
-
-/// Percentiles in milliseconds. One is `None` if it lands on something that was never answered.
-#[derive(Clone, Debug, PartialEq, Serialize)]
-pub struct Latency {
-    /// Of how many operations.
-    pub count: usize,
-    /// How many of them failed.
-    pub failed: usize,
-    /// The median.
-    pub p50: Option<f64>,
-    /// The 99th.
-    pub p99: Option<f64>,
-    /// The 99.9th.
-    pub p999: Option<f64>,
-    /// The longest wait for a certified answer, whatever it said.
-    pub max: Option<f64>,
-}
-
-impl Latency {
-    /// That of some operations of a trace.
-    pub fn of<'a>(trace: &Trace, records: impl Iterator<Item = &'a Record>) -> Self {
-        let mut waits = Waits::default();
-        for record in records {
-            let (counted_us, certified_us) = waits_us(record, trace.due_us(record.op));
-            waits.add(counted_us, certified_us);
-        }
-        waits.latency()
-    }
-}
-
-/// Shows a time that may be "never".
-pub(crate) struct Milliseconds(pub Option<f64>);
-
-impl fmt::Display for Milliseconds {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.0 {
-            Some(ms) => write!(f, "{ms:.1} ms"),
-            None => f.write_str("never"),
-        }
-    }
-}
 
 /// One second of a run.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -138,34 +96,39 @@ impl Service {
         let latency_ms = tally.transfers.latency();
         let Latency { count: transfers, failed, .. } = latency_ms;
         let committing_us = duration_us.max(percentile(&commits_us, 990).unwrap_or(0));
-        let rate = |count, time_us: u64| count as f64 * SECOND_US as f64 / time_us.max(1) as f64;
+        let by_shards = tally.by_shards.into_iter().map(|(span, waits)| (span, waits.latency()));
+        let by_cooperative =
+            tally.by_cooperative.into_iter().map(|(c, waits)| (c, waits.latency()));
         Self {
             seconds: duration_us as f64 / SECOND_US as f64,
             transfers,
-            offered_per_s: rate(transfers, duration_us),
-            committed_per_s: rate(commits_us.len(), committing_us),
+            offered_per_s: per_s(transfers, duration_us),
+            committed_per_s: per_s(commits_us.len(), committing_us),
             failed_share: failed as f64 / transfers.max(1) as f64,
             outcomes,
             reasons,
             retries: tally.retries,
             reads: tally.reads,
             latency_ms,
-            latency_ms_by_shards: tally
-                .by_shards
-                .into_iter()
-                .map(|(n, w)| (n, w.latency()))
-                .collect(),
+            latency_ms_by_shards: by_shards.collect(),
             cross_shard_latency_ms: tally.cross_shard.latency(),
-            worst_cooperative: (tally.by_cooperative.into_iter())
-                .map(|(cooperative, waits)| (cooperative, waits.latency()))
-                .max_by_key(|(_, latency)| {
-                    (latency.p99.map_or(NEVER, |ms| (ms * 1e3) as u64), latency.failed)
-                }),
+            worst_cooperative: by_cooperative.max_by_key(|(_, latency)| latency.badness()),
             read_latency_ms: tally.read_waits.latency(),
             send_lag_ms: tally.send_lags.latency(),
             per_second: per_second.collect(),
         }
     }
+
+    /// A total, over the transfers that got a certified outcome.
+    pub fn per_transfer(&self, total: f64) -> f64 {
+        let decided = self.outcomes[&Outcome::Committed] + self.outcomes[&Outcome::Aborted];
+        total / decided.max(1) as f64
+    }
+}
+
+/// The rate of `count` things in `time_us`.
+pub(crate) fn per_s(count: usize, time_us: u64) -> f64 {
+    count as f64 * SECOND_US as f64 / time_us.max(1) as f64
 }
 
 impl fmt::Display for Service {
@@ -183,25 +146,13 @@ impl fmt::Display for Service {
             self.offered_per_s,
             self.failed_share * 100.0
         )?;
+        if let Latency { count: 1.., p50, p99, .. } = self.cross_shard_latency_ms {
+            writeln!(f, "cross-shard p50 {}, p99 {}", Milliseconds(p50), Milliseconds(p99))?;
+        }
         let Latency { p50, p99, p999, max, .. } = self.latency_ms;
         let [p50, p99, p999, max] = [p50, p99, p999, max].map(Milliseconds);
-        if let cross @ Latency { count: 1.., .. } = &self.cross_shard_latency_ms {
-            writeln!(
-                f,
-                "cross-shard p50 {}, p99 {}",
-                Milliseconds(cross.p50),
-                Milliseconds(cross.p99)
-            )?;
-        }
         write!(f, "latency     p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}")
     }
-}
-
-/// An operation's wait as percentiles count it, and its wait for a certified answer.
-fn waits_us(record: &Record, due_us: u64) -> (u64, Option<u64>) {
-    let wait_us = record.done_us.saturating_sub(due_us);
-    let is_certified = record.is_decision() || record.outcome == Outcome::Read;
-    (if record.is_answered() { wait_us } else { NEVER }, is_certified.then_some(wait_us))
 }
 
 #[derive(Default)]
@@ -225,68 +176,44 @@ struct Tally {
 impl Tally {
     fn add(&mut self, trace: &Trace, record: &Record) {
         let Some(operation) = trace.operations().get(record.op as usize) else { return };
-        let (counted_us, certified_us) = waits_us(record, operation.at_us);
-        let lag_us = record.sent_us.saturating_sub(operation.at_us);
-        self.send_lags.add(lag_us, Some(lag_us));
+        let (due_us, outcome) = (operation.at_us, record.outcome);
+        self.send_lags.add(Wait::lasting(record.sent_us.saturating_sub(due_us)));
         match &operation.action {
             Action::Read { .. } => {
-                *self.reads.entry(record.outcome).or_default() += 1;
-                self.read_waits.add(counted_us, certified_us);
+                *self.reads.entry(outcome).or_default() += 1;
+                self.read_waits.add(Wait::of(record, due_us));
             }
             Action::Retry { .. } => {
-                *self.retries.entry(record.outcome).or_default() += 1;
-                self.transfers.longest_us = self.transfers.longest_us.max(certified_us);
+                *self.retries.entry(outcome).or_default() += 1;
+                self.transfers.add_to_longest(Wait::of(record, due_us));
             }
-            Action::Transfer(transfer) => {
-                *self.outcomes.entry(record.outcome).or_default() += 1;
-                if let Some(reason) = record.reason {
-                    *self.reasons.entry(reason).or_default() += 1;
-                }
-                if record.outcome == Outcome::Committed {
-                    self.commits_us.push(record.done_us);
-                }
-                if record.outcome == Outcome::Refused {
-                    *self.refusals.entry(operation.at_us / SECOND_US).or_default() += 1;
-                }
-                let second = (operation.at_us / SECOND_US) as usize;
-                self.by_second.resize_with(self.by_second.len().max(second + 1), Waits::default);
-                let span = transfer.shards(trace.size()).len();
-                let by_shards = self.by_shards.entry(span);
-                let cross_shard = (span > 1).then_some(&mut self.cross_shard);
-                let by_cooperative =
-                    transfer.submitter().map(|c| self.by_cooperative.entry(c).or_default());
-                let groups =
-                    [&mut self.transfers, &mut self.by_second[second], by_shards.or_default()];
-                for waits in groups.into_iter().chain(by_cooperative).chain(cross_shard) {
-                    waits.add(counted_us, certified_us);
-                }
-            }
+            Action::Transfer(transfer) => self.add_transfer(trace, transfer, record),
         }
     }
-}
 
-#[derive(Default)]
-struct Waits {
-    waits_us: Vec<u64>,
-    longest_us: Option<u64>,
-}
+    fn add_transfer(&mut self, trace: &Trace, transfer: &Transfer, record: &Record) {
+        let due_us = trace.due_us(record.op);
+        *self.outcomes.entry(record.outcome).or_default() += 1;
+        if let Some(reason) = record.reason {
+            *self.reasons.entry(reason).or_default() += 1;
+        }
+        match record.outcome {
+            Outcome::Committed => self.commits_us.push(record.done_us),
+            Outcome::Refused => *self.refusals.entry(due_us / SECOND_US).or_default() += 1,
+            _ => {}
+        }
 
-impl Waits {
-    fn add(&mut self, counted_us: u64, certified_us: Option<u64>) {
-        self.waits_us.push(counted_us);
-        self.longest_us = self.longest_us.max(certified_us);
+        let (wait, second) = (Wait::of(record, due_us), (due_us / SECOND_US) as usize);
+        self.transfers.add(wait);
+        self.by_second.resize_with(self.by_second.len().max(second + 1), Waits::default);
+        self.by_second[second].add(wait);
+        let span = transfer.shards(trace.size()).len();
+        self.by_shards.entry(span).or_default().add(wait);
+        if span > 1 {
+            self.cross_shard.add(wait);
+        }
+        if let Some(cooperative) = transfer.submitter() {
+            self.by_cooperative.entry(cooperative).or_default().add(wait);
+        }
     }
-
-    fn latency(mut self) -> Latency {
-        self.waits_us.par_sort_unstable();
-        let in_ms = |us: Option<u64>| us.filter(|&us| us != NEVER).map(|us| us as f64 / 1e3);
-        let [p50, p99, p999] = [500, 990, 999].map(|p| in_ms(percentile(&self.waits_us, p)));
-        let failed = self.waits_us.len() - self.waits_us.partition_point(|&us| us != NEVER);
-        Latency { count: self.waits_us.len(), failed, p50, p99, p999, max: in_ms(self.longest_us) }
-    }
-}
-
-/// By nearest rank.
-fn percentile(sorted: &[u64], per_mille: usize) -> Option<u64> {
-    sorted.get((sorted.len() * per_mille).div_ceil(1_000).checked_sub(1)?).copied()
 }

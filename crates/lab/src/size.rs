@@ -78,6 +78,11 @@ impl Size {
         account.cooperative < self.cooperatives && account.member < self.accounts_per_cooperative
     }
 
+    /// The cooperatives of a shard, ascending.
+    pub fn residents(&self, shard: u16) -> impl ExactSizeIterator<Item = u32> + Clone + use<> {
+        (shard.into()..self.cooperatives).step_by(self.shards.into())
+    }
+
     /// The shard of a cooperative, if there is such a cooperative.
     pub fn shard_of(&self, cooperative: u32) -> Option<u16> {
         (cooperative < self.cooperatives).then(|| (cooperative % u32::from(self.shards)) as u16)

@@ -5,12 +5,13 @@
 use std::collections::BTreeMap;
 
 use tallyport::folder;
-use tallyport_client::{Balance, Decided, Error};
+use tallyport_client::{self as client, Decided, Error};
 use tallyport_protocol::{
     self as protocol, AccountId, AccountStatus, Amount, Malformed, ShardId, Side,
 };
 
 use crate::{
+    balances::{Balance, Start, Status},
     entries::Entry,
     history::{Outcome, Reason, Record},
     size::{Account, Size},
@@ -31,7 +32,7 @@ impl From<Size> for folder::Size {
     }
 }
 
-pub fn account(id: AccountId) -> Account {
+fn account(id: AccountId) -> Account {
     Account { cooperative: id.cooperative.0, member: id.member }
 }
 
@@ -46,6 +47,22 @@ pub fn action(transfer: &Transfer) -> protocol::Action {
         credits: transfer.credits.iter().map(leg).collect(),
         reference: String::new(),
     })
+}
+
+/// An account as a run leaves it.
+pub fn balance((id, state): (AccountId, protocol::Account)) -> Balance {
+    Balance { account: account(id), balance: state.balance.0, held: state.held.0 }
+}
+
+/// An account as a run finds it, if it exists.
+pub fn start((id, state): (AccountId, protocol::Account)) -> Option<Start> {
+    let status = match state.status {
+        AccountStatus::Unknown => return None,
+        AccountStatus::Open => Status::Open,
+        AccountStatus::Frozen => Status::Frozen,
+        AccountStatus::Closed => Status::Closed,
+    };
+    Some(Start { account: account(id), balance: state.balance.0, status })
 }
 
 /// An entry as the checker takes it.
@@ -78,10 +95,10 @@ pub fn with_outcome(
 }
 
 /// Completes a record with a client's answer to a read.
-pub fn with_balance(record: Record, answer: Result<Balance, Error>) -> Record {
+pub fn with_balance(record: Record, answer: Result<client::Balance, Error>) -> Record {
     match answer {
         Err(error) => with_error(record, &error),
-        Ok(Balance { account, shard, height, .. }) => Record {
+        Ok(client::Balance { account, shard, height, .. }) => Record {
             outcome: Outcome::Read,
             reason: (account.status == AccountStatus::Unknown).then_some(Reason::UnknownAccount),
             heights: vec![(shard.0, height)],

@@ -7,11 +7,10 @@ use std::ops::Range;
 
 use super::{Kind, Verdict, fates::Case};
 use crate::{
+    PROMISE_US,
     faults::{Absence, outages},
     history::Outcome,
 };
-
-const PROMISE_US: u64 = 10_000_000;
 
 /// When each shard had no quorum.
 pub struct Quorums {

@@ -1,6 +1,6 @@
 //! How clients were served around the one event of a run: an [`Outage`], a [`Surge`] or a flood.
 //!
-//! A transfer belongs to the time at which it was due, and counts as it does in [`crate::service`].
+//! A transfer belongs to the time at which it was due, and counts as it does in [`crate::latency`].
 
 mod flood;
 mod outage;
@@ -14,7 +14,7 @@ use serde::Serialize;
 pub use self::{flood::Neighbours, outage::Outage, surge::Surge};
 use crate::{
     history::Record,
-    service::{Latency, Milliseconds},
+    latency::{Latency, Milliseconds},
     trace::{Action, Trace, Transfer},
 };
 

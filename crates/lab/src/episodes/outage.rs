@@ -8,7 +8,7 @@ use super::{Phases, in_seconds, longest_ms, transfers};
 use crate::{
     faults::{Absence, outages},
     history::{Outcome, Record},
-    service::Milliseconds,
+    latency::Milliseconds,
     size::Account,
     trace::{Trace, Transfer},
 };

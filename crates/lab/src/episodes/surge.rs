@@ -7,7 +7,8 @@ use serde::Serialize;
 use super::{Phases, in_seconds, longest_ms, transfers};
 use crate::{
     history::{Outcome, Record},
-    service::{Latency, Milliseconds, SECOND_US},
+    latency::{Latency, Milliseconds},
+    service::{SECOND_US, per_s},
     trace::Trace,
 };
 
@@ -52,7 +53,6 @@ impl Surge {
         let length_us = surge_us.end - surge_us.start;
         let mut commits_by_second = by_second(commits.clone(), surge_us.start, |r| r.done_us);
         commits_by_second.resize((length_us / SECOND_US) as usize, Vec::new());
-        let rate = |count: usize| count as f64 * SECOND_US as f64 / length_us.max(1) as f64;
         let wait_us = |r: &Record| r.is_decision().then(|| r.done_us.saturating_sub(due_us(r)));
 
         let before = Latency::of(trace, all.clone().filter(|r| due_us(r) < surge_us.start));
@@ -65,8 +65,8 @@ impl Surge {
         let normal_s = after.iter().rev().take_while(|second| is_normal(second)).count();
         Self {
             between_s: in_seconds(surge_us),
-            offered_per_s: rate(during.clone().count()),
-            committed_per_s: rate(commits.count()),
+            offered_per_s: per_s(during.clone().count(), length_us),
+            committed_per_s: per_s(commits.count(), length_us),
             least_committed_per_s: commits_by_second.iter().map(Vec::len).min(),
             refused: during.filter(|record| !is_sent(record)).count(),
             longest_wait_ms: longest_ms(sent.clone().map(wait_us)),

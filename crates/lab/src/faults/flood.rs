@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    PROMISE_US,
     trace::{Op, Trace},
     workload::middle_half,
 };
@@ -33,7 +34,7 @@ impl Flood {
 
     /// By when its transfers have expired, and had the 10 s that they are promised.
     pub fn drained_us(&self) -> u64 {
-        self.until_us.saturating_add(Self::LIFETIME_MS * 1_000 + 10_000_000)
+        self.until_us.saturating_add(Self::LIFETIME_MS * 1_000 + PROMISE_US)
     }
 
     /// The flood that can do most harm to a trace: by the quietest cooperative of the busiest shard,
@@ -48,12 +49,12 @@ impl Flood {
         {
             loads.get_mut(cooperative as usize).into_iter().for_each(|load| *load += 1);
         }
-        let of_shard = |shard| (u32::from(shard)..size.cooperatives).step_by(size.shards.into());
-        let shared = (0..size.shards).map(of_shard).filter(|members| members.len() > 1);
+        let shards = (0..size.shards).map(|shard| size.residents(shard));
+        let shared = shards.filter(|residents| residents.len() > 1);
         let load = |cooperative: u32| loads[cooperative as usize];
         let busiest =
-            shared.min_by_key(|members| Reverse(members.clone().map(load).sum::<usize>()));
-        let quietest = busiest.and_then(|members| members.min_by_key(|&member| load(member)));
+            shared.min_by_key(|residents| Reverse(residents.clone().map(load).sum::<usize>()));
+        let quietest = busiest.and_then(|residents| residents.min_by_key(|&one| load(one)));
         let cooperative = quietest.context("a flood needs a shard with two cooperatives")?;
         let during_us = middle_half(duration_us);
         Ok(Self { cooperative, from_us: during_us.start, until_us: during_us.end, per_s })

@@ -4,7 +4,6 @@
 //! {"shard":3,"index":5,"harm":"kill","from_us":250113,"until_us":2681020}
 //! ```
 
-mod cast;
 mod flood;
 mod schedule;
 
@@ -13,7 +12,6 @@ use std::{collections::BTreeMap, ops::Range};
 use serde::{Deserialize, Serialize};
 
 pub use self::{
-    cast::Cast,
     flood::Flood,
     schedule::{Faults, Strike, Target},
 };

@@ -3,6 +3,7 @@
 //! It is the real replica on its real folder and port. It may [lie](crate::liars), have a twin, and
 //! obey a [`Partition`], which lets a run cut links without being root.
 
+mod cast;
 mod partition;
 mod twin;
 
@@ -22,7 +23,7 @@ use tallyport::local::StandIn;
 use tallyport_net::Links;
 use tallyport_replica::Folder;
 
-pub use self::partition::Partition;
+pub use self::{cast::Cast, partition::Partition};
 use self::{partition::CutLinks, twin::Twin};
 use crate::liars::{self, Lie, LyingLinks, Tally};
 

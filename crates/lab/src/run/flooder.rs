@@ -3,16 +3,10 @@
 //! It does not use the client. It sends everything to all seven replicas on a fixed beat, and heeds
 //! no answer. Its transfers pay one minor unit, three in ten of them to another shard.
 //!
-//! A *bookkeeper* with a connection of its own follows every shard and verifies their decisions. The
-//! transfers that were decided join the run's evidence. The others must have moved no money, and the
-//! final balances show whether they did.
+//! The transfers that the [`Books`] show as decided join the run's evidence. The others must have
+//! moved no money, and the final balances show whether they did.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    pin::pin,
-    sync::Arc,
-    time::Duration,
-};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -20,8 +14,7 @@ use serde::Serialize;
 use tallyport::folder::NetworkFolder;
 use tallyport_net::{Credentials, Event, Links, Peer, tcp, unix_ms};
 use tallyport_protocol::{
-    self as protocol, CooperativeId, Decision, FAULTS, Network, Request, RequestId, RequestKey,
-    ShardId, SignedRequest, decode, encode,
+    CooperativeId, Network, Request, RequestId, RequestKey, ShardId, SignedRequest, decode, encode,
     wire::{MAX_ITEMS, ToClient, ToReplica},
 };
 use tokio::{
@@ -30,20 +23,17 @@ use tokio::{
     time::{MissedTickBehavior, interval, sleep_until},
 };
 
-use super::clock::RunClock;
+use super::{bookkeeper::Books, clock::RunClock};
 use crate::{
     faults::Flood,
     history::{Outcome, Record},
     size::{Account, Size},
     trace::{Action, Operation, Transfer},
-    translate::{account_id, action, with_outcome},
+    translate::{account_id, action},
 };
 
 const VOLLEYS_PER_S: u32 = 40;
 const CROSS_SHARD: f64 = 0.3;
-
-/// How often the bookkeeper asks to follow, in case a link was lost.
-const FOLLOW_PERIOD: Duration = Duration::from_secs(1);
 
 /// What the flooder sent, and what it was told.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -67,20 +57,11 @@ pub struct Aftermath {
     pub decided: Vec<(Operation, Record)>,
 }
 
-#[derive(Clone)]
 pub struct Flooder {
     network: Arc<Network>,
     keys: Credentials,
     size: Size,
     flood: Flood,
-}
-
-/// What the shards have certified of one transfer.
-struct Entry {
-    decision: Decision,
-    heights: BTreeMap<ShardId, u64>,
-    /// When the last of them was first heard.
-    done_us: u64,
 }
 
 impl Flooder {
@@ -91,18 +72,14 @@ impl Flooder {
 
     /// Floods when it is time, and waits until all that will be decided has been.
     pub async fn run(self, clock: RunClock) -> Result<Aftermath> {
-        let bookkeeper = self.clone();
+        let (network, keys) = (self.network.clone(), self.keys.clone());
+        let drained_us = self.flood.drained_us();
         let ((mut toll, sent), mut books) = tokio::try_join!(
             on_own_thread(async move || self.pour(clock).await),
-            on_own_thread(async move || bookkeeper.keep_books(clock).await),
+            on_own_thread(async move || Books::keep(&network, &keys, clock, drained_us).await),
         )?;
         let decided = Vec::from_iter(sent.into_iter().filter_map(|(key, operation)| {
-            let Entry { decision, heights, done_us } = books.remove(&key)?;
-            let record = Record::new(0, operation.at_us, done_us, Outcome::Unknown);
-            Some((
-                operation,
-                with_outcome(Record { flood: true, ..record }, decision.outcome, heights),
-            ))
+            books.take(key, operation.at_us).map(|record| (operation, record))
         }));
         toll.decided = decided.len();
         toll.committed = decided.iter().filter(|d| d.1.outcome == Outcome::Committed).count();
@@ -182,54 +159,6 @@ impl Flooder {
 
     fn member_of(&self, cooperative: u32) -> Account {
         Account { cooperative, member: rand::random_range(0..self.size.accounts_per_cooperative) }
-    }
-
-    async fn keep_books(&self, clock: RunClock) -> HashMap<RequestKey, Entry> {
-        let (links, mut events) = tcp::client(self.network.clone(), &self.keys);
-        let followed = self.network.shards().flat_map(|shard| shard.replicas().take(FAULTS + 1));
-        let follow = Bytes::from(encode(&ToReplica::Follow(true)));
-        let (mut books, mut beat) = (HashMap::new(), interval(FOLLOW_PERIOD));
-        let mut end = pin!(sleep_until(clock.instant(self.flood.drained_us())));
-        loop {
-            tokio::select! {
-                biased;
-                _ = beat.tick() => {
-                    followed.clone().for_each(|id| links.send(Peer::Replica(id), follow.clone()));
-                }
-                Some(event) = events.recv() => {
-                    if let Event::Frame(_, frame) = event && let Ok(answer) = decode(&frame) {
-                        self.enter(answer, clock, &mut books);
-                    }
-                }
-                () = &mut end => return books,
-            }
-        }
-    }
-
-    /// Enters what is news in an answer, if it is proved.
-    fn enter(&self, answer: ToClient, clock: RunClock, books: &mut HashMap<RequestKey, Entry>) {
-        let ToClient::Decisions { finality, mut proofs } = answer else { return };
-        let header @ &protocol::Header { shard, height, .. } = finality.header();
-        proofs.retain(|proof| {
-            let is_known = |entry: &Entry| entry.heights.contains_key(&shard);
-            !books.get(&proof.decision.key).is_some_and(is_known) && proof.check(header).is_ok()
-        });
-        if proofs.is_empty()
-            || finality.check_chain().is_err()
-            || finality.certified.verify(&self.network, shard, &mut rand::rng()).is_err()
-        {
-            return;
-        }
-        let done_us = clock.now_us();
-        for decision in proofs.into_iter().map(|proof| proof.decision) {
-            let new = Entry { decision, heights: BTreeMap::new(), done_us };
-            let entry = books.entry(decision.key).or_insert(new);
-            // A shard that decided otherwise is left out, and the checker then misses its height.
-            if entry.decision == decision {
-                entry.heights.insert(shard, height);
-                entry.done_us = done_us;
-            }
-        }
     }
 }
 

@@ -4,19 +4,19 @@ use std::{
     collections::HashMap,
     fmt, fs,
     path::{Path, PathBuf},
-    pin::pin,
     sync::Arc,
     time::Duration,
 };
 
 use anyhow::Result;
+use futures::FutureExt;
 use procfs::process::Process;
 use serde::Serialize;
 use tallyport::local::LocalNetwork;
-use tokio::{task::spawn_blocking, time::sleep};
+use tokio::{sync::oneshot, task::spawn_blocking, time::timeout};
 
 use super::clock::RunClock;
-use crate::service::{Milliseconds, Second};
+use crate::{latency::Milliseconds, service::Service};
 
 /// How many samples a run has, unless they would be closer or further apart than this.
 const SAMPLES: u32 = 20;
@@ -119,10 +119,12 @@ impl Gauge {
     /// Samples from now until `load` ends, which is expected after `duration_us`.
     pub async fn during<T>(
         replicas: &Arc<LocalNetwork>,
-        (clock, duration_us): (RunClock, u64),
+        clock: RunClock,
+        duration_us: u64,
         load: impl Future<Output = T>,
     ) -> Result<(T, Self)> {
         let period = Duration::from_micros(duration_us) / SAMPLES;
+        let period = period.clamp(SHORTEST_PERIOD, LONGEST_PERIOD);
         let sample = |mut gauge: Self| {
             let replicas = Arc::clone(replicas);
             spawn_blocking(move || {
@@ -130,25 +132,16 @@ impl Gauge {
                 gauge
             })
         };
-        let (mut gauge, mut load) = (Self::default(), pin!(load));
-        loop {
-            // The load goes on being polled while a sample is taken.
-            let mut sampling = sample(gauge);
-            let output = tokio::select! {
-                output = &mut load => {
-                    gauge = (&mut sampling).await?;
-                    output
-                }
-                sampled = &mut sampling => {
-                    gauge = sampled?;
-                    tokio::select! {
-                        output = &mut load => output,
-                        () = sleep(period.clamp(SHORTEST_PERIOD, LONGEST_PERIOD)) => continue,
-                    }
-                }
-            };
-            return Ok((output, sample(gauge).await?));
-        }
+        let (running, mut ended) = oneshot::channel::<()>();
+        let sampling = async {
+            let mut gauge = sample(Self::default()).await?;
+            while timeout(period, &mut ended).await.is_err() {
+                gauge = sample(gauge).await?;
+            }
+            sample(gauge).await
+        };
+        let (output, gauge) = tokio::join!(load.inspect(|_| drop(running)), sampling);
+        Ok((output, gauge?))
     }
 
     fn sample(&mut self, replicas: &LocalNetwork, clock: RunClock) {
@@ -184,9 +177,9 @@ impl Gauge {
         sizes
     }
 
-    /// Sums up a run that offered load for `duration_us`, in which `decided` transfers were.
-    pub fn finish(self, seconds: &[Second], duration_us: u64, decided: usize) -> Footprint {
-        let Self { samples, history_bytes } = self;
+    /// Sums up a run that offered load for `duration_us`.
+    pub fn finish(self, service: &Service, duration_us: u64) -> Footprint {
+        let (Self { samples, history_bytes }, seconds) = (self, &service.per_second);
         let quarter_of = |at_s: f64| ((at_s * 4e6 / duration_us.max(1) as f64) as usize).min(3);
         let most = |size: fn(&Sizes) -> f64| {
             Trend::new(std::array::from_fn(|quarter| {
@@ -209,8 +202,8 @@ impl Gauge {
             log_mb: most(|sizes| sizes.log_mb),
             snapshot_mb: most(|sizes| sizes.snapshot_mb),
             history_mb: most(|sizes| sizes.history_mb),
-            history_bytes_per_transfer: added as f64 / decided.max(1) as f64,
-            disk_bytes_per_transfer: disk_mb * 1e6 / decided.max(1) as f64,
+            history_bytes_per_transfer: service.per_transfer(added as f64),
+            disk_bytes_per_transfer: service.per_transfer(disk_mb * 1e6),
             samples,
         }
     }

@@ -14,6 +14,7 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use serde::Serialize;
 use tallyport_client::Client;
 use tallyport_protocol::{REPLICAS, ReplicaId, ShardId, leaders};
 use tokio::{
@@ -21,11 +22,9 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::{
-    clock::RunClock, damage, meter::Meter, report::Recovery, stage::Stage, survey,
-    troupe::partition_file,
-};
+use super::{clock::RunClock, damage, meter::Meter, stage::Stage, survey, troupe::partition_file};
 use crate::{
+    check::{Kind, Verdict},
     faults::{Absence, Harm, Strike, Target},
     puppet::Partition,
 };
@@ -36,6 +35,17 @@ const RETURN_POLL: Duration = Duration::from_millis(50);
 
 /// For how long a replica goes on voting after the copy of its disk that it will come back with.
 const FORGOTTEN: Duration = Duration::from_millis(500);
+
+/// A replica's way back from a kill.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Recovery {
+    /// Which.
+    pub replica: ReplicaId,
+    /// What had been done to it.
+    pub harm: Harm,
+    /// The time from its start until it was seen voting, if it was.
+    pub voting_after_ms: Option<u64>,
+}
 
 /// A network that outlives the run gets all of its replicas back, even if this is dropped early.
 pub struct Injector<'a> {
@@ -73,9 +83,15 @@ impl<'a> Injector<'a> {
         absences
     }
 
-    /// How long each replica that was started again took to vote.
-    pub fn recoveries(&self) -> Vec<Recovery> {
-        self.recoveries.borrow().clone()
+    /// How long each replica that was started again took to vote. Each must have voted.
+    pub fn review(&self, verdict: &mut Verdict) -> Vec<Recovery> {
+        let recoveries = self.recoveries.take();
+        for Recovery { replica, harm, voting_after_ms } in &recoveries {
+            if voting_after_ms.is_none() {
+                verdict.add(Kind::NotRecovered, format_args!("replica {replica}, after {harm:?}"));
+            }
+        }
+        recoveries
     }
 
     /// Gives a network that outlives the run its replicas back, and waits until they vote.

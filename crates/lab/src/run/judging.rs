@@ -1,6 +1,6 @@
 //! After a run: writing its evidence, checking it, and working out its figures.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, path::Path};
 
 use anyhow::Result;
 use rayon::slice::ParallelSliceMut;
@@ -17,7 +17,7 @@ use crate::{
     episodes::{Neighbours, Outage, Surge},
     evidence::Evidence,
     faults::Absence,
-    history::{Outcome, Record},
+    history::Record,
     service::Service,
     trace::Trace,
     workload::middle_half,
@@ -63,12 +63,8 @@ pub fn judge(plan: &Plan, trace: Trace, strikes: usize, observed: Observed) -> R
         flooding = Some(Flooding { flood, toll, neighbours });
         evidence.add(decided)?;
     }
-    let (written, checked) = rayon::join(|| evidence.write(&plan.out), || check(&evidence));
-    written?;
-    verdict.merge(checked);
+    verdict.merge(write_and_check(&evidence, &plan.out)?);
 
-    let decided = service.outcomes[&Outcome::Committed] + service.outcomes[&Outcome::Aborted];
-    let per_transfer_us = |cpu_s: f64| cpu_s * 1e6 / decided.max(1) as f64;
     let size = *evidence.trace.size();
     let report = Report {
         workload: plan.workload,
@@ -81,14 +77,14 @@ pub fn judge(plan: &Plan, trace: Trace, strikes: usize, observed: Observed) -> R
         }),
         feeds,
         verdict,
-        replica_cpu_us_per_transfer: per_transfer_us(usage.replica_cpu_s),
-        client_cpu_us_per_transfer: per_transfer_us(usage.client_cpu_s),
-        packets_per_transfer: usage.packets as f64 / decided.max(1) as f64,
-        fsyncs_per_transfer: usage.replica_writes as f64 / decided.max(1) as f64,
+        replica_cpu_us_per_transfer: service.per_transfer(usage.replica_cpu_s * 1e6),
+        client_cpu_us_per_transfer: service.per_transfer(usage.client_cpu_s * 1e6),
+        packets_per_transfer: service.per_transfer(usage.packets as f64),
+        fsyncs_per_transfer: service.per_transfer(usage.replica_writes as f64),
         outage,
         surge,
         flood: flooding,
-        footprint: observed.gauge.finish(&service.per_second, plan.duration_us, decided),
+        footprint: observed.gauge.finish(&service, plan.duration_us),
         usage,
         blocks_per_s_per_shard: observed.blocks_per_s.values().sum::<f64>()
             / f64::from(size.shards),
@@ -97,4 +93,10 @@ pub fn judge(plan: &Plan, trace: Trace, strikes: usize, observed: Observed) -> R
     };
     output::write_report(&plan.out, &report, page::render(&report, &evidence.absences)?)?;
     Ok(report)
+}
+
+/// Writes the evidence to the folder `out` while the checker judges it.
+pub fn write_and_check(evidence: &Evidence, out: &Path) -> Result<Verdict> {
+    let (written, verdict) = rayon::join(|| evidence.write(out), || check(evidence));
+    written.map(|()| verdict)
 }

@@ -7,13 +7,15 @@
 //!
 //! | Files | Are about |
 //! |---|---|
-//! | `stage`, `troupe` | The network's processes, and those of them that lie |
-//! | `load`, `player`, `flooder`, `followers` | The clients: transfers and reads, a flood, and feeds |
+//! | `venue`, `stage`, `troupe` | The network, its processes, and those of them that lie |
+//! | `load`, `player`, `followers` | The clients: their transfers, reads and feeds |
+//! | `flooder`, `bookkeeper` | A flood, and what became of it |
 //! | `injector`, `damage` | Faults, in processes and on disks |
 //! | `survey`, `meter`, `footprint` | What is observed: certified balances, CPU, memory and files |
 //! | `judging`, `report`, `page`, `output` | What is made of it |
 //! | [`shares`] | The same with clients on many machines |
 
+mod bookkeeper;
 mod clock;
 mod damage;
 mod flooder;
@@ -31,6 +33,7 @@ pub mod shares;
 mod stage;
 mod survey;
 mod troupe;
+mod venue;
 
 use std::{num::NonZero, path::PathBuf, sync::Arc, time::Duration};
 
@@ -55,10 +58,11 @@ pub use self::{
     flooder::Toll,
     followers::Following,
     footprint::{Footprint, Sample, Sizes, Trend},
+    injector::Recovery,
     meter::Usage,
-    report::{FaultCount, Flooding, Recovery, Report},
-    stage::{Pace, Retention, Venue},
+    report::{FaultCount, Flooding, Report},
     troupe::Lying,
+    venue::{Pace, Retention, Venue},
 };
 use crate::{
     balances::{Balance, Opening},
@@ -165,7 +169,7 @@ impl Run {
             (histories, meter.read(), survey::tips(&auditor).await)
         };
         let (played, absences, aftermath) = tokio::join!(
-            Gauge::during(&stage.replicas, (clock, plan.duration_us), play),
+            Gauge::during(&stage.replicas, clock, plan.duration_us, play),
             injector.run(strikes, clock),
             OptionFuture::from(flooder.map(|flooder| flooder.run(clock))),
         );
@@ -184,12 +188,7 @@ impl Run {
             None => None,
         };
         let lying = stage.troupe.review(stage, &auditor, &absences, &mut verdict).await;
-        let recoveries = injector.recoveries();
-        for Recovery { replica, harm, .. } in
-            recoveries.iter().filter(|r| r.voting_after_ms.is_none())
-        {
-            verdict.add(Kind::NotRecovered, format_args!("replica {replica}, after {harm:?}"));
-        }
+        let recoveries = injector.review(&mut verdict);
         injector.make_amends().await;
         let (blocks_per_s, timing) = (blocks_per_s.collect(), auditor.network().timing().clone());
         Ok(Observed {

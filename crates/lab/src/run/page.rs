@@ -10,7 +10,8 @@ use super::{footprint::Sizes, report::Report, shares::Merged};
 use crate::{
     episodes::Phases,
     faults::{Absence, outages},
-    service::{Latency, Second, Service},
+    latency::Latency,
+    service::{Second, Service},
     size::Size,
 };
 

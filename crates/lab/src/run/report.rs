@@ -3,16 +3,17 @@
 use std::{collections::BTreeMap, fmt};
 
 use serde::Serialize;
-use tallyport_protocol::{ReplicaId, Timing};
+use tallyport_protocol::Timing;
 
 use super::{
-    flooder::Toll, followers::Following, footprint::Footprint, meter::Usage, troupe::Lying,
+    flooder::Toll, followers::Following, footprint::Footprint, injector::Recovery, meter::Usage,
+    troupe::Lying,
 };
 use crate::{
     check::Verdict,
     episodes::{Neighbours, Outage, Surge},
     faults::{Absence, Faults, Flood, Harm},
-    service::Service,
+    service::{Service, per_s},
     size::Size,
     workload::Workload,
 };
@@ -105,17 +106,6 @@ pub struct FaultCount {
     pub lying: Lying,
 }
 
-/// A replica's way back from a kill.
-#[derive(Clone, Copy, Debug, Serialize)]
-pub struct Recovery {
-    /// Which.
-    pub replica: ReplicaId,
-    /// What had been done to it.
-    pub harm: Harm,
-    /// The time from its start until it was seen voting, if it was.
-    pub voting_after_ms: Option<u64>,
-}
-
 impl FaultCount {
     pub(super) fn new(
         name: Faults,
@@ -166,7 +156,7 @@ impl fmt::Display for Flooding {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Flood { cooperative, from_us, until_us, .. } = self.flood;
         let Toll { sent, decided, committed, busy, balances } = self.toll;
-        let per_s = sent as f64 * 1e6 / (until_us - from_us).max(1) as f64;
+        let per_s = per_s(sent, until_us - from_us);
         writeln!(
             f,
             "flood       cooperative {cooperative} sent each replica of its shard {per_s:.0} \

@@ -1,92 +1,21 @@
 //! The network that a run plays through: a fresh one of its own, or one that is running already.
 
-use std::{
-    collections::BTreeMap,
-    fs,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use clap::value_parser;
 use tallyport::{
     folder::{self, Genesis, NetworkFolder},
     local::LocalNetwork,
     ports::Ports,
     terms::Terms,
 };
-use tallyport_protocol::{CooperativeId, ReplicaId, ShardId, Timing};
+use tallyport_protocol::{CooperativeId, ReplicaId, ShardId};
 
-use super::troupe::{Troupe, partition_file};
+use super::{
+    troupe::{Troupe, partition_file},
+    venue::Venue,
+};
 use crate::{puppet, size::Size};
-
-/// Changes to a fresh network's timing.
-#[derive(Clone, Copy, Debug, Default, clap::Args)]
-pub struct Pace {
-    /// The least time between blocks [default: to suit the number of shards]
-    #[arg(long, value_name = "MS", conflicts_with = "dir")]
-    pub block_interval_ms: Option<u32>,
-    /// The time between blocks when there is nothing to do
-    #[arg(long, value_name = "MS", conflicts_with = "dir")]
-    pub heartbeat_ms: Option<u32>,
-    /// How long a leader has to propose
-    #[arg(long, value_name = "MS", conflicts_with = "dir")]
-    pub leader_timeout_ms: Option<u32>,
-}
-
-impl Pace {
-    fn applied_to(self, timing: &Timing) -> Timing {
-        Timing {
-            block_interval_ms: self.block_interval_ms.unwrap_or(timing.block_interval_ms),
-            heartbeat_ms: self.heartbeat_ms.unwrap_or(timing.heartbeat_ms),
-            leader_timeout_ms: self.leader_timeout_ms.unwrap_or(timing.leader_timeout_ms),
-            ..timing.clone()
-        }
-    }
-}
-
-/// Changes to what a fresh network's replicas keep on disk. A long run of many fills one disk.
-#[derive(Clone, Copy, Debug, Default, clap::Args)]
-pub struct Retention {
-    /// The cap on each replica's history of outcomes [default: 256]
-    #[arg(long, value_name = "MIB", conflicts_with = "dir", value_parser = value_parser!(u32).range(1..))]
-    pub history_mib: Option<u32>,
-    /// The log between two snapshots, unless twice a snapshot is more [default: 32]
-    #[arg(long, value_name = "MIB", conflicts_with = "dir", value_parser = value_parser!(u32).range(1..))]
-    pub snapshot_interval_mib: Option<u32>,
-}
-
-impl Retention {
-    fn impose_on(self, replica: &Path) -> Result<()> {
-        let path = replica.join("replica.toml");
-        let mut settings: toml::Table = fs::read_to_string(&path)?.parse()?;
-        let limits = settings.get_mut("limits").and_then(toml::Value::as_table_mut);
-        let limits = limits.context("a new replica has no limits")?;
-        for (name, mib) in [
-            ("history_bytes", self.history_mib),
-            ("snapshot_interval_bytes", self.snapshot_interval_mib),
-        ] {
-            limits.extend(mib.map(|mib| (name.to_owned(), (i64::from(mib) << 20).into())));
-        }
-        Ok(fs::write(path, settings.to_string())?)
-    }
-}
-
-/// Where a run takes place.
-#[derive(Clone, Debug)]
-pub enum Venue {
-    /// A new network in `OUT/network`, stopped afterwards.
-    Fresh {
-        /// Its timing.
-        pace: Pace,
-        /// How much its replicas keep.
-        retention: Retention,
-        /// Whether its keys and data stay afterwards. Its logs always do.
-        keep: bool,
-    },
-    /// The network in this folder, which runs before and after.
-    Running(PathBuf),
-}
 
 /// A network's replicas. When this is dropped a fresh network's are gone, and another's are honest.
 pub struct Stage {
@@ -108,25 +37,21 @@ impl Stage {
         size: &Size,
         troupe: Troupe,
     ) -> Result<Self> {
-        match *venue {
-            Venue::Running(ref path) => Self::attach(binary, path, size, troupe),
-            Venue::Fresh { pace, retention, keep } => {
-                let size = folder::Size::from(*size);
-                let ports = Ports::reserve(size.replicas())?;
-                let genesis = Genesis::new(Terms::generate(&size)?, ports.first())?;
-                let timing = pace.applied_to(genesis.network().timing());
-                let genesis = genesis.with_timing(timing)?;
-                let path = out.join("network");
-                clear_earlier(binary, &path)?;
-                let folder = genesis.write(&path)?;
-                folder
-                    .replicas()
-                    .try_for_each(|id| retention.impose_on(&folder.replica_path(id)))?;
-                let replicas =
-                    Arc::new(LocalNetwork::start_with(binary, &folder, troupe.stand_ins(&folder))?);
-                Ok(Self { replicas, troupe, fresh: Some(Fresh { _ports: ports, keep }) })
-            }
-        }
+        let (pace, retention, keep) = match *venue {
+            Venue::Running(ref path) => return Self::attach(binary, path, size, troupe),
+            Venue::Fresh { pace, retention, keep } => (pace, retention, keep),
+        };
+        let size = folder::Size::from(*size);
+        let ports = Ports::reserve(size.replicas())?;
+        let genesis = Genesis::new(Terms::generate(&size)?, ports.first())?;
+        let timing = pace.applied_to(genesis.network().timing());
+        let genesis = genesis.with_timing(timing)?;
+        let path = out.join("network");
+        clear_earlier(binary, &path)?;
+        let folder = genesis.write(&path)?;
+        folder.replicas().try_for_each(|id| retention.impose_on(&folder.replica_path(id)))?;
+        let replicas = LocalNetwork::start_with(binary, &folder, troupe.stand_ins(&folder))?;
+        Ok(Self { replicas: replicas.into(), troupe, fresh: Some(Fresh { _ports: ports, keep }) })
     }
 
     fn attach(binary: &Path, path: &Path, size: &Size, troupe: Troupe) -> Result<Self> {

@@ -12,18 +12,17 @@ use rayon::slice::ParallelSliceMut;
 use tallyport::folder::NetworkFolder;
 use tallyport_client::{Client, Config, Heights};
 use tallyport_ledger::audit::{self, Position};
-use tallyport_protocol::{self as protocol, AccountStatus, FAULTS, ShardId, wire};
+use tallyport_protocol::{Account, AccountId, FAULTS, ShardId, wire};
 use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep},
 };
 
 use crate::{
-    balances::{Balance, Opening, Start, Status},
+    balances::{Balance, Opening},
     check::{Kind, Verdict},
     history::Record,
-    size::Account,
-    translate::account,
+    translate,
 };
 
 /// How long holds may take to end after the last answer.
@@ -57,8 +56,8 @@ pub async fn tips(client: &Client) -> Heights {
 pub async fn opening(folder: &NetworkFolder, auditor: &Client) -> Result<(Opening, Heights)> {
     let survey = Survey::when_quiet(folder, tips(auditor).await).await?;
     ensure!(survey.is_quiet, "the network has other traffic, so no run could be checked");
-    let heights = survey.heights.clone();
-    Ok((survey.into_opening(), heights))
+    let starts = survey.accounts.into_iter().filter_map(translate::start);
+    Ok((Opening::Recorded(starts.collect()), survey.heights))
 }
 
 /// The balances after a history, or else the violation that they cannot be had.
@@ -72,24 +71,31 @@ pub async fn closing(
         heights.raise(ShardId(shard), height);
     }
     let mut verdict = Verdict::default();
-    let balances = (Survey::when_quiet(folder, heights).await)
-        .inspect_err(|error| verdict.add(Kind::Audit, format_args!("{error:#}")))
-        .map_or_else(|_| Vec::new(), Survey::into_balances);
+    let balances = match Survey::when_quiet(folder, heights).await {
+        Ok(survey) => survey.accounts.into_iter().map(translate::balance).collect(),
+        Err(error) => {
+            verdict.add(Kind::Audit, format_args!("{error:#}"));
+            Vec::new()
+        }
+    };
     (balances, verdict)
 }
 
 /// Every account, from states that match their certified roots and reconcile with each other.
-pub struct Survey {
+struct Survey {
     /// The blocks that it is as of.
-    pub heights: Heights,
+    heights: Heights,
     /// Whether no transfer was undecided and no money in flight.
-    pub is_quiet: bool,
-    accounts: Vec<(Account, protocol::Account)>,
+    is_quiet: bool,
+    /// Ascending.
+    accounts: Accounts,
 }
+
+type Accounts = Vec<(AccountId, Account)>;
 
 impl Survey {
     /// Surveys the network from `heights` on, until it is quiet or has had long enough.
-    pub async fn when_quiet(folder: &NetworkFolder, mut heights: Heights) -> Result<Self> {
+    async fn when_quiet(folder: &NetworkFolder, mut heights: Heights) -> Result<Self> {
         let deadline = Instant::now() + QUIET_TIMEOUT;
         loop {
             let survey = Self::take(&auditor(folder, heights)?).await?;
@@ -111,45 +117,16 @@ impl Survey {
             accounts.append(&mut more);
         }
         let totals = audit::reconcile(&network, &positions)?;
-        accounts.par_sort_unstable_by_key(|&(account, _)| account);
+        accounts.par_sort_unstable_by_key(|&(id, _)| id);
         Ok(Self {
             heights: positions.iter().map(|position| (position.shard, position.height)).collect(),
             is_quiet: totals.in_flight == 0 && positions.iter().all(|p| p.undecided == 0),
             accounts,
         })
     }
-
-    pub fn into_balances(self) -> Vec<Balance> {
-        let row = |(account, state): (_, protocol::Account)| Balance {
-            account,
-            balance: state.balance.0,
-            held: state.held.0,
-        };
-        self.accounts.into_iter().map(row).collect()
-    }
-
-    pub fn into_opening(self) -> Opening {
-        let rows = self.accounts.into_iter().filter_map(|(account, state)| {
-            let status = match state.status {
-                AccountStatus::Unknown => return None,
-                AccountStatus::Open => Status::Open,
-                AccountStatus::Frozen => Status::Frozen,
-                AccountStatus::Closed => Status::Closed,
-            };
-            Some(Start { account, balance: state.balance.0, status })
-        });
-        Opening::Recorded(rows.collect())
-    }
 }
 
-async fn download(
-    client: &Client,
-    shard: ShardId,
-) -> Result<(Position, Vec<(Account, protocol::Account)>)> {
+async fn download(client: &Client, shard: ShardId) -> Result<(Position, Accounts)> {
     let ledger = client.state(shard).await?;
-    let unpack = move || {
-        let accounts = ledger.accounts().map(|(id, state)| (account(id), state)).collect();
-        Ok((ledger.position()?, accounts))
-    };
-    spawn_blocking(unpack).await?
+    spawn_blocking(move || Ok((ledger.position()?, ledger.accounts().collect()))).await?
 }

@@ -220,7 +220,7 @@ impl Chains {
     }
 
     pub fn outcome(&self, key: RequestKey) -> Option<Outcome> {
-        self.decisions.get(&key).map(|decision| decision.outcome)
+        self.decision(key).map(|decision| decision.outcome)
     }
 
     pub fn decision(&self, key: RequestKey) -> Option<Decision> {

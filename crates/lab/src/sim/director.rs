@@ -220,6 +220,7 @@ impl<'a> Director<'a> {
     /// Has the history checker judge what the clients saw.
     fn judge(self, balances: Vec<Balance>) {
         let World { scenario, findings, .. } = self.world;
+        // The checker is told that no shard had a quorum until the last fault had healed.
         let until_us = Some(scenario.calm.as_micros() as u64);
         let out = |shard, index| Absence { shard, index, harm: Harm::Pause, from_us: 0, until_us };
         let shards = 0..scenario.size.shards;

@@ -18,6 +18,10 @@ impl Hosts {
         Self(1 << host)
     }
 
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
     pub fn contains(self, host: Host) -> bool {
         self.0 & (1 << host) != 0
     }

@@ -38,11 +38,7 @@ pub async fn balances(world: &World) -> Result<Vec<Balance>, tallyport_client::E
     for ledger in futures::future::try_join_all(states).await? {
         watch.lock().chains.confirm(ledger.header());
         positions.push(ledger.position()?);
-        balances.extend(ledger.accounts().map(|(id, state)| Balance {
-            account: translate::account(id),
-            balance: state.balance.0,
-            held: state.held.0,
-        }));
+        balances.extend(ledger.accounts().map(translate::balance));
     }
     audit::reconcile(&scenario.network, &positions)?;
     balances.sort_unstable_by_key(|balance| balance.account);

@@ -52,7 +52,7 @@ pub use self::{
 };
 
 /// How long a network with quorums may take.
-const PROMISE: Duration = Duration::from_secs(10);
+const PROMISE: Duration = Duration::from_micros(crate::PROMISE_US);
 
 /// What one seed came to.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -36,6 +36,8 @@ pub struct Summary {
 }
 
 /// Runs seeds on `jobs` threads, and shows each one's report to `progress` as it ends.
+///
+/// They are not rayon's threads, which would start a second seed while one waits for the checker.
 pub fn sweep(
     seeds: Range<u64>,
     jobs: NonZero<usize>,

@@ -272,8 +272,8 @@ fn conflict(one: VoteKind, other: VoteKind) -> bool {
     }
 }
 
-/// Two pieces of an encoded header that no other header has: its views, and its time with the
-/// start of its parent's digest.
+/// Two pieces of an encoded header that no header of another view has: its height and views, and
+/// all from its time to the start of its parent's digest.
 fn marks(header: &[u8]) -> impl Iterator<Item = &[u8]> + Clone {
     [&header[6..30], &header[30..55]].into_iter()
 }

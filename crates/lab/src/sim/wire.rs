@@ -184,7 +184,7 @@ impl State {
     fn send(&mut self, now: Duration, from: Host, to: Peer, frame: Bytes) {
         let Some(sender) = self.plugs.get(&from).map(|plug| plug.name) else { return };
         let hosts = self.resolve(to);
-        if hosts == !Hosts::ALL && matches!(sender, Peer::Client(_)) {
+        if hosts.is_empty() && matches!(sender, Peer::Client(_)) {
             self.launch(now, (from, from), Event::Left(to));
         }
         for to in hosts.iter() {

@@ -46,9 +46,9 @@ impl Population {
     /// Traffic that is uneven at every level, or even at every level.
     pub fn new(size: &Size, uneven: bool, rng: &mut impl Rng) -> Self {
         let skew = |exponent| if uneven { exponent } else { 0.0 };
-        let mut shards = Vec::from_iter((0..size.cooperatives.min(size.shards.into())).map(|s| {
-            let mut cooperatives =
-                Vec::from_iter((s..size.cooperatives).step_by(size.shards.into()));
+        let residents = (0..size.shards).map(|shard| Vec::from_iter(size.residents(shard)));
+        let inhabited = residents.filter(|cooperatives| !cooperatives.is_empty());
+        let mut shards = Vec::from_iter(inhabited.map(|mut cooperatives| {
             cooperatives.shuffle(rng);
             Shard { weights: zipf(cooperatives.len(), skew(COOPERATIVE_SKEW)), cooperatives }
         }));

@@ -1,8 +1,9 @@
 //! The `tallyport-lab` command.
 //!
-//! It exits with 0 if every promise was kept, 1 on a violation, 2 on bad input, and 3 if there is no
-//! telling: the run was cut short, or some outcomes are unknown because quorums never came back.
+//! It ends with one of the four codes of [`Exit`]. `check` asks only whether the files show a
+//! violation, so it passes a run whose unknown outcomes are excused.
 
+mod exit;
 mod run;
 mod shares;
 mod sim;
@@ -14,30 +15,22 @@ use std::{
     io::{self, Write},
     path::{Path, PathBuf},
     process::ExitCode,
+    time::Instant,
 };
 
 use clap::{Parser, Subcommand};
 use serde::Serialize;
-use tallyport_lab::{
-    check::{Verdict, check},
-    evidence::Evidence,
-    history::Outcome,
-    puppet::Puppet,
-    service::Service,
-};
+use tallyport_lab::{check::check, evidence::Evidence, puppet::Puppet};
 
-use crate::{run::RunArgs, sim::SimArgs, trace::TraceArgs};
+use crate::{
+    exit::{Exit, Failure, OrExit},
+    run::RunArgs,
+    sim::SimArgs,
+    trace::TraceArgs,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
-#[derive(Clone, Copy)]
-enum Exit {
-    Clean = 0,
-    Violation = 1,
-    BadInput = 2,
-    Unknown = 3,
-}
 
 /// Plays traffic through a Tallyport network while its replicas fail, and judges the result.
 #[derive(Parser)]
@@ -70,22 +63,17 @@ enum Command {
     Sim(SimArgs),
 }
 
-/// An error, and the exit that it calls for.
-type Failure = (Exit, anyhow::Error);
-
 fn main() -> ExitCode {
     let Cli { command, json } = Cli::parse();
     let ended = match command {
         Command::Run(arguments) => run::run(*arguments, json),
         Command::Sim(arguments) => sim::simulate(arguments, json),
         Command::Trace(arguments) => {
-            arguments.write().map(|()| Exit::Clean).map_err(|error| (Exit::BadInput, error))
+            arguments.write().map(|()| Exit::Clean).or_exit(Exit::BadInput)
         }
         Command::Shares(command) => command.run(json),
         Command::Check { out } => check_folder(&out, json),
-        Command::Liar(puppet) => {
-            puppet.run().map(|()| Exit::Clean).map_err(|error| (Exit::Unknown, error))
-        }
+        Command::Liar(puppet) => puppet.run().map(|()| Exit::Clean).or_exit(Exit::Unknown),
     };
     let exit = ended.unwrap_or_else(|(exit, error)| {
         eprintln!("error: {error:#}");
@@ -98,17 +86,15 @@ fn main() -> ExitCode {
 }
 
 fn check_folder(out: &Path, json: bool) -> Result<Exit, Failure> {
-    let verdict = check(&Evidence::read(out).map_err(|error| (Exit::BadInput, error))?);
+    let verdict = check(&Evidence::read(out).or_exit(Exit::BadInput)?);
     print(&verdict, json);
     Ok(if verdict.is_clean() { Exit::Clean } else { Exit::Violation })
 }
 
-fn exit_of(verdict: &Verdict, service: &Service) -> Exit {
-    match (verdict.is_clean(), service.outcomes[&Outcome::Unknown]) {
-        (false, _) => Exit::Violation,
-        (true, 0) => Exit::Clean,
-        (true, _) => Exit::Unknown,
-    }
+/// Tells of each step, with the time since this call.
+fn progress() -> impl Fn(&str) {
+    let began = Instant::now();
+    move |step| eprintln!("{step}, at {:.1} s", began.elapsed().as_secs_f64())
 }
 
 fn print(result: &(impl Serialize + fmt::Display), json: bool) {

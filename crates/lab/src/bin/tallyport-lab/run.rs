@@ -1,6 +1,6 @@
 //! `tallyport-lab run`: one workload through real replicas, on this machine.
 
-use std::{env, num::NonZero, path::PathBuf, time::Instant};
+use std::{env, num::NonZero, path::PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
@@ -15,7 +15,11 @@ use tokio::{
     signal::unix::{SignalKind, signal},
 };
 
-use crate::{Exit, Failure, exit_of, print, size::SizeArgs};
+use crate::{
+    exit::{Exit, Failure, OrExit},
+    print, progress,
+    size::SizeArgs,
+};
 
 const MAX_IDLE_S: f64 = 86_400.0;
 
@@ -117,27 +121,30 @@ impl RunArgs {
 }
 
 pub fn run(arguments: RunArgs, json: bool) -> Result<Exit, Failure> {
-    let began = Instant::now();
-    let (plan, trace) = arguments.into_plan().map_err(|error| (Exit::BadInput, error))?;
+    let progress = progress();
+    let (plan, trace) = arguments.into_plan().or_exit(Exit::BadInput)?;
     let runtime = runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
-    let runtime = runtime.map_err(|error| (Exit::Unknown, error.into()))?;
-    let report = runtime.block_on(run_until_signalled(plan, trace, began));
+    let runtime = runtime.or_exit(Exit::Unknown)?;
+    let report = runtime.block_on(run_until_signalled(plan, trace, progress));
     runtime.shutdown_background();
     let report = report?;
     print(&report, json);
-    Ok(exit_of(&report.verdict, &report.service))
+    Ok(Exit::of_run(&report.verdict, &report.service))
 }
 
-async fn run_until_signalled(plan: Plan, trace: Trace, began: Instant) -> Result<Report, Failure> {
-    let listen = |kind| signal(kind).map_err(|error| (Exit::Unknown, error.into()));
+async fn run_until_signalled(
+    plan: Plan,
+    trace: Trace,
+    progress: impl Fn(&str),
+) -> Result<Report, Failure> {
+    let listen = |kind| signal(kind).or_exit(Exit::Unknown);
     let mut interrupt = listen(SignalKind::interrupt())?;
     let mut terminate = listen(SignalKind::terminate())?;
-    let run = Run::new(plan, trace).map_err(|error| (Exit::BadInput, error))?;
-    let progress = |step: &str| eprintln!("{step}, at {:.1} s", began.elapsed().as_secs_f64());
+    let run = Run::new(plan, trace).or_exit(Exit::BadInput)?;
     let report = tokio::select! {
         report = run.finish(progress) => report,
         _ = interrupt.recv() => Err(anyhow!("interrupted")),
         _ = terminate.recv() => Err(anyhow!("terminated")),
     };
-    report.map_err(|error| (Exit::Unknown, error))
+    report.or_exit(Exit::Unknown)
 }

@@ -1,13 +1,16 @@
 //! The commands with which several machines play one workload.
 
-use std::{path::PathBuf, time::Instant};
+use std::path::PathBuf;
 
 use anyhow::Result;
 use tallyport::folder::NetworkFolder;
 use tallyport_lab::run::shares::{Merge, Recipe, Share, merge, meter, play, record_opening};
 use tokio::runtime;
 
-use crate::{Exit, Failure, exit_of, print};
+use crate::{
+    exit::{Exit, Failure, OrExit},
+    print, progress,
+};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -59,24 +62,21 @@ pub enum Command {
 impl Command {
     pub fn run(self, json: bool) -> Result<Exit, Failure> {
         let runtime = runtime::Builder::new_current_thread().enable_all().build();
-        let runtime = runtime.map_err(|error| (Exit::Unknown, error.into()))?;
+        let runtime = runtime.or_exit(Exit::Unknown)?;
         let ended = runtime.block_on(self.perform(json));
         runtime.shutdown_background();
-        ended.map_err(|error| (Exit::BadInput, error))
+        ended.or_exit(Exit::BadInput)
     }
 
     async fn perform(self, json: bool) -> Result<Exit> {
-        let began = Instant::now();
-        let progress = |step: &str| eprintln!("{step}, at {:.1} s", began.elapsed().as_secs_f64());
+        let progress = progress();
         match self {
             Self::Survey { dir, out } => {
                 print(&record_opening(&NetworkFolder::open(&dir)?, &out).await?, json);
             }
             Self::Play { dir, out, share, recipe } => {
-                print(
-                    &play(&NetworkFolder::open(&dir)?, recipe, share, &out, progress).await?,
-                    json,
-                );
+                let folder = NetworkFolder::open(&dir)?;
+                print(&play(&folder, recipe, share, &out, progress).await?, json);
             }
             Self::Meter { dir, start_at, seconds } => {
                 let usage = meter(&NetworkFolder::open(&dir)?, start_at, seconds).await?;
@@ -85,7 +85,7 @@ impl Command {
             Self::Merge { dir, sources } => {
                 let merged = merge(&NetworkFolder::open(&dir)?, &sources, progress).await?;
                 print(&merged, json);
-                return Ok(exit_of(&merged.verdict, &merged.service));
+                return Ok(Exit::of_run(&merged.verdict, &merged.service));
             }
         }
         Ok(Exit::Clean)

@@ -6,7 +6,10 @@ use anyhow::Context;
 use clap::Args;
 use tallyport_lab::sim;
 
-use crate::{Exit, Failure, print};
+use crate::{
+    exit::{Exit, Failure, OrExit},
+    print,
+};
 
 #[derive(Args)]
 pub struct SimArgs {
@@ -31,7 +34,7 @@ pub fn simulate(
 ) -> Result<Exit, Failure> {
     let mut summary = sim::Summary::default();
     if let Some(filter) = trace {
-        let filter = filter.parse().context("--trace").map_err(|error| (Exit::BadInput, error))?;
+        let filter = filter.parse().context("--trace").or_exit(Exit::BadInput)?;
         summary.add(seed, sim::simulate(seed, Some(filter)));
     } else {
         let jobs = jobs.or(thread::available_parallelism().ok()).unwrap_or(NonZero::<usize>::MIN);

@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
 use tallyport::folder::NetworkFolder;
 use tallyport_client::Heights;
@@ -16,10 +16,9 @@ use super::{
 };
 use crate::{
     balances::Opening,
-    check::check,
     evidence::Evidence,
     lines,
-    run::{output, page, survey},
+    run::{judging::write_and_check, output, page, survey},
     service::Service,
     trace::Trace,
 };
@@ -83,9 +82,7 @@ pub async fn merge(
         balances,
         entries: None,
     };
-    let (written, checked) = rayon::join(|| evidence.write(out), || check(&evidence));
-    written?;
-    verdict.merge(checked);
+    verdict.merge(write_and_check(&evidence, out)?);
 
     let service =
         Service::measure(&evidence.trace, &evidence.history, (recipe.seconds * 1e6) as u64);
@@ -113,8 +110,10 @@ fn agree(parts: &[Part], paths: &[impl AsRef<Path>]) -> Result<Heading> {
         let is_repeated = mem::replace(&mut is_seen[usize::from(share.index)], true);
         ensure!(!is_repeated, "{file} repeats share {share}");
     }
-    let missing = (0..count).find(|&index| !is_seen[usize::from(index)]);
-    missing.map_or(Ok(first), |index| Err(anyhow::anyhow!("share {index}/{count} is missing")))
+    if let Some(index) = is_seen.iter().position(|is_seen| !is_seen) {
+        bail!("share {index}/{count} is missing");
+    }
+    Ok(first)
 }
 
 /// Takes the operations out of the parts, and puts them in order.

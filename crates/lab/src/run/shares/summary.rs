@@ -6,7 +6,7 @@ use serde::Serialize;
 use tallyport_protocol::Timing;
 
 use super::{Played, Recipe};
-use crate::{check::Verdict, history::Outcome, run::Usage, service::Service, size::Size};
+use crate::{check::Verdict, run::Usage, service::Service, size::Size};
 
 /// What many players did, what it cost and what was found.
 #[derive(Clone, Debug, Serialize)]
@@ -34,8 +34,7 @@ pub struct Merged {
 impl fmt::Display for Merged {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { verdict, players, machines, service, .. } = self;
-        let decided = service.outcomes[&Outcome::Committed] + service.outcomes[&Outcome::Aborted];
-        let per_transfer_us = |cpu_s: f64| cpu_s * 1e6 / decided.max(1) as f64;
+        let per_transfer_us = |cpu_s: f64| service.per_transfer(cpu_s * 1e6);
         writeln!(f, "checked     {verdict}")?;
         writeln!(
             f,

@@ -5,8 +5,11 @@ use std::collections::BTreeMap;
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Faults, REPLICAS, TOLERATED};
-use crate::{liars::Lie, puppet::Role};
+use super::Role;
+use crate::{
+    faults::{Faults, REPLICAS, TOLERATED},
+    liars::Lie,
+};
 
 /// The replicas that the lab plays itself, by shard and index.
 pub type Cast = BTreeMap<(u16, u8), Role>;

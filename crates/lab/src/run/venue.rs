@@ -1,0 +1,78 @@
+//! Where a run takes place, and how a fresh network there differs from the usual.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use clap::value_parser;
+use tallyport_protocol::Timing;
+
+/// Where a run takes place.
+#[derive(Clone, Debug)]
+pub enum Venue {
+    /// A new network in `OUT/network`, stopped afterwards.
+    Fresh {
+        /// Its timing.
+        pace: Pace,
+        /// How much its replicas keep.
+        retention: Retention,
+        /// Whether its keys and data stay afterwards. Its logs always do.
+        keep: bool,
+    },
+    /// The network in this folder, which runs before and after.
+    Running(PathBuf),
+}
+
+/// Changes to a fresh network's timing.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub struct Pace {
+    /// The least time between blocks [default: to suit the number of shards]
+    #[arg(long, value_name = "MS", conflicts_with = "dir")]
+    pub block_interval_ms: Option<u32>,
+    /// The time between blocks when there is nothing to do
+    #[arg(long, value_name = "MS", conflicts_with = "dir")]
+    pub heartbeat_ms: Option<u32>,
+    /// How long a leader has to propose
+    #[arg(long, value_name = "MS", conflicts_with = "dir")]
+    pub leader_timeout_ms: Option<u32>,
+}
+
+impl Pace {
+    pub(super) fn applied_to(self, timing: &Timing) -> Timing {
+        Timing {
+            block_interval_ms: self.block_interval_ms.unwrap_or(timing.block_interval_ms),
+            heartbeat_ms: self.heartbeat_ms.unwrap_or(timing.heartbeat_ms),
+            leader_timeout_ms: self.leader_timeout_ms.unwrap_or(timing.leader_timeout_ms),
+            ..timing.clone()
+        }
+    }
+}
+
+/// Changes to what a fresh network's replicas keep on disk. A long run of many fills one disk.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub struct Retention {
+    /// The cap on each replica's history of outcomes [default: 256]
+    #[arg(long, value_name = "MIB", conflicts_with = "dir", value_parser = value_parser!(u32).range(1..))]
+    pub history_mib: Option<u32>,
+    /// The log between two snapshots, unless twice a snapshot is more [default: 32]
+    #[arg(long, value_name = "MIB", conflicts_with = "dir", value_parser = value_parser!(u32).range(1..))]
+    pub snapshot_interval_mib: Option<u32>,
+}
+
+impl Retention {
+    pub(super) fn impose_on(self, replica: &Path) -> Result<()> {
+        let path = replica.join("replica.toml");
+        let mut settings: toml::Table = fs::read_to_string(&path)?.parse()?;
+        let limits = settings.get_mut("limits").and_then(toml::Value::as_table_mut);
+        let limits = limits.context("a new replica has no limits")?;
+        for (name, mib) in [
+            ("history_bytes", self.history_mib),
+            ("snapshot_interval_bytes", self.snapshot_interval_mib),
+        ] {
+            limits.extend(mib.map(|mib| (name.to_owned(), (i64::from(mib) << 20).into())));
+        }
+        Ok(fs::write(path, settings.to_string())?)
+    }
+}
