@@ -21,6 +21,9 @@ use crate::{
     driver::{Driver, Shared},
 };
 
+/// How long a request may wait in the client before it is sent.
+pub const PATIENCE: Duration = Duration::from_secs(2);
+
 /// A connection to a whole network, for some cooperatives, the auditor, or both. Clones share it.
 ///
 /// Submissions, lookups, reads and status questions start when they are called, not when their
@@ -121,7 +124,7 @@ impl Client {
         self.start(|core, now| core.warm_up(now));
     }
 
-    /// Fails with [`Error::Refused`] if a request for this would be refused now. Asking first spares
+    /// Fails with [`Error::Refused`] if a request for this would be refused at once. Asking first spares
     /// an overloaded client the signing.
     pub fn check_room(&self, action: &Action) -> Result<(), Error> {
         let submitter = first_account(action)?.cooperative;
@@ -132,7 +135,7 @@ impl Client {
         let involved = legs.into_iter().flatten().map(|leg| leg.account.cooperative);
         let shards = involved.chain([submitter]).filter_map(|each| self.network.shard_of(each));
         let shards = Vec::from_iter(BTreeSet::from_iter(shards));
-        let has_room = self.shared.with_core(|core, now| core.has_room(now, submitter, &shards));
+        let has_room = self.shared.with_core(|core, now| core.has_room(now, submitter, shards));
         if has_room { Ok(()) } else { Err(Error::Refused) }
     }
 
@@ -155,14 +158,26 @@ impl Client {
 
     /// Sends a request, and waits for its certified outcome.
     ///
+    /// While a shard that it needs has enough to do it is held back, and after [`PATIENCE`] refused.
+    ///
     /// The same request may be submitted again at any time, even while it is outstanding, and has
     /// the same outcome. One that this client has sent before is never [`Error::Refused`].
     pub fn submit(
         &self,
         request: SignedRequest,
     ) -> impl Future<Output = Result<Decided, Error>> + Send + 'static + use<> {
+        self.submit_with_patience(request, PATIENCE)
+    }
+
+    /// Like [`Self::submit`], for a request that has waited elsewhere, or that must not be refused
+    /// once it has a place. It is held for this long at most, and never beyond the deadline.
+    pub fn submit_with_patience(
+        &self,
+        request: SignedRequest,
+        patience: Duration,
+    ) -> impl Future<Output = Result<Decided, Error>> + Send + 'static + use<> {
         let key = request.request.key;
-        let started = Submission::new(&self.network, request).map_err(Error::from);
+        let started = Submission::new(&self.network, request, patience).map_err(Error::from);
         let started = started.and_then(|submission| {
             if !self.credentials.cooperatives.contains_key(&key.submitter) {
                 return Err(Error::NoKey(key.submitter));

@@ -13,7 +13,7 @@ pub struct Config {
     /// [`MAX_LIFETIME_MS`](tallyport_protocol::MAX_LIFETIME_MS).
     pub lifetime: Duration,
     /// The most requests that one cooperative has outstanding; further ones are refused, and so are
-    /// fewer once they would wait over two seconds. It is capped at three quarters of the network's
+    /// fewer while their shards are overloaded. It is capped at three quarters of the network's
     /// `remembered_ids`.
     pub window: usize,
     /// What an earlier client had seen: its [`Client::heights`](crate::Client::heights).

@@ -59,7 +59,7 @@ pub mod health;
 mod heights;
 
 pub use answers::{Balance, Decided, Found, Statement};
-pub use client::Client;
+pub use client::{Client, PATIENCE};
 pub use config::Config;
 pub use error::Error;
 pub use feed::Feed;

@@ -237,7 +237,8 @@ impl Desk {
     async fn send(&self, signed: SignedRequest) -> Result<Option<Record>, Error> {
         let id = signed.request.key.id;
         loop {
-            match self.client.submit(signed.clone()).await {
+            // It has been accepted, so it keeps its place in the line.
+            match self.client.submit_with_patience(signed.clone(), Duration::MAX).await {
                 Ok(decided) => return self.register.decide(id, decided.receipt().proofs).await,
                 Err(client::Error::Unknown { too_old: true, .. }) => {
                     tracing::warn!(%id, "the network no longer remembers a request");

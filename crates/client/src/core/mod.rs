@@ -3,9 +3,8 @@
 //! | File | Knows |
 //! |---|---|
 //! | [`waits`] | Which decisions are awaited, and when to ask again |
-//! | [`window`] | Whether a cooperative may send another request |
-//! | [`backlog`] | Whether another would wait too long |
-//! | [`congestion`] | Which shards are behind with what others send them |
+//! | [`window`] | Whether a cooperative may have another request |
+//! | [`backlogs`], [`backlog`], [`rate`] | Whether it is sent, held or refused |
 //! | [`questions`] | Which reads, status questions and chunks are unanswered |
 //! | [`hearing`] | What to make of each thing that a replica says |
 //! | [`entries`] | Whether an answer has a cooperative's next entries |
@@ -14,7 +13,7 @@
 //! | [`verifier`] | Which headers are final |
 
 mod backlog;
-mod congestion;
+mod backlogs;
 mod entries;
 mod hearing;
 mod outbox;
@@ -36,14 +35,15 @@ use tallyport_protocol::{
 };
 use tokio::sync::oneshot;
 
-pub(crate) use self::{entries::Reading, outbox::Output, waits::Submission};
 use self::{
+    backlogs::Path,
     questions::{Question, Questions},
     replica_set::ReplicaSet,
     routes::Routes,
     verifier::Verifier,
     waits::Waits,
 };
+pub(crate) use self::{entries::Reading, outbox::Output, waits::Submission};
 use crate::{Balance, Config, Decided, Error, Found, Heights, clock::Moment};
 
 /// The longest wait for a replica's status.
@@ -94,9 +94,9 @@ impl Core {
         }
     }
 
-    pub fn has_room(&self, now: Moment, submitter: CooperativeId, shards: &[ShardId]) -> bool {
+    pub fn has_room(&self, now: Moment, submitter: CooperativeId, shards: Vec<ShardId>) -> bool {
         let home = self.network.shard_of(submitter);
-        home.is_none_or(|home| self.waits.has_room(now, submitter, home, shards))
+        home.is_none_or(|home| self.waits.has_room(now, &Path { submitter, home, shards }))
     }
 
     pub fn submit(

@@ -113,32 +113,6 @@ async fn requests_that_wait_for_a_stalled_shard_hold_up_none_that_avoid_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_shard_whose_commits_are_all_slow_is_sent_no_more_until_one_is_quick() {
-    let stage = Stage::new();
-    let commit = async |height, requests: &[SignedRequest]| {
-        let decisions = requests.iter().map(|it| stage.shards.decision(it, Outcome::Committed));
-        let decisions = Vec::from_iter(decisions);
-        for shard in [HOME, ShardId(2)] {
-            stage.say(shard.replica(6), stage.shards.block(shard, height, &decisions));
-        }
-        pass(1).await;
-    };
-    let sent = Vec::from_iter((0..200).map(|_| stage.transfer(&[2])));
-    assert!(sent.iter().all(|request| !is_refused(&stage, request)));
-    pass(900).await;
-    let quick = stage.transfer(&[2]);
-    assert!(!is_refused(&stage, &quick));
-    commit(1, &sent[..20]).await;
-
-    let is_refused =
-        |payer, to| is_refused(&stage, &stage.client.sign(payment(payer, to)).unwrap());
-    assert!(is_refused(1, &[2]) && is_refused(0, &[1, 2]));
-    assert!(!is_refused(1, &[0]) && !is_refused(0, &[1]));
-    commit(2, &[quick]).await;
-    assert!(!is_refused(1, &[2]));
-}
-
-#[tokio::test(start_paused = true)]
 async fn each_cooperative_has_its_own_window() {
     let stage = stage_with_window(10);
     fill(&stage);

@@ -5,6 +5,7 @@ mod audit;
 mod back_pressure;
 mod decisions;
 mod feeds;
+mod holding;
 mod inspection;
 mod reads;
 mod routing;

@@ -5,6 +5,7 @@ use std::{
     collections::{HashMap, HashSet, hash_map::Entry},
     pin::pin,
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::Result;
@@ -13,7 +14,7 @@ use futures::{
     future::{Either, join_all},
     stream::FuturesUnordered,
 };
-use tallyport_client::{Client, Config, Credentials, Error};
+use tallyport_client::{Client, Config, Credentials, Error, PATIENCE};
 use tallyport_protocol::{Network, ShardId, SignedRequest};
 use tokio::{task::yield_now, time::sleep_until};
 
@@ -26,10 +27,6 @@ use crate::{
 
 /// A player that has fallen behind lets its client work after this many operations.
 const BURST: usize = 128;
-
-/// A transfer this long overdue has been queueing for the player's own thread, where the client's
-/// back-pressure cannot see it.
-const STALE_US: u64 = 2_000_000;
 
 /// An operation, with all that it takes to send it.
 pub struct Cue {
@@ -127,17 +124,20 @@ impl Player {
             let answer = self.client.balance(account_id(account));
             return Either::Left(answer.map(move |answer| with_balance(record(sent_us), answer)));
         }
-        let signed = self.signed(&cue, clock.now_us());
+        // What has queued for the player's own thread has used up that much of its patience.
+        let overdue = Duration::from_micros(clock.now_us().saturating_sub(cue.at_us));
+        let patience = PATIENCE.saturating_sub(overdue);
+        let signed = self.signed(&cue, patience);
         let sent_us = clock.now_us();
-        let submitted = signed.map(|request| self.client.submit(request));
+        let submitted = signed.map(|request| self.client.submit_with_patience(request, patience));
         let answer = async { submitted?.await };
         Either::Right(answer.map(move |answer| with_decision(record(sent_us), answer)))
     }
 
-    fn signed(&mut self, cue: &Cue, now_us: u64) -> Result<SignedRequest, Error> {
+    fn signed(&mut self, cue: &Cue, patience: Duration) -> Result<SignedRequest, Error> {
         let Action::Transfer(transfer) = &cue.action else { unreachable!("retries are resolved") };
         match cue.repeats.map(|first| self.kept.entry(first)) {
-            None if cue.at_us + STALE_US < now_us => Err(Error::Refused),
+            None if patience.is_zero() => Err(Error::Refused),
             None => {
                 let action = action(transfer);
                 self.client.check_room(&action)?;

@@ -1,11 +1,11 @@
 //! The decisions that are awaited.
 //!
-//! A request goes to two likely proposers of its home, and a notice of it, once, to those of each
-//! shard that it only credits. Its decision comes from the followed replicas of each shard involved.
+//! Once a request is [sent](sending), its decision comes from the followed replicas of each shard involved.
 //! When that is overdue, one more replica is asked, then another, at growing intervals, until the
 //! deadline. A request is not overdue while others like it take as long: it is in a queue, and asking
 //! again would lengthen that. Each call has a wait of its own, so repeats need no special care.
 
+mod sending;
 mod wait;
 
 use std::{
@@ -21,11 +21,13 @@ use tokio::sync::oneshot;
 
 pub use self::wait::Submission;
 use self::wait::{Call, Part, Wait};
-use super::{Answer, congestion::Congestion, routes::Routes, window::Window};
-use crate::{Config, Decided, Error, Found, answers::Evidence, clock::Moment};
-
-/// How late a decision may be, beyond the blocks that it takes, before it is overdue.
-const SLACK: Duration = Duration::from_millis(200);
+use super::{
+    Answer,
+    backlogs::{Backlogs, Path},
+    routes::Routes,
+    window::Window,
+};
+use crate::{Config, Error, Found, answers::Evidence, clock::Moment};
 
 /// However long the queue, a request that has waited this long is overdue.
 const LONGEST_QUEUE: Duration = Duration::from_secs(3);
@@ -37,9 +39,6 @@ const LONGEST_INTERVAL: Duration = Duration::from_secs(1);
 /// Retries fall on multiples of this, so that they share frames and wake-ups.
 const TICK_MS: u64 = 20;
 
-/// A request dated this long ago may have been sent by an earlier client.
-const FRESH_FOR_MS: u64 = 1_000;
-
 /// By this long after it was first sent, every shard has heard of a request that committed.
 const DELIVERY: Duration = Duration::from_secs(7);
 
@@ -47,7 +46,7 @@ const DELIVERY: Duration = Duration::from_secs(7);
 const MAX_LOOKUPS: usize = 65_536;
 
 /// The id awaited, and the number of the call.
-type WaitId = (RequestKey, u64);
+pub type WaitId = (RequestKey, u64);
 
 pub struct Waits {
     waits: BTreeMap<WaitId, Box<Wait>>,
@@ -56,7 +55,7 @@ pub struct Waits {
     calls: u64,
     lookups: usize,
     windows: BTreeMap<CooperativeId, Window>,
-    congestion: Congestion,
+    backlogs: Backlogs,
     window_size: usize,
     rules: Rules,
     /// From one block of a commit to the next.
@@ -66,6 +65,9 @@ pub struct Waits {
 
 impl Waits {
     pub fn new(network: &Network, config: &Config) -> Self {
+        let timing = network.timing();
+        let block_time =
+            Duration::from_millis(u64::from(timing.block_interval_ms) + timing.news_delay_ms());
         Self {
             waits: BTreeMap::new(),
             schedule: BTreeSet::new(),
@@ -73,61 +75,12 @@ impl Waits {
             calls: 0,
             lookups: 0,
             windows: BTreeMap::new(),
-            congestion: Congestion::new(network),
+            backlogs: Backlogs::new(network.shards().len(), block_time),
             window_size: config.window,
             rules: network.rules().clone(),
-            block_time: Duration::from_millis(
-                u64::from(network.timing().block_interval_ms) + network.timing().news_delay_ms(),
-            ),
+            block_time,
             deadline: config.deadline,
         }
-    }
-
-    pub fn has_room(
-        &self,
-        now: Moment,
-        submitter: CooperativeId,
-        home: ShardId,
-        shards: &[ShardId],
-    ) -> bool {
-        self.congestion.has_room(now, home, shards)
-            && self.windows.get(&submitter).is_none_or(|window| window.has_room(now, shards))
-    }
-
-    pub fn submit(
-        &mut self,
-        now: Moment,
-        now_ms: u64,
-        submission: Submission,
-        routes: &mut Routes,
-    ) -> Result<Answer<Result<Decided, Error>>, Error> {
-        let key = submission.key();
-        let Submission { signed, home, shards, digest, notices } = submission;
-        let new_window = || Window::new(home, self.window_size, &self.rules);
-        let window = self.windows.entry(key.submitter).or_insert_with(new_window);
-        let sent_before = window.may_have_sent(key.id);
-        let may_go = sent_before || self.congestion.has_room(now, home, &shards);
-        if !(may_go && window.enter(now, key.id, &shards)) {
-            let unknown = Error::Unknown { key, too_old: false };
-            return Err(if sent_before { unknown } else { Error::Refused });
-        }
-        self.congestion.enter(home, &shards);
-        shards.iter().for_each(|&shard| routes.follow(now, shard));
-        let proposers = routes.proposers(now, now_ms, home);
-        for (replica, due) in proposers.into_iter().flatten() {
-            routes.outbox.submit(replica, &signed, due);
-        }
-        for (shard, notice) in &notices {
-            for (replica, due) in routes.proposers(now, now_ms, *shard).into_iter().flatten() {
-                routes.outbox.notify(replica, notice, due);
-            }
-        }
-
-        let (reply, answer) = oneshot::channel();
-        let mut wait = self.wait(now, Call::Submit { signed, digest, reply }, key, home, shards);
-        wait.repeat = sent_before || key.id.time_ms() + FRESH_FOR_MS < now_ms;
-        self.begin(wait, proposers.map(|proposer| Some(proposer?.0)));
-        Ok(answer)
     }
 
     pub fn lookup(
@@ -146,7 +99,14 @@ impl Waits {
         followed.iter().flatten().for_each(|&replica| routes.outbox.lookup(replica, key));
 
         let (reply, answer) = oneshot::channel();
-        self.begin(self.wait(now, Call::Lookup { reply }, key, home, vec![home]), followed);
+        let (id, mut wait) = self.wait(
+            now,
+            Call::Lookup { reply },
+            key,
+            Path { submitter: key.submitter, home, shards: vec![home] },
+        );
+        wait.begin(now, self.block_time, followed);
+        self.file(id, wait);
         Ok(answer)
     }
 
@@ -165,21 +125,24 @@ impl Waits {
         routes: &mut Routes,
     ) -> Option<Duration> {
         let decision = evidence.proof.decision;
-        let (mut settled, mut news) = (Vec::new(), None);
+        self.backlogs.hear(now, shard);
+        let (mut held, mut settled, mut news) = (Vec::new(), Vec::new(), None);
         for (&id, wait) in self.waits.range_mut(all_on(decision.key)) {
             if wait.wants(shard, &decision)
                 && let Some(part) = wait.missing(shard)
             {
                 part.evidence = Some(evidence.clone());
+                held.extend(wait.unsent.is_some().then_some(id));
                 news = news.or((!wait.repeat).then(|| now - wait.began));
                 if wait.is_settled() {
                     settled.push(id);
-                } else if shard == wait.home && (wait.repeat || wait.retries > 0) {
+                } else if shard == wait.path.home && (wait.repeat || wait.retries > 0) {
                     wait.widen(self.shards.iter().copied());
                     wait.chase(now, routes);
                 }
             }
         }
+        held.into_iter().for_each(|id| self.send_out_of_turn(now, id, routes));
         settled.into_iter().for_each(|id| self.end(id, Some(now)).conclude());
         news
     }
@@ -198,7 +161,7 @@ impl Waits {
             for (&id, wait) in self.waits.range_mut(all_on(key)) {
                 // Until home's commit has reached it, another shard may not have heard of the request.
                 let is_old = wait.repeat || wait.began + DELIVERY <= now;
-                if (from.shard == wait.home || (is_old && !wait.lacks(wait.home)))
+                if (from.shard == wait.path.home || (is_old && !wait.lacks(wait.path.home)))
                     && let Some(part) = wait.missing(from.shard)
                     && part.said_too_old.insert(from)
                 {
@@ -227,16 +190,20 @@ impl Waits {
     }
 
     pub fn tick(&mut self, now: Moment, routes: &mut Routes) {
+        self.release(now, routes);
         while let Some(&(due, id)) = self.schedule.first()
             && due <= now
         {
             let wait = self.waits.get_mut(&id).expect("only waits are scheduled");
+            if wait.unsent.is_some() {
+                self.end(id, None).refuse();
+                continue;
+            }
             if wait.deadline <= now {
                 self.end(id, None).give_up(false);
                 continue;
             }
-            let window = self.windows.get(&wait.key.submitter).filter(|_| !wait.repeat);
-            let usual = window.map_or(Duration::ZERO, |window| window.delay(&wait.shards));
+            let usual = if wait.repeat { Duration::ZERO } else { self.backlogs.delay(&wait.path) };
             let overdue = wait.began + (usual * 2).min(LONGEST_QUEUE);
             let next = if now < overdue {
                 overdue.min(now + LONGEST_INTERVAL)
@@ -266,50 +233,45 @@ impl Waits {
     /// the only scan of all waits, and there is one per failed replica.
     fn ask_replacements(&self, routes: &mut Routes) {
         for (shard, replicas) in routes.take_replacements() {
-            for wait in self.waits.values().filter(|wait| wait.lacks(shard)) {
+            for wait in
+                self.waits.values().filter(|wait| wait.unsent.is_none() && wait.lacks(shard))
+            {
                 replicas.iter().for_each(|&replica| routes.outbox.lookup(replica, wait.key));
             }
         }
     }
 
+    /// A wait that has not begun, with the next call's number.
     fn wait(
-        &self,
+        &mut self,
         now: Moment,
         call: Call,
         key: RequestKey,
-        home: ShardId,
-        shards: Vec<ShardId>,
-    ) -> Wait {
-        // One block on one shard and four across shards, after waiting for the first to start.
-        let blocks = if shards.len() == 1 { 2 } else { 5 };
+        path: Path,
+    ) -> (WaitId, Box<Wait>) {
+        self.calls += 1;
         let deadline = now.saturating_add(self.deadline);
-        let due = on_tick(now + self.block_time * blocks + SLACK).min(deadline);
-        let parts = shards.iter().copied().map(Part::new).collect();
-        Wait { call, key, home, shards, parts, repeat: true, retries: 0, began: now, due, deadline }
+        let parts = path.shards.iter().copied().map(Part::new).collect();
+        let (unsent, repeat, retries, began, due) = (None, true, 0, now, deadline);
+        let wait = Wait { call, key, path, parts, unsent, repeat, retries, began, due, deadline };
+        ((key, self.calls), Box::new(wait))
     }
 
-    /// Files a wait for which these replicas of home have just been asked.
-    fn begin(&mut self, mut wait: Wait, asked: [Option<ReplicaId>; 2]) {
-        let home = wait.missing(wait.home).expect("home is always involved");
-        for replica in asked.into_iter().flatten() {
-            home.asked.insert(replica);
-        }
-        self.calls += 1;
-        let id = (wait.key, self.calls);
+    fn file(&mut self, id: WaitId, wait: Box<Wait>) {
         self.schedule.insert((wait.due, id));
-        self.waits.insert(id, Box::new(wait));
+        self.waits.insert(id, wait);
+    }
+
+    fn unfile(&mut self, id: WaitId) -> Box<Wait> {
+        let wait = self.waits.remove(&id).expect("a wait ends once");
+        self.schedule.remove(&(wait.due, id));
+        wait
     }
 
     fn end(&mut self, id: WaitId, decided: Option<Moment>) -> Wait {
-        let wait = *self.waits.remove(&id).expect("a wait ends once");
-        self.schedule.remove(&(wait.due, id));
+        let wait = *self.unfile(id);
         match wait.call {
-            Call::Submit { .. } => {
-                let window = self.windows.get_mut(&wait.key.submitter).expect("it entered one");
-                window.leave(&wait.shards, wait.began, decided);
-                let committed = decided.filter(|_| wait.has_committed());
-                self.congestion.leave((wait.home, &wait.shards), wait.began, committed);
-            }
+            Call::Submit { .. } => self.make_room(id, &wait, decided),
             Call::Lookup { .. } => self.lookups -= 1,
         }
         wait

@@ -1,37 +1,49 @@
 //! One call's wait for a decision: what it has, what it lacks, and what that amounts to.
 
+use std::time::Duration;
+
 use tallyport_protocol::{
-    Decision, Digest, FAULTS, Malformed, Network, Notice, Outcome, RequestKey, ShardId,
+    Decision, Digest, FAULTS, Malformed, Network, Notice, Outcome, ReplicaId, RequestKey, ShardId,
     SignedRequest,
 };
 use tokio::sync::oneshot::Sender;
 
+use super::on_tick;
 use crate::{
     Decided, Error, Found,
     answers::Evidence,
     clock::Moment,
-    core::{ReplicaSet, routes::Routes},
+    core::{ReplicaSet, backlogs::Path, routes::Routes},
 };
+
+/// How late a decision may be, beyond the blocks that it takes, before it is overdue.
+const SLACK: Duration = Duration::from_millis(200);
 
 /// A well-formed request, with all that follows from its body.
 pub struct Submission {
     pub(super) signed: SignedRequest,
-    pub(super) home: ShardId,
-    pub(super) shards: Vec<ShardId>,
+    pub(super) path: Path,
     pub(super) digest: Digest,
     pub(super) notices: Vec<(ShardId, Notice)>,
+    /// How long it may be held.
+    pub(super) patience: Duration,
 }
 
 impl Submission {
     /// Checks everything but whether the signatures are true, which is for home to judge.
-    pub fn new(network: &Network, signed: SignedRequest) -> Result<Self, Malformed> {
+    pub fn new(
+        network: &Network,
+        signed: SignedRequest,
+        patience: Duration,
+    ) -> Result<Self, Malformed> {
         let request = &signed.request;
         let home = request.check(network)?;
         if signed.signatures.len() != request.signers(network).len() {
             return Err(Malformed::Signatures);
         }
         let (shards, digest) = (request.shards(network), request.digest(network));
-        Ok(Self { home, shards, digest, notices: Notice::all(network, request, digest), signed })
+        let path = Path { submitter: request.key.submitter, home, shards };
+        Ok(Self { path, digest, notices: Notice::all(network, request, digest), signed, patience })
     }
 
     pub fn key(&self) -> RequestKey {
@@ -48,18 +60,26 @@ pub enum Call {
 pub struct Wait {
     pub call: Call,
     pub key: RequestKey,
-    pub home: ShardId,
-    /// Those known at the start to be involved, ascending.
-    pub shards: Vec<ShardId>,
+    /// With the shards that are known at the start to be involved.
+    pub path: Path,
     /// Ascending by shard.
     pub parts: Vec<Part>,
+    /// What it takes to send the request, until that is done.
+    pub unsent: Option<Unsent>,
     /// Whether the decision may be older than this wait, so that no followed replica will send it.
     pub repeat: bool,
     /// How often it has been overdue.
     pub retries: u32,
+    /// When the request was sent or, until then, submitted.
     pub began: Moment,
     pub due: Moment,
     pub deadline: Moment,
+}
+
+pub struct Unsent {
+    pub notices: Vec<(ShardId, Notice)>,
+    /// The date at which it was submitted.
+    pub submitted_ms: u64,
 }
 
 /// What a wait needs from one shard.
@@ -78,13 +98,24 @@ impl Part {
 }
 
 impl Wait {
+    /// Starts the clock, when these replicas of home have just been asked.
+    pub fn begin(&mut self, now: Moment, block_time: Duration, asked: [Option<ReplicaId>; 2]) {
+        // One block on one shard and four across shards, after waiting for the first to start.
+        let blocks = if self.path.shards.len() == 1 { 2 } else { 5 };
+        self.began = now;
+        self.due = on_tick(now + block_time * blocks + SLACK).min(self.deadline);
+        if let Some(home) = self.missing(self.path.home) {
+            asked.into_iter().flatten().for_each(|replica| _ = home.asked.insert(replica));
+        }
+    }
+
     /// The part for `shard`, if that is involved and has not certified anything yet.
     pub fn missing(&mut self, shard: ShardId) -> Option<&mut Part> {
         self.parts.iter_mut().find(|part| part.shard == shard && part.evidence.is_none())
     }
 
     pub fn was_submitted_to(&self, shard: ShardId) -> bool {
-        matches!(self.call, Call::Submit { .. }) && self.home == shard
+        matches!(self.call, Call::Submit { .. }) && self.path.home == shard
     }
 
     pub fn lacks(&self, shard: ShardId) -> bool {
@@ -94,7 +125,7 @@ impl Wait {
     /// Whether this decision on the wait's id would bring it nearer its end. Whatever home decided
     /// does; from another shard, only the commit that is awaited.
     pub fn wants(&self, shard: ShardId, decision: &Decision) -> bool {
-        self.lacks(shard) && (shard == self.home || self.is_awaited_commit(decision))
+        self.lacks(shard) && (shard == self.path.home || self.is_awaited_commit(decision))
     }
 
     pub fn is_settled(&self) -> bool {
@@ -102,10 +133,6 @@ impl Wait {
             let certified = self.parts.iter().filter(|part| part.evidence.is_some());
             !self.is_awaited_commit(&decision) || certified.count() >= decision.shards.into()
         })
-    }
-
-    pub fn has_committed(&self) -> bool {
-        self.home_decision().is_some_and(|decision| self.is_awaited_commit(&decision))
     }
 
     /// Whether too few shards are left that could still certify the decision.
@@ -118,7 +145,7 @@ impl Wait {
     /// Turns a lookup, which has home's commit and no idea who else is involved, to every shard.
     pub fn widen(&mut self, shards: impl Iterator<Item = ShardId>) {
         if let Call::Lookup { .. } = self.call {
-            self.parts.extend(shards.filter(|&shard| shard != self.home).map(Part::new));
+            self.parts.extend(shards.filter(|&shard| shard != self.path.home).map(Part::new));
             self.parts.sort_by_key(|part| part.shard);
         }
     }
@@ -126,10 +153,10 @@ impl Wait {
     /// Asks further replicas of each shard whose turn it is. The other shards' turn comes after
     /// home's, since until home commits they have nothing to say.
     pub fn chase(&mut self, now: Moment, routes: &mut Routes) {
-        let home_is_missing = self.lacks(self.home);
+        let home_is_missing = self.lacks(self.path.home);
         for part in self.parts.iter_mut().filter(|part| part.evidence.is_none()) {
             routes.follow(now, part.shard);
-            let is_turn = (part.shard == self.home) == home_is_missing;
+            let is_turn = (part.shard == self.path.home) == home_is_missing;
             if !is_turn || (self.retries > 0 && !routes.may_retry(now, part.shard)) {
                 continue;
             }
@@ -151,7 +178,7 @@ impl Wait {
     pub fn conclude(self) {
         let decision = self.home_decision().expect("a settled wait has home's decision");
         let needed =
-            |part: &Part| decision.outcome == Outcome::Committed || part.shard == self.home;
+            |part: &Part| decision.outcome == Outcome::Committed || part.shard == self.path.home;
         let evidence = self.parts.into_iter().filter(needed).filter_map(|part| part.evidence);
         match self.call {
             Call::Submit { digest, reply, .. } if digest != decision.request => {
@@ -166,6 +193,13 @@ impl Wait {
         }
     }
 
+    /// Tells the caller of a request that was never sent that it never will be.
+    pub fn refuse(self) {
+        if let Call::Submit { reply, .. } = self.call {
+            let _ = reply.send(Err(Error::Refused));
+        }
+    }
+
     /// Tells the caller that the outcome is unknown.
     pub fn give_up(self, too_old: bool) {
         let unknown = Error::Unknown { key: self.key, too_old };
@@ -176,7 +210,7 @@ impl Wait {
     }
 
     fn home_decision(&self) -> Option<Decision> {
-        let home = self.parts.iter().find(|part| part.shard == self.home)?;
+        let home = self.parts.iter().find(|part| part.shard == self.path.home)?;
         Some(home.evidence.as_ref()?.proof.decision)
     }
 

@@ -1,0 +1,119 @@
+//! A request's way out of the client: at once, after a wait in [line](crate::core::backlogs), or never.
+//!
+//! It goes to two likely proposers of its home, and a notice of it, once, to those of each shard that
+//! it only credits.
+//!
+//! A request that is refused must never apply. So a request is held only while nothing suggests that it
+//! has been sent: a second call for its id sends it, and so does any shard's decision on that id.
+
+use tallyport_protocol::CooperativeId;
+use tokio::sync::oneshot;
+
+use super::{
+    Submission, WaitId, Waits, all_on,
+    wait::{Call, Unsent, Wait},
+};
+use crate::{
+    Decided, Error,
+    clock::Moment,
+    core::{Answer, backlogs::Path, routes::Routes, window::Window},
+};
+
+/// A request dated this long ago may have been sent by an earlier client.
+const FRESH_FOR_MS: u64 = 1_000;
+
+impl Waits {
+    /// Whether a request that was never sent before would get a place.
+    pub fn has_room(&self, now: Moment, path: &Path) -> bool {
+        let share = self.windows.get(&path.submitter).map_or(Some(usize::MAX), |it| it.share(now));
+        share.is_some_and(|share| self.backlogs.have_room(now, path, share))
+    }
+
+    pub fn submit(
+        &mut self,
+        now: Moment,
+        now_ms: u64,
+        submission: Submission,
+        routes: &mut Routes,
+    ) -> Result<Answer<Result<Decided, Error>>, Error> {
+        let key = submission.key();
+        let Submission { signed, path, digest, notices, patience } = submission;
+        if self.backlogs.hold_any()
+            && let Some((&held, _)) =
+                self.waits.range(all_on(key)).find(|(_, it)| it.unsent.is_some())
+        {
+            self.send_out_of_turn(now, held, routes);
+        }
+        let window = self.window(key.submitter);
+        let sent_before = window.may_have_sent(key.id);
+        if sent_before && !window.has_room_for_a_repeat() {
+            return Err(Error::Unknown { key, too_old: false });
+        }
+        if !sent_before && !self.has_room(now, &path) {
+            return Err(Error::Refused);
+        }
+        self.window(key.submitter).enter();
+
+        let (reply, answer) = oneshot::channel();
+        let (id, mut wait) = self.wait(now, Call::Submit { signed, digest, reply }, key, path);
+        wait.repeat = sent_before || key.id.time_ms() + FRESH_FOR_MS < now_ms;
+        wait.unsent = Some(Unsent { notices, submitted_ms: now_ms });
+        if !sent_before && self.backlogs.hold(now, id, &wait.path) {
+            wait.due = now.saturating_add(patience).min(wait.deadline);
+            self.file(id, wait);
+        } else {
+            self.backlogs.enter(now, &wait.path);
+            self.send(now, id, wait, routes);
+        }
+        Ok(answer)
+    }
+
+    /// Sends the held requests for which there is now room.
+    pub(super) fn release(&mut self, now: Moment, routes: &mut Routes) {
+        for id in self.backlogs.release(now) {
+            let wait = self.unfile(id);
+            self.send(now, id, wait, routes);
+        }
+    }
+
+    /// Frees the place of a submission that has ended.
+    pub(super) fn make_room(&mut self, id: WaitId, wait: &Wait, decided: Option<Moment>) {
+        self.window(wait.key.submitter).leave();
+        match wait.unsent {
+            Some(_) => self.backlogs.withdraw(id, &wait.path),
+            None => self.backlogs.leave(&wait.path, wait.began, decided),
+        }
+    }
+
+    pub(super) fn send_out_of_turn(&mut self, now: Moment, id: WaitId, routes: &mut Routes) {
+        let wait = self.unfile(id);
+        self.backlogs.withdraw(id, &wait.path);
+        self.backlogs.enter(now, &wait.path);
+        self.send(now, id, wait, routes);
+    }
+
+    /// Sends a request that has entered its backlogs, and files its wait.
+    fn send(&mut self, now: Moment, id: WaitId, mut wait: Box<Wait>, routes: &mut Routes) {
+        let (Call::Submit { signed, .. }, Some(unsent)) = (&wait.call, wait.unsent.take()) else {
+            unreachable!("a submission is sent once")
+        };
+        let now_ms = unsent.submitted_ms + (now - wait.began).as_millis() as u64;
+        self.window(wait.key.submitter).note_sent(wait.key.id);
+        wait.path.shards.iter().for_each(|&shard| routes.follow(now, shard));
+        let proposers = routes.proposers(now, now_ms, wait.path.home);
+        for (replica, due) in proposers.into_iter().flatten() {
+            routes.outbox.submit(replica, signed, due);
+        }
+        for (shard, notice) in &unsent.notices {
+            for (replica, due) in routes.proposers(now, now_ms, *shard).into_iter().flatten() {
+                routes.outbox.notify(replica, notice, due);
+            }
+        }
+        wait.begin(now, self.block_time, proposers.map(|proposer| Some(proposer?.0)));
+        self.file(id, wait);
+    }
+
+    fn window(&mut self, submitter: CooperativeId) -> &mut Window {
+        self.windows.entry(submitter).or_insert_with(|| Window::new(self.window_size, &self.rules))
+    }
+}

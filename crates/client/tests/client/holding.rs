@@ -1,0 +1,225 @@
+//! What a shard has no use for yet is held in the client, and then either sent or refused.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use tallyport_client::{Error, PATIENCE};
+use tallyport_protocol::{Outcome, RequestKey, SignedRequest, wire::ToReplica};
+use tokio::{task::unconstrained, time::Instant};
+
+use crate::stage::{HOME, Stage, payment};
+
+/// A client, and shards that commit only what has reached them, oldest first.
+struct Scene {
+    stage: Stage,
+    height: u64,
+    arrived: BTreeSet<RequestKey>,
+    queue: VecDeque<SignedRequest>,
+    calls: FuturesUnordered<BoxFuture<'static, (RequestKey, Ending)>>,
+    ended: BTreeMap<RequestKey, Ending>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Ending {
+    Committed(Duration),
+    Refused(Duration),
+}
+
+impl Scene {
+    fn new() -> Self {
+        let (height, arrived, queue, calls, ended) = Default::default();
+        Self { stage: Stage::new(), height, arrived, queue, calls, ended }
+    }
+
+    /// One whose client has known a rate of `usual` in each tenth of a second for six seconds.
+    async fn used_to(usual: usize, payees: &[u32]) -> Self {
+        let mut scene = Self::new();
+        scene.run(60, (usual, payees), usize::MAX).await;
+        scene
+    }
+
+    fn call(&mut self, request: &SignedRequest, patience: Duration) {
+        let (key, began) = (request.request.key, Instant::now());
+        let answer = self.stage.client.submit_with_patience(request.clone(), patience);
+        let ending = answer.map(move |answer| match answer {
+            Ok(_) => (key, Ending::Committed(began.elapsed())),
+            Err(Error::Refused) => (key, Ending::Refused(began.elapsed())),
+            Err(error) => panic!("{error}"),
+        });
+        self.calls.push(ending.boxed());
+    }
+
+    fn offer(&mut self, payer: u32, payees: &[u32], patience: Duration) -> SignedRequest {
+        let request = self.stage.client.sign(payment(payer, payees)).unwrap();
+        self.call(&request, patience);
+        request
+    }
+
+    /// In each of these tenths of a second `offered` are submitted, and at most `speed` commit.
+    async fn run(&mut self, tenths: u32, (offered, payees): (usize, &[u32]), speed: usize) {
+        for _ in 0..tenths {
+            (0..offered).for_each(|_| _ = self.offer(0, payees, PATIENCE));
+            self.listen(99).await;
+            self.commit(speed);
+            self.listen(1).await;
+        }
+    }
+
+    async fn listen(&mut self, ms: u64) {
+        for (_, message) in self.stage.heard_after(ms).await.0 {
+            if let ToReplica::Submit(requests) = message {
+                let new = requests.into_iter().filter(|it| self.arrived.insert(it.request.key));
+                self.queue.extend(new);
+            }
+        }
+        while let Some(Some((key, ending))) = unconstrained(self.calls.next()).now_or_never() {
+            assert!(self.ended.insert(key, ending).is_none_or(|it| !it.is_refusal()));
+        }
+    }
+
+    fn commit(&mut self, most: usize) {
+        let Self { stage: Stage { shards, .. }, queue, .. } = self;
+        let mut decided = BTreeMap::<_, Vec<_>>::new();
+        for signed in queue.drain(..most.min(queue.len())) {
+            for shard in signed.request.shards(&shards.network) {
+                decided
+                    .entry(shard)
+                    .or_default()
+                    .push(shards.decision(&signed, Outcome::Committed));
+            }
+        }
+        self.height += 1;
+        for (shard, decisions) in decided {
+            self.stage
+                .say(shard.replica(6), self.stage.shards.block(shard, self.height, &decisions));
+        }
+    }
+
+    /// Lets every call end, checks that what was refused never arrived, and counts the refusals.
+    async fn finish(&mut self, speed: usize) -> usize {
+        while !self.calls.is_empty() {
+            self.run(1, (0, &[]), speed).await;
+        }
+        self.listen(5_000).await;
+        assert!(!self.arrived.iter().any(|key| self.is_refused(key)));
+        self.ended.values().filter(|ending| ending.is_refusal()).count()
+    }
+
+    fn is_refused(&self, key: &RequestKey) -> bool {
+        self.ended.get(key).is_some_and(|ending| ending.is_refusal())
+    }
+
+    fn has(&self, request: &SignedRequest) -> bool {
+        self.arrived.contains(&request.request.key)
+    }
+
+    fn longest_wait(&self) -> Duration {
+        let waits = self.ended.values().map(|&(Ending::Committed(it) | Ending::Refused(it))| it);
+        waits.max().unwrap()
+    }
+}
+
+impl Ending {
+    fn is_refusal(self) -> bool {
+        matches!(self, Self::Refused(_))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_of_a_second_and_a_half_costs_no_request_and_the_shard_finds_no_long_queue() {
+    for payees in [&[0][..], &[1], &[1, 2]] {
+        let mut scene = Scene::used_to(40, payees).await;
+        scene.run(15, (40, payees), 0).await;
+        assert!(scene.queue.len() <= 40 * 6, "{} were sent", scene.queue.len());
+        scene.run(20, (40, payees), usize::MAX).await;
+        assert_eq!(scene.finish(usize::MAX).await, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn from_its_first_moment_a_surge_gives_a_shard_under_two_seconds_of_work_and_never_too_little()
+ {
+    for payees in [&[0][..], &[1]] {
+        let mut scene = Scene::used_to(20, payees).await;
+        for _ in 0..80 {
+            scene.run(1, (200, payees), 20).await;
+            assert!((20..20 * 20).contains(&scene.queue.len()), "{} are queued", scene.queue.len());
+        }
+        assert!(scene.calls.len() < 20 * 20, "{} are kept waiting", scene.calls.len());
+        scene.finish(20).await;
+        assert!(scene.longest_wait() < Duration::from_secs(4));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_is_sent_to_a_shard_that_falls_to_a_tenth_of_its_speed_is_still_decided_in_time() {
+    for payees in [&[0][..], &[1]] {
+        let mut scene = Scene::used_to(100, payees).await;
+        scene.run(120, (100, payees), 10).await;
+        scene.finish(10).await;
+        assert!(scene.longest_wait() < Duration::from_secs(8), "{:?}", scene.longest_wait());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_on_top_of_a_trickle_is_sent_in_a_few_round_trips() {
+    let mut scene = Scene::used_to(1, &[1]).await;
+    scene.run(1, (2_000, &[1]), usize::MAX).await;
+    assert_eq!(scene.finish(usize::MAX).await, 0);
+    assert!(scene.longest_wait() < Duration::from_secs(1), "{:?}", scene.longest_wait());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_is_behind_is_sent_no_more_from_that_home_until_it_catches_up() {
+    let mut scene = Scene::new();
+    scene.run(1, (200, &[2]), 0).await;
+    scene.run(8, (0, &[]), 0).await;
+    scene.run(1, (0, &[]), 20).await;
+    let needing = [&[2][..], &[1, 2]].map(|payees| scene.offer(0, payees, PATIENCE));
+    let avoiding = [(0, 0), (0, 1), (1, 0)].map(|(payer, to)| scene.offer(payer, &[to], PATIENCE));
+    scene.listen(100).await;
+    assert!(!needing.iter().any(|it| scene.has(it)) && avoiding.iter().all(|it| scene.has(it)));
+    scene.run(1, (0, &[]), 180).await;
+    scene.listen(100).await;
+    assert!(needing.iter().all(|it| scene.has(it)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_that_wait_for_a_silent_shard_hold_back_none_that_avoid_it() {
+    let mut scene = Scene::new();
+    scene.run(1, (200, &[1, 2]), 0).await;
+    let (needing, early) = (scene.offer(0, &[1, 2], PATIENCE), scene.offer(0, &[2], PATIENCE));
+    scene.listen(1_000).await;
+    let late = scene.offer(0, &[2], PATIENCE);
+    scene.listen(100).await;
+    assert!(scene.has(&early) && scene.has(&late) && !scene.has(&needing));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_held_request_is_refused_when_its_patience_ends_and_is_never_sent() {
+    let mut scene = Scene::new();
+    scene.run(1, (200, &[0]), 0).await;
+    let [hasty, patient] = [PATIENCE, Duration::MAX].map(|it| scene.offer(0, &[0], it));
+    scene.run(19, (0, &[]), 0).await;
+    assert!(scene.ended.is_empty());
+    scene.run(2, (0, &[]), 0).await;
+    assert!(scene.is_refused(&hasty.request.key));
+    scene.run(50, (0, &[]), 0).await;
+    assert_eq!(scene.finish(usize::MAX).await, 1);
+    assert!(scene.has(&patient));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_held_request_that_may_apply_is_never_refused() {
+    let mut scene = Scene::new();
+    scene.run(1, (200, &[1]), 0).await;
+    let [repeated, decided] = [(); 2].map(|()| scene.offer(0, &[1], PATIENCE));
+    scene.call(&repeated, Duration::ZERO);
+    // An earlier client sent this one, and only its home has certified it so far.
+    scene.stage.say(HOME.replica(6), scene.stage.shards.commit(HOME, 1_000, &decided));
+    scene.run(30, (0, &[]), 0).await;
+    assert_eq!(scene.finish(usize::MAX).await, 0);
+}
