@@ -18,6 +18,9 @@ use crate::clock::Moment;
 /// A decision is late after this long, or after this many blocks if that is longer. It needs four.
 const LATE: (Duration, u32) = (Duration::from_millis(500), 5);
 
+/// A request is young for this many blocks.
+const YOUNG_BLOCKS: u32 = 3;
+
 /// This many may be sent for each that was decided in that time.
 const GAIN: f64 = 1.5;
 
@@ -98,11 +101,11 @@ impl Backlog {
         self.delay = (self.delay * 15 + (now - sent)) / 16;
     }
 
-    /// Whether there is no rate to go by, and there has been no time for one. So the burst of a client
-    /// that was idle goes out whole.
+    /// Whether there is no rate to go by yet, and no sign of a queue either. So a client that was idle
+    /// sends a burst whole, and starts at full speed.
     fn is_new(&self, now: Moment) -> bool {
-        let oldest = self.sent.keys().next();
-        self.decided.is_cold(now) && oldest.is_none_or(|&sent| now < sent + self.block_time)
+        let is_young = |&sent: &Moment| now < sent + self.block_time * YOUNG_BLOCKS;
+        !self.decided.is_known(now) && self.sent.keys().next().is_none_or(is_young)
     }
 }
 

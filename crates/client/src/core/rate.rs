@@ -57,7 +57,7 @@ impl Rate {
     }
 
     /// Whether there has been no decision lately.
-    pub fn is_cold(&self, now: Moment) -> bool {
+    fn is_cold(&self, now: Moment) -> bool {
         self.began.is_none() || self.steady.as_of + KNOWN_AFTER < now
     }
 

@@ -41,6 +41,15 @@ impl Scene {
         scene
     }
 
+    /// One whose client sent a burst a fifth of a second ago, and has heard nothing.
+    async fn waiting_for(burst: usize, payees: &[u32]) -> Self {
+        let mut scene = Self::new();
+        scene.run(1, (burst, payees), 0).await;
+        scene.listen(100).await;
+        assert_eq!(scene.queue.len(), burst);
+        scene
+    }
+
     fn call(&mut self, request: &SignedRequest, patience: Duration) {
         let (key, began) = (request.request.key, Instant::now());
         let answer = self.stage.client.submit_with_patience(request.clone(), patience);
@@ -174,9 +183,8 @@ async fn a_burst_on_top_of_a_trickle_is_sent_in_a_few_round_trips() {
 
 #[tokio::test(start_paused = true)]
 async fn a_shard_that_is_behind_is_sent_no_more_from_that_home_until_it_catches_up() {
-    let mut scene = Scene::new();
-    scene.run(1, (200, &[2]), 0).await;
-    scene.run(8, (0, &[]), 0).await;
+    let mut scene = Scene::waiting_for(200, &[2]).await;
+    scene.run(7, (0, &[]), 0).await;
     scene.run(1, (0, &[]), 20).await;
     let needing = [&[2][..], &[1, 2]].map(|payees| scene.offer(0, payees, PATIENCE));
     let avoiding = [(0, 0), (0, 1), (1, 0)].map(|(payer, to)| scene.offer(payer, &[to], PATIENCE));
@@ -189,8 +197,7 @@ async fn a_shard_that_is_behind_is_sent_no_more_from_that_home_until_it_catches_
 
 #[tokio::test(start_paused = true)]
 async fn requests_that_wait_for_a_silent_shard_hold_back_none_that_avoid_it() {
-    let mut scene = Scene::new();
-    scene.run(1, (200, &[1, 2]), 0).await;
+    let mut scene = Scene::waiting_for(200, &[1, 2]).await;
     let (needing, early) = (scene.offer(0, &[1, 2], PATIENCE), scene.offer(0, &[2], PATIENCE));
     scene.listen(1_000).await;
     let late = scene.offer(0, &[2], PATIENCE);
@@ -200,8 +207,7 @@ async fn requests_that_wait_for_a_silent_shard_hold_back_none_that_avoid_it() {
 
 #[tokio::test(start_paused = true)]
 async fn a_held_request_is_refused_when_its_patience_ends_and_is_never_sent() {
-    let mut scene = Scene::new();
-    scene.run(1, (200, &[0]), 0).await;
+    let mut scene = Scene::waiting_for(200, &[0]).await;
     let [hasty, patient] = [PATIENCE, Duration::MAX].map(|it| scene.offer(0, &[0], it));
     scene.run(19, (0, &[]), 0).await;
     assert!(scene.ended.is_empty());
@@ -214,8 +220,7 @@ async fn a_held_request_is_refused_when_its_patience_ends_and_is_never_sent() {
 
 #[tokio::test(start_paused = true)]
 async fn a_held_request_that_may_apply_is_never_refused() {
-    let mut scene = Scene::new();
-    scene.run(1, (200, &[1]), 0).await;
+    let mut scene = Scene::waiting_for(200, &[1]).await;
     let [repeated, decided] = [(); 2].map(|()| scene.offer(0, &[1], PATIENCE));
     scene.call(&repeated, Duration::ZERO);
     // An earlier client sent this one, and only its home has certified it so far.
