@@ -42,6 +42,7 @@ An entry says what was true when it was written.
 - [A machine that runs short](a-machine-that-runs-short.md)
 - [Overload](overload.md)
 - [A stumble is not a surge](a-stumble-is-not-a-surge.md)
+- [A queue in the client](a-queue-in-the-client.md)
 - [A flood at the door](a-flood-at-the-door.md)
 - [Charging by the clock](charging-by-the-clock.md)
 

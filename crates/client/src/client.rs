@@ -158,7 +158,7 @@ impl Client {
 
     /// Sends a request, and waits for its certified outcome.
     ///
-    /// While a shard that it needs has enough to do it is held back, and after [`PATIENCE`] refused.
+    /// While a shard that it needs has enough to do it is deferred, and after [`PATIENCE`] refused.
     ///
     /// The same request may be submitted again at any time, even while it is outstanding, and has
     /// the same outcome. One that this client has sent before is never [`Error::Refused`].
@@ -170,7 +170,7 @@ impl Client {
     }
 
     /// Like [`Self::submit`], for a request that has waited elsewhere, or that must not be refused
-    /// once it has a place. It is held for this long at most, and never beyond the deadline.
+    /// once it has a place. It is deferred for this long at most, and never beyond the deadline.
     pub fn submit_with_patience(
         &self,
         request: SignedRequest,

@@ -36,8 +36,8 @@
 //! - A balance is certified, and no older than any block of its shard that this client had seen
 //!   when the read began. [`Config::heights`] carries that across restarts.
 //! - A [`Feed`] gives a cooperative's debits and credits certified, in order, with none left out.
-//! - A replica's bare word decides nothing. Only the client refuses, by never sending, and what it
-//!   has sent it retries until it holds a certificate or the deadline passes.
+//! - A replica's bare word decides nothing. Only the client refuses, by never sending, at once or
+//!   within [`PATIENCE`]. What it has sent it retries until it holds a certificate or the deadline passes.
 //! - No call hangs. Only a feed waits for ever, while its shard proves that there is nothing new.
 //!
 //! The logic is a state machine without I/O. [`Client::connect`] runs it on tokio over TCP, and

@@ -1,12 +1,11 @@
 //! The requests that have been sent and depend on one shard, and whether that is enough of them.
 //!
-//! A backlog is *shut* when it has more than its [recent rate](Rate) decides in under a second. Further
-//! requests are then held in the client, where they cost the replicas nothing and can still be refused. It
-//! is *full*, and they are refused at once, when both of these hold besides:
+//! | It is | When a [`FEW`] of them | And its [`Rate`] allows no more | So a new request is |
+//! |---|---|---|---|
+//! | *Shut* | Are no longer young | To be sent | *Deferred*: kept in the client, where it costs the replicas nothing and can still be refused |
+//! | *Full* | Are late | To wait, either | Refused at once |
 //!
-//! - A [`FEW`] of its requests are late. So a burst or a steep climb is not refused while the network
-//!   keeps up, and neither is what arrives while a failed leader is replaced.
-//! - With those held, it has more than the usual load leaves in a stumble.
+//! So a burst goes out whole, and a steep climb is not refused while the network keeps up.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -18,13 +17,10 @@ use crate::clock::Moment;
 /// A decision is late after this long, or after this many blocks if that is longer. It needs four.
 const LATE: (Duration, u32) = (Duration::from_millis(500), 5);
 
-/// A request is young for this many blocks.
-const YOUNG_BLOCKS: u32 = 3;
+/// A request is young for this long or, while the rate is unknown, for this many blocks.
+const YOUNG: (Duration, u32) = (Duration::from_millis(120), 3);
 
-/// This many may be sent for each that was decided in that time.
-const GAIN: f64 = 1.5;
-
-/// Fewer late requests than this are stragglers, and no sign of a queue.
+/// Fewer old requests than this are stragglers, and no sign of a queue.
 const FEW: usize = 8;
 
 pub struct Backlog {
@@ -61,21 +57,26 @@ impl Backlog {
         self.len.saturating_sub(excused.map(|(_, count)| count).sum())
     }
 
+    /// When it last had a decision.
+    pub fn moved(&self) -> Moment {
+        self.decided.latest()
+    }
+
     pub fn is_shut(&self, now: Moment, overlooked: impl Fn(ShardId) -> bool) -> bool {
-        if self.len < self.floor || self.is_new(now) {
+        let young = if self.decided.is_known(now) { YOUNG.0 } else { self.block_time * YOUNG.1 };
+        if self.len < self.floor || !self.has_a_few_older_than(young, now) {
             return false;
         }
-        let most = self.floor + (self.decided.recent(now) * GAIN) as usize;
+        let most = self.floor + self.decided.most_sent(now);
         self.len >= most && self.len_without(overlooked) >= most
     }
 
-    /// Whether a backlog that is shut, and for which this many are `held`, is full.
-    pub fn is_full(&self, now: Moment, held: usize) -> bool {
-        let is_known = self.decided.is_known(now);
-        let patience = if is_known { late_after(self.block_time) } else { STUMBLE };
-        let late = self.sent.iter().take_while(|&(&sent, _)| sent + patience <= now);
-        late.take(FEW).map(|(_, count)| count).sum::<usize>() >= FEW
-            && self.len + held >= 2 * FEW + self.decided.usual(now) as usize
+    /// Whether a backlog that is shut, and for which this many are `deferred`, is full.
+    pub fn is_full(&self, now: Moment, deferred: usize) -> bool {
+        let late = late_after(self.block_time);
+        let late = if self.decided.is_known(now) { late } else { late.max(STUMBLE) };
+        self.has_a_few_older_than(late, now)
+            && self.len + deferred >= 2 * FEW + self.decided.most_waiting(now)
     }
 
     /// Adds a request that also visits these `others`.
@@ -96,20 +97,19 @@ impl Backlog {
     }
 
     /// Counts the decision on a request that is about to leave.
-    pub fn decide(&mut self, now: Moment, sent: Moment, is_any_held: bool) {
-        self.decided.add(now, !is_any_held && now - sent < late_after(self.block_time));
-        self.delay = (self.delay * 15 + (now - sent)) / 16;
+    pub fn decide(&mut self, now: Moment, sent: Moment, has_line: bool) {
+        let took = now - sent;
+        self.decided.add(now, took, !has_line && took < late_after(self.block_time));
+        self.delay = (self.delay * 15 + took) / 16;
     }
 
-    /// Whether there is no rate to go by yet, and no sign of a queue either. So a client that was idle
-    /// sends a burst whole, and starts at full speed.
-    fn is_new(&self, now: Moment) -> bool {
-        let is_young = |&sent: &Moment| now < sent + self.block_time * YOUNG_BLOCKS;
-        !self.decided.is_known(now) && self.sent.keys().next().is_none_or(is_young)
+    fn has_a_few_older_than(&self, age: Duration, now: Moment) -> bool {
+        let older = self.sent.iter().take_while(|&(&sent, _)| sent + age <= now);
+        older.take(FEW).map(|(_, count)| count).sum::<usize>() >= FEW
     }
 }
 
-pub fn late_after(block_time: Duration) -> Duration {
+fn late_after(block_time: Duration) -> Duration {
     LATE.0.max(block_time * LATE.1)
 }
 

@@ -1,10 +1,10 @@
-//! Every [`Backlog`], and the line of requests that are held for each.
+//! Every [`Backlog`], and the line of requests that are deferred for each.
 //!
 //! A request needs the backlog at its home, and that of each shard that it visits. While any of them is
 //! shut it stands in that one's line, in the order of the calls. A line moves when a request leaves.
 //!
 //! A request that visits two shards does not say which of them it waits for. So a new request overlooks
-//! all that are on a silent shard that it avoids, and a stalled shard holds up only those who need it.
+//! all that also need a shut backlog that it does not, and a slow shard holds up only those who need it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,10 +14,7 @@ use std::{
 
 use tallyport_protocol::{CooperativeId, ShardId};
 
-use super::{
-    backlog::{Backlog, late_after},
-    waits::WaitId,
-};
+use super::{backlog::Backlog, waits::WaitId};
 use crate::clock::Moment;
 
 /// Where a request goes.
@@ -48,42 +45,36 @@ impl Place {
     }
 }
 
-/// Held requests, by the numbers of their calls.
+/// Deferred requests, by the numbers of their calls.
 type Line = BTreeMap<u64, (WaitId, Path)>;
 
 pub struct Backlogs {
     block_time: Duration,
     sent: BTreeMap<Place, Backlog>,
-    /// When each shard last certified a decision that was awaited.
-    heard: Vec<Moment>,
     /// No line is empty.
     lines: BTreeMap<Place, Line>,
     /// The lines for which there may now be room.
     eased: BTreeSet<Place>,
-    /// When all lines will next count as eased, in case a shard has fallen silent.
+    /// When all lines will next count as eased, in case there is now more to overlook.
     next_sweep: Moment,
 }
 
 impl Backlogs {
-    pub fn new(shards: usize, block_time: Duration) -> Self {
+    pub fn new(block_time: Duration) -> Self {
         let (sent, lines, eased, next_sweep) = Default::default();
-        Self { block_time, sent, heard: vec![Moment::ZERO; shards], lines, eased, next_sweep }
+        Self { block_time, sent, lines, eased, next_sweep }
     }
 
-    pub fn hear(&mut self, now: Moment, shard: ShardId) {
-        self.heard[shard.index()] = now;
-    }
-
-    /// Whether a new request may be sent or held. Fewer than `share` may be waiting for any one shard
+    /// Whether a new request may be sent or deferred. Fewer than `share` may be waiting for any one shard
     /// that it visits.
     pub fn have_room(&self, now: Moment, path: &Path, share: usize) -> bool {
         let overlooked = self.overlooked(now, path);
         self.on(path).all(|(shard, backlog)| {
             let line = || self.lines.get(&path.place(shard)).map_or(0, Line::len);
-            let held = backlog.is_shut(now, &overlooked).then(line);
-            let fits = |sent: usize| sent + held.unwrap_or(0) < share;
+            let deferred = backlog.is_shut(now, &overlooked).then(line);
+            let fits = |sent: usize| sent + deferred.unwrap_or(0) < share;
             (shard == path.home || fits(backlog.len()) || fits(backlog.len_without(&overlooked)))
-                && !held.is_some_and(|held| backlog.is_full(now, held))
+                && !deferred.is_some_and(|deferred| backlog.is_full(now, deferred))
         })
     }
 
@@ -92,12 +83,12 @@ impl Backlogs {
         self.on(path).map(|(_, backlog)| backlog.delay()).max().unwrap_or_default()
     }
 
-    pub fn hold_any(&self) -> bool {
+    pub fn has_deferred(&self) -> bool {
         !self.lines.is_empty()
     }
 
-    /// Holds a request if it may not be sent yet, and returns whether it did.
-    pub fn hold(&mut self, now: Moment, id: WaitId, path: &Path) -> bool {
+    /// Defers a request if it may not be sent yet, and returns whether it did.
+    pub fn defer(&mut self, now: Moment, id: WaitId, path: &Path) -> bool {
         let Some(place) = self.obstacle(now, path) else { return false };
         self.lines.entry(place).or_default().insert(id.1, (id, path.clone()));
         true
@@ -121,7 +112,7 @@ impl Backlogs {
                 && self.obstacle(now, path) != Some(place)
                 && let Some(path) = take(&mut self.lines, place, id)
             {
-                if !self.hold(now, id, &path) {
+                if !self.defer(now, id, &path) {
                     self.enter(now, &path);
                     released.push(id);
                 }
@@ -151,18 +142,18 @@ impl Backlogs {
         }
     }
 
-    /// The shut backlog that is likeliest to stay so: that of the shard that has been silent longest.
+    /// The shut backlog that is likeliest to stay so: the one that has not moved for longest.
     fn obstacle(&self, now: Moment, path: &Path) -> Option<Place> {
         let overlooked = self.overlooked(now, path);
         let shut = self.on(path).filter(|(_, backlog)| backlog.is_shut(now, &overlooked));
-        let (shard, _) = shut.min_by_key(|(shard, _)| self.heard[shard.index()])?;
+        let (shard, _) = shut.min_by_key(|(_, backlog)| backlog.moved())?;
         Some(path.place(shard))
     }
 
     fn overlooked(&self, now: Moment, path: &Path) -> impl Fn(ShardId) -> bool {
         move |shard| {
-            self.heard[shard.index()] + late_after(self.block_time) <= now
-                && !path.shards.contains(&shard)
+            let backlog = self.sent.get(&path.place(shard));
+            !path.shards.contains(&shard) && backlog.is_some_and(|it| it.is_shut(now, |_| false))
         }
     }
 

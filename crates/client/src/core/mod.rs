@@ -4,7 +4,7 @@
 //! |---|---|
 //! | [`waits`] | Which decisions are awaited, and when to ask again |
 //! | [`window`] | Whether a cooperative may have another request |
-//! | [`backlogs`], [`backlog`], [`rate`] | Whether it is sent, held or refused |
+//! | [`backlogs`], [`backlog`], [`rate`] | Whether it is sent, deferred or refused |
 //! | [`questions`] | Which reads, status questions and chunks are unanswered |
 //! | [`hearing`] | What to make of each thing that a replica says |
 //! | [`entries`] | Whether an answer has a cooperative's next entries |

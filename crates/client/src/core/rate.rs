@@ -1,12 +1,14 @@
-//! How fast some requests are being decided.
+//! How fast some requests are being decided, and so how many of them may be outstanding.
 //!
-//! By Little's law, a request behind as many as were decided in the last second waits a second. So the
-//! limits on a backlog are counts of decisions, and there are two:
+//! By Little's law, a request behind as many as were decided in the last second waits a second. So each
+//! limit is a count of decisions:
 //!
-//! - The *recent* count more than doubles with each round trip while the network keeps up, and falls
-//!   within half a second when it does not.
-//! - The *usual* count is that of the [`STUMBLE`] before all was last well, and holds for as long after
-//!   that. So a stumble of the network, as on a slow disk, does not lower it, and a surge does not raise it.
+//! | Count of | Allows | Because |
+//! |---|---|---|
+//! | The last half second | Half as many again to be sent | It grows with each round trip while the network keeps up, and falls at once when it does not |
+//! | The time that even the quickest now take, up to a [`STUMBLE`] | The same | Sending less would not make a slow path quicker |
+//! | The last [`STUMBLE`] | As many to wait, sent or not | That is the wait that overload settles at |
+//! | The one before all was last well | The same, for that long | A stumble of the network does not lower it, and a surge does not raise it |
 
 use std::time::Duration;
 
@@ -14,6 +16,13 @@ use crate::clock::Moment;
 
 /// For how long a network that has stopped is still offered its usual load.
 pub const STUMBLE: Duration = Duration::from_secs(2);
+
+/// This many may be sent for each that was decided.
+const GAIN: f64 = 1.5;
+
+/// The quickest decision counts as this much slower with each second since. Any faster, and the queue
+/// of a surge would soon pass for a slow path.
+const DRIFT: f64 = 0.25;
 
 /// A count takes several times its span to reach a steady rate, so the usual one is raised a little.
 const SLACK: f64 = 1.05;
@@ -27,6 +36,7 @@ pub struct Rate {
     recent: Count,
     steady: Count,
     when_last_well: Count,
+    quickest: Duration,
 }
 
 /// A count of decisions that fades over its span.
@@ -41,14 +51,15 @@ impl Rate {
     /// The recent count is for this `span`.
     pub fn new(span: Duration) -> Self {
         let count = |span| Count { value: 0.0, as_of: Moment::ZERO, span };
-        let steady = count(STUMBLE);
-        Self { began: None, recent: count(span), steady, when_last_well: steady }
+        let (recent, steady) = (count(span), count(STUMBLE));
+        Self { began: None, recent, steady, when_last_well: steady, quickest: Duration::ZERO }
     }
 
-    pub fn add(&mut self, now: Moment, is_all_well: bool) {
+    pub fn add(&mut self, now: Moment, took: Duration, is_all_well: bool) {
         if self.is_cold(now) {
             self.began = Some(now);
         }
+        self.quickest = took.min(self.quickest + (now - self.latest()).mul_f64(DRIFT));
         self.recent.add(now);
         self.steady.add(now);
         if is_all_well {
@@ -56,22 +67,29 @@ impl Rate {
         }
     }
 
-    /// Whether there has been no decision lately.
-    fn is_cold(&self, now: Moment) -> bool {
-        self.began.is_none() || self.steady.as_of + KNOWN_AFTER < now
+    /// When the latest decision came.
+    pub fn latest(&self) -> Moment {
+        self.steady.as_of
     }
 
     pub fn is_known(&self, now: Moment) -> bool {
         !self.is_cold(now) && self.began.is_some_and(|began| began + KNOWN_AFTER <= now)
     }
 
-    pub fn recent(&self, now: Moment) -> f64 {
-        self.recent.at(now)
+    pub fn most_sent(&self, now: Moment) -> usize {
+        let on_the_way = (self.quickest.div_duration_f64(STUMBLE) * GAIN).min(1.0);
+        (self.recent.at(now) * GAIN).max(self.steady.at(now) * on_the_way) as usize
     }
 
-    pub fn usual(&self, now: Moment) -> f64 {
+    /// How many may wait, sent or not.
+    pub fn most_waiting(&self, now: Moment) -> usize {
         let Count { value, as_of, .. } = self.when_last_well;
-        if now < as_of + STUMBLE { value * SLACK } else { 0.0 }
+        let usual = if now < as_of + STUMBLE { value * SLACK } else { 0.0 };
+        self.steady.at(now).max(usual) as usize
+    }
+
+    fn is_cold(&self, now: Moment) -> bool {
+        self.began.is_none() || self.latest() + KNOWN_AFTER < now
     }
 }
 

@@ -1,4 +1,4 @@
-//! The bound on all of one cooperative's requests, sent or held, and which of them may be refused.
+//! The bound on all of one cooperative's requests, sent or deferred, and which of them may be refused.
 //!
 //! A new request is refused while the window is full. The window halves when more
 //! than f replicas have lately said that they are busy, since at least one of them means it, and then

@@ -4,8 +4,8 @@
 mod audit;
 mod back_pressure;
 mod decisions;
+mod deferring;
 mod feeds;
-mod holding;
 mod inspection;
 mod reads;
 mod routing;

@@ -75,7 +75,7 @@ impl Waits {
             calls: 0,
             lookups: 0,
             windows: BTreeMap::new(),
-            backlogs: Backlogs::new(network.shards().len(), block_time),
+            backlogs: Backlogs::new(block_time),
             window_size: config.window,
             rules: network.rules().clone(),
             block_time,
@@ -125,14 +125,13 @@ impl Waits {
         routes: &mut Routes,
     ) -> Option<Duration> {
         let decision = evidence.proof.decision;
-        self.backlogs.hear(now, shard);
-        let (mut held, mut settled, mut news) = (Vec::new(), Vec::new(), None);
+        let (mut deferred, mut settled, mut news) = (Vec::new(), Vec::new(), None);
         for (&id, wait) in self.waits.range_mut(all_on(decision.key)) {
             if wait.wants(shard, &decision)
                 && let Some(part) = wait.missing(shard)
             {
                 part.evidence = Some(evidence.clone());
-                held.extend(wait.unsent.is_some().then_some(id));
+                deferred.extend(wait.unsent.is_some().then_some(id));
                 news = news.or((!wait.repeat).then(|| now - wait.began));
                 if wait.is_settled() {
                     settled.push(id);
@@ -142,7 +141,7 @@ impl Waits {
                 }
             }
         }
-        held.into_iter().for_each(|id| self.send_out_of_turn(now, id, routes));
+        deferred.into_iter().for_each(|id| self.send_out_of_turn(now, id, routes));
         settled.into_iter().for_each(|id| self.end(id, Some(now)).conclude());
         news
     }
@@ -216,6 +215,8 @@ impl Waits {
             self.schedule.pop_first();
             self.schedule.insert((wait.due, id));
         }
+        // What was given up on has made room too.
+        self.release(now, routes);
         self.ask_replacements(routes);
     }
 

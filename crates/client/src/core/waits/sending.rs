@@ -3,7 +3,7 @@
 //! It goes to two likely proposers of its home, and a notice of it, once, to those of each shard that
 //! it only credits.
 //!
-//! A request that is refused must never apply. So a request is held only while nothing suggests that it
+//! A request that is refused must never apply. So a request is deferred only while nothing suggests that it
 //! has been sent: a second call for its id sends it, and so does any shard's decision on that id.
 
 use tallyport_protocol::CooperativeId;
@@ -38,11 +38,11 @@ impl Waits {
     ) -> Result<Answer<Result<Decided, Error>>, Error> {
         let key = submission.key();
         let Submission { signed, path, digest, notices, patience } = submission;
-        if self.backlogs.hold_any()
-            && let Some((&held, _)) =
+        if self.backlogs.has_deferred()
+            && let Some((&deferred, _)) =
                 self.waits.range(all_on(key)).find(|(_, it)| it.unsent.is_some())
         {
-            self.send_out_of_turn(now, held, routes);
+            self.send_out_of_turn(now, deferred, routes);
         }
         let window = self.window(key.submitter);
         let sent_before = window.may_have_sent(key.id);
@@ -58,7 +58,7 @@ impl Waits {
         let (id, mut wait) = self.wait(now, Call::Submit { signed, digest, reply }, key, path);
         wait.repeat = sent_before || key.id.time_ms() + FRESH_FOR_MS < now_ms;
         wait.unsent = Some(Unsent { notices, submitted_ms: now_ms });
-        if !sent_before && self.backlogs.hold(now, id, &wait.path) {
+        if !sent_before && self.backlogs.defer(now, id, &wait.path) {
             wait.due = now.saturating_add(patience).min(wait.deadline);
             self.file(id, wait);
         } else {
@@ -68,7 +68,7 @@ impl Waits {
         Ok(answer)
     }
 
-    /// Sends the held requests for which there is now room.
+    /// Sends the deferred requests for which there is now room.
     pub(super) fn release(&mut self, now: Moment, routes: &mut Routes) {
         for id in self.backlogs.release(now) {
             let wait = self.unfile(id);

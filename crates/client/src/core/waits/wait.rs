@@ -25,7 +25,7 @@ pub struct Submission {
     pub(super) path: Path,
     pub(super) digest: Digest,
     pub(super) notices: Vec<(ShardId, Notice)>,
-    /// How long it may be held.
+    /// How long it may be deferred.
     pub(super) patience: Duration,
 }
 

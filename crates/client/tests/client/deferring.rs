@@ -1,4 +1,4 @@
-//! What a shard has no use for yet is held in the client, and then either sent or refused.
+//! What a shard has no use for yet is deferred in the client, and then either sent or refused.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use tallyport_client::{Error, PATIENCE};
+use tallyport_client::{Config, Error, PATIENCE};
 use tallyport_protocol::{Outcome, RequestKey, SignedRequest, wire::ToReplica};
 use tokio::{task::unconstrained, time::Instant};
 
@@ -17,7 +17,9 @@ struct Scene {
     stage: Stage,
     height: u64,
     arrived: BTreeSet<RequestKey>,
-    queue: VecDeque<SignedRequest>,
+    /// Each request with the time from which it can commit.
+    queue: VecDeque<(Instant, SignedRequest)>,
+    latency: Duration,
     calls: FuturesUnordered<BoxFuture<'static, (RequestKey, Ending)>>,
     ended: BTreeMap<RequestKey, Ending>,
 }
@@ -30,8 +32,12 @@ enum Ending {
 
 impl Scene {
     fn new() -> Self {
-        let (height, arrived, queue, calls, ended) = Default::default();
-        Self { stage: Stage::new(), height, arrived, queue, calls, ended }
+        Self::with(Config::default())
+    }
+
+    fn with(config: Config) -> Self {
+        let (height, arrived, queue, latency, calls, ended) = Default::default();
+        Self { stage: Stage::with(config), height, arrived, queue, latency, calls, ended }
     }
 
     /// One whose client has known a rate of `usual` in each tenth of a second for six seconds.
@@ -81,7 +87,7 @@ impl Scene {
         for (_, message) in self.stage.heard_after(ms).await.0 {
             if let ToReplica::Submit(requests) = message {
                 let new = requests.into_iter().filter(|it| self.arrived.insert(it.request.key));
-                self.queue.extend(new);
+                self.queue.extend(new.map(|it| (Instant::now() + self.latency, it)));
             }
         }
         while let Some(Some((key, ending))) = unconstrained(self.calls.next()).now_or_never() {
@@ -92,7 +98,8 @@ impl Scene {
     fn commit(&mut self, most: usize) {
         let Self { stage: Stage { shards, .. }, queue, .. } = self;
         let mut decided = BTreeMap::<_, Vec<_>>::new();
-        for signed in queue.drain(..most.min(queue.len())) {
+        let ready = queue.iter().take(most).take_while(|(from, _)| *from <= Instant::now()).count();
+        for (_, signed) in queue.drain(..ready) {
             for shard in signed.request.shards(&shards.network) {
                 decided
                     .entry(shard)
@@ -149,18 +156,40 @@ async fn a_stop_of_a_second_and_a_half_costs_no_request_and_the_shard_finds_no_l
 }
 
 #[tokio::test(start_paused = true)]
-async fn from_its_first_moment_a_surge_gives_a_shard_under_two_seconds_of_work_and_never_too_little()
- {
+async fn a_surge_gives_a_shard_no_glut_at_first_then_two_seconds_of_work_and_never_too_little() {
     for payees in [&[0][..], &[1]] {
         let mut scene = Scene::used_to(20, payees).await;
-        for _ in 0..80 {
-            scene.run(1, (200, payees), 20).await;
-            assert!((20..20 * 20).contains(&scene.queue.len()), "{} are queued", scene.queue.len());
+        for tenth in 0..120 {
+            scene.run(1, (120, payees), 20).await;
+            let (queued, most) = (scene.queue.len(), if tenth < 20 { 20 * 15 } else { 20 * 24 });
+            assert!((20..most).contains(&queued), "{queued} are queued in tenth {tenth}");
         }
-        assert!(scene.calls.len() < 20 * 20, "{} are kept waiting", scene.calls.len());
+        assert!(scene.calls.len() < 20 * 24, "{} are kept waiting", scene.calls.len());
         scene.finish(20).await;
         assert!(scene.longest_wait() < Duration::from_secs(4));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_homes_that_surge_into_one_shard_give_it_under_three_seconds_of_work() {
+    let mut scene = Scene::new();
+    for tenth in 0..160 {
+        for payer in [0, 1].repeat(if tenth < 60 { 10 } else { 60 }) {
+            scene.offer(payer, &[2], PATIENCE);
+        }
+        scene.run(1, (0, &[]), 20).await;
+        assert!(scene.queue.len() < 20 * 30, "{} are queued", scene.queue.len());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_path_that_is_slow_and_has_no_queue_still_carries_its_load() {
+    let mut scene = Scene::used_to(10, &[1]).await;
+    for latency_ms in [200, 700, 1_100, 1_500] {
+        scene.latency = Duration::from_millis(latency_ms);
+        scene.run(60, (10, &[1]), usize::MAX).await;
+    }
+    assert_eq!(scene.finish(usize::MAX).await, 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -174,11 +203,12 @@ async fn what_is_sent_to_a_shard_that_falls_to_a_tenth_of_its_speed_is_still_dec
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_burst_on_top_of_a_trickle_is_sent_in_a_few_round_trips() {
+async fn a_burst_is_sent_whole_on_top_of_a_trickle_and_behind_a_straggler() {
     let mut scene = Scene::used_to(1, &[1]).await;
-    scene.run(1, (2_000, &[1]), usize::MAX).await;
-    assert_eq!(scene.finish(usize::MAX).await, 0);
-    assert!(scene.longest_wait() < Duration::from_secs(1), "{:?}", scene.longest_wait());
+    scene.run(1, (1, &[1]), 0).await;
+    scene.listen(1_000).await;
+    scene.run(1, (2_000, &[1]), 0).await;
+    assert_eq!(scene.queue.len(), 2_001);
 }
 
 #[tokio::test(start_paused = true)]
@@ -190,23 +220,44 @@ async fn a_shard_that_is_behind_is_sent_no_more_from_that_home_until_it_catches_
     let avoiding = [(0, 0), (0, 1), (1, 0)].map(|(payer, to)| scene.offer(payer, &[to], PATIENCE));
     scene.listen(100).await;
     assert!(!needing.iter().any(|it| scene.has(it)) && avoiding.iter().all(|it| scene.has(it)));
-    scene.run(1, (0, &[]), 180).await;
-    scene.listen(100).await;
+    // With 60 still to come, the line moves as soon as these are in.
+    scene.listen(1).await;
+    scene.commit(120);
+    scene.listen(30).await;
     assert!(needing.iter().all(|it| scene.has(it)));
 }
 
 #[tokio::test(start_paused = true)]
-async fn requests_that_wait_for_a_silent_shard_hold_back_none_that_avoid_it() {
-    let mut scene = Scene::waiting_for(200, &[1, 2]).await;
-    let (needing, early) = (scene.offer(0, &[1, 2], PATIENCE), scene.offer(0, &[2], PATIENCE));
-    scene.listen(1_000).await;
-    let late = scene.offer(0, &[2], PATIENCE);
-    scene.listen(100).await;
-    assert!(scene.has(&early) && scene.has(&late) && !scene.has(&needing));
+async fn requests_that_wait_for_a_stalled_or_crawling_shard_defer_none_that_avoid_it() {
+    for speed in [0, 1] {
+        let mut scene = Scene::waiting_for(200, &[1, 2]).await;
+        for _ in 0..15 {
+            let [needing, avoiding] = [&[1, 2][..], &[2]].map(|to| scene.offer(0, to, PATIENCE));
+            scene.run(1, (0, &[]), speed).await;
+            assert!(scene.has(&avoiding) && !scene.has(&needing));
+            scene.queue.rotate_right(1);
+            scene.commit(1);
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_held_request_is_refused_when_its_patience_ends_and_is_never_sent() {
+async fn a_request_that_is_refused_late_or_given_up_on_frees_its_place() {
+    let mut scene = Scene::with(Config { window: 300, ..Config::default() });
+    (0..200).for_each(|_| drop(scene.stage.client.submit(scene.stage.transfer(&[0]))));
+    scene.listen(200).await;
+    scene.run(1, (100, &[0]), 0).await;
+    scene.listen(1_000).await;
+    assert!(scene.stage.client.check_room(&payment(0, &[1])).is_err());
+    scene.listen(1_000).await;
+    assert_eq!(scene.ended.len(), 100);
+    scene.listen(13_000).await;
+    scene.run(1, (300, &[0]), 0).await;
+    assert_eq!(scene.queue.len(), 500);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deferred_request_is_refused_when_its_patience_ends_and_is_never_sent() {
     let mut scene = Scene::waiting_for(200, &[0]).await;
     let [hasty, patient] = [PATIENCE, Duration::MAX].map(|it| scene.offer(0, &[0], it));
     scene.run(19, (0, &[]), 0).await;
@@ -219,7 +270,7 @@ async fn a_held_request_is_refused_when_its_patience_ends_and_is_never_sent() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_held_request_that_may_apply_is_never_refused() {
+async fn a_deferred_request_that_may_apply_is_never_refused() {
     let mut scene = Scene::waiting_for(200, &[1]).await;
     let [repeated, decided] = [(); 2].map(|()| scene.offer(0, &[1], PATIENCE));
     scene.call(&repeated, Duration::ZERO);

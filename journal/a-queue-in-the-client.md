@@ -1,0 +1,72 @@
+# A queue in the client
+
+**The problem.** A client had two choices, to send or to refuse, and it had to choose before it could know.
+Refusing early failed the usual load whenever the network stumbled: under `liars`, 0.2 to 1% of it. Refusing late let
+[the first moments of a surge](a-machine-that-runs-short.md#what-is-left) in, and one surge of three broke the
+10 s promise. We had [moved that line](overload.md#a-cold-start) [both ways](a-stumble-is-not-a-surge.md), and each gain
+was the other's loss.
+
+**How we knew.** We sorted a surge's transfers by when they were due. The longest waits were those of its first half
+second, of which 261,000 a second were sent to a network that committed 76,000. Even transfers from just *before* it
+waited 6 s. The busiest shards' logs said why: their leaders took up to a second over a block, lost eight views in a row,
+and each lost block was executed seven times for nothing.
+
+## First, is it worth having?
+
+All surges here are `--rate 50000 --surge 5.6 --seconds 16` on 18 cores, which is far more than they can do.
+We began with throwaway switches that just refused sooner: no more outstanding than were decided in the last second.
+Seed 1402, one run each:
+
+| | Thousands committed a second | Longest wait, s |
+|---|---|---|
+| As it was | 76 | 9.4 |
+| Replicas shrink the block after a lost view, and wait longer when their own work is slow | 79 | 9.0 |
+| Clients refuse sooner | 86 | 6.5 |
+| Both | 87, and 90 in a later run | 5.9 and 5.6 |
+| Both, with no limit for the shards that a transfer only visits | 70 | 6.6 |
+
+So the gain was the client's. But that client refused a tenth of the ordinary load in its first two seconds.
+
+## The design
+
+There is a third choice, which is to wait. A request that a shard has no use for yet is *deferred*: it stays in the
+client, unsent, for up to 2 s. If the shard was only stumbling it is then sent, and if not it can still be refused. So the
+limit on what is sent can be tight, at 0.75 s of the recent rate (`client/core/backlog.rs`), and the queue is where it
+costs the replicas nothing. It is TCP's congestion window, with a send buffer that expires.
+
+It replaced the backlog for each set of shards and the client's list of slow shards (both are in `b6859b9`).
+
+## What did not work at first
+
+The first versions were no better than the old client. One run for each figure, on seeds 1402 to 1405:
+
+| Step | Thousands a second | Longest wait, s |
+|---|---|---|
+| The old client | 76, 69 | 9.6, 9.0 |
+| A backlog for each cooperative and shard, at least 16 in each | 60, 64 | 10.4, 10.3 |
+| One for each home and shard, at least 8 | 107 | 8.0 |
+| Only a stumble may have a long line; a surge is refused at once | 118, 114, 115, 110 | 8.2, 7.2, 7.5, 9.4 |
+| **What a transfer has waited in the player comes off its 2 s** | 114, 118, 116, 120 | 6.1, 6.5, 6.6, 6.2 |
+
+- **Floors add up.** 400 cooperatives with 16 each are 6,400 at one shard, whatever its state. The lab's clients host many
+  cooperatives, and those of one home now share a backlog. A gateway hosts one, so 400 gateways will do less well in a
+  surge than these figures: with a backlog for each cooperative and a floor of 4, a run had 81,000 a second and 7.9 s.
+- **Queues add up.** A player that was 2 s behind handed a transfer to a client that deferred it for 2 s more. It is now one
+  allowance (`submit_with_patience`). The gateway uses the same call for the opposite end: what it has accepted never expires.
+- **Slow start is slow.** One shard offered 102,000 a second had 0.24% refused while its clients worked up to that. A
+  client with no rate yet now sends freely until something has waited three blocks.
+
+## Wrong guesses
+
+- That the tail was in the streams. A shard that is short of room takes its sources in a rotation that moves by one a block,
+  which could starve one for many. A rotation by the golden ratio gave 7.2 to 9.2 s, taking the furthest behind first 8.2 and 8.2,
+  and that with two or four times the room 7.0 to 9.0. None differed from the fourth row, so none was kept.
+- That the replicas' change in the first table would still help. The fourth row's second and fourth runs have it.
+
+## What it gained besides
+
+We expected to pay for the shorter waits, and instead half as much again commits in a surge, for a third less CPU each.
+We take that to be the lost views and the retries, but did not count them.
+
+`liars` at 50,000 a second for 10 s on 20 cores, on seeds 2 and 3 in turn, failed 3.0 and 3.8% with the old client, and 0.29 and 0.19% with
+the new. [measurements.md](measurements.md) has the full-size runs.
