@@ -23,6 +23,9 @@ const YOUNG: (Duration, u32) = (Duration::from_millis(120), 3);
 /// Fewer old requests than this are stragglers, and no sign of a queue.
 const FEW: usize = 8;
 
+/// In a surge every shard is behind, and overlooking them all would leave nothing to count.
+const MOST_OVERLOOKED: usize = 2;
+
 pub struct Backlog {
     /// So many may be sent beyond what the rate allows.
     floor: usize,
@@ -51,10 +54,12 @@ impl Backlog {
         self.len
     }
 
-    /// How many count, if those that also visit an `overlooked` shard do not.
+    /// How many count, if those that also visit the commonest `overlooked` shards do not.
     pub fn len_without(&self, overlooked: impl Fn(ShardId) -> bool) -> usize {
-        let excused = self.also_on.iter().filter(|&(&shard, _)| overlooked(shard));
-        self.len.saturating_sub(excused.map(|(_, count)| count).sum())
+        let mut shared = Vec::from_iter(self.also_on.iter().map(|(&shard, &count)| (count, shard)));
+        shared.sort_unstable();
+        let excused = shared.into_iter().rev().filter(|&(_, shard)| overlooked(shard));
+        self.len.saturating_sub(excused.take(MOST_OVERLOOKED).map(|(count, _)| count).sum())
     }
 
     /// When it last had a decision.

@@ -4,7 +4,7 @@
 //! shut it stands in that one's line, in the order of the calls. A line moves when a request leaves.
 //!
 //! A request that visits two shards does not say which of them it waits for. So a new request overlooks
-//! all that also need a shut backlog that it does not, and a slow shard holds up only those who need it.
+//! those that also need a shut backlog that it does not, and a slow shard holds up only those who need it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -10,7 +10,10 @@ use tallyport_client::{Config, Error, PATIENCE};
 use tallyport_protocol::{Outcome, RequestKey, SignedRequest, wire::ToReplica};
 use tokio::{task::unconstrained, time::Instant};
 
-use crate::stage::{HOME, Stage, payment};
+use crate::{
+    shards::Shards,
+    stage::{HOME, Stage, payment},
+};
 
 /// A client, and shards that commit only what has reached them, oldest first.
 struct Scene {
@@ -238,6 +241,20 @@ async fn requests_that_wait_for_a_stalled_or_crawling_shard_defer_none_that_avoi
             scene.queue.rotate_right(1);
             scene.commit(1);
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn shards_that_are_all_behind_do_not_excuse_each_other() {
+    let stage = Stage::on(Shards::numbering(8, 16), Config::default(), 0);
+    let mut scene = Scene { stage, ..Scene::new() };
+    let triples = (1..8).flat_map(|a| (1..a).flat_map(move |b| (1..b).map(move |c| [a, b, c])));
+    for _ in 0..2 {
+        for payees in triples.clone().cycle().take(350) {
+            scene.offer(0, &payees, PATIENCE);
+        }
+        scene.listen(300).await;
+        assert_eq!(scene.queue.len(), 350);
     }
 }
 

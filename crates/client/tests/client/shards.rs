@@ -21,10 +21,16 @@ pub struct Shards {
 
 impl Shards {
     pub fn new(accounts_per_cooperative: u32) -> Self {
+        Self::numbering(3, accounts_per_cooperative)
+    }
+
+    /// The same, with another `count` of shards.
+    pub fn numbering(count: u16, accounts_per_cooperative: u32) -> Self {
         let opening = Opening::Generated { accounts_per_cooperative, balance: OPENING_BALANCE };
-        let rules = Rules::new(3, accounts_per_cooperative);
+        let rules = Rules::new(count, accounts_per_cooperative);
+        let (cooperatives, rng) = (2 * u32::from(count), &mut StdRng::seed_from_u64(0));
         let (manifest, keyring) =
-            Manifest::generate(3, 6, opening, rules, 20_000, &mut StdRng::seed_from_u64(0));
+            Manifest::generate(count, cooperatives, opening, rules, 20_000, rng);
         Self { network: Arc::new(Network::new(manifest).unwrap()), keyring: Arc::new(keyring) }
     }
 
