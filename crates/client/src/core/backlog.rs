@@ -102,10 +102,15 @@ impl Backlog {
     }
 
     /// Counts the decision on a request that is about to leave.
-    pub fn decide(&mut self, now: Moment, sent: Moment, has_line: bool) {
+    pub fn decide(&mut self, now: Moment, sent: Moment) {
         let took = now - sent;
-        self.decided.add(now, took, !has_line && took < late_after(self.block_time));
+        self.decided.add(now, took);
         self.delay = (self.delay * 15 + took) / 16;
+    }
+
+    /// Counts the decision on any request that needed this backlog, whether or not it entered.
+    pub fn serve(&mut self, now: Moment, sent: Moment, has_line: bool) {
+        self.decided.add_served(now, !has_line && now - sent < late_after(self.block_time));
     }
 
     fn has_a_few_older_than(&self, age: Duration, now: Moment) -> bool {

@@ -132,12 +132,17 @@ impl Backlogs {
     /// Removes a request that entered at `sent`, and was decided or given up on.
     pub fn leave(&mut self, path: &Path, sent: Moment, decided: Option<Moment>) {
         for (place, others) in path.counted_at() {
-            let has_line = self.lines.contains_key(&place);
             let backlog = self.sent.get_mut(&place).expect("it has entered");
             if let Some(now) = decided {
-                backlog.decide(now, sent, has_line);
+                backlog.decide(now, sent);
             }
             backlog.leave(sent, others);
+        }
+        for place in path.shards.iter().map(|&shard| path.place(shard)) {
+            let has_line = self.lines.contains_key(&place);
+            if let Some((now, backlog)) = decided.zip(self.sent.get_mut(&place)) {
+                backlog.serve(now, sent, has_line);
+            }
             self.eased.extend(has_line.then_some(place));
         }
     }

@@ -35,6 +35,8 @@ pub struct Rate {
     began: Option<Moment>,
     recent: Count,
     steady: Count,
+    /// Like `steady`, with the requests that may wait here but do not count once they are sent.
+    served: Count,
     when_last_well: Count,
     quickest: Duration,
 }
@@ -52,18 +54,23 @@ impl Rate {
     pub fn new(span: Duration) -> Self {
         let count = |span| Count { value: 0.0, as_of: Moment::ZERO, span };
         let (recent, steady) = (count(span), count(STUMBLE));
-        Self { began: None, recent, steady, when_last_well: steady, quickest: Duration::ZERO }
+        let (served, when_last_well) = (steady, steady);
+        Self { began: None, recent, steady, served, when_last_well, quickest: Duration::ZERO }
     }
 
-    pub fn add(&mut self, now: Moment, took: Duration, is_all_well: bool) {
+    pub fn add(&mut self, now: Moment, took: Duration) {
         if self.is_cold(now) {
             self.began = Some(now);
         }
         self.quickest = took.min(self.quickest + (now - self.latest()).mul_f64(DRIFT));
         self.recent.add(now);
         self.steady.add(now);
+    }
+
+    pub fn add_served(&mut self, now: Moment, is_all_well: bool) {
+        self.served.add(now);
         if is_all_well {
-            self.when_last_well = self.steady;
+            self.when_last_well = self.served;
         }
     }
 
@@ -85,7 +92,7 @@ impl Rate {
     pub fn most_waiting(&self, now: Moment) -> usize {
         let Count { value, as_of, .. } = self.when_last_well;
         let usual = if now < as_of + STUMBLE { value * SLACK } else { 0.0 };
-        self.steady.at(now).max(usual) as usize
+        self.served.at(now).max(usual) as usize
     }
 
     fn is_cold(&self, now: Moment) -> bool {

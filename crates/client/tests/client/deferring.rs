@@ -159,6 +159,18 @@ async fn a_stop_of_a_second_and_a_half_costs_no_request_and_the_shard_finds_no_l
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stop_at_home_is_allowed_as_long_when_most_of_the_load_is_across_shards() {
+    let mut scene = Scene::new();
+    for tenth in 0..95 {
+        for payee in [0, 0, 1, 2].repeat(15).into_iter().chain([1].repeat(20)) {
+            scene.offer(0, &[payee], PATIENCE);
+        }
+        scene.run(1, (0, &[]), if (60..75).contains(&tenth) { 0 } else { usize::MAX }).await;
+    }
+    assert_eq!(scene.finish(usize::MAX).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_surge_gives_a_shard_no_glut_at_first_then_two_seconds_of_work_and_never_too_little() {
     for payees in [&[0][..], &[1]] {
         let mut scene = Scene::used_to(20, payees).await;
