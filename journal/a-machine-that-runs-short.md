@@ -81,4 +81,5 @@ Patience grows by half of the pressure, so we tried twice the pressure. That sur
 
 It saves the views and not the wait, so we left it. Lost views may have tipped that one run over, but about 8 s are there
 without them. We take those to be what [clients admit](overload.md#a-cold-start) in the half second before they first
-refuse, and the player's own lateness of up to 2 s. A bound on how fast a backlog may outgrow its known rate has not been tried.
+refuse, and the player's own lateness of up to 2 s. A bound on how fast a backlog may outgrow its known rate was the
+next thing to try, and [it worked](a-queue-in-the-client.md).

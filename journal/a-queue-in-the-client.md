@@ -31,7 +31,7 @@ So the gain was the client's. But that client refused a tenth of the ordinary lo
 
 There is a third choice, which is to wait. A request that a shard has no use for yet is *deferred*: it stays in the
 client, unsent, for up to 2 s. If the shard was only stumbling it is then sent, and if not it can still be refused. So the
-limit on what is sent can be tight, at 0.75 s of the recent rate (`client/core/backlog.rs`), and the queue is where it
+limit on what is sent can be tight, at 0.75 s of the recent rate (`client/core/rate.rs`), and the queue is where it
 costs the replicas nothing. It is TCP's congestion window, with a send buffer that expires.
 
 It replaced the backlog for each set of shards and the client's list of slow shards (both are in `b6859b9`).
@@ -56,6 +56,36 @@ The first versions were no better than the old client. One run for each figure, 
 - **Slow start is slow.** One shard offered 102,000 a second had 0.24% refused while its clients worked up to that. A
   client with no rate yet now sends freely until something has waited three blocks.
 
+## What a review found
+
+A reviewer played the first whole version (`29135a8`) against scripted shards. Nothing that it refused ever applied, but it was too quick to hold back:
+
+- **A slow path is not a queue.** With a latency of 1.5 s and no queue at all, 0.75 s of the rate cannot carry the load.
+  The limit now grows with the time that even the quickest decision takes, as BBR's does. It learns that slowly, or a surge's
+  own queue would pass for distance, so a sudden step from 0.3 to 1.5 s still had 12% refused while it did. The old client had 0.5%.
+- **A burst on top of a trickle** was dribbled out. Nothing is deferred now until eight requests have waited 120 ms.
+- **A shard that crawls** held up transfers that avoid it, since only a silent one was overlooked. Now any that is behind is.
+
+Those three fixes took away the whole gain in a surge. We guessed wrongly at a fourth change, which lets more wait, and then
+turned each off in turn. On seed 1404 and another machine, one run each:
+
+| | Thousands a second | Of them across shards | Longest wait, s |
+|---|---|---|---|
+| The old client | 81 | 18% | 9.0 |
+| All four changes (`4b1fe27`) | 69 | 29% | 6.8 |
+| Without the one for slow paths, for bursts, or for more to wait | 78, 72, 67 | 29% | 6.2, 6.1, 8.1 |
+| Overlooking no shard | 88 | 21% | 5.4 |
+| With none of the four | 111, 105 | 18, 21% | 5.8, 4.8 |
+| **All four, overlooking two shards at most** | 93, and 100 and 90 on seed 1405 | 24 to 25% | 5.1, 5.4, 6.1 |
+
+In a surge every shard is behind, so each excused all the others, and nothing limited the transfers that cross shards.
+The third column is a caution, too: 30% of the load crosses shards, and **a client that refuses more of those commits more
+transfers** without doing more work. The last row has fewer commits than the one above it, and a fairer mix.
+
+An outside check then paused whole shards for 1.5 s, and up to 185 transfers were refused in the last tenth of a pause. A home's
+line holds all of a cooperative's requests, but its limit was 2 s of those that stay on that shard, which is 1.4 s of them all.
+It now counts them all. That seed had 92 refused on a quiet machine, and has none.
+
 ## Wrong guesses
 
 - That the tail was in the streams. A shard that is short of room takes its sources in a rotation that moves by one a block,
@@ -65,8 +95,11 @@ The first versions were no better than the old client. One run for each figure, 
 
 ## What it gained besides
 
-We expected to pay for the shorter waits, and instead half as much again commits in a surge, for a third less CPU each.
+We expected to pay for the shorter waits, and instead more commits in a surge, for less CPU each.
 We take that to be the lost views and the retries, but did not count them.
 
 `liars` at 50,000 a second for 10 s on 20 cores, on seeds 2 and 3 in turn, failed 3.0 and 3.8% with the old client, and 0.29 and 0.19% with
-the new. [measurements.md](measurements.md) has the full-size runs.
+an early form of the new. [measurements.md](measurements.md) has the full-size runs.
+
+Over a distance it changed little. On 12 shards of separate machines, one run each, `29135a8` had a p99 of 460 ms against 474 at a
+round trip of 20 ms. At 100 ms it had 2,627 against 2,478, and 0.74% refused against 0.59%, in the first 4 s.

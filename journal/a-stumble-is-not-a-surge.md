@@ -37,9 +37,9 @@ No client can keep the 10 s promise through any fall at all, but 3 s gave away t
 (`58fb586`, where the full-size figures were taken) our test of a stop of 2 s failed, and we wrongly eased it to 1.8.
 A reviewer showed that a twentieth more meets both tests, so it has its old limit again.
 
-**It is not whole.** The [outside check](../docs/promises.md#what-did-not-hold) paused each of 4 shards for 1.5 s,
+**It is not whole.** The [outside check](../docs/promises.md#what-earlier-checks-found) paused each of 4 shards for 1.5 s,
 and 4% of what was due there was refused, from 0.9 s on. All of that crossed shards, and most was one
 cooperative's. A backlog on several shards still forgets its rate when it is empty, since there are too
-many such sets to keep, and we take that to be the cause. Keeping the busy ones would be the next step.
+many such sets to keep, and we take that to be the cause. [A queue in the client](a-queue-in-the-client.md) has since replaced all of this.
 
 [measurements.md](measurements.md) has the runs under liars. This and the tally were not measured apart.

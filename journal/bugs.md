@@ -70,3 +70,4 @@
 | A replica that had lost its snapshot could trust a log that lacked its earlier votes. With two liars, and two peers still at genesis, it could vote again in those views and fork the shard. | The same | Each snapshot's certificate is also in the log, and the log is not trusted until the replica has reached every block that it calls final. |
 | A gateway dropped a block that a receipt still needed, if that shard's time had lagged by over an hour. | The same | It counts the receipts that need each block. |
 | A feed or a statement without a cursor was a 410 if the archive began with two gaps in a row. | The same | It begins after all of them. |
+| A surge on a full machine could leave transfers later than 10 s: clients sent all of its first half second, and the shards lost their views over it. | One of three surges at full size | [Clients defer](a-queue-in-the-client.md) what a shard has no use for yet. |

@@ -3,6 +3,8 @@
 The client had a fixed window of 12,000 requests for each cooperative. With 60 cooperatives that is
 720,000, so a surge went into the replicas' queues and stayed there long after it had ended.
 
+The client's rules below have since been replaced by [a queue](a-queue-in-the-client.md).
+
 ## What the client does first
 
 It refuses a request when 16 like it have waited 1.5 s (now [1 s](#a-cold-start)) *and* more are outstanding than were decided
