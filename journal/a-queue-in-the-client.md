@@ -52,7 +52,7 @@ The first versions were no better than the old client. One run for each figure, 
   cooperatives, and those of one home now share a backlog. A gateway hosts one, so 400 gateways will do less well in a
   surge than these figures: with a backlog for each cooperative and a floor of 4, a run had 81,000 a second and 7.9 s.
 - **Queues add up.** A player that was 2 s behind handed a transfer to a client that deferred it for 2 s more. It is now one
-  allowance (`submit_with_patience`). The gateway uses the same call for the opposite end: what it has accepted never expires.
+  allowance (`submit_with_patience`).
 - **Slow start is slow.** One shard offered 102,000 a second had 0.24% refused while its clients worked up to that. A
   client with no rate yet now sends freely until something has waited three blocks.
 
@@ -85,6 +85,22 @@ transfers** without doing more work. The last row has fewer commits than the one
 An outside check then paused whole shards for 1.5 s, and up to 185 transfers were refused in the last tenth of a pause. A home's
 line holds all of a cooperative's requests, but its limit was 2 s of those that stay on that shard, which is 1.4 s of them all.
 It now counts them all. That seed had 92 refused on a quiet machine, and has none.
+
+## A gateway cannot take its word back
+
+A gateway has filed a request, and perhaps answered 202, before its client sees it. So at first it simply had endless patience.
+A second review showed that this broke the 10 s promise on healthy shards, where the old client kept it. The queue's
+safety had rested on expiry, without our noticing. Against scripted shards, at six times their speed:
+
+| | Longest wait with endless patience | Now |
+|---|---|---|
+| 95% of the load crosses shards. A request moves from line to line until all are open at once | 13.1 s | 5.7 s |
+| The client has just begun, and takes 2 s of whatever comes | 1,220 over 10 s | 3.0 s |
+| It has just begun, and the shard is already behind with another's load | 5,076 over 10 s | 7.5 s |
+
+Now a *promised* request is sent when its 2 s end, into the replicas' queues, which are fair. And a promise is
+made on a known rate or not at all, once requests are half a second late (`client/patience.rs`). The price is that a gateway
+that accepts 2 s of load for a shard which then falls to a tenth of its speed cannot keep the 10 s, as before.
 
 ## Wrong guesses
 

@@ -71,3 +71,4 @@
 | A gateway dropped a block that a receipt still needed, if that shard's time had lagged by over an hour. | The same | It counts the receipts that need each block. |
 | A feed or a statement without a cursor was a 410 if the archive began with two gaps in a row. | The same | It begins after all of them. |
 | A surge on a full machine could leave transfers later than 10 s: clients sent all of its first half second, and the shards lost their views over it. | One of three surges at full size | [Clients defer](a-queue-in-the-client.md) what a shard has no use for yet. |
+| With that queue, what a gateway had accepted could wait in it for over 10 s. | A review with scripted shards, before any release | It is sent after 2 s, and a gateway that knows no rate yet accepts less. |

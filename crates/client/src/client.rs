@@ -15,14 +15,11 @@ use tallyport_protocol::{
 use tokio::{runtime::Handle, sync::mpsc};
 
 use crate::{
-    Balance, Clock, Config, Decided, Error, Found, Heights, TokioClock,
+    Balance, Clock, Config, Decided, Error, Found, Heights, Patience, TokioClock,
     clock::Moment,
     core::{Answer, Core, Submission},
     driver::{Driver, Shared},
 };
-
-/// How long a request may wait in the client before it is sent.
-pub const PATIENCE: Duration = Duration::from_secs(2);
 
 /// A connection to a whole network, for some cooperatives, the auditor, or both. Clones share it.
 ///
@@ -126,7 +123,7 @@ impl Client {
 
     /// Fails with [`Error::Refused`] if a request for this would be refused at once. Asking first spares
     /// an overloaded client the signing.
-    pub fn check_room(&self, action: &Action) -> Result<(), Error> {
+    pub fn check_room(&self, action: &Action, patience: Patience) -> Result<(), Error> {
         let submitter = first_account(action)?.cooperative;
         let legs = match action {
             Action::Transfer(transfer) => Some(transfer.legs()),
@@ -135,7 +132,8 @@ impl Client {
         let involved = legs.into_iter().flatten().map(|leg| leg.account.cooperative);
         let shards = involved.chain([submitter]).filter_map(|each| self.network.shard_of(each));
         let shards = Vec::from_iter(BTreeSet::from_iter(shards));
-        let has_room = self.shared.with_core(|core, now| core.has_room(now, submitter, shards));
+        let has_room =
+            self.shared.with_core(|core, now| core.has_room(now, submitter, shards, patience));
         if has_room { Ok(()) } else { Err(Error::Refused) }
     }
 
@@ -158,7 +156,7 @@ impl Client {
 
     /// Sends a request, and waits for its certified outcome.
     ///
-    /// While a shard that it needs has enough to do it is deferred, and after [`PATIENCE`] refused.
+    /// While a shard that it needs has enough to do it is deferred, and after [`PATIENCE`](crate::PATIENCE) refused.
     ///
     /// The same request may be submitted again at any time, even while it is outstanding, and has
     /// the same outcome. One that this client has sent before is never [`Error::Refused`].
@@ -166,15 +164,14 @@ impl Client {
         &self,
         request: SignedRequest,
     ) -> impl Future<Output = Result<Decided, Error>> + Send + 'static + use<> {
-        self.submit_with_patience(request, PATIENCE)
+        self.submit_with_patience(request, Patience::default())
     }
 
-    /// Like [`Self::submit`], for a request that has waited elsewhere, or that must not be refused
-    /// once it has a place. It is deferred for this long at most, and never beyond the deadline.
+    /// Like [`Self::submit`], for a request that has waited elsewhere, or whose outcome has been promised.
     pub fn submit_with_patience(
         &self,
         request: SignedRequest,
-        patience: Duration,
+        patience: Patience,
     ) -> impl Future<Output = Result<Decided, Error>> + Send + 'static + use<> {
         let key = request.request.key;
         let started = Submission::new(&self.network, request, patience).map_err(Error::from);

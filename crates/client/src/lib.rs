@@ -57,11 +57,13 @@ mod error;
 mod feed;
 pub mod health;
 mod heights;
+mod patience;
 
 pub use answers::{Balance, Decided, Found, Statement};
-pub use client::{Client, PATIENCE};
+pub use client::Client;
 pub use config::Config;
 pub use error::Error;
 pub use feed::Feed;
 pub use heights::Heights;
+pub use patience::{PATIENCE, Patience};
 pub use tallyport_net::{Clock, Credentials, TokioClock, unix_ms};

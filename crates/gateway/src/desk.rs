@@ -14,7 +14,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tallyport_client::{self as client, Balance, Client, unix_ms};
+use tallyport_client::{self as client, Balance, Client, Patience, unix_ms};
 use tallyport_protocol::{
     AccountId, Action, CooperativeId, MAX_LIFETIME_MS, Network, Request, RequestId, SecretKey,
     Signature, SignedRequest,
@@ -163,7 +163,7 @@ impl Desk {
     fn has_room(&self, action: &Action) -> bool {
         !self.is_full.load(Relaxed)
             && self.pursued.lock().len() < MAX_PURSUED
-            && self.client.check_room(action).is_ok()
+            && self.client.check_room(action, Patience::Promised).is_ok()
     }
 
     /// A new request with the cooperative's signature. Co-payers get as long as the network allows.
@@ -237,8 +237,7 @@ impl Desk {
     async fn send(&self, signed: SignedRequest) -> Result<Option<Record>, Error> {
         let id = signed.request.key.id;
         loop {
-            // It has been accepted, so it keeps its place in the line.
-            match self.client.submit_with_patience(signed.clone(), Duration::MAX).await {
+            match self.client.submit_with_patience(signed.clone(), Patience::Promised).await {
                 Ok(decided) => return self.register.decide(id, decided.receipt().proofs).await,
                 Err(client::Error::Unknown { too_old: true, .. }) => {
                     tracing::warn!(%id, "the network no longer remembers a request");

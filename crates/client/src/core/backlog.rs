@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tallyport_protocol::ShardId;
 
 use super::rate::{Rate, STUMBLE};
-use crate::clock::Moment;
+use crate::{Patience, clock::Moment};
 
 /// A decision is late after this long, or after this many blocks if that is longer. It needs four.
 const LATE: (Duration, u32) = (Duration::from_millis(500), 5);
@@ -77,9 +77,11 @@ impl Backlog {
     }
 
     /// Whether a backlog that is shut, and for which this many are `deferred`, is full.
-    pub fn is_full(&self, now: Moment, deferred: usize) -> bool {
+    pub fn is_full(&self, now: Moment, deferred: usize, patience: Patience) -> bool {
+        // With no rate to go by, only a request that can still be refused gets the benefit of the doubt.
+        let is_doubtful = !self.decided.is_known(now) && patience != Patience::Promised;
         let late = late_after(self.block_time);
-        let late = if self.decided.is_known(now) { late } else { late.max(STUMBLE) };
+        let late = if is_doubtful { late.max(STUMBLE) } else { late };
         self.has_a_few_older_than(late, now)
             && self.len + deferred >= 2 * FEW + self.decided.most_waiting(now)
     }

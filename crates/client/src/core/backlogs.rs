@@ -15,7 +15,7 @@ use std::{
 use tallyport_protocol::{CooperativeId, ShardId};
 
 use super::{backlog::Backlog, waits::WaitId};
-use crate::clock::Moment;
+use crate::{Patience, clock::Moment};
 
 /// Where a request goes.
 #[derive(Clone)]
@@ -67,14 +67,14 @@ impl Backlogs {
 
     /// Whether a new request may be sent or deferred. Fewer than `share` may be waiting for any one shard
     /// that it visits.
-    pub fn have_room(&self, now: Moment, path: &Path, share: usize) -> bool {
+    pub fn have_room(&self, now: Moment, path: &Path, share: usize, patience: Patience) -> bool {
         let overlooked = self.overlooked(now, path);
         self.on(path).all(|(shard, backlog)| {
             let line = || self.lines.get(&path.place(shard)).map_or(0, Line::len);
             let deferred = backlog.is_shut(now, &overlooked).then(line);
             let fits = |sent: usize| sent + deferred.unwrap_or(0) < share;
             (shard == path.home || fits(backlog.len()) || fits(backlog.len_without(&overlooked)))
-                && !deferred.is_some_and(|deferred| backlog.is_full(now, deferred))
+                && !deferred.is_some_and(|deferred| backlog.is_full(now, deferred, patience))
         })
     }
 

@@ -44,7 +44,7 @@ use self::{
     waits::Waits,
 };
 pub(crate) use self::{entries::Reading, outbox::Output, waits::Submission};
-use crate::{Balance, Config, Decided, Error, Found, Heights, clock::Moment};
+use crate::{Balance, Config, Decided, Error, Found, Heights, Patience, clock::Moment};
 
 /// The longest wait for a replica's status.
 const STATUS_PATIENCE: Duration = Duration::from_secs(2);
@@ -94,9 +94,17 @@ impl Core {
         }
     }
 
-    pub fn has_room(&self, now: Moment, submitter: CooperativeId, shards: Vec<ShardId>) -> bool {
+    pub fn has_room(
+        &self,
+        now: Moment,
+        submitter: CooperativeId,
+        shards: Vec<ShardId>,
+        patience: Patience,
+    ) -> bool {
         let home = self.network.shard_of(submitter);
-        home.is_none_or(|home| self.waits.has_room(now, &Path { submitter, home, shards }))
+        home.is_none_or(|home| {
+            self.waits.has_room(now, &Path { submitter, home, shards }, patience)
+        })
     }
 
     pub fn submit(

@@ -1,7 +1,7 @@
 //! Only the client refuses, and only what it has never sent.
 
 use futures::FutureExt;
-use tallyport_client::{Config, Error};
+use tallyport_client::{Config, Error, Patience};
 use tallyport_protocol::{Outcome, ShardId, SignedRequest, wire::ToClient};
 
 use crate::stage::{HOME, Stage, pass, payment};
@@ -105,9 +105,12 @@ async fn requests_that_wait_for_a_stalled_shard_hold_up_none_that_avoid_it() {
         while !is_refused(&stage, &stage.transfer(payees)) {}
     }
     pass(3_000).await;
-    assert!(matches!(stage.client.check_room(&payment(0, &[1])), Err(Error::Refused)));
+    assert!(matches!(
+        stage.client.check_room(&payment(0, &[1]), Patience::default()),
+        Err(Error::Refused)
+    ));
     for payees in [[0], [2]] {
-        stage.client.check_room(&payment(0, &payees)).unwrap();
+        stage.client.check_room(&payment(0, &payees), Patience::default()).unwrap();
         assert!(!is_refused(&stage, &stage.transfer(&payees)));
     }
 }

@@ -6,14 +6,16 @@ use std::{
 };
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use tallyport_client::{Config, Error, PATIENCE};
-use tallyport_protocol::{Outcome, RequestKey, SignedRequest, wire::ToReplica};
+use tallyport_client::{Config, Error, Patience};
+use tallyport_protocol::{Outcome, RequestKey, ShardId, SignedRequest, wire::ToReplica};
 use tokio::{task::unconstrained, time::Instant};
 
 use crate::{
     shards::Shards,
     stage::{HOME, Stage, payment},
 };
+
+const PATIENCE: Patience = Patience::Limited(tallyport_client::PATIENCE);
 
 /// A client, and shards that commit only what has reached them, oldest first.
 struct Scene {
@@ -59,7 +61,7 @@ impl Scene {
         scene
     }
 
-    fn call(&mut self, request: &SignedRequest, patience: Duration) {
+    fn call(&mut self, request: &SignedRequest, patience: Patience) {
         let (key, began) = (request.request.key, Instant::now());
         let answer = self.stage.client.submit_with_patience(request.clone(), patience);
         let ending = answer.map(move |answer| match answer {
@@ -70,7 +72,7 @@ impl Scene {
         self.calls.push(ending.boxed());
     }
 
-    fn offer(&mut self, payer: u32, payees: &[u32], patience: Duration) -> SignedRequest {
+    fn offer(&mut self, payer: u32, payees: &[u32], patience: Patience) -> SignedRequest {
         let request = self.stage.client.sign(payment(payer, payees)).unwrap();
         self.call(&request, patience);
         request
@@ -115,6 +117,30 @@ impl Scene {
             self.stage
                 .say(shard.replica(6), self.stage.shards.block(shard, self.height, &decisions));
         }
+    }
+
+    /// Commits the oldest of those that need this shard.
+    fn commit_on(&mut self, shard: ShardId, most: usize) {
+        let network = self.stage.shards.network.clone();
+        let (needing, others): (_, VecDeque<_>) =
+            self.queue.drain(..).partition(|(_, it)| it.request.shards(&network).contains(&shard));
+        self.queue = needing;
+        self.commit(most);
+        self.queue.extend(others);
+        self.queue.make_contiguous().sort_by_key(|&(from, _)| from);
+    }
+
+    /// Offers a request as a gateway does: once it is accepted, it is never refused.
+    fn accept(&mut self, payer: u32, payees: &[u32]) {
+        if self.stage.client.check_room(&payment(payer, payees), Patience::Promised).is_ok() {
+            self.offer(payer, payees, Patience::Promised);
+        }
+    }
+
+    /// Checks the promise that every call ends within ten seconds.
+    async fn finish_in_time(&mut self, speed: usize) {
+        self.finish(speed).await;
+        assert!(self.longest_wait() < Duration::from_secs(10), "{:?}", self.longest_wait());
     }
 
     /// Lets every call end, checks that what was refused never arrived, and counts the refusals.
@@ -257,6 +283,21 @@ async fn requests_that_wait_for_a_stalled_or_crawling_shard_defer_none_that_avoi
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_request_that_needs_two_shards_that_are_behind_waits_for_both() {
+    for [first, second] in [[1, 2], [2, 1]] {
+        let mut scene = Scene::waiting_for(200, &[1]).await;
+        scene.run(1, (200, &[2]), 0).await;
+        scene.listen(100).await;
+        let request = scene.offer(0, &[1, 2], PATIENCE);
+        for (shard, is_sent) in [(first, false), (second, true)] {
+            scene.commit_on(ShardId(shard), usize::MAX);
+            scene.listen(200).await;
+            assert_eq!(scene.has(&request), is_sent);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn shards_that_are_all_behind_do_not_excuse_each_other() {
     let stage = Stage::on(Shards::numbering(8, 16), Config::default(), 0);
     let mut scene = Scene { stage, ..Scene::new() };
@@ -277,7 +318,7 @@ async fn a_request_that_is_refused_late_or_given_up_on_frees_its_place() {
     scene.listen(200).await;
     scene.run(1, (100, &[0]), 0).await;
     scene.listen(1_000).await;
-    assert!(scene.stage.client.check_room(&payment(0, &[1])).is_err());
+    assert!(scene.stage.client.check_room(&payment(0, &[1]), PATIENCE).is_err());
     scene.listen(1_000).await;
     assert_eq!(scene.ended.len(), 100);
     scene.listen(13_000).await;
@@ -286,25 +327,88 @@ async fn a_request_that_is_refused_late_or_given_up_on_frees_its_place() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_deferred_request_is_refused_when_its_patience_ends_and_is_never_sent() {
+async fn when_its_patience_ends_a_request_is_refused_for_good_or_if_promised_is_sent() {
     let mut scene = Scene::waiting_for(200, &[0]).await;
-    let [hasty, patient] = [PATIENCE, Duration::MAX].map(|it| scene.offer(0, &[0], it));
+    let [hasty, promised] = [PATIENCE, Patience::Promised].map(|it| scene.offer(0, &[0], it));
     scene.run(19, (0, &[]), 0).await;
-    assert!(scene.ended.is_empty());
+    assert!(scene.ended.is_empty() && !scene.has(&promised));
     scene.run(2, (0, &[]), 0).await;
-    assert!(scene.is_refused(&hasty.request.key));
+    assert!(scene.is_refused(&hasty.request.key) && scene.has(&promised));
     scene.run(50, (0, &[]), 0).await;
     assert_eq!(scene.finish(usize::MAX).await, 1);
-    assert!(scene.has(&patient));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_deferred_request_that_may_apply_is_never_refused() {
     let mut scene = Scene::waiting_for(200, &[1]).await;
     let [repeated, decided] = [(); 2].map(|()| scene.offer(0, &[1], PATIENCE));
-    scene.call(&repeated, Duration::ZERO);
+    scene.call(&repeated, Patience::Limited(Duration::ZERO));
     // An earlier client sent this one, and only its home has certified it so far.
     scene.stage.say(HOME.replica(6), scene.stage.shards.commit(HOME, 1_000, &decided));
     scene.run(30, (0, &[]), 0).await;
     assert_eq!(scene.finish(usize::MAX).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_accepted_request_that_needs_two_busy_shards_is_decided_in_time() {
+    let mut scene = Scene::new();
+    for tenth in 0..300 {
+        for shard in [1, 2] {
+            for _ in 0..if tenth < 60 { 2 } else { 12 } {
+                [&[1][..], &[2], &[1, 2], &[1, 2]].iter().for_each(|to| scene.accept(0, to));
+            }
+            scene.listen(49).await;
+            scene.commit_on(ShardId(shard), 10);
+            scene.listen(1).await;
+        }
+    }
+    scene.finish_in_time(20).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_new_client_accepts_in_a_surge_is_decided_in_time() {
+    let mut scene = Scene::new();
+    for _ in 0..100 {
+        (0..120).for_each(|_| scene.accept(0, &[0]));
+        scene.run(1, (0, &[]), 20).await;
+    }
+    scene.finish_in_time(20).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_second_home_accepts_for_a_shard_that_is_behind_is_decided_in_time() {
+    let mut scene = Scene::used_to(20, &[2]).await;
+    for tenth in 0..140 {
+        (0..120).for_each(|_| scene.accept(0, &[2]));
+        (0..if tenth < 40 { 0 } else { 120 }).for_each(|_| scene.accept(1, &[2]));
+        scene.run(1, (0, &[]), 20).await;
+    }
+    scene.finish_in_time(20).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_home_adds_little_to_the_queue_of_a_shard_that_is_behind() {
+    let mut scene = Scene::used_to(20, &[2]).await;
+    scene.run(40, (120, &[2]), 20).await;
+    for _ in 0..100 {
+        for payer in [0, 1].repeat(120) {
+            scene.offer(payer, &[2], PATIENCE);
+        }
+        scene.run(1, (0, &[]), 20).await;
+        assert!(scene.queue.len() < 20 * 30, "{} are queued", scene.queue.len());
+    }
+    scene.finish_in_time(20).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_surge_of_ten_times_that_lasts_a_minute_builds_no_longer_a_queue() {
+    for payees in [&[0][..], &[1]] {
+        let mut scene = Scene::used_to(20, payees).await;
+        for _ in 0..600 {
+            scene.run(1, (200, payees), 20).await;
+            assert!((20..20 * 24).contains(&scene.queue.len()), "{} are queued", scene.queue.len());
+        }
+        scene.finish(20).await;
+        assert!(scene.longest_wait() < Duration::from_secs(4), "{:?}", scene.longest_wait());
+    }
 }

@@ -14,7 +14,7 @@ use futures::{
     future::{Either, join_all},
     stream::FuturesUnordered,
 };
-use tallyport_client::{Client, Config, Credentials, Error, PATIENCE};
+use tallyport_client::{Client, Config, Credentials, Error, PATIENCE, Patience};
 use tallyport_protocol::{Network, ShardId, SignedRequest};
 use tokio::{task::yield_now, time::sleep_until};
 
@@ -126,7 +126,7 @@ impl Player {
         }
         // What has queued for the player's own thread has used up that much of its patience.
         let overdue = Duration::from_micros(clock.now_us().saturating_sub(cue.at_us));
-        let patience = PATIENCE.saturating_sub(overdue);
+        let patience = Patience::Limited(PATIENCE.saturating_sub(overdue));
         let signed = self.signed(&cue, patience);
         let sent_us = clock.now_us();
         let submitted = signed.map(|request| self.client.submit_with_patience(request, patience));
@@ -134,13 +134,13 @@ impl Player {
         Either::Right(answer.map(move |answer| with_decision(record(sent_us), answer)))
     }
 
-    fn signed(&mut self, cue: &Cue, patience: Duration) -> Result<SignedRequest, Error> {
+    fn signed(&mut self, cue: &Cue, patience: Patience) -> Result<SignedRequest, Error> {
         let Action::Transfer(transfer) = &cue.action else { unreachable!("retries are resolved") };
         match cue.repeats.map(|first| self.kept.entry(first)) {
-            None if patience.is_zero() => Err(Error::Refused),
+            None if patience == Patience::Limited(Duration::ZERO) => Err(Error::Refused),
             None => {
                 let action = action(transfer);
-                self.client.check_room(&action)?;
+                self.client.check_room(&action, patience)?;
                 self.signer.sign(action)
             }
             Some(Entry::Occupied(kept)) => Ok(kept.get().clone()),

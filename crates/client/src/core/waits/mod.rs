@@ -27,7 +27,7 @@ use super::{
     routes::Routes,
     window::Window,
 };
-use crate::{Config, Error, Found, answers::Evidence, clock::Moment};
+use crate::{Config, Error, Found, Patience, answers::Evidence, clock::Moment};
 
 /// However long the queue, a request that has waited this long is overdue.
 const LONGEST_QUEUE: Duration = Duration::from_secs(3);
@@ -194,8 +194,11 @@ impl Waits {
             && due <= now
         {
             let wait = self.waits.get_mut(&id).expect("only waits are scheduled");
-            if wait.unsent.is_some() {
-                self.end(id, None).refuse();
+            if let Some(unsent) = &wait.unsent {
+                match unsent.patience {
+                    Patience::Limited(_) => self.end(id, None).refuse(),
+                    Patience::Promised => self.send_out_of_turn(now, id, routes),
+                }
                 continue;
             }
             if wait.deadline <= now {

@@ -14,7 +14,7 @@ use super::{
     wait::{Call, Unsent, Wait},
 };
 use crate::{
-    Decided, Error,
+    Decided, Error, Patience,
     clock::Moment,
     core::{Answer, backlogs::Path, routes::Routes, window::Window},
 };
@@ -24,9 +24,9 @@ const FRESH_FOR_MS: u64 = 1_000;
 
 impl Waits {
     /// Whether a request that was never sent before would get a place.
-    pub fn has_room(&self, now: Moment, path: &Path) -> bool {
+    pub fn has_room(&self, now: Moment, path: &Path, patience: Patience) -> bool {
         let share = self.windows.get(&path.submitter).map_or(Some(usize::MAX), |it| it.share(now));
-        share.is_some_and(|share| self.backlogs.have_room(now, path, share))
+        share.is_some_and(|share| self.backlogs.have_room(now, path, share, patience))
     }
 
     pub fn submit(
@@ -49,7 +49,11 @@ impl Waits {
         if sent_before && !window.has_room_for_a_repeat() {
             return Err(Error::Unknown { key, too_old: false });
         }
-        if !sent_before && !self.has_room(now, &path) {
+        let has_room = match patience {
+            Patience::Limited(_) => self.has_room(now, &path, patience),
+            Patience::Promised => window.share(now).is_some(),
+        };
+        if !sent_before && !has_room {
             return Err(Error::Refused);
         }
         self.window(key.submitter).enter();
@@ -57,9 +61,9 @@ impl Waits {
         let (reply, answer) = oneshot::channel();
         let (id, mut wait) = self.wait(now, Call::Submit { signed, digest, reply }, key, path);
         wait.repeat = sent_before || key.id.time_ms() + FRESH_FOR_MS < now_ms;
-        wait.unsent = Some(Unsent { notices, submitted_ms: now_ms });
+        wait.unsent = Some(Unsent { notices, submitted_ms: now_ms, patience });
         if !sent_before && self.backlogs.defer(now, id, &wait.path) {
-            wait.due = now.saturating_add(patience).min(wait.deadline);
+            wait.due = now.saturating_add(patience.duration()).min(wait.deadline);
             self.file(id, wait);
         } else {
             self.backlogs.enter(now, &wait.path);

@@ -10,7 +10,7 @@ use tokio::sync::oneshot::Sender;
 
 use super::on_tick;
 use crate::{
-    Decided, Error, Found,
+    Decided, Error, Found, Patience,
     answers::Evidence,
     clock::Moment,
     core::{ReplicaSet, backlogs::Path, routes::Routes},
@@ -25,8 +25,7 @@ pub struct Submission {
     pub(super) path: Path,
     pub(super) digest: Digest,
     pub(super) notices: Vec<(ShardId, Notice)>,
-    /// How long it may be deferred.
-    pub(super) patience: Duration,
+    pub(super) patience: Patience,
 }
 
 impl Submission {
@@ -34,7 +33,7 @@ impl Submission {
     pub fn new(
         network: &Network,
         signed: SignedRequest,
-        patience: Duration,
+        patience: Patience,
     ) -> Result<Self, Malformed> {
         let request = &signed.request;
         let home = request.check(network)?;
@@ -80,6 +79,7 @@ pub struct Unsent {
     pub notices: Vec<(ShardId, Notice)>,
     /// The date at which it was submitted.
     pub submitted_ms: u64,
+    pub patience: Patience,
 }
 
 /// What a wait needs from one shard.
