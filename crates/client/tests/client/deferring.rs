@@ -412,3 +412,20 @@ async fn a_surge_of_ten_times_that_lasts_a_minute_builds_no_longer_a_queue() {
         assert!(scene.longest_wait() < Duration::from_secs(4), "{:?}", scene.longest_wait());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_promised_request_keeps_its_place_if_the_backlog_fills_while_it_is_filed() {
+    let mut scene = Scene::waiting_for(200, &[0]).await;
+    scene.stage.client.check_room(&payment(0, &[0]), Patience::Promised).unwrap();
+    scene.listen(2_000).await;
+    assert!(scene.stage.client.check_room(&payment(0, &[0]), Patience::Promised).is_err());
+    scene.offer(0, &[0], Patience::Promised);
+    assert_eq!(scene.finish(usize::MAX).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn promised_requests_do_not_go_beyond_the_window() {
+    let mut scene = Scene::with(Config { window: 100, ..Config::default() });
+    (0..101).for_each(|_| _ = scene.offer(0, &[0], Patience::Promised));
+    assert_eq!(scene.finish(usize::MAX).await, 1);
+}
