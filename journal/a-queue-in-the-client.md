@@ -92,7 +92,7 @@ A gateway has filed a request, and perhaps answered 202, before its client sees 
 A second review showed that this broke the 10 s promise on healthy shards, where the old client kept it. The queue's
 safety had rested on expiry, without our noticing. Against scripted shards, at six times their speed:
 
-| | Longest wait with endless patience | Now |
+| | Longest wait with endless patience | With the fix |
 |---|---|---|
 | 95% of the load crosses shards. A request moves from line to line until all are open at once | 13.1 s | 5.7 s |
 | The client has just begun, and takes 2 s of whatever comes | 1,220 over 10 s | 3.0 s |
@@ -101,6 +101,20 @@ safety had rested on expiry, without our noticing. Against scripted shards, at s
 Now a *promised* request is sent when its 2 s end, into the replicas' queues, which are fair. And a promise is
 made on a known rate or not at all, once requests are half a second late (`client/patience.rs`). The price is that a gateway
 that accepts 2 s of load for a shard which then falls to a tenth of its speed cannot keep the 10 s, as before.
+
+A third review found that overlooking even two shards was too much in a small network. With 8 shards, a surge
+that nearly all crossed them had 5.7 s of work waiting. A backlog whose own quickest decisions are late now excuses only a few. Longest waits, in s:
+
+| Scripted, through a gateway's calls | The old client | Before this change | With it |
+|---|---|---|---|
+| That surge, and then the shards fall to half their speed | 3.9 | 10.1 | 6.5 |
+| To a third | 5.2 | 13.3 | 8.9 |
+| A surge with 30% across shards, and then to a quarter | 7.9 | 11.1 | **10.0** |
+| Six times the speed, with 50 ms between accepting and sending, for the disk | **14.0** | 3.8 | 3.8 |
+| Two new gateways join a surge | **14.2** | **10.6** | **10.6** |
+
+So the old client was better where shards slow down in mid-surge, and far worse in the commoner case. A new gateway is also
+quicker to answer 429 than it was: 54 of 1,200 in a pause of 0.8 s, against none.
 
 ## Wrong guesses
 

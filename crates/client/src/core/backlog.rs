@@ -73,7 +73,11 @@ impl Backlog {
             return false;
         }
         let most = self.floor + self.decided.most_sent(now);
-        self.len >= most && self.len_without(overlooked) >= most
+        // If even its quickest are late then it is behind itself, whatever other shards do. A few that avoid
+        // them are still let through, in case that is not so.
+        let is_behind = self.decided.quickest() >= late_after(self.block_time);
+        let most_avoiding = if is_behind { self.floor } else { most };
+        self.len >= most && self.len_without(overlooked) >= most_avoiding
     }
 
     /// Whether a backlog that is shut, and for which this many are `deferred`, is full.

@@ -79,6 +79,11 @@ impl Rate {
         self.steady.as_of
     }
 
+    /// How long the quickest of the latest decisions took.
+    pub fn quickest(&self) -> Duration {
+        self.quickest
+    }
+
     pub fn is_known(&self, now: Moment) -> bool {
         !self.is_cold(now) && self.began.is_some_and(|began| began + KNOWN_AFTER <= now)
     }

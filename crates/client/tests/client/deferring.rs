@@ -45,6 +45,13 @@ impl Scene {
         Self { stage: Stage::with(config), height, arrived, queue, latency, calls, ended }
     }
 
+    /// Also returns, over and over, every three payees on three shards besides home.
+    fn on_eight_shards() -> (Self, impl Iterator<Item = [u32; 3]>) {
+        let stage = Stage::on(Shards::numbering(8, 16), Config::default(), 0);
+        let triples = (1..8).flat_map(|a| (1..a).flat_map(move |b| (1..b).map(move |c| [a, b, c])));
+        (Self { stage, ..Self::new() }, triples.cycle())
+    }
+
     /// One whose client has known a rate of `usual` in each tenth of a second for six seconds.
     async fn used_to(usual: usize, payees: &[u32]) -> Self {
         let mut scene = Self::new();
@@ -299,11 +306,9 @@ async fn a_request_that_needs_two_shards_that_are_behind_waits_for_both() {
 
 #[tokio::test(start_paused = true)]
 async fn shards_that_are_all_behind_do_not_excuse_each_other() {
-    let stage = Stage::on(Shards::numbering(8, 16), Config::default(), 0);
-    let mut scene = Scene { stage, ..Scene::new() };
-    let triples = (1..8).flat_map(|a| (1..a).flat_map(move |b| (1..b).map(move |c| [a, b, c])));
+    let (mut scene, mut triples) = Scene::on_eight_shards();
     for _ in 0..2 {
-        for payees in triples.clone().cycle().take(350) {
+        for payees in triples.by_ref().take(350) {
             scene.offer(0, &payees, PATIENCE);
         }
         scene.listen(300).await;
@@ -428,4 +433,17 @@ async fn promised_requests_do_not_go_beyond_the_window() {
     let mut scene = Scene::with(Config { window: 100, ..Config::default() });
     (0..101).for_each(|_| _ = scene.offer(0, &[0], Patience::Promised));
     assert_eq!(scene.finish(usize::MAX).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_is_accepted_in_a_surge_across_many_shards_is_in_time_though_they_then_slow_to_a_third()
+ {
+    let (mut scene, mut triples) = Scene::on_eight_shards();
+    for tenth in 0..260 {
+        for payees in triples.by_ref().take(if tenth < 60 { 20 } else { 180 }) {
+            scene.accept(0, &payees);
+        }
+        scene.run(1, (0, &[]), if tenth < 180 { 60 } else { 20 }).await;
+    }
+    scene.finish_in_time(20).await;
 }
