@@ -2,7 +2,8 @@
 //!
 //! Two replicas of each shard in use are followed, so that a decision arrives on time though one
 //! has failed. Each is the other's watchdog: when any replica is first with a decision, the
-//! followed ones owe its block or a later one, and one whose debt grows old is replaced.
+//! followed ones owe its block or a later one, and one whose debt grows old is replaced. Two liars can
+//! pay with blocks that have nothing of use, so both are also replaced when only others are ever first.
 
 use std::{array, collections::BTreeMap, mem, time::Duration};
 
@@ -20,6 +21,9 @@ const REDUNDANCY: usize = 2;
 /// How long a followed replica may owe a block, or half of what the block's decisions took if that
 /// is longer: under load healthy replicas drift apart, and each replacement adds to the load.
 const SILENCE: Duration = Duration::from_millis(250);
+
+/// How long other replicas may be first with every decision, or half of what those took if that is longer.
+const OUTRUN_FOR: Duration = Duration::from_secs(1);
 
 /// How long a replica that left or fell silent is avoided.
 const DOWN_FOR: Duration = Duration::from_secs(1);
@@ -55,6 +59,8 @@ struct Route {
     order: [ReplicaId; REPLICAS],
     standing: [Standing; REPLICAS],
     followed: Vec<Followed>,
+    /// Since when no followed replica has been first with a decision, though others have.
+    outrun_since: Option<Moment>,
     in_use: bool,
     /// The last replica to be first with an answer, which is likeliest to have the newest block.
     favourite: Option<ReplicaId>,
@@ -96,6 +102,7 @@ impl Routes {
             && let Some(replica) = route.next_to_follow(now)
         {
             route.followed.push(Followed { replica, debt: None });
+            route.outrun_since = None;
             self.outbox.send(replica, &ToReplica::Follow(true));
             if route.in_use {
                 self.replacements.entry(shard).or_default().push(replica);
@@ -218,10 +225,15 @@ impl Routes {
     ) {
         self.favour(from);
         let (mut silent, patience) = (Vec::new(), SILENCE.max(awaited / 2));
-        for followed in &mut self.shards[from.shard.index()].followed {
+        let route = &mut self.shards[from.shard.index()];
+        route.outrun_since = (!route.follows(from)).then(|| route.outrun_since.unwrap_or(now));
+        let are_useless =
+            route.outrun_since.is_some_and(|since| since + OUTRUN_FOR.max(patience) <= now);
+        for followed in &mut route.followed {
             if followed.replica == from {
                 followed.debt = None;
-            } else if followed.debt.get_or_insert((height, now)).1 + patience <= now {
+            } else if are_useless || followed.debt.get_or_insert((height, now)).1 + patience <= now
+            {
                 silent.push(followed.replica);
             }
         }
@@ -259,6 +271,7 @@ impl Route {
             order: array::from_fn(|step| shard.replica(((start + step * STRIDE) % REPLICAS) as u8)),
             standing: Default::default(),
             followed: Vec::new(),
+            outrun_since: None,
             in_use: false,
             favourite: None,
             tip: None,

@@ -226,6 +226,20 @@ async fn both_followed_replicas_are_replaced_when_only_a_third_delivers() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn two_followed_replicas_that_send_every_block_and_nothing_of_use_are_replaced() {
+    let stage = Stage::new();
+    let followed = follow_home(&stage).await;
+    let third = HOME.replicas().find(|replica| !followed.contains(replica)).unwrap();
+    for height in 1..=15 {
+        commit(&stage, height, &[third]).await;
+        followed.iter().for_each(|&liar| stage.say(liar, stage.shards.block(HOME, height, &[])));
+        pass(100).await;
+    }
+    let heard = stage.heard_after(1).await;
+    assert_eq!(heard.by(|message| *message == ToReplica::Follow(false))[..2], followed);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_replica_that_lies_is_shunned_for_a_while() {
     let stage = Stage::new();
     let [forger, babbler] = follow_home(&stage).await;
