@@ -133,7 +133,7 @@ impl Client {
         let shards = involved.chain([submitter]).filter_map(|each| self.network.shard_of(each));
         let shards = Vec::from_iter(BTreeSet::from_iter(shards));
         let has_room =
-            self.shared.with_core(|core, now| core.has_room(now, submitter, shards, patience));
+            self.shared.with_core(|core, now| core.check_room(now, submitter, shards, patience));
         if has_room { Ok(()) } else { Err(Error::Refused) }
     }
 

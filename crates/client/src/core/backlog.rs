@@ -36,18 +36,16 @@ pub struct Backlog {
     /// How many also visit each other shard.
     also_on: BTreeMap<ShardId, usize>,
     decided: Rate,
-    /// A moving average of how long they took.
-    delay: Duration,
 }
 
 impl Backlog {
     pub fn new(floor: usize, block_time: Duration) -> Self {
         let ((sent, also_on), decided) = (Default::default(), Rate::new(late_after(block_time)));
-        Self { floor, block_time, len: 0, sent, also_on, decided, delay: Duration::ZERO }
+        Self { floor, block_time, len: 0, sent, also_on, decided }
     }
 
     pub fn delay(&self) -> Duration {
-        self.delay
+        self.decided.delay()
     }
 
     pub fn len(&self) -> usize {
@@ -90,6 +88,11 @@ impl Backlog {
             && self.len + deferred >= 2 * FEW + self.decided.most_waiting(now)
     }
 
+    /// Counts a request that needs this backlog, whatever becomes of it.
+    pub fn offer(&mut self, now: Moment) {
+        self.decided.add_offered(now);
+    }
+
     /// Adds a request that also visits these `others`.
     pub fn enter(&mut self, now: Moment, others: impl Iterator<Item = ShardId>) {
         self.len += 1;
@@ -103,15 +106,13 @@ impl Backlog {
         take_one(&mut self.sent, sent);
         others.for_each(|shard| take_one(&mut self.also_on, shard));
         if self.len == 0 {
-            self.delay = Duration::ZERO;
+            self.decided.forget_delay();
         }
     }
 
     /// Counts the decision on a request that is about to leave.
     pub fn decide(&mut self, now: Moment, sent: Moment) {
-        let took = now - sent;
-        self.decided.add(now, took);
-        self.delay = (self.delay * 15 + took) / 16;
+        self.decided.add(now, now - sent);
     }
 
     /// Counts the decision on any request that needed this backlog, whether or not it entered.

@@ -78,6 +78,13 @@ impl Backlogs {
         })
     }
 
+    /// Counts a request towards the load, once it is accepted or refused.
+    pub fn offer(&mut self, now: Moment, path: &Path) {
+        for &shard in &path.shards {
+            self.sent.entry(path.place(shard)).and_modify(|backlog| backlog.offer(now));
+        }
+    }
+
     /// How long requests on this path have lately taken.
     pub fn delay(&self, path: &Path) -> Duration {
         self.on(path).map(|(_, backlog)| backlog.delay()).max().unwrap_or_default()

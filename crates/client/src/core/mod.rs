@@ -94,8 +94,8 @@ impl Core {
         }
     }
 
-    pub fn has_room(
-        &self,
+    pub fn check_room(
+        &mut self,
         now: Moment,
         submitter: CooperativeId,
         shards: Vec<ShardId>,
@@ -103,7 +103,7 @@ impl Core {
     ) -> bool {
         let home = self.network.shard_of(submitter);
         home.is_none_or(|home| {
-            self.waits.has_room(now, &Path { submitter, home, shards }, patience)
+            self.waits.check_room(now, &Path { submitter, home, shards }, patience)
         })
     }
 

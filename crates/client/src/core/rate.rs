@@ -7,6 +7,7 @@
 //! |---|---|---|
 //! | The last half second | Half as many again to be sent | It grows with each round trip while the network keeps up, and falls at once when it does not |
 //! | The time that even the quickest now take, up to a [`STUMBLE`] | The same | Sending less would not make a slow path quicker |
+//! | The time that they take on average, while the load is the usual one | Three times as many, up to a [`STUMBLE`]'s | To yield to a flood would only make room for it |
 //! | The last [`STUMBLE`] | As many to wait, sent or not | That is the wait that overload settles at |
 //! | The one before all was last well | The same, for that long | A stumble of the network does not lower it, and a surge does not raise it |
 
@@ -19,6 +20,12 @@ pub const STUMBLE: Duration = Duration::from_secs(2);
 
 /// This many may be sent for each that was decided.
 const GAIN: f64 = 1.5;
+
+/// A load of this many times the usual one is a surge, and its delay is taken for its own queue.
+const SURGE: f64 = 1.5;
+
+/// At any less, the delay is others' doing, and this many times what is on its way may be sent.
+const CALM_GAIN: u32 = 3;
 
 /// The quickest decision counts as this much slower with each second since. Any faster, and the queue
 /// of a surge would soon pass for a slow path.
@@ -38,7 +45,11 @@ pub struct Rate {
     /// Like `steady`, with the requests that may wait here but do not count once they are sent.
     served: Count,
     when_last_well: Count,
+    /// Of the requests that were accepted or refused.
+    offered: Count,
     quickest: Duration,
+    /// A moving average of how long they took.
+    delay: Duration,
 }
 
 /// A count of decisions that fades over its span.
@@ -54,8 +65,13 @@ impl Rate {
     pub fn new(span: Duration) -> Self {
         let count = |span| Count { value: 0.0, as_of: Moment::ZERO, span };
         let (recent, steady) = (count(span), count(STUMBLE));
-        let (served, when_last_well) = (steady, steady);
-        Self { began: None, recent, steady, served, when_last_well, quickest: Duration::ZERO }
+        let ([served, when_last_well, offered], [quickest, delay]) =
+            ([steady; 3], [Duration::ZERO; 2]);
+        Self { began: None, recent, steady, served, when_last_well, offered, quickest, delay }
+    }
+
+    pub fn add_offered(&mut self, now: Moment) {
+        self.offered.add(now);
     }
 
     pub fn add(&mut self, now: Moment, took: Duration) {
@@ -63,6 +79,7 @@ impl Rate {
             self.began = Some(now);
         }
         self.quickest = took.min(self.quickest + (now - self.latest()).mul_f64(DRIFT));
+        self.delay = (self.delay * 15 + took) / 16;
         self.recent.add(now);
         self.steady.add(now);
     }
@@ -84,13 +101,25 @@ impl Rate {
         self.quickest
     }
 
+    pub fn delay(&self) -> Duration {
+        self.delay
+    }
+
+    pub fn forget_delay(&mut self) {
+        self.delay = Duration::ZERO;
+    }
+
     pub fn is_known(&self, now: Moment) -> bool {
         !self.is_cold(now) && self.began.is_some_and(|began| began + KNOWN_AFTER <= now)
     }
 
     pub fn most_sent(&self, now: Moment) -> usize {
+        let is_surge = self.offered.at(now) > self.when_last_well.value * SURGE;
+        let calm_delay = if is_surge { Duration::ZERO } else { self.delay };
+        let spans =
+            (calm_delay * CALM_GAIN).min(STUMBLE).div_duration_f64(self.recent.span).max(GAIN);
         let on_the_way = (self.quickest.div_duration_f64(STUMBLE) * GAIN).min(1.0);
-        (self.recent.at(now) * GAIN).max(self.steady.at(now) * on_the_way) as usize
+        (self.recent.at(now) * spans).max(self.steady.at(now) * on_the_way) as usize
     }
 
     /// How many may wait, sent or not.

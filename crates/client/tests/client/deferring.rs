@@ -24,7 +24,8 @@ struct Scene {
     arrived: BTreeSet<RequestKey>,
     /// Each request with the time from which it can commit.
     queue: VecDeque<(Instant, SignedRequest)>,
-    latency: Duration,
+    /// Requests take these in turn.
+    latencies_ms: Vec<u64>,
     calls: FuturesUnordered<BoxFuture<'static, (RequestKey, Ending)>>,
     ended: BTreeMap<RequestKey, Ending>,
 }
@@ -41,8 +42,8 @@ impl Scene {
     }
 
     fn with(config: Config) -> Self {
-        let (height, arrived, queue, latency, calls, ended) = Default::default();
-        Self { stage: Stage::with(config), height, arrived, queue, latency, calls, ended }
+        let ((height, arrived, queue, calls, ended), latencies_ms) = (Default::default(), vec![0]);
+        Self { stage: Stage::with(config), height, arrived, queue, latencies_ms, calls, ended }
     }
 
     /// Also returns, over and over, every three payees on three shards besides home.
@@ -98,8 +99,11 @@ impl Scene {
     async fn listen(&mut self, ms: u64) {
         for (_, message) in self.stage.heard_after(ms).await.0 {
             if let ToReplica::Submit(requests) = message {
-                let new = requests.into_iter().filter(|it| self.arrived.insert(it.request.key));
-                self.queue.extend(new.map(|it| (Instant::now() + self.latency, it)));
+                for new in requests.into_iter().filter(|it| self.arrived.insert(it.request.key)) {
+                    self.latencies_ms.rotate_left(1);
+                    let from = Instant::now() + Duration::from_millis(self.latencies_ms[0]);
+                    self.queue.insert(self.queue.partition_point(|it| it.0 <= from), (from, new));
+                }
             }
         }
         while let Some(Some((key, ending))) = unconstrained(self.calls.next()).now_or_never() {
@@ -157,6 +161,10 @@ impl Scene {
         }
         self.listen(5_000).await;
         assert!(!self.arrived.iter().any(|key| self.is_refused(key)));
+        self.refusals()
+    }
+
+    fn refusals(&self) -> usize {
         self.ended.values().filter(|ending| ending.is_refusal()).count()
     }
 
@@ -234,10 +242,24 @@ async fn two_homes_that_surge_into_one_shard_give_it_under_three_seconds_of_work
 async fn a_path_that_is_slow_and_has_no_queue_still_carries_its_load() {
     let mut scene = Scene::used_to(10, &[1]).await;
     for latency_ms in [200, 700, 1_100, 1_500] {
-        scene.latency = Duration::from_millis(latency_ms);
+        scene.latencies_ms = vec![latency_ms];
         scene.run(60, (10, &[1]), usize::MAX).await;
     }
     assert_eq!(scene.finish(usize::MAX).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_others_make_slow_and_uneven_still_gets_its_usual_load() {
+    for payees in [&[0][..], &[1]] {
+        let mut scene = Scene::used_to(100, payees).await;
+        scene.latencies_ms = vec![200, 1_100, 1_200, 1_300, 1_400];
+        // At first this looks like a fall to a fifth of its speed.
+        scene.run(50, (100, payees), usize::MAX).await;
+        let at_first = scene.refusals();
+        scene.run(100, (100, payees), usize::MAX).await;
+        assert!(at_first < 500, "{at_first} were refused");
+        assert_eq!(scene.finish(usize::MAX).await, at_first);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -23,8 +23,16 @@ use crate::{
 const FRESH_FOR_MS: u64 = 1_000;
 
 impl Waits {
-    /// Whether a request that was never sent before would get a place.
-    pub fn has_room(&self, now: Moment, path: &Path, patience: Patience) -> bool {
+    /// Whether a new request would get a place. If not, it counts as offered and refused.
+    pub fn check_room(&mut self, now: Moment, path: &Path, patience: Patience) -> bool {
+        let has_room = self.has_room(now, path, patience);
+        if !has_room {
+            self.backlogs.offer(now, path);
+        }
+        has_room
+    }
+
+    fn has_room(&self, now: Moment, path: &Path, patience: Patience) -> bool {
         let share = self.windows.get(&path.submitter).map_or(Some(usize::MAX), |it| it.share(now));
         share.is_some_and(|share| self.backlogs.have_room(now, path, share, patience))
     }
@@ -53,6 +61,7 @@ impl Waits {
             Patience::Limited(_) => self.has_room(now, &path, patience),
             Patience::Promised => window.share(now).is_some(),
         };
+        self.backlogs.offer(now, &path);
         if !sent_before && !has_room {
             return Err(Error::Refused);
         }
