@@ -1,20 +1,22 @@
 //! The ports that a local network listens on.
 
 use std::{
+    fs,
     io::{self, ErrorKind},
     net::{Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket},
     ops::Range,
 };
 
 use anyhow::{Context, Result, bail};
+use rand::seq::IteratorRandom;
 use tallyport_protocol::{Network, Replica};
 use tokio::net::TcpSocket;
 
 /// Ports are reserved in blocks of this many.
 const BLOCK_PORTS: u16 = 32;
 
-/// The blocks to choose from. They end where the kernel's ports for outgoing connections begin,
-/// or a replica that was down for a moment could find its port taken.
+/// The blocks to choose from. They end where the kernel's ports for outgoing connections usually
+/// begin, or a replica that was down for a moment could find its port taken.
 const BLOCKS: Range<u16> = 10_240 / BLOCK_PORTS..32_768 / BLOCK_PORTS;
 
 /// Consecutive free ports on the loopback, which no other `Ports` on this machine shares for as
@@ -29,28 +31,38 @@ pub struct Ports {
 }
 
 impl Ports {
-    /// Finds and claims `count` ports below 32768.
+    /// Finds and claims `count` ports below 32768, and if it can below those for outgoing connections.
     pub fn reserve(count: usize) -> Result<Self> {
-        let start = rand::random_range(BLOCKS);
-        let mut blocks = (start..BLOCKS.end).chain(BLOCKS.start..start);
-        (blocks.find_map(|block| Self::claim(block * BLOCK_PORTS, count)))
+        let find = |limit: u16| {
+            let blocks = BLOCKS.start..limit / BLOCK_PORTS;
+            let start = blocks.clone().choose(&mut rand::rng())?;
+            let mut blocks = (start..blocks.end).chain(blocks.start..start);
+            blocks.find_map(|block| Self::claim(block * BLOCK_PORTS, count, limit))
+        };
+        let usual = BLOCKS.end * BLOCK_PORTS;
+        (first_outgoing().and_then(|first| find(first.min(usual))).or_else(|| find(usual)))
             .with_context(|| format!("there are not {count} free ports in a row"))
     }
 
-    fn claim(first: u16, count: usize) -> Option<Self> {
-        let end = first.checked_add(count.try_into().ok()?)?;
+    fn claim(first: u16, count: usize, limit: u16) -> Option<Self> {
+        let end = first.checked_add(count.try_into().ok()?).filter(|&end| end <= limit)?;
         let address = |port| SocketAddr::from((Ipv4Addr::LOCALHOST, port));
         let blocks = (first..end).step_by(BLOCK_PORTS.into());
         let claims = blocks.map(|port| UdpSocket::bind(address(port)).ok());
         let ports = Self { first, _claims: claims.collect::<Option<_>>()? };
-        let free = (first..end).all(|port| probe(address(port)).is_ok());
-        (free && end <= BLOCKS.end * BLOCK_PORTS).then_some(ports)
+        (first..end).all(|port| probe(address(port)).is_ok()).then_some(ports)
     }
 
     /// The lowest of them.
     pub fn first(&self) -> u16 {
         self.first
     }
+}
+
+/// The lowest port that this kernel gives to outgoing connections.
+fn first_outgoing() -> Option<u16> {
+    let range = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()?;
+    range.split_whitespace().next()?.parse().ok()
 }
 
 /// Checks that every replica could listen on its address.
