@@ -116,6 +116,18 @@ that nearly all crossed them had 5.7 s of work waiting. A backlog whose own quic
 So the old client was better where shards slow down in mid-surge, and far worse in the commoner case. A new gateway is also
 quicker to answer 429 than it was: 54 of 1,200 in a pause of 0.8 s, against none.
 
+## Good manners lose to a flood
+
+On a full machine, the client that had passed all those reviews (`ecb0101`) was worse than the old one under `--flood`: of 53,000
+transfers of the flooder's neighbours, 1,819, 30 and 8,433 failed, against 0, 33 and 0. It is TCP Vegas's old trouble. The flood makes most
+requests slow and leaves a few quick, so the client took the delay for its own queue and sent less, which shortened nothing.
+A scripted shard on which four requests of five took 1.1 to 1.4 s had 46% refused.
+
+The client knows one thing that tells the cases apart: whether it is being offered more than usual. If not, it now sends three
+times what the average delay has on its way. The scripted shard then has 2.4% refused, all in the first seconds, when it
+looks like a shard that has lost most of its speed. We had wanted none: gains of 1.5, 2, 3 and 4 gave 3.2, 2.8, 2.4 and 1.7%.
+On the full machine the same seeds failed 709, 0 and 14, against the old client's 97, 0 and 0 in that series. So most of the loss is repaired, and not all.
+
 ## Wrong guesses
 
 - That the tail was in the streams. A shard that is short of room takes its sources in a rotation that moves by one a block,

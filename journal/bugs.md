@@ -72,3 +72,5 @@
 | A feed or a statement without a cursor was a 410 if the archive began with two gaps in a row. | The same | It begins after all of them. |
 | A surge on a full machine could leave transfers later than 10 s: clients sent all of its first half second, and the shards lost their views over it. | One of three surges at full size | [Clients defer](a-queue-in-the-client.md) what a shard has no use for yet. |
 | With that queue, what a gateway had accepted could wait in it for over 10 s. | A review with scripted shards, before any release | It is sent after 2 s, and a gateway that knows no rate yet accepts less. |
+| A client that followed both of a shard's liars kept them if they sent each block with nothing of use in it. All its transfers to that shard then took 3 s. | One run of `liars` at full size, with 5 s waits from start to end | Both are replaced when only others have been first for a second. |
+| Where the kernel's outgoing ports begin below 32768, `dev` could give a replica one of them, and find it taken. | Three tests, on such a machine | It asks the kernel. |
