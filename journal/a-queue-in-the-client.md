@@ -139,6 +139,7 @@ On the full machine the same seeds failed 709, 0 and 14, against the old client'
 
 ## What it gained besides
 
+On 18 cores, that is: on [a slower machine of 32](measurements.md#on-the-slower-machine) only the gain under liars is clear.
 We expected to pay for the shorter waits, and instead more commits in a surge, for less CPU each.
 We take that to be the lost views and the retries, but did not count them.
 

@@ -1,7 +1,8 @@
 # Where the system stands at full size
 
 All of these are 40 shards of 7 replicas with 20 million accounts, offered 50,000 transfers a second.
-The 280 replicas and the load shared one virtual machine with 32 AMD EPYC cores and one ext4 disk.
+The 280 replicas and the load shared one virtual machine with 32 cores and one ext4 disk: Intel Xeon for the
+latest figures, and AMD EPYC for the earlier ones.
 
     cargo build --release
     target/release/tallyport-lab run --out /tmp/o --workload clearing --rate 50000 --seconds 60 --seed S \
@@ -11,7 +12,97 @@ Latency is in ms, from when a transfer was due. CPU is in µs per transfer, all 
 machine has about five cores to spare at this load, so the figures hold only where it has no other
 work, and [a slower one](#on-a-full-machine) is full.
 
-## At `58fb586`
+## At `c006061`
+
+Each run lasted 60 s, these are all of them, and none had a violation. "Failed" counts what was refused unsent or aborted by
+the system, and a percentile is "never" where those reach it.
+
+| Run | Seed | Committed/s | p50 | p99 | p99.9 | Max | Failed | Replica CPU | Client CPU | Peak RSS, MB |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| `clearing` | 1701 | 49,472 | 59 | **206** | 245 | 389 | 0% | 355 | 70 | 84 |
+| | 1702 | 49,517 | 58 | **201** | 242 | 440 | 0% | 347 | 66 | 80 |
+| | 1703 | 49,568 | 60 | **207** | 247 | 397 | 0% | 363 | 72 | 80 |
+| `hot-merchant` | 1701 | 49,497 | 59 | **202** | 242 | 382 | 0% | 345 | 69 | 90 |
+| | 1702 | 49,498 | 60 | **205** | 244 | 418 | 0% | 353 | 69 | 91 |
+| | 1703 | 49,547 | 59 | **203** | 242 | 472 | 0% | 346 | 69 | 86 |
+| `hot-payer` | 1701 | 49,528 | 58 | **202** | 243 | 421 | 0% | 340 | 68 | 86 |
+| | 1702 | 49,488 | 60 | **206** | 245 | 394 | 0% | 357 | 71 | 94 |
+| | 1703 | 49,572 | 59 | **203** | 242 | 437 | 0% | 344 | 68 | 88 |
+| `leader-churn` | 1701 | 49,472 | 59 | **226** | 291 | 573 | 0% | 354 | 67 | 124 |
+| | 1702 | 49,517 | 59 | **227** | 297 | 709 | 0% | 349 | 67 | 128 |
+| | 1703 | 49,568 | 59 | **225** | 274 | 527 | 0% | 349 | 67 | 122 |
+| `two-down` | 1701 | 49,472 | 58 | **203** | 289 | 862 | 0% | 309 | 68 | 78 |
+| | 1702 | 49,517 | 58 | **201** | 262 | 788 | 0% | 305 | 68 | 79 |
+| | 1703 | 49,568 | 56 | **196** | 251 | 792 | 0% | 288 | 63 | 79 |
+| `liars` | 1701 | 49,472 | 77 | **398** | 550 | 1,118 | 0% | 400 | 68 | 109 |
+| | 1702 | 49,517 | 75 | **400** | 588 | 1,809 | 0% | 403 | 68 | 131 |
+| | 1703 | 49,568 | 72 | **374** | 515 | 2,100 | 0% | 398 | 67 | 98 |
+| `shard-outage` | 1701 | 49,044 | 59 | **242** | never | 20,274 | 0.864% | 348 | 70 | 81 |
+| | 1702 | 49,042 | 62 | **280** | never | 20,331 | 0.956% | 378 | 75 | 86 |
+| | 1703 | 49,004 | 58 | **never** | never | 20,281 | 1.134% | 335 | 67 | 84 |
+| `--flood` | 1701 | 49,472 | 62 | **331** | 838 | 2,459 | 0% | 358 | 77 | 152 |
+| | 1702 | 49,517 | 62 | **236** | 329 | 3,668 | 0% | 380 | 80 | 149 |
+| | 1703 | 49,568 | 59 | **210** | 269 | 1,808 | 0% | 353 | 74 | 130 |
+| `--surge 5.6` | 1701 | 137,515 | 804 | **never** | never | 8,885 | 15.778% | 130 | 56 | 170 |
+| | 1702 | 137,985 | 1,104 | **never** | never | 7,298 | 15.515% | 134 | 57 | 182 |
+| | 1703 | 136,448 | 1,142 | **never** | never | 8,556 | 16.509% | 131 | 57 | 176 |
+| One shard, 102,000 a second | 1701 | 101,018 | 69 | **364** | 469 | 552 | 0% | 40 | 28 | 502 |
+| | 1702 | 100,880 | 76 | **463** | 733 | 799 | 0.06% | 41 | 29 | 525 |
+| | 1703 | 100,934 | 68 | **334** | 407 | 452 | 0% | 40 | 28 | 529 |
+
+- **The outage** lasts 20 s. Transfers that avoided its shard had 0.99 to 1.02 times their calmer p99, also on
+  accounts with a stuck transfer. Holds at healthy homes ended within 5.1 s, and all was resolved within 0.4 s of its return.
+- **The flood** took the neighbours' p99 to **2.62**, 1.29 and 1.18 times that of its calmer side. In the first, the whole
+  network's median tripled for two seconds, 21 s into the flood.
+- **The highest sustainable rate** is about 130,000 a second. Two runs of 20 s, shortly before this commit, had 1.1 and 0.008% refused.
+- **The surge** offers 280,000 a second for 30 s. 218,000, 216,000 and 214,000 a second committed, and 89,000 to 97,000 in the
+  worst second. A fifth of those commits cross shards, against 30% of the load. p99 was first back within twice the usual after
+  6, 6 and 4 s, but **stayed there only from 13 s, 6 s and never**: the first run had four more seconds at up to 543 ms, and the third's last two were at 1.6 s.
+- LIGHT
+- **Ten minutes** were not run again. The replica is as it was [at `58fb586`](#on-a-full-machine).
+
+A series at `ecb0101` was stopped after 17 runs, because one under `liars` had 5 s waits throughout and 0.06% refused. That was
+[a bug](bugs.md). Its other runs were like those above, and its one surge was normal after 4 s.
+
+### On the slower machine
+
+This second machine has 32 AMD EPYC cores, and 50,000 a second fills it. Two versions ran there in turn, for 30 s.
+Against `baseline`, on seeds 9400 to 9402. `ecb0101` lacks the last two changes to the client:
+
+| Run | Version | Committed/s | p99 | Failed | CPU |
+|---|---|---|---|---|---|
+| `clearing` | `baseline` | 10,256, 22,921, 29,137 | never, 48,188, 22,156 | up to 9.7% | 2,244, 928, 860 |
+| | `ecb0101` | 49,495, 49,498, 49,454 | **463, 535, 386** | 0% | 423, 427, 424 |
+| `hot-merchant` | `baseline` | 23,061, 28,477, 23,241 | 47,677, never, 46,203 | up to 1.3% | 1,003, 873, 966 |
+| | `ecb0101` | 49,483, 49,516, 49,465 | **447, 589, 435** | 0% | 420, 427, 422 |
+| `leader-churn` | `baseline` | 19,200, 30,195, 30,931 | 59,151, 20,174, 18,994 | up to 0.4% | 1,075, 841, 815 |
+| | `ecb0101` | 49,495, 49,498, 49,454 | **506, 626, 511** | 0% | 419, 424, 420 |
+
+Six of `baseline`'s nine runs had violations, and none of the others. It is far beyond its capacity here, and the host was hardest on its first round.
+
+What [the client's queue](a-queue-in-the-client.md) changed there, on seeds 9500 to 9502. There were two series, and no violation:
+
+| | `b6859b9` | `ecb0101` | `b6859b9` again | `c006061` |
+|---|---|---|---|---|
+| `liars`: failed, % | 2.0, 2.4, 0.41 | 0.26, 0.05, 0.57 | 0.74, 0.51, 0.64 | **0.01, 0.17, 0.13** |
+| Its p99 | never, never, 1,397 | 1,841, 1,532, 2,105 | 2,157, 1,552, 1,764 | **1,187, 1,734, 1,524** |
+| `--flood`: neighbours' transfers failed, of 53,000 | 0, 33, 0 | 1,819, 30, 8,433 | 97, 0, 0 | **709, 0, 14** |
+| Their p99, to its calmer side | 1.9, 3.0, 2.6 | never, 2.8, never | 4.7, 3.0, 2.7 | **never, 3.0, 2.5** |
+| `--surge 5.6`: thousands committed a second | 101, 118, 117 | 106, 114, 122 | 102, 120, 105 | **111, 114, 131** |
+| Its longest wait, s | 9.5, 9.4, 7.7 | 8.6, 8.1, 8.2 | 8.7, 7.4, 8.0 | **8.8, 8.4, 8.8** |
+
+The gain under liars is clear. In a surge it is not: the queue took 3 s off the longest wait on 18 cores, and here, where the
+player itself is short of CPU, it is within the old client's range.
+
+### What is missed
+
+- **After a surge** latency was not normal for good within 10 s, in two runs of three.
+- **A flood** took its neighbours' p99 to 2.6 times in one run of three, against 2. On the slower machine it is 2.5 times or more.
+- **Liars** on the slower machine fail up to 0.17%, against 0.1%.
+- **CPU** under `clearing` is 347 to 363 µs, inside the limit of 450 and above the aim of 290. Most of it is
+  [for each block](cost-of-a-block.md). In a profile, executing takes a fifth, signatures a sixth, the sockets a sixth, and the log 7%.
+
+# Earlier, at `58fb586`
 
 Each run lasted 60 s, and these are all of them. **The machine's speed [varies](waiting-for-a-core.md) by a
 factor of two with its host's other tenants**, which the clients' CPU shows: 49 µs in the quickest minute, and 95 in
@@ -104,15 +195,14 @@ The host was hardest on the first round of `f743f99`, and easiest on its third.
 and memory were level, logs stayed at 59 MB, snapshots under 24 MB, and history at its cap. It takes 1,160 bytes per
 transfer, on all replicas together.
 
-### What is missed
+### What was missed then
 
 - **The 10 s promise at the start of a surge**, in one run of three.
 - **Liars** failed 0.23% in one run of three, against 0.1%. On the full machine they fail about 1%.
 - **A flood** on the full machine takes its neighbours' p99 to 2.9 to 3.7 times that of its calmer side, against 2.
 - **One shard** fell short of 100,000 a second in one run of three.
 - **CPU** under `clearing` is 315 to 380 µs, inside the limit of 450. The aim of 290 is reached only in the host's
-  quickest minutes. Most of it is [for each block](cost-of-a-block.md). In a profile, executing takes a fifth,
-  signatures a sixth, the sockets a sixth, and the log 7%.
+  quickest minutes.
 
 # Earlier, at `f743f99`
 
