@@ -58,7 +58,11 @@ the system, and a percentile is "never" where those reach it.
 - **The surge** offers 280,000 a second for 30 s. 218,000, 216,000 and 214,000 a second committed, and 89,000 to 97,000 in the
   worst second. A fifth of those commits cross shards, against 30% of the load. p99 was first back within twice the usual after
   6, 6 and 4 s, but **stayed there only from 13 s, 6 s and never**: the first run had four more seconds at up to 543 ms, and the third's last two were at 1.6 s.
-- LIGHT
+  Three more surges, with the machine sampled, committed 214,000 to 217,000, with longest waits of 8.3, 9.2 and 7.8 s. **The slow seconds
+  follow the disk.** In the first two a write took up to 5 and 9 ms after the surge, instead of 0.2, with a third of the cores idle, and p99
+  rose with it: normal from 13 s, and never. In the third writes stayed quick, and p99 was near 240 ms after 6 s. We do not know what slows the disk.
+- **Four shards at 100 a second** had a cross-shard median of 48, 49 and 51 ms, in three runs side by side. **Idle** for 15 s,
+  the 280 replicas took 2.4, 2.5 and 2.5 cores.
 - **Ten minutes** were not run again. The replica is as it was [at `58fb586`](#on-a-full-machine).
 
 A series at `ecb0101` was stopped after 17 runs, because one under `liars` had 5 s waits throughout and 0.06% refused. That was
@@ -96,7 +100,7 @@ player itself is short of CPU, it is within the old client's range.
 
 ### What is missed
 
-- **After a surge** latency was not normal for good within 10 s, in two runs of three.
+- **After a surge** latency was not normal for good within 10 s, in four runs of six.
 - **A flood** took its neighbours' p99 to 2.6 times in one run of three, against 2. On the slower machine it is 2.5 times or more.
 - **Liars** on the slower machine fail up to 0.17%, against 0.1%.
 - **CPU** under `clearing` is 347 to 363 µs, inside the limit of 450 and above the aim of 290. Most of it is
