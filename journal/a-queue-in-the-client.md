@@ -126,8 +126,10 @@ A scripted shard on which four requests of five took 1.1 to 1.4 s had 46% refuse
 The client knows one thing that tells the cases apart: whether it is being offered more than usual. If not, it now sends three
 times what the average delay has on its way. The scripted shard then has 2.4% refused, all in the first seconds, when it
 looks like a shard that has lost most of its speed. We had wanted none: gains of 1.5, 2, 3 and 4 gave 3.2, 2.8, 2.4 and 1.7%.
-**So the test as first written fails**, and the one that we kept allows that start. A reviewer thinks that none is possible, since
+**So the test as first written fails.** It is in `deferring.rs`, ignored, beside one that allows that start. A reviewer thinks that none is possible, since
 the quick requests stay quick here and would not on a shard that had slowed. That is untried.
+
+By now the limit has three rules and seven measures, each added for one case. We suspect that a simpler rule covers them all, and have not found it.
 On the full machine the same seeds failed 709, 0 and 14, against the old client's 97, 0 and 0 in that series. So most of the loss is repaired, and not all.
 
 ## Wrong guesses

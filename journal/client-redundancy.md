@@ -60,3 +60,15 @@ now two seconds.
 
 If the `liars` schedule shows p99 following the retry timer, send to three proposers, which no two
 liars can cover.
+
+## Two liars that pay their debts
+
+One run of `liars` at full size had 35 refusals a second and waits of 5 s from start to end. Its seed did not repeat it, and we first
+blamed [the client's queue](a-queue-in-the-client.md). But only transfers across shards were slow, about as many as one client sends to one
+shard, and one cooperative's p99 was 3,024 ms, which is when a client asks another replica at the latest. Reading then showed how: a followed replica
+cleared its debt with any block that was new enough, unchecked if nothing in it was wanted. Two followed liars that turned each commit into an abort
+were never replaced. A scripted test of two such followers failed.
+
+Checking those proofs would catch this liar, and not one that sends no proofs. So the client goes by results: when only others have been
+first for a second, it replaces both. Liars that keep back only some decisions still get by. A score for each miss would catch them, but
+might replace healthy replicas in a surge, and is untried.
