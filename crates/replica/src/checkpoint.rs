@@ -1,7 +1,8 @@
 //! Snapshots, which let the log be pruned.
 //!
-//! Two stretches of log are kept: the one since the latest snapshot, which a restart replays, and
-//! the one before it, so that a peer which was briefly away never needs a snapshot.
+//! A snapshot is saved after each *stretch* of log, and a restart replays what came after it. The log
+//! is pruned as it grows, down to its newest stretch, so that a peer which was briefly away never needs
+//! a snapshot. So the same few files are written over and over, which disks take far better than new ones.
 
 use futures::FutureExt;
 use rand::{Rng, RngExt};
@@ -13,11 +14,17 @@ use crate::{
     recovery::{AMNESIA, Record, SNAPSHOT, save_snapshot},
 };
 
+/// The log is pruned this many times in a stretch.
+const PRUNINGS: u64 = 8;
+
 pub(crate) struct Checkpoints {
     /// Where the log goes on from the latest snapshot.
     latest: Position,
+    /// Whether the log repeats there all that it still needs from before. A replay cannot tell.
+    is_self_contained: bool,
     /// Where the log that is kept begins.
     oldest: Position,
+    stretch_bytes: u64,
     /// How much log makes the next one due.
     interval_bytes: u64,
     /// Whether one is due regardless.
@@ -30,11 +37,13 @@ pub(crate) struct Checkpoints {
 impl Checkpoints {
     pub fn new(latest: Option<Position>, limits: &Limits, rng: &mut impl Rng) -> Self {
         // Replicas that start together must not all save together.
-        let full = limits.snapshot_interval_bytes;
-        let interval_bytes = rng.random_range(full / 8..=full);
+        let stretch_bytes = limits.snapshot_interval_bytes;
+        let interval_bytes = rng.random_range(stretch_bytes / 8..=stretch_bytes);
         Self {
             latest: latest.unwrap_or_default(),
-            oldest: latest.unwrap_or_default(),
+            is_self_contained: false,
+            oldest: Position::default(),
+            stretch_bytes,
             interval_bytes,
             owed: latest.is_none(),
             saving: false,
@@ -61,12 +70,10 @@ impl Checkpoints {
 
 impl Node {
     pub(crate) fn checkpoint_if_due(&mut self) {
-        let Checkpoints { latest, oldest, interval_bytes, owed, saving, .. } = self.checkpoints;
+        self.prune_log();
+        let Checkpoints { latest, interval_bytes, owed, saving, .. } = self.checkpoints;
         let start = self.log.end();
-        // A stretch that large blocks made too long shortens the next.
-        let is_long = start.bytes_since(latest) >= interval_bytes
-            || start.bytes_since(oldest) >= 2 * interval_bytes;
-        if saving || !(owed || is_long) {
+        if saving || !(owed || start.bytes_since(latest) >= interval_bytes) {
             return;
         }
         let Some(certified) = self.chain.certified() else { return };
@@ -77,9 +84,14 @@ impl Node {
         Record::Final { view: header.view, block: header.digest(), certificate }
             .append_to(&self.log);
         let snapshot = save_snapshot(&certified, self.chain.ledger());
-        let interval_bytes = self.limits.snapshot_interval_bytes.max(2 * snapshot.len() as u64);
-        self.checkpoints =
-            Checkpoints { interval_bytes, owed: false, saving: true, ..self.checkpoints };
+        let stretch_bytes = self.limits.snapshot_interval_bytes.max(2 * snapshot.len() as u64);
+        self.checkpoints = Checkpoints {
+            stretch_bytes,
+            interval_bytes: stretch_bytes,
+            owed: false,
+            saving: true,
+            ..self.checkpoints
+        };
         let height = certified.header.height;
 
         // Once a replica votes again, this snapshot is beyond whatever it forgot.
@@ -98,12 +110,19 @@ impl Node {
     }
 
     pub(crate) fn checkpoint_saved(&mut self, start: Position, height: u64, cured: bool) {
-        let previous = std::mem::replace(&mut self.checkpoints.latest, start);
-        self.chain.forget_archive(previous);
-        self.log.prune(previous);
-        self.checkpoints.oldest = previous;
+        (self.checkpoints.latest, self.checkpoints.is_self_contained) = (start, true);
         self.checkpoints.saving = false;
         self.checkpoints.borrowed.take_if(|borrowed| *borrowed <= height);
         self.amnesia &= !cured;
+    }
+
+    fn prune_log(&mut self) {
+        let Checkpoints { latest, is_self_contained, oldest, stretch_bytes, .. } = self.checkpoints;
+        let before = latest.min(self.log.end().back(stretch_bytes));
+        if is_self_contained && before.bytes_since(oldest) > stretch_bytes / PRUNINGS {
+            self.chain.forget_archive(before);
+            self.log.prune(before);
+            self.checkpoints.oldest = before;
+        }
     }
 }

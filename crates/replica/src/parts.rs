@@ -128,8 +128,8 @@ impl Proposer for Honest {}
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// The log that is written between snapshots, or twice a snapshot's size if that is more. Two
-    /// such stretches are kept.
+    /// The log that is written between snapshots, or twice a snapshot's size if that is more. The
+    /// newest such stretch is kept.
     pub snapshot_interval_bytes: u64,
     /// The size of the log's files. A log keeps the size that it was created with.
     pub log_segment_bytes: u64,
@@ -144,7 +144,7 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            snapshot_interval_bytes: 32 << 20,
+            snapshot_interval_bytes: 16 << 20,
             log_segment_bytes: tallyport_store::LogConfig::default().segment_bytes,
             history_bytes: 256 << 20,
             queue_weight: 32_768,

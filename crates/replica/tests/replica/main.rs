@@ -7,6 +7,7 @@ mod lost_history;
 mod lost_snapshot;
 mod pace;
 mod proposals;
+mod pruning;
 mod shard;
 mod slices;
 mod stage;

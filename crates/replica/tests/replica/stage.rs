@@ -101,6 +101,22 @@ impl Stage {
 
     /// The same, from whatever is on this disk.
     pub fn start(disk: Arc<MemoryDisk>, round_trip_ms: u16, send_takes: Duration) -> Self {
+        Self::launch(disk, Limits::default(), round_trip_ms, send_takes)
+    }
+
+    /// A new replica with these limits.
+    pub async fn limited(limits: Limits) -> Self {
+        let disk = Arc::new(MemoryDisk::new());
+        format(disk.clone(), &limits).await.unwrap();
+        Self::launch(disk, limits, 0, Duration::ZERO)
+    }
+
+    fn launch(
+        disk: Arc<MemoryDisk>,
+        limits: Limits,
+        round_trip_ms: u16,
+        send_takes: Duration,
+    ) -> Self {
         let opening = Opening::Generated { accounts_per_cooperative: 8, balance: Amount(100) };
         let rng = &mut StdRng::seed_from_u64(0);
         let (manifest, keyring) = Manifest::generate(2, 2, opening, Rules::new(2, 8), 20_000, rng);
@@ -114,7 +130,7 @@ impl Stage {
             network: network.clone(),
             id: ME,
             opening: None,
-            limits: Limits::default(),
+            limits,
             signer: Arc::new(key.clone()),
             tag_keys: TagKeys::new(network.clone(), ME, key.clone()),
             proposer: Box::new(Honest),

@@ -63,6 +63,12 @@ impl Position {
         self.0.saturating_sub(earlier.0)
     }
 
+    /// The place so much log earlier, or else the very first. No record need begin there.
+    #[must_use]
+    pub fn back(self, bytes: u64) -> Self {
+        Self(self.0.saturating_sub(bytes))
+    }
+
     fn new(sector: u64, offset: usize) -> Self {
         Self(sector * SECTOR + offset as u64)
     }
