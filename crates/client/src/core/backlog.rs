@@ -33,6 +33,8 @@ pub struct Backlog {
     len: usize,
     /// How many were sent at each moment.
     sent: BTreeMap<Moment, usize>,
+    /// When the newest to have been decided was sent, and how many from before that are still here.
+    overtaken: (Moment, usize),
     /// How many also visit each other shard.
     also_on: BTreeMap<ShardId, usize>,
     decided: Rate,
@@ -41,7 +43,7 @@ pub struct Backlog {
 impl Backlog {
     pub fn new(floor: usize, block_time: Duration) -> Self {
         let ((sent, also_on), decided) = (Default::default(), Rate::new(late_after(block_time)));
-        Self { floor, block_time, len: 0, sent, also_on, decided }
+        Self { floor, block_time, len: 0, sent, overtaken: (Moment::ZERO, 0), also_on, decided }
     }
 
     pub fn delay(&self) -> Duration {
@@ -70,7 +72,7 @@ impl Backlog {
         if self.len < self.floor || !self.has_a_few_older_than(young, now) {
             return false;
         }
-        let most = self.floor + self.decided.most_sent(now);
+        let most = self.floor + self.decided.most_sent(now, self.overtaken.1);
         // If even its quickest are late then it is behind itself, whatever other shards do. A few that avoid
         // them are still let through, in case that is not so.
         let is_behind = self.decided.quickest() >= late_after(self.block_time);
@@ -104,6 +106,7 @@ impl Backlog {
     pub fn leave(&mut self, sent: Moment, others: impl Iterator<Item = ShardId>) {
         self.len -= 1;
         take_one(&mut self.sent, sent);
+        self.overtaken.1 -= usize::from(sent < self.overtaken.0);
         others.for_each(|shard| take_one(&mut self.also_on, shard));
         if self.len == 0 {
             self.decided.forget_delay();
@@ -113,11 +116,18 @@ impl Backlog {
     /// Counts the decision on a request that is about to leave.
     pub fn decide(&mut self, now: Moment, sent: Moment) {
         self.decided.add(now, now - sent);
+        let (newest, count) = self.overtaken;
+        if newest < sent {
+            let passed: usize = self.sent.range(newest..sent).map(|(_, count)| count).sum();
+            self.overtaken = (sent, count + passed);
+        }
     }
 
     /// Counts the decision on any request that needed this backlog, whether or not it entered.
     pub fn serve(&mut self, now: Moment, sent: Moment, has_line: bool) {
-        self.decided.add_served(now, !has_line && now - sent < late_after(self.block_time));
+        let late = late_after(self.block_time);
+        let is_all_well = !has_line && now - sent < late && !self.has_a_few_older_than(late, now);
+        self.decided.add_served(now, is_all_well);
     }
 
     fn has_a_few_older_than(&self, age: Duration, now: Moment) -> bool {

@@ -113,13 +113,14 @@ impl Rate {
         !self.is_cold(now) && self.began.is_some_and(|began| began + KNOWN_AFTER <= now)
     }
 
-    pub fn most_sent(&self, now: Moment) -> usize {
+    pub fn most_sent(&self, now: Moment, overtaken: usize) -> usize {
         let is_surge = self.offered.at(now) > self.when_last_well.value * SURGE;
         let calm_delay = if is_surge { Duration::ZERO } else { self.delay };
         let spans =
             (calm_delay * CALM_GAIN).min(STUMBLE).div_duration_f64(self.recent.span).max(GAIN);
         let on_the_way = (self.quickest.div_duration_f64(STUMBLE) * GAIN).min(1.0);
-        (self.recent.at(now) * spans).max(self.steady.at(now) * on_the_way) as usize
+        let queued = (self.recent.at(now) * spans).max(self.steady.at(now) * on_the_way) as usize;
+        if is_surge { queued } else { queued + overtaken }
     }
 
     /// How many may wait, sent or not.

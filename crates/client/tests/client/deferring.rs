@@ -60,12 +60,6 @@ impl Scene {
         scene
     }
 
-    /// One that was used to 100, and where four requests of five now take over a second.
-    async fn slowed_unevenly(payees: &[u32]) -> Self {
-        let latencies_ms = vec![200, 1_100, 1_200, 1_300, 1_400];
-        Self { latencies_ms, ..Self::used_to(100, payees).await }
-    }
-
     /// One whose client sent a burst a fifth of a second ago, and has heard nothing.
     async fn waiting_for(burst: usize, payees: &[u32]) -> Self {
         let mut scene = Self::new();
@@ -255,25 +249,12 @@ async fn a_path_that_is_slow_and_has_no_queue_still_carries_its_load() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "fails: 2.4% are refused at first. See journal/a-queue-in-the-client.md"]
 async fn a_shard_that_others_make_slow_and_uneven_has_nothing_refused() {
     for payees in [&[0][..], &[1]] {
-        let mut scene = Scene::slowed_unevenly(payees).await;
+        let mut scene = Scene::used_to(100, payees).await;
+        scene.latencies_ms = vec![200, 1_100, 1_200, 1_300, 1_400];
         scene.run(150, (100, payees), usize::MAX).await;
         assert_eq!(scene.finish(usize::MAX).await, 0);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_shard_that_others_make_slow_and_uneven_soon_gets_its_usual_load_again() {
-    for payees in [&[0][..], &[1]] {
-        let mut scene = Scene::slowed_unevenly(payees).await;
-        // At first this looks like a fall to a fifth of its speed.
-        scene.run(50, (100, payees), usize::MAX).await;
-        let at_first = scene.refusals();
-        scene.run(100, (100, payees), usize::MAX).await;
-        assert!(at_first < 500, "{at_first} were refused");
-        assert_eq!(scene.finish(usize::MAX).await, at_first);
     }
 }
 
