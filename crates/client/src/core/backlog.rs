@@ -6,6 +6,9 @@
 //! | *Full* | Are late | To wait, either | Refused at once |
 //!
 //! So a burst goes out whole, and a steep climb is not refused while the network keeps up.
+//!
+//! A request that a newer one has *overtaken* is in no queue that the next would join. So at the usual
+//! load it takes no room: to yield to someone else's flood would only make room for that.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -72,7 +75,8 @@ impl Backlog {
         if self.len < self.floor || !self.has_a_few_older_than(young, now) {
             return false;
         }
-        let most = self.floor + self.decided.most_sent(now, self.overtaken.1);
+        let overtaken = if self.decided.is_surge(now) { 0 } else { self.overtaken.1 };
+        let most = self.floor + self.decided.most_sent(now) + overtaken;
         // If even its quickest are late then it is behind itself, whatever other shards do. A few that avoid
         // them are still let through, in case that is not so.
         let is_behind = self.decided.quickest() >= late_after(self.block_time);

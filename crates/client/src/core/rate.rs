@@ -7,7 +7,6 @@
 //! |---|---|---|
 //! | The last half second | Half as many again to be sent | It grows with each round trip while the network keeps up, and falls at once when it does not |
 //! | The time that even the quickest now take, up to a [`STUMBLE`] | The same | Sending less would not make a slow path quicker |
-//! | The time that they take on average, while the load is the usual one | Three times as many, up to a [`STUMBLE`]'s | To yield to a flood would only make room for it |
 //! | The last [`STUMBLE`] | As many to wait, sent or not | That is the wait that overload settles at |
 //! | The one before all was last well | The same, for that long | A stumble of the network does not lower it, and a surge does not raise it |
 
@@ -21,11 +20,8 @@ pub const STUMBLE: Duration = Duration::from_secs(2);
 /// This many may be sent for each that was decided.
 const GAIN: f64 = 1.5;
 
-/// A load of this many times the usual one is a surge, and its delay is taken for its own queue.
+/// A load of this many times the usual one is a surge.
 const SURGE: f64 = 1.5;
-
-/// At any less, the delay is others' doing, and this many times what is on its way may be sent.
-const CALM_GAIN: u32 = 3;
 
 /// The quickest decision counts as this much slower with each second since. Any faster, and the queue
 /// of a surge would soon pass for a slow path.
@@ -113,14 +109,13 @@ impl Rate {
         !self.is_cold(now) && self.began.is_some_and(|began| began + KNOWN_AFTER <= now)
     }
 
-    pub fn most_sent(&self, now: Moment, overtaken: usize) -> usize {
-        let is_surge = self.offered.at(now) > self.when_last_well.value * SURGE;
-        let calm_delay = if is_surge { Duration::ZERO } else { self.delay };
-        let spans =
-            (calm_delay * CALM_GAIN).min(STUMBLE).div_duration_f64(self.recent.span).max(GAIN);
+    pub fn is_surge(&self, now: Moment) -> bool {
+        self.offered.at(now) > self.when_last_well.value * SURGE
+    }
+
+    pub fn most_sent(&self, now: Moment) -> usize {
         let on_the_way = (self.quickest.div_duration_f64(STUMBLE) * GAIN).min(1.0);
-        let queued = (self.recent.at(now) * spans).max(self.steady.at(now) * on_the_way) as usize;
-        if is_surge { queued } else { queued + overtaken }
+        (self.recent.at(now) * GAIN).max(self.steady.at(now) * on_the_way) as usize
     }
 
     /// How many may wait, sent or not.
