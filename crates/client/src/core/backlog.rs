@@ -8,9 +8,12 @@
 //! So a burst goes out whole, and a steep climb is not refused while the network keeps up.
 //!
 //! A request that a newer one has *overtaken* is in no queue that the next would join. So at the usual
-//! load it takes no room: to yield to someone else's flood would only make room for that.
+//! load it takes no room, up to a point: to yield to someone else's flood would only make room for that.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, btree_map::Range},
+    time::Duration,
+};
 
 use tallyport_protocol::ShardId;
 
@@ -75,7 +78,7 @@ impl Backlog {
         if self.len < self.floor || !self.has_a_few_older_than(young, now) {
             return false;
         }
-        let overtaken = if self.decided.is_surge(now) { 0 } else { self.overtaken.1 };
+        let overtaken = self.overtaken.1.min(self.decided.most_overtaken(now));
         let most = self.floor + self.decided.most_sent(now) + overtaken;
         // If even its quickest are late then it is behind itself, whatever other shards do. A few that avoid
         // them are still let through, in case that is not so.
@@ -130,14 +133,20 @@ impl Backlog {
     /// Counts the decision on any request that needed this backlog, whether or not it entered.
     pub fn serve(&mut self, now: Moment, sent: Moment, has_line: bool) {
         let late = late_after(self.block_time);
-        let is_all_well = !has_line && now - sent < late && !self.has_a_few_older_than(late, now);
+        // Any that are older than a stumble are stuck on some other shard.
+        let newly_late = self.sent.range(now.saturating_sub(STUMBLE)..);
+        let is_all_well = !has_line && now - sent < late && !are_a_few_older(newly_late, late, now);
         self.decided.add_served(now, is_all_well);
     }
 
     fn has_a_few_older_than(&self, age: Duration, now: Moment) -> bool {
-        let older = self.sent.iter().take_while(|&(&sent, _)| sent + age <= now);
-        older.take(FEW).map(|(_, count)| count).sum::<usize>() >= FEW
+        are_a_few_older(self.sent.range(..), age, now)
     }
+}
+
+fn are_a_few_older(sent: Range<'_, Moment, usize>, age: Duration, now: Moment) -> bool {
+    let older = sent.take_while(|&(&sent, _)| sent + age <= now);
+    older.take(FEW).map(|(_, count)| count).sum::<usize>() >= FEW
 }
 
 fn late_after(block_time: Duration) -> Duration {

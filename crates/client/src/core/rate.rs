@@ -7,6 +7,7 @@
 //! |---|---|---|
 //! | The last half second | Half as many again to be sent | It grows with each round trip while the network keeps up, and falls at once when it does not |
 //! | The time that even the quickest now take, up to a [`STUMBLE`] | The same | Sending less would not make a slow path quicker |
+//! | The last half second, at the usual load | Three times as many more, if as many have been overtaken | Those are in no queue that the next would join |
 //! | The last [`STUMBLE`] | As many to wait, sent or not | That is the wait that overload settles at |
 //! | The one before all was last well | The same, for that long | A stumble of the network does not lower it, and a surge does not raise it |
 
@@ -22,6 +23,10 @@ const GAIN: f64 = 1.5;
 
 /// A load of this many times the usual one is a surge.
 const SURGE: f64 = 1.5;
+
+/// At any less, each decision excuses up to this many that it has overtaken. Without a bound, a liar
+/// that let the newest through could hide any queue.
+const OVERTAKEN: f64 = 3.0;
 
 /// The quickest decision counts as this much slower with each second since. Any faster, and the queue
 /// of a surge would soon pass for a slow path.
@@ -109,8 +114,10 @@ impl Rate {
         !self.is_cold(now) && self.began.is_some_and(|began| began + KNOWN_AFTER <= now)
     }
 
-    pub fn is_surge(&self, now: Moment) -> bool {
-        self.offered.at(now) > self.when_last_well.value * SURGE
+    /// How many more may be sent, in place of as many that have been overtaken.
+    pub fn most_overtaken(&self, now: Moment) -> usize {
+        let is_surge = self.offered.at(now) > self.when_last_well.value * SURGE;
+        if is_surge { 0 } else { (self.recent.at(now) * OVERTAKEN) as usize }
     }
 
     pub fn most_sent(&self, now: Moment) -> usize {

@@ -268,6 +268,32 @@ async fn what_is_sent_to_a_shard_that_falls_to_a_tenth_of_its_speed_is_still_dec
     }
 }
 
+/// A lying leader can see to that, and so can an abort at home, which needs no other shard.
+#[tokio::test(start_paused = true)]
+async fn it_is_also_decided_in_time_if_the_newest_request_always_jumps_the_queue() {
+    for payees in [&[0][..], &[1]] {
+        let mut scene = Scene::used_to(100, payees).await;
+        for _ in 0..120 {
+            scene.run(1, (100, payees), 9).await;
+            scene.queue.rotate_right(1);
+            scene.commit(1);
+        }
+        scene.finish_in_time(10).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_that_are_stuck_on_a_dead_shard_do_not_shorten_the_stop_that_another_may_make() {
+    let mut scene = Scene::used_to(40, &[1]).await;
+    scene.run(1, (20, &[1, 2]), 0).await;
+    let stuck = std::mem::take(&mut scene.queue);
+    scene.run(70, (40, &[1]), usize::MAX).await;
+    scene.run(15, (40, &[1]), 0).await;
+    scene.run(20, (40, &[1]), usize::MAX).await;
+    scene.queue.extend(stuck);
+    assert_eq!(scene.finish(usize::MAX).await, 0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_burst_is_sent_whole_on_top_of_a_trickle_and_behind_a_straggler() {
     let mut scene = Scene::used_to(1, &[1]).await;
