@@ -15,9 +15,12 @@ use tokio::net::TcpSocket;
 /// Ports are reserved in blocks of this many.
 const BLOCK_PORTS: u16 = 32;
 
-/// The blocks to choose from. They end where the kernel's ports for outgoing connections usually
+/// The ports to choose from. They end where the kernel's ports for outgoing connections usually
 /// begin, or a replica that was down for a moment could find its port taken.
-const BLOCKS: Range<u16> = 10_240 / BLOCK_PORTS..32_768 / BLOCK_PORTS;
+const USUAL: Range<u16> = 10_240..32_768;
+
+/// Those to go on to if the kernel's begin lower. Other services are likelier to want them.
+const SPARE: Range<u16> = 2_048..USUAL.start;
 
 /// Consecutive free ports on the loopback, which no other `Ports` on this machine shares for as
 /// long as this one lives.
@@ -33,14 +36,17 @@ pub struct Ports {
 impl Ports {
     /// Finds and claims `count` ports below 32768, and if it can below those for outgoing connections.
     pub fn reserve(count: usize) -> Result<Self> {
-        let find = |limit: u16| {
-            let blocks = BLOCKS.start..limit / BLOCK_PORTS;
+        let find = |ports: Range<u16>| {
+            let blocks = ports.start / BLOCK_PORTS..ports.end / BLOCK_PORTS;
             let start = blocks.clone().choose(&mut rand::rng())?;
             let mut blocks = (start..blocks.end).chain(blocks.start..start);
-            blocks.find_map(|block| Self::claim(block * BLOCK_PORTS, count, limit))
+            blocks.find_map(|block| Self::claim(block * BLOCK_PORTS, count, ports.end))
         };
-        let usual = BLOCKS.end * BLOCK_PORTS;
-        (first_outgoing().and_then(|first| find(first.min(usual))).or_else(|| find(usual)))
+        let outgoing = first_outgoing().unwrap_or(USUAL.end);
+        let below = |ports: Range<u16>| ports.start..ports.end.min(outgoing);
+        [below(USUAL), below(SPARE), USUAL]
+            .into_iter()
+            .find_map(find)
             .with_context(|| format!("there are not {count} free ports in a row"))
     }
 
