@@ -25,6 +25,7 @@ An entry says what was true when it was written.
 
 - [The engine runs inside the replica's one future, on two fsyncs a block](the-engine-in-one-future.md)
 - [One log, in stamped sectors](one-log.md)
+- [A log that goes round](a-log-that-goes-round.md)
 - [History needs no index per decision](history-index.md)
 - [A replica rejoins when its nonce is in a final block](rejoining-by-nonce.md)
 - [Our own links, not the engine's p2p](links.md)

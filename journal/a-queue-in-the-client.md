@@ -123,14 +123,38 @@ transfers of the flooder's neighbours, 1,819, 30 and 8,433 failed, against 0, 33
 requests slow and leaves a few quick, so the client took the delay for its own queue and sent less, which shortened nothing.
 A scripted shard on which four requests of five took 1.1 to 1.4 s had 46% refused.
 
-The client knows one thing that tells the cases apart: whether it is being offered more than usual. If not, it now sends three
-times what the average delay has on its way. The scripted shard then has 2.4% refused, all in the first seconds, when it
+The client knows one thing that tells the cases apart: whether it is being offered more than usual. If not, it was made to send three
+times what the average delay has on its way. The scripted shard then had 2.4% refused, all in the first seconds, when it
 looks like a shard that has lost most of its speed. We had wanted none: gains of 1.5, 2, 3 and 4 gave 3.2, 2.8, 2.4 and 1.7%.
-**So the test as first written fails.** It is in `deferring.rs`, ignored, beside one that allows that start. A reviewer thinks that none is possible, since
-the quick requests stay quick here and would not on a shard that had slowed. That is untried.
+On the full machine the same seeds failed 709, 0 and 14, against the old client's 97, 0 and 0 in that series.
 
-By now the limit has three rules and seven measures, each added for one case. We suspect that a simpler rule covers them all, and have not found it.
-On the full machine the same seeds failed 709, 0 and 14, against the old client's 97, 0 and 0 in that series. So most of the loss is repaired, and not all.
+## Overtaking
+
+What tells that shard from a slow one is that its quick requests *overtake* the others. A request that has been overtaken is in no
+queue that the next would join, so at the usual load it need not count. TCP's selective acknowledgements do the same for its window.
+
+| Scripted, of 15,000 | Refused |
+|---|---|
+| Three times the average delay | 356 |
+| That, and the overtaken do not count | 1,344 |
+| That, and nothing is "well" while a few requests are late (`e6e8f48`) | 0 |
+| The same without overtaking | 224 |
+| The same with it, and without the three times | 0 |
+
+The second row was a surprise. With no line, each quick decision said that all was well, so the usual load was learned anew from a shard
+that had just slowed, and the real one then passed for a surge.
+
+We ran the third row against the last on the real system, with too few cores. Under `--flood` on 14 and 16 cores, ten seeds, the neighbours
+had 9,356 and 7,529 refusals in all, and each was ahead on about half of the seeds. Under `liars` on 20 cores they failed 0.27, 0.13 and 0.04%
+against 0.02, 0.10 and 0.00%. The host's moods are larger than that, so the rule of three times went.
+
+A reviewer then found two faults, and each got a test that failed. One request that jumps the queue, by a liar's choice or by an abort at home, excused
+*any* backlog, and transfers to a shard at a tenth of its speed waited over 15 s. Now each decision excuses at most three: two leaves 108 refused
+above, and three, four and five let those transfers wait 8.1, 8.8 and 9.5 s. And requests that were stuck on a dead shard kept a healthy one from
+ever being well, so only those of the last 2 s count.
+
+**On the real system this is no clear gain.** Under the flood on 16 cores the final client had 21, 159 and 0 of the neighbours' transfers refused, and
+the one before it 0, 0 and 306. The limit still has three rules, each added for one case, and we have not found one that covers them all.
 
 ## Wrong guesses
 

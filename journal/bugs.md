@@ -27,7 +27,7 @@
 | Liars could leave four forged slices of 2 MiB for each shard in a replica's inbox, for good: one that claims to be far ahead was never checked or dropped. | Review | A slice above 16 KiB is checked on arrival. |
 | Blocks that were notarized and not final could pile up, and their proofs then needed n²/2 headers: enough to stop a shard for good. One liar could do the same to a replica that was far behind. | A review of the replica | Blocks more than 64 beyond the final tip are empty and come slowly, and a block without decisions gets no proof. |
 | A lying leader could waste the next leader's view, by keeping both certificates from it alone. | The same | A vote that comes round the leader is answered with the certificates. |
-| Large blocks could take the log well past two stretches. | Simulator seed 90, with a liar's junk notices | A stretch that is too long shortens the next. |
+| Large blocks could take the log well past two stretches. | Simulator seed 90, with a liar's junk notices | A stretch that was too long shortened the next. Since then the log is [pruned as it grows](a-log-that-goes-round.md). |
 | A proposer that woke late proposed before reading what it had dozed through. | A fifth of single-shard transfers took two blocks | It reads its links until they are empty. |
 | A manifest could list a key of small order, for which anyone can sign under ZIP-215. | A review of the tags | It is refused. |
 | A log file cut to a length that is not a whole number of sectors stopped its replica at every start. | The independent check | The broken sector is not read, so the log counts as damaged. |

@@ -1,0 +1,55 @@
+# A log that goes round
+
+**The problem.** After four surges of six, latency was not back to normal within 10 s. It did come back, and then
+went again some seconds later, with a third of the cores idle.
+
+**How we knew.** We sampled the disk each second. In the slow seconds a write took 1 to 9 ms instead of 0.2, though
+the replicas were writing no more than before the surge. Discards and the kernel's dirty pages did not change. So
+we took Tallyport away: a throwaway C program had 280 threads write and sync as the logs do, 175 MB a second for 15 s, then
+716 for 30 s, then 175 again. One run each:
+
+| Each thread goes round a file of | In the burst | A sync after the burst, median of each second |
+|---|---|---|
+| 140 MB, so that nearly every block is new | Falls to 400 MB a second after 17 GB | 1 to 15 ms, to the end of the run 27 s later |
+| 16 MB | Keeps up | 0.3 ms, at once |
+
+The same bytes, and only the second leaves the disk well. **What it minds is new blocks.** It is a virtual disk, and
+we suppose that its host has a cache which it empties at about 400 MB a second. Flash has a write cache that behaves
+much the same. A surge left 28 GB on the disk, and 17 of them were log.
+
+## Options
+
+The log was pruned at each snapshot, back to the one before. So it swung between one stretch and two, and had files for two.
+But only the first of those was ever promised to a peer that lags. Pruning a little at a time, always to the newest stretch, makes the
+same promise with half the files.
+
+Surges of 60 s at full size, each on its own seed:
+
+| | GB of log at the end | Normal for good after, s |
+|---|---|---|
+| Two stretches of 32 MiB (`981ef4c`) | 17.0 | 14; and earlier 13, 6, never, 13, never, 2 |
+| Two of 8 MiB, which twice a snapshot's size raises to 17 MB or more | 13.9 | 3 |
+| The newest 32 MiB | 13.0 | 3, though the disk did falter in the surge's last second |
+| **The newest 16 MiB** (`ace0544`) | 10.0 | 4, 4; and three more in [measurements.md](measurements.md) |
+
+Less than 16 MiB would change nothing at this size, since a snapshot has 8.5 MB.
+
+**The price.** Snapshots are saved twice as often, which is about 80 MB a second more for the whole network. A peer needs a
+snapshot once it is 17 MB behind, where it was 32 to 64. And a replica whose snapshot alone is rolled back can no longer replay
+its way forward, so it asks its peers. In return a restart replays half as much.
+
+**One trap.** A snapshot begins by logging again all that the replica still needs from before, such as its latest votes. After a restart
+it does not know where that was, so it prunes nothing until it has saved a snapshot of its own.
+
+## Not built
+
+- A shorter snapshot. Half of an account's 17 bytes are what it holds, which is nearly always nothing. It would change
+  a format, for about 3 GB of the 22 that are left.
+- Shorter history, which is 8 GB of them. About half of it is ids and digests, which do not compress.
+
+## Wrong guesses
+
+- That the burst had used up an allowance of bytes, or that deleting files was slow. The second row of the first table rules out one, and the first row the other.
+- That any long run would end on the slow disk, since history is all new blocks. Ten minutes wrote 35 GB of it, at 60 MB a second, and a write still took 0.2 to 0.4 ms.
+
+A longer or harder surge will still reach the disk's limit, with history alone. That costs latency, and we saw no wrong answer come of it.
