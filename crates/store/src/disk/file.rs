@@ -36,6 +36,9 @@ const QUICK_WRITE: Duration = Duration::from_millis(10);
 /// Nor does one larger than this.
 const SMALL_WRITE_BYTES: usize = 256 << 10;
 
+/// A whole file of more than this is kept compressed.
+const LARGE_FILE_BYTES: usize = 1 << 20;
+
 /// A [`Disk`] in a folder that no other process may use.
 #[derive(Clone, Debug)]
 pub struct FileDisk(Arc<Folder>);
@@ -149,14 +152,14 @@ impl Disk for FileDisk {
     }
 
     fn read(&self, name: &str) -> Io<Option<Bytes>> {
-        self.run("read", name, |_, path| if_exists(fs::read(path).map(Bytes::from)))
+        self.run("read", name, |_, path| if_exists(fs::read(path).map(expand)))
     }
 
     fn replace(&self, name: &str, bytes: Bytes) -> Io<()> {
         let partial = self.0.path.join(format!("{name}{PARTIAL}"));
         self.run("write", name, move |folder, path| {
             let mut file = File::create(&partial)?;
-            file.write_all(&bytes)?;
+            file.write_all(&compress(bytes)?)?;
             file.sync_all()?;
             folder.close(path);
             fs::rename(&partial, path)?;
@@ -223,6 +226,18 @@ impl Disk for FileDisk {
             result.map_err(|cause| StoreError::io("write", path, cause))
         })
     }
+}
+
+fn compress(bytes: Bytes) -> io::Result<Bytes> {
+    if bytes.len() <= LARGE_FILE_BYTES {
+        return Ok(bytes);
+    }
+    zstd::bulk::compress(&bytes, 1).map(Bytes::from)
+}
+
+/// What is not compressed, or is damaged, is left for the caller to judge.
+fn expand(bytes: Vec<u8>) -> Bytes {
+    zstd::decode_all(&bytes[..]).unwrap_or(bytes).into()
 }
 
 /// Durably creates the folder at an absolute path, and those above it.
