@@ -84,7 +84,7 @@ impl Node {
         Record::Final { view: header.view, block: header.digest(), certificate }
             .append_to(&self.log);
         let snapshot = save_snapshot(&certified, self.chain.ledger());
-        let stretch_bytes = self.limits.snapshot_interval_bytes.max(snapshot.len() as u64);
+        let stretch_bytes = self.limits.snapshot_interval_bytes.max(2 * snapshot.len() as u64);
         self.checkpoints = Checkpoints {
             stretch_bytes,
             interval_bytes: stretch_bytes,

@@ -152,3 +152,17 @@ async fn a_log_cut_off_inside_a_sector_is_damaged_and_not_an_error() {
     let replay = Log::open(disk, LogConfig::default()).await.unwrap().unwrap();
     assert!(replay.finish().await.unwrap().is_none());
 }
+
+#[tokio::test]
+async fn a_large_file_takes_less_room_and_is_read_whether_it_is_compressed_plain_or_cut_short() {
+    let folder = tempfile::tempdir().unwrap();
+    let (disk, path) = (FileDisk::open(folder.path()).unwrap(), folder.path().join("large"));
+    let contents = Bytes::from_iter((0..300_000_u64).flat_map(|n| (n / 8).to_le_bytes()));
+    disk.replace("large", contents.clone()).await.unwrap();
+    let kept = std::fs::read(&path).unwrap();
+    assert!(kept.len() < contents.len() / 2, "{} bytes", kept.len());
+    for (on_disk, is_whole) in [(&kept[..], true), (&contents, true), (&kept[..1_000], false)] {
+        std::fs::write(&path, on_disk).unwrap();
+        assert_eq!(disk.read("large").await.unwrap().unwrap() == contents, is_whole);
+    }
+}

@@ -36,7 +36,7 @@ const QUICK_WRITE: Duration = Duration::from_millis(10);
 /// Nor does one larger than this.
 const SMALL_WRITE_BYTES: usize = 256 << 10;
 
-/// A whole file of more than this is kept compressed.
+/// What [`Disk::replace`] is given is kept compressed if it is more than this, as a snapshot is.
 const LARGE_FILE_BYTES: usize = 1 << 20;
 
 /// A [`Disk`] in a folder that no other process may use.
