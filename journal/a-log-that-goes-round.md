@@ -30,26 +30,36 @@ Surges of 60 s at full size, each on its own seed:
 | Two stretches of 32 MiB (`981ef4c`) | 17.0 | 14; and earlier 13, 6, never, 13, never, 2 |
 | Two of 8 MiB, which twice a snapshot's size raises to 17 MB or more | 13.9 | 3 |
 | The newest 32 MiB | 13.0 | 3, though the disk did falter in the surge's last second |
-| **The newest 16 MiB** (`ace0544`) | 10.0 | 4, 4; and three more in [measurements.md](measurements.md) |
+| The newest 16 MiB (`ace0544`, `8f33bc8`) | 10.0 | 4, 4, **13**, 5, 3, 3, 3, **14** |
 
 Less than 16 MiB would change nothing at this size, since a snapshot has 8.5 MB.
 
-**The price.** Snapshots are saved twice as often, which is about 80 MB a second more for the whole network. A peer needs a
+We thought that it was mended after the first two of those runs, and it was not. Twice the snapshots are twice the new blocks, too, and a surge now
+wrote more than before. So a snapshot is compressed with zstd, on the thread that writes it. The first two rows ran in turn:
+
+| | MB written a second in the surge | Slowest second's writes from 40 s on, ms | Normal for good after, s |
+|---|---|---|---|
+| Plain (`8f33bc8`) | 823, 849, 909 | 3.3, 1.4, 1.9 | 3, 3, **14** |
+| Compressed, with a stretch of one snapshot's size (`d2fd27b`) | 605, 711, 704 | 0.8, 0.7, 0.9 | 5, 4, 4 |
+| **Compressed, with a stretch of two** (`f7c1861`) | 631, 663, 645 | 0.6, 0.9, 0.8 | 4, 4, 4 |
+
+The second row's log is 2 GB smaller. But a peer must download a snapshot before the log after it is pruned, and at one shard's ceiling we reckoned that
+it would barely manage. Six good runs in a row would happen by luck one time in six at the plain version's rate, so the middle columns are the better evidence.
+**The lab flatters compression**: most of its accounts still have their opening balance, and 3.3 GB became 0.8. Real balances will shrink less.
+A plain snapshot is still read, but an older version cannot read a compressed one.
+
+**The price.** Snapshots are saved twice as often. A peer needs a
 snapshot once it is 17 MB behind, where it was 32 to 64. And a replica whose snapshot alone is rolled back can no longer replay
 its way forward, so it asks its peers. In return a restart replays half as much.
 
 **One trap.** A snapshot begins by logging again all that the replica still needs from before, such as its latest votes. After a restart
 it does not know where that was, so it prunes nothing until it has saved a snapshot of its own.
 
-## Not built
-
-- A shorter snapshot. Half of an account's 17 bytes are what it holds, which is nearly always nothing. It would change
-  a format, for about 3 GB of the 22 that are left.
-- Shorter history, which is 8 GB of them. About half of it is ids and digests, which do not compress.
+**Not built:** shorter history, which is 8 of the 19 GB that are left. About half of it is ids and digests, which do not compress.
 
 ## Wrong guesses
 
-- That the burst had used up an allowance of bytes, or that deleting files was slow. The second row of the first table rules out one, and the first row the other.
-- That any long run would end on the slow disk, since history is all new blocks. Ten minutes wrote 35 GB of it, at 60 MB a second, and a write still took 0.2 to 0.4 ms.
+- That the burst had used up an allowance of bytes, or that deleting files was slow. The C program deleted nothing, and wrote as many bytes in both runs.
+- That any long run would end on the slow disk, since history is all new blocks. Ten minutes wrote 35 GB of it, at 60 MB a second, and in the seconds that we looked at a write still took 0.2 to 0.4 ms.
 
 A longer or harder surge will still reach the disk's limit, with history alone. That costs latency, and we saw no wrong answer come of it.

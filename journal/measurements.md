@@ -12,7 +12,86 @@ Latency is in ms, from when a transfer was due. CPU is in µs per transfer, all 
 machine has about five cores to spare at this load, so the figures hold only where it has no other
 work, and [a slower one](#on-a-full-machine) is full.
 
-## At `c006061`
+## At `f7c1861`, against the baseline and PostgreSQL
+
+Ours and `baseline` ran in turn, for 20 s, on seeds 1941 to 1943. None had a violation or a failure.
+[PostgreSQL](../postgres/README.md) played the same traces straight after. It is one copy with no signatures, and its CPU is its server's.
+
+| Run | Version | Committed/s | p50 | p99 | CPU | Client CPU |
+|---|---|---|---|---|---|---|
+| `clearing` | `f7c1861` | 49,469, 49,420, 49,540 | 58, 60, 58 | **201, 206, 202** | 349, 365, 347 | 69, 73, 70 |
+| | `baseline` | 49,448, 49,380, 49,527 | 138, 138, 139 | 656, 656, 658 | 347, 353, 343 | 51, 53, 49 |
+| | PostgreSQL | 49,469, 49,420, 49,540 | 2, 2, 2 | 9, 4, 5 | 253, 221, 226 | 35, 31, 32 |
+| `hot-merchant` | `f7c1861` | 49,485, 49,429, 49,461 | 58, 58, 58 | **199, 201, 202** | 336, 348, 343 | 66, 69, 69 |
+| | `baseline` | 49,400, 49,361, 49,456 | 140, 144, 139 | 660, 667, 656 | 347, 368, 342 | 51, 53, 50 |
+| | PostgreSQL | 32,223, 31,459, 29,793 | 2,001 | never: 29 to 34% refused | 331, 337, 354 | 40, 39, 42 |
+| `leader-churn` | `f7c1861` | 49,469, 49,420, 49,540 | 60, 59, 60 | **227, 223, 225** | 365, 352, 359 | 72, 69, 73 |
+| | `baseline` | 49,385, 49,361, 49,483 | 143, 143, 144 | 769, 778, 776 | 364, 360, 371 | 53, 54, 55 |
+
+So on this machine we have under a third of the baseline's p99, **for the same replica CPU and a third more in the clients**. What a block
+no longer costs was spent on more blocks. Given only 19 cores the beat slows, and `clearing` cost 290, 292 and 290 µs, with a p99 of 449, 872 and 1,009 ms.
+
+- **The surge** offers 280,000 a second for 30 s of 60, on seeds 1931 to 1933. 218,000, 224,000 and 218,000 a second committed, and 96,000 to 97,000 in the
+  worst second. The longest waits were 7.6, 7.1 and 7.1 s, and latency was normal for good [4 s after each](a-log-that-goes-round.md).
+- **One shard**, offered 102,000 a second for 60 s, committed 101,012 with a p99 of 321 ms, in one run.
+- **Four shards at 100 a second** had a cross-shard median of 51, 48 and 51 ms, in three runs of 30 s side by side. **Idle** for 10 s,
+  the 280 replicas took 2.4, 2.3 and 2.4 cores.
+
+## At `8f33bc8`
+
+This differs only in that its snapshots are not compressed. Each run lasted 60 s, these are all of them, and none had a violation.
+"Failed" counts what was refused unsent or aborted by the system, and a percentile is "never" where those reach it.
+
+| Run | Seed | Committed/s | p50 | p99 | p99.9 | Max | Failed | Replica CPU | Client CPU | Peak RSS, MB |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| `clearing` | 1911 | 49,524 | 61 | **211** | 249 | 384 | 0% | 367 | 72 | 82 |
+| | 1912 | 49,489 | 64 | **227** | 285 | 461 | 0% | 379 | 75 | 79 |
+| | 1913 | 49,474 | 64 | **228** | 267 | 425 | 0% | 382 | 75 | 81 |
+| `hot-merchant` | 1911 | 49,513 | 61 | **211** | 253 | 381 | 0% | 359 | 71 | 89 |
+| | 1912 | 49,497 | 61 | **210** | 249 | 390 | 0% | 356 | 71 | 88 |
+| | 1913 | 49,504 | 60 | **208** | 247 | 373 | 0% | 354 | 70 | 88 |
+| `hot-payer` | 1911 | 49,577 | 60 | **206** | 245 | 378 | 0% | 349 | 69 | 87 |
+| | 1912 | 49,485 | 60 | **208** | 247 | 306 | 0% | 355 | 70 | 94 |
+| | 1913 | 49,522 | 59 | **206** | 248 | 499 | 0% | 339 | 67 | 89 |
+| `leader-churn` | 1911 | 49,524 | 62 | **240** | 310 | 559 | 0% | 371 | 72 | 124 |
+| | 1912 | 49,489 | 61 | **237** | 313 | 539 | 0% | 361 | 69 | 118 |
+| | 1913 | 49,474 | 60 | **227** | 276 | 585 | 0% | 352 | 68 | 118 |
+| `two-down` | 1911 | 49,524 | 59 | **210** | 310 | 800 | 0% | 318 | 70 | 82 |
+| | 1912 | 49,489 | 60 | **210** | 270 | 825 | 0% | 323 | 72 | 82 |
+| | 1913 | 49,474 | 57 | **199** | 260 | 912 | 0% | 294 | 66 | 79 |
+| `liars` | 1911 | 49,524 | 83 | **418** | 591 | 1,435 | 0% | 393 | 69 | 105 |
+| | 1912 | 49,489 | 77 | **408** | 597 | 1,494 | 0% | 398 | 67 | 103 |
+| | 1913 | 49,474 | 83 | **425** | 615 | 1,553 | 0% | 394 | 70 | 114 |
+| `shard-outage` | 1911 | 49,021 | 60 | **never** | never | 20,397 | 1.012% | 356 | 71 | 82 |
+| | 1912 | 48,981 | 59 | **never** | never | 20,257 | 1.023% | 347 | 69 | 81 |
+| | 1913 | 49,027 | 59 | **248** | never | 20,241 | 0.9% | 344 | 69 | 81 |
+| `--flood` | 1911 | 49,524 | 61 | **225** | 299 | 860 | 0% | 357 | 75 | 121 |
+| | 1912 | 49,489 | 60 | **220** | 287 | 1,631 | 0% | 355 | 75 | 135 |
+| | 1913 | 49,474 | 60 | **216** | 286 | 2,520 | 0% | 354 | 76 | 142 |
+| `--surge 5.6` | 1911 | 143,253 | 591 | **never** | never | 6,430 | 12.327% | 124 | 53 | 171 |
+| | 1912 | 139,863 | 1,019 | **never** | never | 6,902 | 14.364% | 132 | 57 | 185 |
+| | 1913 | 136,047 | 1,426 | **never** | never | 7,205 | 16.71% | 132 | 57 | 176 |
+| One shard, 102,000 a second | 1911 | 100,963 | 87 | **417** | 610 | 860 | 0.015% | 43 | 30 | 518 |
+| | 1912 | 100,948 | 84 | **353** | 437 | 479 | 0% | 42 | 30 | 496 |
+| | 1913 | 100,919 | 68 | **354** | 481 | 595 | 0% | 41 | 29 | 509 |
+
+- **The outage** lasts 20 s. Transfers that avoided its shard had 0.99 to 1.02 times their calmer p99, also on
+  accounts with a stuck transfer. Holds at healthy homes ended within 5.1 s, and all was resolved within 0.4 s of its return.
+- **The flood** took the neighbours' p99 to 1.14, 1.25 and 1.21 times that of its calmer side, and none of theirs failed.
+- **The surge** was normal for good after **13**, 5 and 3 s, which led to the compression.
+- **Ten minutes** ran once, at `e1988d6`, on seed 1901 with `--history-mib 96`. p99 by quarter was 204, 210, 205 and 204 ms, and nothing failed.
+  The largest replica levelled off at 96 MB of memory, 38 MB of log and its cap of history, and all snapshots together at 3.15 GB. The report
+  does not call the largest snapshot level: it read 14, 20, 12 and 23 MB, which we take to be one caught beside its replacement. History takes
+  1,190 bytes a transfer, on all replicas.
+
+### What is missed
+
+- **CPU** under `clearing` is 347 to 382 µs, inside the limit of 450 and above the aim of 290. Most of it is
+  [for each block](cost-of-a-block.md). In an earlier profile, executing took a fifth, signatures a sixth, the sockets a sixth, and the log 7%.
+- **On a machine that this load fills** a flood can more than double its neighbours' p99, and liars can get over 0.1% refused. On 16 cores, three floods
+  gave 1.8, 2.9 and 1.7 times. The [slower machine](#on-the-slower-machine) was not run again.
+
+# Earlier, at `c006061`
 
 Each run lasted 60 s, these are all of them, and none had a violation. "Failed" counts what was refused unsent or aborted by
 the system, and a percentile is "never" where those reach it.
@@ -60,7 +139,7 @@ the system, and a percentile is "never" where those reach it.
   6, 6 and 4 s, but **stayed there only from 13 s, 6 s and never**: the first run had four more seconds at up to 543 ms, and the third's last two were at 1.6 s.
   Three more surges, with the machine sampled, committed 214,000 to 217,000, with longest waits of 8.3, 9.2 and 7.8 s. **The slow seconds
   follow the disk.** In the first two a write took up to 5 and 9 ms after the surge, instead of 0.2, with a third of the cores idle, and p99
-  rose with it: normal from 13 s, and never. In the third writes stayed quick, and p99 was near 240 ms after 6 s. We do not know what slows the disk.
+  rose with it: normal from 13 s, and never. In the third writes stayed quick, and p99 was near 240 ms after 6 s. [New blocks](a-log-that-goes-round.md) were what slowed it.
 - **Four shards at 100 a second** had a cross-shard median of 48, 49 and 51 ms, in three runs side by side. **Idle** for 15 s,
   the 280 replicas took 2.4, 2.5 and 2.5 cores.
 - **Ten minutes** were not run again. The replica is as it was [at `58fb586`](#on-a-full-machine).
@@ -98,7 +177,7 @@ What [the client's queue](a-queue-in-the-client.md) changed there, on seeds 9500
 The gain under liars is clear. In a surge it is not: the queue took 3 s off the longest wait on 18 cores, and here, where the
 player itself is short of CPU, it is within the old client's range.
 
-### What is missed
+### What was missed then
 
 - **After a surge** latency was not normal for good within 10 s, in four runs of six.
 - **A flood** took its neighbours' p99 to 2.6 times in one run of three, against 2. On the slower machine it is 2.5 times or more.
