@@ -88,6 +88,7 @@ This differs only in that its snapshots are not compressed. Each run lasted 60 s
 
 - **CPU** under `clearing` is 347 to 382 µs, inside the limit of 450 and above the aim of 290. Most of it is
   [for each block](cost-of-a-block.md). In an earlier profile, executing took a fifth, signatures a sixth, the sockets a sixth, and the log 7%.
+- **Ten minutes** ran once on this log, and not three times. The last three runs were [at `58fb586`](#on-a-full-machine).
 - **On a machine that this load fills** a flood can more than double its neighbours' p99, and liars can get over 0.1% refused. On 16 cores, three floods
   gave 1.8, 2.9 and 1.7 times. The [slower machine](#on-the-slower-machine) was not run again.
 
