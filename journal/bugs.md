@@ -74,3 +74,5 @@
 | With that queue, what a gateway had accepted could wait in it for over 10 s. | A review with scripted shards, before any release | It is sent after 2 s, and a gateway that knows no rate yet accepts less. |
 | A client that followed both of a shard's liars kept them if they sent each block with nothing of use in it. All its transfers to that shard then took 3 s. | One run of `liars` at full size, with 5 s waits from start to end | Both are replaced when only others have been first for a second. |
 | Where the kernel's outgoing ports begin below 32768, `dev` could give a replica one of them, and find it taken. | Three tests, on such a machine | It asks the kernel. |
+| On such a kernel the ports below its own could run out, and `dev` then found no free row among those. | `reserved_ports_never_overlap`, once | It tries ports from 2048 first. |
+| One request that jumped the queue let a client send a slow shard any backlog, and transfers waited over 15 s. | Review, and then a scripted test | What [overtaking](a-queue-in-the-client.md#overtaking) excuses is bounded. |
