@@ -56,7 +56,7 @@ impl Client {
     }
 
     /// Like [`Self::connect`], for whoever holds a replica's key. It can ask for the
-    /// [status](Self::status) of that shard's replicas, and do nothing else.
+    /// [status](Self::status) of that shard's replicas and for its [pulse](Self::pulse), and do nothing else.
     pub fn connect_as_operator(network: Arc<Network>, replica: ReplicaId, key: &SecretKey) -> Self {
         let links = tcp::operator(network.clone(), replica, key);
         Self::spawn(network, Credentials::default(), Config::default(), links)

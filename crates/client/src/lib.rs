@@ -58,6 +58,7 @@ mod feed;
 pub mod health;
 mod heights;
 mod patience;
+mod pulse;
 
 pub use answers::{Balance, Decided, Found, Statement};
 pub use client::Client;
@@ -66,4 +67,5 @@ pub use error::Error;
 pub use feed::Feed;
 pub use heights::Heights;
 pub use patience::{PATIENCE, Patience};
+pub use pulse::{PULSE_PATIENCE, Pulse};
 pub use tallyport_net::{Clock, Credentials, TokioClock, unix_ms};

@@ -61,6 +61,8 @@ pub enum ToReplica {
     Entries(Serial, EntriesRequest),
     /// Asks for the final block at this height. Only the auditor may.
     Block(Serial, u64),
+    /// Asks for the next block that this replica proposes and that becomes final.
+    Lead(Serial),
 }
 
 /// From a replica to a client.
@@ -93,6 +95,8 @@ pub enum ToClient {
     EntriesGone(Serial, u64),
     /// The answer to a block question.
     Block(Serial, Arc<Block>),
+    /// Proof of a final block that this replica proposed after it was asked to [lead](ToReplica::Lead).
+    Led(Serial, Box<Finality>),
 }
 
 /// Which entries are wanted.
@@ -127,6 +131,8 @@ pub struct Status {
     pub view: u64,
     /// Whether it has caught up and takes part in consensus.
     pub voting: bool,
+    /// What its own clock shows, in milliseconds since the Unix epoch.
+    pub clock_ms: u64,
     /// A proof against each peer that it has caught since it started, in their order.
     pub equivocations: Vec<Equivocation>,
     /// What it has seen its shard do.

@@ -3,6 +3,8 @@
 //!
 //! Unasked, it costs one addition to the [`Work`] for each block.
 
+use std::time::Duration;
+
 use futures::{
     FutureExt,
     channel::{mpsc, oneshot},
@@ -35,7 +37,10 @@ impl Probes {
 #[derive(Debug)]
 pub(crate) struct Vitals {
     pub tip: Header,
-    pub tip_age_ms: u64,
+    /// What its own clock shows.
+    pub clock_ms: u64,
+    /// The [age of its shard's pulse](crate::service::Pulse::age).
+    pub pulse_age: Option<Duration>,
     pub view: u64,
     pub voting: bool,
     pub amnesia: bool,
@@ -57,6 +62,7 @@ impl Node {
             tip,
             view: self.consensus.view,
             voting: self.consensus.is_voting(),
+            clock_ms: self.clock.unix_ms(),
             equivocations: self.watch.caught(),
             work: self.work.clone(),
         })
@@ -101,7 +107,8 @@ impl Node {
         let waiting = streams.filter(|(_, batches)| !batches.is_empty());
         Vitals {
             tip: tip.clone(),
-            tip_age_ms: self.clock.unix_ms().saturating_sub(tip.time_ms),
+            clock_ms: self.clock.unix_ms(),
+            pulse_age: self.pulse.age(self.clock.elapsed()),
             view: self.consensus.view,
             voting: self.consensus.is_voting(),
             amnesia: self.amnesia,

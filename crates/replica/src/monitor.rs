@@ -3,7 +3,7 @@
 //! | Path | 200 means |
 //! |---|---|
 //! | `/healthz` | The replica's loop answers. It does not while it replays its log. |
-//! | `/readyz` | It also votes, and has a recent final block. |
+//! | `/readyz` | It also votes, and has lately seen blocks of more than f leaders become final. |
 //! | `/metrics` | Here are its figures, for Prometheus. |
 //!
 //! Anything less is a 503 that says why. The port is a task on the replica's one thread, and the
@@ -47,8 +47,8 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// How long the loop has to answer.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// A ready replica's latest block is no older. That leaves room for clocks and a few leader changes.
-const READY_AGE_MS: u64 = 5_000;
+/// The pulse of a ready replica's shard is no older. That leaves room for a few leader changes.
+const READY_AGE: Duration = Duration::from_secs(5);
 
 const PLAIN: &str = "text/plain; charset=utf-8";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -128,8 +128,10 @@ impl Vitals {
     fn check_ready(&self) -> Result<(), Refusal> {
         if !self.voting {
             Err(unavailable("not voting: it is catching up, or waiting for its shard"))
-        } else if self.tip_age_ms > READY_AGE_MS {
-            Err(unavailable("no recent block: its shard is stalled, or it is cut off"))
+        } else if self.pulse_age.is_none_or(|age| age > READY_AGE) {
+            Err(unavailable(
+                "no recent blocks of three leaders: its shard is stalled, or it is cut off",
+            ))
         } else {
             Ok(())
         }
@@ -139,10 +141,13 @@ impl Vitals {
 impl Collector for Vitals {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let (Self { tip, work, .. }, out) = (self, &mut Exposition(encoder));
+        out.gauge("ready", "Whether /readyz says so", u32::from(self.check_ready().is_ok()))?;
         out.gauge("voting", "Whether it takes part in consensus", u32::from(self.voting))?;
         out.gauge("amnesia", "Whether it may have forgotten votes", u32::from(self.amnesia))?;
         out.gauge("height", "Its latest final block", tip.height)?;
-        out.gauge("block_age_seconds", "That block's age, by its clock", seconds(self.tip_age_ms))?;
+        let block_age = seconds(self.clock_ms) - seconds(tip.time_ms);
+        out.gauge("block_age_seconds", "That block's age, by its clock", block_age)?;
+        out.gauge("clock_seconds", "What its clock shows", seconds(self.clock_ms))?;
         out.gauge("block_interval_seconds", "The beat of blocks", seconds(tip.beat_ms.into()))?;
         out.gauge("view", "The view that it is in", self.view)?;
         out.gauge("absent_leaders", "Replicas that missed their turn", tip.absent.count_ones())?;

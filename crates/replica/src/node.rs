@@ -36,7 +36,7 @@ use crate::{
     quotas::Quotas,
     recovery::{self, Recovered},
     rehearsal::Rehearsals,
-    service::{Session, Sessions},
+    service::{Pulse, Session, Sessions},
     sync::{Downloads, Exports, Fetcher, Refill, Rejoin},
     timeouts::Timeouts,
 };
@@ -95,6 +95,7 @@ pub(crate) struct Node {
     pub nonces: [Option<Nonce>; REPLICAS],
     pub courier: Courier,
     pub sessions: Sessions,
+    pub pulse: Pulse,
     pub quotas: Quotas,
     pub meters: Meters,
     pub probes: Probes,
@@ -168,6 +169,7 @@ impl Node {
             nonces: [None; REPLICAS],
             courier: Courier::new(&network),
             sessions: Sessions::new(),
+            pulse: Pulse::new(me.index),
             probes: parts.probes,
             work: Work::default(),
             quotas: Quotas::default(),
@@ -273,7 +275,10 @@ impl Node {
     fn on_event(&mut self, event: Event) {
         match event {
             Event::Joined(client, rights) => _ = self.sessions.insert(client, Session::new(rights)),
-            Event::Left(Peer::Client(client)) => _ = self.sessions.remove(&client),
+            Event::Left(Peer::Client(client)) => {
+                self.sessions.remove(&client);
+                self.pulse.left(client);
+            }
             Event::Left(Peer::Replica(peer)) if peer.shard == self.me.shard => {
                 self.timeouts.hung_up(peer.index);
             }
@@ -399,7 +404,10 @@ impl Node {
         let missing = loop {
             match self.chain.finalize(Some(&self.log)) {
                 Ok(blocks) if blocks.is_empty() => break None,
-                Ok(blocks) => blocks.into_iter().for_each(|block| self.on_final(block)),
+                Ok(blocks) => {
+                    self.take_pulse(&blocks);
+                    blocks.into_iter().for_each(|block| self.on_final(block));
+                }
                 Err(missing) => break Some(missing),
             }
         };

@@ -168,6 +168,7 @@ impl Node {
             plan.inputs.requests = selection.into_iter().map(|(_, signed)| signed).collect();
             plan.inputs.notices = notices.select(parent, now, view);
         })?;
+        self.pulse.planning(view);
         self.proposer.amend(&mut plan);
         Some(plan)
     }

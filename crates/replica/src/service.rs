@@ -3,6 +3,8 @@
 //! Whatever matters is sent with its proof, so a client needs only one correct replica. Until a
 //! replica has caught up it answers nothing but a question about its status.
 
+mod pulse;
+
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_ledger::Admission;
@@ -13,6 +15,7 @@ use tallyport_protocol::{
 };
 use tallyport_store::Lookup;
 
+pub(crate) use self::pulse::Pulse;
 use crate::{
     chain::{Chain, Finalized},
     messages::PeerMessage,
@@ -96,6 +99,7 @@ impl Node {
             ToReplica::Status(serial) => {
                 self.post.to_client(client, &ToClient::Status(serial, self.status()));
             }
+            ToReplica::Lead(serial) => self.pulse.asked(client, serial),
             ToReplica::Block(serial, height)
                 if session.rights.auditor && session.lookups < LOOKUPS =>
             {
@@ -238,6 +242,17 @@ impl Node {
 
     pub(crate) fn lookup_done(&mut self, client: ClientId) {
         self.sessions.entry(client).and_modify(|session| session.lookups -= 1);
+    }
+
+    /// Answers those who wait for a block of ours, given the blocks that end at the tip.
+    pub(crate) fn take_pulse(&mut self, blocks: &[Finalized]) {
+        let Some(tip) = self.chain.certified().filter(|_| self.consensus.is_voting()) else {
+            return;
+        };
+        let headers = Vec::from_iter(blocks.iter().map(|finalized| &finalized.block.header));
+        for (client, answer) in self.pulse.finalized(&headers, &tip, self.clock.elapsed()) {
+            self.post.to_client(client, &answer);
+        }
     }
 
     /// Sends a block's decisions to those who follow them.

@@ -7,9 +7,10 @@ use std::{
 };
 
 use serde_json::Value;
+use tallyport_client::{Client, Config};
 use tallyport_net::{Credentials, Event, Links, Peer, tcp};
 use tallyport_protocol::{
-    CooperativeId, decode, encode,
+    CooperativeId, ShardId, decode, encode,
     wire::{ToClient, ToReplica},
 };
 
@@ -86,4 +87,19 @@ async fn only_the_auditor_is_given_a_block() {
     for (credentials, height) in [(cooperative, 1), (auditor(), 0), (auditor(), u64::MAX)] {
         assert_eq!(ask(credentials, height).await, ToClient::Unavailable(7));
     }
+}
+
+#[tokio::test]
+async fn a_pulse_is_newer_than_all_that_another_client_has_seen() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let replicas = scratch.replicas();
+    ["0-2", "0-3"].into_iter().for_each(|name| replicas.kill(replica(name)).unwrap());
+    let paid = scratch.json("transfer --from 0:1=3.00 --to 1:1=3.00", 0);
+    let folder = replicas.folder();
+    let credentials = folder.credentials_of([CooperativeId(1)]).unwrap();
+    let client = Client::connect(folder.network().clone(), credentials, Config::default()).unwrap();
+    let pulse = client.pulse(ShardId(0)).await.unwrap();
+    assert!(pulse.height > paid["heights"]["0"].as_u64().unwrap());
+    assert_eq!(pulse.ahead_ms / 1_000, 0);
 }

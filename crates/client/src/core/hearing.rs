@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tallyport_net::{Event, Peer};
 use tallyport_protocol::{
     BalanceProof, Block, Certified, DecisionProof, Finality, ProofError, ReplicaId, ShardId,
-    decode,
+    decode, leaders,
     wire::{Chunk, MAX_EXTRACTS, Serial, Status, ToClient},
 };
 
@@ -25,6 +25,8 @@ pub(super) enum Lie {
     Slander,
     #[error("it leaves out the cooperative's next entry")]
     Gap,
+    #[error("another replica led the block")]
+    Usurpation,
 }
 
 impl Core {
@@ -95,6 +97,7 @@ impl Core {
             }
             ToClient::Block(serial, block) => self.on_block(from, serial, block),
             ToClient::TooOld(keys) => self.waits.too_old(now, from, &keys, &mut self.routes),
+            ToClient::Led(serial, finality) => self.on_led(now, from, serial, *finality)?,
             ToClient::Busy(keys) => self.waits.busy(now, from, &keys),
             ToClient::Unavailable(serial) => {
                 self.questions.declined(now, from, serial, &mut self.routes)
@@ -205,6 +208,30 @@ impl Core {
         {
             let _ = reply.send(block);
         }
+    }
+
+    fn on_led(
+        &mut self,
+        now: Moment,
+        from: ReplicaId,
+        serial: Serial,
+        mut finality: Finality,
+    ) -> Result<(), Lie> {
+        if let Some(Question::Lead { .. }) = self.questions.awaiting(serial, from)
+            && let Some(Question::Lead { seen_height, reply, .. }) = self.questions.close(serial)
+            && !reply.is_closed()
+        {
+            if finality.header().height <= seen_height {
+                return Err(Lie::Stale);
+            }
+            if leaders::leader(from.shard, finality.header().view) != from.index {
+                return Err(Lie::Usurpation);
+            }
+            finality.check_chain()?;
+            self.accept(now, from.shard, &mut finality.certified)?;
+            let _ = reply.send(finality.header().clone());
+        }
+        Ok(())
     }
 
     /// Verifies a header and learns from it. Every answer passes here before its caller gets it, so

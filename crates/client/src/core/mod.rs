@@ -30,7 +30,8 @@ use std::{sync::Arc, time::Duration};
 use rand::rngs::StdRng;
 use tallyport_net::Event;
 use tallyport_protocol::{
-    AccountId, Block, CooperativeId, Network, REPLICAS, ReplicaId, RequestId, RequestKey, ShardId,
+    AccountId, Block, CooperativeId, Header, Network, REPLICAS, ReplicaId, RequestId, RequestKey,
+    ShardId,
     wire::{Chunk, ChunkRequest, Status},
 };
 use tokio::sync::oneshot;
@@ -165,6 +166,14 @@ impl Core {
     ) -> Answer<Arc<Block>> {
         let (reply, answer) = oneshot::channel();
         self.ask(now, Question::Block { replica, height, reply }, deadline);
+        answer
+    }
+
+    /// Asks for the next final block that a replica leads.
+    pub fn lead(&mut self, now: Moment, replica: ReplicaId, deadline: Moment) -> Answer<Header> {
+        let (reply, answer) = oneshot::channel();
+        let seen_height = self.heights.get(replica.shard);
+        self.ask(now, Question::Lead { replica, seen_height, reply }, deadline);
         answer
     }
 

@@ -1,4 +1,5 @@
-//! Questions with a serial number and one answer: reads, status questions, chunks, entries and blocks.
+//! Questions with a serial number and one answer: reads, status questions, chunks, entries, blocks
+//! and the next block that a replica leads.
 //!
 //! A read goes to one replica, and to one more whenever the last is slow, declines, lies or leaves.
 //! Once more than f are slow the client itself may be, and further answers would only make it slower.
@@ -12,7 +13,7 @@ use std::{
 };
 
 use tallyport_protocol::{
-    AccountId, Block, FAULTS, ReplicaId, ShardId,
+    AccountId, Block, FAULTS, Header, ReplicaId, ShardId,
     wire::{Chunk, ChunkRequest, EntriesRequest, Serial, Status, ToReplica},
 };
 use tokio::sync::oneshot::Sender;
@@ -38,6 +39,7 @@ pub enum Question {
     Chunk { replica: ReplicaId, request: ChunkRequest, reply: Sender<Chunk> },
     Entries { replica: ReplicaId, request: EntriesRequest, reply: Sender<Reading> },
     Block { replica: ReplicaId, height: u64, reply: Sender<Arc<Block>> },
+    Lead { replica: ReplicaId, seen_height: u64, reply: Sender<Header> },
 }
 
 #[derive(Default)]
@@ -77,6 +79,7 @@ impl Questions {
             Question::Status { replica, .. }
             | Question::Chunk { replica, .. }
             | Question::Entries { replica, .. }
+            | Question::Lead { replica, .. }
             | Question::Block { replica, .. } => *replica == from,
         })
     }
@@ -148,6 +151,9 @@ impl Questions {
             }
             Question::Entries { replica, request, .. } => {
                 (Some(replica), ToReplica::Entries(serial, request), open.deadline)
+            }
+            Question::Lead { replica, .. } => {
+                (Some(replica), ToReplica::Lead(serial), open.deadline)
             }
             Question::Block { replica, height, .. } => {
                 (Some(replica), ToReplica::Block(serial, height), open.deadline)

@@ -49,6 +49,7 @@ impl Liar {
             ToReplica::Follow(_)
             | ToReplica::Status(_)
             | ToReplica::Notify(_)
+            | ToReplica::Lead(_)
             | ToReplica::Block(..) => true,
         }
     }

@@ -1,0 +1,65 @@
+//! Proof that a shard would decide a request now, even if it has none.
+//!
+//! Every replica is asked for the next block that it proposes and that becomes final. A certificate
+//! proves each answer final, and its view proves who led it. Once more than f leaders have answered,
+//! one of them is correct. Its block was proposed after the question, and had room for what waited.
+//!
+//! No date comes into it, and no f replicas can make it succeed or fail.
+
+use std::time::Duration;
+
+use futures::{StreamExt, future::ready, stream::FuturesUnordered};
+use tallyport_protocol::{FAULTS, Header, ReplicaId, ShardId};
+
+use crate::{Client, Error};
+
+/// A shard that has no pulse for this long is taken to be stalled. It is half of the time within
+/// which an outcome is promised, and a healthy shard needs about a second at most.
+pub const PULSE_PATIENCE: Duration = Duration::from_secs(5);
+
+/// A final block that was proposed after it was asked for. It is higher than every block that was
+/// final by then, whether this client had seen that one or not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pulse {
+    /// Its height.
+    pub height: u64,
+    /// Its date, which a quorum's clocks agreed with.
+    pub time_ms: u64,
+    /// By how much, at least, that date is ahead of this machine's clock. Negative if it is behind.
+    pub ahead_ms: i64,
+}
+
+impl Client {
+    /// Proves that a shard decides, which takes three of its blocks. Reads that start afterwards
+    /// reflect all that the shard had committed before the call, to any client.
+    ///
+    /// Fails with [`Error::Unavailable`] after [`PULSE_PATIENCE`], or as soon as too few replicas
+    /// can be reached. So a caller that tries again should pause first.
+    pub async fn pulse(&self, shard: ShardId) -> Result<Pulse, Error> {
+        let asked_ms = self.shared.clock.unix_ms();
+        let asked = shard.replicas().map(|replica| self.next_block_of(replica, PULSE_PATIENCE));
+        let led = FuturesUnordered::from_iter(asked).filter_map(|answer| ready(answer.ok()));
+        let led: Vec<_> = led.take(FAULTS + 1).collect().await;
+        let highest = led.iter().max_by_key(|header| header.height).filter(|_| led.len() > FAULTS);
+        let &Header { height, time_ms, .. } = highest.ok_or(Error::Unavailable(shard))?;
+        Ok(Pulse { height, time_ms, ahead_ms: self.ahead_ms(time_ms, asked_ms) })
+    }
+
+    /// Waits for a final block that this replica has led, higher than any that this client had seen
+    /// of its shard. That proves that it takes part in consensus, and that its peers accept it.
+    pub async fn next_block_of(
+        &self,
+        replica: ReplicaId,
+        patience: Duration,
+    ) -> Result<Header, Error> {
+        self.network.replica(replica).ok_or(Error::NoSuchReplica)?;
+        let asked = self.start(|core, now| core.lead(now, replica, now.saturating_add(patience)));
+        asked.await.map_err(|_| Error::Unavailable(replica.shard))
+    }
+
+    /// How far ahead of ours another clock is at least, given a reading of it from since `asked_ms`.
+    pub(crate) fn ahead_ms(&self, reading_ms: u64, asked_ms: u64) -> i64 {
+        let nearest_ms = reading_ms.max(asked_ms).min(self.shared.clock.unix_ms());
+        reading_ms.checked_signed_diff(nearest_ms).unwrap_or(i64::MAX)
+    }
+}

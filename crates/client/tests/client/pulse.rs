@@ -1,0 +1,58 @@
+//! A shard has a pulse only if more than f different leaders prove new final blocks.
+
+use tallyport_client::Error;
+use tallyport_protocol::{
+    Finality, Header, ReplicaId,
+    wire::{ToClient, ToReplica},
+};
+
+use crate::stage::{HOME, Stage};
+
+/// A block of `HOME`, whose leader is the replica with the index `view % 7`.
+fn block(stage: &Stage, height: u64, view: u64) -> Finality {
+    let header = Header { height, view, ..stage.shards.ledger(HOME, 0).header().clone() };
+    Finality { ancestors: Vec::new(), certified: stage.shards.certify(header) }
+}
+
+/// The height of the pulse, if there is one when the first replicas answer with these blocks.
+async fn pulse(stage: &Stage, blocks: Vec<Finality>) -> Option<u64> {
+    stage.script(move |ReplicaId { index, .. }, message| {
+        let ToReplica::Lead(serial) = *message else { return None };
+        Some(ToClient::Led(serial, Box::new(blocks.get(usize::from(index))?.clone())))
+    });
+    match stage.client.pulse(HOME).await {
+        Ok(pulse) => Some(pulse.height),
+        Err(Error::Unavailable(HOME)) => None,
+        Err(other) => panic!("{other}"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_old_blocks_do_not_hide_the_third_leaders_new_one() {
+    let stage = Stage::new();
+    let blocks = vec![block(&stage, 7, 7), block(&stage, 100, 701), block(&stage, 9, 9)];
+    assert_eq!(pulse(&stage, blocks).await, Some(100));
+    assert_eq!(stage.client.heights().get(HOME), 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_leaders_are_not_enough_whatever_a_third_replica_shows() {
+    let stage = Stage::new();
+    let mut uncertified = block(&stage, 9, 9);
+    uncertified.certified.header.height += 1;
+    let unlinked =
+        Finality { ancestors: vec![block(&stage, 9, 9).certified.header], ..block(&stage, 10, 14) };
+    for third in [None, Some(block(&stage, 9, 15)), Some(uncertified), Some(unlinked)] {
+        let stage = Stage::new();
+        let blocks = [block(&stage, 7, 7), block(&stage, 8, 8)].into_iter().chain(third);
+        assert_eq!(pulse(&stage, blocks.collect()).await, None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_same_blocks_are_no_second_pulse() {
+    let stage = Stage::new();
+    let blocks = Vec::from_iter((7..10).map(|view| block(&stage, view, view)));
+    assert_eq!(pulse(&stage, blocks.clone()).await, Some(9));
+    assert_eq!(pulse(&stage, blocks).await, None);
+}
