@@ -52,7 +52,8 @@ const AROUND_AN_OUTAGE: [Line; 11] = [
 fn outage(lines: &[Line], out: u8) -> Option<Outage> {
     let (trace, history) = played(lines);
     let (from_us, until_us) = (10_000_000, Some(30_000_000));
-    let absence = |index| Absence { shard: 2, index, harm: Harm::Pause, from_us, until_us };
+    let absence =
+        |index| Absence { shard: 2, index, harm: Harm::Pause, from_us, started_us: None, until_us };
     Outage::measure(&trace, &history, &Vec::from_iter((0..out).map(absence)))
 }
 

@@ -1,6 +1,7 @@
 //! Once every shard involved has a quorum, a transfer reaches a certified outcome within 10 s.
 //!
 //! The 10 s start when it is sent, and start again whenever one of those quorums comes back. A
+//! replica that was killed is back as soon as it is started with its disk intact. A
 //! cooperative that floods forfeits the promise where those 10 s overlap its flood or the draining.
 
 use std::ops::Range;

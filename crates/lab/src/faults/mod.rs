@@ -1,7 +1,7 @@
 //! What is done to replicas during a run, and the record of it: `faults.jsonl`.
 //!
 //! ```text
-//! {"shard":3,"index":5,"harm":"kill","from_us":250113,"until_us":2681020}
+//! {"shard":3,"index":5,"harm":"kill","from_us":250113,"started_us":2250413,"until_us":2681020}
 //! ```
 
 mod flood;
@@ -30,6 +30,9 @@ pub enum Harm {
     Pause,
     /// Its process is killed.
     Kill,
+    /// Its process is killed and started again at once. It counts as correct and connected
+    /// throughout, so the time that it takes to vote again comes out of the 10 s.
+    Restart,
     /// It is killed, and its data is removed.
     EmptyDisk,
     /// It is killed, and its data is put back as it was some votes earlier.
@@ -70,6 +73,10 @@ pub struct Absence {
     pub harm: Harm,
     /// When, from the start of the run.
     pub from_us: u64,
+    /// When it was started again after a [`Harm::Kill`]. From then on it counts as correct and
+    /// connected, however long it takes to vote.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub started_us: Option<u64>,
     /// When that ended or, after a kill, it was seen voting again. `None` if it never did.
     pub until_us: Option<u64>,
 }
@@ -86,8 +93,9 @@ impl Absence {
 /// never ended ends at `u64::MAX`.
 pub fn outages(absences: &[Absence]) -> Vec<(u16, Range<u64>)> {
     // A return sorts before a departure at the same instant.
-    let mut events = Vec::from_iter(absences.iter().flat_map(|absence| {
-        let until_us = absence.until_us.unwrap_or(u64::MAX);
+    let absences = absences.iter().filter(|absence| absence.harm != Harm::Restart);
+    let mut events = Vec::from_iter(absences.flat_map(|absence| {
+        let until_us = absence.started_us.or(absence.until_us).unwrap_or(u64::MAX);
         [(absence.from_us, 1, absence.shard), (until_us, -1, absence.shard)]
     }));
     events.sort_unstable();

@@ -1,15 +1,22 @@
 //! Which replicas are harmed, and when, drawn from a seed.
 
-use rand::{RngExt, SeedableRng, seq::SliceRandom};
+use rand::{
+    RngExt, SeedableRng,
+    seq::{IndexedRandom, SliceRandom},
+};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 
 use super::{Harm, REPLICAS, TOLERATED};
+use crate::puppet::Cast;
 
 const CHURN_PERIOD_US: u64 = 250_000;
 const CHURN_ABSENCE_US: u64 = 2_000_000;
 const OUTAGE_US: u64 = 20_000_000;
 const AMNESIA_PERIOD_US: u64 = 4_000_000;
+
+/// How often each shard has a replica restarted under its colluders' eyes.
+const RESTART_PERIOD_US: u64 = 8_000_000;
 
 /// How long a replica stays down after a blackout, or to have its disk damaged.
 const REPAIR_US: u64 = 1_000_000;
@@ -35,6 +42,12 @@ pub enum Faults {
     Blackout,
     /// One replica per shard at a time comes back with an empty, an old or a corrupted disk.
     Amnesia,
+    /// Two replicas of every shard follow one strategy together, aimed at the tail, and change it
+    /// every few seconds.
+    Colluders,
+    /// The same, while one correct replica per shard at a time is killed and restarted with its disk
+    /// intact. Nothing is excused for that: every transfer still has 10 s.
+    ColludersAndRestarts,
     /// A random mix of all these, with one-way and two-way partitions. At most two replicas of a
     /// shard lie or have a damaged disk, but more may be down or cut off for a while.
     Mayhem,
@@ -83,7 +96,11 @@ impl Faults {
             Self::LeaderChurn => every(CHURN_PERIOD_US).for_each(|at_us| draw.churn(at_us)),
             Self::TwoDown => (0..shards)
                 .for_each(|shard| draw.group(third_us, shard, TOLERATED, Harm::Kill, None)),
-            Self::Liars => {}
+            Self::Liars | Self::Colluders => {}
+            Self::ColludersAndRestarts => {
+                let liars = self.liars(shards, seed);
+                (0..shards).for_each(|shard| draw.restarts(shard, duration_us, &liars));
+            }
             Self::ShardOutage => draw.outage(third_us, OUTAGE_US),
             Self::Blackout => draw.blackout(third_us),
             Self::Amnesia => (0..shards).for_each(|shard| draw.amnesia(shard, duration_us)),
@@ -148,6 +165,22 @@ impl Draw {
             let target = Target::Replica(self.rng.random_range(0..REPLICAS));
             let back_after_us = Some(REPAIR_US);
             self.strikes.push(Strike { at_us, shard, target, harm, back_after_us, most_out: 1 });
+        }
+    }
+
+    /// With two liars, each restart takes the last correct replica that a quorum needs.
+    fn restarts(&mut self, shard: u16, duration_us: u64, liars: &Cast) {
+        let correct = Vec::from_iter((0..REPLICAS).filter(|&i| !liars.contains_key(&(shard, i))));
+        let first_us = self.rng.random_range(0..RESTART_PERIOD_US);
+        for at_us in (first_us..duration_us).step_by(RESTART_PERIOD_US as usize) {
+            self.strikes.push(Strike {
+                at_us,
+                shard,
+                target: Target::Replica(*correct.choose(&mut self.rng).expect("five are correct")),
+                harm: Harm::Restart,
+                back_after_us: Some(0),
+                most_out: TOLERATED + 1,
+            });
         }
     }
 

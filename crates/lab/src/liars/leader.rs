@@ -82,7 +82,11 @@ impl Proposer for LyingProposer {
     fn delay(&mut self, view: u64) -> Duration {
         let mut liar = self.0.lock();
         let timeout = Duration::from_millis(liar.network.timing().leader_timeout_ms.into());
-        if liar.turn(view).lie == Some(Lie::Dawdle) { timeout * 4 / 5 } else { Duration::ZERO }
+        if liar.turn(view).lie == Some(Lie::Dawdle) {
+            timeout * 4 / 5
+        } else {
+            liar.procrastinate()
+        }
     }
 
     fn amend(&mut self, plan: &mut Plan) {
@@ -92,6 +96,7 @@ impl Proposer for LyingProposer {
         {
             liar.count(lie);
         }
+        liar.rig(plan);
     }
 }
 

@@ -2,10 +2,14 @@
 //!
 //! A liar is the real replica, which keeps it abreast of its shard, inside a shell that holds its
 //! key. The shell chooses what the replica proposes, and drops, rewrites or adds to what it sends
-//! and hears. It reads no clock and spawns nothing, so it runs in a process and in the simulator.
+//! and hears. It uses the replica's clock and spawns nothing, so it runs in a process and in the
+//! simulator.
 //!
 //! A liar tells its [`Lie`]s at every chance, and draws one where several fit. It keeps a [`Tally`],
 //! so that a test can tell an attack that failed from one that never took place.
+//!
+//! Liars that share a [`Plot`] are *colluders*: on every shard they follow one [`Strategy`] at a time,
+//! and answer what they see with others.
 //!
 //! | File | Lies told |
 //! |---|---|
@@ -17,13 +21,17 @@
 //! | `clerk` | To clients, about entries |
 //! | `tutor` | To a peer that is catching up |
 //! | `noise` | Garbage, to anyone |
+//! | `colluder` | Whatever the strategy in force calls for, which `plot` decides |
 
 mod carrier;
 mod clerk;
+mod colluder;
 mod leader;
 mod lie;
 mod noise;
 mod planner;
+mod plot;
+mod strategy;
 mod tagger;
 mod teller;
 mod tutor;
@@ -37,35 +45,43 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::{FutureExt, future::select};
 use parking_lot::Mutex;
 use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
-use tallyport_net::{ClientId, Event, Events, Links, Peer};
+use tallyport_net::{ClientId, Clock, Event, Events, Links, Peer};
 use tallyport_protocol::{Network, ReplicaId, SecretKey, decode, encode, wire::ToClient};
 use tallyport_replica::{Parts, messages::PeerMessage};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 
-pub use self::lie::{Lie, Lies};
+use self::{colluder::Fate, plot::Script};
+pub use self::{
+    lie::{Lie, Lies},
+    plot::Plot,
+    strategy::Strategy,
+};
 
 /// How many events may wait between the shell and the replica.
 const EVENTS: usize = 64;
 
-/// Makes a liar of a replica. Liars with the same `seed` collude: they pick the same victims.
+/// Makes a liar of a replica. Liars with the same `seed` pick the same victims.
 ///
 /// The returned future passes events on to the replica, and must be polled for as long as it runs.
 pub fn corrupt<L: Links>(
     parts: Parts<L>,
     key: SecretKey,
     lies: Lies,
+    plot: Plot,
     seed: u64,
 ) -> (Parts<LyingLinks<L>>, impl Future<Output = ()> + Send + 'static) {
-    let liar = Arc::new(Mutex::new(Liar::new(parts.network.clone(), parts.id, key, lies, seed)));
+    let liar = Arc::new(Mutex::new(Liar::new(&parts, key, lies, plot, seed)));
     let mut parts = parts.map_links(|links| LyingLinks { links, liar: liar.clone() });
     parts.proposer = Box::new(leader::LyingProposer(liar));
     let (heard, filtered) = mpsc::channel(EVENTS);
     let listening = parts.links.clone().listen(mem::replace(&mut parts.events, filtered), heard);
-    (parts, listening)
+    let shell = select(listening.boxed(), parts.links.clone().release().boxed());
+    (parts, shell.map(drop))
 }
 
 /// What a liar has done so far.
@@ -73,6 +89,8 @@ pub fn corrupt<L: Links>(
 pub struct Tally {
     /// How often it told each lie.
     pub told: BTreeMap<Lie, u64>,
+    /// How often it acted on each strategy.
+    pub played: BTreeMap<Strategy, u64>,
     /// Who voted for a block of its that they should have found invalid.
     pub fooled: BTreeSet<ReplicaId>,
 }
@@ -81,6 +99,7 @@ impl Tally {
     /// Adds another liar's.
     pub fn merge(&mut self, other: Self) {
         other.told.into_iter().for_each(|(lie, n)| *self.told.entry(lie).or_default() += n);
+        other.played.into_iter().for_each(|(what, n)| *self.played.entry(what).or_default() += n);
         self.fooled.extend(other.fooled);
     }
 }
@@ -110,8 +129,20 @@ impl<L: Links> LyingLinks<L> {
         }
     }
 
+    /// Sends each delayed frame when it is due. Never ends.
+    async fn release(self) {
+        let (clock, bell) = self.with_liar(|liar| (liar.clock.clone(), liar.bell.clone()));
+        loop {
+            match self.with_liar(Liar::release) {
+                Some(due) => _ = select(clock.sleep_until(due), bell.notified().boxed()).await,
+                None => bell.notified().await,
+            }
+        }
+    }
+
     fn with_liar<T>(&self, act: impl FnOnce(&mut Liar) -> T) -> T {
         let mut liar = self.liar.lock();
+        liar.follow_script();
         let result = act(&mut liar);
         liar.outbox.drain(..).for_each(|(to, frame)| self.links.send(to, frame));
         result
@@ -145,11 +176,21 @@ struct Liar {
     network: Arc<Network>,
     me: ReplicaId,
     key: SecretKey,
+    clock: Arc<dyn Clock>,
+    /// What it tells whatever the strategy.
+    own_lies: Lies,
+    /// Those, and the lies of the strategies in force.
     lies: Lies,
+    script: Script,
     seed: u64,
     rng: ChaCha8Rng,
     tally: Tally,
     outbox: Vec<(Peer, Bytes)>,
+    /// By when they are due.
+    delayed: BTreeMap<Duration, Vec<(Peer, Bytes)>>,
+    /// Rung when a frame has been delayed.
+    bell: Arc<Notify>,
+    colluder: colluder::Memory,
     leader: leader::Memory,
     planner: planner::Memory,
     voter: voter::Memory,
@@ -159,18 +200,24 @@ struct Liar {
 }
 
 impl Liar {
-    fn new(network: Arc<Network>, me: ReplicaId, key: SecretKey, lies: Lies, seed: u64) -> Self {
-        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    fn new<L>(parts: &Parts<L>, key: SecretKey, lies: Lies, plot: Plot, seed: u64) -> Self {
+        let (me, mut rng) = (parts.id, ChaCha8Rng::seed_from_u64(seed));
         rng.set_stream(u64::from(me.shard.0) << 8 | u64::from(me.index));
         Self {
-            network,
+            network: parts.network.clone(),
             me,
             key,
+            clock: parts.clock.clone(),
+            own_lies: lies.clone(),
             lies,
+            script: Script::new(plot, seed),
             seed,
             rng,
             tally: Tally::default(),
             outbox: Vec::new(),
+            delayed: BTreeMap::new(),
+            bell: Arc::default(),
+            colluder: colluder::Memory::default(),
             leader: leader::Memory::default(),
             planner: planner::Memory::default(),
             voter: voter::Memory::default(),
@@ -185,20 +232,57 @@ impl Liar {
         self.add_noise(to, frame);
         match to {
             Peer::Client(client) => {
-                self.speak_to_client(client, decode(frame).expect("the replica encoded it"));
+                let mut message = decode(frame).expect("the replica encoded it");
+                let fate = self.intercept_answer(&mut message);
+                self.dispatch(fate, |liar| liar.speak_to_client(client, message));
             }
-            Peer::Replica(to) => match decode(frame).expect("the replica encoded it") {
-                PeerMessage::Plan(plan) => self.leader.plan = Some(plan),
-                PeerMessage::Proposal(header) => self.send_proposal(to, *header),
-                PeerMessage::Engine(channel, bytes) => self.send_for_engine(to, channel, bytes),
-                PeerMessage::Tags(view, mut tags) => {
-                    self.tamper(tags.iter_mut().map(|(_, tags)| tags));
-                    self.send(to, &PeerMessage::Tags(view, tags));
-                }
-                PeerMessage::Slice(slice) => self.send_slice(to, slice),
-                PeerMessage::Requests(requests) => self.pass_on(to, requests),
-                message => self.send_lesson(to, message),
-            },
+            Peer::Replica(to) if self.is_accomplice(to) => {
+                self.confide(to, &decode(frame).expect("the replica encoded it"));
+            }
+            Peer::Replica(to) => {
+                let mut message = decode(frame).expect("the replica encoded it");
+                let fate = self.intercept(to, &mut message);
+                self.dispatch(fate, |liar| liar.speak_to_replica(to, message));
+            }
+        }
+    }
+
+    /// Gives all that `speak` sends the same fate.
+    fn dispatch(&mut self, fate: Fate, speak: impl FnOnce(&mut Self)) {
+        match fate {
+            Fate::Sent => speak(self),
+            Fate::Delayed(by) => {
+                let earlier = self.outbox.len();
+                speak(self);
+                let later = self.delayed.entry(self.clock.elapsed() + by).or_default();
+                later.extend(self.outbox.drain(earlier..));
+                self.bell.notify_one();
+            }
+            Fate::Dropped => {}
+        }
+    }
+
+    /// Sends the delayed frames that are due, and returns when the next is.
+    fn release(&mut self) -> Option<Duration> {
+        let now = self.clock.elapsed();
+        while let Some(first) = self.delayed.first_entry().filter(|first| *first.key() <= now) {
+            self.outbox.extend(first.remove());
+        }
+        self.delayed.keys().next().copied()
+    }
+
+    fn speak_to_replica(&mut self, to: ReplicaId, message: PeerMessage) {
+        match message {
+            PeerMessage::Plan(plan) => self.leader.plan = Some(plan),
+            PeerMessage::Proposal(header) => self.send_proposal(to, *header),
+            PeerMessage::Engine(channel, bytes) => self.send_for_engine(to, channel, bytes),
+            PeerMessage::Tags(view, mut tags) => {
+                self.tamper(tags.iter_mut().map(|(_, tags)| tags));
+                self.send(to, &PeerMessage::Tags(view, tags));
+            }
+            PeerMessage::Slice(slice) => self.send_slice(to, slice),
+            PeerMessage::Requests(requests) => self.pass_on(to, requests),
+            message => self.send_lesson(to, message),
         }
     }
 
@@ -206,20 +290,31 @@ impl Liar {
     fn hear(&mut self, from: Peer, frame: &Bytes) -> bool {
         match from {
             Peer::Client(client) => decode(frame).is_ok_and(|m| self.hear_client(client, m)),
-            Peer::Replica(from) => decode(frame).is_ok_and(|message| match message {
-                PeerMessage::Engine(channel, bytes) => {
-                    self.overhear_engine(from, channel, &bytes);
-                    true
-                }
-                PeerMessage::Proposal(header) => {
-                    self.planner.grandparent = header.parent;
-                    true
-                }
-                PeerMessage::Slice(_) => !self.tells(Lie::SwallowSlices),
-                PeerMessage::Requests(requests) => self.hear_requests(&requests),
-                message => self.hear_pupil(from, message),
+            Peer::Replica(from) if self.is_accomplice(from) => true,
+            Peer::Replica(from) => decode(frame).is_ok_and(|message| {
+                self.spy_on(from, &message) && self.hear_replica(from, message)
             }),
         }
+    }
+
+    fn hear_replica(&mut self, from: ReplicaId, message: PeerMessage) -> bool {
+        match message {
+            PeerMessage::Engine(channel, bytes) => {
+                self.overhear_engine(from, channel, &bytes);
+                true
+            }
+            PeerMessage::Proposal(header) => {
+                self.planner.grandparent = header.parent;
+                true
+            }
+            PeerMessage::Slice(_) => !self.tells(Lie::SwallowSlices),
+            PeerMessage::Requests(requests) => self.hear_requests(&requests),
+            message => self.hear_pupil(from, message),
+        }
+    }
+
+    fn is_accomplice(&self, replica: ReplicaId) -> bool {
+        replica.shard == self.me.shard && self.script.is_accomplice(replica.index)
     }
 
     /// Draws one of those `lies` that this liar tells, and counts it as told.

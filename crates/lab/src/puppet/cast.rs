@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use super::Role;
 use crate::{
     faults::{Faults, REPLICAS, TOLERATED},
-    liars::Lie,
+    liars::{Lie, Plot, Strategy},
 };
 
 /// The replicas that the lab plays itself, by shard and index.
@@ -16,7 +16,7 @@ pub type Cast = BTreeMap<(u16, u8), Role>;
 
 impl Faults {
     /// The liars of a run. In every second shard two of them lead one after the other, and in every
-    /// third one of them has a twin.
+    /// third one of them has a twin, unless they collude.
     pub fn liars(self, shards: u16, seed: u64) -> Cast {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         // The workload and the strikes draw from streams 0 and 1.
@@ -24,13 +24,20 @@ impl Faults {
         let mut cast = Cast::new();
         for shard in 0..shards {
             let count = match self {
-                Self::Liars => TOLERATED,
+                Self::Liars | Self::Colluders | Self::ColludersAndRestarts => TOLERATED,
                 Self::Mayhem => rng.random_range(0..=TOLERATED),
                 _ => 0,
             };
             let first = rng.random_range(0..REPLICAS);
             let gap = if shard % 2 == 0 { 1 } else { rng.random_range(2..REPLICAS - 1) };
-            for index in [first, (first + gap) % REPLICAS].into_iter().take(count) {
+            let pair = [first, (first + gap) % REPLICAS];
+            for index in pair.into_iter().take(count) {
+                if matches!(self, Self::Colluders | Self::ColludersAndRestarts) {
+                    let accomplices = pair.into_iter().filter(|&other| other != index).collect();
+                    let plot = Plot { strategies: Strategy::all(), accomplices, ..Plot::default() };
+                    cast.insert((shard, index), Role { plot, seed, ..Role::default() });
+                    continue;
+                }
                 let mut twin_for = Vec::from_iter((0..REPLICAS).filter(|&peer| peer != index));
                 twin_for.shuffle(&mut rng);
                 twin_for.truncate(if shard % 3 == 0 && index == first { 3 } else { 0 });

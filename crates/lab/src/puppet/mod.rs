@@ -25,7 +25,7 @@ use tallyport_replica::Folder;
 
 pub use self::{cast::Cast, partition::Partition};
 use self::{partition::CutLinks, twin::Twin};
-use crate::liars::{self, Lie, LyingLinks, Tally};
+use crate::liars::{self, Lie, LyingLinks, Plot, Tally};
 
 /// The file in a liar's folder that has its [`Tally`], and how often it is written.
 const TALLY: &str = "tally.json";
@@ -37,7 +37,10 @@ pub struct Role {
     /// The lies that it tells
     #[arg(long, value_name = "LIE,...", value_delimiter = ',')]
     pub lies: Vec<Lie>,
-    /// What it draws from; liars with the same seed collude
+    /// What it does together with other liars
+    #[command(flatten)]
+    pub plot: Plot,
+    /// What it draws from; liars with the same seed pick the same victims
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub seed: u64,
     /// Start a second process with the same key, which takes over the links to these peers
@@ -56,6 +59,10 @@ impl Role {
     pub fn stand_in(&self, lab: &Path) -> StandIn {
         let mut arguments = vec!["liar".to_owned(), format!("--seed={}", self.seed)];
         arguments.extend(self.lies.iter().map(|lie| format!("--lies={lie}")));
+        let Plot { strategies, act_ms, accomplices } = &self.plot;
+        arguments.extend(strategies.iter().map(|strategy| format!("--strategies={strategy}")));
+        arguments.extend(accomplices.iter().map(|index| format!("--accomplices={index}")));
+        arguments.push(format!("--act-ms={act_ms}"));
         arguments.extend(self.twin_for.iter().map(|index| format!("--twin-for={index}")));
         arguments.extend(self.only_for.iter().map(|index| format!("--only-for={index}")));
         let partition = self.partition.iter().flat_map(|file| ["--partition".into(), file.into()]);
@@ -101,10 +108,11 @@ impl Puppet {
             }
             CutLinks::wrap(parts, &role)
         };
-        let ran = match role.lies.is_empty() {
+        let ran = match role.lies.is_empty() && role.plot.strategies.is_empty() {
             true => folder.run(dress),
             false => folder.run(|parts| {
-                let (parts, listening) = liars::corrupt(dress(parts), key, lies, role.seed);
+                let (parts, listening) =
+                    liars::corrupt(dress(parts), key, lies, role.plot.clone(), role.seed);
                 tokio::spawn(listening);
                 tokio::spawn(keep_tally(parts.links.clone(), path.join(TALLY)));
                 parts

@@ -74,6 +74,7 @@ impl<'a> Injector<'a> {
             index,
             harm: Harm::Lie,
             from_us: 0,
+            started_us: None,
             until_us: None,
         });
         let done = FuturesUnordered::from_iter(strikes.iter().map(|s| self.strike(s, clock)));
@@ -112,12 +113,20 @@ impl<'a> Injector<'a> {
         let from_us = clock.now_us();
         // If that fails the replica is gone already, and stays counted as out.
         self.harm(victim, harm).await?;
-        let mut until_us = None;
+        let (mut started_us, mut until_us) = (None, None);
         if let Some(back_after_us) = back_after_us {
             sleep_until(clock.instant(from_us + back_after_us)).await;
+            started_us = (harm == Harm::Kill).then(|| clock.now_us());
             until_us = self.bring_back(victim, harm).await.map(|()| clock.now_us());
         }
-        Some(Absence { shard: victim.shard.0, index: victim.index, harm, from_us, until_us })
+        Some(Absence {
+            shard: victim.shard.0,
+            index: victim.index,
+            harm,
+            from_us,
+            started_us,
+            until_us,
+        })
     }
 
     async fn aim(&self, strike: &Strike) -> Option<ReplicaId> {

@@ -121,7 +121,7 @@ impl FaultCount {
             name,
             scheduled,
             injected: absences.len(),
-            kills: absences.iter().filter(|absence| absence.harm == Harm::Kill).count(),
+            kills: absences.iter().filter(|a| matches!(a.harm, Harm::Kill | Harm::Restart)).count(),
             never_back: lengths_us.clone().filter(Option::is_none).count(),
             longest_absence_ms: lengths_us.flatten().max().map(|length_us| length_us / 1_000),
             recoveries,
@@ -147,6 +147,10 @@ impl fmt::Display for FaultCount {
             let (told, kinds) = (lying.lies.values().sum::<u64>(), lying.lies.len());
             let caught = format_args!("{} were caught equivocating", lying.caught.len());
             writeln!(f, "liars       {liars} told {told} lies of {kinds} kinds; {caught}")?;
+        }
+        if !lying.strategies.is_empty() {
+            let names = Vec::from_iter(lying.strategies.keys().map(ToString::to_string));
+            writeln!(f, "strategies  {}", names.join(", "))?;
         }
         Ok(())
     }

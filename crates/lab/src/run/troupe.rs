@@ -14,7 +14,7 @@ use super::stage::Stage;
 use crate::{
     check::{Kind, Verdict},
     faults::{Absence, Faults, Harm, TOLERATED},
-    liars::{Lie, Tally},
+    liars::{Lie, Strategy, Tally},
     puppet::{self, Role},
 };
 
@@ -32,6 +32,8 @@ pub struct Troupe {
 pub struct Lying {
     /// How often each lie was told.
     pub lies: BTreeMap<Lie, u64>,
+    /// How often colluders acted on each strategy.
+    pub strategies: BTreeMap<Strategy, u64>,
     /// The replicas that voted for a liar's invalid block.
     pub fooled: BTreeSet<ReplicaId>,
     /// The replicas against which there was a proof of equivocation at the end.
@@ -86,7 +88,7 @@ impl Troupe {
         for replica in caught.iter().filter(is_correct).filter(|&&id| !was_needed(id)) {
             verdict.add(Kind::WrongVote, format_args!("{replica} equivocated"));
         }
-        Lying { lies: tally.told, fooled: tally.fooled, caught }
+        Lying { lies: tally.told, strategies: tally.played, fooled: tally.fooled, caught }
     }
 }
 

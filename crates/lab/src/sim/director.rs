@@ -222,7 +222,14 @@ impl<'a> Director<'a> {
         let World { scenario, findings, .. } = self.world;
         // The checker is told that no shard had a quorum until the last fault had healed.
         let until_us = Some(scenario.calm.as_micros() as u64);
-        let out = |shard, index| Absence { shard, index, harm: Harm::Pause, from_us: 0, until_us };
+        let out = |shard, index| Absence {
+            shard,
+            index,
+            harm: Harm::Pause,
+            from_us: 0,
+            started_us: None,
+            until_us,
+        };
         let shards = 0..scenario.size.shards;
         let is_whole = self.readers.iter().all(|reader| !reader.has_skipped.get());
         let entries = self.readers.iter().flat_map(|reader| reader.entries.take());

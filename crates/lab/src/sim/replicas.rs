@@ -166,7 +166,8 @@ impl<'a> Replica<'a> {
         let scenario = &self.world.scenario;
         let Some(lies) = scenario.lies.get(&self.host) else { return serve(self.parts()).boxed() };
         let key = scenario.key(self.machine.id).clone();
-        let (mut parts, listening) = corrupt(self.parts(), key, lies.clone(), scenario.conspiracy);
+        let (mut parts, listening) =
+            corrupt(self.parts(), key, lies.clone(), Default::default(), scenario.conspiracy);
         parts.proposer = self.world.junk.fit(parts.proposer);
         let listening = listening.map(|()| Error::Stopped("liar's shell"));
         select(serve(parts).boxed(), listening.boxed()).map(|e| e.factor_first().0).boxed()

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use serde_json::Value;
 use tallyport_lab::{
     evidence::Evidence,
-    faults::{Absence, Faults, Harm, REPLICAS, TOLERATED},
+    faults::{Absence, Faults, Harm, REPLICAS, Strike, TOLERATED, Target},
 };
 
 use crate::arena::{Arena, Setup, clean_run, short_log, turn};
@@ -60,6 +60,14 @@ async fn transfers_commit_while_two_replicas_of_every_shard_lie() {
 }
 
 #[tokio::test]
+async fn transfers_commit_while_two_replicas_of_every_shard_collude() {
+    let (report, evidence) = fresh_run("--seconds 10 --faults colluders").await;
+    assert_eq!(harms(&evidence.absences), [Harm::Lie].into());
+    assert_eq!((evidence.absences.len(), most_out(&evidence.absences)), (4, TOLERATED));
+    assert!(!report["faults"]["strategies"].as_object().unwrap().is_empty(), "{report}");
+}
+
+#[tokio::test]
 async fn a_shard_outage_ends_in_certified_outcomes() {
     let (report, evidence) = fresh_run("--seconds 9 --faults shard-outage").await;
     assert_eq!((evidence.absences.len(), most_out(&evidence.absences)), (3, 3));
@@ -108,6 +116,21 @@ async fn mayhem_ends_in_certified_outcomes_and_a_running_network_is_left_honest(
     assert_eq!(pids.len(), 14);
     for pid in pids.into_values() {
         assert!(std::fs::read_link(format!("/proc/{pid}/exe")).unwrap().ends_with("tallyport"));
+    }
+}
+
+#[test]
+fn colluders_know_each_other_and_only_correct_replicas_are_restarted() {
+    let faults = Faults::ColludersAndRestarts;
+    let (cast, strikes) = (faults.liars(40, 1), faults.schedule(40, 16_000_000, 1));
+    assert_eq!((cast.len(), strikes.len()), (80, 80));
+    for (&(shard, index), role) in &cast {
+        let [accomplice] = role.plot.accomplices[..] else { panic!("{role:?}") };
+        assert_eq!(cast[&(shard, accomplice)].plot.accomplices, [index]);
+    }
+    for Strike { shard, target, harm, .. } in strikes {
+        let Target::Replica(index) = target else { panic!("{target:?}") };
+        assert!(harm == Harm::Restart && !cast.contains_key(&(shard, index)));
     }
 }
 

@@ -8,7 +8,7 @@ use tallyport_lab::{
     balances::{Balance, Opening, Status},
     check::{Kind::*, check},
     evidence::Evidence,
-    faults::Flood,
+    faults::{Flood, Harm},
     history::{Outcome, Reason::*},
 };
 
@@ -393,6 +393,23 @@ fn a_flooders_read_may_be_older_than_the_floods_commits_and_no_others() {
         story.evidence.flood = Some(Flood { cooperative, from_us: 0, until_us: 1, per_s: 1 });
         story.assert_finds(found);
     }
+}
+
+#[test]
+fn a_replica_that_restarts_with_its_disk_is_not_excused_until_it_votes() {
+    let answered_at = |done_s: u64, harm, started_us| {
+        let mut story = Story::new();
+        let op = story.commit("0:0=1 > 1:0=1", &[(0, 5), (1, 5)]);
+        story.line(op).done_us = done_s * SECOND_US;
+        story.take_out(1, 3, Some(20 * SECOND_US));
+        let third = &mut story.evidence.absences[2];
+        (third.harm, third.started_us) = (harm, started_us);
+        story
+    };
+    answered_at(12, Harm::Kill, Some(2 * SECOND_US)).assert_finds(&[]);
+    answered_at(13, Harm::Kill, Some(2 * SECOND_US)).assert_finds(&[Late]);
+    answered_at(10, Harm::Restart, None).assert_finds(&[]);
+    answered_at(11, Harm::Restart, None).assert_finds(&[Late]);
 }
 
 #[test]

@@ -87,7 +87,14 @@ impl Story {
 
     /// Takes replicas of a shard out from the start.
     pub fn take_out(&mut self, shard: u16, count: u8, until_us: Option<u64>) {
-        let absence = |index| Absence { shard, index, harm: Harm::Kill, from_us: 0, until_us };
+        let absence = |index| Absence {
+            shard,
+            index,
+            harm: Harm::Kill,
+            from_us: 0,
+            started_us: None,
+            until_us,
+        };
         self.evidence.absences.extend((0..count).map(absence));
     }
 

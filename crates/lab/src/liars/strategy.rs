@@ -1,0 +1,63 @@
+//! The names of the strategies that colluders follow together.
+
+use std::fmt;
+
+use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
+
+use super::Lie;
+
+/// What all colluders do for a while. None has them send a peer two conflicting votes, after which
+/// it would ignore them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Strategy {
+    /// Send every block, certificate, slice and receipt just soon enough not to be given up on.
+    Dawdle,
+    /// Take and pass on no request, slice or receipt, and lead with empty blocks.
+    Swallow,
+    /// Serve most transfers well, and keep back the requests and decisions of the same few.
+    KeepBack,
+    /// Vote against every block of a correct leader, and for each other's empty blocks. The shard
+    /// is busy, and with one correct replica missing it decides nothing.
+    Filibuster,
+    /// Collect certificates and share them only with each other. Let one out now and then.
+    Trickle,
+    /// Date blocks ahead, report a clock that is far ahead, and vote for blocks from the future.
+    PushTime,
+    /// Date blocks as early as possible, and report a clock that is far behind.
+    HoldTime,
+    /// Do nothing for one cooperative of each shard, and vote against blocks that do.
+    Starve,
+    /// Carry nothing to or from one shard, and vote against blocks that take its stream.
+    Choke,
+    /// Give a peer that is catching up false snapshots and false history.
+    Mislead,
+}
+
+impl Strategy {
+    /// Every strategy.
+    pub fn all() -> Vec<Self> {
+        Self::value_variants().to_vec()
+    }
+
+    /// The part of it that a liar can also do alone.
+    pub(super) fn lies(self) -> &'static [Lie] {
+        use Lie::*;
+        match self {
+            Self::Swallow => {
+                &[SwallowRequests, SwallowSlices, SwallowReceipts, StallFeeds, EmptyBlocks]
+            }
+            Self::PushTime => &[TimeForward],
+            Self::HoldTime => &[TimeBack],
+            Self::Mislead => &[FalseSnapshot, EndlessSnapshot, ReversedHistory, AlteredHistory],
+            _ => &[],
+        }
+    }
+}
+
+impl fmt::Display for Strategy {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Serialize::serialize(self, f)
+    }
+}
