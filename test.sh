@@ -12,6 +12,10 @@ command -v curl >/dev/null || missing+=(curl)
 python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3-venv)
 # The console is tested in a real browser. CHROMIUM may name one that is not on the path.
 command -v "${CHROMIUM:-chromium}" >/dev/null || missing+=(chromium fonts-dejavu-core)
+# Clients are generated and run in Java and TypeScript. Redocly needs Node.js 20.19 or later.
+command -v javac >/dev/null || missing+=(default-jdk-headless)
+command -v mvn >/dev/null || missing+=(maven)
+command -v npm >/dev/null || missing+=(npm)
 if ((${#missing[@]})); then
   if ((EUID != 0)) || ! command -v apt-get >/dev/null; then
     echo "The tests need more programs. On Debian: sudo apt-get install ${missing[*]}" >&2
@@ -24,10 +28,11 @@ fi
 python3 -m venv target/venv
 export PATH="$PWD/target/venv/bin:$PATH"
 pip install --quiet --disable-pip-version-check --requirement test-requirements.txt ./clients/python
+clients/generated/install
 
 cargo fmt --all --check
 (cd clients/python && ruff format --check && ruff check && mypy)
-ruff format --check --line-length 100 crates/console/tests
+ruff format --check --line-length 100 crates/console/tests clients/generated
 cargo clippy --workspace --all-targets --locked -- -D warnings
 # Some kernels let only root make a socket's packets vanish.
 for_root=()
@@ -35,5 +40,6 @@ for_root=()
 # This also builds the `tallyport` binary, which the lab's tests and the Python ones start.
 cargo test --workspace --locked --no-fail-fast -- "${for_root[@]}"
 (cd clients/python && pytest --quiet)
+(cd clients/generated && pytest --quiet)
 pytest --quiet crates/console/tests
 ((EUID == 0)) || echo "NOT RUN: the tests in crates/net/tests/tcp/silence.rs, which need root." >&2

@@ -18,7 +18,7 @@ import httpx
 
 from tallyport import Client, Network
 
-ROOT = Path(__file__).parents[3]
+ROOT = Path(__file__).resolve().parents[3]
 BINARY = os.environ.get("TALLYPORT_BINARY", ROOT / "target/debug/tallyport")
 OPENING = 1_000_000
 

@@ -3,7 +3,7 @@
 
 use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
 use prometheus_client::{
-    encoding::text,
+    encoding::prometheus_text,
     metrics::{family::Family, gauge::Gauge},
     registry::Registry,
 };
@@ -14,8 +14,6 @@ use crate::{
     picture::{self, Condition, Picture, Replica, Shard},
 };
 
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-
 type Labels = Vec<(&'static str, String)>;
 
 pub async fn scrape(State(console): State<Shared>) -> impl IntoResponse {
@@ -25,8 +23,8 @@ pub async fn scrape(State(console): State<Shared>) -> impl IntoResponse {
     gauges.of_replicas(&picture);
     gauges.of_audit(&console.auditor.report(false));
     let mut body = String::new();
-    text::encode(&mut body, &gauges.0).expect("a string takes anything");
-    ([(CONTENT_TYPE, OPEN_METRICS)], body)
+    prometheus_text::encode(&mut body, &gauges.0).expect("a string takes anything");
+    ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], body)
 }
 
 struct Gauges(Registry);

@@ -56,7 +56,10 @@ impl Size {
         let accounts = self.account_count();
         ensure!((1..=MAX_ACCOUNTS).contains(&accounts), "the lab needs 1 to 2^30 accounts");
         let total = accounts.checked_mul(self.opening_balance);
-        ensure!(total.is_some(), "the opening balances add up to more than 2^64 - 1");
+        ensure!(
+            total.is_some_and(|total| total < 1 << 53),
+            "the opening balances add up to more than 2^53 - 1"
+        );
         Ok(())
     }
 

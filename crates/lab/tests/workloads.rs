@@ -180,7 +180,7 @@ fn every_transfer_is_well_formed_at_any_size() {
     for (workload, (shards, cooperatives, members)) in
         ALL.iter().flat_map(|w| sizes.map(|s| (w, s)))
     {
-        for opening_balance in [0, 1_000_000, u64::MAX / 1_000] {
+        for opening_balance in [0, 1_000_000, (1 << 53) / 1_000] {
             let size = Size { opening_balance, ..size(shards, cooperatives, members) };
             for transfer in transfers(&generate(*workload, size, 10_000)) {
                 let accounts = BTreeSet::from_iter(transfer.legs().map(|(account, _)| account));

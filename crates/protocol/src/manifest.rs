@@ -244,7 +244,8 @@ impl Manifest {
         require(!keys.iter().any(PublicKey::is_weak), "a key is one that anyone can sign with")?;
         require(keys.len() == replicas.len() + cooperatives.len() + 1, "a key is listed twice")?;
 
-        require(self.total().is_some(), "its opening balances add up to more than 2^64 - 1")?;
+        let money_fits = self.total().is_some_and(|total| total <= Amount::MAX);
+        require(money_fits, "its opening balances add up to more than 2^53 - 1")?;
         let limit = rules.member_limit;
         let pages_fit = limit.is_power_of_two() && limit as usize >= PAGE_ACCOUNTS;
         require(pages_fit, "member_limit must be a power of two, at least 8")?;

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::ParseError;
 
+/// A double holds every whole number up to this one, and no other number rounds to it.
+pub(crate) const MAX_EXACT: u64 = (1 << 53) - 1;
+
 /// Minor units. Files and APIs carry the number; people see and type `12.50`.
 ///
 /// All money exists from genesis and its total fits, so `+` and `-` on the ledger's own amounts
@@ -19,12 +22,16 @@ impl Amount {
     /// No money.
     pub const ZERO: Self = Self(0);
 
-    /// The sum, unless it overflows.
+    /// The most money that a network can have, and that a transfer can move: 2^53 - 1. A JSON
+    /// reader that has only doubles, as JavaScript's does, would round any more.
+    pub const MAX: Self = Self(MAX_EXACT);
+
+    /// The sum, unless it is more than [`Self::MAX`].
     pub fn checked_add(self, other: Self) -> Option<Self> {
-        self.0.checked_add(other.0).map(Self)
+        self.0.checked_add(other.0).map(Self).filter(|&sum| sum <= Self::MAX)
     }
 
-    /// The sum, or the most that there can be.
+    /// The sum, or the most that fits.
     pub fn saturating_add(self, other: Self) -> Self {
         Self(self.0.saturating_add(other.0))
     }
@@ -34,7 +41,7 @@ impl ops::Add for Amount {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        self.checked_add(other).expect("no sum of money exceeds the total")
+        Self(self.0.checked_add(other.0).expect("no sum of money exceeds the total"))
     }
 }
 

@@ -37,7 +37,7 @@ pub enum OpeningError {
     #[error("account {0} is listed twice")]
     Repeated(AccountId),
     /// The total does not fit.
-    #[error("the balances add up to more than 2^64 - 1 minor units")]
+    #[error("the balances add up to more than 2^53 - 1 minor units")]
     Overflow,
     /// There are no lines.
     #[error("no account is listed")]

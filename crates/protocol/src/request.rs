@@ -130,7 +130,7 @@ pub enum Malformed {
     ZeroAmount(AccountId),
     #[error("account {0} is named twice")]
     RepeatedAccount(AccountId),
-    #[error("the amounts add up to more than there can be")]
+    #[error("the amounts add up to more than there can be, which is 2^53 - 1 minor units")]
     Overflow,
     #[error("the transfer does not balance: {debits} is debited and {credits} credited")]
     Unbalanced { debits: Amount, credits: Amount },

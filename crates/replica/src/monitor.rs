@@ -20,7 +20,7 @@ use hyper::{Response, StatusCode, header, server::conn::http1, service::service_
 use hyper_util::rt::TokioIo;
 use prometheus_client::{
     collector::Collector,
-    encoding::{DescriptorEncoder, EncodeGaugeValue, NoLabelSet, text},
+    encoding::{DescriptorEncoder, EncodeGaugeValue, NoLabelSet, prometheus_text},
     metrics::MetricType,
     registry::Registry,
 };
@@ -51,7 +51,6 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const READY_AGE: Duration = Duration::from_secs(5);
 
 const PLAIN: &str = "text/plain; charset=utf-8";
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub(crate) struct Monitor {
     pub me: ReplicaId,
@@ -95,7 +94,7 @@ impl Monitor {
         match path {
             "/healthz" => self.vitals().await.map(|_| (PLAIN, "alive\n".to_owned())),
             "/readyz" => self.vitals().await?.check_ready().map(|()| (PLAIN, "ready\n".to_owned())),
-            "/metrics" => Ok((OPEN_METRICS, self.metrics(self.vitals().await?))),
+            "/metrics" => Ok((prometheus_text::CONTENT_TYPE, self.metrics(self.vitals().await?))),
             _ => Err((StatusCode::NOT_FOUND, "there are /healthz, /readyz and /metrics")),
         }
     }
@@ -113,7 +112,7 @@ impl Monitor {
         let mut registry = Registry::with_prefix_and_labels("tallyport_replica", labels);
         registry.register_collector(Box::new(vitals));
         let mut body = String::new();
-        text::encode(&mut body, &registry).expect("a string takes anything");
+        prometheus_text::encode(&mut body, &registry).expect("a string takes anything");
         body
     }
 }

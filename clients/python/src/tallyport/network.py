@@ -45,6 +45,7 @@ class Network:
         manifest = _parse(text)
         _check_shards(manifest)
         _check_keys(manifest)
+        _check_money(manifest)
         network_id = keyed_hash("tallyport genesis", manifest.genesis())
         if network_id != bytes.fromhex(manifest.id):
             raise InvalidManifest("the manifest's id is not that of its contents")
@@ -170,6 +171,16 @@ def _check_shards(manifest: _Manifest) -> None:
     for number, cooperative in enumerate(manifest.cooperatives):
         if cooperative.shard >= shards:
             raise InvalidManifest(f"cooperative {number} is on a shard that does not exist")
+
+
+def _check_money(manifest: _Manifest) -> None:
+    opening = manifest.opening
+    if isinstance(opening, _Imported):
+        total = opening.total
+    else:
+        total = len(manifest.cooperatives) * opening.accounts_per_cooperative * opening.balance
+    if total >= 2**53:
+        raise InvalidManifest("the opening balances add up to more than 2^53 - 1")
 
 
 def _check_keys(manifest: _Manifest) -> None:

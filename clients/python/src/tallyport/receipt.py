@@ -100,7 +100,7 @@ def _check_transfer(transfer: TransferAction) -> None:
     total = sum(leg.amount for leg in transfer.debits)
     if total != sum(leg.amount for leg in transfer.credits):
         raise InvalidReceipt("request", "its debits and credits have different sums")
-    if total >= 2**64:
+    if total >= 2**53:
         raise InvalidReceipt("request", "its transfer's sum is too large")
 
 

@@ -149,6 +149,11 @@ impl NetworkFolder {
         )
     }
 
+    /// Whether the auditor's key is here, and this cooperative's is not.
+    pub fn only_auditor_reads(&self, id: CooperativeId) -> bool {
+        self.path.join(AUDITOR_KEY).exists() && !cooperative_key(&self.path, id).exists()
+    }
+
     /// Every cooperative's key, and the auditor's.
     pub fn credentials(&self) -> Result<Credentials> {
         self.with_auditor(self.cooperatives())

@@ -1,9 +1,11 @@
 //! What a cooperative can learn of its debits and credits.
 
+use std::fs;
+
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Scratch, TWO_SHARDS};
+use crate::harness::{Scratch, TWO_SHARDS, eventually};
 
 /// Some fields of each entry.
 fn entries(statement: &Value) -> Value {
@@ -34,4 +36,26 @@ fn a_statement_has_a_cooperatives_own_legs_and_goes_on_after_a_restart() {
     assert_eq!(entries(&scratch.json("statement 1 --after 1 --limit 1", 0)), json!(all[1..2]));
     scratch.run("statement 1 --limit 1").exits(0).says("+5.00").says("--after 1");
     scratch.run("statement 1 --as 0").exits(2);
+}
+
+#[test]
+fn the_auditors_key_alone_reads_balances_and_statements_and_moves_nothing() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(TWO_SHARDS);
+    scratch.json("transfer --from 0:1=5.00 --to 1:2=5.00", 0);
+    fs::create_dir(scratch.path("audit")).unwrap();
+    for file in ["network.toml", "auditor.key"] {
+        fs::copy(scratch.path("tallyport-dev").join(file), scratch.path("audit").join(file))
+            .unwrap();
+    }
+
+    let credit = json!([[1, "1:2", "credit", 500, 1_000_500, ""]]);
+    // This folder has seen no block, so a replica that lags may answer first.
+    eventually("it sees the credit", || {
+        scratch.json("balance --dir audit 1:2", 0)["balance"] == 1_000_500
+    });
+    assert_eq!(entries(&scratch.json("statement --dir audit 1:2", 0)), credit);
+    assert_eq!(entries(&scratch.json("statement --dir audit 1", 0)), credit);
+    scratch.run("balance --dir audit 1:2 --as 1").exits(2);
+    scratch.run("transfer --dir audit --from 1:2=1.00 --to 0:1=1.00").exits(2);
 }

@@ -94,7 +94,7 @@ pub async fn get_statement(
 #[utoipa::path(
     get, path = "/v1/accounts/{account}/statement.csv", tag = "entries",
     params(("account" = AccountNumber, Path), Start),
-    responses((status = 200, content_type = "text/csv", description = "One entry on a line.")),
+    responses((status = 200, body = String, content_type = "text/csv", description = "One entry on a line.")),
 )]
 pub async fn export_statement(
     gateway: Shared,

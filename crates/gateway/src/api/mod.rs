@@ -31,7 +31,7 @@ use utoipa::{
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 pub use self::operations::Readiness;
-use self::problem::{Kind, Problem};
+use self::problem::{Document, Kind};
 use crate::Gateway;
 
 type Shared = State<Arc<Gateway>>;
@@ -41,10 +41,13 @@ type Shared = State<Arc<Gateway>>;
     info(
         title = "Tallyport gateway",
         description = "A cooperative's door to the ledger. Amounts are whole minor units, and \
-            times are milliseconds since 1970. If a request that has an `Idempotency-Key` gets no \
+            times are milliseconds since 1970. Every integer is below 2^53, so JavaScript reads it \
+            exactly. If a request that has an `Idempotency-Key` gets no \
             answer, or a 202, a 429 or a 5xx, repeat it with the same key: it never applies twice."
     ),
-    components(schemas(Problem))
+    servers((url = "/", description = "The gateway that served this document.")),
+    security(()),
+    components(schemas(Document))
 )]
 struct Preamble;
 

@@ -3,6 +3,7 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use axum::{Json, http::header::CONTENT_TYPE, response::IntoResponse};
+use prometheus_client::encoding::prometheus_text;
 use serde::Serialize;
 use tallyport_protocol::AccountId;
 use tokio::{
@@ -13,7 +14,7 @@ use utoipa::ToSchema;
 
 use super::{
     Shared,
-    problem::{Answer, Kind, MEDIA_TYPE, Problem},
+    problem::{Answer, Document, Kind, MEDIA_TYPE},
 };
 use crate::{Gateway, desk::Refusal};
 
@@ -22,8 +23,6 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// For how long a probe's result stands. Anyone may ask, so asking must not load the network.
 const PROBE_LIFE: Duration = Duration::from_secs(1);
-
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// When the cooperative's shard was last probed, and whether it answered.
 #[derive(Default)]
@@ -69,7 +68,7 @@ pub async fn get_health() -> &'static str {
     get, path = "/readyz", tag = "operations",
     responses(
         (status = 200, body = String, description = "Its shard answers, and it has room on disk."),
-        (status = 503, body = Problem, content_type = MEDIA_TYPE, description = "Why not."),
+        (status = 503, body = Document, content_type = MEDIA_TYPE, description = "Why not."),
     ),
 )]
 pub async fn get_readiness(gateway: Shared) -> Answer<&'static str> {
@@ -85,11 +84,11 @@ pub async fn get_readiness(gateway: Shared) -> Answer<&'static str> {
 /// Read its metrics
 #[utoipa::path(
     get, path = "/metrics", tag = "operations",
-    responses((status = 200, content_type = OPEN_METRICS, description = "For Prometheus.")),
+    responses((status = 200, body = String, description = "For Prometheus.")),
 )]
 pub async fn get_metrics(gateway: Shared) -> impl IntoResponse {
     gateway.metrics.feed_cursor.set(gateway.archive.head() as i64);
-    ([(CONTENT_TYPE, OPEN_METRICS)], gateway.metrics.to_text())
+    ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], gateway.metrics.to_text())
 }
 
 async fn shard_answers(gateway: &Gateway) -> bool {

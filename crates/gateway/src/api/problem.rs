@@ -24,14 +24,12 @@ pub const MEDIA_TYPE: &str = "application/problem+json";
 
 pub type Answer<T> = Result<T, Problem>;
 
-/// An RFC 9457 problem document.
-#[derive(Serialize)]
-#[serde(transparent)]
-#[derive(ToSchema)]
-pub struct Problem(#[schema(inline)] Box<Document>);
+pub struct Problem(Box<Document>);
 
+/// An RFC 9457 problem document.
 #[derive(Serialize, ToSchema)]
-struct Document {
+#[schema(as = Problem)]
+pub struct Document {
     /// `urn:tallyport:problem:` and the code.
     r#type: String,
     /// What programs match on. For an abort, its reason.
@@ -45,9 +43,11 @@ struct Document {
     retry: Retry,
     /// With a 402, the transfer or the account change that was aborted.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     request: Option<Request>,
     /// With a 410, the next cursor that works.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     resume_after: Option<u64>,
 }
 
@@ -210,7 +210,7 @@ impl From<Error> for Problem {
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let status = StatusCode::from_u16(self.0.status).expect("every kind has a real status");
-        let mut response = (status, [(CONTENT_TYPE, MEDIA_TYPE)], Json(&self)).into_response();
+        let mut response = (status, [(CONTENT_TYPE, MEDIA_TYPE)], Json(&self.0)).into_response();
         if status == StatusCode::UNAUTHORIZED {
             response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }

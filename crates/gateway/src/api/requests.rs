@@ -18,7 +18,7 @@ use super::{
     guard::check_own,
     input::{Body, IdempotencyKey, Path, Query, Wait},
     problem::{Answer, Kind, Problem},
-    shapes::{AccountNumber, Change, Id, NewTransfer, Request, Status},
+    shapes::{AccountNumber, Change, File, Id, NewTransfer, Request, Status},
 };
 use crate::{
     Gateway,
@@ -100,7 +100,10 @@ pub async fn get_account_change(
 /// Anyone who has the network's manifest can check it offline.
 #[utoipa::path(
     get, path = "/v1/receipts/{id}", tag = "transfers", params(("id" = Id, Path)),
-    responses((status = 200, content_type = "application/octet-stream", description = "Its file.")),
+    responses((
+        status = 200, body = inline(File), content_type = "application/octet-stream",
+        description = "Its file.",
+    )),
 )]
 pub async fn get_receipt(gateway: Shared, Path(Id(id)): Path<Id>) -> Answer<Response> {
     let record = find(&gateway, id).await?.borrow().clone();

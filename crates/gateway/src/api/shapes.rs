@@ -1,4 +1,7 @@
 //! Transfers and account changes, as JSON.
+//!
+//! Every shape is one flat object, and a field that does not apply is left out. Generated clients
+//! cannot read a choice between objects, so no shape has `oneOf` or `allOf` in its schema.
 
 use std::collections::BTreeMap;
 
@@ -20,13 +23,19 @@ pub struct AccountNumber(pub AccountId);
 #[schema(value_type = String, format = "uuid")]
 pub struct Id(pub RequestId);
 
+/// The bytes of a file.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+#[expect(dead_code, reason = "it only describes an answer")]
+pub struct File(Vec<u8>);
+
 /// One debit or credit.
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Leg {
     account: AccountNumber,
     /// Minor units.
-    #[schema(minimum = 1)]
+    #[schema(minimum = 1, maximum = 9007199254740991_u64)]
     amount: u64,
 }
 
@@ -101,34 +110,48 @@ pub struct Request {
     created_ms: u64,
     /// After this the network will not start on it.
     expires_ms: u64,
-    #[serde(flatten)]
-    subject: Subject,
+    /// A transfer's payers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    debits: Option<Vec<Leg>>,
+    /// A transfer's payees.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    credits: Option<Vec<Leg>>,
+    /// What a transfer is for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    reference: Option<String>,
+    /// The account that an account change is about.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    account: Option<AccountNumber>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    change: Option<Change>,
     /// Why it was aborted, such as `insufficient_funds`.
     #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>)]
+    #[schema(value_type = Option<String>, nullable = false)]
     pub reason: Option<AbortReason>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     pub account_at_fault: Option<AccountNumber>,
     /// The block that decided it, on each shard that certified that.
     #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<BTreeMap<String, u64>>)]
+    #[schema(value_type = Option<BTreeMap<String, u64>>, nullable = false)]
     heights: Option<BTreeMap<u16, u64>>,
     /// Where to get its receipt.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     receipt: Option<String>,
     /// The cooperatives that have yet to sign.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     missing_signatures: Option<Vec<u32>>,
     /// What each of them posts to `/v1/signatures` at its own gateway.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     proposal: Option<Proposal>,
-}
-
-#[derive(Serialize, ToSchema)]
-#[serde(untagged)]
-enum Subject {
-    Transfer { debits: Vec<Leg>, credits: Vec<Leg>, reference: String },
-    AccountChange { account: AccountNumber, change: Change },
 }
 
 impl Request {
@@ -163,21 +186,15 @@ impl Request {
 
     /// Where it can be looked up.
     pub fn location(&self) -> String {
-        match self.subject {
-            Subject::Transfer { .. } => format!("/v1/transfers/{}", self.id.0),
-            Subject::AccountChange { .. } => format!("/v1/account-changes/{}", self.id.0),
-        }
+        let kind = if self.change.is_some() { "account-changes" } else { "transfers" };
+        format!("/v1/{kind}/{}", self.id.0)
     }
 
     fn pending(record: &Record) -> Self {
-        let subject = match &record.request.action {
-            Action::Transfer(protocol::Transfer { debits, credits, reference }) => {
-                let reference = reference.clone();
-                Subject::Transfer { debits: shown(debits), credits: shown(credits), reference }
-            }
-            &Action::Account(account, change) => {
-                Subject::AccountChange { account: AccountNumber(account), change: change.into() }
-            }
+        let transfer = record.request.transfer();
+        let (account, change) = match record.request.action {
+            Action::Transfer(_) => (None, None),
+            Action::Account(account, change) => (Some(AccountNumber(account)), Some(change.into())),
         };
         Self {
             id: Id(record.id()),
@@ -185,7 +202,11 @@ impl Request {
             idempotency_key: record.key.clone(),
             created_ms: record.id().time_ms(),
             expires_ms: record.request.expires_ms,
-            subject,
+            debits: transfer.map(|transfer| shown(&transfer.debits)),
+            credits: transfer.map(|transfer| shown(&transfer.credits)),
+            reference: transfer.map(|transfer| transfer.reference.clone()),
+            account,
+            change,
             reason: None,
             account_at_fault: None,
             heights: None,

@@ -217,7 +217,9 @@ fn agree(a: &Record, b: &Record, home: Option<u16>) -> bool {
 }
 
 fn is_well_formed(transfer: &Transfer) -> bool {
-    let total = |legs: &[Leg]| legs.iter().try_fold(0u64, |sum, leg| sum.checked_add(leg.1));
+    let total = |legs: &[Leg]| {
+        legs.iter().try_fold(0u64, |sum, leg| sum.checked_add(leg.1)).filter(|&sum| sum < 1 << 53)
+    };
     let mut accounts = Vec::from_iter(transfer.legs().map(|(account, _)| account));
     accounts.sort_unstable();
     accounts.len() <= MAX_LEGS

@@ -7,6 +7,7 @@
 
 use rand::{Rng, RngExt};
 use rand_distr::LogNormal;
+use tallyport_protocol::Amount;
 
 use crate::{
     size::{Account, Size},
@@ -40,7 +41,7 @@ impl Purses {
     /// More than `payer` has, by a margin that no reordering makes up.
     pub fn too_much(&self, payer: Account) -> u64 {
         let margin = self.size.opening_balance.saturating_mul(2).max(1_000);
-        self.balance(payer).saturating_add(margin).min(u64::MAX / 2)
+        self.balance(payer).saturating_add(margin).min(Amount::MAX.0)
     }
 
     /// Whether an account has spent a quarter of its opening balance.

@@ -3,7 +3,7 @@
 use std::slice::from_ref;
 
 use tallyport_ledger::Admission;
-use tallyport_protocol::ShardId;
+use tallyport_protocol::{Amount, ShardId};
 
 use crate::harness::{START_MS, World};
 
@@ -73,7 +73,8 @@ fn a_leaders_absurd_time_does_not_stop_the_replica() {
 #[test]
 fn a_vote_meant_for_a_rival_branch_does_not_stop_the_replica() {
     let mut world = World::new();
-    let absurd = world.signed(&format!("0:0=1 1:0={} -> 3:0={}", u64::MAX - 1, u64::MAX));
+    let most = Amount::MAX.0;
+    let absurd = world.signed(&format!("0:0=1 1:0={} -> 3:0={}", most - 1, most));
     let slow = world.clone();
     let lost = slow.draft(HOME, &[], &[absurd], &[]).unwrap();
     world.play("send a 0:0=1 -> 1:0=1 \n deliver 0>1");

@@ -19,7 +19,7 @@ fn network(edit: Edit) -> Result<Network, ManifestError> {
 #[test]
 fn a_manifest_survives_its_file_even_with_all_the_money_there_can_be() {
     let richest: Edit =
-        |m| m.opening = Opening::Imported { digest: Digest::ZERO, total: Amount(u64::MAX) };
+        |m| m.opening = Opening::Imported { digest: Digest::ZERO, total: Amount::MAX };
     for network in [|_: &mut Manifest| (), richest].map(|edit| network(edit).unwrap()) {
         let read = Network::from_toml(&network.to_toml()).unwrap();
         assert_eq!((read.id(), read.manifest()), (network.id(), network.manifest()));
@@ -84,8 +84,16 @@ fn a_broken_manifest_is_refused_with_what_is_wrong() {
         let message = network(edit).unwrap_err().to_string();
         assert!(message.contains(problem), "{message}");
     }
-    let too_rich: Edit = |m| {
-        m.opening = Opening::Generated { accounts_per_cooperative: 1, balance: Amount(1 << 62) };
-    };
-    assert!(network(too_rich).unwrap_err().to_string().contains("add up to more"));
+    let too_rich: [Edit; 3] = [
+        |m| {
+            m.opening = Opening::Generated { accounts_per_cooperative: 1, balance: Amount(1 << 62) }
+        },
+        |m| {
+            m.opening = Opening::Generated { accounts_per_cooperative: 1, balance: Amount(1 << 52) }
+        },
+        |m| m.opening = Opening::Imported { digest: Digest::ZERO, total: Amount(1 << 53) },
+    ];
+    for edit in too_rich {
+        assert!(network(edit).unwrap_err().to_string().contains("add up to more"));
+    }
 }

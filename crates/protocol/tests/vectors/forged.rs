@@ -93,6 +93,7 @@ fn add_requests(cases: &mut Cases, mint: &Mint) {
     let mut stranger = transfer("4:7=5", "1:8=5", "");
     stranger.key.submitter = CooperativeId(4);
     let foreign = request(Action::Account(AccountId::new(2, 7), AccountChange::Freeze));
+    let rounded = 1_u64 << 53;
     let too_much = |member| format!("1:{member}={} 1:{}=1", u64::MAX, member + 1);
     for (name, request) in [
         ("another version", Request { version: 2, ..local() }),
@@ -100,6 +101,7 @@ fn add_requests(cases: &mut Cases, mint: &Mint) {
         ("an unknown submitter", stranger),
         ("another's first debit", transfer("2:7=5", "1:8=5", "")),
         ("another's account", foreign),
+        ("a sum of 2^53", transfer(&format!("1:7={rounded}"), &format!("1:8={rounded}"), "")),
         ("no legs", transfer("", "", "")),
         ("too many legs", crowded(MAX_LEGS + 1)),
         ("a reference of 141 bytes", transfer("1:7=5", "1:8=5", &("é".repeat(70) + "."))),

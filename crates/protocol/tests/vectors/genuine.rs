@@ -53,7 +53,7 @@ pub fn add(cases: &mut Cases, mint: &Mint) {
 }
 
 fn add_limits(cases: &mut Cases, mint: &Mint) {
-    let most = u64::MAX;
+    let most = (1_u64 << 53) - 1;
     let mut extreme = transfer(&format!("1:7={most}"), &format!("1:8={most}"), &"é".repeat(70));
     extreme.expires_ms = extreme.key.id.time_ms() + MAX_LIFETIME_MS;
     cases.valid("the most money, reference and lifetime", &mint.commit(extreme));

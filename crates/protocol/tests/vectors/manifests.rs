@@ -2,7 +2,9 @@
 
 use curve25519_dalek::constants::EIGHT_TORSION;
 use serde_json::{Value, json};
-use tallyport_protocol::{Digest, Domain, Manifest, Network, PublicKey, REPLICAS, ShardId};
+use tallyport_protocol::{
+    Amount, Digest, Domain, Manifest, Network, Opening, PublicKey, REPLICAS, ShardId,
+};
 
 use crate::signatures::UNREDUCED;
 
@@ -26,6 +28,13 @@ pub fn all(plain: &Network, odd: &Network) -> Vec<Value> {
         case("not TOML", plain.to_toml()[..40].to_owned(), None),
         refused("another version", |manifest| manifest.version = 2),
         refused("a shard of six", |manifest| manifest.replicas.truncate(REPLICAS - 1)),
+        refused("2^53 of money", |manifest| {
+            manifest.opening = Opening::Imported { digest: Digest::ZERO, total: Amount(1 << 53) };
+        }),
+        refused("2^53 of generated money", |manifest| {
+            let balance = Amount(1 << 52);
+            manifest.opening = Opening::Generated { accounts_per_cooperative: 2, balance };
+        }),
         refused("no cooperative", |manifest| manifest.cooperatives.clear()),
         refused("a cooperative on no shard", |manifest| {
             manifest.cooperatives[0].shard = ShardId(1)

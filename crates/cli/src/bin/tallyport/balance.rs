@@ -22,7 +22,7 @@ pub struct Args {
 
 pub async fn run(Args { account: id, session }: Args) -> Result<Answer> {
     let session = Session::open(&session)?;
-    let client = session.connect_for(&[id])?;
+    let client = session.connect_to_read(id)?;
     let Balance { account, shard, height, .. } = match client.balance(id).await {
         Ok(balance) => balance,
         Err(error) => return session.unanswered(error),

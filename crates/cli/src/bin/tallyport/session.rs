@@ -75,6 +75,15 @@ impl Session {
         self.connect(self.folder.credentials_of(accounts.iter().map(|a| a.cooperative))?)
     }
 
+    /// A client that may read an account: with its cooperative's key, or failing that the auditor's.
+    pub fn connect_to_read(&self, account: AccountId) -> Result<Client> {
+        let is_known = self.network().cooperative(account.cooperative).is_some();
+        if is_known && self.only.is_none() && self.folder.only_auditor_reads(account.cooperative) {
+            return self.connect_as_auditor();
+        }
+        self.connect_for(&[account])
+    }
+
     /// A client with one cooperative's key.
     pub fn connect_as(&self, cooperative: CooperativeId) -> Result<Client> {
         self.connect(self.folder.credentials_of([cooperative])?)

@@ -59,7 +59,7 @@ struct Page {
 pub async fn run(Args { whose, after, limit, session }: Args) -> Result<Answer> {
     let session = Session::open(&session)?;
     let account = AccountId { cooperative: whose.cooperative, member: whose.member.unwrap_or(0) };
-    let client = session.connect_for(&[account])?;
+    let client = session.connect_to_read(account)?;
     let name = whose.member.map_or(whose.cooperative.to_string(), |_| account.to_string());
     let again =
         |after| format!("{} --after {after}", session.command(&format!("statement {name}")));

@@ -121,6 +121,7 @@ fn attack_15_a_transfer_overflows_does_not_balance_or_breaks_a_limit() {
     let texts = [
         (format!("0:0=1 -> 0:1={max} 0:2=2"), Malformed::Overflow),
         (format!("0:0={max} 0:1=2 -> 0:2=1"), Malformed::Overflow),
+        (format!("0:0={0} -> 1:0={0}", 1_u64 << 53), Malformed::Overflow),
         ("0:0=1 -> 1:0=2".to_owned(), unbalanced(1, 2)),
         ("0:0=2 -> 1:0=1".to_owned(), unbalanced(2, 1)),
         ("0:0=100 0:0=100 -> 1:0=200".to_owned(), Malformed::RepeatedAccount(own)),
@@ -145,7 +146,8 @@ fn attack_15_a_transfer_overflows_does_not_balance_or_breaks_a_limit() {
 
     let flood = vec![world.sign(valid); world.network.rules().block_weight as usize / 2 + 1];
     assert_eq!(world.try_block(HOME, &flood, &[]), Err(InvalidInputs::TooLarge));
-    world.play(&format!("send a 0:0=1 1:0={} -> 3:0={max} \n settle", max - 1));
+    let most = Amount::MAX.0;
+    world.play(&format!("send a 0:0=1 1:0={} -> 3:0={most} \n settle", most - 1));
     world.play("expect a insufficient_funds at leg 1").aftermath();
 }
 
