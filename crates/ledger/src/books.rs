@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallyport_protocol::{
     AccountId, BookRoots, Digest, Domain, Network, Notice, Posting, ShardId, StreamHead, Ticket,
-    merkle::Tree,
+    catalog::Catalog, merkle::Tree,
 };
 
 use crate::{
@@ -34,6 +34,10 @@ pub(crate) struct Books {
     pub entry_counts: Vec<u64>,
     /// The root over the latest block's entries, which the state does not keep.
     pub extracts: Digest,
+    /// The digest of the signatures that the latest block left to history.
+    pub signatures: Digest,
+    /// Where history has what.
+    pub catalog: Catalog,
 }
 
 impl Books {
@@ -47,6 +51,8 @@ impl Books {
             grace: Grace::default(),
             entry_counts: vec![0; network.residents(shard).len()],
             extracts: Digest::ZERO,
+            signatures: Digest::ZERO,
+            catalog: Catalog::default(),
         }
     }
 
@@ -91,13 +97,13 @@ impl Books {
     /// What is under [`tallyport_protocol::Header::books`].
     pub fn roots(&self) -> BookRoots {
         let (working, counts) = (self.working_digest(), self.counts().root());
-        BookRoots { working, counts, extracts: self.extracts }
+        BookRoots { working, counts, extracts: self.extracts, signatures: self.signatures }
     }
 
     /// [`BookRoots::working`].
-    pub fn working_digest(&self) -> Digest {
+    fn working_digest(&self) -> Digest {
         let streams = Vec::from_iter(self.streams.iter().map(Stream::summary));
-        let Self { tickets_issued, undecided, promises, ids, grace, .. } = self;
-        BOOKS.hash(&(tickets_issued, undecided, promises, streams, ids, grace))
+        let Self { tickets_issued, undecided, promises, ids, grace, catalog, .. } = self;
+        BOOKS.hash(&(tickets_issued, undecided, promises, streams, ids, grace, catalog.digest()))
     }
 }

@@ -1,7 +1,7 @@
 //! The state after blocks that are not final yet, and executing one more on top of them.
 
 use tallyport_protocol::{
-    Decision, Digest, Header, Inputs, RequestKey, ShardId, Verified, leaders,
+    Decision, Digest, Header, Inputs, RequestKey, ShardId, SignedRequest, Verified, leaders,
 };
 
 use crate::{
@@ -96,15 +96,21 @@ impl<'a> Branch<'a> {
             ids: ids::Workspace::new(&ledger.ids, turnovers),
             books: self.books.clone(),
             decisions: Vec::new(),
+            requests: Vec::with_capacity(inputs.requests.len()),
             daybook: Daybook::new(ledger.network.residents(parent.shard)),
             shares: None,
         };
         execution.run(time_ms - parent.time_ms, &inputs);
 
-        let Execution { accounts, ids, mut books, decisions, daybook, .. } = execution;
+        let Execution { accounts, ids, mut books, decisions, requests, daybook, .. } = execution;
         let (accounts, ids, heads) = (accounts.seal(), ids.seal(), books.heads());
-        let entries = daybook.close(&mut books, &decisions);
-        let decisions = Decisions { tree: Decision::tree(&decisions), list: decisions, entries };
+        let mut entries = daybook.close(&mut books, &decisions);
+        books.signatures = SignedRequest::digest_of_signatures(&requests);
+        let (network, shard) = (&ledger.network, parent.shard);
+        let filing = books.catalog.file(network, shard, time_ms, &decisions, &requests, &entries);
+        entries.roots = books.roots();
+        let tree = Decision::tree(&decisions);
+        let decisions = Decisions { list: decisions, tree, requests, entries, filing };
         let header = Header {
             shard: parent.shard,
             epoch: parent.epoch,

@@ -40,7 +40,7 @@ impl<'a> Daybook<'a> {
         self.movements[slot].push((position, movement));
     }
 
-    /// Numbers and hashes the entries. It is the last thing that a block does to its books.
+    /// Numbers and hashes the entries.
     pub fn close(self, books: &mut Books, decisions: &[Decision]) -> BlockEntries {
         let mut extracts = Vec::new();
         let accounts = self.residents.iter().zip(&mut books.entry_counts);
@@ -51,8 +51,7 @@ impl<'a> Daybook<'a> {
                 extracts.push(PackedExtract { cooperative, first, movements });
             }
         }
-        let (working, counts) = (books.working_digest(), books.counts().root());
-        let entries = BlockEntries::new(working, counts, extracts, self.references, decisions);
+        let entries = BlockEntries::new(extracts, self.references, decisions);
         books.extracts = entries.roots.extracts;
         entries
     }

@@ -24,9 +24,11 @@ mod stream;
 use std::sync::Arc;
 
 use tallyport_protocol::{
-    Account, AccountId, BalanceProof, BlockEntries, BookRoots, Certificate, Certified,
-    CooperativeId, CountProof, Decision, Digest, Header, Message, Network, OpeningBalances,
-    ShardId, Slice, StreamHead, merkle::Tree,
+    Account, AccountId, BalanceProof, BlockDecisions, BlockEntries, BookRoots, Certificate,
+    Certified, CooperativeId, CountProof, Decision, Digest, Finality, Header, Message, Network,
+    OpeningBalances, ShardId, SignedRequest, Slice, StreamHead,
+    catalog::{Catalog, Filing},
+    merkle::Tree,
 };
 
 pub use crate::{accounts::GenesisError, branch::Branch, ids::Admission, snapshot::SnapshotError};
@@ -70,8 +72,20 @@ pub struct Decisions {
     pub list: Vec<Decision>,
     /// The tree under [`Header::decisions`].
     pub tree: Tree,
+    /// The requests of those whose home is this shard, in the same order.
+    pub requests: Vec<SignedRequest>,
     /// What its commits did to the accounts.
     pub entries: BlockEntries,
+    /// Where in history the block belongs.
+    pub filing: Filing,
+}
+
+impl Decisions {
+    /// What history keeps of them, given the proof that their block is final.
+    pub fn with_finality(self, finality: Finality) -> BlockDecisions {
+        let Self { list: decisions, requests, entries, .. } = self;
+        BlockDecisions { finality, decisions, requests, entries }
+    }
 }
 
 impl Draft {
@@ -164,6 +178,11 @@ impl Ledger {
         let slot = self.network.slot(self.header.shard, cooperative)?;
         let (count, path) = (self.books.entry_counts[slot], self.books.counts().path(slot));
         Some(CountProof { certified: self.certified(certificate), roots: self.roots, count, path })
+    }
+
+    /// Where history has what, up to the latest final block.
+    pub fn catalog(&self) -> &Catalog {
+        &self.books.catalog
     }
 
     /// Where this shard stands with each shard: the leaves under [`Header::streams`].

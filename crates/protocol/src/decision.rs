@@ -1,12 +1,13 @@
 //! Outcomes, as shards record and prove them.
 
-use std::fmt;
+use std::{fmt, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockEntries, Digest, Domain, Finality, Header, ProofError, RequestKey,
+    BlockEntries, Digest, Domain, Finality, Header, Network, ProofError, Request, RequestKey,
+    ShardId, SignatureBatch, SignedRequest,
     merkle::{Path, Tree},
 };
 
@@ -115,6 +116,40 @@ pub struct BlockDecisions {
     pub finality: Finality,
     /// What it recorded, in order.
     pub decisions: Vec<Decision>,
+    /// The requests of those decisions whose home is this shard, in the same order, without tags.
+    #[borsh(deserialize_with = "crate::bulky_list")]
+    pub requests: Vec<SignedRequest>,
     /// What its commits did to the shard's accounts.
     pub entries: BlockEntries,
+}
+
+impl BlockDecisions {
+    /// The numbers of its decisions, which are counted from 0 at genesis.
+    pub fn numbers(&self) -> Range<u64> {
+        let end = self.finality.header().decided;
+        end.saturating_sub(self.decisions.len() as u64)..end
+    }
+
+    /// Checks that this is all that a final block of `shard` recorded, but leaves its certificate's
+    /// signatures to `batch`.
+    pub fn check(
+        &self,
+        network: &Network,
+        shard: ShardId,
+        batch: &mut SignatureBatch,
+    ) -> Result<(), ProofError> {
+        let Self { finality, decisions, requests, entries } = self;
+        let is_own = |decision: &&Decision| network.shard_of(decision.key.submitter) == Some(shard);
+        let digests = Request::digests(network, requests.iter().map(|signed| &signed.request));
+        let leads = Decision::tree(decisions).root() == finality.header().decisions
+            && decisions.iter().filter(is_own).map(|decision| decision.request).eq(digests)
+            && SignedRequest::digest_of_signatures(requests) == entries.roots.signatures
+            && requests.iter().all(|signed| signed.tags.is_none());
+        if !leads {
+            return Err(ProofError::Path);
+        }
+        entries.check(finality.header(), decisions)?;
+        finality.check_chain()?;
+        finality.certified.check(network, shard, batch)
+    }
 }

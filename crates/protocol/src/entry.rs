@@ -48,16 +48,20 @@ pub struct Entry {
     pub time_ms: u64,
 }
 
-/// What [`Header::books`] is the digest of. Only proofs of entries carry these three, which keeps
+/// What [`Header::books`] is the digest of. Only proofs of entries carry these, which keeps
 /// them out of the headers that travel between shards.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BookRoots {
-    /// The digest of the undecided transfers, the remembered ids and the streams' counters.
+    /// The digest of the undecided transfers, the remembered ids, the streams' counters and the
+    /// catalog.
     pub working: Digest,
     /// The root over how many entries each of the shard's residents has had.
     pub counts: Digest,
     /// The root over this block's extracts.
     pub extracts: Digest,
+    /// The digest of the [signatures](crate::SignedRequest::digest_of_signatures) on the requests
+    /// that this block decided as their home.
+    pub signatures: Digest,
 }
 
 impl BookRoots {
@@ -222,21 +226,19 @@ pub struct BlockEntries {
 }
 
 impl BlockEntries {
-    /// Hashes a block's extracts, given its decisions and the other two [`BookRoots`].
+    /// Hashes a block's extracts, given its decisions. The other [`BookRoots`] are left zero.
     ///
     /// # Panics
     ///
     /// If a movement names a decision that is not there.
     pub fn new(
-        working: Digest,
-        counts: Digest,
         extracts: Vec<PackedExtract>,
         references: BTreeMap<u32, String>,
         decisions: &[Decision],
     ) -> Self {
         let mut entries = Self { extracts, references, ..Self::default() };
         entries.leaves = entries.hash(decisions).expect("each entry has its decision");
-        entries.roots = BookRoots { working, counts, extracts: entries.tree().root() };
+        entries.roots.extracts = entries.tree().root();
         entries
     }
 

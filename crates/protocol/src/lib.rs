@@ -10,6 +10,7 @@
 
 mod account;
 mod block;
+pub mod catalog;
 mod decision;
 mod encoding;
 mod entry;

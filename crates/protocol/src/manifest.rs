@@ -81,6 +81,10 @@ pub struct Rules {
     pub silence_limit_ms: u32,
     /// How far ahead of block time an id may be dated.
     pub id_lead_ms: u32,
+    /// A segment of history ends once it has about this much.
+    pub segment_bytes: u32,
+    /// History is kept for at least this long. Only an operator's command deletes any.
+    pub retention_days: u32,
 }
 
 impl Rules {
@@ -96,7 +100,14 @@ impl Rules {
             vote_deadline_ms: 5_000,
             silence_limit_ms: 3_000,
             id_lead_ms: 10_000,
+            segment_bytes: 1 << 20,
+            retention_days: 3_653,
         }
+    }
+
+    /// [`Self::retention_days`], in milliseconds.
+    pub fn retention_ms(&self) -> u64 {
+        u64::from(self.retention_days) * 86_400_000
     }
 }
 
@@ -253,6 +264,8 @@ impl Manifest {
             require(accounts_per_cooperative <= limit, "it has more accounts than member_limit")?;
         }
         require(rules.remembered_ids < rules.id_limit, "id_limit must exceed remembered_ids")?;
+        require(rules.segment_bytes <= 16 << 20, "segment_bytes must be at most 16 MiB")?;
+        require(rules.retention_days > 0, "retention_days must be at least 1")?;
         let weights = 2 * MAX_LEGS as u32..=65_536;
         require(weights.contains(&rules.block_weight), "block_weight must be 2000 to 65536")?;
         require(

@@ -9,6 +9,7 @@ use crate::{
 };
 
 const REQUEST: Domain = Domain::new("tallyport request");
+const SIGNATURES: Domain = Domain::new("tallyport signatures");
 
 /// The most debits and credits in a transfer.
 pub const MAX_LEGS: usize = 1_000;
@@ -253,6 +254,17 @@ pub struct SignedRequest {
 }
 
 impl SignedRequest {
+    /// The request as history keeps it. Tags convince only the replicas that first receive them.
+    pub fn without_tags(&self) -> Self {
+        Self { request: self.request.clone(), signatures: self.signatures.clone(), tags: None }
+    }
+
+    /// What fixes the signatures that history keeps. They may be spoiled, where a tag stood in for
+    /// them, so checking them cannot tell whether they are those that a block had.
+    pub fn digest_of_signatures(requests: &[Self]) -> Digest {
+        SIGNATURES.hash(&Vec::from_iter(requests.iter().map(|signed| &signed.signatures)))
+    }
+
     /// Checks the body, leaves the signatures to `batch`, and returns the home shard.
     pub fn check(
         &self,

@@ -13,10 +13,10 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rand::CryptoRng;
-use tallyport_ledger::{Decisions, Ledger};
+use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    Block, BlockDecisions, Certificate, Certified, Digest, Domain, Network, OpeningBalances,
-    ReplicaId, decode, encode, with_encoding,
+    Block, Certificate, Certified, Digest, Domain, Network, OpeningBalances, ReplicaId, decode,
+    encode, with_encoding,
 };
 use tallyport_store::{Disk, History, Log, LogConfig, Position, StoreError, Writer};
 
@@ -153,8 +153,8 @@ pub(crate) async fn recover(
 
 /// Keeps a final block's decisions and entries.
 pub(crate) fn record(history: &History, finalized: Finalized) {
-    if let Some((Decisions { list, entries, .. }, finality)) = finalized.decided {
-        history.record(BlockDecisions { finality, decisions: list, entries });
+    if let Some((decisions, finality)) = finalized.decided {
+        history.record(decisions.with_finality(finality));
     }
 }
 

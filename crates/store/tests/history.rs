@@ -36,7 +36,7 @@ fn chain(sizes: impl IntoIterator<Item = usize>) -> Vec<BlockDecisions> {
         let header = Header { height, time_ms, decided, decisions: root, ..blank.header.clone() };
         let certified = Certified { header, ..blank.clone() };
         let finality = Finality { ancestors: Vec::new(), certified };
-        BlockDecisions { finality, decisions, entries: Default::default() }
+        BlockDecisions { finality, decisions, requests: Vec::new(), entries: Default::default() }
     });
     blocks.collect()
 }
@@ -52,9 +52,8 @@ fn payrolls(blocks: usize, cooperatives: u32, each: u64) -> Vec<BlockDecisions> 
             first: earlier * each + 1,
             movements: vec![(0, movement); each as usize],
         });
-        let (working, counts, references) = Default::default();
-        block.entries =
-            BlockEntries::new(working, counts, extracts.collect(), references, &block.decisions);
+        let references = Default::default();
+        block.entries = BlockEntries::new(extracts.collect(), references, &block.decisions);
         block.finality.certified.header.books = block.entries.roots.digest();
     }
     blocks

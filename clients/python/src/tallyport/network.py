@@ -102,6 +102,8 @@ class _Rules(_Table):
     vote_deadline_ms: _U32
     silence_limit_ms: _U32
     id_lead_ms: _U32
+    segment_bytes: _U32
+    retention_days: _U32
 
     def encode(self) -> bytes:
         return b"".join(_uint(32, value) for value in self.model_dump().values())

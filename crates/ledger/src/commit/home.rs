@@ -1,11 +1,11 @@
 //! Home's part: ask for votes, count them, and decide.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallyport_protocol::{
     AccountId, Decision, Digest, Few, Message, Posting, Reason, Refusal, RequestKey, ShardId, Side,
-    Ticket, Transfer,
+    SignedRequest, Ticket, Transfer,
 };
 
 use super::{
@@ -22,7 +22,8 @@ pub(crate) struct Undecided {
     deadline_ms: u64,
     /// Home's own legs, which it holds.
     pub postings: Few<Posting>,
-    reference: String,
+    /// History keeps it with the decision.
+    signed: Arc<SignedRequest>,
     participants: Few<Participant>,
 }
 
@@ -58,10 +59,11 @@ impl Execution<'_> {
     /// Casts home's own vote and, unless that settles it, asks the other shards for theirs.
     pub(super) fn start(
         &mut self,
-        key: RequestKey,
+        signed: &SignedRequest,
         request: Digest,
         transfer: &Transfer,
     ) -> Result<Started, Refusal> {
+        let key = signed.request.key;
         let (postings, elsewhere) = self.split(transfer)?;
         self.accounts.check(&postings)?;
         for (shard, postings) in &elsewhere {
@@ -88,8 +90,8 @@ impl Execution<'_> {
         };
         let participants = elsewhere.into_iter().map(ask).collect();
         let deadline_ms = self.deadline_ms(key);
-        let reference = transfer.reference.clone();
-        let undecided = Undecided { key, request, deadline_ms, postings, reference, participants };
+        let signed = Arc::new(signed.without_tags());
+        let undecided = Undecided { key, request, deadline_ms, postings, signed, participants };
         self.books.undecided.insert(ticket, undecided);
         Ok(Started::Waiting)
     }
@@ -154,8 +156,9 @@ impl Execution<'_> {
     /// The one step that fixes a cross-shard transfer's outcome.
     fn decide(&mut self, ticket: Ticket, verdict: Result<(), Refusal>) {
         let undecided = self.books.undecided.remove(&ticket).expect("a ticket is decided once");
+        let transfer = undecided.signed.request.transfer().expect("only transfers wait for votes");
         match verdict {
-            Ok(()) => self.post(&undecided.postings, &undecided.reference),
+            Ok(()) => self.post(&undecided.postings, &transfer.reference),
             Err(_) => self.accounts.release(&undecided.postings),
         }
         for participant in &undecided.participants {
@@ -166,9 +169,10 @@ impl Execution<'_> {
                 Err(_) => stream.send(Message::Abort(ticket), 0),
             }
         }
-        let Undecided { key, request, participants, .. } = undecided;
+        let Undecided { key, request, signed, participants, .. } = undecided;
         let shards = if verdict.is_ok() { 1 + participants.len() as u16 } else { 1 };
         self.decisions.push(Decision { key, request, outcome: outcome_of(verdict), shards });
+        self.requests.push(Arc::unwrap_or_clone(signed));
     }
 
     /// Sorts a transfer's legs into home's and those of each other shard.

@@ -49,7 +49,7 @@ mod room;
 
 use tallyport_protocol::{
     Action, Decision, Delivery, Digest, Inputs, Message, Network, Notice, Outcome, Posting, Reason,
-    Refusal, Request, ShardId, Ticket,
+    Refusal, Request, ShardId, SignedRequest, Ticket,
 };
 
 use self::{
@@ -73,6 +73,8 @@ pub(crate) struct Execution<'a> {
     pub books: Books,
     /// The outcomes that it has recorded so far.
     pub decisions: Vec<Decision>,
+    /// The requests of those of them whose home is this shard.
+    pub requests: Vec<SignedRequest>,
     /// The entries that it has made so far.
     pub daybook: Daybook<'a>,
     /// Counted only once a request meets a crowded stream. By then the block's votes are all in.
@@ -96,8 +98,8 @@ impl Execution<'_> {
         // An early vote also counts for a transfer that starts in this same block.
         let first_new = self.books.unused_ticket();
         let requests = inputs.requests.iter().map(|signed| &signed.request);
-        let digests = Request::digests(self.network, requests.clone());
-        requests.zip(digests).for_each(|(request, digest)| self.admit(request, digest));
+        let digests = Request::digests(self.network, requests);
+        inputs.requests.iter().zip(digests).for_each(|(signed, digest)| self.admit(signed, digest));
         self.count_early(&early, first_new);
 
         // Notices come last, so that every early vote is in a closed batch by the time that a
@@ -134,8 +136,8 @@ impl Execution<'_> {
 
     /// Uses up the request's id, and starts on it. Any other id has no effect and gets no decision:
     /// it may have committed long ago, and only history can say.
-    fn admit(&mut self, request: &Request, digest: Digest) {
-        let Request { key, expires_ms, action, .. } = request;
+    fn admit(&mut self, signed: &SignedRequest, digest: Digest) {
+        let Request { key, expires_ms, action, .. } = &signed.request;
         let slot = self.network.slot(self.shard, key.submitter).expect("inputs are verified");
         let (tally, rules) = (&mut self.books.ids[slot], self.network.rules());
         if self.ids.of(slot).admission(tally, key.id, self.now_ms, rules) != Admission::Fresh {
@@ -148,7 +150,7 @@ impl Execution<'_> {
             Action::Account(account, change) => {
                 self.change(*account, *change).map_err(|reason| Refusal { reason, leg: 0 })
             }
-            Action::Transfer(transfer) => match self.start(*key, digest, transfer) {
+            Action::Transfer(transfer) => match self.start(signed, digest, transfer) {
                 Ok(Started::Waiting) => return,
                 Ok(Started::Committed) => Ok(()),
                 Err(refusal) => Err(refusal),
@@ -156,6 +158,7 @@ impl Execution<'_> {
         };
         let outcome = outcome_of(verdict);
         self.decisions.push(Decision { key: *key, request: digest, outcome, shards: 1 });
+        self.requests.push(signed.without_tags());
     }
 
     /// Applies this shard's legs of a transfer, and makes an entry of each. The transfer's decision

@@ -32,6 +32,8 @@ impl Mint {
             vote_deadline_ms: 5_000,
             silence_limit_ms: 3_000,
             id_lead_ms: 10_000,
+            segment_bytes: 1_048_576,
+            retention_days: 3_653,
         };
         let opening = Opening::Generated { accounts_per_cooperative: 1_000, balance: Amount(900) };
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);

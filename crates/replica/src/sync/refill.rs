@@ -13,7 +13,7 @@ use std::{cell::LazyCell, collections::BTreeSet, ops::Range, time::Duration};
 
 use tallyport_ledger::Admission;
 use tallyport_protocol::{
-    BlockDecisions, Decision, FAULTS, QUORUM, REPLICAS, RequestId, RequestKey, SignatureBatch,
+    BlockDecisions, FAULTS, QUORUM, REPLICAS, RequestId, RequestKey, SignatureBatch,
 };
 
 use super::next_peer;
@@ -135,12 +135,8 @@ impl Node {
             return self.refill.had_nothing(peer, 0);
         }
         let mut batch = SignatureBatch::default();
-        let is_sound = |BlockDecisions { finality, decisions, entries }: &BlockDecisions| {
-            Decision::tree(decisions).root() == finality.header().decisions
-                && entries.check(finality.header(), decisions).is_ok()
-                && finality.check_chain().is_ok()
-                && finality.certified.check(&self.network, self.me.shard, &mut batch).is_ok()
-        };
+        let is_sound =
+            |block: &BlockDecisions| block.check(&self.network, self.me.shard, &mut batch).is_ok();
         let ancestors: usize = blocks.iter().map(|block| block.finality.ancestors.len()).sum();
         if ancestors <= MAX_ANCESTORS && blocks.iter().all(is_sound) && batch.verify(&mut self.rng)
         {

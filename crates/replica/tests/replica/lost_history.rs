@@ -42,7 +42,7 @@ async fn look_up(
     assert_eq!(decided.list.len(), 1);
     let certified = stage.certify(ledger.header().clone());
     let finality = Finality { ancestors: Vec::new(), certified };
-    let missed = BlockDecisions { finality, decisions: decided.list, entries: decided.entries };
+    let missed = decided.with_finality(finality);
     (key, look_up_after_jump(&mut stage, &ledger, key, |peer| answer(peer, missed.clone())).await)
 }
 

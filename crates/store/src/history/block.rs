@@ -56,7 +56,7 @@ impl Block {
 
     /// Proves the extract that has one of a cooperative's entries, if this block made it.
     pub fn prove_entry(&self, cooperative: CooperativeId, number: u64) -> Option<ExtractProof> {
-        let BlockDecisions { finality, decisions, entries } = &self.contents;
+        let BlockDecisions { finality, decisions, entries, .. } = &self.contents;
         entries.prove(cooperative, number, decisions, finality)
     }
 

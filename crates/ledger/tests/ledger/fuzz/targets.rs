@@ -130,11 +130,11 @@ pub fn to_client(bytes: &[u8]) -> bool {
 
 /// A block of history from a peer.
 pub fn history(bytes: &[u8]) -> bool {
-    let Some(BlockDecisions { finality, decisions, entries }) = canonical(bytes) else {
-        return false;
-    };
+    let Some(block) = canonical::<BlockDecisions>(bytes) else { return false };
+    let (shard, batch) = (block.finality.header().shard, &mut Default::default());
+    let is_sound = block.check(&WORLD.network, shard, batch).is_ok();
+    let BlockDecisions { finality, decisions, .. } = block;
     let tree = Decision::tree(&decisions);
-    let is_sound = entries.check(finality.header(), &decisions).is_ok();
     (0..decisions.len()).all(|at| is_decided(&finality, &DecisionProof::new(&decisions, &tree, at)))
         && is_sound
 }

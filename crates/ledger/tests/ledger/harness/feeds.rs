@@ -14,9 +14,11 @@ impl World {
 
     /// The proof of the extract that has one of them.
     pub fn extract(&self, cooperative: CooperativeId, number: u64) -> Option<ExtractProof> {
-        self.history.iter().flatten().find_map(|BlockDecisions { finality, decisions, entries }| {
-            entries.prove(cooperative, number, decisions, finality)
-        })
+        self.history.iter().flatten().find_map(
+            |BlockDecisions { finality, decisions, entries, .. }| {
+                entries.prove(cooperative, number, decisions, finality)
+            },
+        )
     }
 
     /// All of them, which must be as many as the state says.

@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tallyport_ledger::{Decisions, Draft, Ledger};
+use tallyport_ledger::{Draft, Ledger};
 use tallyport_protocol::{
     Account, AccountId, Action, Amount, BalanceProof, BlockDecisions, Certificate, Certified,
     CooperativeId, Decision, DecisionProof, Finality, Inputs, InvalidInputs, Keyring,
@@ -145,11 +145,10 @@ impl World {
     pub fn finalize(&mut self, draft: Draft) {
         let header = draft.header().clone();
         let shard = header.shard;
-        let Decisions { list: decisions, entries, .. } =
-            self.ledgers[shard.index()].finalize(draft);
+        let decisions = self.ledgers[shard.index()].finalize(draft);
         let certificate = self.certify(shard, &header.finalize_vote());
         let finality = Finality { ancestors: vec![], certified: Certified { header, certificate } };
-        self.history[shard.index()].push(BlockDecisions { finality, decisions, entries });
+        self.history[shard.index()].push(decisions.with_finality(finality));
     }
 
     /// Adds a final block if its inputs verify, and audits the network after it.

@@ -1,0 +1,130 @@
+//! One shard's objects in a store.
+//!
+//! | Under `NETWORK/SHARD/` | Holds |
+//! |---|---|
+//! | `segments/000001/234/567` | [Segment](crate::segment) 1,234,567 |
+//! | `pruned` | A number, in decimal: an operator has deleted the segments below it |
+//! | `verified/INDEX` | A number: that replica has found every segment below it here |
+//!
+//! `NETWORK` is the first 16 digits of the network id. The two numbers are only hints. No replica
+//! drops anything, or calls an id undecided, because of either.
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use rangemap::RangeSet;
+use tallyport_protocol::{Network, ShardId};
+
+use crate::{Flaw, Segment, Store, StoreFailure};
+
+/// Why a segment could not be read.
+#[derive(Clone, Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each message says what its variant means")]
+pub enum ArchiveError {
+    #[error(transparent)]
+    Store(#[from] StoreFailure),
+    #[error("segment {0} is missing")]
+    Missing(u64),
+    #[error("segment {0} is spoiled: {1}")]
+    Spoiled(u64, Flaw),
+}
+
+/// One shard's part of a store.
+#[derive(Clone)]
+pub struct Archive {
+    store: Arc<dyn Store>,
+    network: Arc<Network>,
+    shard: ShardId,
+    folder: String,
+}
+
+impl Archive {
+    /// Touches nothing.
+    pub fn new(store: Arc<dyn Store>, network: Arc<Network>, shard: ShardId) -> Self {
+        let folder = format!("{:.16}/{shard}", network.id().to_string());
+        Self { store, network, shard, folder }
+    }
+
+    /// The store.
+    pub fn store(&self) -> &Arc<dyn Store> {
+        &self.store
+    }
+
+    /// The network.
+    pub fn network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    /// The shard.
+    pub fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    /// The whole name of one of this shard's objects.
+    pub fn name(&self, object: &str) -> String {
+        format!("{}/{object}", self.folder)
+    }
+
+    /// The whole name of a segment. No folder has more than a thousand entries.
+    pub fn segment_name(&self, number: u64) -> String {
+        let (millions, thousands, units) =
+            (number / 1_000_000, number / 1000 % 1000, number % 1000);
+        self.name(&format!("segments/{millions:06}/{thousands:03}/{units:03}"))
+    }
+
+    /// The numbers of the segments that are there. It takes as long as they are many.
+    pub async fn list(&self) -> Result<RangeSet<u64>, StoreFailure> {
+        let (folder, mut numbers) = (self.name("segments"), RangeSet::new());
+        let mut objects = self.store.list(&folder);
+        while let Some((name, _)) = objects.try_next().await? {
+            let number = name.strip_prefix(&folder).and_then(|it| it.replace('/', "").parse().ok());
+            let number = number.filter(|&it| it < u64::MAX && self.segment_name(it) == name);
+            numbers.extend(number.map(|number| number..number + 1));
+        }
+        Ok(numbers)
+    }
+
+    /// A segment whose checksums hold, and which says that it is this one. It is not
+    /// [proved](Segment::prove).
+    pub async fn get(&self, number: u64) -> Result<Segment, ArchiveError> {
+        let bytes = self.store.get(&self.segment_name(number)).await?;
+        let bytes = bytes.ok_or(ArchiveError::Missing(number))?;
+        Segment::parse(&self.network, self.shard, number, bytes)
+            .map_err(|flaw| ArchiveError::Spoiled(number, flaw))
+    }
+
+    /// Writes a segment, over whatever was there.
+    pub async fn put(&self, segment: &Segment) -> Result<(), StoreFailure> {
+        self.store.put(&self.segment_name(segment.head().number), segment.bytes().clone()).await
+    }
+
+    /// The store's word that the segments below this number were deleted on purpose.
+    pub async fn pruned(&self) -> Result<u64, StoreFailure> {
+        self.hint("pruned").await
+    }
+
+    /// Says so. It must come before the deleting, or replicas will repair what was deleted.
+    pub async fn set_pruned(&self, number: u64) -> Result<(), StoreFailure> {
+        self.set_hint("pruned", number).await
+    }
+
+    /// The store's word that the replica with this index found every segment below this number.
+    pub async fn verified(&self, index: u8) -> Result<u64, StoreFailure> {
+        self.hint(&format!("verified/{index}")).await
+    }
+
+    /// Says so.
+    pub async fn set_verified(&self, index: u8, number: u64) -> Result<(), StoreFailure> {
+        self.set_hint(&format!("verified/{index}"), number).await
+    }
+
+    /// A hint that is missing or garbled is 0.
+    async fn hint(&self, object: &str) -> Result<u64, StoreFailure> {
+        let bytes = self.store.get_range(&self.name(object), 0..32).await?.unwrap_or_default();
+        Ok(str::from_utf8(&bytes).ok().and_then(|text| text.trim().parse().ok()).unwrap_or(0))
+    }
+
+    async fn set_hint(&self, object: &str, number: u64) -> Result<(), StoreFailure> {
+        self.store.put(&self.name(object), format!("{number}\n").into()).await
+    }
+}

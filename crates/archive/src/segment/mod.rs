@@ -1,0 +1,310 @@
+//! Consecutive blocks of one shard's history, as one object that proves itself.
+//!
+//! ```text
+//! segment = "tallyport segment 1\n" length:u32 checksum:u32 head  index*  proofs  cooperative*
+//! ```
+//!
+//! The [`Head`] gives the length and CRC-32 of each [`Part`] after it, so each can be read alone.
+//!
+//! | Part | Holds |
+//! |---|---|
+//! | Index | A node of the [catalog](tallyport_protocol::catalog) whose last segment this is |
+//! | Proofs | For each block: its header, its certificate, and the roots and leaves of its entries |
+//! | Cooperative | For each block: the requests that it submitted, and the decisions that gave it entries |
+//!
+//! So a cooperative's entries are read from the proofs and its own part, and nobody else's.
+//!
+//! The same blocks give the same bytes at every replica, except that two replicas can hold different
+//! certificates for one block. Checksums only catch accidents. [`Segment::prove`] catches the rest.
+
+mod compact;
+mod head;
+mod record;
+mod share;
+
+use std::{borrow::Borrow, collections::BTreeMap, ops::Range};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use rand::CryptoRng;
+use tallyport_protocol::{
+    BlockDecisions, BlockEntries, BookRoots, CooperativeId, DecodeError, Digest, ExtractProof,
+    Finality, Network, ProofError, ShardId, SignatureBatch,
+    catalog::{Index, Span, Summary},
+    decode, encode,
+};
+
+pub use self::head::{Head, Part, Place};
+use self::share::Share;
+
+/// What is wrong with a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each message says what its variant means")]
+pub enum Flaw {
+    #[error("it is not a segment")]
+    NotASegment,
+    #[error("it is cut short, or a checksum is wrong")]
+    Checksum,
+    #[error("it belongs to another network, shard or number")]
+    Misplaced,
+    #[error("it is not laid out as a segment is")]
+    Malformed,
+    #[error("it lacks some of its blocks or indexes, or has others")]
+    Incomplete,
+    #[error(transparent)]
+    Proof(#[from] ProofError),
+}
+
+impl From<DecodeError> for Flaw {
+    fn from(_: DecodeError) -> Self {
+        Self::Malformed
+    }
+}
+
+/// A segment whose checksums hold. Clones share its bytes.
+#[derive(Clone, Debug)]
+pub struct Segment {
+    head: Head,
+    bytes: Bytes,
+}
+
+/// What a segment was proved to hold.
+pub struct Proved {
+    /// Final blocks with decisions, and none missing between them.
+    pub blocks: Vec<BlockDecisions>,
+    /// Their summary. Only the catalog can say whether they are all that the segment should have.
+    pub summary: Summary,
+    /// The indexes that it carries. Only the catalog can say whether they are true.
+    pub indexes: Vec<Index>,
+}
+
+/// One item of [`Part::Proofs`].
+#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
+struct BlockProof {
+    finality: Finality,
+    roots: BookRoots,
+    leaves: Vec<Digest>,
+    decisions: u32,
+    /// The times of its ids, so that a lookup can skip it.
+    ids: Span,
+}
+
+impl Segment {
+    /// Lays out consecutive blocks that the ledger made, or that have been checked.
+    ///
+    /// # Panics
+    ///
+    /// If there are none.
+    pub fn build(
+        network: &Network,
+        number: u64,
+        blocks: &[impl Borrow<BlockDecisions>],
+        indexes: &[Index],
+    ) -> Self {
+        let blocks = Vec::from_iter(blocks.iter().map(Borrow::borrow));
+        let mut parts =
+            Vec::from_iter(indexes.iter().map(|it| (Part::Index(it.digest()), encode(it))));
+        let proofs = Vec::from_iter(blocks.iter().map(|block| BlockProof::of(block)));
+        parts.push((Part::Proofs, encode(&proofs)));
+        let mut shares = BTreeMap::new();
+        blocks.iter().enumerate().for_each(|(at, block)| Share::write_all(&mut shares, at, block));
+        parts.extend(shares.into_iter().map(|(whose, part)| (Part::Cooperative(whose), part.0)));
+
+        let (first, last) = (blocks[0], blocks[blocks.len() - 1]);
+        let placed = parts.iter().map(|(part, it)| (*part, it.len() as u32, crc32fast::hash(it)));
+        let head = Head {
+            network: network.id(),
+            shard: first.finality.header().shard,
+            number,
+            decisions: first.numbers().start..last.numbers().end,
+            dates: Span::of(blocks.iter().map(|block| block.finality.header().time_ms)),
+            parts: placed.collect(),
+        };
+        let pieces = [head.to_bytes()].into_iter().chain(parts.into_iter().map(|(_, bytes)| bytes));
+        Self { bytes: Vec::from_iter(pieces).concat().into(), head }
+    }
+
+    /// Checks the checksums of what should be this segment.
+    pub fn parse(
+        network: &Network,
+        shard: ShardId,
+        number: u64,
+        bytes: Bytes,
+    ) -> Result<Self, Flaw> {
+        let head = Head::parse(network, shard, number, &bytes)?;
+        if head.places().last().is_none_or(|(_, last)| last.range.end != bytes.len() as u64) {
+            return Err(Flaw::Checksum);
+        }
+        head.places().try_for_each(|(_, place)| place.check(&bytes[within(&place)]))?;
+        Ok(Self { head, bytes })
+    }
+
+    /// What it says of itself.
+    pub fn head(&self) -> &Head {
+        &self.head
+    }
+
+    /// All of it.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// One of its parts.
+    pub fn part(&self, part: Part) -> Option<Bytes> {
+        self.head.place(part).map(|place| self.bytes.slice(within(&place)))
+    }
+
+    /// The blocks that pass a test of their decisions' numbers and their ids' times. They have not
+    /// been [checked](BlockDecisions::check).
+    pub fn blocks(
+        &self,
+        network: &Network,
+        mut is_wanted: impl FnMut(Range<u64>, Span) -> bool,
+    ) -> Result<Vec<BlockDecisions>, Flaw> {
+        let proofs = self.proofs()?;
+        let mut shares = Vec::from_iter(proofs.iter().map(|_| Vec::new()));
+        for (part, place) in self.head.places() {
+            let Part::Cooperative(cooperative) = part else { continue };
+            for share in Share::read_all(cooperative, &self.bytes[within(&place)])? {
+                shares.get_mut(share.block).ok_or(Flaw::Malformed)?.push(share);
+            }
+        }
+        let wanted =
+            proofs.into_iter().zip(shares).filter(|(it, _)| is_wanted(it.numbers(), it.ids));
+        wanted.map(|(proof, shares)| proof.assemble(network, &shares)).collect()
+    }
+
+    /// Checks every block against its certificate, and every other byte against the blocks.
+    pub fn prove(&self, network: &Network, rng: &mut impl CryptoRng) -> Result<Proved, Flaw> {
+        let Head { shard, number, ref decisions, .. } = self.head;
+        let blocks = self.blocks(network, |_, _| true)?;
+        let (mut summary, mut batch) =
+            (Summary::empty(number, decisions.start), SignatureBatch::default());
+        for block in &blocks {
+            block.check(network, shard, &mut batch)?;
+            if block.decisions.is_empty() || block.numbers().start != summary.decisions.end {
+                return Err(Flaw::Incomplete);
+            }
+            let time_ms = block.finality.header().time_ms;
+            summary.add(network, shard, time_ms, &block.decisions, &block.entries);
+        }
+        if !batch.verify(rng) {
+            return Err(ProofError::Signature.into());
+        }
+        let indexes = self.head.places().filter(|(part, _)| matches!(part, Part::Index(_)));
+        let indexes = indexes.map(|(_, place)| decode(&self.bytes[within(&place)]));
+        let indexes = indexes.collect::<Result<Vec<Index>, _>>()?;
+        if blocks.is_empty() || Self::build(network, number, &blocks, &indexes).bytes != self.bytes
+        {
+            return Err(Flaw::Malformed);
+        }
+        Ok(Proved { blocks, summary, indexes })
+    }
+
+    /// Checks that this is as good as `own`, which is known to be true. Only certificates may
+    /// differ, and only those that do cost a check of signatures.
+    pub fn check_against(
+        &self,
+        own: &Self,
+        network: &Network,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(), Flaw> {
+        if self.bytes == own.bytes {
+            return Ok(());
+        }
+        let (mut proofs, own_proofs) = (self.proofs()?, own.proofs()?);
+        let mut batch = SignatureBatch::default();
+        for (proof, own_proof) in proofs.iter_mut().zip(&own_proofs) {
+            let (finality, known) = (&mut proof.finality, &own_proof.finality);
+            if finality != known && finality.header() == known.header() {
+                finality.check_chain()?;
+                finality.certified.check(network, own.head.shard, &mut batch)?;
+                finality.clone_from(known);
+            }
+        }
+        if proofs != own_proofs || self.all_but_proofs() != own.all_but_proofs() {
+            return Err(Flaw::Incomplete);
+        }
+        if batch.verify(rng) { Ok(()) } else { Err(ProofError::Signature.into()) }
+    }
+
+    fn all_but_proofs(&self) -> (Head, Vec<(Part, &[u8])>) {
+        let parts = self.head.places().filter(|(part, _)| *part != Part::Proofs);
+        let parts = parts.map(|(part, place)| (part, &self.bytes[within(&place)]));
+        (Head { parts: Vec::new(), ..self.head.clone() }, parts.collect())
+    }
+
+    fn proofs(&self) -> Result<Vec<BlockProof>, Flaw> {
+        Ok(decode(&self.part(Part::Proofs).ok_or(Flaw::Malformed)?)?)
+    }
+}
+
+/// Proves up to `limit` extracts that have any of a cooperative's entries with these numbers, given
+/// only a segment's proofs and that cooperative's part. They have not been checked.
+pub fn extracts(
+    network: &Network,
+    cooperative: CooperativeId,
+    numbers: Range<u64>,
+    limit: usize,
+    [proofs, part]: [&[u8]; 2],
+) -> Result<Vec<ExtractProof>, Flaw> {
+    let is_wanted = |first: u64, count: u64| first < numbers.end && numbers.start < first + count;
+    let (blocks, mut extracts) = (decode::<Vec<BlockProof>>(proofs)?, Vec::new());
+    for share in Share::read_all(cooperative, part)? {
+        let Range { start, end } = share.entries;
+        if extracts.len() < limit && is_wanted(start, end - start) {
+            let mut own = share.proofs(network, blocks.get(share.block).ok_or(Flaw::Malformed)?)?;
+            own.retain(|it| is_wanted(it.extract.first, it.extract.lines.len() as u64));
+            extracts.append(&mut own);
+        }
+    }
+    extracts.truncate(limit);
+    Ok(extracts)
+}
+
+impl BlockProof {
+    fn of(block: &BlockDecisions) -> Self {
+        Self {
+            finality: block.finality.clone(),
+            roots: block.entries.roots,
+            leaves: block.entries.leaves.clone(),
+            decisions: block.decisions.len() as u32,
+            ids: Span::of(block.decisions.iter().map(|decision| decision.key.id.time_ms())),
+        }
+    }
+
+    fn numbers(&self) -> Range<u64> {
+        let end = self.finality.header().decided;
+        end.saturating_sub(self.decisions.into())..end
+    }
+
+    /// Puts a block together again from the cooperatives' shares of it.
+    fn assemble(self, network: &Network, shares: &[Share<'_>]) -> Result<BlockDecisions, Flaw> {
+        let Self { finality, roots, leaves, decisions: count, .. } = self;
+        let (mut entries, mut records) =
+            (BlockEntries { roots, leaves, ..Default::default() }, Vec::new());
+        for share in shares {
+            let mut own = share.records(network)?;
+            entries.extracts.append(&mut share.packed(&own));
+            records.append(&mut own);
+        }
+        records.sort_unstable_by_key(|record| (record.position, record.signed.is_none()));
+        records.dedup_by_key(|record| record.position);
+        if !records.iter().map(|record| record.position).eq(0..count) {
+            return Err(Flaw::Incomplete);
+        }
+        let (mut decisions, mut requests) = (Vec::with_capacity(records.len()), Vec::new());
+        for record in records {
+            decisions.push(record.decision);
+            requests.extend(record.signed);
+            if !record.reference.is_empty() {
+                entries.references.insert(record.position, record.reference);
+            }
+        }
+        Ok(BlockDecisions { finality, decisions, requests, entries })
+    }
+}
+
+fn within(place: &Place) -> Range<usize> {
+    place.range.start as usize..place.range.end as usize
+}

@@ -1,0 +1,171 @@
+//! One decision, as one cooperative's part has it.
+//!
+//! ```text
+//! record   = position outcome shards id (0 request | 1 mention) count movement*
+//! request  = version expiry action count signature*      in its submitter's part
+//! mention  = submitter digest reference                  in any other
+//! ```
+//!
+//! A request's digest is worked out again from its body, so only a mention spells it out.
+
+use tallyport_protocol::{
+    AccountId, Action, Amount, CooperativeId, Decision, Digest, Few, Leg, Line, Movement, Network,
+    Request, RequestKey, Side, SignedRequest, Transfer,
+};
+
+use super::{
+    Flaw,
+    compact::{Reader, Writer},
+};
+
+/// A decision, with all that one cooperative has to do with it.
+pub struct Record {
+    /// The decision's place in its block.
+    pub position: u32,
+    pub decision: Decision,
+    /// Its request, if the cooperative submitted it.
+    pub signed: Option<SignedRequest>,
+    /// What it was for, if it made entries.
+    pub reference: String,
+    /// The cooperative's entries.
+    pub movements: Few<Movement>,
+}
+
+/// What a record says besides its decision and movements.
+pub enum Body<'a> {
+    Request(&'a SignedRequest),
+    Mention { reference: &'a str },
+}
+
+impl Record {
+    /// Reads the records that one block gave a cooperative.
+    pub fn read_all(
+        network: &Network,
+        cooperative: CooperativeId,
+        mut reader: Reader<'_>,
+    ) -> Result<Vec<Self>, Flaw> {
+        let mut records = Vec::new();
+        while !reader.is_done() {
+            records.push(Self::read(cooperative, &mut reader)?);
+        }
+        let bodies = records.iter().filter_map(|record| Some(&record.signed.as_ref()?.request));
+        let digests = Request::digests(network, bodies);
+        let own = records.iter_mut().filter(|record| record.signed.is_some());
+        own.zip(digests).for_each(|(record, digest)| record.decision.request = digest);
+        Ok(records)
+    }
+
+    pub fn lines(&self) -> impl Iterator<Item = Line> {
+        let Decision { key, request, .. } = self.decision;
+        let line =
+            move |&movement| Line { key, request, reference: self.reference.clone(), movement };
+        self.movements.iter().map(line)
+    }
+
+    pub fn write(
+        out: &mut Writer,
+        position: u32,
+        decision: &Decision,
+        body: Body<'_>,
+        movements: &[(u32, Movement)],
+    ) {
+        out.number(position);
+        out.value(&decision.outcome);
+        out.number(decision.shards);
+        out.value(&decision.key.id);
+        out.value(&matches!(body, Body::Mention { .. }));
+        match body {
+            Body::Request(signed) => write_request(out, signed),
+            Body::Mention { reference } => {
+                out.number(decision.key.submitter.0);
+                out.value(&decision.request);
+                out.bytes(reference.as_bytes());
+            }
+        }
+        out.count(movements.len());
+        movements.iter().for_each(|(_, movement)| write_movement(out, movement));
+    }
+
+    fn read(cooperative: CooperativeId, from: &mut Reader<'_>) -> Result<Self, Flaw> {
+        let (position, outcome, shards) = (from.number()?, from.value()?, from.number()?);
+        let mut key = RequestKey { submitter: cooperative, id: from.value()? };
+        let (signed, request, reference) = if from.value()? {
+            key.submitter = CooperativeId(from.number()?);
+            (None, from.value()?, from.text()?)
+        } else {
+            let signed = read_request(key, from)?;
+            let reference = signed.request.transfer().map(|transfer| transfer.reference.clone());
+            (Some(signed), Digest::ZERO, reference.unwrap_or_default())
+        };
+        let movements: Few<_> = from.list(read_movement)?;
+        let reference = if movements.is_empty() { String::new() } else { reference };
+        let decision = Decision { key, request, outcome, shards };
+        Ok(Self { position, decision, signed, reference, movements })
+    }
+}
+
+fn write_request(out: &mut Writer, SignedRequest { request, signatures, .. }: &SignedRequest) {
+    out.number(request.version);
+    out.number(request.expires_ms.wrapping_sub(request.key.id.time_ms()));
+    out.value(&request.transfer().is_some());
+    match &request.action {
+        Action::Transfer(Transfer { debits, credits, reference }) => {
+            for legs in [debits, credits] {
+                out.count(legs.len());
+                for Leg { account, amount } in legs {
+                    write_account(out, *account);
+                    out.number(amount.0);
+                }
+            }
+            out.bytes(reference.as_bytes());
+        }
+        Action::Account(account, change) => {
+            write_account(out, *account);
+            out.value(change);
+        }
+    }
+    out.count(signatures.len());
+    signatures.iter().for_each(|signature| out.value(signature));
+}
+
+fn read_request(key: RequestKey, from: &mut Reader<'_>) -> Result<SignedRequest, Flaw> {
+    let (version, expires_ms) = (from.number()?, key.id.time_ms().wrapping_add(from.number()?));
+    let leg = |from: &mut Reader<'_>| {
+        Ok(Leg { account: read_account(from)?, amount: Amount(from.number()?) })
+    };
+    let action = if from.value()? {
+        let (debits, credits, reference) = (from.list(leg)?, from.list(leg)?, from.text()?);
+        Action::Transfer(Transfer { debits, credits, reference })
+    } else {
+        Action::Account(read_account(from)?, from.value()?)
+    };
+    let request = Request { version, key, expires_ms, action };
+    Ok(SignedRequest { request, signatures: from.list(Reader::value)?, tags: None })
+}
+
+fn write_account(out: &mut Writer, account: AccountId) {
+    out.number(account.cooperative.0);
+    out.number(account.member);
+}
+
+fn read_account(from: &mut Reader<'_>) -> Result<AccountId, Flaw> {
+    Ok(AccountId::new(from.number()?, from.number()?))
+}
+
+fn write_movement(out: &mut Writer, &Movement { leg, side, member, amount, balance }: &Movement) {
+    out.number(u32::from(leg) << 1 | u32::from(side == Side::Credit));
+    out.number(member);
+    out.number(amount.0);
+    out.number(balance.0);
+}
+
+fn read_movement(from: &mut Reader<'_>) -> Result<Movement, Flaw> {
+    let leg_and_side: u16 = from.number()?;
+    Ok(Movement {
+        leg: leg_and_side >> 1,
+        side: if leg_and_side & 1 == 1 { Side::Credit } else { Side::Debit },
+        member: from.number()?,
+        amount: Amount(from.number()?),
+        balance: Amount(from.number()?),
+    })
+}

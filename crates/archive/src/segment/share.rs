@@ -1,0 +1,144 @@
+//! One cooperative's part of a segment: its **share** of each block that concerns it.
+//!
+//! ```text
+//! share = block extract first count length record*
+//! ```
+//!
+//! `block` is the block's place in the segment. The share has `count` entries from number `first`,
+//! and the first of their extracts has place `extract` in the block. A reader skips by `length`.
+
+use std::{collections::BTreeMap, iter, ops::Range};
+
+use tallyport_protocol::{
+    BlockDecisions, CooperativeId, Extract, ExtractProof, Movement, Network, PackedExtract,
+    SignedRequest, merkle::Tree,
+};
+
+use super::{
+    BlockProof, Flaw,
+    compact::{Reader, Writer},
+    record::{Body, Record},
+};
+
+/// A share whose records have not been read.
+pub struct Share<'a> {
+    pub cooperative: CooperativeId,
+    pub block: usize,
+    extract: usize,
+    pub entries: Range<u64>,
+    records: Reader<'a>,
+}
+
+/// A share that is being gathered from its block.
+#[derive(Default)]
+struct Gathered<'a> {
+    /// The place of its first extract, and that extract.
+    first: Option<(usize, &'a PackedExtract)>,
+    requests: Vec<(u32, &'a SignedRequest)>,
+    movements: Vec<(u32, Movement)>,
+}
+
+impl<'a> Share<'a> {
+    /// Adds a block's shares to their cooperatives' parts.
+    pub fn write_all(
+        parts: &mut BTreeMap<CooperativeId, Writer>,
+        place: usize,
+        block: &BlockDecisions,
+    ) {
+        let mut shares = BTreeMap::<CooperativeId, Gathered<'_>>::new();
+        let mut requests = block.requests.iter().peekable();
+        for (position, decision) in (0..).zip(&block.decisions) {
+            if let Some(signed) = requests.next_if(|signed| signed.request.key == decision.key) {
+                shares.entry(decision.key.submitter).or_default().requests.push((position, signed));
+            }
+        }
+        for (at, extract) in block.entries.extracts.iter().enumerate() {
+            let share = shares.entry(extract.cooperative).or_default();
+            share.first.get_or_insert((at, extract));
+            share.movements.extend(&extract.movements);
+        }
+        let mut records = Writer::default();
+        for (cooperative, share) in shares {
+            records.0.clear();
+            share.write_records(&mut records, block);
+            let out = parts.entry(cooperative).or_default();
+            out.count(place);
+            out.count(share.first.map_or(0, |(at, _)| at));
+            out.number(share.first.map_or(0, |(_, extract)| extract.first));
+            out.count(share.movements.len());
+            out.bytes(&records.0);
+        }
+    }
+
+    /// The shares in a cooperative's part.
+    pub fn read_all(cooperative: CooperativeId, part: &'a [u8]) -> Result<Vec<Self>, Flaw> {
+        let mut from = Reader(part);
+        let read = |from: &mut Reader<'a>| {
+            let (block, extract, first) = (from.number()?, from.number()?, from.number::<u64>()?);
+            let entries = first..first.checked_add(from.number()?).ok_or(Flaw::Malformed)?;
+            Ok(Self { cooperative, block, extract, entries, records: Reader(from.bytes()?) })
+        };
+        iter::from_fn(|| (!from.is_done()).then(|| read(&mut from))).collect()
+    }
+
+    pub fn records(&self, network: &Network) -> Result<Vec<Record>, Flaw> {
+        Record::read_all(network, self.cooperative, self.records)
+    }
+
+    /// Its extracts as a block keeps them, given its records.
+    pub fn packed(&self, records: &[Record]) -> Vec<PackedExtract> {
+        let placed = records.iter().flat_map(|it| it.movements.iter().map(|&m| (it.position, m)));
+        let (cooperative, movements) = (self.cooperative, Vec::from_iter(placed));
+        let extracts = self.split(&movements);
+        extracts.map(|(first, movements)| PackedExtract { cooperative, first, movements }).collect()
+    }
+
+    /// The proofs of its extracts, given its block's. They have not been checked.
+    pub fn proofs(&self, network: &Network, block: &BlockProof) -> Result<Vec<ExtractProof>, Flaw> {
+        let lines = Vec::from_iter(self.records(network)?.iter().flat_map(Record::lines));
+        let (cooperative, tree) = (self.cooperative, Tree::new(block.leaves.iter().copied()));
+        let prove = |((first, lines), position): (_, usize)| ExtractProof {
+            finality: block.finality.clone(),
+            roots: block.roots,
+            extract: Extract { cooperative, first, lines },
+            position: position as u32,
+            path: tree.path(position),
+        };
+        let is_whole = lines.len() as u64 == self.entries.end - self.entries.start;
+        if !is_whole || self.extract >= block.leaves.len() {
+            return Err(Flaw::Malformed);
+        }
+        Ok(self.split(&lines).zip(self.extract..).map(prove).collect())
+    }
+
+    /// Cuts its entries into extracts, each with its first number.
+    fn split<T: Clone>(&self, entries: &[T]) -> impl Iterator<Item = (u64, Vec<T>)> {
+        let firsts = self.entries.clone().step_by(Extract::MAX_LINES);
+        firsts.zip(entries.chunks(Extract::MAX_LINES).map(<[T]>::to_vec))
+    }
+}
+
+impl Gathered<'_> {
+    /// Merges the requests and the movements, both of which are in the order of their decisions.
+    fn write_records(&self, out: &mut Writer, block: &BlockDecisions) {
+        let (mut requests, mut movements) = (&self.requests[..], &self.movements[..]);
+        loop {
+            let next = [requests.first().map(|it| it.0), movements.first().map(|it| it.0)];
+            let Some(position) = next.into_iter().flatten().min() else { return };
+            let own;
+            (own, movements) =
+                movements.split_at(movements.iter().take_while(|it| it.0 == position).count());
+            let body = match requests {
+                [(at, signed), rest @ ..] if *at == position => {
+                    requests = rest;
+                    Body::Request(signed)
+                }
+                _ => {
+                    let reference = block.entries.references.get(&position);
+                    Body::Mention { reference: reference.map_or("", String::as_str) }
+                }
+            };
+            Record::write(out, position, &block.decisions[position as usize], body, own);
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! Objects by name.
+
+mod memory;
+mod real;
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::{future::BoxFuture, stream::BoxStream};
+pub use memory::MemoryStore;
+pub use real::open_store;
+
+/// The store did not do what it was asked, or did not say so. Asking again may work.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("the object store failed: {0}")]
+pub struct StoreFailure(pub String);
+
+/// An operation on a [`Store`]. It starts when first polled, and may still finish if dropped.
+pub type Reply<T> = BoxFuture<'static, Result<T, StoreFailure>>;
+
+/// An object store. Names are paths with `/` between their parts. It may be slow, down or wrong.
+pub trait Store: Send + Sync + 'static {
+    /// A whole object, if it exists.
+    fn get(&self, name: &str) -> Reply<Option<Bytes>> {
+        self.get_range(name, 0..u64::MAX)
+    }
+
+    /// As much of `range` as an object has, if it exists.
+    fn get_range(&self, name: &str, range: Range<u64>) -> Reply<Option<Bytes>>;
+
+    /// Creates or replaces an object, atomically and durably.
+    fn put(&self, name: &str, bytes: Bytes) -> Reply<()>;
+
+    /// Removes an object, if it exists.
+    fn delete(&self, name: &str) -> Reply<()>;
+
+    /// The name and length of every object under a folder, however deep, in any order.
+    fn list(&self, folder: &str) -> BoxStream<'static, Result<(String, u64), StoreFailure>>;
+}

@@ -1,0 +1,87 @@
+//! A folder or an S3 bucket, through the `object_store` crate.
+
+use std::{fmt::Display, fs, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, stream::BoxStream};
+use object_store::{
+    Error, ObjectStore, ObjectStoreExt, aws::AmazonS3Builder, local::LocalFileSystem, path::Path,
+    prefix::PrefixStore,
+};
+
+use super::{Reply, Store, StoreFailure};
+
+/// Opens `s3://BUCKET/PREFIX`, as the `AWS_*` variables of the environment describe it, or else a
+/// folder, which it creates if need be. Its operations need a tokio runtime.
+pub fn open_store(location: &str) -> Result<Arc<dyn Store>, StoreFailure> {
+    let store: Arc<dyn ObjectStore> = match location.strip_prefix("s3://") {
+        Some(path) => {
+            let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
+            let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build();
+            Arc::new(PrefixStore::new(bucket.map_err(failure)?, prefix))
+        }
+        None => {
+            fs::create_dir_all(location).map_err(failure)?;
+            Arc::new(LocalFileSystem::new_with_prefix(location).map_err(failure)?.with_fsync(true))
+        }
+    };
+    Ok(Arc::new(RealStore(store)))
+}
+
+struct RealStore(Arc<dyn ObjectStore>);
+
+impl RealStore {
+    fn object(&self, name: &str) -> (Arc<dyn ObjectStore>, Path) {
+        (self.0.clone(), name.into())
+    }
+}
+
+impl Store for RealStore {
+    fn get(&self, name: &str) -> Reply<Option<Bytes>> {
+        let (store, path) = self.object(name);
+        async move { if_found(async { store.get(&path).await?.bytes().await }.await) }.boxed()
+    }
+
+    fn get_range(&self, name: &str, range: Range<u64>) -> Reply<Option<Bytes>> {
+        let (store, path) = self.object(name);
+        let read = async move {
+            match store.get_range(&path, range.clone()).await {
+                // Stores refuse a range with none of the object in it, and a caller must be able to
+                // tell an object that was cut short from a store that is down.
+                Err(refusal) if !matches!(refusal, Error::NotFound { .. }) => {
+                    let is_beyond =
+                        range.is_empty() || store.head(&path).await?.size <= range.start;
+                    if is_beyond { Ok(Bytes::new()) } else { Err(refusal) }
+                }
+                result => result,
+            }
+        };
+        read.map(if_found).boxed()
+    }
+
+    fn put(&self, name: &str, bytes: Bytes) -> Reply<()> {
+        let (store, path) = self.object(name);
+        async move { store.put(&path, bytes.into()).await.map(drop).map_err(failure) }.boxed()
+    }
+
+    fn delete(&self, name: &str) -> Reply<()> {
+        let (store, path) = self.object(name);
+        async move { if_found(store.delete(&path).await).map(drop) }.boxed()
+    }
+
+    fn list(&self, folder: &str) -> BoxStream<'static, Result<(String, u64), StoreFailure>> {
+        let objects = self.0.list(Some(&folder.into()));
+        objects.map(|it| it.map(|it| (it.location.into(), it.size)).map_err(failure)).boxed()
+    }
+}
+
+fn if_found<T>(result: Result<T, Error>) -> Result<Option<T>, StoreFailure> {
+    match result {
+        Err(Error::NotFound { .. }) => Ok(None),
+        result => result.map(Some).map_err(failure),
+    }
+}
+
+fn failure(cause: impl Display) -> StoreFailure {
+    StoreFailure(cause.to_string())
+}

@@ -1,0 +1,132 @@
+//! The bytes of a segment, and what they prove.
+
+use tallyport_archive::{
+    Flaw, Segment,
+    segment::{self, Part},
+};
+use tallyport_protocol::{
+    AccountId, Amount, BlockDecisions, CooperativeId, Outcome, ProofError, ShardId,
+    catalog::{Catalog, FANOUT, SEGMENT_AGE_MS},
+};
+
+use crate::books::{Books, SHARD, rng};
+
+fn books() -> Books {
+    let mut books = Books::new(8 << 10);
+    books.fill(2, 8);
+    books
+}
+
+#[test]
+fn segments_give_back_their_blocks_and_rebuild_the_ledgers_catalog() {
+    let mut books = Books::new(3 << 10);
+    let payees = Vec::from_iter((1..1_000).map(|member| AccountId::new(2, member)));
+    let payrolls =
+        [0, 1].map(|member| books.transfer(books.now_ms, AccountId::new(0, member), &payees));
+    books.block(0, payrolls.into());
+    assert!(books.blocks[0].1.entries.extracts.len() > 3, "a share with several extracts");
+    let count = (FANOUT * FANOUT + FANOUT + 1) as u64;
+    books.fill(count, 4);
+
+    let mut catalog = Catalog::default();
+    for number in 0..count {
+        let bytes = books.segment(number).bytes().clone();
+        let segment = Segment::parse(&books.network, SHARD, number, bytes).unwrap();
+        let proved = segment.prove(&books.network, &mut rng()).unwrap();
+        assert_eq!(proved.blocks, books.blocks_of(number));
+        assert_eq!(catalog.append(proved.summary).indexes, proved.indexes);
+    }
+    assert_eq!(catalog.digest(), books.ledgers[0].catalog().digest());
+    assert_eq!(catalog.summaries().count(), 4, "256, 16, 1, and the open one");
+}
+
+#[test]
+fn a_quiet_segment_ends_by_age_and_an_empty_one_never() {
+    let mut books = Books::new(1 << 20);
+    let request = books.transfer(books.now_ms, AccountId::new(0, 1), &[AccountId::new(2, 1)]);
+    books.block(0, vec![request]);
+    for (later_ms, ended) in [(SEGMENT_AGE_MS - 1, 0), (1, 1), (10 * SEGMENT_AGE_MS, 1)] {
+        books.now_ms += later_ms;
+        books.block(0, Vec::new());
+        assert_eq!(books.ledgers[0].catalog().open_segment(), ended);
+    }
+}
+
+#[test]
+fn a_cooperatives_entries_are_proved_from_its_own_part() {
+    let (books, cooperative) = (books(), CooperativeId(2));
+    let segment = books.segment(0);
+    let [proofs, own] =
+        [Part::Proofs, Part::Cooperative(cooperative)].map(|it| segment.part(it).unwrap());
+    let read = |numbers| {
+        segment::extracts(&books.network, cooperative, numbers, 128, [&proofs, &own]).unwrap()
+    };
+
+    let mut expected = Vec::new();
+    for BlockDecisions { finality, decisions, entries, .. } in &books.blocks_of(0) {
+        let firsts = entries.extracts.iter().filter(|it| it.cooperative == cooperative);
+        expected.extend(
+            firsts.map(|it| entries.prove(cooperative, it.first, decisions, finality).unwrap()),
+        );
+    }
+    assert!(expected.len() > 1);
+    assert_eq!(read(1..u64::MAX), expected);
+    let second = expected[1].extract.first;
+    assert_eq!(read(second..second + 1), expected[1..2]);
+}
+
+#[test]
+fn a_changed_byte_a_cut_or_a_wrong_place_is_noticed_without_any_proof() {
+    let books = books();
+    let bytes = books.segment(1).bytes().clone();
+    let parse = |shard, number, bytes| Segment::parse(&books.network, shard, number, bytes).err();
+    for at in 0..bytes.len() {
+        let mut changed = bytes.to_vec();
+        changed[at] ^= 1;
+        assert!(parse(SHARD, 1, changed.into()).is_some(), "byte {at}");
+        assert!(parse(SHARD, 1, bytes.slice(..at)).is_some(), "cut at {at}");
+    }
+    assert_eq!(parse(SHARD, 0, bytes.clone()), Some(Flaw::Misplaced));
+    assert_eq!(parse(ShardId(1), 1, bytes), Some(Flaw::Misplaced));
+}
+
+#[test]
+fn a_forgery_with_true_checksums_is_not_proved() {
+    type Forgery = fn(&mut Vec<BlockDecisions>);
+    let forgeries: [(&str, Forgery); 6] = [
+        ("a block left out", |blocks| _ = blocks.remove(1)),
+        ("an outcome", |blocks| {
+            let outcome = Outcome::Aborted { reason: tallyport_protocol::Reason::Expired, leg: 0 };
+            blocks[0].decisions[0].outcome = outcome;
+        }),
+        ("a body", |blocks| blocks[0].requests[0].request.expires_ms += 1),
+        ("a payer's signature", |blocks| blocks[0].requests[0].signatures[0].0[0] ^= 1),
+        ("a balance", |blocks| blocks[0].entries.extracts[0].movements[0].1.balance = Amount(1)),
+        ("a vote", |blocks| blocks[0].finality.certified.certificate.signatures[0].0[40] ^= 1),
+    ];
+    let books = books();
+    for (what, forge) in forgeries {
+        let mut blocks = books.blocks_of(0);
+        assert!(blocks.len() > 2);
+        forge(&mut blocks);
+        let forged = books.build(0, &blocks);
+        assert!(forged.prove(&books.network, &mut rng()).is_err(), "{what}");
+        assert!(
+            forged.check_against(&books.segment(0), &books.network, &mut rng()).is_err(),
+            "{what}"
+        );
+    }
+}
+
+#[test]
+fn another_replicas_copy_is_as_good_if_its_other_certificates_are_true() {
+    let books = books();
+    let (own, mut blocks) = (books.segment(0), books.blocks_of(0));
+    let certified = &mut blocks[1].finality.certified;
+    certified.certificate = books.certify(&certified.header, 2);
+    let check =
+        |blocks: &[_]| books.build(0, blocks).check_against(&own, &books.network, &mut rng());
+    assert_eq!(check(&blocks), Ok(()));
+    blocks[1].finality.certified.certificate.signatures.swap(0, 1);
+    assert_eq!(check(&blocks), Err(ProofError::Signature.into()));
+}

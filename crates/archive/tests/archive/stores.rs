@@ -1,0 +1,50 @@
+//! A folder and the store in memory behave alike.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tallyport_archive::{Archive, ArchiveError, MemoryStore, Store, open_store};
+
+use crate::books::{Books, SHARD};
+
+async fn keeps_a_shards_segments(store: Arc<dyn Store>) {
+    let mut books = Books::new(1);
+    books.fill(3, 2);
+    let archive = Archive::new(store.clone(), books.network.clone(), SHARD);
+    assert!(archive.list().await.unwrap().is_empty());
+    for number in [0, 2] {
+        archive.put(&books.segment(number)).await.unwrap();
+    }
+    store.put(&archive.name("segments/000000/000/1"), Bytes::new()).await.unwrap();
+    assert_eq!(Vec::from_iter(archive.list().await.unwrap()), [0..1, 2..3]);
+    assert!(matches!(archive.get(1).await, Err(ArchiveError::Missing(1))));
+
+    let (name, whole) = (archive.segment_name(2), archive.get(2).await.unwrap().bytes().clone());
+    let end = whole.len() as u64;
+    for (range, expected) in [(3..9, &whole[3..9]), (3..end + 9, &whole[3..]), (end..end + 9, &[])]
+    {
+        assert_eq!(store.get_range(&name, range).await.unwrap().unwrap(), expected);
+    }
+    store.put(&name, Bytes::new()).await.unwrap();
+    assert_eq!(store.get_range(&name, 0..9).await.unwrap(), Some(Bytes::new()));
+    assert!(matches!(archive.get(2).await, Err(ArchiveError::Spoiled(2, _))));
+    for _ in 0..2 {
+        store.delete(&name).await.unwrap();
+    }
+    assert_eq!(store.get_range(&name, 0..9).await.unwrap(), None);
+
+    assert_eq!(archive.pruned().await.unwrap(), 0);
+    archive.set_pruned(7).await.unwrap();
+    assert_eq!(archive.pruned().await.unwrap(), 7);
+}
+
+#[tokio::test]
+async fn a_folder_keeps_a_shards_segments() {
+    let folder = tempfile::tempdir().unwrap();
+    keeps_a_shards_segments(open_store(folder.path().join("new").to_str().unwrap()).unwrap()).await;
+}
+
+#[tokio::test]
+async fn memory_keeps_a_shards_segments() {
+    keeps_a_shards_segments(Arc::new(MemoryStore::default())).await;
+}

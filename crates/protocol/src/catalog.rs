@@ -1,0 +1,309 @@
+//! Which segment of a shard's history has what.
+//!
+//! A shard's history is cut into **segments**, numbered from 0. Each has whole blocks. The ledger
+//! makes the cuts, so every replica makes the same ones.
+//!
+//! A [`Summary`] says what a run of segments holds. Every [`FANOUT`] summaries of equal runs are
+//! gathered into an [`Index`], and one summary, which has that index's digest, takes their place. The
+//! [`Catalog`] is the summaries that have not been gathered yet: about a hundred at most, after ten
+//! years. It is part of the ledger's state, so it is certified and comes with every snapshot.
+//!
+//! So the catalog is the root of a Merkle tree over all of history, whose other nodes may be kept
+//! anywhere. Whoever finds no segment in it that could hold an id knows that there is none.
+
+use std::{
+    mem,
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    BlockEntries, CooperativeId, Decision, Digest, Domain, Network, RequestKey, ShardId,
+    SignedRequest,
+};
+
+const CATALOG: Domain = Domain::new("tallyport catalog");
+const INDEX: Domain = Domain::new("tallyport index");
+
+/// How many summaries an index has.
+pub const FANOUT: usize = 16;
+
+/// A segment ends when block time is this far from that of its first block, however little it has.
+pub const SEGMENT_AGE_MS: u64 = 10_000;
+
+/// The earliest and the latest of some times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Span {
+    /// Since the Unix epoch.
+    pub earliest_ms: u64,
+    /// Since the Unix epoch.
+    pub latest_ms: u64,
+}
+
+impl Span {
+    /// The span of no times.
+    pub const EMPTY: Self = Self { earliest_ms: u64::MAX, latest_ms: 0 };
+
+    /// The span of these times.
+    pub fn of(times_ms: impl IntoIterator<Item = u64>) -> Self {
+        times_ms.into_iter().fold(Self::EMPTY, |span, time_ms| span.with(time_ms))
+    }
+
+    /// Whether a time lies within it.
+    pub fn contains(self, time_ms: u64) -> bool {
+        (self.earliest_ms..=self.latest_ms).contains(&time_ms)
+    }
+
+    fn with(self, time_ms: u64) -> Self {
+        self.join(Self { earliest_ms: time_ms, latest_ms: time_ms })
+    }
+
+    fn join(self, other: Self) -> Self {
+        let earliest_ms = self.earliest_ms.min(other.earliest_ms);
+        Self { earliest_ms, latest_ms: self.latest_ms.max(other.latest_ms) }
+    }
+}
+
+/// Whose ids share a span. A cooperative may date its ids as it likes, so each of a shard's own has
+/// a span to itself, and can slow only its own lookups. Other shards send only commits, whose ids
+/// are within a minute of their home's block time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+enum Origin {
+    Resident(CooperativeId),
+    Elsewhere(ShardId),
+}
+
+impl Origin {
+    fn of(network: &Network, shard: ShardId, submitter: CooperativeId) -> Self {
+        let elsewhere = network.shard_of(submitter).filter(|&home| home != shard);
+        elsewhere.map_or(Self::Resident(submitter), Self::Elsewhere)
+    }
+}
+
+/// What consecutive segments hold.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Summary {
+    /// Their numbers: one, or a power of [`FANOUT`].
+    pub segments: Range<u64>,
+    /// The numbers of their decisions, which are counted from 0 at genesis.
+    pub decisions: Range<u64>,
+    /// The times of their blocks.
+    pub dates: Span,
+    /// The times of their ids, ascending by origin.
+    ids: Vec<(Origin, Span)>,
+    /// The numbers of their entries, ascending by cooperative.
+    entries: Vec<(CooperativeId, Range<u64>)>,
+    /// The digest of the [`Index`] that tells more, unless this is of one segment.
+    pub index: Option<Digest>,
+}
+
+impl Summary {
+    /// The summary of a segment that has no block yet, and follows `decided` decisions.
+    pub fn empty(segment: u64, decided: u64) -> Self {
+        let (segments, decisions) = (segment..segment + 1, decided..decided);
+        let (ids, entries) = Default::default();
+        Self { segments, decisions, dates: Span::EMPTY, ids, entries, index: None }
+    }
+
+    /// Adds the segment's next block, which has at least one decision.
+    pub fn add(
+        &mut self,
+        network: &Network,
+        shard: ShardId,
+        time_ms: u64,
+        decisions: &[Decision],
+        entries: &BlockEntries,
+    ) {
+        self.decisions.end += decisions.len() as u64;
+        self.dates = self.dates.with(time_ms);
+        for &Decision { key, .. } in decisions {
+            let span = slot(&mut self.ids, Origin::of(network, shard, key.submitter), Span::EMPTY);
+            *span = span.with(key.id.time_ms());
+        }
+        for extract in &entries.extracts {
+            slot(&mut self.entries, extract.cooperative, extract.numbers()).end =
+                extract.numbers().end;
+        }
+    }
+
+    /// Whether these segments of `shard` could have a decision on this id.
+    pub fn may_hold(&self, network: &Network, shard: ShardId, key: RequestKey) -> bool {
+        let span = find(&self.ids, Origin::of(network, shard, key.submitter));
+        span.is_some_and(|span| span.contains(key.id.time_ms()))
+    }
+
+    /// The numbers of a cooperative's entries in these segments.
+    pub fn entries(&self, cooperative: CooperativeId) -> Range<u64> {
+        find(&self.entries, cooperative).cloned().unwrap_or_default()
+    }
+
+    /// The last of its segments, which is the one that carries its index.
+    pub fn last_segment(&self) -> u64 {
+        self.segments.end - 1
+    }
+
+    fn width(&self) -> u64 {
+        self.segments.end - self.segments.start
+    }
+
+    /// Adds the segments that follow.
+    fn extend(&mut self, next: &Self) {
+        (self.segments.end, self.decisions.end) = (next.segments.end, next.decisions.end);
+        self.dates = self.dates.join(next.dates);
+        for &(origin, more) in &next.ids {
+            let span = slot(&mut self.ids, origin, more);
+            *span = span.join(more);
+        }
+        for (cooperative, more) in &next.entries {
+            slot(&mut self.entries, *cooperative, more.clone()).end = more.end;
+        }
+    }
+}
+
+fn find<K: Ord + Copy, V>(sorted: &[(K, V)], key: K) -> Option<&V> {
+    sorted.binary_search_by_key(&key, |(key, _)| *key).ok().map(|at| &sorted[at].1)
+}
+
+/// A key's value, which is `initial` if the key is new.
+fn slot<K: Ord + Copy, V>(sorted: &mut Vec<(K, V)>, key: K, initial: V) -> &mut V {
+    let at = sorted.binary_search_by_key(&key, |(key, _)| *key).unwrap_or_else(|at| {
+        sorted.insert(at, (key, initial));
+        at
+    });
+    &mut sorted[at].1
+}
+
+/// [`FANOUT`] consecutive summaries, each of as many segments as the others.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Index(pub Vec<Summary>);
+
+impl Index {
+    /// What [`Summary::index`] holds.
+    pub fn digest(&self) -> Digest {
+        INDEX.hash(self)
+    }
+}
+
+/// Where a block belongs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Filing {
+    /// The number of its segment.
+    pub segment: u64,
+    /// What there is to know of that segment, if it ends with this block.
+    pub closing: Option<Closing>,
+}
+
+/// What a segment must have to be whole.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Closing {
+    /// The numbers of its decisions.
+    pub decisions: Range<u64>,
+    /// The indexes whose last segment it is, the narrowest first.
+    pub indexes: Vec<Index>,
+}
+
+/// The summaries of all of a shard's segments, as of some block.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Catalog {
+    /// Every draft has a catalog, and few change this part.
+    closed: Arc<Closed>,
+    open: Summary,
+    /// About how long the open segment is.
+    open_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+struct Closed {
+    /// Oldest first, and so widest first.
+    summaries: Vec<Summary>,
+    #[borsh(skip)]
+    digest: OnceLock<Digest>,
+}
+
+impl Default for Catalog {
+    fn default() -> Self {
+        Self { closed: Arc::default(), open: Summary::empty(0, 0), open_bytes: 0 }
+    }
+}
+
+impl Catalog {
+    /// Adds the next block, and ends the segment with it if that is due.
+    pub fn file(
+        &mut self,
+        network: &Network,
+        shard: ShardId,
+        time_ms: u64,
+        decisions: &[Decision],
+        requests: &[SignedRequest],
+        entries: &BlockEntries,
+    ) -> Filing {
+        if !decisions.is_empty() {
+            self.open.add(network, shard, time_ms, decisions, entries);
+            self.open_bytes += estimated_bytes(decisions, requests, entries);
+        }
+        let is_due = self.open_bytes >= network.rules().segment_bytes.into()
+            || time_ms.abs_diff(self.open.dates.earliest_ms) >= SEGMENT_AGE_MS;
+        let segment = self.open_segment();
+        Filing { segment, closing: (is_due && self.open_bytes > 0).then(|| self.close()) }
+    }
+
+    /// Adds a whole segment, given its summary. It is for whoever rebuilds a catalog from segments.
+    pub fn append(&mut self, segment: Summary) -> Closing {
+        self.open = segment;
+        self.close()
+    }
+
+    /// The number of the segment that is being filled, which is how many have ended.
+    pub fn open_segment(&self) -> u64 {
+        self.open.segments.start
+    }
+
+    /// Summaries that cover every segment once, oldest first. The last is the open segment's.
+    pub fn summaries(&self) -> impl DoubleEndedIterator<Item = &Summary> {
+        self.closed.summaries.iter().chain([&self.open])
+    }
+
+    /// The digest of all of it.
+    pub fn digest(&self) -> Digest {
+        let closed = self.closed.digest.get_or_init(|| INDEX.hash(&self.closed.summaries));
+        CATALOG.hash(&(closed, &self.open, self.open_bytes))
+    }
+
+    fn close(&mut self) -> Closing {
+        let next = Summary::empty(self.open.segments.end, self.open.decisions.end);
+        let mut closing = Closing { decisions: self.open.decisions.clone(), indexes: Vec::new() };
+        let mut summaries = self.closed.summaries.clone();
+        summaries.push(mem::replace(&mut self.open, next));
+        while let Some([first, .., last]) = summaries.last_chunk::<FANOUT>()
+            && first.width() == last.width()
+        {
+            let index = Index(summaries.split_off(summaries.len() - FANOUT));
+            let mut whole = Summary { index: Some(index.digest()), ..index.0[0].clone() };
+            index.0[1..].iter().for_each(|next| whole.extend(next));
+            summaries.push(whole);
+            closing.indexes.push(index);
+        }
+        self.closed = Arc::new(Closed { summaries, digest: OnceLock::new() });
+        self.open_bytes = 0;
+        closing
+    }
+}
+
+/// About what a block adds to a segment. It decides the cuts, so it must not follow the encoding.
+fn estimated_bytes(
+    decisions: &[Decision],
+    requests: &[SignedRequest],
+    entries: &BlockEntries,
+) -> u64 {
+    let request = |signed: &SignedRequest| {
+        let transfer = signed.request.transfer();
+        let body = transfer.map_or(0, |it| 8 * it.legs().count() + it.reference.len());
+        body + 64 * signed.signatures.len()
+    };
+    let movements = entries.extracts.iter().map(|extract| 32 + 16 * extract.movements.len());
+    let references = entries.references.values().map(String::len);
+    let items = requests.iter().map(request).chain(movements).chain(references);
+    (700 + 48 * decisions.len() + items.sum::<usize>()) as u64
+}
