@@ -21,5 +21,5 @@ second vote in one view makes it a third liar.
 ordinary way. It costs one block of delay. It would need another look if leaders were ever pipelined,
 since a replica could then have voted ahead of the view that it was in.
 
-A shard that needs the replica cannot finalize its nonce. For that case there is the short cut that
-`docs/protocol.md` describes, and the exact condition under which it makes the replica a fault.
+A shard that needs the replica cannot finalize its nonce. The first rule for that case let two liars halt
+a shard. [rejoining-among-liars.md](rejoining-among-liars.md) has the rule that replaced it.

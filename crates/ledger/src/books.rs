@@ -11,9 +11,10 @@ use tallyport_protocol::{
 
 use crate::{
     commit::{Promise, Undecided},
-    ids::{Grace, Tally},
+    ids::Tally,
     roster::Roster,
     stream::Stream,
+    timers::Timers,
 };
 
 const BOOKS: Domain = Domain::new("tallyport books");
@@ -29,7 +30,7 @@ pub(crate) struct Books {
     pub streams: Vec<Stream>,
     /// By the cooperative's slot.
     pub ids: Vec<Tally>,
-    pub grace: Grace,
+    pub timers: Timers,
     /// How many entries each cooperative has had, by its slot.
     pub entry_counts: Vec<u64>,
     /// The root over the latest block's entries, which the state does not keep.
@@ -48,7 +49,7 @@ impl Books {
             promises: Roster::new(),
             streams: vec![Stream::default(); network.shards().len()],
             ids: vec![Tally::default(); network.residents(shard).len()],
-            grace: Grace::default(),
+            timers: Timers::default(),
             entry_counts: vec![0; network.residents(shard).len()],
             extracts: Digest::ZERO,
             signatures: Digest::ZERO,
@@ -103,7 +104,7 @@ impl Books {
     /// [`BookRoots::working`].
     fn working_digest(&self) -> Digest {
         let streams = Vec::from_iter(self.streams.iter().map(Stream::summary));
-        let Self { tickets_issued, undecided, promises, ids, grace, catalog, .. } = self;
-        BOOKS.hash(&(tickets_issued, undecided, promises, streams, ids, grace, catalog.digest()))
+        let Self { tickets_issued, undecided, promises, ids, timers, catalog, .. } = self;
+        BOOKS.hash(&(tickets_issued, undecided, promises, streams, ids, timers, catalog.digest()))
     }
 }

@@ -20,6 +20,7 @@ mod ids;
 mod roster;
 mod snapshot;
 mod stream;
+mod timers;
 
 use std::sync::Arc;
 

@@ -22,7 +22,8 @@ pub struct Header {
     pub view: u64,
     /// Its parent's view.
     pub parent_view: u64,
-    /// Block time, since the Unix epoch. It never goes back.
+    /// Block time, since the Unix epoch. It is the date by its leader's and voters' clocks, and
+    /// steps back when wrong clocks are put right. Only the height orders blocks.
     pub time_ms: u64,
     /// A bit for each replica that missed its latest turn to lead. See [`crate::leaders`].
     pub absent: u8,

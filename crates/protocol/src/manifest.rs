@@ -122,7 +122,7 @@ pub struct Timing {
     /// How long a leader has to propose then. What it has beyond the heartbeat is how late a leader
     /// may be at any time. Replicas add to that when blocks are slow.
     pub leader_timeout_ms: u32,
-    /// How far ahead of its own clock a replica lets block time run.
+    /// How far ahead of its own clock a replica lets block time go.
     pub clock_tolerance_ms: u32,
     /// The longest usual round trip between two machines. Senders aim this much ahead.
     #[serde(default, skip_serializing_if = "is_zero")]
@@ -134,6 +134,14 @@ fn is_zero(number: &u32) -> bool {
 }
 
 impl Timing {
+    /// The time of a block whose leader's date is `date_ms`. It stays at the parent's while that is
+    /// a little ahead, and steps back from one that no correct clock could have accepted.
+    pub fn block_time_ms(&self, parent_ms: u64, date_ms: u64) -> u64 {
+        let is_correction =
+            parent_ms.saturating_sub(date_ms) > 2 * u64::from(self.clock_tolerance_ms);
+        if is_correction { date_ms } else { date_ms.max(parent_ms) }
+    }
+
     /// Timing for `shards` shards that share one machine. A block's fixed cost grows with the
     /// number of shards that it hears from, so a larger network cuts blocks less often.
     pub fn local(shards: u16) -> Self {

@@ -1,46 +1,100 @@
-//! What time it is, when this machine's clock may be wrong.
+//! What the date is, when this machine's clock may be wrong, and which blocks' dates to vote for.
 //!
-//! Block time never goes back, so after a leader whose clock is ahead it would stand still, and
-//! nobody could tell from a header who leads next. So each leader tells its peers what its clock
-//! shows, and a replica whose own is far from the median of the seven goes by that median. With at
-//! most f liars, it lies between two correct replicas' readings.
+//! **Dating.** Each replica tells its peers what its clock shows, and one whose own is far from the
+//! median of the seven goes by that median. With at most f liars, it lies between two correct
+//! replicas' readings. Only uncorrected readings are told. Each is late by its way here, and
+//! corrected ones would drag one another back for ever.
 //!
-//! Only uncorrected readings are told. Each is late by its way here, and corrected ones would drag
-//! one another back for ever.
+//! **Voting.** A replica judges a block's date by its own clock alone, so a wrong date needs three
+//! wrong clocks. It accepts a date that:
+//!
+//! - goes forward, to at most `clock_tolerance_ms` ahead of its clock;
+//! - stays at the parent's, if that is too close for the ledger to step back from;
+//! - steps back, from a date that it would not have accepted to one that its clock agrees with.
+//!
+//! So once a quorum's clocks are right, the next correct leader's block is accepted, whatever the
+//! clocks did before. Liars alone cannot move the date by more than the tolerance.
 
-use std::time::Duration;
+use std::{cmp::Ordering, time::Duration};
 
-use tallyport_protocol::REPLICAS;
+use tallyport_protocol::{REPLICAS, Timing};
 
-use crate::node::Node;
+use crate::{messages::PeerMessage, node::Node};
 
-/// Each peer's latest reading, and when it came.
+/// A reading is told again after this long, in case it was lost. Usually proposals carry it sooner.
+const RETELL: Duration = Duration::from_secs(2);
+
+/// What a clock showed, and when by our monotonic clock.
+#[derive(Clone, Copy)]
+struct Reading {
+    unix_ms: u64,
+    taken: Duration,
+}
+
+impl Reading {
+    fn run_on(self, now: Duration) -> u64 {
+        self.unix_ms.saturating_add(now.saturating_sub(self.taken).as_millis() as u64)
+    }
+}
+
 #[derive(Default)]
-pub(crate) struct Clocks([Option<(u64, Duration)>; REPLICAS]);
+pub(crate) struct Clocks {
+    /// Each peer's latest.
+    heard: [Option<Reading>; REPLICAS],
+    told: Option<Reading>,
+}
 
 impl Clocks {
     pub fn heard(&mut self, peer: u8, unix_ms: u64, now: Duration) {
-        self.0[usize::from(peer)] = Some((unix_ms, now));
+        self.heard[usize::from(peer)] = Some(Reading { unix_ms, taken: now });
     }
 
     /// A peer that has not been heard counts as agreeing with us.
     fn median_ms(&self, own_ms: u64, now: Duration) -> u64 {
-        let run_on = |(unix_ms, heard): (u64, Duration)| {
-            unix_ms.saturating_add(now.saturating_sub(heard).as_millis() as u64)
-        };
-        let mut readings = self.0.map(|reading| reading.map_or(own_ms, run_on));
+        let mut readings = self.heard.map(|reading| reading.map_or(own_ms, |it| it.run_on(now)));
         *readings.select_nth_unstable(REPLICAS / 2).1
     }
 }
 
+/// Whether two clocks disagree. A heartbeat is longer than a reading's way here.
+fn disagree(one_ms: u64, other_ms: u64, timing: &Timing) -> bool {
+    one_ms.abs_diff(other_ms) > u64::from(timing.heartbeat_ms)
+}
+
 impl Node {
-    /// The time by which we date blocks and judge their age. Whether one is
-    /// [from the future](Self::is_future) is for our own clock alone to say.
+    /// The time by which we date blocks and judge their age.
     pub(crate) fn date_ms(&self) -> u64 {
         let own_ms = self.clock.unix_ms();
         let median_ms = self.clocks.median_ms(own_ms, self.clock.elapsed());
-        // A heartbeat is longer than a reading's way here.
-        let is_wrong = own_ms.abs_diff(median_ms) > u64::from(self.network.timing().heartbeat_ms);
-        if is_wrong { median_ms } else { own_ms }
+        if disagree(own_ms, median_ms, self.network.timing()) { median_ms } else { own_ms }
+    }
+
+    pub(crate) fn tell_clock(&mut self) {
+        let reading = Reading { unix_ms: self.clock.unix_ms(), taken: self.clock.elapsed() };
+        self.post.to_shard(&PeerMessage::Clock(reading.unix_ms));
+        self.clocks.told = Some(reading);
+    }
+
+    /// Keeps the peers from going by a reading of a clock that has since been set.
+    pub(crate) fn retell_clock(&mut self, now: Duration) {
+        let is_stale = |told: Reading| {
+            told.taken + RETELL <= now
+                || disagree(told.run_on(now), self.clock.unix_ms(), self.network.timing())
+        };
+        if self.clocks.told.is_none_or(is_stale) {
+            self.tell_clock();
+        }
+    }
+
+    /// Whether we would now vote for a block of this date, on a parent of that one.
+    pub(crate) fn accepts_date(&self, parent_ms: u64, time_ms: u64) -> bool {
+        let (own_ms, timing) = (self.clock.unix_ms(), self.network.timing());
+        let tolerance_ms = u64::from(timing.clock_tolerance_ms);
+        let is_future = |time_ms: u64| time_ms.saturating_sub(own_ms) > tolerance_ms;
+        match time_ms.cmp(&parent_ms) {
+            Ordering::Greater => !is_future(time_ms),
+            Ordering::Equal => timing.block_time_ms(parent_ms, own_ms) >= parent_ms,
+            Ordering::Less => is_future(parent_ms) && time_ms.abs_diff(own_ms) <= tolerance_ms,
+        }
     }
 }

@@ -152,19 +152,15 @@ impl Node {
         Ok(is_valid)
     }
 
-    /// A block from the future may yet become acceptable, so it is not refused. But neither is it
-    /// executed: the ledger's deadlines would overflow at the end of time. One that is too deep
-    /// waits likewise.
+    /// A block whose date is not acceptable may yet become so, so it is not refused. One that
+    /// is too deep waits likewise.
     pub(crate) fn examine(&mut self, digest: Digest) -> Option<bool> {
         let block = self.chain.candidate(&digest)?;
-        if self.is_future(block.header.time_ms) || self.chain.is_too_deep(block) {
+        let parent_ms = self.chain.on_branch(block.header.parent, |it| it.header().time_ms)?;
+        if !self.accepts_date(parent_ms, block.header.time_ms) || self.chain.is_too_deep(block) {
             return None;
         }
         let overhear = |proofs: &[_]| self.courier.overhear(proofs);
         self.chain.examine(digest, &self.tag_keys, &mut self.rng, overhear)
-    }
-
-    pub(crate) fn is_future(&self, time_ms: u64) -> bool {
-        time_ms > self.clock.unix_ms() + u64::from(self.network.timing().clock_tolerance_ms)
     }
 }

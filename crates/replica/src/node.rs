@@ -118,6 +118,7 @@ pub(crate) struct Node {
 /// A chore that has ended.
 pub(crate) enum Done {
     Checkpoint { start: Position, height: u64, cured: bool },
+    Amnesia,
     Lookup(ClientId),
     Entries(ClientId),
     Chain(u8),
@@ -146,11 +147,12 @@ impl Node {
             recovery::recover(&network, me, opening, &limits, &disk, &history, &mut rng).await?;
         tracing::info!(height = chain.tip().height, amnesia, "recovered");
 
+        let logged_view = chain.latest_final_view().max(journal.latest_view());
         let writers = [writer.run().boxed(), history_writer.run().boxed()];
         let (calls, called) = mpsc::unbounded();
         let node = Self {
             checkpoints: Checkpoints::new(checkpoint, &limits, &mut rng),
-            rejoin: Some(Rejoin::new(chain.tip().height, clock.elapsed(), &mut rng)),
+            rejoin: Some(Rejoin::new(logged_view, network.timing(), &mut rng)),
             post: Post::new(me, parts.links),
             proposer: parts.proposer,
             signer: parts.signer,
@@ -260,6 +262,7 @@ impl Node {
             Done::Checkpoint { start, height, cured } => {
                 self.checkpoint_saved(start, height, cured)
             }
+            Done::Amnesia => self.rejoin.iter_mut().for_each(Rejoin::marked),
             Done::Lookup(client) => self.lookup_done(client),
             Done::Entries(client) => self.reader_answered(client),
             Done::Chain(peer) => self.chain_answered(peer),
@@ -329,7 +332,7 @@ impl Node {
             PeerMessage::WantBlock(digest) => self.on_want_block(peer, digest),
             PeerMessage::Block(block) => self.on_block(block),
             PeerMessage::WantChain(after) => self.on_want_chain(peer, after),
-            PeerMessage::Chain(blocks) => self.on_chain(peer, blocks),
+            PeerMessage::Chain(blocks) => self.on_chain(peer, blocks, frame_bytes),
             PeerMessage::Pruned => self.on_pruned(peer),
             PeerMessage::WantChunk(request) => {
                 let chunk = self.exports.chunk(
@@ -389,6 +392,7 @@ impl Node {
             }
         }
         self.ask_to_rejoin();
+        self.retell_clock(now);
         self.answer_waiting_reads();
         self.answer_waiting_readers();
         self.answer_probes();

@@ -112,7 +112,7 @@ impl Node {
             (Some(reply), Some((block, draft))) => {
                 tracing::debug!(view, beat_ms = block.header.beat_ms, pace = ?self.pace, "proposing");
                 self.post.to_shard(&PeerMessage::Proposal(Box::new(block.header.clone())));
-                self.post.to_shard(&PeerMessage::Clock(self.clock.unix_ms()));
+                self.tell_clock();
                 self.post.to_shard(&PeerMessage::Pressure(self.pace.pressure.wish_ms()));
                 reply.send(self.chain.add_own(block, draft, &self.log, self.clock.elapsed()));
             }

@@ -72,7 +72,7 @@ impl Node {
         let (latest, count) = self.rehearsals.tried;
         let is_now = (latest, count) < (plan.view, 2) && plan.view <= self.consensus.view + 1;
         let mut done = None;
-        if is_now && !self.is_future(plan.time_ms) {
+        if is_now {
             self.rehearsals.tried = (plan.view, if latest == plan.view { count + 1 } else { 1 });
             let overhear = |proofs: &[_]| self.courier.overhear(proofs);
             let (parent, began) = (self.rehearsals.draft(plan.parent), self.clock.elapsed());

@@ -17,8 +17,8 @@ use memchr::memmem;
 use parking_lot::Mutex;
 use tallyport_net::{Links, Peer};
 use tallyport_protocol::{
-    Block, FAULTS, Header, Network, Nonce, QUORUM, ReplicaId, SecretKey, Signature, Vote, VoteKind,
-    decode, encode, wire::ToClient,
+    Block, FAULTS, Header, Network, Nonce, QUORUM, ReplicaId, SecretKey, Signature, Timing, Vote,
+    VoteKind, decode, encode, wire::ToClient,
 };
 use tallyport_replica::{Plan, Signer, messages::PeerMessage};
 use tallyport_store::MemoryDisk;
@@ -28,6 +28,7 @@ use super::{
     findings::{Findings, RarePath},
     hosts::Host,
     scenario::{Machine, Scenario},
+    time::Time,
     wire::Socket,
     witnesses::Witnesses,
 };
@@ -46,6 +47,8 @@ pub enum Memory {
 pub struct Watch {
     pub chains: Chains,
     findings: Findings,
+    time: Time,
+    timing: Timing,
     /// By [`Host`].
     subjects: Vec<Subject>,
 }
@@ -83,13 +86,14 @@ impl Life {
 }
 
 impl Watch {
-    pub fn new(scenario: &Scenario, findings: Findings) -> Self {
+    pub fn new(scenario: &Scenario, findings: Findings, time: Time) -> Self {
         let subject = |&machine| {
             let (memory, votes, starts, life) = Default::default();
             Subject { machine, memory, votes, starts, life }
         };
         let subjects = scenario.machines.iter().map(subject).collect();
-        Self { chains: Chains::new(scenario, findings.clone()), findings, subjects }
+        let (chains, timing) = (Chains::new(scenario, findings.clone()), scenario.network.timing());
+        Self { chains, findings, time, timing: timing.clone(), subjects }
     }
 
     pub fn started(&mut self, host: Host, disk: MemoryDisk) {
@@ -123,7 +127,7 @@ impl Watch {
         let Subject { machine, memory, votes, starts, life } = &mut self.subjects[host];
         // A nonce can be final before its replica knows. One that knows starts above that view.
         let is_by_nonce = life.nonce_view(&self.chains).is_some_and(|view| view < first_view);
-        if !is_by_nonce && !life.witnesses.have_sufficed() {
+        if !is_by_nonce && !life.witnesses.suffice_for(first_view, &self.timing, self.time.now()) {
             let what = format!("{} voted with neither its nonce final nor witnesses", machine.id);
             return self.findings.violation(what);
         }
@@ -150,9 +154,9 @@ impl Watch {
             && let Peer::Replica(peer) = from
             && peer.shard == machine.id.shard
             && let Ok(PeerMessage::Chain(blocks)) = decode(frame)
-            && blocks.is_empty()
         {
-            life.witnesses.heard_nothing_new(peer.index);
+            let view = blocks.last().map_or(0, |(block, _)| block.header.view);
+            life.witnesses.heard(peer.index, view, self.time.now());
         }
     }
 
@@ -193,19 +197,14 @@ impl Watch {
             }
             PeerMessage::Block(block) => self.chains.saw_block(block),
             _ if !machine.role.is_correct() => {}
-            PeerMessage::Rejoin(nonce) => {
-                life.nonce = Some(nonce);
-                life.witnesses.asked_to_rejoin();
-            }
+            PeerMessage::Rejoin(nonce) => life.nonce = Some(nonce),
             PeerMessage::Chunk(Some(chunk)) => {
                 let asker = self.subjects.iter_mut().filter(|subject| subject.machine.id == to);
                 asker.for_each(|asker| asker.life.offered = Some(chunk.certified.header.height));
             }
-            PeerMessage::WantChain(after) => {
-                life.witnesses.asked_after(after);
-                if life.offered.take_if(|height| *height == after).is_some() {
-                    self.findings.reached(RarePath::SnapshotCatchUp);
-                }
+            PeerMessage::WantChain(after) if life.offered == Some(after) => {
+                life.offered = None;
+                self.findings.reached(RarePath::SnapshotCatchUp);
             }
             PeerMessage::History(blocks) if !blocks.is_empty() => {
                 self.findings.reached(RarePath::HistoryRefill);

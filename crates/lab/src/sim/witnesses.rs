@@ -1,47 +1,35 @@
-//! Whether a replica has been told enough to trust its log: that there is nothing beyond its
-//! height, twice by each of four peers.
+//! Whether a replica has been told enough to trust its log.
 //!
-//! Its height shows only in its questions, and so late. An answer that came after its last question
-//! at one height may therefore count at the next.
+//! Each of four peers must have answered two of its questions about final blocks, the first at
+//! least four leader timeouts before its first vote. That vote must be beyond every block in those
+//! answers.
 
-use tallyport_protocol::{QUORUM, REPLICAS};
+use std::time::Duration;
+
+use tallyport_protocol::{QUORUM, REPLICAS, Timing};
+
+const TIMEOUTS: u32 = 4;
 
 #[derive(Default)]
-pub struct Witnesses {
-    /// The height after which it last asked for blocks.
-    height: u64,
-    /// How often each peer has had nothing new, at that height.
-    answers: [u32; REPLICAS],
-    /// The same, since that question.
-    latest: [u32; REPLICAS],
-    /// Whether they have been enough at any time since it last showed that it was not voting.
-    have_sufficed: bool,
+pub struct Witnesses([Vec<Answer>; REPLICAS]);
+
+struct Answer {
+    arrived: Duration,
+    /// The view of its last block, or 0.
+    view: u64,
 }
 
 impl Witnesses {
-    pub fn asked_after(&mut self, height: u64) {
-        if height != self.height {
-            (self.height, self.answers) = (height, self.latest);
-        }
-        self.latest = [0; REPLICAS];
+    pub fn heard(&mut self, peer: u8, view: u64, now: Duration) {
+        self.0[usize::from(peer)].push(Answer { arrived: now, view });
     }
 
-    pub fn heard_nothing_new(&mut self, peer: u8) {
-        self.answers[usize::from(peer)] += 1;
-        self.latest[usize::from(peer)] += 1;
-        self.have_sufficed |= self.suffice();
-    }
-
-    /// Notes that it is not voting yet, so what it heard at earlier heights is void.
-    pub fn asked_to_rejoin(&mut self) {
-        self.have_sufficed = self.suffice();
-    }
-
-    pub fn have_sufficed(&self) -> bool {
-        self.have_sufficed
-    }
-
-    fn suffice(&self) -> bool {
-        self.answers.iter().filter(|&&answers| answers >= 2).count() >= QUORUM - 1
+    pub fn suffice_for(&self, first_view: u64, timing: &Timing, now: Duration) -> bool {
+        let wait = Duration::from_millis(timing.leader_timeout_ms.into()) * TIMEOUTS;
+        let is_witness = |answers: &&Vec<Answer>| {
+            let mut taken = answers.iter().filter(|answer| answer.view < first_view);
+            taken.next().is_some_and(|first| first.arrived + wait <= now) && taken.next().is_some()
+        };
+        self.0.iter().filter(is_witness).count() >= QUORUM - 1
     }
 }

@@ -40,7 +40,7 @@ impl World {
     pub fn new(scenario: Scenario, weather: Vec<Weather>, time: Time, mut rng: ChaCha8Rng) -> Self {
         let findings = Findings::new(time.clone());
         let wire_rng = ChaCha8Rng::from_rng(&mut rng);
-        let watch = Arc::new(Mutex::new(Watch::new(&scenario, findings.clone())));
+        let watch = Arc::new(Mutex::new(Watch::new(&scenario, findings.clone(), time.clone())));
         let watcher = watch.clone();
         let tap = move |host, from, frame: &_| watcher.lock().delivered(host, from, frame);
         Self {

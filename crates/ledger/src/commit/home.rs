@@ -103,7 +103,7 @@ impl Execution<'_> {
     fn deadline_ms(&self, key: RequestKey) -> u64 {
         let wait_ms = u64::from(self.network.rules().vote_deadline_ms);
         let age_ms = self.now_ms.saturating_sub(key.id.time_ms());
-        self.now_ms + wait_ms - age_ms.min(wait_ms / 2)
+        self.books.timers.elapsed_ms() + wait_ms - age_ms.min(wait_ms / 2)
     }
 
     /// Counts a vote. One that comes after the decision changes nothing: the abort that will
@@ -143,7 +143,8 @@ impl Execution<'_> {
 
     /// Gives up on late votes.
     pub(super) fn abort_overdue(&mut self) {
-        let overdue = self.books.undecided.iter().filter(|(_, u)| u.deadline_ms <= self.now_ms);
+        let elapsed_ms = self.books.timers.elapsed_ms();
+        let overdue = self.books.undecided.iter().filter(|(_, u)| u.deadline_ms <= elapsed_ms);
         let blamed = overdue.map(|(&ticket, undecided)| {
             let silent = undecided.participants.iter().find(|each| !each.said_yes);
             (ticket, silent.expect("all yes would have decided it").first_leg)

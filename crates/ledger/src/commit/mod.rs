@@ -63,7 +63,7 @@ use crate::{Admission, accounts::Workspace, books::Books, entries::Daybook, ids,
 pub(crate) struct Execution<'a> {
     pub network: &'a Network,
     pub shard: ShardId,
-    /// Block time.
+    /// The block's date. Deadlines go by the books' timers instead.
     pub now_ms: u64,
     /// The accounts, with its edits so far.
     pub accounts: Workspace<'a>,
@@ -82,10 +82,12 @@ pub(crate) struct Execution<'a> {
 }
 
 impl Execution<'_> {
-    /// Executes the block. `elapsed_ms` is the block time since its parent.
-    pub fn run(&mut self, elapsed_ms: u64, inputs: &Inputs) {
+    /// Executes the block. `parent_ms` is its parent's date.
+    pub fn run(&mut self, parent_ms: u64, inputs: &Inputs) {
         self.prefetch(inputs);
-        self.books.streams.iter_mut().for_each(|stream| stream.wait(elapsed_ms));
+        let rules = self.network.rules();
+        let step_ms = self.books.timers.step(parent_ms, self.now_ms, rules);
+        self.books.streams.iter_mut().for_each(|stream| stream.wait(step_ms));
 
         // Deliveries come first, so that a vote which has arrived is not called late, and money
         // which has been released is there for the block's requests.
@@ -107,8 +109,7 @@ impl Execution<'_> {
         inputs.notices.iter().for_each(|notice| self.vote_early(notice));
         Stream::flush(&mut self.books.streams);
 
-        let rules = self.network.rules();
-        if self.books.grace.has_passed(elapsed_ms, rules) {
+        if self.books.timers.is_steady() {
             self.ids.forget(&mut self.books.ids, self.now_ms, rules);
         }
     }

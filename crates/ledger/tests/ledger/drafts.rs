@@ -98,7 +98,7 @@ fn drafts_forget_each_others_ids_as_final_blocks_do() {
         (manifest.rules.remembered_ids, manifest.rules.outage_grace_ms) = (2, 0);
     });
     let mut requests = [(); 6].map(|()| world.signed("0:0=1 -> 0:1=1"));
-    // So that an id is remembered below the watermark.
+    // So that an id is remembered among forgotten ones.
     requests.swap(1, 4);
     world.submit(&requests[..1]);
     world.now_ms += 60_001;

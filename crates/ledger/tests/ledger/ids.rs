@@ -9,7 +9,7 @@ fn forgetful() -> World {
     World::with(|manifest| (manifest.rules.remembered_ids, manifest.rules.id_limit) = (2, 4))
 }
 
-fn admission(world: &World, name: &str) -> Admission {
+pub fn admission(world: &World, name: &str) -> Admission {
     let key = world.named[name].request.key;
     world.ledgers[world.home(key).index()].settled().admission(key, world.now_ms).unwrap()
 }
@@ -83,7 +83,7 @@ fn an_id_forgotten_while_undecided_still_gets_its_one_outcome() {
 }
 
 #[test]
-fn the_watermark_never_falls_when_ids_were_used_out_of_order() {
+fn an_id_stays_forgotten_when_an_older_one_is_forgotten_after_it() {
     let mut world = forgetful();
     world.play(
         "
@@ -101,7 +101,7 @@ fn the_watermark_never_falls_when_ids_were_used_out_of_order() {
 }
 
 #[test]
-fn only_a_cooperatives_own_volume_moves_its_watermark() {
+fn only_a_cooperatives_own_volume_makes_home_forget_its_ids() {
     let mut world = forgetful();
     world.play("sign waiting 0:0=1 -> 1:0=1");
     world.play(&"wait 3600000 \n send - 3:0=1 -> 3:1=1 \n".repeat(8));
@@ -109,7 +109,7 @@ fn only_a_cooperatives_own_volume_moves_its_watermark() {
 }
 
 #[test]
-fn new_requests_do_not_push_the_watermark_past_one_that_an_outage_held_up() {
+fn new_requests_do_not_push_out_one_that_an_outage_held_up() {
     let mut world = World::with(|manifest| {
         (manifest.rules.remembered_ids, manifest.rules.outage_grace_ms) = (2, 20_000);
     });
@@ -122,9 +122,9 @@ fn new_requests_do_not_push_the_watermark_past_one_that_an_outage_held_up() {
 }
 
 #[test]
-fn an_unused_id_behind_the_watermark_gets_no_outcome_and_never_applies() {
+fn an_unused_id_among_forgotten_ones_gets_no_outcome_and_never_applies() {
     let mut world = forgetful();
-    world.play("sign lost 0:0=50 -> 0:1=50");
+    world.play("send - 0:2=1 -> 0:3=1 \n sign lost 0:0=50 -> 0:1=50");
     world.play(&"send - 0:2=1 -> 0:3=1 \n wait 60001 \n".repeat(3));
     assert_eq!(admission(&world, "lost"), Admission::Forgotten);
     world.play("submit lost \n expect lost undecided \n expect 0:0 has 100").aftermath();

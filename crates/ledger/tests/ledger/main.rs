@@ -3,6 +3,7 @@
 mod accounts;
 mod attacks;
 mod audit;
+mod dates;
 mod drafts;
 mod early_votes;
 mod entries;

@@ -46,6 +46,11 @@ impl Chain {
         !self.waiting.is_empty()
     }
 
+    /// The view of the latest block that is known to be final, whether or not it is here.
+    pub fn latest_final_view(&self) -> u64 {
+        self.waiting.last_key_value().map_or(self.tip().view, |(&view, _)| view)
+    }
+
     /// Applies the oldest waiting certificate, and returns the blocks that it made final: none, if
     /// no certificate waits. The error names a block that is needed first.
     pub fn finalize(&mut self, log: Option<&Log>) -> Result<Vec<Finalized>, Digest> {

@@ -55,6 +55,13 @@ impl Journal {
         }
     }
 
+    /// No vote of a later view has been saved.
+    pub fn latest_view(&self) -> u64 {
+        let state = self.state.lock();
+        let name = state.sections.keys().next_back().and_then(|name| name.first_chunk());
+        name.copied().map_or(0, u64::from_be_bytes)
+    }
+
     pub(super) fn vote_signed(&self) {
         self.state.lock().has_vote = true;
     }

@@ -33,6 +33,9 @@ const MAX_UNCERTIFIED: usize = 128;
 /// The most blocks in an answer. A liar's could otherwise have all the signatures that fit a frame.
 const MAX_BLOCKS: usize = 2_048;
 
+/// A block, and its certificate if it has one of its own.
+type FinalBlock = (Arc<Block>, Option<Certificate>);
+
 #[derive(Default)]
 pub(crate) struct Fetcher {
     /// Blocks that a quorum has vouched for and that are not here.
@@ -73,30 +76,42 @@ impl Node {
         }
     }
 
-    pub(crate) fn on_chain(&mut self, peer: u8, blocks: Vec<(Arc<Block>, Option<Certificate>)>) {
-        let height = self.chain.tip().height;
-        let Some(((first, _), (last, Some(_)))) = blocks.first().zip(blocks.last()) else {
-            return self.rejoin.iter_mut().for_each(|rejoin| rejoin.heard_nothing_new(peer));
+    pub(crate) fn on_chain(&mut self, peer: u8, blocks: Vec<FinalBlock>, frame_bytes: usize) {
+        let is_all = blocks.len() <= MAX_UNCERTIFIED / 2 && frame_bytes <= ANSWER_BYTES / 2;
+        let has_news = |(block, _): &FinalBlock| block.header.height > self.chain.tip().height;
+        let is_level = !blocks.last().is_some_and(has_news) || self.add_chain(blocks);
+        // An answer that is well short of every limit has all that its sender had.
+        if let Some(rejoin) = self.rejoin.as_mut().filter(|_| is_level && is_all) {
+            rejoin.drew_level(peer, self.clock.elapsed());
+        }
+    }
+
+    /// Takes the blocks, if they go on from the tip and are final.
+    fn add_chain(&mut self, blocks: Vec<FinalBlock>) -> bool {
+        let Some(((first, _), (_, Some(_)))) = blocks.first().zip(blocks.last()) else {
+            return false;
         };
-        let is_useful = first.header.height <= height + 1 && height < last.header.height;
+        let is_next = first.header.height <= self.chain.tip().height + 1;
         let uncertified = blocks.iter().filter(|(_, certificate)| certificate.is_none()).count();
         let is_bounded = blocks.len() <= MAX_BLOCKS && uncertified <= MAX_UNCERTIFIED;
-        if !is_useful || !is_bounded || !self.is_final(&blocks) {
-            return;
+        if !is_next || !is_bounded || !self.is_final(&blocks) {
+            return false;
         }
         for (block, certificate) in blocks {
             if let Some(certificate) = certificate {
+                self.look_for_lost_vote(block.header.view, &certificate);
                 self.chain.add_certificate(block.header.view, block.header.digest(), certificate);
             }
             self.chain.add_bare(block, None, self.clock.elapsed());
         }
         self.fetcher.due = Some(Duration::ZERO);
+        true
     }
 
     /// Whether the blocks are a chain, whole, and every certificate among them true.
-    fn is_final(&mut self, blocks: &[(Arc<Block>, Option<Certificate>)]) -> bool {
+    fn is_final(&mut self, blocks: &[FinalBlock]) -> bool {
         let mut batch = SignatureBatch::default();
-        let is_sound = |(block, certificate): &(Arc<Block>, Option<Certificate>)| {
+        let is_sound = |(block, certificate): &FinalBlock| {
             let vote = block.header.finalize_vote();
             vote.shard == self.me.shard
                 && block.header.inputs == block.inputs.digest()

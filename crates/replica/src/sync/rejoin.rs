@@ -1,54 +1,79 @@
 //! When a replica that has started may vote.
 //!
 //! A disk that was rolled back looks like a good one, so on every start a replica assumes that it
-//! may have forgotten votes. It draws a nonce, asks its peers to put it in a block, and follows the
-//! shard until that block is final. The engine then starts above that final view.
+//! may have forgotten votes. It follows the shard without voting, until one of two things happens.
 //!
-//! That is enough. The block was proposed after the start. Had the replica ever been in a later
-//! view, that block's view would already have been nullified, or notarized with another block, and
-//! it could not have become final. No peer's claim about views comes into it.
+//! **Its nonce is final.** It draws a nonce, and asks its peers to put it in a block. The engine
+//! starts above that block's view. That is safe whatever became of the disk. The block was proposed
+//! after the start. Had the replica ever been in a later view, that block's view would already have
+//! been nullified, or notarized with another block, and it could not have become final.
 //!
-//! A shard that cannot finalize without this replica would wait for ever. So if its log is intact,
-//! and four peers keep saying that there is nothing new, it trusts the log. If that log was in fact
-//! rolled back, the replica is one of the shard's f faults until it next applies a final block
-//! proposed after its start. A replica with [amnesia](crate::recovery) never takes this short cut.
-//! Nor does one that has yet to reach a block that its log calls final: it has lost its snapshot,
-//! and the log need not have its votes from before that.
+//! **It trusts its log.** A shard that needs this replica cannot finalize the nonce, and liars can
+//! make any shard need it. So the wait has an end that no liar can put off: four peers have each
+//! sent it all the final blocks that they have, twice, with time for a nonce in between. The engine
+//! starts above the latest of those blocks. If the log was in fact rolled back, and no block has
+//! become final beyond the votes that it lost, the replica is one of the shard's f faults until
+//! one does. Whether blocks still come does not matter, since liars decide that too.
+//!
+//! A replica never trusts a log that it knows to be incomplete:
+//!
+//! - It has [amnesia](crate::recovery), because the log was lost or damaged.
+//! - A certificate has its own signature, in a view later than any that the log has. That gives it
+//!   amnesia too. Liars cannot forge this evidence, so they cannot use it to keep a replica out.
+//! - It has yet to reach a block that its log calls final. It has then lost its snapshot, and the
+//!   log need not have its votes from before that.
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures::FutureExt;
 use rand::{Rng, RngExt};
-use tallyport_protocol::{Block, Nonce, QUORUM, REPLICAS};
+use tallyport_protocol::{Block, Certificate, Nonce, QUORUM, REPLICAS, Timing};
 
-use crate::{messages::PeerMessage, node::Node};
+use crate::{
+    messages::PeerMessage,
+    node::{Done, Node},
+    recovery::AMNESIA,
+};
 
-/// For how many leader timeouts the shard must be still before the log is trusted.
-const STILL_TIMEOUTS: u32 = 5;
-
-/// How often each of the four peers must say so.
-const STILL_ANSWERS: u8 = 2;
+/// How many leader timeouts a nonce is given: two faulty leaders', and two more.
+const NONCE_TIMEOUTS: u32 = 4;
 
 pub(crate) struct Rejoin {
     nonce: Nonce,
     is_final: bool,
-    /// The height that the shard has been at since this time.
-    still: (u64, Duration),
-    /// How often each peer has had nothing beyond that.
-    answers: [u8; REPLICAS],
+    nonce_time: Duration,
+    /// The latest view that the log knew of at the start.
+    logged_view: u64,
+    /// When each peer had first, and when last, sent all the final blocks that it had.
+    level: [Option<(Duration, Duration)>; REPLICAS],
+    /// Whether the mark of amnesia is on its way to the disk.
+    is_marking: bool,
 }
 
 impl Rejoin {
-    pub fn new(height: u64, now: Duration, rng: &mut impl Rng) -> Self {
-        Self { nonce: rng.random(), is_final: false, still: (height, now), answers: [0; REPLICAS] }
+    pub fn new(logged_view: u64, timing: &Timing, rng: &mut impl Rng) -> Self {
+        let nonce_time = Duration::from_millis(timing.leader_timeout_ms.into()) * NONCE_TIMEOUTS;
+        let (nonce, level) = (rng.random(), [None; REPLICAS]);
+        Self { nonce, is_final: false, nonce_time, logged_view, level, is_marking: false }
     }
 
-    pub fn heard_nothing_new(&mut self, peer: u8) {
-        let answers = &mut self.answers[usize::from(peer)];
-        *answers = answers.saturating_add(1);
+    /// Notes that a peer has no final block which this replica lacks.
+    pub fn drew_level(&mut self, peer: u8, now: Duration) {
+        self.level[usize::from(peer)].get_or_insert((now, now)).1 = now;
     }
 
     pub fn saw_final(&mut self, block: &Block) {
         self.is_final |= block.inputs.nonces.contains(&self.nonce);
+    }
+
+    pub fn marked(&mut self) {
+        self.is_marking = false;
+    }
+
+    fn has_waited(&self) -> bool {
+        let spans = self.level.iter().flatten().map(|&(first, last)| last - first);
+        spans.filter(|&span| span >= self.nonce_time).count() >= QUORUM - 1
     }
 }
 
@@ -59,18 +84,34 @@ impl Node {
         }
     }
 
+    /// Looks in a verified certificate for a vote of this replica's that its log has lost.
+    pub(crate) fn look_for_lost_vote(&mut self, view: u64, certificate: &Certificate) {
+        let Some(rejoin) = self.rejoin.as_mut().filter(|_| !self.amnesia) else { return };
+        if view > rejoin.logged_view && certificate.signers & (1 << self.me.index) != 0 {
+            tracing::warn!(
+                view,
+                "the log was rolled back; not voting until the shard has moved on"
+            );
+            (self.amnesia, rejoin.is_marking) = (true, true);
+            let disk = self.disk.clone();
+            let mark = async move {
+                disk.replace(AMNESIA, Bytes::new()).await?;
+                Ok(Done::Amnesia)
+            };
+            self.chores.push(mark.boxed());
+        }
+    }
+
     /// Starts the engine once that is safe, or necessary.
     pub(crate) fn rejoin_if_ready(&mut self) {
-        let Some(rejoin) = &mut self.rejoin else { return };
-        let (height, now) = (self.chain.tip().height, self.clock.elapsed());
-        if height != rejoin.still.0 {
-            (rejoin.still, rejoin.answers) = ((height, now), [0; REPLICAS]);
+        // The tip may have come as a snapshot.
+        if let Some(tip) = self.rejoin.as_ref().and_then(|_| self.chain.certified()) {
+            self.look_for_lost_vote(tip.header.view, &tip.certificate);
         }
-        let timeout = Duration::from_millis(self.network.timing().leader_timeout_ms.into());
-        let witnesses = rejoin.answers.iter().filter(|&&answers| answers >= STILL_ANSWERS).count();
-        let is_still = rejoin.still.1 + timeout * STILL_TIMEOUTS <= now && !self.chain.is_behind();
-        let is_needed = is_still && witnesses >= QUORUM - 1;
+        let Some(rejoin) = self.rejoin.as_ref().filter(|rejoin| !rejoin.is_marking) else { return };
+        let is_needed = rejoin.has_waited() && !self.chain.is_behind();
         if rejoin.is_final || (is_needed && !self.amnesia) {
+            let height = self.chain.tip().height;
             tracing::info!(height, trusting_the_log = !rejoin.is_final, "voting");
             self.rejoin = None;
             self.start_engine();

@@ -172,7 +172,7 @@ fn attack_08_a_sequence_number_is_pushed_to_overflow() {
     }
 
     // The only number that a client chooses is its id. The greatest would put every other id
-    // behind the watermark, if it were ever admitted.
+    // forgotten, if it were ever admitted.
     let mut greatest = request(world.now_ms, 0, action("0:1=1 -> 3:0=1"));
     greatest.key.id = RequestId([0xff; 16]);
     world.submit(&[world.sign(greatest.clone())]);

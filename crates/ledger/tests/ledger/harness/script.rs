@@ -12,6 +12,7 @@
 //! | `settle`, `settle 0 2` | Delivers until all shards, or these, have no more to say. |
 //! | `record tape 0>1`, `replay tape` | Keeps a slice; puts it in a block later. |
 //! | `wait 5000` | Moves the clock, in milliseconds. No shard makes a block. |
+//! | `rewind 5000` | Sets it back. |
 //! | `block 0 1` | An empty block on each. |
 //! | `restart 0 1` | Restores each from its snapshot. |
 //! | `expect a committed` | Or `undecided`, or a reason and a leg: `funds_held at leg 0`. |
@@ -78,6 +79,7 @@ impl World {
                     self.block(receiver, &[], &[slice]);
                 }
             }
+            ["rewind", ms] => self.now_ms -= ms.parse::<u64>().unwrap(),
             ["wait", ms] => self.now_ms += ms.parse::<u64>().unwrap(),
             ["block", ref some @ ..] => shards(some).for_each(|shard| self.block(shard, &[], &[])),
             ["restart", ref some @ ..] => shards(some).for_each(|shard| self.restart(shard)),

@@ -1,28 +1,30 @@
 //! One outcome per id, for ever, in bounded memory.
 //!
-//! Home remembers each cooperative's recent ids and forgets the rest behind a watermark. An id
-//! above the watermark that is not remembered has never been seen, so home can start on it, or
-//! certify that it expired. Of an id below it the ledger knows nothing, and so says nothing.
+//! Home remembers each cooperative's recent ids, and of the rest only the [`Spans`] that they lie
+//! in. An id outside the spans that is not remembered has never been seen, so home can start on it,
+//! or certify that it expired. Of an id inside one the ledger knows nothing, and so says nothing.
 //!
 //! After an outage of any length, a cooperative's outstanding requests must still end in certified
-//! aborts. So the watermark moves with its volume and not with the clock alone, and it stands still
-//! for a while after an outage, when new requests race the old ones.
+//! aborts. So ids are forgotten as later ones are used, and not by the date alone. None is
+//! forgotten for a while after the date has jumped, when new requests race the old ones, and when
+//! the new date may well be wrong. Nor is one forgotten before its own date has come.
 //!
 //! Like accounts, ids are too many to copy for each draft. The ledger has those [`Used`] as of the
 //! last final block, a draft has a [`Turnover`], and the books have only a [`Tally`].
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    iter,
-};
+mod spans;
+
+use std::collections::{BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallyport_protocol::{Digest, Domain, MAX_LIFETIME_MS, RequestId, Rules};
 
+use self::spans::Spans;
+
 const LINK: Domain = Domain::new("tallyport id link");
 
-/// A longer gap between two blocks is an outage: a shard with a quorum answers within this.
-const OUTAGE_MS: u64 = 10_000;
+/// How many ids from the future one block moves to the back of a cooperative's queue.
+const MAX_REQUEUED: usize = 64;
 
 /// What home makes of an id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,19 +40,18 @@ pub enum Admission {
 }
 
 /// All that a header commits to of one cooperative's ids, and so of those that are remembered.
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Tally {
-    /// The greatest id forgotten.
-    watermark: RequestId,
+    forgotten: Spans,
     /// How many are remembered.
     count: u32,
-    /// The hash chain over the ids forgotten, in the order of their use.
+    /// The hash chain over the ids that have left the queue, in the order of their use.
     base: Digest,
     /// That chain, continued over the ids remembered.
     head: Digest,
 }
 
-/// Ids in the order of their use.
+/// A queue of ids, in the order of their use.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Used {
     order: VecDeque<RequestId>,
@@ -62,12 +63,21 @@ pub(crate) struct Used {
     stragglers: BTreeSet<RequestId>,
 }
 
-/// What one block did to one cooperative's ids.
+/// What one block did to one cooperative's queue, in this order.
 #[derive(Clone, Default)]
 pub(crate) struct Turnover {
+    /// Put on the back.
     used: Used,
-    /// Ascending.
-    forgotten: Vec<RequestId>,
+    /// Taken off the front. Ascending.
+    removed: Vec<RequestId>,
+    /// Those of the removed that were put on the back again.
+    requeued: Vec<RequestId>,
+}
+
+impl Tally {
+    fn push(&mut self, id: RequestId) {
+        (self.count, self.head) = (self.count + 1, link(self.head, id));
+    }
 }
 
 impl Used {
@@ -89,11 +99,12 @@ impl Used {
     /// Takes on what a final block did.
     pub fn apply(&mut self, turnover: Turnover) {
         turnover.used.order.into_iter().for_each(|id| self.push(id));
-        for id in self.order.drain(..turnover.forgotten.len()) {
+        for id in self.order.drain(..turnover.removed.len()) {
             if self.ascending.pop_front_if(|oldest| *oldest == id).is_none() {
                 self.stragglers.remove(&id);
             }
         }
+        turnover.requeued.into_iter().for_each(|id| self.push(id));
     }
 
     /// Rebuilds what a snapshot leaves out, if these are the ids that `tally` commits to.
@@ -114,32 +125,35 @@ pub(crate) struct Ids<'a, Turnovers> {
 
 impl<'a, Turnovers: Iterator<Item = &'a Turnover> + Clone> Ids<'a, Turnovers> {
     pub fn admission(&self, tally: &Tally, id: RequestId, now_ms: u64, rules: &Rules) -> Admission {
-        let was_used = self.layers().any(|used| used.contains(id));
-        let forgot = |turnover: &Turnover| turnover.forgotten.binary_search(&id).is_ok();
-        if was_used && !self.since.clone().any(forgot) {
+        let is_remembered = self.since.clone().fold(self.settled.contains(id), |was, turnover| {
+            let Turnover { used, removed, requeued } = turnover;
+            (was || used.contains(id))
+                && (removed.binary_search(&id).is_err() || requeued.contains(&id))
+        });
+        if is_remembered {
             Admission::Used
-        } else if id <= tally.watermark {
+        } else if tally.forgotten.contains(id) {
             Admission::Forgotten
-        } else if id.time_ms() > now_ms.saturating_add(rules.id_lead_ms.into())
-            || tally.count >= rules.id_limit
-        {
+        } else if is_ahead(id, now_ms, rules) || tally.count >= rules.id_limit {
             Admission::Premature
         } else {
             Admission::Fresh
         }
     }
 
-    /// The oldest ids beyond those that the rules keep, but none so young that a request below it
-    /// could still be valid.
-    pub fn surplus(&self, tally: &Tally, now_ms: u64, rules: &Rules) -> Vec<RequestId> {
-        let forgotten = self.since.clone().map(|turnover| turnover.forgotten.len()).sum();
-        let remembered = self.layers().flat_map(|used| &used.order).skip(forgotten).copied();
-        let beyond = remembered.take(tally.count.saturating_sub(rules.remembered_ids) as usize);
-        beyond.take_while(|id| id.time_ms() + MAX_LIFETIME_MS < now_ms).collect()
-    }
-
-    fn layers(&self) -> impl Iterator<Item = &'a Used> {
-        iter::once(self.settled).chain(self.since.clone().map(|turnover| &turnover.used))
+    /// The front of the queue, beyond the ids that the rules keep. It ends before any id so young
+    /// that a request dated like it could still be valid.
+    fn surplus(&self, tally: &Tally, now_ms: u64, rules: &Rules) -> Vec<RequestId> {
+        let removed = self.since.clone().map(|turnover| turnover.removed.len()).sum();
+        let added = self.since.clone().flat_map(|it| it.used.order.iter().chain(&it.requeued));
+        let queue = self.settled.order.iter().chain(added).skip(removed).copied();
+        let beyond = queue.take(tally.count.saturating_sub(rules.remembered_ids) as usize);
+        let mut requeued = 0..MAX_REQUEUED;
+        let can_move = |&id: &RequestId| {
+            id.time_ms() + MAX_LIFETIME_MS < now_ms
+                || (is_ahead(id, now_ms, rules) && requeued.next().is_some())
+        };
+        beyond.take_while(can_move).collect()
     }
 }
 
@@ -163,19 +177,25 @@ impl<'a> Workspace<'a> {
 
     pub fn remember(&mut self, slot: usize, tally: &mut Tally, id: RequestId) {
         self.own[slot].used.push(id);
-        (tally.count, tally.head) = (tally.count + 1, link(tally.head, id));
+        tally.push(id);
     }
 
-    /// Forgets each cooperative's surplus. A block does so at most once.
+    /// Forgets each cooperative's surplus, but for ids that were used while the date was wrong and
+    /// are still ahead of it. Those go to the back of the queue. A block does this last, if at all.
     pub fn forget(&mut self, tallies: &mut [Tally], now_ms: u64, rules: &Rules) {
         for (slot, tally) in tallies.iter_mut().enumerate() {
             let mut surplus = self.of(slot).surplus(tally, now_ms, rules);
             for &id in &surplus {
                 (tally.count, tally.base) = (tally.count - 1, link(tally.base, id));
-                tally.watermark = tally.watermark.max(id);
+                if is_ahead(id, now_ms, rules) {
+                    self.own[slot].requeued.push(id);
+                    tally.push(id);
+                } else {
+                    tally.forgotten.add(id, now_ms);
+                }
             }
             surplus.sort_unstable();
-            self.own[slot].forgotten = surplus;
+            self.own[slot].removed = surplus;
         }
     }
 
@@ -184,21 +204,8 @@ impl<'a> Workspace<'a> {
     }
 }
 
-/// How much is left of the time after an outage in which no id is forgotten.
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Grace {
-    left_ms: u64,
-}
-
-impl Grace {
-    /// Notes that block time has moved on, and returns whether ids may be forgotten.
-    pub fn has_passed(&mut self, elapsed_ms: u64, rules: &Rules) -> bool {
-        self.left_ms = match elapsed_ms {
-            ..=OUTAGE_MS => self.left_ms.saturating_sub(elapsed_ms),
-            _ => rules.outage_grace_ms.into(),
-        };
-        self.left_ms == 0
-    }
+fn is_ahead(id: RequestId, now_ms: u64, rules: &Rules) -> bool {
+    id.time_ms().saturating_sub(now_ms) > u64::from(rules.id_lead_ms)
 }
 
 fn link(before: Digest, id: RequestId) -> Digest {

@@ -1,0 +1,129 @@
+//! Dates that jump ahead and come back, on the shards' clocks and the cooperatives' alike.
+
+use proptest::prelude::*;
+use tallyport_ledger::{Admission, Ledger};
+
+use crate::{
+    harness::{World, play},
+    ids::admission,
+};
+
+const MONTH_MS: u64 = 30 * 86_400_000;
+
+const PAYMENT: &str = "0:0=1 -> 0:1=1";
+const REFUND: &str = "0:1=1 -> 0:0=1";
+
+/// A world whose shards remember two ids per cooperative, and forget none for 20 s after a jump.
+fn forgetful() -> World {
+    World::with(|manifest| {
+        let rules = &mut manifest.rules;
+        (rules.remembered_ids, rules.id_limit, rules.outage_grace_ms) = (2, 200, 20_000);
+    })
+}
+
+/// Two transfers and a block every 5 s.
+fn trade(world: &mut World, seconds: usize) {
+    world.play(&format!("send - {PAYMENT} \n send - {REFUND} \n wait 5000 \n").repeat(seconds / 5));
+}
+
+fn expect_a_commit(world: &mut World) {
+    world.play(&format!("send new {PAYMENT} \n expect new committed \n send - {REFUND}"));
+}
+
+#[test]
+fn a_short_error_makes_home_forget_nothing() {
+    let mut world = forgetful();
+    trade(&mut world, 100);
+    world.play(&format!("send old {PAYMENT} \n sign held_up {REFUND} \n wait {MONTH_MS}"));
+    trade(&mut world, 15);
+    world.play(&format!("rewind {MONTH_MS} \n block 0"));
+    assert_eq!(admission(&world, "old"), Admission::Used);
+    world.play("submit held_up \n expect held_up committed").aftermath();
+}
+
+#[test]
+fn ids_that_were_forgotten_while_the_date_was_wrong_do_not_close_the_true_date() {
+    let mut world = forgetful();
+    trade(&mut world, 100);
+    world.play(&format!("wait {MONTH_MS} \n send wrong {PAYMENT}"));
+    trade(&mut world, 100);
+    assert_eq!(admission(&world, "wrong"), Admission::Forgotten);
+    expect_a_commit(world.play(&format!("rewind {MONTH_MS}")));
+    assert_eq!(admission(&world, "wrong"), Admission::Forgotten);
+    world.aftermath();
+}
+
+#[test]
+fn nor_do_they_after_a_year_of_quiet_nights_that_were_longer_than_the_error() {
+    let mut world = forgetful();
+    for _ in 0..365 {
+        trade(&mut world, 25);
+        world.play("wait 86400000");
+    }
+    trade(&mut world, 100);
+    trade(world.play("wait 3600000"), 100);
+    expect_a_commit(world.play("rewind 3600000"));
+}
+
+#[test]
+fn ids_from_the_future_are_kept_until_their_date_and_hold_up_no_others() {
+    let mut world = forgetful();
+    world.play(&format!("wait {MONTH_MS} \n send first {PAYMENT} \n sign between {PAYMENT}"));
+    trade(&mut world, 10);
+    // Far more ids than `id_limit`.
+    trade(world.play(&format!("rewind {MONTH_MS}")), 1_000);
+    expect_a_commit(&mut world);
+    assert_eq!(admission(&world, "first"), Admission::Used);
+
+    world.play(&format!("wait {}", MONTH_MS - 1_000_000));
+    world.play("submit first between \n expect between committed");
+    trade(&mut world, 200);
+    assert_eq!(admission(&world, "first"), Admission::Forgotten);
+    world.aftermath();
+}
+
+#[test]
+fn a_vote_is_late_after_its_usual_time_even_if_the_date_has_stepped_back() {
+    play(&format!(
+        "
+        wait {MONTH_MS}
+        sign a 0:0=10 -> 1:0=10
+        submit a
+        rewind {MONTH_MS}
+        block 0
+        wait 4999
+        block 0
+        expect a undecided
+        wait 1
+        block 0
+        expect a shard_unavailable at leg 1
+        "
+    ));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn no_id_is_ever_fresh_again_however_the_date_jumps(
+        steps in prop::collection::vec((0..40_u64, 0..100_usize), 1..40),
+    ) {
+        let (mut world, mut names) = (forgetful(), Vec::new());
+        let start_ms = world.now_ms;
+        for (step, (hour, seconds)) in steps.into_iter().enumerate() {
+            world.now_ms = start_ms + hour.pow(2) * 3_600_000 + 1_000_000 * step as u64 % 3_000_000;
+            world.play(&format!("sign t{step} 0:2=1 -> 0:3=1 \n submit t{step}"));
+            if admission(&world, &format!("t{step}")) == Admission::Used {
+                names.push(format!("t{step}"));
+            }
+            trade(&mut world, seconds);
+            let ledger = &mut world.ledgers[0];
+            let (network, header) = (world.network.clone(), ledger.header().clone());
+            *ledger = Ledger::restore(network, header, &ledger.snapshot()).unwrap();
+            for name in &names {
+                let admission = admission(&world, name);
+                prop_assert!(matches!(admission, Admission::Used | Admission::Forgotten));
+            }
+        }
+    }
+}

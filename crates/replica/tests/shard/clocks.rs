@@ -1,0 +1,78 @@
+//! Wrong clocks cost time only while they are wrong.
+
+use std::{ops::Range, time::Duration};
+
+use tallyport_protocol::Outcome::Committed;
+use tokio::time::sleep;
+
+use crate::shard::{ALL, Shard};
+
+const MONTH_MS: i64 = 30 * 86_400_000;
+
+async fn set_wrong_for_two_seconds(shard: &Shard, replicas: Range<usize>, skew_ms: i64) {
+    shard.wires.state().skews_ms[replicas].fill(skew_ms);
+    sleep(Duration::from_secs(2)).await;
+    shard.wires.state().skews_ms.fill(0);
+}
+
+/// How far the shard's latest block is dated ahead of the true date.
+async fn lead_ms(shard: &Shard) -> i64 {
+    let tip = shard.status(6).await.tip.unwrap();
+    tip.header.time_ms as i64 - shard.wires.true_date_ms() as i64
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_goes_on_once_its_clocks_are_right_again() {
+    let far_ms = 8_000 * 12 * MONTH_MS;
+    for skew_ms in [MONTH_MS, -MONTH_MS, 4_000, 6_000, 20_000, far_ms, i64::MAX, i64::MIN] {
+        for wrong in 1..=7 {
+            let mut shard = Shard::new(20).await;
+            set_wrong_for_two_seconds(&shard, 0..wrong, skew_ms).await;
+            assert_eq!(shard.pay().await, Some(Committed), "{wrong} clocks {skew_ms} ms ahead");
+            ALL.for_each(|index| shard.kill(index));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_one_that_restarts_on_a_block_from_the_future() {
+    let mut shard = Shard::new(0).await;
+    set_wrong_for_two_seconds(&shard, 0..7, MONTH_MS).await;
+    assert!(lead_ms(&shard).await > MONTH_MS - 1_000);
+    ALL.for_each(|index| shard.kill(index));
+    ALL.for_each(|index| shard.start(index));
+    assert_eq!(shard.pay().await, Some(Committed));
+    assert!(lead_ms(&shard).await.abs() < 1_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn and_one_whose_liars_do_not_help() {
+    let mut shard = Shard::new(20).await;
+    set_wrong_for_two_seconds(&shard, 0..5, MONTH_MS).await;
+    shard.wires.state().liars = vec![0, 1];
+    shard.wires.state().skews_ms[0..2].fill(MONTH_MS);
+    assert_eq!(shard.pay().await, Some(Committed));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_true_outage_of_a_month_ends_well() {
+    let mut shard = Shard::new(0).await;
+    ALL.for_each(|index| shard.kill(index));
+    sleep(Duration::from_millis(MONTH_MS as u64)).await;
+    ALL.for_each(|index| shard.start(index));
+    assert_eq!(shard.pay().await, Some(Committed));
+    assert!(lead_ms(&shard).await.abs() < 1_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_leaders_cannot_take_block_time_back_or_far_ahead() {
+    for skew_ms in [-MONTH_MS, -6_000, 6_000, MONTH_MS] {
+        let shard = Shard::new(0).await;
+        shard.wires.state().misdating = (vec![0, 1], skew_ms);
+        for _ in 0..200 {
+            let lead_ms = lead_ms(&shard).await;
+            assert!(lead_ms.abs() < 2_500, "a block is dated {lead_ms} ms ahead");
+            sleep(Duration::from_millis(20)).await;
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Starting and killing the replicas, and being their one client.
+
+use std::{sync::Arc, time::Duration};
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use tallyport_net::{ClientId, Event, Peer, Rights};
+use tallyport_protocol::{
+    AccountId, Action, Amount, CooperativeId, Leg, Manifest, Network, Opening, Outcome, REPLICAS,
+    Request, RequestId, Rules, TagKeys, Timing, Transfer, encode,
+    wire::{Status, ToReplica},
+};
+use tallyport_replica::{Limits, Parts, format, serve};
+use tallyport_store::MemoryDisk;
+use tokio::{
+    sync::mpsc,
+    task::AbortHandle,
+    time::{Instant, sleep},
+};
+
+use crate::wires::{End, SHARD, Wires};
+
+/// The longest that the client is promised to wait.
+const PROMISE: Duration = Duration::from_secs(10);
+
+const CLIENT: ClientId = ClientId(0);
+const COOPERATIVE: CooperativeId = CooperativeId(0);
+
+pub const ALL: std::ops::Range<u8> = 0..REPLICAS as u8;
+
+pub struct Shard {
+    pub wires: Arc<Wires>,
+    pub disks: [Arc<MemoryDisk>; REPLICAS],
+    tasks: [Option<AbortHandle>; REPLICAS],
+    rng: StdRng,
+}
+
+impl Shard {
+    /// A running shard, with the timing of a network of 40.
+    pub async fn new(round_trip_ms: u16) -> Self {
+        let opening = Opening::Generated { accounts_per_cooperative: 8, balance: Amount(100) };
+        let mut rng = StdRng::seed_from_u64(0);
+        let (manifest, keyring) =
+            Manifest::generate(1, 1, opening, Rules::new(1, 8), 20_000, &mut rng);
+        let manifest = Manifest { timing: Timing::for_round_trip(40, round_trip_ms), ..manifest };
+        let round_trip = Duration::from_millis(round_trip_ms.into());
+        let wires = Wires::new(Network::new(manifest).unwrap(), keyring, round_trip);
+        let mut shard = Self { wires, disks: Default::default(), tasks: Default::default(), rng };
+        for index in ALL {
+            format(shard.disks[usize::from(index)].clone(), &Limits::default()).await.unwrap();
+            shard.start(index);
+        }
+        sleep(Duration::from_secs(5)).await;
+        shard
+    }
+
+    pub fn start(&mut self, index: u8) {
+        let (network, id) = (self.wires.network.clone(), SHARD.replica(index));
+        let (end, slot) = (End { wires: self.wires.clone(), index }, usize::from(index));
+        let key = self.wires.keyring.replicas[slot].clone();
+        let (inbox, events) = mpsc::channel(4_096);
+        let rights = Rights { cooperatives: [COOPERATIVE].into(), auditor: false };
+        inbox.try_send(Event::Joined(CLIENT, rights)).unwrap();
+        self.wires.state().inboxes[slot] = Some(inbox);
+        let replica = serve(Parts {
+            network: network.clone(),
+            id,
+            opening: None,
+            limits: Limits::default(),
+            signer: Arc::new(key.clone()),
+            tag_keys: TagKeys::new(network, id, key),
+            proposer: Box::new(end.clone()),
+            links: end.clone(),
+            events,
+            probes: Default::default(),
+            disk: self.disks[slot].clone(),
+            clock: Arc::new(end),
+            seed: self.rng.random(),
+        });
+        self.tasks[slot] = Some(tokio::spawn(replica).abort_handle());
+    }
+
+    /// Kills its process, which leaves its disk whole.
+    pub fn kill(&mut self, index: u8) {
+        let slot = usize::from(index);
+        self.tasks[slot].take().unwrap().abort();
+        self.wires.state().inboxes[slot] = None;
+        self.disks[slot] = Arc::new(self.disks[slot].crash());
+        ALL.for_each(|to| self.wires.deliver(to, Event::Left(Peer::Replica(SHARD.replica(index)))));
+    }
+
+    pub async fn restart(&mut self, index: u8) {
+        self.kill(index);
+        sleep(Duration::from_millis(200)).await;
+        self.start(index);
+    }
+
+    /// Sends a transfer to every replica, four times a second. `None` if the promise is broken.
+    pub async fn pay(&mut self) -> Option<Outcome> {
+        let leg = |member| vec![Leg { account: AccountId::new(0, member), amount: Amount(1) }];
+        let (debits, credits) = (leg(0).into(), leg(1).into());
+        let transfer = Action::Transfer(Transfer { debits, credits, reference: String::new() });
+        let id = RequestId::new(self.wires.true_date_ms(), &mut self.rng);
+        let request = Request::new(COOPERATIVE, id, 60_000, transfer);
+        let (key, secret) = (request.key, &self.wires.keyring.cooperatives[0]);
+        let submit =
+            ToReplica::Submit(vec![request.sign(&self.wires.network, |_| Some(secret)).unwrap()]);
+        let deadline = Instant::now() + PROMISE;
+        while Instant::now() < deadline {
+            self.ask_all(&submit);
+            sleep(Duration::from_millis(250)).await;
+            if let Some(decision) = self.wires.state().decisions.iter().find(|it| it.key == key) {
+                return Some(decision.outcome);
+            }
+        }
+        None
+    }
+
+    pub async fn status(&self, index: u8) -> Status {
+        self.ask_all(&ToReplica::Status(0));
+        sleep(Duration::from_millis(10)).await;
+        self.wires.state().statuses[usize::from(index)].take().expect("it is running")
+    }
+
+    fn ask_all(&self, question: &ToReplica) {
+        let frame = || Event::Frame(Peer::Client(CLIENT), encode(question).into());
+        ALL.for_each(|to| self.wires.deliver(to, frame()));
+    }
+}

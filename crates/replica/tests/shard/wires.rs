@@ -1,0 +1,160 @@
+//! What lies between the replicas: their links, their clocks, and the lies of up to two of them.
+
+use std::{
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use tallyport_net::{Clock, Event, Links, Peer, TokioClock};
+use tallyport_protocol::{
+    Decision, Inputs, Keyring, Network, REPLICAS, ReplicaId, ShardId, Vote, VoteKind, decode,
+    encode, leaders,
+    wire::{Status, ToClient},
+};
+use tallyport_replica::{
+    Plan, Proposer,
+    messages::{Channel, PeerMessage, read_vote, write_vote},
+};
+use tokio::{sync::mpsc, time::sleep};
+
+pub const SHARD: ShardId = ShardId(0);
+
+/// The true date on which every test begins.
+const START_MS: u64 = 1_800_000_000_000;
+
+pub struct Wires {
+    pub network: Arc<Network>,
+    pub keyring: Keyring,
+    clock: TokioClock,
+    crossing: Duration,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+pub struct State {
+    pub inboxes: [Option<mpsc::Sender<Event>>; REPLICAS],
+    /// How far ahead of the true date each replica's clock is.
+    pub skews_ms: [i64; REPLICAS],
+    /// These keep the shard busy while it decides nothing. They vote to nullify every correct
+    /// leader's view, and lead their own with empty blocks.
+    pub liars: Vec<u8>,
+    /// These leaders date their blocks so far ahead, whatever their clocks say.
+    pub misdating: (Vec<u8>, i64),
+    pub statuses: [Option<Status>; REPLICAS],
+    pub decisions: Vec<Decision>,
+}
+
+impl Wires {
+    pub fn new(network: Network, keyring: Keyring, round_trip: Duration) -> Arc<Self> {
+        let (network, crossing) = (network.into(), (round_trip / 2).max(Duration::from_millis(1)));
+        let (clock, state) = Default::default();
+        Arc::new(Self { network, keyring, clock, crossing, state })
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap()
+    }
+
+    pub fn true_date_ms(&self) -> u64 {
+        START_MS + self.clock.elapsed().as_millis() as u64
+    }
+
+    pub fn deliver(&self, to: u8, event: Event) {
+        if let Some(inbox) = &self.state().inboxes[usize::from(to)] {
+            _ = inbox.try_send(event);
+        }
+    }
+
+    fn lies(&self, index: u8) -> bool {
+        self.state().liars.contains(&index)
+    }
+
+    fn post(self: &Arc<Self>, from: u8, to: u8, frame: Bytes) {
+        let wires = self.clone();
+        tokio::spawn(async move {
+            sleep(wires.crossing).await;
+            let is_snubbed = wires.lies(to) && !wires.lies(from);
+            match decode(&frame).unwrap() {
+                PeerMessage::Plan(plan) if is_snubbed => wires.nullify(to, plan.view),
+                PeerMessage::Proposal(_) if is_snubbed => {}
+                _ => wires.deliver(to, Event::Frame(Peer::Replica(SHARD.replica(from)), frame)),
+            }
+        });
+    }
+
+    fn nullify(self: &Arc<Self>, liar: u8, view: u64) {
+        let vote = Vote { shard: SHARD, epoch: 0, view, kind: VoteKind::Nullify };
+        let signature = self.keyring.replicas[usize::from(liar)].sign(&vote.digest(&self.network));
+        let message = PeerMessage::Engine(Channel::Votes, write_vote(liar, &vote, signature));
+        let peers = (0..REPLICAS as u8).filter(|&peer| peer != liar);
+        peers.for_each(|peer| self.post(liar, peer, encode(&message).into()));
+    }
+
+    /// Whether this is a vote for a correct leader's block.
+    fn helps_the_shard(&self, frame: &Bytes) -> bool {
+        let PeerMessage::Engine(Channel::Votes, bytes) = decode(frame).unwrap() else {
+            return false;
+        };
+        let (_, vote, _) = read_vote(SHARD, &bytes).unwrap();
+        vote.kind != VoteKind::Nullify && !self.lies(leaders::leader(SHARD, vote.view))
+    }
+}
+
+/// One replica's end of the wires.
+#[derive(Clone)]
+pub struct End {
+    pub wires: Arc<Wires>,
+    pub index: u8,
+}
+
+impl Links for End {
+    fn send(&self, to: Peer, frame: Bytes) {
+        let Self { wires, index } = self;
+        match to {
+            Peer::Replica(_) if wires.lies(*index) && wires.helps_the_shard(&frame) => {}
+            Peer::Replica(to) => wires.post(*index, to.index, frame),
+            Peer::Client(_) => match decode(&frame).unwrap() {
+                ToClient::Status(_, status) => {
+                    wires.state().statuses[usize::from(*index)] = Some(*status);
+                }
+                ToClient::Decisions { proofs, .. } => {
+                    wires.state().decisions.extend(proofs.iter().map(|proof| proof.decision));
+                }
+                _ => {}
+            },
+        }
+    }
+
+    fn connect(&self, _: ReplicaId) {}
+
+    fn disconnect(&self, _: Peer) {}
+}
+
+impl Clock for End {
+    fn unix_ms(&self) -> u64 {
+        let skew_ms = self.wires.state().skews_ms[usize::from(self.index)];
+        self.wires.true_date_ms().saturating_add_signed(skew_ms)
+    }
+
+    fn elapsed(&self) -> Duration {
+        self.wires.clock.elapsed()
+    }
+
+    fn sleep_until(&self, elapsed: Duration) -> BoxFuture<'static, ()> {
+        self.wires.clock.sleep_until(elapsed)
+    }
+}
+
+impl Proposer for End {
+    fn amend(&mut self, plan: &mut Plan) {
+        if self.wires.lies(self.index) {
+            (plan.inputs, plan.proofs) = (Inputs::default(), Vec::new());
+        }
+        let (leaders, skew_ms) = &self.wires.state().misdating;
+        if leaders.contains(&self.index) {
+            plan.time_ms = plan.time_ms.saturating_add_signed(*skew_ms);
+        }
+    }
+}

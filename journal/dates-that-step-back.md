@@ -1,0 +1,48 @@
+# Block time may step back, and forgotten ids are spans of dates
+
+**Decision.** A block may be dated before its parent if its voters' clocks contradict the parent. Deadlines go by a timer that
+only adds up forward steps. Home covers a cooperative's forgotten ids with up to 16 spans, in place of one watermark.
+
+## The problem
+
+At `1a76bef` block time never went back, and no replica voted for a block ahead of its own clock. Five clocks that were a month ahead for 2 s
+made one block final with that date. Every later block inherited it and got no vote, even after a restart of all seven.
+`crates/replica/tests/shard/clocks.rs` now tries eight sizes of error on one to seven clocks.
+
+The same mistake was in the ids. Ids carry their date, and a cooperative's machines often share a time source with the replicas. One id
+from a month ahead, at the front of the queue, would have stopped all forgetting until the cooperative hit `id_limit`. Once forgotten, it would have
+raised the watermark by a month. Either way the cooperative could not pay.
+
+## Options for block time
+
+The three that lost were not built.
+
+| Option | Why not |
+|---|---|
+| Limit each block's step forward. | After a true outage of a month, the date takes hours to catch up, and until then every new id is premature. |
+| Ignore a step of the wall clock that the monotonic clock did not take. | A restart forgets the monotonic clock, and a clock that is put right takes just such a step. |
+| Vote for a block that keeps its parent's time. | The shard goes on, but for a month its time stands still and every request is expired. |
+| **Let it step back.** | Chosen. |
+
+Nothing inside the shard can tell a month's error from a month's outage. So both are believed at once, and nothing that follows from the date
+may be beyond repair.
+
+A step back needs voters who would not have accepted the parent. Without that condition two liars could rock the date back and forth within the
+tolerance, and each forward step would run down the deadlines of other people's transfers. A leader steps back only from twice the tolerance, so
+that its voters agree with it although their clocks differ a little.
+
+## Ids
+
+| Clocks wrong for | What happens |
+|---|---|
+| Under `outage_grace_ms` (60 s) | Nothing is forgotten. Ids from the future go to the back of the queue until their date has come. |
+| Longer | Ids are forgotten as usual, into a span of their own. The true date is in the gap before it, and stays open. |
+
+With more than 16 spans one gap must close. Closing the narrowest fails: a cooperative that is quiet every night soon has 16 gaps wider than an
+hour's error. So it is the narrowest for its distance from the present date. A test has a year of such nights.
+
+## What is left
+
+If a cooperative and three of its shard's replicas share one wrong date for over a minute, and the cooperative uses over 16,384 ids
+meanwhile, home forgets some of them. When the true date reaches theirs, new ids fall in that span, and are answered "never decided". That lasts
+no longer than the clocks were wrong, and loses nothing. It cannot be avoided in bounded memory: home must refuse an id that it may have paid.

@@ -1,0 +1,50 @@
+# A restarted replica waits a fixed time for its nonce, whatever the shard is doing
+
+**Decision.** A replica with an intact log votes once four peers have each sent it all their final blocks, twice, four
+leader timeouts apart. It no longer asks that the shard stand still. In return it looks for its own signature in the
+certificates that it fetches, and never trusts a log that lacks such a vote.
+
+## The problem
+
+A restarted replica votes once its [nonce is final](rejoining-by-nonce.md). At `1a76bef` it otherwise trusted its log only
+after the shard had stood still. Two liars voted to nullify every correct leader's block, which had the nonce, and finalized
+empty blocks of their own. So the shard never stood still and never decided anything: nothing in 600 s, with five correct,
+connected replicas. One liar and one dead replica did it too. `crates/replica/tests/shard/restarts.rs` has six such
+cases.
+
+The mistake was to wait for a condition that liars control.
+
+## What no rule can do
+
+Suppose that replica R lost a vote in view v. To be in v it saw a certificate of v - 1, with five signers: perhaps R, two
+liars and only two correct peers. So five peers' answers always include one that knows of v - 1, and four need not. But with two silent
+liars, four answers are all that R will ever get, and R cannot tell an intact log from a rolled-back one. A rule that always
+lets an intact replica back in must therefore sometimes let in a rolled-back one. The only question is how seldom.
+
+## Options
+
+Only the chosen one was built. The others fell to an attack on paper.
+
+| Rule | What liars can do to it |
+|---|---|
+| Count as progress only blocks of three different leaders. A first trial ended the halt. | Help just enough. While R is out, the liars decide which blocks become final. They must only avoid blocks with the nonce, and a correct leader that has not heard of it yet, or a certificate that they kept back, resets the wait. |
+| Voters refuse a block that leaves out a nonce which they know of. | Tell each correct replica a different nonce, so that correct leaders' blocks are refused. Mending that puts timing into every vote. |
+| Ask peers for their views, and wait for a final block beyond four of them. | Keep certificates back, and release one whenever the wait is nearly over. It needs a deadline too, and is then the chosen rule with more messages. |
+| **A wait that nothing restarts.** | Nothing: four correct peers end it. |
+
+An answer counts even if it brings new blocks, as long as it is far below every limit on answers. Counting only empty answers would
+let liars who finalize empty blocks as fast as the links allow keep R one block behind for ever.
+
+## What it does to rolled-back disks
+
+It looks like a wider rule, and it gives an adversary nothing new. R starts above the latest final block that it has.
+
+- If a block became final beyond R's lost votes, and R has it, R is safe. Any correct peer that has the block passes it on.
+- If none did, R can contradict itself. Two liars could always arrange that under the old rule, by falling silent.
+
+The new check makes the second case rarer than it was. An old copy of a disk used to be trusted whenever the shard needed it. Now it
+is caught if any certificate that R fetches has R's signature beyond its log, and R's signature is in five of seven certificates, or in all
+while two peers are down. What is left is a disk that lost only votes which are in no certificate that correct peers hold.
+
+The price: a shard with two replicas down and a third on an old disk now stays stopped until one of the two is back, or its operators
+[overrule it](../docs/runbook.md). That is three faults, and stopping is the safe answer.
