@@ -28,6 +28,8 @@ An entry says what was true when it was written.
 - [A log that goes round](a-log-that-goes-round.md)
 - [History needs no index per decision](history-index.md)
 - [A replica rejoins when its nonce is in a final block](rejoining-by-nonce.md)
+- [A restarted replica waits a fixed time for its nonce](rejoining-among-liars.md)
+- [Block time may step back, and forgotten ids are spans of dates](dates-that-step-back.md)
 - [Our own links, not the engine's p2p](links.md)
 - [Catching equivocation](catching-equivocation.md)
 

@@ -76,3 +76,5 @@
 | Where the kernel's outgoing ports begin below 32768, `dev` could give a replica one of them, and find it taken. | Three tests, on such a machine | It asks the kernel. |
 | On such a kernel the ports below its own could run out, and `dev` then found no free row among those. | `reserved_ports_never_overlap`, once | It tries ports from 2048 first. |
 | One request that jumped the queue let a client send a slow shard any backlog, and transfers waited over 15 s. | Review, and then a scripted test | What [overtaking](a-queue-in-the-client.md#overtaking) excuses is bounded. |
+| Two liars could keep a restarted replica from voting, and so halt their shard for good. | A review that read the code | [A wait that nothing restarts](rejoining-among-liars.md). |
+| Five clocks that ran ahead for 2 s stopped a shard for the size of their error. | The same | [Block time may step back](dates-that-step-back.md). |
