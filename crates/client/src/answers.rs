@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyport_protocol::{
-    Account, BalanceProof, Decision, DecisionProof, Entry, Finality, Outcome, Receipt, Request,
-    ShardId, ShardProof,
+    Account, BalanceProof, Decision, DecisionProof, Entry, Few, Finality, Outcome, Receipt,
+    Request, ShardId, ShardProof, Signature, SignedRequest,
 };
 
 /// A verified [`ShardProof`] that shares its headers with the block's other decisions.
@@ -52,14 +52,33 @@ impl Decided {
     }
 }
 
-/// The decision on an id, certified as a [`Decided`] is. It lacks only the request's body.
+/// The decision on an id, certified as a [`Decided`] is, with the request that used the id.
 #[derive(Clone, Debug)]
 pub struct Found {
+    pub(crate) request: Request,
+    pub(crate) signatures: Option<Few<Signature>>,
     /// Never empty; ascending by shard.
     pub(crate) evidence: Vec<Evidence>,
 }
 
 impl Found {
+    /// What was asked for.
+    pub fn request(&self) -> &Request {
+        &self.request
+    }
+
+    /// The same with its payers' signatures, which have been verified. There are none if a lying
+    /// leader spoiled them in the block, where [tags](tallyport_protocol::Tags) stood in for them.
+    pub fn signed_request(&self) -> Option<SignedRequest> {
+        let (request, signatures) = (self.request.clone(), self.signatures.clone()?);
+        Some(SignedRequest { request, signatures, tags: None })
+    }
+
+    /// The proof of all this, which anyone can check offline.
+    pub fn receipt(&self) -> Receipt {
+        Receipt { request: self.request.clone(), proofs: self.proofs() }
+    }
+
     /// The outcome, and the digest of the body that used the id.
     pub fn decision(&self) -> Decision {
         self.evidence[0].proof.decision

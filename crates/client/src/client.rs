@@ -185,9 +185,10 @@ impl Client {
         async move { started?.await.unwrap_or(Err(Error::Unknown { key, too_old: false })) }
     }
 
-    /// Asks for the decision on an id. Home's commit says how many shards are involved, though not
-    /// which, so all are asked until that many have certified it. Nothing can prove that there is no
-    /// decision, so an id that was never submitted is [`Error::Unknown`] at the deadline.
+    /// Asks for the decision on an id, and the request that used it, however long ago that was.
+    ///
+    /// An id that home never decided and will never admit is [`Error::NeverDecided`]. One that home
+    /// would still admit is [`Error::Unknown`] at the deadline, since someone may yet submit it.
     pub fn lookup(
         &self,
         key: RequestKey,
@@ -200,10 +201,11 @@ impl Client {
     /// Collects the receipt of a request that was sent before, without sending it.
     pub async fn receipt(&self, request: Request) -> Result<Receipt, Error> {
         let found = self.lookup(request.key).await?;
-        if found.decision().request != request.digest(&self.network) {
-            return Err(Error::IdReused(request.key));
+        if found.request == request {
+            Ok(found.receipt())
+        } else {
+            Err(Error::IdReused(request.key))
         }
-        Ok(Receipt { request, proofs: found.proofs() })
     }
 
     /// Reads an account, as of a block no older than any that this client has seen of its shard.

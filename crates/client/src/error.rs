@@ -15,9 +15,13 @@ pub enum Error {
     Unknown {
         /// Which request.
         key: RequestKey,
-        /// Whether more than f replicas said that the id is older than their history.
+        /// Whether more than f replicas said that the id is beyond the retention, and pruned.
         too_old: bool,
     },
+    /// No request with this id has applied, and none ever can: it came too late. No certificate can
+    /// prove an absence, so this is the word of a quorum of its home's replicas.
+    #[error("request {} was never decided, and never will be", .0.id)]
+    NeverDecided(RequestKey),
     /// Home has certified a decision on another body under this id, so this one never applies.
     #[error("id {} was already used for a different request", .0.id)]
     IdReused(RequestKey),
@@ -68,6 +72,7 @@ impl Error {
             self,
             Self::Refused
                 | Self::Unknown { .. }
+                | Self::NeverDecided(_)
                 | Self::Unavailable(_)
                 | Self::TooOld { .. }
                 | Self::Audit(_)

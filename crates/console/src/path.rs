@@ -27,8 +27,7 @@ pub struct Path {
     home: ShardId,
     /// The time in its id.
     made_ms: u64,
-    /// Unless the block that carried the request is out of reach.
-    body: Option<Body>,
+    body: Body,
     /// In order of block time.
     steps: Vec<Step>,
     is_whole: bool,
@@ -99,7 +98,7 @@ pub async fn trace(client: &Client, key: RequestKey) -> Result<Path, Error> {
 
     // A vote names only its prepare's ticket, so the prepares are found first.
     join_all(others.iter_mut().map(|walk| walk.back_to(Event::Prepare))).await;
-    let request = at_home.back_to_request(&others).await;
+    at_home.back_to_request(&others).await;
     let early = others.iter_mut().filter(|walk| at_home.has(Event::EarlyYes { from: walk.shard }));
     join_all(early.map(|walk| walk.back_to(Event::Notice))).await;
 
@@ -107,7 +106,7 @@ pub async fn trace(client: &Client, key: RequestKey) -> Result<Path, Error> {
     let is_whole = walks.iter().all(|walk| walk.blocks_left > 0);
     let mut steps = Vec::from_iter(walks.into_iter().flat_map(|walk| walk.steps.into_values()));
     steps.sort_by_key(|step| step.time_ms);
-    let body = request.map(|request| Body::new(&Receipt { request, proofs }));
+    let body = Body::new(&found.receipt());
     let verdict = found.decision().outcome.into();
     Ok(Path { verdict, home, made_ms: key.id.time_ms(), body, steps, is_whole })
 }
@@ -151,7 +150,7 @@ impl<'a> Walk<'a> {
     }
 
     /// Walks home, and notes the votes of `others` on the way.
-    async fn back_to_request(&mut self, others: &[Self]) -> Option<Request> {
+    async fn back_to_request(&mut self, others: &[Self]) {
         let (network, Decision { key, request: ours, .. }) = (self.client.network(), self.decision);
         let asked =
             |from, ticket| others.iter().any(|w| (w.shard, w.ticket) == (from, Some(ticket)));
@@ -172,10 +171,9 @@ impl<'a> Walk<'a> {
                 if let Some(from) = refuser(network, request, self.decision.outcome, deciding) {
                     self.note(&deciding.header, Event::No { from });
                 }
-                return Some(request.clone());
+                return;
             }
         }
-        None
     }
 
     async fn earlier(&mut self) -> Option<Arc<Block>> {

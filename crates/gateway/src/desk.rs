@@ -239,7 +239,9 @@ impl Desk {
         loop {
             match self.client.submit_with_patience(signed.clone(), Patience::Promised).await {
                 Ok(decided) => return self.register.decide(id, decided.receipt().proofs).await,
-                Err(client::Error::Unknown { too_old: true, .. }) => {
+                Err(
+                    client::Error::Unknown { too_old: true, .. } | client::Error::NeverDecided(_),
+                ) => {
                     tracing::warn!(%id, "the network no longer remembers a request");
                     return self.register.update(id, Record::note_too_old).await;
                 }

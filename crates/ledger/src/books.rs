@@ -18,6 +18,7 @@ use crate::{
 };
 
 const BOOKS: Domain = Domain::new("tallyport books");
+const WORKING: Domain = Domain::new("tallyport working books");
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Books {
@@ -97,14 +98,15 @@ impl Books {
 
     /// What is under [`tallyport_protocol::Header::books`].
     pub fn roots(&self) -> BookRoots {
-        let (working, counts) = (self.working_digest(), self.counts().root());
+        let working = WORKING.hash(&(self.working_digest(), self.catalog.digest()));
+        let counts = self.counts().root();
         BookRoots { working, counts, extracts: self.extracts, signatures: self.signatures }
     }
 
-    /// [`BookRoots::working`].
-    fn working_digest(&self) -> Digest {
+    /// The digest of all that the commit protocol goes by.
+    pub fn working_digest(&self) -> Digest {
         let streams = Vec::from_iter(self.streams.iter().map(Stream::summary));
-        let Self { tickets_issued, undecided, promises, ids, timers, catalog, .. } = self;
-        BOOKS.hash(&(tickets_issued, undecided, promises, streams, ids, timers, catalog.digest()))
+        let Self { tickets_issued, undecided, promises, ids, timers, .. } = self;
+        BOOKS.hash(&(tickets_issued, undecided, promises, streams, ids, timers))
     }
 }

@@ -181,6 +181,12 @@ impl Ledger {
         Some(CountProof { certified: self.certified(certificate), roots: self.roots, count, path })
     }
 
+    /// What is under [`Header::books`], but for how history was filed. Two states that differ only
+    /// in that decide everything alike.
+    pub fn roots_without_history(&self) -> BookRoots {
+        BookRoots { working: self.books.working_digest(), signatures: Digest::ZERO, ..self.roots }
+    }
+
     /// Where history has what, up to the latest final block.
     pub fn catalog(&self) -> &Catalog {
         &self.books.catalog

@@ -39,7 +39,7 @@ pub enum ToReplica {
     /// Starts or stops the sending, block by block, of this shard's decisions on requests that
     /// this client's cooperatives submitted.
     Follow(bool),
-    /// Asks for this shard's decisions on these ids.
+    /// Asks for this shard's decisions on these ids and, if it is their home, for their requests.
     Lookup(Vec<RequestKey>),
     /// Asks for an account's state. The replica waits a little for `min_height` if it must.
     Read {
@@ -76,8 +76,7 @@ pub enum ToClient {
         /// The decisions that this client follows or asked for.
         proofs: Vec<DecisionProof>,
     },
-    /// This replica has no decision on these ids, and they are older than its history reaches, or
-    /// than any that their home will still admit.
+    /// If these ids were decided, that is in history which has been pruned, beyond the retention.
     TooOld(Vec<RequestKey>),
     /// This replica had no room for these requests. Another may have taken them all the same.
     Busy(Vec<RequestKey>),
@@ -97,6 +96,11 @@ pub enum ToClient {
     Block(Serial, Arc<Block>),
     /// Proof of a final block that this replica proposed after it was asked to [lead](ToReplica::Lead).
     Led(Serial, Box<Finality>),
+    /// The requests of decisions that this replica has just sent in answer to a lookup.
+    Requests(Vec<SignedRequest>),
+    /// This shard is the home of these ids, never decided them, and never will. The replica has
+    /// searched all the history that could hold them, and its ledger will never admit them.
+    Never(Vec<RequestKey>),
 }
 
 /// Which entries are wanted.

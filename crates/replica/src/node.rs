@@ -10,6 +10,7 @@ use futures::{
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
+use tallyport_archive::Archive;
 use tallyport_net::{ClientId, Clock, Event, Events, Links, Peer};
 use tallyport_protocol::{
     Digest, Network, Nonce, REPLICAS, ReplicaId, ShardId, SignedVote, TagKeys, Work,
@@ -75,6 +76,8 @@ pub(crate) struct Node {
     pub log: Log,
     pub journal: Journal,
     pub history: History,
+    #[expect(dead_code, reason = "nothing is archived yet")]
+    pub archive: Archive,
     pub checkpoints: Checkpoints,
     /// Whether this replica knows that it may have forgotten votes.
     pub amnesia: bool,
@@ -153,6 +156,7 @@ impl Node {
         let node = Self {
             checkpoints: Checkpoints::new(checkpoint, &limits, &mut rng),
             rejoin: Some(Rejoin::new(logged_view, network.timing(), &mut rng)),
+            archive: Archive::new(parts.store, network.clone(), me.shard),
             post: Post::new(me, parts.links),
             proposer: parts.proposer,
             signer: parts.signer,

@@ -4,6 +4,7 @@ use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use tallyport_archive::Store;
 use tallyport_ledger::GenesisError;
 use tallyport_net::{Clock, Events, tcp::ListenError};
 use tallyport_protocol::{
@@ -38,6 +39,8 @@ pub struct Parts<L> {
     pub probes: Probes,
     /// Its disk.
     pub disk: Arc<dyn Disk>,
+    /// The object store that has its archive.
+    pub store: Arc<dyn Store>,
     /// Its clock.
     pub clock: Arc<dyn Clock>,
     /// Its only randomness. It must be secret, and new on every start.
@@ -59,6 +62,7 @@ impl<L> Parts<L> {
             events,
             probes,
             disk,
+            store,
             clock,
             seed,
         } = self;
@@ -75,6 +79,7 @@ impl<L> Parts<L> {
             events,
             probes,
             disk,
+            store,
             clock,
             seed,
         }

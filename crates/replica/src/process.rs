@@ -11,6 +11,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
+use tallyport_archive::open_store;
 use tallyport_net::{
     Links, TokioClock,
     tcp::{self, Doze, TcpLinks},
@@ -38,6 +39,8 @@ struct Settings {
     network: PathBuf,
     /// The opening balances, if the manifest's are imported.
     opening: PathBuf,
+    /// The object store for the archive: a folder, or `s3://BUCKET/PREFIX`.
+    archive: String,
     /// `HOST:PORT`, for metrics, health and readiness. By default that is the replica's own port at
     /// [`MONITOR_HOST`].
     monitor: Option<String>,
@@ -47,7 +50,13 @@ struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         let (network, opening) = ("../../network.toml".into(), "../../opening.csv".into());
-        Self { network, opening, monitor: None, limits: Limits::default() }
+        Self {
+            network,
+            opening,
+            archive: "../../archive".into(),
+            monitor: None,
+            limits: Limits::default(),
+        }
     }
 }
 
@@ -82,6 +91,8 @@ pub struct Folder {
     /// Its key.
     pub key: SecretKey,
     opening: Option<OpeningBalances>,
+    /// Where its object store is, as [`open_store`] takes that.
+    pub archive: String,
     monitor: String,
     limits: Limits,
 }
@@ -101,8 +112,12 @@ impl Folder {
             Opening::Generated { .. } => None,
         };
         let monitor = settings.monitor.unwrap_or_else(|| default_monitor(&network, id));
+        let archive = match settings.archive {
+            bucket if bucket.starts_with("s3://") => bucket,
+            folder => path.join(folder).display().to_string(),
+        };
         let (network, limits) = (Arc::new(network), settings.limits);
-        Ok(Self { path: path.to_owned(), network, id, key, opening, monitor, limits })
+        Ok(Self { path: path.to_owned(), network, id, key, opening, archive, monitor, limits })
     }
 
     /// Runs until SIGINT or SIGTERM, with whatever `adapt` makes of the usual parts. It is called
@@ -111,8 +126,9 @@ impl Folder {
         self,
         adapt: impl FnOnce(Parts<TcpLinks>) -> Parts<L>,
     ) -> Result<(), Error> {
-        let Self { path, network, id, key, opening, monitor, limits } = self;
+        let Self { path, network, id, key, opening, archive, monitor, limits } = self;
         let disk = Arc::new(FileDisk::open(path.join("data"))?);
+        let store = open_store(&archive).map_err(|problem| bad_file(archive.as_ref(), problem))?;
         let dozer = Arc::new(OnceLock::<Doze>::new());
         let idle = dozer.clone();
         runtime()
@@ -141,6 +157,7 @@ impl Folder {
                     events,
                     probes,
                     disk,
+                    store,
                     clock: Arc::new(TokioClock::default()),
                     seed: rand::random(),
                 })));

@@ -224,12 +224,24 @@ impl Node {
         let (lookup, post) = (self.history.lookup(keys), self.post.clone());
         let (history, decided) = (self.history.clone(), self.chain.tip().decided);
         let gap = history.missing(decided);
+        let is_whole = gap.is_none() && history.dropped_until_ms() == 0;
+        let (network, shard) = (self.network.clone(), self.me.shard);
         let answer = async move {
-            let Lookup { found, unsearched } = lookup.await?;
+            let Lookup { found, requests, unsearched } = lookup.await?;
             too_old.retain(|key| !unsearched.contains(key));
             for (finality, proofs) in found {
                 too_old.retain(|key| proofs.iter().all(|proof| proof.decision.key != *key));
                 post.to_client(client, &ToClient::Decisions { finality, proofs });
+            }
+            for requests in requests.chunks(MAX_ITEMS / 4) {
+                post.to_client(client, &ToClient::Requests(requests.to_vec()));
+            }
+            let is_own = |key: &mut RequestKey| network.shard_of(key.submitter) == Some(shard);
+            if is_whole && history.missing(decided).is_none() && history.dropped_until_ms() == 0 {
+                let never = Vec::from_iter(too_old.extract_if(.., is_own));
+                if !never.is_empty() {
+                    post.to_client(client, &ToClient::Never(never));
+                }
             }
             // A page that was found to be damaged meanwhile is a new gap, and may yet be refilled.
             if !too_old.is_empty() && history.missing(decided) == gap {

@@ -8,7 +8,7 @@ use tallyport_net::{Event, Peer};
 use tallyport_protocol::{
     BalanceProof, Block, Certified, DecisionProof, Finality, ProofError, ReplicaId, ShardId,
     decode, leaders,
-    wire::{Chunk, MAX_EXTRACTS, Serial, Status, ToClient},
+    wire::{Chunk, MAX_EXTRACTS, MAX_ITEMS, Serial, Status, ToClient},
 };
 
 use super::{Core, questions::Question};
@@ -71,6 +71,9 @@ impl Core {
                 Ok(ToClient::Entries(_, excerpt)) if excerpt.extracts.len() > MAX_EXTRACTS => {
                     self.shun(now, from);
                 }
+                Ok(ToClient::Requests(requests)) if requests.len() > MAX_ITEMS => {
+                    self.shun(now, from)
+                }
                 Ok(message) => return Some((from, message)),
                 Err(_) => self.shun(now, from),
             },
@@ -98,6 +101,10 @@ impl Core {
             ToClient::Block(serial, block) => self.on_block(from, serial, block),
             ToClient::TooOld(keys) => self.waits.too_old(now, from, &keys, &mut self.routes),
             ToClient::Led(serial, finality) => self.on_led(now, from, serial, *finality)?,
+            ToClient::Never(keys) => self.waits.never(now, from, &keys, &mut self.routes),
+            ToClient::Requests(requests) => {
+                self.waits.bodies(now, from, &requests, &mut self.routes, &mut self.rng);
+            }
             ToClient::Busy(keys) => self.waits.busy(now, from, &keys),
             ToClient::Unavailable(serial) => {
                 self.questions.declined(now, from, serial, &mut self.routes)

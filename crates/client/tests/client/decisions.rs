@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_client::{Config, Error};
 use tallyport_protocol::{
-    CooperativeId, Decision, Digest, Header, Outcome, Reason, Request, ShardId, SignedRequest,
+    CooperativeId, Decision, Digest, FAULTS, Header, Outcome, QUORUM, Reason, Request, ShardId,
+    SignedRequest,
     wire::{ToClient, ToReplica},
 };
 use tokio::{spawn, time::Instant};
@@ -224,10 +225,11 @@ async fn a_lookup_finds_the_decision_though_f_replicas_call_it_too_old() {
     let request = stage.transfer(&[0]);
     let (key, block) = (request.request.key, stage.shards.commit(HOME, 9, &request));
     let mut liars = 0..2;
+    let mut truth = [block.into(), body(&request)].into_iter().cycle();
     stage.script(move |_, message| {
         matches!(message, ToReplica::Lookup(_)).then(|| match liars.next() {
             Some(_) => ToClient::TooOld(vec![key]),
-            None => block.clone().into(),
+            None => truth.next().unwrap(),
         })
     });
     let found = stage.client.lookup(key).await.unwrap();
@@ -241,6 +243,7 @@ async fn a_lookup_reports_a_commit_only_when_every_shard_involved_has_certified_
     let (request, others) = (stage.transfer(&[1, 2]), [ShardId(1), ShardId(2)]);
     let call = spawn(stage.client.lookup(request.request.key));
     stage.say(HOME.replica(0), stage.shards.commit(HOME, 9, &request));
+    stage.say(HOME.replica(0), body(&request));
     let asked = stage.heard_after(10).await.looked_up(&request);
     assert!(others.iter().all(|&shard| asked.iter().any(|replica| replica.shard == shard)));
     for from in [others[0].replica(0), others[0].replica(1), HOME.replica(1)] {
@@ -258,6 +261,7 @@ async fn a_lookup_is_too_old_only_when_too_few_shards_are_left_to_ask() {
     let request = stage.transfer(&[2]);
     let call = spawn(stage.client.lookup(request.request.key));
     stage.say(HOME.replica(0), stage.shards.commit(HOME, 9, &request));
+    stage.say(HOME.replica(0), body(&request));
     for shard in [ShardId(1), ShardId(2)] {
         assert!(still_waits(&call).await);
         let too_old = || ToClient::TooOld(vec![request.request.key]);
@@ -276,6 +280,7 @@ async fn a_receipt_is_collected_from_every_shard_without_sending_the_request() {
         assert_eq!(stage.heard_after(2_000).await.submitted(&signed), []);
         assert!(still_waits(&call).await);
         stage.say(shard.replica(0), stage.shards.commit(shard, 7, &signed));
+        stage.say(shard.replica(0), body(&signed));
     }
     let verdict = call.await.unwrap().unwrap().verify(&stage.shards.network, &mut rand::rng());
     assert_eq!(verdict.unwrap(), Outcome::Committed);
@@ -319,4 +324,47 @@ async fn the_driver_outlives_the_last_handle_only_while_something_is_outstanding
     assert!(still_waits(&stage.driver).await);
     call.await.unwrap_err();
     assert!(!still_waits(&stage.driver).await);
+}
+
+fn body(signed: &SignedRequest) -> ToClient {
+    ToClient::Requests(vec![signed.without_tags()])
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lookup_takes_only_the_decided_body_and_only_true_signatures() {
+    for spoilers in [FAULTS, FAULTS + 1] {
+        let stage = Stage::new();
+        let signed = stage.transfer(&[0]).without_tags();
+        let call = spawn(stage.client.lookup(signed.request.key));
+        stage.say(HOME.replica(0), stage.shards.commit(HOME, 9, &signed));
+        let (mut other, mut spoiled) = (signed.clone(), signed.clone());
+        other.request.expires_ms -= 1;
+        spoiled.signatures[0].0[0] ^= 1;
+        HOME.replicas().for_each(|from| stage.say(from, body(&other)));
+        for from in HOME.replicas().take(spoilers) {
+            assert!(still_waits(&call).await);
+            (0..2).for_each(|_| stage.say(from, body(&spoiled)));
+        }
+        stage.say(HOME.replica(6), body(&signed));
+        let found = call.await.unwrap().unwrap();
+        found.receipt().verify(&stage.shards.network, &mut rand::rng()).unwrap();
+        assert_eq!(found.signed_request(), (spoilers == FAULTS).then_some(signed));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_id_was_never_decided_only_on_the_word_of_a_quorum_of_its_home() {
+    let stage = Stage::new();
+    let request = stage.transfer(&[1]);
+    let (key, never) = (request.request.key, ToClient::Never(vec![request.request.key]));
+    let (submitted, looked_up) =
+        (spawn(stage.client.submit(request)), spawn(stage.client.lookup(key)));
+    let too_few = HOME.replicas().take(QUORUM - 1);
+    for from in too_few.clone().chain(too_few).chain(ShardId(1).replicas()) {
+        stage.say(from, never.clone());
+    }
+    assert!(still_waits(&submitted).await && still_waits(&looked_up).await);
+    stage.say(HOME.replica(6), never);
+    assert!(matches!(submitted.await.unwrap(), Err(Error::NeverDecided(it)) if it == key));
+    assert!(matches!(looked_up.await.unwrap(), Err(Error::NeverDecided(it)) if it == key));
 }

@@ -77,7 +77,7 @@ pub enum Lie {
     FalseReceipts,
     /// Says that it has no room for a request, and passes it on anyway.
     FalseBusy,
-    /// Says that every id and every entry is too old to be known.
+    /// Says that every id and every entry is too old to be known, and that no id was ever decided.
     FalseTooOld,
     /// Answers a read with the first proof that it had of that account.
     StaleBalances,

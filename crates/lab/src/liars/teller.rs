@@ -64,6 +64,12 @@ impl Liar {
                     None => {}
                 }
             }
+            ToClient::Requests(requests) if self.tells(Lie::FalseReceipts) => {
+                for signed in requests {
+                    signed.request.expires_ms ^= self.rng.random_range(0..2);
+                    signed.signatures.iter_mut().for_each(|signature| signature.0[0] ^= 1);
+                }
+            }
             ToClient::Balance(serial, proof) => {
                 if let Some(account) = self.teller.asked.remove(&(*serial, client)) {
                     remember(&mut self.teller.proofs, account, proof.clone(), READS);
@@ -86,6 +92,7 @@ impl Liar {
     fn claim_too_old(&mut self, client: ClientId, keys: Vec<RequestKey>) -> bool {
         let claims = self.tells(Lie::FalseTooOld);
         if claims {
+            self.answer(client, &ToClient::Never(keys.clone()));
             self.answer(client, &ToClient::TooOld(keys));
         }
         claims

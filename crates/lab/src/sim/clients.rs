@@ -125,7 +125,9 @@ impl<'a> Cooperative<'a> {
                 paths.iter().filter(|path| path.0).for_each(|path| findings.reached(path.1));
             }
             Err(Error::Refused) => {}
-            Err(Error::Unknown { too_old: true, .. }) if self.may_be_lost(&signed) => {
+            Err(Error::Unknown { too_old: true, .. } | Error::NeverDecided(_))
+                if self.may_be_lost(&signed) =>
+            {
                 findings.reached(RarePath::TooOld);
             }
             Err(error) => findings.violation(format_args!("op {op}, sent at {sent:.3?}: {error}")),

@@ -194,6 +194,7 @@ impl<'a> Replica<'a> {
             events,
             probes: Default::default(),
             disk: Arc::new(self.disk()),
+            store: Arc::new(tallyport_archive::MemoryStore::default()),
             clock: Arc::new(time.clock(host, rng.random_range(97..=103))),
             seed: rng.random(),
         }

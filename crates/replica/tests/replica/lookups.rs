@@ -63,7 +63,8 @@ async fn look_up(stage: &mut Stage, keys: Vec<RequestKey>) -> [BTreeSet<RequestK
             ToClient::Decisions { proofs, .. } => {
                 proved.extend(proofs.iter().map(|proof| proof.decision.key));
             }
-            ToClient::TooOld(keys) => too_old.extend(keys),
+            ToClient::Requests(_) => {}
+            ToClient::TooOld(keys) | ToClient::Never(keys) => too_old.extend(keys),
             other => panic!("{other:?}"),
         }
     }

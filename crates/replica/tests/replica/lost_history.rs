@@ -83,7 +83,7 @@ async fn true_decisions_are_refilled_only_with_their_true_entries() {
             PeerMessage::History(vec![block])
         };
         let (_, said) = look_up(BLOCK_TIME_MS, altered).await;
-        assert_eq!(matches!(said[..], [ToClient::Decisions { .. }]), is_kept, "{said:?}");
+        assert_eq!(matches!(said[..], [ToClient::Decisions { .. }, ..]), is_kept, "{said:?}");
     }
 }
 

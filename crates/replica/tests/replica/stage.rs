@@ -138,6 +138,7 @@ impl Stage {
             events: received,
             probes: Default::default(),
             disk: disk.clone(),
+            store: Arc::new(tallyport_archive::MemoryStore::default()),
             clock: Arc::new(clock),
             seed: [0; 32],
         }));

@@ -73,6 +73,7 @@ impl Shard {
             events,
             probes: Default::default(),
             disk: self.disks[slot].clone(),
+            store: Arc::new(tallyport_archive::MemoryStore::default()),
             clock: Arc::new(end),
             seed: self.rng.random(),
         });

@@ -57,6 +57,8 @@ const EXCERPT_PAGES: usize = 4;
 pub struct Lookup {
     /// The decisions that were found, block by block.
     pub found: Vec<(Finality, Vec<DecisionProof>)>,
+    /// Their requests, if this shard is their home.
+    pub requests: Vec<tallyport_protocol::SignedRequest>,
     /// The keys that may be in pages which it did not reach. Any other is found, or is not there.
     pub unsearched: BTreeSet<RequestKey>,
 }
@@ -192,6 +194,9 @@ impl History {
             for block in self.blocks(&source).await?.iter() {
                 let proofs = block.prove(&mut wanted);
                 if !proofs.is_empty() {
+                    let is_found = |key| proofs.iter().any(|proof| proof.decision.key == key);
+                    let requests = block.contents.requests.iter();
+                    lookup.requests.extend(requests.filter(|it| is_found(it.request.key)).cloned());
                     lookup.found.push((block.contents.finality.clone(), proofs));
                 }
             }

@@ -44,7 +44,7 @@ impl Doubt {
     /// The doubt that a client's error leaves, unless the error is bad input.
     pub fn of(error: Error) -> Result<Self> {
         match error {
-            Error::Unknown { too_old: true, .. } => Ok(Self::TooOld),
+            Error::Unknown { too_old: true, .. } | Error::NeverDecided(_) => Ok(Self::TooOld),
             error if error.is_bad_input() => Err(error.into()),
             _ => Ok(Self::Timeout),
         }

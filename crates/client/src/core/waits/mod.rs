@@ -11,16 +11,18 @@ mod wait;
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
+    sync::Arc,
     time::Duration,
 };
 
+use rand::CryptoRng;
 use tallyport_protocol::{
-    CooperativeId, Decision, FAULTS, Network, ReplicaId, RequestKey, Rules, ShardId,
+    CooperativeId, Decision, FAULTS, Network, QUORUM, ReplicaId, RequestKey, ShardId, SignedRequest,
 };
 use tokio::sync::oneshot;
 
 pub use self::wait::Submission;
-use self::wait::{Call, Part, Wait};
+use self::wait::{Body, Call, Part, Wait};
 use super::{
     Answer,
     backlogs::{Backlogs, Path},
@@ -51,33 +53,31 @@ pub type WaitId = (RequestKey, u64);
 pub struct Waits {
     waits: BTreeMap<WaitId, Box<Wait>>,
     schedule: BTreeSet<(Moment, WaitId)>,
-    shards: Vec<ShardId>,
     calls: u64,
     lookups: usize,
     windows: BTreeMap<CooperativeId, Window>,
     backlogs: Backlogs,
     window_size: usize,
-    rules: Rules,
+    network: Arc<Network>,
     /// From one block of a commit to the next.
     block_time: Duration,
     deadline: Duration,
 }
 
 impl Waits {
-    pub fn new(network: &Network, config: &Config) -> Self {
+    pub fn new(network: &Arc<Network>, config: &Config) -> Self {
         let timing = network.timing();
         let block_time =
             Duration::from_millis(u64::from(timing.block_interval_ms) + timing.news_delay_ms());
         Self {
             waits: BTreeMap::new(),
             schedule: BTreeSet::new(),
-            shards: network.shards().collect(),
             calls: 0,
             lookups: 0,
             windows: BTreeMap::new(),
             backlogs: Backlogs::new(block_time),
             window_size: config.window,
-            rules: network.rules().clone(),
+            network: network.clone(),
             block_time,
             deadline: config.deadline,
         }
@@ -101,7 +101,7 @@ impl Waits {
         let (reply, answer) = oneshot::channel();
         let (id, mut wait) = self.wait(
             now,
-            Call::Lookup { reply },
+            Call::Lookup { body: Body::default(), reply },
             key,
             Path { submitter: key.submitter, home, shards: vec![home] },
         );
@@ -135,8 +135,10 @@ impl Waits {
                 news = news.or((!wait.repeat).then(|| now - wait.began));
                 if wait.is_settled() {
                     settled.push(id);
-                } else if shard == wait.path.home && (wait.repeat || wait.retries > 0) {
-                    wait.widen(self.shards.iter().copied());
+                } else if shard == wait.path.home
+                    && (wait.repeat || wait.retries > 0)
+                    && !wait.is_lookup()
+                {
                     wait.chase(now, routes);
                 }
             }
@@ -144,6 +146,55 @@ impl Waits {
         deferred.into_iter().for_each(|id| self.send_out_of_turn(now, id, routes));
         settled.into_iter().for_each(|id| self.end(id, Some(now)).conclude());
         news
+    }
+
+    /// Gives requests to the lookups that have their decisions.
+    pub fn bodies(
+        &mut self,
+        now: Moment,
+        from: ReplicaId,
+        requests: &[SignedRequest],
+        routes: &mut Routes,
+        rng: &mut impl CryptoRng,
+    ) {
+        let mut settled = Vec::new();
+        for signed in requests {
+            for (&id, wait) in self.waits.range_mut(all_on(signed.request.key)) {
+                match wait.take_body(&self.network, from, signed, rng) {
+                    true if wait.is_settled() => settled.push(id),
+                    true => wait.chase(now, routes),
+                    false => {}
+                }
+            }
+        }
+        settled.into_iter().for_each(|id| self.end(id, Some(now)).conclude());
+    }
+
+    /// Ends a wait when a quorum of home says that its id was never decided, and until then asks the
+    /// next replica at once.
+    pub fn never(
+        &mut self,
+        now: Moment,
+        from: ReplicaId,
+        keys: &[RequestKey],
+        routes: &mut Routes,
+    ) {
+        let mut ended = BTreeSet::new();
+        for &key in keys {
+            for (&id, wait) in self.waits.range_mut(all_on(key)) {
+                if from.shard == wait.path.home
+                    && let Some(part) = wait.missing(from.shard)
+                    && part.said_never.insert(from)
+                {
+                    if part.said_never.len() >= QUORUM {
+                        ended.insert(id);
+                    } else if let Some(next) = routes.rotate(now, from.shard, &mut part.asked) {
+                        routes.outbox.lookup(next, key);
+                    }
+                }
+            }
+        }
+        ended.into_iter().for_each(|id| self.end(id, None).give_up());
     }
 
     /// Ends a wait when more than f replicas of a shard that it needs say that its id is too old,
@@ -173,7 +224,7 @@ impl Waits {
                 }
             }
         }
-        hopeless.into_iter().for_each(|id| self.end(id, None).give_up(true));
+        hopeless.into_iter().for_each(|id| self.end(id, None).give_up());
     }
 
     /// Counts a busy answer against the window. The requests stay outstanding: the replica may
@@ -202,7 +253,7 @@ impl Waits {
                 continue;
             }
             if wait.deadline <= now {
-                self.end(id, None).give_up(false);
+                self.end(id, None).give_up();
                 continue;
             }
             let usual = if wait.repeat { Duration::ZERO } else { self.backlogs.delay(&wait.path) };

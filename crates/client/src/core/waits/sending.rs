@@ -127,6 +127,8 @@ impl Waits {
     }
 
     fn window(&mut self, submitter: CooperativeId) -> &mut Window {
-        self.windows.entry(submitter).or_insert_with(|| Window::new(self.window_size, &self.rules))
+        self.windows
+            .entry(submitter)
+            .or_insert_with(|| Window::new(self.window_size, self.network.rules()))
     }
 }

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use rand::CryptoRng;
 use tallyport_protocol::{
-    Decision, Digest, FAULTS, Malformed, Network, Notice, Outcome, ReplicaId, RequestKey, ShardId,
-    SignedRequest,
+    Decision, Digest, FAULTS, Few, Malformed, Network, Notice, Outcome, QUORUM, ReplicaId, Request,
+    RequestKey, ShardId, Signature, SignatureBatch, SignedRequest,
 };
 use tokio::sync::oneshot::Sender;
 
@@ -50,10 +51,18 @@ impl Submission {
     }
 }
 
-#[expect(clippy::large_enum_variant, reason = "the large variant is the common one")]
 pub enum Call {
     Submit { signed: SignedRequest, digest: Digest, reply: Sender<Result<Decided, Error>> },
-    Lookup { reply: Sender<Result<Found, Error>> },
+    Lookup { body: Body, reply: Sender<Result<Found, Error>> },
+}
+
+/// What a lookup has heard of the request that home decided.
+#[derive(Default)]
+pub struct Body {
+    /// The request, with its signatures if they are true, once no better answer can be expected.
+    known: Option<(Request, Option<Few<Signature>>)>,
+    /// Who has sent it with false signatures. If more than f do, the block had those.
+    spoiled_by: ReplicaSet,
 }
 
 pub struct Wait {
@@ -88,12 +97,13 @@ pub struct Part {
     pub evidence: Option<Evidence>,
     pub asked: ReplicaSet,
     pub said_too_old: ReplicaSet,
+    pub said_never: ReplicaSet,
 }
 
 impl Part {
     pub fn new(shard: ShardId) -> Self {
         let nobody = ReplicaSet::default();
-        Self { shard, evidence: None, asked: nobody, said_too_old: nobody }
+        Self { shard, evidence: None, asked: nobody, said_too_old: nobody, said_never: nobody }
     }
 }
 
@@ -129,32 +139,70 @@ impl Wait {
     }
 
     pub fn is_settled(&self) -> bool {
-        self.home_decision().is_some_and(|decision| {
-            let certified = self.parts.iter().filter(|part| part.evidence.is_some());
-            !self.is_awaited_commit(&decision) || certified.count() >= decision.shards.into()
-        })
+        !self.lacks_body()
+            && self.home_decision().is_some_and(|decision| {
+                let certified = self.parts.iter().filter(|part| part.evidence.is_some());
+                !self.is_awaited_commit(&decision) || certified.count() >= decision.shards.into()
+            })
     }
 
-    /// Whether too few shards are left that could still certify the decision.
+    /// Whether a shard that must certify the decision has pruned it.
     pub fn is_hopeless(&self) -> bool {
-        let is_lost = |part: &&Part| part.evidence.is_none() && part.said_too_old.len() > FAULTS;
-        let needed = self.home_decision().map_or(self.parts.len(), |home| home.shards.into());
-        self.parts.len() - self.parts.iter().filter(is_lost).count() < needed
+        self.parts.iter().any(|part| part.evidence.is_none() && part.said_too_old.len() > FAULTS)
     }
 
-    /// Turns a lookup, which has home's commit and no idea who else is involved, to every shard.
-    pub fn widen(&mut self, shards: impl Iterator<Item = ShardId>) {
-        if let Call::Lookup { .. } = self.call {
-            self.parts.extend(shards.filter(|&shard| shard != self.path.home).map(Part::new));
+    /// Whether a quorum of home says that it never decided the id, and never will.
+    pub fn is_never(&self) -> bool {
+        self.parts.iter().any(|part| part.evidence.is_none() && part.said_never.len() >= QUORUM)
+    }
+
+    /// Gives a lookup what one of home's replicas says is the request. Returns whether it is the
+    /// one that home decided, and news. Its legs then say which other shards to ask.
+    pub fn take_body(
+        &mut self,
+        network: &Network,
+        from: ReplicaId,
+        signed: &SignedRequest,
+        rng: &mut impl CryptoRng,
+    ) -> bool {
+        let (decision, home) = (self.home_decision(), self.path.home);
+        let Call::Lookup { body: body @ Body { known: None, .. }, .. } = &mut self.call else {
+            return false;
+        };
+        let is_decided = |it: Decision| it.request == signed.request.digest(network);
+        if from.shard != home || !decision.is_some_and(is_decided) || body.spoiled_by.contains(from)
+        {
+            return false;
+        }
+        let mut batch = SignatureBatch::default();
+        let is_signed = signed.check(network, &mut batch).is_ok() && batch.verify(rng);
+        if !is_signed {
+            body.spoiled_by.insert(from);
+        }
+        if is_signed || body.spoiled_by.len() > FAULTS {
+            body.known =
+                Some((signed.request.clone(), is_signed.then(|| signed.signatures.clone())));
+            let others = signed.request.shards(network).into_iter().filter(|&shard| shard != home);
+            self.parts.extend(others.map(Part::new));
             self.parts.sort_by_key(|part| part.shard);
         }
+        true
+    }
+
+    pub fn is_lookup(&self) -> bool {
+        matches!(self.call, Call::Lookup { .. })
+    }
+
+    fn lacks_body(&self) -> bool {
+        matches!(self.call, Call::Lookup { body: Body { known: None, .. }, .. })
     }
 
     /// Asks further replicas of each shard whose turn it is. The other shards' turn comes after
     /// home's, since until home commits they have nothing to say.
     pub fn chase(&mut self, now: Moment, routes: &mut Routes) {
-        let home_is_missing = self.lacks(self.path.home);
-        for part in self.parts.iter_mut().filter(|part| part.evidence.is_none()) {
+        let lacks_body = self.lacks_body();
+        let home_is_missing = self.lacks(self.path.home) || lacks_body;
+        for part in self.parts.iter_mut().filter(|part| part.evidence.is_none() || lacks_body) {
             routes.follow(now, part.shard);
             let is_turn = (part.shard == self.path.home) == home_is_missing;
             if !is_turn || (self.retries > 0 && !routes.may_retry(now, part.shard)) {
@@ -187,8 +235,9 @@ impl Wait {
             Call::Submit { signed: SignedRequest { request, .. }, reply, .. } => {
                 let _ = reply.send(Ok(Decided { request, evidence: evidence.collect() }));
             }
-            Call::Lookup { reply } => {
-                let _ = reply.send(Ok(Found { evidence: evidence.collect() }));
+            Call::Lookup { body, reply } => {
+                let (request, signatures) = body.known.expect("a settled lookup has its request");
+                let _ = reply.send(Ok(Found { request, signatures, evidence: evidence.collect() }));
             }
         }
     }
@@ -200,12 +249,17 @@ impl Wait {
         }
     }
 
-    /// Tells the caller that the outcome is unknown.
-    pub fn give_up(self, too_old: bool) {
-        let unknown = Error::Unknown { key: self.key, too_old };
+    /// Tells the caller why there is no decision.
+    pub fn give_up(self) {
+        let (key, too_old) = (self.key, self.is_hopeless());
+        let error = if self.is_never() {
+            Error::NeverDecided(key)
+        } else {
+            Error::Unknown { key, too_old }
+        };
         match self.call {
-            Call::Submit { reply, .. } => drop(reply.send(Err(unknown))),
-            Call::Lookup { reply } => drop(reply.send(Err(unknown))),
+            Call::Submit { reply, .. } => drop(reply.send(Err(error))),
+            Call::Lookup { reply, .. } => drop(reply.send(Err(error))),
         }
     }
 

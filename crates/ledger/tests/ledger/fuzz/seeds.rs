@@ -95,6 +95,7 @@ fn answers() -> Vec<Fields> {
         ),
         ToClient::Snapshot(1, chunk.into()),
         ToClient::TooOld(vec![key]),
+        ToClient::Never(vec![key]),
         ToClient::Busy(vec![key]),
         ToClient::Unavailable(1),
     ];

@@ -184,7 +184,7 @@ impl Shards {
             }
         }
         let header = ledger.header();
-        let roots = [header.accounts, header.books, header.streams];
+        let roots = [header.accounts, ledger.roots_without_history().digest(), header.streams];
         let identity = (header.shard, roots, header.time_ms, decided.clone(), heads.clone());
         if let Some(known) = self.states.get(&identity) {
             return known.clone();
