@@ -171,7 +171,8 @@ impl Feed {
 
     fn ask(&mut self, replica: ReplicaId) {
         let (cooperative, after) = (self.cooperative, self.cursor);
-        let request = EntriesRequest { cooperative, after, wait: self.has_answered };
+        let request =
+            EntriesRequest { cooperative, after, until: u64::MAX, wait: self.has_answered };
         let answer =
             self.client.start(|core, now| core.entries(now, replica, request, now + PATIENCE));
         let asked = Asked { replica, after, at: self.client.shared.clock.elapsed() };

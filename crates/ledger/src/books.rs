@@ -34,6 +34,8 @@ pub(crate) struct Books {
     pub timers: Timers,
     /// How many entries each cooperative has had, by its slot.
     pub entry_counts: Vec<u64>,
+    /// How many it had had when block time last stepped back.
+    pub eras: Vec<u64>,
     /// The root over the latest block's entries, which the state does not keep.
     pub extracts: Digest,
     /// The digest of the signatures that the latest block left to history.
@@ -52,6 +54,7 @@ impl Books {
             ids: vec![Tally::default(); network.residents(shard).len()],
             timers: Timers::default(),
             entry_counts: vec![0; network.residents(shard).len()],
+            eras: vec![0; network.residents(shard).len()],
             extracts: Digest::ZERO,
             signatures: Digest::ZERO,
             catalog: Catalog::default(),
@@ -67,6 +70,11 @@ impl Books {
     /// The ticket that will be issued next.
     pub fn unused_ticket(&self) -> Ticket {
         Ticket(self.tickets_issued + 1)
+    }
+
+    /// Notes that block time has stepped back, so that later entries are dated before earlier ones.
+    pub fn begin_era(&mut self) {
+        self.eras.clone_from(&self.entry_counts);
     }
 
     /// Every leg on this shard that has been voted for and is not decided.
@@ -106,7 +114,7 @@ impl Books {
     /// The digest of all that the commit protocol goes by.
     pub fn working_digest(&self) -> Digest {
         let streams = Vec::from_iter(self.streams.iter().map(Stream::summary));
-        let Self { tickets_issued, undecided, promises, ids, timers, .. } = self;
-        BOOKS.hash(&(tickets_issued, undecided, promises, streams, ids, timers))
+        let Self { tickets_issued, undecided, promises, ids, timers, eras, .. } = self;
+        BOOKS.hash(&(tickets_issued, undecided, promises, streams, ids, timers, eras))
     }
 }

@@ -1,12 +1,13 @@
 //! Numbering each cooperative's debits and credits.
 //!
-//! The state has only each cooperative's count. The entries themselves leave with their block's
-//! decisions, and the replica's history keeps them.
+//! The state has only each cooperative's count and era, and each account's latest entry. The
+//! entries themselves leave with their block's decisions, and the replica's history keeps them.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem};
 
 use tallyport_protocol::{
-    Amount, BlockEntries, CooperativeId, Decision, Extract, Movement, PackedExtract, Posting,
+    Account, BlockEntries, CooperativeId, Decision, EntryLink, Extract, Movement, PackedExtract,
+    Posting,
 };
 
 use crate::books::Books;
@@ -32,23 +33,33 @@ impl<'a> Daybook<'a> {
         }
     }
 
-    /// Notes one of that transfer's legs, and the balance that it left.
-    pub fn enter(&mut self, position: u32, posting: &Posting, balance: Amount) {
+    /// Notes one of that transfer's legs, and links the account that it was applied to.
+    pub fn enter(&mut self, books: &Books, position: u32, posting: &Posting, after: &mut Account) {
         let &Posting { leg, side, account, amount } = posting;
         let slot = self.residents.binary_search(&account.cooperative).expect("it was applied here");
-        let movement = Movement { leg, side, member: account.member, amount, balance };
+        let number = books.entry_counts[slot] + self.movements[slot].len() as u64 + 1;
+        let link = EntryLink::to(number).expect("entries are counted one by one");
+        let previous = mem::replace(&mut after.last_entry, link);
+        let movement = Movement {
+            leg,
+            side,
+            member: account.member,
+            amount,
+            balance: after.balance,
+            previous,
+        };
         self.movements[slot].push((position, movement));
     }
 
     /// Numbers and hashes the entries.
     pub fn close(self, books: &mut Books, decisions: &[Decision]) -> BlockEntries {
         let mut extracts = Vec::new();
-        let accounts = self.residents.iter().zip(&mut books.entry_counts);
-        for ((&cooperative, count), movements) in accounts.zip(&self.movements) {
+        let accounts = self.residents.iter().zip(&mut books.entry_counts).zip(&books.eras);
+        for (((&cooperative, count), &era), movements) in accounts.zip(&self.movements) {
             for movements in movements.chunks(Extract::MAX_LINES).map(<[_]>::to_vec) {
                 let first = *count + 1;
                 *count += movements.len() as u64;
-                extracts.push(PackedExtract { cooperative, first, movements });
+                extracts.push(PackedExtract { cooperative, first, era, movements });
             }
         }
         let entries = BlockEntries::new(extracts, self.references, decisions);

@@ -41,6 +41,33 @@ pub struct Account {
     pub held: Amount,
     /// Where it is in its life.
     pub status: AccountStatus,
+    /// Its latest [entry](crate::Entry), from which links lead back through all the others.
+    #[serde(skip)]
+    pub last_entry: EntryLink,
+}
+
+/// The number of an entry, or 0 for none.
+///
+/// It has seven bytes. That many fit in an [`Account`]'s padding, and in that of a [`Page`]'s hash,
+/// so a link takes no memory and no hashing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct EntryLink([u8; 7]);
+
+const _: () = assert!(size_of::<Account>() == 24);
+
+impl EntryLink {
+    /// The link to an entry, if its number fits. At a million a second, all do for 2,000 years.
+    pub fn to(number: u64) -> Option<Self> {
+        let [low @ .., high] = number.to_le_bytes();
+        (high == 0).then_some(Self(low))
+    }
+
+    /// The entry's number.
+    pub fn number(self) -> u64 {
+        let mut bytes = [0; 8];
+        bytes[..7].copy_from_slice(&self.0);
+        u64::from_le_bytes(bytes)
+    }
 }
 
 /// The accounts of eight consecutive members of one cooperative.
@@ -51,7 +78,8 @@ impl Page {
     /// A page of unknown accounts.
     pub const EMPTY: Self = {
         let (none, status) = (Amount::ZERO, AccountStatus::Unknown);
-        Self([Account { balance: none, held: none, status }; PAGE_ACCOUNTS])
+        let last_entry = EntryLink([0; 7]);
+        Self([Account { balance: none, held: none, status, last_entry }; PAGE_ACCOUNTS])
     };
 
     /// The page's leaf.

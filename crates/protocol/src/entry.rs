@@ -6,14 +6,18 @@
 //!
 //! The entries that one block gives one cooperative are hashed together, as an [`Extract`]. An entry
 //! has no hash or path of its own, and an extract shows nothing of any other cooperative's legs.
+//!
+//! Two certified numbers in each entry let a reader find some entries without reading all, and know
+//! that none was left out. [`Entry::previous`] links the entries of one account. [`Entry::era`] says
+//! how far back the entries are in order of date.
 
 use std::{collections::BTreeMap, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AccountId, Amount, Certified, CooperativeId, Decision, Digest, Domain, Finality, Header,
-    MAX_REFERENCE_BYTES, Network, ProofError, RequestKey, Side,
+    AccountId, Amount, Certified, CooperativeId, Decision, Digest, Domain, EntryLink, Finality,
+    Header, MAX_REFERENCE_BYTES, Network, ProofError, RequestKey, Side,
     merkle::{Path, Tree},
 };
 
@@ -22,7 +26,7 @@ const COUNT: Domain = Domain::new("tallyport entry count");
 const EXTRACT: Domain = Domain::new("tallyport extract");
 
 /// A debit or a credit that has been applied.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Entry {
     /// Its place among all of its cooperative's entries, from 1.
     pub number: u64,
@@ -42,10 +46,15 @@ pub struct Entry {
     pub amount: Amount,
     /// The account's balance after it, including what was held.
     pub balance: Amount,
+    /// The number of the account's entry before this one, or 0.
+    pub previous: u64,
     /// The block of the account's shard that applied it.
     pub height: u64,
     /// That block's time.
     pub time_ms: u64,
+    /// How many entries the cooperative had had when its shard's time last stepped back, or 0. The
+    /// entries after that many, up to this one, are in order of date.
+    pub era: u64,
 }
 
 /// What [`Header::books`] is the digest of. Only proofs of entries carry these, which keeps
@@ -113,6 +122,8 @@ pub struct Movement {
     pub amount: Amount,
     /// The balance after it.
     pub balance: Amount,
+    /// The account's entry before it.
+    pub previous: EntryLink,
 }
 
 /// An entry, less all that it shares with the rest of its extract.
@@ -135,6 +146,8 @@ pub struct Extract<Text = String> {
     pub cooperative: CooperativeId,
     /// The number of the first.
     pub first: u64,
+    /// Their [`Entry::era`].
+    pub era: u64,
     /// The entries. There is at least one.
     pub lines: Vec<Line<Text>>,
 }
@@ -172,10 +185,10 @@ impl ExtractProof {
     /// The entries, once the proof has been checked.
     pub fn into_entries(self) -> impl Iterator<Item = Entry> {
         let &Header { height, time_ms, .. } = self.finality.header();
-        let Extract { cooperative, first, lines } = self.extract;
+        let Extract { cooperative, first, era, lines } = self.extract;
         lines.into_iter().zip(first..).map(move |(line, number)| {
             let Line { key, request, reference, movement } = line;
-            let Movement { leg, side, member, amount, balance } = movement;
+            let Movement { leg, side, member, amount, balance, previous } = movement;
             let account = AccountId { cooperative, member };
             Entry {
                 number,
@@ -187,8 +200,10 @@ impl ExtractProof {
                 account,
                 amount,
                 balance,
+                previous: previous.number(),
                 height,
                 time_ms,
+                era,
             }
         })
     }
@@ -201,6 +216,8 @@ pub struct PackedExtract {
     pub cooperative: CooperativeId,
     /// The number of the first.
     pub first: u64,
+    /// Their [`Entry::era`].
+    pub era: u64,
     /// Each with the position of its transfer's decision.
     pub movements: Vec<(u32, Movement)>,
 }
@@ -295,6 +312,7 @@ impl BlockEntries {
             let reference = self.references.get(&position).map_or("", String::as_str).into();
             lines.push(Line { key, request, reference, movement });
         }
-        Some(Extract { cooperative: packed.cooperative, first: packed.first, lines })
+        let &PackedExtract { cooperative, first, era, .. } = packed;
+        Some(Extract { cooperative, first, era, lines })
     }
 }

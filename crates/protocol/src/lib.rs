@@ -35,7 +35,7 @@ mod tags;
 pub mod wire;
 mod work;
 
-pub use account::{Account, AccountStatus, BalanceProof, PAGE_ACCOUNTS, Page};
+pub use account::{Account, AccountStatus, BalanceProof, EntryLink, PAGE_ACCOUNTS, Page};
 pub use block::{Block, Inputs, InvalidInputs, Nonce, Verified};
 pub use decision::{BlockDecisions, Decision, DecisionProof, Outcome, Reason};
 pub use encoding::{

@@ -110,6 +110,8 @@ pub struct EntriesRequest {
     pub cooperative: CooperativeId,
     /// The number of the last entry that is not wanted.
     pub after: u64,
+    /// The number of the last entry that is wanted, which is above `after`.
+    pub until: u64,
     /// Whether to wait up to [`ENTRIES_WAIT`] for a later one, if there is none.
     pub wait: bool,
 }

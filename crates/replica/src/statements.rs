@@ -75,13 +75,13 @@ impl Node {
         serial: Serial,
         request: EntriesRequest,
     ) {
-        let EntriesRequest { cooperative, after, .. } = request;
+        let EntriesRequest { cooperative, after, until, .. } = request;
         let prove = |certificate| self.chain.ledger().prove_entry_count(cooperative, certificate);
         let Some(latest) = self.chain.certificate().and_then(prove) else {
             return self.post.to_client(client, &ToClient::Unavailable(serial));
         };
         self.sessions.entry(client).and_modify(|session| session.readers.reading += 1);
-        let wanted = after.saturating_add(1)..latest.count + 1;
+        let wanted = after.saturating_add(1)..latest.count.min(until) + 1;
         let (history, post) = (self.history.clone(), self.post.clone());
         let (decided, hopeless_end) = (self.chain.tip().decided, self.refill.hopeless_end());
         let answer = async move {

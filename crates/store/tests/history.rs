@@ -44,12 +44,20 @@ fn chain(sizes: impl IntoIterator<Item = usize>) -> Vec<BlockDecisions> {
 /// Blocks of one transfer each, which gives each of `cooperatives` this many entries.
 fn payrolls(blocks: usize, cooperatives: u32, each: u64) -> Vec<BlockDecisions> {
     let (amount, balance) = (Amount(1), Amount(1));
-    let movement = Movement { leg: 0, side: Side::Credit, member: 0, amount, balance };
+    let movement = Movement {
+        leg: 0,
+        side: Side::Credit,
+        member: 0,
+        amount,
+        balance,
+        previous: Default::default(),
+    };
     let mut blocks = chain(vec![1; blocks]);
     for (earlier, block) in (0..).zip(&mut blocks) {
         let extracts = (0..cooperatives).map(CooperativeId).map(|cooperative| PackedExtract {
             cooperative,
             first: earlier * each + 1,
+            era: 0,
             movements: vec![(0, movement); each as usize],
         });
         let references = Default::default();
@@ -312,12 +320,12 @@ fn a_page_with_the_entries_of_very_many_cooperatives_opens_again() {
 #[test]
 fn a_history_full_of_payrolls_never_drops_most_of_its_entries_at_once() {
     let (mut store, mut latest) = (Store::open(stepped_disk(), TIGHT), 0);
-    for block in payrolls(100, 2, 150).chunks(1) {
+    for block in payrolls(100, 2, 119).chunks(1) {
         store.record(block);
         store.sync();
-        latest += 150;
+        latest += 119;
         let kept_after = store.history.keeps_entries_after(CooperativeId(1), latest);
-        assert!(store.disk_bytes() <= TIGHT && latest - kept_after >= latest.min(2_000));
+        assert!(store.disk_bytes() <= TIGHT && latest - kept_after >= latest.min(1_588));
         assert_eq!(store.read_on(kept_after), latest);
     }
     assert_eq!(store.read_on(0), 0);

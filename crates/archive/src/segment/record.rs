@@ -9,8 +9,8 @@
 //! A request's digest is worked out again from its body, so only a mention spells it out.
 
 use tallyport_protocol::{
-    AccountId, Action, Amount, CooperativeId, Decision, Digest, Few, Leg, Line, Movement, Network,
-    Request, RequestKey, Side, SignedRequest, Transfer,
+    AccountId, Action, Amount, CooperativeId, Decision, Digest, EntryLink, Few, Leg, Line,
+    Movement, Network, Request, RequestKey, Side, SignedRequest, Transfer,
 };
 
 use super::{
@@ -152,11 +152,13 @@ fn read_account(from: &mut Reader<'_>) -> Result<AccountId, Flaw> {
     Ok(AccountId::new(from.number()?, from.number()?))
 }
 
-fn write_movement(out: &mut Writer, &Movement { leg, side, member, amount, balance }: &Movement) {
+fn write_movement(out: &mut Writer, movement: &Movement) {
+    let &Movement { leg, side, member, amount, balance, previous } = movement;
     out.number(u32::from(leg) << 1 | u32::from(side == Side::Credit));
     out.number(member);
     out.number(amount.0);
     out.number(balance.0);
+    out.number(previous.number());
 }
 
 fn read_movement(from: &mut Reader<'_>) -> Result<Movement, Flaw> {
@@ -167,5 +169,6 @@ fn read_movement(from: &mut Reader<'_>) -> Result<Movement, Flaw> {
         member: from.number()?,
         amount: Amount(from.number()?),
         balance: Amount(from.number()?),
+        previous: EntryLink::to(from.number()?).ok_or(Flaw::Malformed)?,
     })
 }

@@ -1,7 +1,7 @@
 //! One cooperative's part of a segment: its **share** of each block that concerns it.
 //!
 //! ```text
-//! share = block extract first count length record*
+//! share = block extract first count era length record*
 //! ```
 //!
 //! `block` is the block's place in the segment. The share has `count` entries from number `first`,
@@ -26,6 +26,7 @@ pub struct Share<'a> {
     pub block: usize,
     extract: usize,
     pub entries: Range<u64>,
+    era: u64,
     records: Reader<'a>,
 }
 
@@ -66,6 +67,7 @@ impl<'a> Share<'a> {
             out.count(share.first.map_or(0, |(at, _)| at));
             out.number(share.first.map_or(0, |(_, extract)| extract.first));
             out.count(share.movements.len());
+            out.number(share.first.map_or(0, |(_, extract)| extract.era));
             out.bytes(&records.0);
         }
     }
@@ -76,7 +78,8 @@ impl<'a> Share<'a> {
         let read = |from: &mut Reader<'a>| {
             let (block, extract, first) = (from.number()?, from.number()?, from.number::<u64>()?);
             let entries = first..first.checked_add(from.number()?).ok_or(Flaw::Malformed)?;
-            Ok(Self { cooperative, block, extract, entries, records: Reader(from.bytes()?) })
+            let (era, records) = (from.number()?, Reader(from.bytes()?));
+            Ok(Self { cooperative, block, extract, entries, era, records })
         };
         iter::from_fn(|| (!from.is_done()).then(|| read(&mut from))).collect()
     }
@@ -90,7 +93,14 @@ impl<'a> Share<'a> {
         let placed = records.iter().flat_map(|it| it.movements.iter().map(|&m| (it.position, m)));
         let (cooperative, movements) = (self.cooperative, Vec::from_iter(placed));
         let extracts = self.split(&movements);
-        extracts.map(|(first, movements)| PackedExtract { cooperative, first, movements }).collect()
+        extracts
+            .map(|(first, movements)| PackedExtract {
+                cooperative,
+                first,
+                era: self.era,
+                movements,
+            })
+            .collect()
     }
 
     /// The proofs of its extracts, given its block's. They have not been checked.
@@ -100,7 +110,7 @@ impl<'a> Share<'a> {
         let prove = |((first, lines), position): (_, usize)| ExtractProof {
             finality: block.finality.clone(),
             roots: block.roots,
-            extract: Extract { cooperative, first, lines },
+            extract: Extract { cooperative, first, era: self.era, lines },
             position: position as u32,
             path: tree.path(position),
         };

@@ -42,7 +42,7 @@ pub async fn get_account(
 ) -> Answer<Json<Account>> {
     check_own(&gateway, account.0)?;
     let Balance { account: state, shard, height, .. } = gateway.desk.balance(account.0).await?;
-    let protocol::Account { balance, held, status } = state;
+    let protocol::Account { balance, held, status, .. } = state;
     if status == AccountStatus::Unknown {
         return Err(Kind::NotFound.because(format!("there is no account {}", account.0)));
     }

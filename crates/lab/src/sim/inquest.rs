@@ -102,7 +102,12 @@ impl Debt {
     fn ask(&self, socket: &Socket) {
         let lookup = ToReplica::Lookup(self.keys.iter().copied().collect());
         let entries = self.entries.iter().map(|(&cooperative, numbers)| {
-            let request = EntriesRequest { cooperative, after: numbers.start - 1, wait: false };
+            let request = EntriesRequest {
+                cooperative,
+                after: numbers.start - 1,
+                until: u64::MAX,
+                wait: false,
+            };
             ToReplica::Entries(cooperative.0.into(), request)
         });
         for question in [ToReplica::Status(0), lookup].into_iter().chain(entries) {

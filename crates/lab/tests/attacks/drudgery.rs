@@ -77,7 +77,12 @@ async fn attack_25_a_cooperative_asks_for_its_entries_on_every_connection_that_i
         askers.iter().for_each(|links| send_to_home(links, &follow));
         for round in 0.. {
             let Ok(statement) = client.statement(cooperative, u64::MAX).await else { continue };
-            let request = EntriesRequest { cooperative, after: statement.latest, wait: true };
+            let request = EntriesRequest {
+                cooperative,
+                after: statement.latest,
+                until: u64::MAX,
+                wait: true,
+            };
             let question = encode(&ToReplica::Entries(0, request)).into();
             for links in &askers {
                 (0..256).for_each(|_| send_to_home(links, &question));

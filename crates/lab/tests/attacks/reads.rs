@@ -40,7 +40,10 @@ async fn a_replica_shows_a_cooperative_no_entries_but_its_own() {
     let credentials = arena.folder().credentials_of([own]).unwrap();
     let (links, mut events) = tcp::client(arena.folder().network().clone(), &credentials);
     let mut is_shown = async |cooperative| {
-        let question = ToReplica::Entries(0, EntriesRequest { cooperative, after: 0, wait: false });
+        let question = ToReplica::Entries(
+            0,
+            EntriesRequest { cooperative, after: 0, until: u64::MAX, wait: false },
+        );
         links.send(Peer::Replica(HOME.replica(0)), encode(&question).into());
         let event = timeout(PATIENCE, events.recv()).await.unwrap();
         let Some(Event::Frame(_, frame)) = event else { panic!("{event:?}") };

@@ -3,7 +3,7 @@
 //! Such a leg is a [`Posting`]. Postings are checked, then held, then either applied or released.
 //! Credits commute, so they need no hold, and a hot payee is never contended.
 
-use tallyport_protocol::{AccountStatus, Amount, Posting, Reason, Refusal, Side};
+use tallyport_protocol::{Account, AccountStatus, Posting, Reason, Refusal, Side};
 
 use crate::accounts::Workspace;
 
@@ -40,12 +40,12 @@ impl Workspace<'_> {
     }
 
     /// Ends a posting's hold and moves the money, even on an account that has been frozen since.
-    /// Returns the new balance.
+    /// Returns the account.
     ///
     /// On the final chain a credit never overflows. But a slow replica may execute a block that will
     /// never be final, in which a ticket means another transfer than the one that was voted on. That
     /// block can commit any amount, and must not stop the replica, so the sum saturates.
-    pub(super) fn apply(&mut self, posting: &Posting) -> Amount {
+    pub(super) fn apply(&mut self, posting: &Posting) -> &mut Account {
         let account = self.edit(posting.account);
         match posting.side {
             Side::Credit => account.balance = account.balance.saturating_add(posting.amount),
@@ -54,7 +54,7 @@ impl Workspace<'_> {
                 account.balance -= posting.amount;
             }
         }
-        account.balance
+        account
     }
 }
 

@@ -168,7 +168,7 @@ impl Execution<'_> {
         let position = self.decisions.len() as u32;
         self.daybook.describe(position, reference);
         for posting in postings {
-            self.daybook.enter(position, posting, self.accounts.apply(posting));
+            self.daybook.enter(&self.books, position, posting, self.accounts.apply(posting));
         }
     }
 

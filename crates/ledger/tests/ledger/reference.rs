@@ -8,8 +8,8 @@ use proptest::{
     sample::{Index, select, subsequence},
 };
 use tallyport_protocol::{
-    Account, AccountChange, AccountId, AccountStatus, Action, Amount, Leg, Outcome, Reason,
-    ShardId, Transfer,
+    Account, AccountChange, AccountId, AccountStatus, Action, Amount, EntryLink, Leg, Outcome,
+    Reason, ShardId, Transfer,
 };
 
 use crate::harness::World;
@@ -46,8 +46,16 @@ impl Reference {
         if faults.is_empty() {
             transfer.debits.iter().for_each(|l| self.account(l.account).balance -= l.amount);
             transfer.credits.iter().for_each(|l| self.account(l.account).balance += l.amount);
+            transfer.legs().for_each(|leg| self.enter(leg.account));
         }
         faults
+    }
+
+    /// Gives an account its cooperative's next entry.
+    fn enter(&mut self, id: AccountId) {
+        let fellows = self.0.iter().filter(|(other, _)| other.cooperative == id.cooperative);
+        let latest = fellows.map(|(_, account)| account.last_entry.number()).max().unwrap();
+        self.account(id).last_entry = EntryLink::to(latest + 1).unwrap();
     }
 
     fn change(&mut self, id: AccountId, change: AccountChange) -> Option<Reason> {

@@ -29,7 +29,7 @@ pub async fn run(Args { account: id, session }: Args) -> Result<Answer> {
     };
     session.remember(&client);
 
-    let Account { balance, held, status } = account;
+    let Account { balance, held, status, .. } = account;
     let json = json!({ "account": id, "status": status, "shard": shard, "height": height });
     let answer = if status == AccountStatus::Unknown {
         Answer::new(Verdict::Negative, format!("There is no such account as {id}."), json)
@@ -40,7 +40,7 @@ pub async fn run(Args { account: id, session }: Args) -> Result<Answer> {
     Ok(answer.paragraph(certified_by(&[(shard, height)].into())))
 }
 
-fn describe(Account { balance, held, status }: Account) -> String {
+fn describe(Account { balance, held, status, .. }: Account) -> String {
     let mut money = format!("has {}", style(balance).bold());
     if held > Amount::ZERO {
         money += &format!(", of which {held} is held for transfers under way");

@@ -88,10 +88,14 @@ impl World {
             let Entry { key, leg, request, account, amount, side, reference, balance, .. } = entry;
             let told = (request, Leg { account, amount }, side, reference);
             assert_eq!(owed.remove(&(key, leg)), Some(told), "an entry is not a committed leg");
-            latest.insert(account, balance);
+            let before = latest.insert(account, (entry.number, balance));
+            assert_eq!(entry.previous, before.map_or(0, |(number, _)| number), "a link is wrong");
         }
         assert!(owed.is_empty(), "a committed leg has no entry");
-        assert!(latest.into_iter().all(|(id, balance)| self.account(id).balance == balance));
+        assert!(latest.into_iter().all(|(id, last)| {
+            let account = self.account(id);
+            (account.last_entry.number(), account.balance) == last
+        }));
     }
 
     fn digest(&self, request: &Request) -> Digest {

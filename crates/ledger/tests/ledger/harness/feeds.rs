@@ -31,6 +31,10 @@ impl World {
         let latest = self.entry_count(cooperative);
         latest.check(&self.network, cooperative).unwrap();
         assert!(entries.iter().map(|entry| entry.number).eq(1..=latest.count));
+        for [earlier, later] in entries.array_windows() {
+            let is_in_order = later.era == earlier.era && earlier.time_ms <= later.time_ms;
+            assert!(is_in_order || later.era == earlier.number, "an era is not in order of date");
+        }
         entries
     }
 }

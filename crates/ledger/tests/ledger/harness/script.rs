@@ -153,7 +153,7 @@ fn outcome_text(outcome: Option<Outcome>) -> String {
     }
 }
 
-fn account_text(Account { balance, held, status }: Account) -> String {
+fn account_text(Account { balance, held, status, .. }: Account) -> String {
     let held = if held == Amount::ZERO { String::new() } else { format!(" held {}", held.0) };
     let status = match status {
         AccountStatus::Open => "",
