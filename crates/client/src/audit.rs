@@ -5,17 +5,18 @@
 //! the download starts again at the next replica if it fails either.
 //!
 //! The size is what the manifest makes likely. It grows only on the word of more replicas than can
-//! lie, so a liar can make the auditor hold that much, or twice the true size, and no more.
+//! lie, so a liar can make the auditor hold that much, or twice the true size, and no more. The
+//! memory for decoding it doubles likewise, each time that more replicas than can lie have needed more.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tallyport_ledger::{
-    Ledger,
+    Ledger, SnapshotError,
     audit::{self, Totals},
 };
 use tallyport_protocol::{
-    FAULTS, Header, Network, PAGE_ACCOUNTS, Page, REPLICAS, ReplicaId, ShardId, encode,
+    FAULTS, Header, Network, PAGE_ACCOUNTS, Page, REPLICAS, ReplicaId, ShardId, encode, usual_room,
     wire::{CHUNK_BYTES, ChunkRequest, MAX_SNAPSHOT_BYTES},
 };
 
@@ -49,6 +50,10 @@ struct Budget {
     likely_bytes: u64,
     /// The size that each replica last gave.
     claims: [u64; REPLICAS],
+    /// How many times the usual room a snapshot has in memory.
+    rooms: usize,
+    /// The replicas whose snapshots have not fitted in that.
+    cramped: BTreeSet<ReplicaId>,
 }
 
 impl Budget {
@@ -56,7 +61,7 @@ impl Budget {
         let pages = u64::from(network.rules().member_limit) / PAGE_ACCOUNTS as u64;
         let register_bytes = pages * encode(&Page::EMPTY).len() as u64;
         let likely_bytes = network.residents(shard).len() as u64 * register_bytes + BOOKS_BYTES;
-        Self { likely_bytes, claims: [0; REPLICAS] }
+        Self { likely_bytes, claims: [0; REPLICAS], rooms: 1, cramped: BTreeSet::new() }
     }
 
     /// Notes a replica's claim, and returns whether a snapshot of that size may be fetched.
@@ -64,6 +69,13 @@ impl Budget {
         self.claims[usize::from(replica.index)] = bytes;
         let vouchers = self.claims.iter().filter(|&&claim| claim >= bytes / 2);
         bytes <= self.likely_bytes || vouchers.count() > FAULTS
+    }
+
+    fn note_cramped(&mut self, replica: ReplicaId) {
+        self.cramped.insert(replica);
+        if self.cramped.len() > FAULTS {
+            (self.rooms, self.cramped) = (self.rooms.saturating_mul(2), BTreeSet::new());
+        }
     }
 }
 
@@ -118,8 +130,15 @@ impl Client {
     ) -> Result<Ledger, Failure> {
         let (header, snapshot) = self.download(replica, min_height, budget).await?;
         let network = self.network.clone();
-        let restored = self.compute(move || Ledger::restore(network, header, &snapshot)).await;
-        restored.map_err(|_| Failure::False)
+        let room_bytes = usual_room(snapshot.len()).saturating_mul(budget.rooms);
+        let restore = move || Ledger::restore_within(network, header, &snapshot, room_bytes);
+        self.compute(restore).await.map_err(|error| match error {
+            SnapshotError::Decode(error) if error.is_out_of_room() => {
+                budget.note_cramped(replica);
+                Failure::Large
+            }
+            _ => Failure::False,
+        })
     }
 
     /// Returns a verified header, and bytes that claim to be its state.

@@ -8,7 +8,7 @@
 
 use std::{convert::Infallible, path::Path, sync::Arc, time::Duration};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use fjall::Readable;
 use prometheus_client::metrics::histogram::Histogram;
 use tallyport_client::{self as client, Client};
@@ -50,7 +50,7 @@ struct Tables {
 }
 
 /// The entries from `after + 1` to `until` are not in the archive.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub struct Gap {
     pub after: u64,
     pub until: u64,

@@ -1,6 +1,6 @@
 //! An entry, as the gateway keeps and shows it.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::Serialize;
 use tallyport_protocol::{self as protocol, AccountId, RequestId};
 use utoipa::ToSchema;
@@ -10,7 +10,7 @@ pub const COLUMNS: &str =
     "cursor,account,side,amount,balance,transfer,submitter,reference,height,time_ms\n";
 
 /// A certified debit or credit of one of the cooperative's accounts.
-#[derive(Clone, BorshSerialize, BorshDeserialize, Serialize, ToSchema)]
+#[derive(Clone, BorshSerialize, BorshDeserializeBounded, Serialize, ToSchema)]
 pub struct Entry {
     /// Its place among all of the cooperative's entries: from 1, without gaps.
     pub cursor: u64,
@@ -32,7 +32,7 @@ pub struct Entry {
     pub time_ms: u64,
 }
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize, Serialize, ToSchema)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserializeBounded, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Side {
     Debit,

@@ -10,13 +10,13 @@
 
 use std::collections::BTreeMap;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
     CooperativeId, DecisionProof, Few, Finality, Header, Network, Request, RequestId, ShardId,
     Signature, SignedRequest, Tags,
 };
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub struct Record {
     /// The idempotency key.
     pub key: String,
@@ -24,7 +24,7 @@ pub struct Record {
     pub stage: Stage,
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub enum Stage {
     /// Some co-payers have yet to sign.
     Collecting(BTreeMap<CooperativeId, Signature>),
@@ -42,13 +42,13 @@ pub enum Stage {
 }
 
 /// A shard's decision. Its block's certificate is kept apart, since many requests share it.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub struct Proof {
     pub block: BlockId,
     pub decision: DecisionProof,
 }
 
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub struct BlockId {
     pub shard: ShardId,
     pub height: u64,

@@ -9,7 +9,7 @@
 
 use std::{path::Path, sync::Arc, time::Duration};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use fjall::{Readable, Snapshot};
 use prometheus_client::metrics::histogram::Histogram;
 use tallyport_client::unix_ms;
@@ -55,7 +55,7 @@ struct Tables {
 }
 
 /// When a request was settled.
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserializeBounded)]
 struct Settlement {
     time_ms: u64,
     id: RequestId,

@@ -8,7 +8,7 @@
 
 use std::{iter, marker::PhantomData, ops::RangeBounds, path::Path, thread, time::Instant};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use fjall::{
     CompressionType, KeyspaceCreateOptions, PersistMode, Readable, SingleWriterTxDatabase,
     SingleWriterTxKeyspace, Snapshot, config::CompressionPolicy,
@@ -124,7 +124,7 @@ fn commit_groups(
 /// Values of one type, in the order of their keys' bytes.
 pub struct Table<V>(SingleWriterTxKeyspace, PhantomData<fn() -> V>);
 
-impl<V: BorshSerialize + BorshDeserialize> Table<V> {
+impl<V: BorshSerialize + BorshDeserializeBounded> Table<V> {
     pub fn get(&self, view: &impl Readable, key: impl AsRef<[u8]>) -> Result<Option<V>, Error> {
         Ok(view.get(&self.0, key)?.map(|bytes| decode(&bytes)).transpose()?)
     }

@@ -30,8 +30,7 @@ async fn open_register() -> (Register, TempDir) {
 
 /// The register checks no proof, so this one is blank but for its block's place and time.
 fn proof(request: &Request, (shard, time_ms): (ShardId, u64)) -> ShardProof {
-    let mut finality: Finality =
-        borsh::BorshDeserialize::deserialize(&mut &[0; 4_096][..]).unwrap();
+    let mut finality: Finality = tallyport_protocol::decode_first(&mut &[0; 4_096][..]).unwrap();
     let header = &mut finality.certified.header;
     (header.shard, header.height, header.time_ms) = (shard, time_ms, time_ms);
     let decisions = [Decision {

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, io, sync::Arc};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 use tallyport_protocol::{Batch, Digest, StreamHead};
 
 /// A first-in, first-out queue under a hash chain. A clone shares the batches.
@@ -53,11 +53,15 @@ impl BorshSerialize for BatchQueue {
     }
 }
 
-impl BorshDeserialize for BatchQueue {
+impl BorshDeserializeBounded for BatchQueue {
     /// The head is worked out again, so that checking it checks every batch.
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (base, batches) = <(Digest, Vec<Batch>)>::deserialize_reader(reader)?;
-        let mut queue = Self { base, ..Self::default() };
+    fn deserialize_bounded_alloc<R: io::Read>(
+        reader: &mut R,
+        budget: &mut Budget,
+    ) -> io::Result<Self> {
+        let (base, batches) = <(Digest, Vec<Batch>)>::deserialize_bounded_alloc(reader, budget)?;
+        budget.charge_array::<(Digest, Link, Batch)>(batches.len())?;
+        let mut queue = Self { base, links: VecDeque::with_capacity(batches.len()) };
         let digests = Batch::digests(batches.iter());
         batches.into_iter().zip(digests).for_each(|(batch, digest)| queue.push(batch, digest));
         Ok(queue)

@@ -3,7 +3,7 @@
 //! Each draft has a copy of its own. That is cheap, because the undecided transfers are as few as
 //! arrive during one commit, and they lie flat, with no pointer to follow for each.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
     AccountId, BookRoots, Digest, Domain, Network, Notice, Posting, ShardId, StreamHead, Ticket,
     catalog::Catalog, merkle::Tree,
@@ -20,7 +20,7 @@ use crate::{
 const BOOKS: Domain = Domain::new("tallyport books");
 const WORKING: Domain = Domain::new("tallyport working books");
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Books {
     tickets_issued: u64,
     /// Transfers whose home is here.

@@ -1,8 +1,8 @@
 //! A sorted map that is copied once for every block, and so lies in one piece.
 
-use std::{collections::BTreeMap, io, iter};
+use std::{io, iter};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 
 /// Entries in ascending order of key. One that is removed leaves a gap.
 type Run<K, V> = Vec<(K, Option<V>)>;
@@ -79,17 +79,25 @@ impl<K: Copy + Ord, V: Clone> Clone for Roster<K, V> {
 }
 
 impl<K: Copy + Ord + BorshSerialize, V: BorshSerialize> BorshSerialize for Roster<K, V> {
-    /// Writes what a [`BTreeMap`] would.
+    /// Writes what a [`BTreeMap`](std::collections::BTreeMap) would.
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.len() as u32).serialize(writer)?;
         self.iter().try_for_each(|entry| entry.serialize(writer))
     }
 }
 
-impl<K: Ord + BorshDeserialize, V: BorshDeserialize> BorshDeserialize for Roster<K, V> {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let entries = BTreeMap::deserialize_reader(reader)?.into_iter();
-        let inherited = entries.map(|(key, value)| (key, Some(value))).collect();
+impl<K: Ord + BorshDeserializeBounded, V: BorshDeserializeBounded> BorshDeserializeBounded
+    for Roster<K, V>
+{
+    fn deserialize_bounded_alloc<R: io::Read>(
+        reader: &mut R,
+        budget: &mut Budget,
+    ) -> io::Result<Self> {
+        let entries = Vec::<(K, V)>::deserialize_bounded_alloc(reader, budget)?;
+        if !entries.is_sorted_by(|a, b| a.0 < b.0) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "the keys do not ascend"));
+        }
+        let inherited = entries.into_iter().map(|(key, value)| (key, Some(value))).collect();
         Ok(Self { inherited, inserted: Run::new() })
     }
 }

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
-use tallyport_protocol::{DecodeError, Header, Network, PAGE_ACCOUNTS, Page, decode, encode_large};
+use tallyport_protocol::{
+    DecodeError, Header, Network, PAGE_ACCOUNTS, Page, decode_within, encode_large, usual_room,
+};
 
 use crate::{Ledger, accounts::Table, books::Books, ids::Used};
 
@@ -29,21 +31,39 @@ impl Ledger {
     }
 
     /// Rebuilds the state that `header` commits to. The bytes may come from anyone.
+    ///
+    /// They get the [usual room](usual_room), which a true snapshot outgrows only if its streams
+    /// hold some 300,000 messages. Whoever may meet that tries again [with more](Self::restore_within).
     pub fn restore(
         network: Arc<Network>,
         header: Header,
         snapshot: &[u8],
     ) -> Result<Self, SnapshotError> {
-        let (registers, books, ids): (Vec<Vec<Page>>, Books, Vec<Used>) = decode(snapshot)?;
-        let roots = books.roots();
+        Self::restore_within(network, header, snapshot, usual_room(snapshot.len()))
+    }
+
+    /// The same, with this much memory for the decoded state.
+    pub fn restore_within(
+        network: Arc<Network>,
+        header: Header,
+        snapshot: &[u8],
+        room_bytes: usize,
+    ) -> Result<Self, SnapshotError> {
+        let (registers, books, ids): (Vec<Vec<Page>>, Books, Vec<Used>) =
+            decode_within(snapshot, room_bytes)?;
         let page_limit = network.rules().member_limit as usize / PAGE_ACCOUNTS;
         // Empty pages at the end hash like none at all, so the root would not notice them.
         let is_padded = |pages: &[Page]| pages.last() == Some(&Page::default());
-        if registers.len() != network.residents(header.shard).len()
+        // Hashing takes memory too, so the lengths that the manifest fixes come first.
+        let residents = network.residents(header.shard).len();
+        if [registers.len(), ids.len(), books.ids.len(), books.entry_counts.len()] != [residents; 4]
+            || books.streams.len() != network.shards().len()
             || registers.iter().any(|pages| pages.len() > page_limit || is_padded(pages))
-            || ids.len() != registers.len()
-            || roots.digest() != header.books
         {
+            return Err(SnapshotError::Mismatch);
+        }
+        let roots = books.roots();
+        if roots.digest() != header.books {
             return Err(SnapshotError::Mismatch);
         }
         let (accounts, heads) = (Table::new(&network, registers), books.heads());

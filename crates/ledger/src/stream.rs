@@ -9,7 +9,7 @@
 
 use std::{mem, ops::Range, slice, sync::Arc};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
     Batch, Certified, Delivery, Message, Network, Notice, Rules, Slice, SliceProof, StreamHead,
     merkle::Path,
@@ -21,7 +21,7 @@ use crate::batch_queue::BatchQueue;
 /// our outage, or a leader's jump in time, and says nothing about the other shard.
 const MAX_SILENCE_STEP_MS: u64 = 1_000;
 
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Stream {
     counts: Counts,
     unacknowledged: BatchQueue,
@@ -33,7 +33,7 @@ pub(crate) struct Stream {
     open: (Vec<Message>, u32),
 }
 
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserializeBounded)]
 struct Counts {
     /// Batches that the other shard has taken.
     acknowledged: u64,

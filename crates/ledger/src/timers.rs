@@ -3,7 +3,7 @@
 //! A block's date can jump either way, when clocks are set or an outage ends. So deadlines go by
 //! the sum of the date's forward steps, and the date itself is only compared with requests' dates.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::Rules;
 
 /// A longer step between two blocks is an outage, or a change of the clocks: a shard with a quorum
@@ -13,7 +13,7 @@ const OUTAGE_MS: u64 = 10_000;
 /// No deadline in the rules is longer, so no step need count for more.
 const LONGEST_STEP_MS: u64 = u32::MAX as u64;
 
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Timers {
     elapsed_ms: u64,
     /// Until then no id is forgotten.

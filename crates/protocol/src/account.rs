@@ -5,7 +5,7 @@
 //! [`Header::accounts`](crate::Header::accounts). A member who never opened an account has a place
 //! in a page all the same, so "no such account" is proved like any balance.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::Serialize;
 
 use crate::{AccountId, Amount, Certified, Digest, Domain, Network, ProofError, merkle::Path};
@@ -17,7 +17,7 @@ pub const PAGE_ACCOUNTS: usize = 8;
 
 /// Where an account is in its life.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(BorshSerialize, BorshDeserializeBounded, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AccountStatus {
     /// There is no such account.
@@ -33,7 +33,7 @@ pub enum AccountStatus {
 
 /// An account's state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(BorshSerialize, BorshDeserializeBounded, Serialize)]
 pub struct Account {
     /// Its money, including what is held.
     pub balance: Amount,
@@ -50,7 +50,7 @@ pub struct Account {
 ///
 /// It has seven bytes. That many fit in an [`Account`]'s padding, and in that of a [`Page`]'s hash,
 /// so a link takes no memory and no hashing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct EntryLink([u8; 7]);
 
 const _: () = assert!(size_of::<Account>() == 24);
@@ -71,7 +71,7 @@ impl EntryLink {
 }
 
 /// The accounts of eight consecutive members of one cooperative.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct Page(pub [Account; PAGE_ACCOUNTS]);
 
 impl Page {
@@ -94,7 +94,7 @@ impl Page {
 }
 
 /// An account's state as of a final block.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct BalanceProof {
     /// The block.
     pub certified: Certified,

@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
 
 use crate::{
@@ -17,12 +17,11 @@ const INPUTS: Domain = Domain::new("tallyport inputs");
 pub type Nonce = [u8; 16];
 
 /// What a block gives the state machine.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct Inputs {
     /// At most one from each other shard, ascending by source.
     pub deliveries: Vec<Delivery>,
     /// Requests whose home is this shard.
-    #[borsh(deserialize_with = "crate::bulky_list")]
     pub requests: Vec<SignedRequest>,
     /// Word of transfers whose home is elsewhere. Any will do, up to [`Notice::block_limit`].
     pub notices: Vec<Notice>,
@@ -32,7 +31,7 @@ pub struct Inputs {
 
 /// A block as it is kept. The proofs of its deliveries travel with the proposal and are then
 /// dropped: once a quorum has voted for the block, its votes vouch for them.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Block {
     /// Its header.
     pub header: Header,

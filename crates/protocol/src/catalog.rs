@@ -17,7 +17,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
     BlockEntries, CooperativeId, Decision, Digest, Domain, Network, RequestKey, ShardId,
@@ -34,7 +34,7 @@ pub const FANOUT: usize = 16;
 pub const SEGMENT_AGE_MS: u64 = 10_000;
 
 /// The earliest and the latest of some times.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Span {
     /// Since the Unix epoch.
     pub earliest_ms: u64,
@@ -69,7 +69,8 @@ impl Span {
 /// Whose ids share a span. A cooperative may date its ids as it likes, so each of a shard's own has
 /// a span to itself, and can slow only its own lookups. Other shards send only commits, whose ids
 /// are within a minute of their home's block time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(BorshSerialize, BorshDeserializeBounded)]
 enum Origin {
     Resident(CooperativeId),
     Elsewhere(ShardId),
@@ -83,7 +84,7 @@ impl Origin {
 }
 
 /// What consecutive segments hold.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Summary {
     /// Their numbers: one, or a power of [`FANOUT`].
     pub segments: Range<u64>,
@@ -176,7 +177,7 @@ fn slot<K: Ord + Copy, V>(sorted: &mut Vec<(K, V)>, key: K, initial: V) -> &mut 
 }
 
 /// [`FANOUT`] consecutive summaries, each of as many segments as the others.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Index(pub Vec<Summary>);
 
 impl Index {
@@ -196,7 +197,7 @@ pub struct Filing {
 }
 
 /// What a segment must have to be whole.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Closing {
     /// The numbers of its decisions.
     pub decisions: Range<u64>,
@@ -205,7 +206,7 @@ pub struct Closing {
 }
 
 /// The summaries of all of a shard's segments, as of some block.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub struct Catalog {
     /// Every draft has a catalog, and few change this part.
     closed: Arc<Closed>,
@@ -214,7 +215,7 @@ pub struct Catalog {
     open_bytes: u64,
 }
 
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserializeBounded)]
 struct Closed {
     /// Oldest first, and so widest first.
     summaries: Vec<Summary>,

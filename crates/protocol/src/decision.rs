@@ -2,7 +2,7 @@
 
 use std::{fmt, ops::Range};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -15,7 +15,7 @@ const DECISION: Domain = Domain::new("tallyport decision");
 
 /// Why a request was aborted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Reason {
     /// The balance is below the debit.
@@ -46,7 +46,7 @@ impl fmt::Display for Reason {
 }
 
 /// How a request ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub enum Outcome {
     /// It applies on every shard involved.
     Committed,
@@ -60,7 +60,7 @@ pub enum Outcome {
 }
 
 /// A shard's record of an outcome. Home records every outcome; the other shards record commits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct Decision {
     /// Which id.
     pub key: RequestKey,
@@ -86,7 +86,7 @@ impl Decision {
 }
 
 /// A decision and its path to a header.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct DecisionProof {
     /// The decision.
     pub decision: Decision,
@@ -110,14 +110,13 @@ impl DecisionProof {
 }
 
 /// All of one final block's decisions: the unit in which history is kept and refilled.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct BlockDecisions {
     /// Proof that the block is final.
     pub finality: Finality,
     /// What it recorded, in order.
     pub decisions: Vec<Decision>,
     /// The requests of those decisions whose home is this shard, in the same order, without tags.
-    #[borsh(deserialize_with = "crate::bulky_list")]
     pub requests: Vec<SignedRequest>,
     /// What its commits did to the shard's accounts.
     pub entries: BlockEntries,

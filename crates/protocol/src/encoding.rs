@@ -1,27 +1,32 @@
-//! The one way that values become bytes.
+//! The one way that values become bytes, and bytes become values.
+//!
+//! A short item can take many times its encoding in memory. So every decoding has a *room*. Each
+//! list, box and string is charged to it before it is allocated, and decoding fails when the room is
+//! used up. No type here has any other decoder, so the compiler holds a new message to this too.
+//! Within the room, memory grows with the items that are really there, whatever a length claims.
 
 use std::{cell::Cell, io};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize, Budget, error::LimitExceeded};
 
 /// The largest buffer that a thread keeps between uses.
 const KEPT_BUFFER_BYTES: usize = 4 << 20;
 
-/// What a list takes besides its items, with the value that holds it.
-const LIST_BYTES: usize = 64;
-
-/// How many of a list's items are given memory before they are there.
-const BELIEVED_ITEMS: usize = 32;
-
-thread_local! {
-    /// What is left of the room of [`decode_within`], while it runs.
-    static ROOM_BYTES: Cell<Option<usize>> = const { Cell::new(None) };
-}
+/// The room beyond twice an encoding's length. A commit message takes 13 times its nine bytes, and
+/// this holds eight full blocks of them.
+const SPARE_BYTES: usize = 32 << 20;
 
 /// Bytes that are not the encoding of the expected type.
 #[derive(Debug, thiserror::Error)]
 #[error("malformed bytes: {0}")]
 pub struct DecodeError(#[from] io::Error);
+
+impl DecodeError {
+    /// Whether the value had too little room. Its bytes may be well formed all the same.
+    pub fn is_out_of_room(&self) -> bool {
+        LimitExceeded::from_io_error(&self.0).is_some()
+    }
+}
 
 /// Encodes a value.
 pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
@@ -50,35 +55,28 @@ pub(crate) fn append(value: &(impl BorshSerialize + ?Sized), buffer: &mut Vec<u8
     value.serialize(buffer).expect("writing to memory cannot fail");
 }
 
-/// Decodes a value from exactly these bytes. Memory grows with the bytes that are really there,
-/// never with what a length prefix claims.
-pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
-    Ok(borsh::from_slice(bytes)?)
+/// The memory that the value in so many bytes may take, unless its reader knows better.
+pub fn usual_room(encoded_bytes: usize) -> usize {
+    encoded_bytes.saturating_mul(2).saturating_add(SPARE_BYTES)
 }
 
-/// The same, but it fails as soon as the value's [bulky lists](bulky_list) claim more memory than this.
-pub fn decode_within<T: BorshDeserialize>(
+/// Decodes a value from exactly these bytes, within the [usual room](usual_room).
+pub fn decode<T: BorshDeserializeBounded>(bytes: &[u8]) -> Result<T, DecodeError> {
+    decode_within(bytes, usual_room(bytes.len()))
+}
+
+/// Decodes a value from exactly these bytes, unless it would take more memory than `room_bytes`.
+pub fn decode_within<T: BorshDeserializeBounded>(
     bytes: &[u8],
     room_bytes: usize,
 ) -> Result<T, DecodeError> {
-    ROOM_BYTES.set(Some(room_bytes));
-    let value = decode(bytes);
-    ROOM_BYTES.set(None);
-    value
+    Ok(borsh::from_slice_bounded(bytes, &mut Budget::from_bytes(room_bytes))?)
 }
 
-/// Reads a list whose items can take many times their encoding in memory.
-pub fn bulky_list<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<Vec<T>> {
-    let count = u32::deserialize_reader(reader)? as usize;
-    if let Some(room) = ROOM_BYTES.get() {
-        let left = room.checked_sub(LIST_BYTES + count * size_of::<T>());
-        ROOM_BYTES.set(Some(left.ok_or(io::ErrorKind::OutOfMemory)?));
-    }
-    let mut items = Vec::with_capacity(count.min(BELIEVED_ITEMS));
-    for _ in 0..count {
-        items.push(T::deserialize_reader(reader)?);
-    }
-    Ok(items)
+/// Decodes the value at the start of these bytes, within the usual room, and leaves the rest.
+pub fn decode_first<T: BorshDeserializeBounded>(bytes: &mut &[u8]) -> Result<T, DecodeError> {
+    let budget = &mut Budget::from_bytes(usual_room(bytes.len()));
+    Ok(T::deserialize_bounded_alloc(bytes, budget)?)
 }
 
 /// Lends an empty buffer that the thread keeps, so that it seldom has to grow.

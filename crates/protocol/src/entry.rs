@@ -13,7 +13,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
     AccountId, Amount, Certified, CooperativeId, Decision, Digest, Domain, EntryLink, Finality,
@@ -26,7 +26,7 @@ const COUNT: Domain = Domain::new("tallyport entry count");
 const EXTRACT: Domain = Domain::new("tallyport extract");
 
 /// A debit or a credit that has been applied.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Entry {
     /// Its place among all of its cooperative's entries, from 1.
     pub number: u64,
@@ -59,7 +59,7 @@ pub struct Entry {
 
 /// What [`Header::books`] is the digest of. Only proofs of entries carry these, which keeps
 /// them out of the headers that travel between shards.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct BookRoots {
     /// The digest of the undecided transfers, the remembered ids, the streams' counters and the
     /// catalog.
@@ -86,7 +86,7 @@ impl BookRoots {
 }
 
 /// How many entries a cooperative has had, as of a final block.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct CountProof {
     /// The block.
     pub certified: Certified,
@@ -110,7 +110,7 @@ impl CountProof {
 }
 
 /// What a leg did to an account.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Movement {
     /// The leg's number in its transfer.
     pub leg: u16,
@@ -127,7 +127,7 @@ pub struct Movement {
 }
 
 /// An entry, less all that it shares with the rest of its extract.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Line<Text = String> {
     /// The transfer's id.
     pub key: RequestKey,
@@ -140,7 +140,7 @@ pub struct Line<Text = String> {
 }
 
 /// Consecutive entries that one block gave one cooperative: a leaf under [`BookRoots::extracts`].
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Extract<Text = String> {
     /// Whose they are.
     pub cooperative: CooperativeId,
@@ -158,7 +158,7 @@ impl Extract {
 }
 
 /// An extract, and proof that a final block made it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct ExtractProof {
     /// The block.
     pub finality: Finality,
@@ -210,7 +210,7 @@ impl ExtractProof {
 }
 
 /// An [`Extract`] as it is kept beside its block's decisions, which have the ids and digests.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct PackedExtract {
     /// Whose entries they are.
     pub cooperative: CooperativeId,
@@ -230,7 +230,7 @@ impl PackedExtract {
 }
 
 /// All of one block's entries.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct BlockEntries {
     /// What is under the block's [`Header::books`].
     pub roots: BookRoots,

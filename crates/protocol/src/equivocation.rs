@@ -1,13 +1,13 @@
 //! Proof that a replica broke the rules of consensus, checkable offline with only the manifest.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{DecodeError, Network, ReplicaId, Signature, Vote, VoteKind, decode, encode};
 
 const MAGIC: &[u8] = b"tallyport equivocation 1\n";
 
 /// A vote, and what claims to be a replica's signature on it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct SignedVote {
     /// The vote.
     pub vote: Vote,
@@ -41,7 +41,7 @@ impl Vote {
 }
 
 /// Two conflicting votes of one replica.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Equivocation {
     /// Who signed them.
     pub replica: ReplicaId,

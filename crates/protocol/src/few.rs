@@ -2,7 +2,7 @@
 
 use std::{io, ops};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 use smallvec::SmallVec;
 
 /// A list that needs no allocation for its first item. It is encoded like any other list.
@@ -77,12 +77,19 @@ impl<T: BorshSerialize> BorshSerialize for Few<T> {
     }
 }
 
-impl<T: BorshDeserialize> BorshDeserialize for Few<T> {
+impl<T: BorshDeserializeBounded> BorshDeserializeBounded for Few<T> {
     /// The list grows with the items that are really there, whatever its length claims.
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+    fn deserialize_bounded_alloc<R: io::Read>(
+        reader: &mut R,
+        budget: &mut Budget,
+    ) -> io::Result<Self> {
+        let count = u32::deserialize_bounded_alloc(reader, budget)? as usize;
+        if count > 1 {
+            budget.charge_array::<T>(count.next_power_of_two())?;
+        }
         let mut items = Self::default();
-        for _ in 0..u32::deserialize_reader(reader)? {
-            items.push(T::deserialize_reader(reader)?);
+        for _ in 0..count {
+            items.push(T::deserialize_bounded_alloc(reader, budget)?);
         }
         Ok(items)
     }

@@ -10,7 +10,7 @@ use blake3::{
     BLOCK_LEN, IncrementCounter, OUT_LEN,
     platform::{Platform, words_from_le_bytes_32},
 };
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use crate::encoding::{append, with_buffer};
@@ -24,7 +24,7 @@ const GROUP: usize = 4 * LANES;
 
 /// A 256-bit hash.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, SerializeDisplay, DeserializeFromStr)]
+#[derive(BorshSerialize, BorshDeserializeBounded, SerializeDisplay, DeserializeFromStr)]
 pub struct Digest(pub [u8; 32]);
 
 impl Digest {

@@ -1,6 +1,6 @@
 //! Block headers, and the certificates that make them final.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
 
 use crate::{Digest, Domain, Network, QUORUM, ShardId, Signature, SignatureBatch};
@@ -10,7 +10,7 @@ const VOTE: Domain = Domain::new("tallyport vote");
 
 /// What a shard's replicas agree on: a block's place in the chain, its inputs, and the roots of
 /// all that executing it produced.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct Header {
     /// Whose block this is.
     pub shard: ShardId,
@@ -73,7 +73,7 @@ impl Header {
 }
 
 /// What a replica signs in consensus.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Vote {
     /// The voter's shard.
     pub shard: ShardId,
@@ -86,7 +86,7 @@ pub struct Vote {
 }
 
 /// Simplex's three votes. Only a quorum of `Finalize` proves anything outside the shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub enum VoteKind {
     /// The block is valid, and the voter has it on disk.
     Notarize {
@@ -137,7 +137,7 @@ pub enum ProofError {
 }
 
 /// 2f + 1 signatures on one vote.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct Certificate {
     /// A bit for each replica that signed, so none can count twice.
     pub signers: u8,
@@ -184,7 +184,7 @@ impl Certificate {
 }
 
 /// A header and the certificate that finalized it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct Certified {
     /// The header.
     pub header: Header,
@@ -221,7 +221,7 @@ impl Certified {
 
 /// Proof that a block is final. Most blocks have a certificate of their own; the others are final
 /// because a descendant has one.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Finality {
     /// Empty, or the block's header and those between it and `certified`, oldest first.
     pub ancestors: Vec<Header>,

@@ -2,7 +2,7 @@
 
 use std::{cmp::Ordering, fmt, str::FromStr};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
@@ -26,7 +26,7 @@ impl ParseError {
 
 /// A shard, counted from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize)]
 pub struct ShardId(pub u16);
 
 impl ShardId {
@@ -54,7 +54,7 @@ impl fmt::Display for ShardId {
 
 /// A replica, written `SHARD-INDEX`. That is its only spelling: `03-0` and `+3-0` are refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, SerializeDisplay, DeserializeFromStr)]
+#[derive(BorshSerialize, BorshDeserializeBounded, SerializeDisplay, DeserializeFromStr)]
 pub struct ReplicaId {
     /// The shard that it replicates.
     pub shard: ShardId,
@@ -82,7 +82,7 @@ impl FromStr for ReplicaId {
 
 /// A cooperative, counted from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize)]
 pub struct CooperativeId(pub u32);
 
 impl fmt::Display for CooperativeId {
@@ -93,7 +93,7 @@ impl fmt::Display for CooperativeId {
 
 /// An account, written `COOP:MEMBER`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, SerializeDisplay, DeserializeFromStr)]
+#[derive(BorshSerialize, BorshDeserializeBounded, SerializeDisplay, DeserializeFromStr)]
 pub struct AccountId {
     /// The cooperative that keeps it.
     pub cooperative: CooperativeId,
@@ -131,7 +131,7 @@ fn pair<A: FromStr, B: FromStr>(text: &str, separator: char) -> Option<(A, B)> {
 
 /// A UUIDv7, so ids sort by the time at which they were made.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, SerializeDisplay, DeserializeFromStr)]
+#[derive(BorshSerialize, BorshDeserializeBounded, SerializeDisplay, DeserializeFromStr)]
 pub struct RequestId(pub [u8; 16]);
 
 /// The order of the bytes. As a number it takes two instructions, and as an array a call.
@@ -185,7 +185,7 @@ impl FromStr for RequestId {
 /// What has one outcome for ever. An id belongs to the cooperative that submits it, so no other
 /// can squat on it, and it has one home.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserializeBounded)]
 pub struct RequestKey {
     /// Who submits the request.
     pub submitter: CooperativeId,

@@ -39,7 +39,8 @@ pub use account::{Account, AccountStatus, BalanceProof, EntryLink, PAGE_ACCOUNTS
 pub use block::{Block, Inputs, InvalidInputs, Nonce, Verified};
 pub use decision::{BlockDecisions, Decision, DecisionProof, Outcome, Reason};
 pub use encoding::{
-    DecodeError, bulky_list, decode, decode_within, encode, encode_large, with_encoding,
+    DecodeError, decode, decode_first, decode_within, encode, encode_large, usual_room,
+    with_encoding,
 };
 pub use entry::{
     BlockEntries, BookRoots, CountProof, Entry, Extract, ExtractProof, Line, Movement,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
@@ -32,7 +32,8 @@ pub struct Manifest {
 }
 
 /// A cooperative's entry in the manifest.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Cooperative {
     /// Where its accounts are.
@@ -56,7 +57,8 @@ pub struct Replica {
 }
 
 /// The limits of the state machine. They decide outcomes, so they are part of the network id.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Rules {
     /// Member numbers are below this power of two.

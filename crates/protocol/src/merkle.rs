@@ -3,7 +3,7 @@
 //! Leaves are hashed in their own domains and inner nodes in this one, so neither can be offered
 //! as the other.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{Digest, Domain};
 
@@ -28,7 +28,7 @@ pub fn level_above(nodes: &[Digest], filler: &Digest) -> Vec<Digest> {
 }
 
 /// The siblings between a leaf and the root, lowest first.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Path(pub Vec<Digest>);
 
 impl Path {

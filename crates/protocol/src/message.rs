@@ -2,18 +2,18 @@
 //!
 //! [Streams](crate::Batch) carry these, and the ledger's `commit` module acts on them.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{AccountId, Amount, Digest, Few, Notice, Reason, RequestKey};
 
 /// Home's number for one attempt to commit across shards. It is never used twice, and it ties a
 /// vote or a decision to the prepare that it answers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserializeBounded)]
 pub struct Ticket(pub u64);
 
 /// Which way a leg moves money.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub enum Side {
     /// Out of the account.
     Debit,
@@ -22,7 +22,7 @@ pub enum Side {
 }
 
 /// A leg, as the shard that has its account sees it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct Posting {
     /// The leg's number in its transfer.
     pub leg: u16,
@@ -35,7 +35,7 @@ pub struct Posting {
 }
 
 /// A no vote.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct Refusal {
     /// Why.
     pub reason: Reason,
@@ -44,7 +44,7 @@ pub struct Refusal {
 }
 
 /// One step of the commit protocol.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub enum Message {
     /// Home asks a shard to vote.
     Prepare {

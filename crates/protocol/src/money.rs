@@ -2,7 +2,7 @@
 
 use std::{fmt, iter::Sum, ops, str::FromStr};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::ParseError;
@@ -15,7 +15,7 @@ pub(crate) const MAX_EXACT: u64 = (1 << 53) - 1;
 /// All money exists from genesis and its total fits, so `+` and `-` on the ledger's own amounts
 /// can only fail on a broken invariant, and panic. Amounts from outside use [`Self::checked_add`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize)]
 pub struct Amount(pub u64);
 
 impl Amount {

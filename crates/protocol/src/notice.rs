@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{AccountId, Batch, CooperativeId, Digest, Few, Network, Request, ShardId};
 
 /// Tells a shard that a transfer will pay these of its accounts, and draw on none.
 ///
 /// Nobody signs it, since it moves and holds nothing. Anyone may make one up.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct Notice {
     /// The transfer's submitter, whose shard is its home.
     pub submitter: CooperativeId,

@@ -1,6 +1,6 @@
 //! The accounts that exist at genesis, and with them all the money there will ever be.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{AccountId, Amount, Digest, Domain};
@@ -8,7 +8,8 @@ use crate::{AccountId, Amount, Digest, Domain};
 const BALANCES: Domain = Domain::new("tallyport opening balances");
 
 /// How the manifest describes the opening balances.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Opening {
     /// Every cooperative has the same members, each with the same balance.

@@ -1,6 +1,6 @@
 //! Receipts: a request with its certified outcome, checkable offline with only the manifest.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
 
 use crate::{
@@ -11,7 +11,7 @@ use crate::{
 const MAGIC: &[u8] = b"tallyport receipt 1\n";
 
 /// One shard's certified decision.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct ShardProof {
     /// Proof that the block which recorded it is final.
     pub finality: Finality,
@@ -20,7 +20,7 @@ pub struct ShardProof {
 }
 
 /// A request and its outcome. Every byte of it is covered by a certificate.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Receipt {
     /// What was asked for.
     pub request: Request,

@@ -1,6 +1,6 @@
 //! What a cooperative signs: a transfer, or a change to one of its accounts.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use smallvec::SmallVec;
 
 use crate::{
@@ -21,7 +21,7 @@ pub const MAX_REFERENCE_BYTES: usize = 140;
 pub const MAX_LIFETIME_MS: u64 = 60_000;
 
 /// One debit or credit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct Leg {
     /// Whose money.
     pub account: AccountId,
@@ -30,7 +30,7 @@ pub struct Leg {
 }
 
 /// Money moving between accounts, on all of their shards or on none.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct Transfer {
     /// The payers. The first belongs to the submitter, and its shard is the transfer's home.
     pub debits: Few<Leg>,
@@ -75,7 +75,7 @@ impl Transfer {
 }
 
 /// What a cooperative can do to one of its accounts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub enum AccountChange {
     /// Creates it, empty. A member number is never used twice.
     Open,
@@ -88,7 +88,7 @@ pub enum AccountChange {
 }
 
 /// What a request asks for.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub enum Action {
     /// Move money.
     Transfer(Transfer),
@@ -97,7 +97,7 @@ pub enum Action {
 }
 
 /// The body that every payer signs.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct Request {
     /// The format's version.
     pub version: u8,
@@ -243,7 +243,7 @@ fn ascending<T: Ord>(items: impl Iterator<Item = T>) -> Vec<T> {
 }
 
 /// A request with its payers' signatures.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct SignedRequest {
     /// The body.
     pub request: Request,

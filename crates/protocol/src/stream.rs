@@ -7,7 +7,7 @@
 
 use std::{iter::zip, slice::from_ref, sync::Arc};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
 
 use crate::{
@@ -21,10 +21,9 @@ const LINK: Domain = Domain::new("tallyport stream link");
 const HEAD: Domain = Domain::new("tallyport stream head");
 
 /// Messages that one block sent to one shard: the unit that a stream numbers and delivers.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct Batch {
     /// The messages, in order.
-    #[borsh(deserialize_with = "crate::bulky_list")]
     pub messages: Vec<Message>,
     /// The net amount that all of the stream's commits so far, these included, add to the
     /// receiver's accounts. It lets an audit tell money in flight from money gone.
@@ -61,7 +60,7 @@ impl Batch {
 
 /// Where one shard stands with another: the leaf under [`crate::Header::streams`] at the other's
 /// position.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct StreamHead {
     /// Batches sent to it.
     pub sent: u64,
@@ -89,7 +88,7 @@ impl StreamHead {
 }
 
 /// Consecutive batches of a stream, as a block's input.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct Delivery {
     /// The shard that sent them.
     pub source: ShardId,
@@ -116,7 +115,7 @@ impl Delivery {
 }
 
 /// Proof that a delivery is part of its source's stream.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct SliceProof {
     /// Any final header of the source since the delivery's last batch was sent.
     pub certified: Certified,
@@ -203,7 +202,7 @@ impl SliceProof {
 }
 
 /// A delivery with its proof, as it travels between shards.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Slice {
     /// The batches.
     pub delivery: Delivery,

@@ -11,7 +11,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use siphasher::sip::SipHasher24;
 
 use crate::{
@@ -23,7 +23,7 @@ const TAG_KEY: Domain = Domain::new("tallyport tag key");
 /// One sender's tags on one digest, for each replica of one shard.
 ///
 /// A tag has 64 bits. It can only be guessed online, by a leader, once for each of its proposals.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct Tags(pub [u64; REPLICAS]);
 
 #[derive(Clone, Copy)]

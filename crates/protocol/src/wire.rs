@@ -4,12 +4,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
     AccountId, BalanceProof, Block, Certified, CooperativeId, CountProof, DecisionProof,
-    Equivocation, ExtractProof, Finality, Network, Notice, ProofError, RequestKey, SignedRequest,
-    StreamHead, Work, merkle::Tree,
+    DecodeError, Equivocation, ExtractProof, Finality, Network, Notice, ProofError, RequestKey,
+    SignedRequest, StreamHead, Work, decode_within, merkle::Tree,
 };
 
 /// The most requests, notices or keys in one message.
@@ -31,7 +31,7 @@ pub const ENTRIES_WAIT: Duration = Duration::from_secs(2);
 pub type Serial = u64;
 
 /// From a client to a replica.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub enum ToReplica {
     /// Requests of this client's cooperatives whose home is this shard. One that is decided already
     /// is answered like a lookup. Otherwise its decision goes to whoever follows.
@@ -65,8 +65,15 @@ pub enum ToReplica {
     Lead(Serial),
 }
 
+impl ToReplica {
+    /// Decodes a client's frame. It has at most [`MAX_ITEMS`] items, so it needs little spare room.
+    pub fn from_frame(frame: &[u8]) -> Result<Self, DecodeError> {
+        decode_within(frame, 2 * frame.len() + 2 * MAX_ITEMS * size_of::<SignedRequest>())
+    }
+}
+
 /// From a replica to a client.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 #[expect(clippy::large_enum_variant, reason = "the large variant is the common one")]
 pub enum ToClient {
     /// Some of one block's decisions.
@@ -104,7 +111,7 @@ pub enum ToClient {
 }
 
 /// Which entries are wanted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct EntriesRequest {
     /// One of this client's cooperatives; any, for the auditor.
     pub cooperative: CooperativeId,
@@ -117,7 +124,7 @@ pub struct EntriesRequest {
 }
 
 /// Some of a cooperative's entries.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Excerpt {
     /// How many it has had, as of the replica's latest final block.
     pub latest: CountProof,
@@ -127,7 +134,7 @@ pub struct Excerpt {
 }
 
 /// A replica's account of itself.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Status {
     /// Its latest final block, unless that is genesis.
     pub tip: Option<Certified>,
@@ -156,7 +163,7 @@ impl Status {
 }
 
 /// Which part of which snapshot is wanted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub enum ChunkRequest {
     /// The first chunk of any snapshot at this height or later.
     Start {
@@ -173,7 +180,7 @@ pub enum ChunkRequest {
 }
 
 /// Part of a shard's state. It is checked when it is whole, against the roots in `certified`.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Chunk {
     /// The block after which the snapshot was taken.
     pub certified: Certified,

@@ -1,11 +1,11 @@
 //! A replica's count of what its shard has done. No certificate covers it.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::Decision;
 
 /// Counts over the final blocks that a replica has followed since it caught up.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Work {
     /// Their requests. Only home's block has a request, so shards' counts add up.
     pub requests: u64,

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::{
@@ -15,7 +15,7 @@ use crate::Plan;
 pub use crate::engine::{read_vote, write_vote};
 
 /// One of the consensus engine's three conversations.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub enum Channel {
     /// Single votes.
     Votes,
@@ -26,7 +26,7 @@ pub enum Channel {
 }
 
 /// From one replica to another.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub enum PeerMessage {
     /// The engine's own bytes.
     Engine(Channel, Vec<u8>),
@@ -37,7 +37,7 @@ pub enum PeerMessage {
     /// Part of a stream, from its source or passed on within the receiving shard.
     Slice(Box<Slice>),
     /// Requests, passed on to a replica that will propose soon.
-    Requests(#[borsh(deserialize_with = "tallyport_protocol::bulky_list")] Vec<SignedRequest>),
+    Requests(Vec<SignedRequest>),
     /// The sender has started, and will vote once this nonce is in a final block.
     Rejoin(Nonce),
     /// Asks for a block that is not final yet.

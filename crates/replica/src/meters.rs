@@ -14,16 +14,13 @@ use std::{collections::BTreeMap, future::poll_fn, pin::pin, time::Duration};
 
 use futures::FutureExt;
 use tallyport_net::{MAX_CLIENT_FRAME_BYTES, Rights};
-use tallyport_protocol::{
-    CooperativeId, FAULTS, ReplicaId, decode, decode_within, wire::MAX_ITEMS,
-};
+use tallyport_protocol::{CooperativeId, FAULTS, ReplicaId, decode, wire::MAX_ITEMS};
 
 use crate::{
     Error,
     courier::SLICE_BYTES,
     messages::PeerMessage,
     node::{Done, Node},
-    unvouched,
 };
 
 /// An asker may have one part in this many of the replica's time.
@@ -123,7 +120,7 @@ impl Node {
         if !self.meters.has_time_for(asker, began) || (!is_peer && frame.len() > SLICE_BYTES) {
             return None;
         }
-        let (message, now) = (decode_within(frame, unvouched::BYTES).ok(), self.clock.elapsed());
+        let (message, now) = (decode(frame).ok(), self.clock.elapsed());
         let is_a_clients = matches!(&message, Some(PeerMessage::Requests(requests))
             if is_peer && requests.len() <= MAX_ITEMS && frame.len() <= MAX_CLIENT_FRAME_BYTES);
         if !is_a_clients {

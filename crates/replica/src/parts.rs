@@ -2,7 +2,7 @@
 
 use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tallyport_archive::Store;
 use tallyport_ledger::GenesisError;
@@ -99,7 +99,7 @@ impl Signer for SecretKey {
 }
 
 /// All that a leader chooses of a block. The header follows from it.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub struct Plan {
     /// The view that it leads.
     pub view: u64,

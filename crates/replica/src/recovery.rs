@@ -10,13 +10,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use rand::CryptoRng;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     Block, Certificate, Certified, Digest, Domain, Network, OpeningBalances, ReplicaId, decode,
-    encode, with_encoding,
+    decode_first, decode_within, encode, with_encoding,
 };
 use tallyport_store::{Disk, History, Log, LogConfig, Position, StoreError, Writer};
 
@@ -26,6 +26,10 @@ use crate::{
     engine::{Journal, Sections},
 };
 
+/// What this replica once held in memory is never too large to load. Whoever else can write to its
+/// disk has its key as well.
+const OWN_ROOM_BYTES: usize = usize::MAX;
+
 const IDENTITY: &str = "identity";
 pub(crate) const SNAPSHOT: &str = "snapshot";
 pub(crate) const AMNESIA: &str = "amnesia";
@@ -34,7 +38,7 @@ pub(crate) const AMNESIA: &str = "amnesia";
 const IDENTITY_DOMAIN: Domain = Domain::new("tallyport data folder");
 
 /// What the log holds.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserializeBounded)]
 #[expect(clippy::large_enum_variant, reason = "a record lives only to be encoded")]
 pub(crate) enum Record {
     /// A block that this replica may vote for, or that a quorum has.
@@ -112,7 +116,7 @@ pub(crate) async fn recover(
     if let Some(mut replay) = Log::open(disk.clone(), log_config(limits)).await? {
         let saved_height = chain.tip().height;
         while let Some((position, bytes)) = replay.next().await? {
-            match decode(&bytes).map_err(|_| Error::ForeignData)? {
+            match decode_within(&bytes, OWN_ROOM_BYTES).map_err(|_| Error::ForeignData)? {
                 Record::Block(block) if block.header.height <= saved_height => {}
                 Record::Block(block) => {
                     checkpoint.get_or_insert(position);
@@ -163,14 +167,15 @@ pub(crate) fn save_snapshot(certified: &Certified, ledger: &Ledger) -> Bytes {
     ledger.snapshot_after(certified).into()
 }
 
-/// Trusts the file no more than it would a peer.
+/// Checks the file as it would a peer's snapshot.
 fn load_snapshot(
     network: &Arc<Network>,
     me: ReplicaId,
     mut bytes: &[u8],
     rng: &mut impl CryptoRng,
 ) -> Option<(Ledger, Certificate)> {
-    let certified = Certified::deserialize(&mut bytes).ok()?;
+    let certified: Certified = decode_first(&mut bytes).ok()?;
     certified.verify(network, me.shard, rng).ok()?;
-    Some((Ledger::restore(network.clone(), certified.header, bytes).ok()?, certified.certificate))
+    let ledger = Ledger::restore_within(network.clone(), certified.header, bytes, OWN_ROOM_BYTES);
+    Some((ledger.ok()?, certified.certificate))
 }

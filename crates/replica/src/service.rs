@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tallyport_ledger::Admission;
 use tallyport_net::{ClientId, Peer, Rights};
 use tallyport_protocol::{
-    AccountId, DecisionProof, RequestKey, SignedRequest, decode,
+    AccountId, DecisionProof, RequestKey, SignedRequest,
     wire::{MAX_ITEMS, Serial, ToClient, ToReplica},
 };
 use tallyport_store::Lookup;
@@ -72,7 +72,9 @@ impl Node {
         let (is_voting, now) = (self.consensus.is_voting(), self.clock.elapsed());
         let Some(session) = self.sessions.get_mut(&client) else { return };
         let is_allowed = self.quotas.allow_frame(&session.rights, frame.len(), now);
-        let Some(Ok(message)) = is_allowed.then(|| decode(frame)) else { return };
+        let Some(Ok(message)) = is_allowed.then(|| ToReplica::from_frame(frame)) else {
+            return;
+        };
         match message {
             ToReplica::Follow(follows) => session.follows = follows,
             ToReplica::Submit(mut requests) => {

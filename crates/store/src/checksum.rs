@@ -1,6 +1,6 @@
 //! Bytes behind their CRC-32. It catches accidents; nobody hostile writes to our own disk.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 /// The size of a checksum.
 pub const BYTES: usize = 4;
@@ -25,6 +25,6 @@ pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
 }
 
 /// The value that [`encode`] was given, unless the bytes have changed.
-pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
+pub fn decode<T: BorshDeserializeBounded>(bytes: &[u8]) -> Option<T> {
     tallyport_protocol::decode(check(bytes)?).ok()
 }

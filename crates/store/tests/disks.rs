@@ -166,3 +166,18 @@ async fn a_large_file_takes_less_room_and_is_read_whether_it_is_compressed_plain
         assert_eq!(disk.read("large").await.unwrap().unwrap() == contents, is_whole);
     }
 }
+
+#[tokio::test]
+async fn a_short_file_does_not_expand_without_bound_and_a_huge_plain_one_is_still_read() {
+    let folder = tempfile::tempdir().unwrap();
+    let (disk, path) = (FileDisk::open(folder.path()).unwrap(), folder.path().join("large"));
+    disk.replace("large", vec![0; 64 << 20].into()).await.unwrap();
+    // Compressed frames that follow each other expand as one.
+    let bomb = std::fs::read(&path).unwrap().repeat(16);
+    std::fs::write(&path, &bomb).unwrap();
+    assert_eq!(disk.read("large").await.unwrap().unwrap().len(), bomb.len());
+
+    let huge = Bytes::from(vec![0; 260 << 20]);
+    disk.replace("large", huge.clone()).await.unwrap();
+    assert!(disk.read("large").await.unwrap().unwrap() == huge);
+}

@@ -2,7 +2,6 @@
 
 mod support;
 
-use borsh::BorshDeserialize;
 use futures::FutureExt;
 use proptest::{collection::vec, prelude::*, sample::Index};
 use rand::seq::SliceRandom;
@@ -22,7 +21,7 @@ const TIGHT: u64 = 200_000;
 /// allow, except that each block's last is ancient.
 fn chain(sizes: impl IntoIterator<Item = usize>) -> Vec<BlockDecisions> {
     let (mut rng, mut decided) = (rng(0), 0);
-    let blank: Certified = BorshDeserialize::deserialize(&mut &[0; 1024][..]).unwrap();
+    let blank: Certified = tallyport_protocol::decode_first(&mut &[0; 1024][..]).unwrap();
     let blocks = (0..).zip(sizes).map(|(height, size)| {
         let time_ms = START_MS + height * 100;
         let decisions = Vec::from_iter((1..=size).map(|nth| {

@@ -3,7 +3,8 @@
 //! Seven replicas write every record, and an archive keeps it for ten years. Most of its numbers
 //! are small, and the rest of it is ids, digests and signatures, which no compressor can shorten.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_protocol::decode_first;
 
 use super::Flaw;
 
@@ -65,8 +66,8 @@ impl<'a> Reader<'a> {
         str::from_utf8(self.bytes()?).map(str::to_owned).map_err(|_| Flaw::Malformed)
     }
 
-    pub fn value<T: BorshDeserialize>(&mut self) -> Result<T, Flaw> {
-        T::deserialize(&mut self.0).map_err(|_| Flaw::Malformed)
+    pub fn value<T: BorshDeserializeBounded>(&mut self) -> Result<T, Flaw> {
+        decode_first(&mut self.0).map_err(|_| Flaw::Malformed)
     }
 
     /// Items, after their count. Memory grows with those that are really there.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{CooperativeId, Digest, Network, ShardId, catalog::Span, decode, encode};
 
 use super::Flaw;
@@ -13,7 +13,7 @@ const MAGIC: &[u8] = b"tallyport segment 1\n";
 const PRELUDE_BYTES: usize = MAGIC.len() + 8;
 
 /// Something in a segment that can be read without the rest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub enum Part {
     /// The index with this digest.
     Index(Digest),
@@ -24,7 +24,7 @@ pub enum Part {
 }
 
 /// What a segment says of itself.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Head {
     /// The network id.
     pub network: Digest,

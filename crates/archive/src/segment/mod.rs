@@ -24,7 +24,7 @@ mod share;
 
 use std::{borrow::Borrow, collections::BTreeMap, ops::Range};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use rand::CryptoRng;
 use tallyport_protocol::{
@@ -79,7 +79,7 @@ pub struct Proved {
 }
 
 /// One item of [`Part::Proofs`].
-#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(PartialEq, BorshSerialize, BorshDeserializeBounded)]
 struct BlockProof {
     finality: Finality,
     roots: BookRoots,

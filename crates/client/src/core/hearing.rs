@@ -74,6 +74,9 @@ impl Core {
                 Ok(ToClient::Requests(requests)) if requests.len() > MAX_ITEMS => {
                     self.shun(now, from)
                 }
+                // A block is the bulkiest of answers, so one that nobody asked for is freed at once.
+                Ok(ToClient::Block(serial, _))
+                    if self.questions.awaiting(serial, from).is_none() => {}
                 Ok(message) => return Some((from, message)),
                 Err(_) => self.shun(now, from),
             },

@@ -17,7 +17,7 @@ use std::{
 };
 
 use anyhow::Result;
-use borsh::BorshDeserialize;
+use borsh::BorshDeserializeBounded;
 use tallyport::ports::Ports;
 use tallyport_net::{Event, Peer};
 use tallyport_protocol::{Network, ReplicaId, encode};
@@ -72,7 +72,10 @@ impl Twin {
 pub fn overhear<L>(parts: &mut Parts<L>) {
     let heard = tap(parts, |_| {});
     thread::spawn(move || {
-        while let Ok((from, frame)) = <(ReplicaId, Vec<u8>)>::deserialize_reader(&mut io::stdin()) {
+        let budget = &mut borsh::Budget::from_bytes(usize::MAX);
+        while let Ok((from, frame)) =
+            <(ReplicaId, Vec<u8>)>::deserialize_bounded_alloc(&mut io::stdin(), budget)
+        {
             _ = heard.blocking_send(Event::Frame(Peer::Replica(from), frame.into()));
         }
         process::exit(1)

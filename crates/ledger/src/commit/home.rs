@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
     AccountId, Decision, Digest, Few, Message, Posting, Reason, Refusal, RequestKey, ShardId, Side,
     SignedRequest, Ticket, Transfer,
@@ -15,7 +15,7 @@ use super::{
 };
 
 /// A transfer whose home is this shard, and whose votes are not all in.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Undecided {
     pub key: RequestKey,
     request: Digest,
@@ -28,7 +28,7 @@ pub(crate) struct Undecided {
 }
 
 /// Another shard that a transfer involves.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
 struct Participant {
     shard: ShardId,
     /// The leg to blame if it is silent.

@@ -3,7 +3,7 @@
 //! There is no clock here. A shard that gave up on a yes vote by itself could release money that
 //! home has already paid out.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
     Decision, Digest, Few, Message, Outcome, Posting, RequestKey, ShardId, Ticket,
 };
@@ -12,7 +12,7 @@ use super::{Execution, early::Given};
 use crate::stream::Heard;
 
 /// A yes vote that waits for home's decision.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Promise {
     pub key: RequestKey,
     pub request: Digest,

@@ -16,7 +16,7 @@ mod spans;
 
 use std::collections::{BTreeSet, VecDeque};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{Digest, Domain, MAX_LIFETIME_MS, RequestId, Rules};
 
 use self::spans::Spans;
@@ -40,7 +40,7 @@ pub enum Admission {
 }
 
 /// All that a header commits to of one cooperative's ids, and so of those that are remembered.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Tally {
     forgotten: Spans,
     /// How many are remembered.
@@ -52,7 +52,7 @@ pub(crate) struct Tally {
 }
 
 /// A queue of ids, in the order of their use.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Used {
     order: VecDeque<RequestId>,
     /// Those that were greater than all before them. Ids carry their time, so most are.
@@ -109,10 +109,12 @@ impl Used {
 
     /// Rebuilds what a snapshot leaves out, if these are the ids that `tally` commits to.
     pub fn restore(self, tally: &Tally) -> Option<Self> {
-        let head = self.order.iter().copied().fold(tally.base, link);
+        if self.order.iter().copied().fold(tally.base, link) != tally.head {
+            return None;
+        }
         let mut restored = Self::default();
         self.order.into_iter().for_each(|id| restored.push(id));
-        (head == tally.head).then_some(restored)
+        Some(restored)
     }
 }
 

@@ -7,14 +7,14 @@
 //!
 //! Spans only grow and merge, so an id that is inside one stays inside for ever.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{MAX_LIFETIME_MS, RequestId};
 
 /// With one more, a gap is closed.
 const MAX_SPANS: usize = 16;
 
 /// The least and the greatest id of each span, ascending.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
 pub(super) struct Spans(Vec<(RequestId, RequestId)>);
 
 impl Spans {

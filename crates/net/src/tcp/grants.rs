@@ -10,7 +10,7 @@
 
 use std::{collections::BTreeSet, io};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use tallyport_protocol::{
     CooperativeId, Digest, Domain, Network, PublicKey, ReplicaId, SecretKey, ShardId, Signature,
@@ -30,7 +30,7 @@ const GRANT: Domain = Domain::new("tallyport grant");
 const GRANT_BYTES: usize = 1 + 4 + 64;
 
 /// Someone for whom a client can act.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserializeBounded)]
 pub enum Grantor {
     Auditor,
     Cooperative(CooperativeId),
@@ -57,7 +57,7 @@ impl Grantor {
     }
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserializeBounded)]
 struct Grant {
     grantor: Grantor,
     signature: Signature,

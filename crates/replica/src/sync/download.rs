@@ -1,7 +1,7 @@
 //! Fetching a snapshot, when peers' logs do not reach back far enough.
 //!
 //! A snapshot can only be checked when it is whole, so a liar could send one that is slow or has no
-//! end, or one that is true and old. Each try therefore has a budget of time and bytes. However it
+//! end, or one that is true and old. Each try therefore has a budget of time, bytes and memory. However it
 //! ends, that peer is passed over until more have tried than can be faulty. Only then do the budgets
 //! double, until this replica has caught up.
 //!
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    Certified, FAULTS,
+    Certified, FAULTS, usual_room,
     wire::{Chunk, ChunkRequest, MAX_SNAPSHOT_BYTES},
 };
 
@@ -130,7 +130,14 @@ impl Node {
             return Some(());
         }
         (header.height > self.chain.tip().height).then_some(())?;
-        let ledger = Ledger::restore(self.network.clone(), header.clone(), &download.bytes).ok()?;
+        let room_bytes = usual_room(download.bytes.len()) << self.downloads.doublings;
+        let ledger = Ledger::restore_within(
+            self.network.clone(),
+            header.clone(),
+            &download.bytes,
+            room_bytes,
+        )
+        .ok()?;
         tracing::info!(height = header.height, from = download.peer, "installed a snapshot");
         self.chain.install(ledger, certificate.clone());
         self.downloads.end_turn();

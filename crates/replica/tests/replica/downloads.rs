@@ -1,11 +1,12 @@
-//! Snapshots between peers whose answers are slow to arrive.
+//! Snapshots between peers whose answers are slow to arrive, or bulky.
 
 use std::{sync::Arc, time::Duration};
 
-use tallyport_ledger::Ledger;
+use tallyport_ledger::{Ledger, SnapshotError};
 use tallyport_net::{Event, Peer};
 use tallyport_protocol::{
-    Block, Certified, Inputs, REPLICAS, Verified, encode,
+    AccountId, Amount, Batch, Block, Certified, Delivery, Digest, Inputs, Message, Posting,
+    REPLICAS, ShardId, Side, Ticket, Verified, decode_first, encode,
     wire::{Chunk, ChunkRequest, ToClient, ToReplica},
 };
 use tallyport_replica::messages::PeerMessage;
@@ -23,6 +24,13 @@ fn finalize_empty_block(stage: &Stage, ledger: &mut Ledger) -> Certified {
     let (view, inputs) = (ledger.header().view + 1, Inputs::default());
     ledger.finalize(ledger.settled().execute(view, START_MS, Verified::vouched_by_quorum(&inputs)));
     stage.certify(ledger.header().clone())
+}
+
+async fn tip(stage: &mut Stage) -> Option<Certified> {
+    stage.ask(&ToReplica::Status(Default::default()));
+    let said = stage.play(CHUNK_TIME, |_, _| None).await;
+    let [ToClient::Status(_, status)] = &said[..] else { panic!("{said:?}") };
+    status.tip.clone()
 }
 
 /// The height of the snapshot that the replica sends a chunk of.
@@ -83,8 +91,38 @@ async fn a_replica_does_not_choke_a_slow_link_with_repeats_of_the_same_chunks() 
     };
     // Time for three peers to be tried with the largest budget.
     stage.play(Duration::from_secs(800), peers).await;
-    stage.ask(&ToReplica::Status(Default::default()));
-    let said = stage.play(CHUNK_TIME, |_, _| None).await;
-    let [ToClient::Status(_, status)] = &said[..] else { panic!("{said:?}") };
-    assert_eq!(status.tip, Some(certified));
+    assert_eq!(tip(&mut stage).await, Some(certified));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_true_snapshot_that_outgrows_the_usual_room_is_installed_in_a_later_round() {
+    let mut stage = Stage::new().await;
+    let (key, account) = (decode_first(&mut &[0; 20][..]).unwrap(), AccountId::new(0, 100));
+    let postings = vec![Posting { leg: 1, side: Side::Credit, account, amount: Amount(1) }];
+    let prepares = (0..400_000).map(|ticket| Message::Prepare {
+        ticket: Ticket(ticket),
+        key,
+        request: Digest::ZERO,
+        shards: 2,
+        postings: postings.clone().into(),
+        reference: String::new(),
+    });
+    let batches = vec![Arc::new(Batch { messages: prepares.collect(), paid: 0 })];
+    let delivery = Delivery { source: ShardId(1), first: 0, batches, acknowledged: 0, sent: 1 };
+    let (inputs, mut ledger) =
+        (Inputs { deliveries: vec![delivery], ..Inputs::default() }, stage.genesis());
+    ledger.finalize(ledger.settled().execute(1, START_MS, Verified::vouched_by_quorum(&inputs)));
+    let (certified, bytes) = (stage.certify(ledger.header().clone()), ledger.snapshot());
+    let cramped = Ledger::restore(stage.network.clone(), certified.header.clone(), &bytes);
+    assert!(matches!(cramped, Err(SnapshotError::Decode(error)) if error.is_out_of_room()));
+
+    let total_bytes = bytes.len() as u64;
+    let chunk = Box::new(Chunk { certified: certified.clone(), total_bytes, offset: 0, bytes });
+    let peers = |_, question| match question {
+        PeerMessage::WantChain(0) => Some(PeerMessage::Pruned),
+        PeerMessage::WantChunk(_) => Some(PeerMessage::Chunk(Some(chunk.clone()))),
+        _ => None,
+    };
+    stage.play(Duration::from_secs(10), peers).await;
+    assert_eq!(tip(&mut stage).await, Some(certified));
 }

@@ -232,12 +232,20 @@ fn compress(bytes: Bytes) -> io::Result<Bytes> {
     if bytes.len() <= LARGE_FILE_BYTES {
         return Ok(bytes);
     }
-    zstd::bulk::compress(&bytes, 1).map(Bytes::from)
+    let compressed = zstd::bulk::compress(&bytes, 1)?;
+    Ok(if bytes.len() <= most_expanded_bytes(&compressed) { compressed.into() } else { bytes })
+}
+
+/// A few kilobytes could expand to gigabytes. Contents that would shrink so far are kept plain.
+fn most_expanded_bytes(compressed: &[u8]) -> usize {
+    (256 << 20) + 64 * compressed.len()
 }
 
 /// What is not compressed, or is damaged, is left for the caller to judge.
 fn expand(bytes: Vec<u8>) -> Bytes {
-    zstd::decode_all(&bytes[..]).unwrap_or(bytes).into()
+    let size = zstd::zstd_safe::get_frame_content_size(&bytes).ok().flatten();
+    let size = size.map(|size| size as usize).filter(|&size| size <= most_expanded_bytes(&bytes));
+    size.and_then(|size| zstd::bulk::decompress(&bytes, size).ok()).unwrap_or(bytes).into()
 }
 
 /// Durably creates the folder at an absolute path, and those above it.

@@ -5,7 +5,7 @@ use std::{
     sync::OnceLock,
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
     BlockDecisions, CooperativeId, Decision, DecisionProof, ExtractProof, RequestId, RequestKey,
     merkle::Tree,
@@ -13,7 +13,7 @@ use tallyport_protocol::{
 
 /// The end of a block: how many decisions had been made, and when.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserializeBounded)]
 pub struct Mark {
     pub decided: u64,
     pub time_ms: u64,

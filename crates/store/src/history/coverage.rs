@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::CooperativeId;
 
 use super::block::Block;
@@ -11,7 +11,7 @@ use super::block::Block;
 pub const BYTES_PER_EXTRACT: usize = 20;
 
 /// Runs of entry numbers, by cooperative and then by number. No two of them touch.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserializeBounded)]
 pub struct Coverage(Vec<(CooperativeId, Range<u64>)>);
 
 impl Coverage {

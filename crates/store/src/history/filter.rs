@@ -1,6 +1,6 @@
 //! A Bloom filter over one page's request keys.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use siphasher::sip::SipHasher13;
 use tallyport_protocol::RequestKey;
 
@@ -10,7 +10,7 @@ pub const BYTES_PER_KEY: usize = 2;
 const PROBES: u64 = 8;
 
 /// Says that a key is certainly absent from a page, or probably in it.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserializeBounded)]
 pub struct Filter {
     seed: [u8; 16],
     bits: Vec<u8>,

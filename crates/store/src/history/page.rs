@@ -12,7 +12,7 @@ use std::{
     sync::{Arc, OnceLock, Weak},
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use rangemap::RangeSet;
 use tallyport_protocol::{BlockDecisions, RequestId};
@@ -40,7 +40,7 @@ pub type Blocks = Arc<Vec<Arc<Block>>>;
 
 /// The state of the whole history when a page was sealed. Each page carries one, so that history
 /// needs no file that must be synced.
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserializeBounded)]
 pub struct Progress {
     /// How many pages had been sealed before: the page's serial number.
     pub sealed: u64,
@@ -50,7 +50,7 @@ pub struct Progress {
     pub floor: Mark,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserializeBounded)]
 pub struct Header {
     pub progress: Progress,
     /// The numbers of the page's decisions.

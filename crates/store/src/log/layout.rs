@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, ops::Range};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use super::{LogConfig, SECTOR};
 use crate::{Disk, StoreError, checksum};
@@ -14,7 +14,7 @@ const SEGMENT_PREFIX: &str = "log-";
 
 /// The segments that the log has: those in use, then the spare ones. It is replaced atomically, so
 /// a listed file that is missing is damage, and a file that is not listed is litter.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
 pub struct Layout {
     segment_sectors: u64,
     first_segment: u64,

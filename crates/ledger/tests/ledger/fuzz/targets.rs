@@ -5,7 +5,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     AccountId, Amount, BalanceProof, Block, BlockDecisions, Certified, CooperativeId, CountProof,
@@ -51,7 +51,7 @@ pub static WORLD: LazyLock<World> = LazyLock::new(|| {
 });
 
 /// Decodes, and checks that these bytes are the value's only encoding.
-fn canonical<T: BorshDeserialize + BorshSerialize>(bytes: &[u8]) -> Option<T> {
+fn canonical<T: BorshDeserializeBounded + BorshSerialize>(bytes: &[u8]) -> Option<T> {
     decode(bytes).ok().inspect(|value| assert_eq!(encode(value), bytes))
 }
 

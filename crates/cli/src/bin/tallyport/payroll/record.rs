@@ -16,7 +16,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport::durable;
 use tallyport_protocol::{
     Digest, Domain, Outcome, Receipt, RequestId, SignedRequest, Transfer, decode, encode,
@@ -32,7 +32,7 @@ const PLAN: Domain = Domain::new("tallyport payroll plan");
 const CHECKSUM: Domain = Domain::new("tallyport payroll wave");
 
 /// How far a transfer has come.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserializeBounded)]
 pub enum Progress {
     Unsent,
     /// This request may have been sent, and so may apply.
