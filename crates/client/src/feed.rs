@@ -42,6 +42,8 @@ pub struct Feed {
     cooperative: CooperativeId,
     shard: ShardId,
     cursor: u64,
+    /// The last entry that is wanted.
+    until: u64,
     /// The greatest count that has been proved, and the newest block that has proved one.
     latest: u64,
     height: u64,
@@ -78,6 +80,7 @@ impl Client {
             cooperative,
             shard,
             cursor: after,
+            until: u64::MAX,
             latest: 0,
             height: self.shared.with_core(|core, _| core.heights().get(shard)),
             has_answered: false,
@@ -151,6 +154,22 @@ impl Feed {
         }
     }
 
+    /// Makes this new feed one of the past. It ends at entry `until`, and takes an answer from a
+    /// block of any age. The first turn goes to `replicas`, if there are any.
+    pub(crate) fn look_back(&mut self, until: u64, replicas: Vec<ReplicaId>) {
+        (self.until, self.height) = (until, 0);
+        for replica in replicas {
+            self.next_turn = self.client.shared.clock.elapsed() + FIRST_TURN;
+            self.spare_turns = REPLICAS - 1;
+            self.ask(replica);
+        }
+    }
+
+    /// The replica that brought the last statement.
+    pub(crate) fn favourite(&self) -> Option<ReplicaId> {
+        self.favourite
+    }
+
     /// Asks the next replica, if its time has come or nobody else is being asked.
     fn take_turn(&mut self, now: Moment) {
         if self.next_turn <= now {
@@ -172,7 +191,7 @@ impl Feed {
     fn ask(&mut self, replica: ReplicaId) {
         let (cooperative, after) = (self.cooperative, self.cursor);
         let request =
-            EntriesRequest { cooperative, after, until: u64::MAX, wait: self.has_answered };
+            EntriesRequest { cooperative, after, until: self.until, wait: self.has_answered };
         let answer =
             self.client.start(|core, now| core.entries(now, replica, request, now + PATIENCE));
         let asked = Asked { replica, after, at: self.client.shared.clock.elapsed() };

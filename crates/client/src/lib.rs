@@ -36,6 +36,7 @@
 //! - A balance is certified, and no older than any block of its shard that this client had seen
 //!   when the read began. [`Config::heights`] carries that across restarts.
 //! - A [`Feed`] gives a cooperative's debits and credits certified, in order, with none left out.
+//!   So do [`Statements`], by account and by date.
 //! - A replica's bare word decides nothing. Only the client refuses, by never sending, at once or
 //!   within [`PATIENCE`]. What it has sent it retries until it holds a certificate or the deadline passes.
 //! - No call hangs. Only a feed waits for ever, while its shard proves that there is nothing new.
@@ -59,6 +60,7 @@ pub mod health;
 mod heights;
 mod patience;
 mod pulse;
+mod statements;
 
 pub use answers::{Balance, Decided, Found, Statement};
 pub use client::Client;
@@ -68,4 +70,5 @@ pub use feed::Feed;
 pub use heights::Heights;
 pub use patience::{PATIENCE, Patience};
 pub use pulse::{PULSE_PATIENCE, Pulse};
+pub use statements::{Copies, Page, Selection, Shelf, Statements};
 pub use tallyport_net::{Clock, Credentials, TokioClock, unix_ms};

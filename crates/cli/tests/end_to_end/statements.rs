@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use jiff::Timestamp;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -36,6 +37,17 @@ fn a_statement_has_a_cooperatives_own_legs_and_goes_on_after_a_restart() {
     assert_eq!(entries(&scratch.json("statement 1 --after 1 --limit 1", 0)), json!(all[1..2]));
     scratch.run("statement 1 --limit 1").exits(0).says("+5.00").says("--after 1");
     scratch.run("statement 1 --as 0").exits(2);
+
+    let restarted_ms = scratch.json("statement 1", 0)["entries"][1]["time_ms"].as_i64().unwrap();
+    let restarted = Timestamp::from_millisecond(restarted_ms).unwrap();
+    let dated = |flags: String| entries(&scratch.json(&format!("statement {flags}"), 0));
+    assert_eq!(dated(format!("1 --from {restarted}")), json!(all[1..]));
+    assert_eq!(dated(format!("1:2 --from 2020-01-01 --before {restarted}")), json!(all[..1]));
+    assert_eq!(dated("1 --before 2020-01-01".to_owned()), json!([]));
+    let rest = "--from 2020-01-01T00:00:00Z";
+    scratch.run("statement 1 --from 2020-01-01 --limit 1").exits(0).says("not all").says(rest);
+    scratch.run("statement 1 --from 2020-01-02 --before 2020-01-01").exits(2);
+    scratch.run("statement 1 --from yesterday").exits(2).says("such as");
 }
 
 #[test]

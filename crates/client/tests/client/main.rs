@@ -13,4 +13,5 @@ mod routing;
 mod shards;
 mod signing;
 mod stage;
+mod statements;
 mod tcp;

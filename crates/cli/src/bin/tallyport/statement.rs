@@ -2,10 +2,10 @@
 
 use std::{num::NonZero, str::FromStr};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use jiff::Timestamp;
 use serde_json::{Value, json};
-use tallyport_client::{Client, Error};
+use tallyport_client::{Client, Error, Page, Selection};
 use tallyport_protocol::{AccountId, CooperativeId, Entry, Side};
 
 use crate::{
@@ -22,6 +22,12 @@ pub struct Args {
     /// Begin after the cooperative's entry with this number
     #[arg(long, value_name = "N", default_value_t = 0)]
     after: u64,
+    /// Only entries dated this or later: a day in UTC, such as 2027-01-01, or an RFC 3339 time
+    #[arg(long, value_name = "DATE", value_parser = parse_moment)]
+    from: Option<Timestamp>,
+    /// Only entries dated before this
+    #[arg(long, value_name = "DATE", value_parser = parse_moment)]
+    before: Option<Timestamp>,
     /// Show at most this many entries
     #[arg(long, value_name = "N", default_value = "1000")]
     limit: NonZero<usize>,
@@ -49,21 +55,30 @@ impl FromStr for Whose {
     }
 }
 
-/// The entries asked for, up to the cooperative's entry number `through`.
-struct Page {
-    entries: Vec<Entry>,
-    through: u64,
-    latest: u64,
+/// Midnight at the start of a day in UTC, or else a moment.
+fn parse_moment(text: &str) -> Result<Timestamp, &'static str> {
+    let moment = text.parse().or_else(|_| format!("{text}T00:00:00Z").parse());
+    moment.map_err(
+        |_| "expected a day such as 2027-01-31, or a time such as 2027-01-31T17:00:00+01:00",
+    )
 }
 
-pub async fn run(Args { whose, after, limit, session }: Args) -> Result<Answer> {
+pub async fn run(Args { whose, after, from, before, limit, session }: Args) -> Result<Answer> {
     let session = Session::open(&session)?;
     let account = AccountId { cooperative: whose.cooperative, member: whose.member.unwrap_or(0) };
     let client = session.connect_to_read(account)?;
+    let to_ms = |moment: Timestamp| moment.as_millisecond().try_into().unwrap_or(0);
+    let dates_ms = from.map_or(0, to_ms)..before.map_or(u64::MAX, to_ms);
+    ensure!(dates_ms.start <= dates_ms.end, "--from is later than --before");
+    let selection = Selection { member: whose.member, after, dates_ms };
+
     let name = whose.member.map_or(whose.cooperative.to_string(), |_| account.to_string());
-    let again =
-        |after| format!("{} --after {after}", session.command(&format!("statement {name}")));
-    let Page { entries, through, latest } = match read(&client, whose, after, limit.get()).await {
+    let flag = |(name, moment): (_, Option<_>)| Some(format!(" --{name} {}", moment?));
+    let dates = String::from_iter([("from", from), ("before", before)].into_iter().flat_map(flag));
+    let command = session.command(&format!("statement {name}{dates}"));
+    let again = |after| format!("{command} --after {after}");
+    let read = read(&client, whose.cooperative, selection, limit.get()).await;
+    let Page { entries, next: through, latest, .. } = match read {
         Ok(page) => page,
         Err(error @ Error::TooOld { resume_after, .. }) => {
             return Ok(Answer::error(Verdict::Negative, error)
@@ -84,7 +99,7 @@ pub async fn run(Args { whose, after, limit, session }: Args) -> Result<Answer> 
     };
     let ending = if through < latest {
         format!(
-            "Cooperative {} has {latest} entries. To go on:\n  {}",
+            "This is not all: it ends at entry {through} of cooperative {}'s {latest}. To go on:\n  {}",
             whose.cooperative,
             again(through)
         )
@@ -97,26 +112,21 @@ pub async fn run(Args { whose, after, limit, session }: Args) -> Result<Answer> 
     Ok(Answer::new(Verdict::Success, text, json).paragraph(ending))
 }
 
-/// Reads as far as the entry that was the latest when it began. Only a cooperative's entries are
-/// numbered, so an account's are known to be complete only by reading all of those.
-async fn read(client: &Client, whose: Whose, after: u64, limit: usize) -> Result<Page, Error> {
-    let mut feed = client.feed(whose.cooperative, after)?;
-    let mut statement = feed.next().await?;
-    let mut page = Page { entries: Vec::new(), through: after, latest: statement.latest };
+/// Joins pages until they are full, or reach the latest entry.
+async fn read(
+    client: &Client,
+    cooperative: CooperativeId,
+    mut selection: Selection,
+    limit: usize,
+) -> Result<Page, Error> {
+    let (statements, mut entries) = (client.statements(cooperative, ())?, Vec::new());
     loop {
-        for entry in statement.entries {
-            if page.entries.len() == limit || entry.number > page.latest {
-                return Ok(page);
-            }
-            page.through = entry.number;
-            if whose.member.is_none_or(|member| member == entry.account.member) {
-                page.entries.push(entry);
-            }
+        let mut page = statements.page(&selection, limit - entries.len()).await?;
+        entries.append(&mut page.entries);
+        if entries.len() == limit || !page.has_more() {
+            return Ok(Page { entries, ..page });
         }
-        if page.through >= page.latest {
-            return Ok(page);
-        }
-        statement = feed.next().await?;
+        selection.after = page.next;
     }
 }
 

@@ -1,0 +1,93 @@
+//! The entries of some dates, found by bisection.
+//!
+//! Block time steps back when wrong clocks are put right, so all of a cooperative's entries are not
+//! in order of date. Those of one era are, and each entry says where its era began. So the search
+//! takes the eras one by one, from the latest back, and finds one stretch in each at most.
+//!
+//! In an era it strides back from the end before it bisects. A recent date thus takes a few recent
+//! entries, and nothing from the archive. It reads only at round numbers where it can, so the next
+//! page's search finds the same entries at hand.
+
+use std::ops::Range;
+
+use super::{
+    Selection,
+    sources::{Copies, Sources},
+};
+use crate::Error;
+
+/// The entries from number `after + 1` to `until`.
+pub(super) struct Stretch {
+    pub after: u64,
+    pub until: u64,
+}
+
+/// The stretches between `after` and `latest` whose entries have these dates, in order.
+pub(super) async fn stretches(
+    sources: &Sources<impl Copies>,
+    after: u64,
+    latest: u64,
+    dates_ms: &Range<u64>,
+) -> Result<Vec<Stretch>, Error> {
+    if *dates_ms == Selection::default().dates_ms {
+        return Ok(vec![Stretch { after, until: latest }]);
+    }
+    match search(sources, after, latest, dates_ms).await {
+        // What the network's retention has ended is older than the oldest entry that it keeps.
+        Err(Error::TooOld { resume_after, .. })
+            if (after..latest).contains(&resume_after)
+                && sources.entry(resume_after + 1).await?.time_ms < dates_ms.start =>
+        {
+            search(sources, resume_after, latest, dates_ms).await
+        }
+        found => found,
+    }
+}
+
+async fn search(
+    sources: &Sources<impl Copies>,
+    after: u64,
+    latest: u64,
+    dates_ms: &Range<u64>,
+) -> Result<Vec<Stretch>, Error> {
+    let (mut found, mut end) = (Vec::new(), latest);
+    while end > after {
+        let start = sources.entry(end).await?.era.max(after);
+        let until = last_before(sources, dates_ms.end, start, end).await?;
+        let after = last_before(sources, dates_ms.start, start, until).await?;
+        found.extend((after < until).then_some(Stretch { after, until }));
+        end = start;
+    }
+    found.reverse();
+    Ok(found)
+}
+
+/// Of the entries from `start + 1` to `end`, which are in order of date, the last that is dated
+/// before `time_ms`. If there is none, `start`.
+async fn last_before(
+    sources: &Sources<impl Copies>,
+    time_ms: u64,
+    start: u64,
+    end: u64,
+) -> Result<u64, Error> {
+    let (mut low, mut high) = (start, if time_ms == 0 { start } else { end });
+    let strides = (0..u64::BITS).step_by(2).map(|bits| (end >> bits).saturating_sub(1) << bits);
+    let mut strides = [end].into_iter().chain(strides);
+    while low < high {
+        // No later stride is above one that has found an earlier date.
+        let number = strides.find(|&number| low < number && number <= high);
+        let number = number.unwrap_or_else(|| roundest(low, high));
+        if sources.entry(number).await?.time_ms < time_ms {
+            low = number;
+        } else {
+            high = number - 1;
+        }
+    }
+    Ok(low)
+}
+
+/// The number from `low + 1` to `high` that ends in the most binary zeros.
+fn roundest(low: u64, high: u64) -> u64 {
+    let bits = (low ^ high).ilog2();
+    high >> bits << bits
+}

@@ -1,0 +1,126 @@
+//! Where a statement's entries come from: the caller's copies, or else the network.
+
+use std::sync::{Mutex, MutexGuard};
+
+use tallyport_protocol::{CooperativeId, Entry, REPLICAS, ReplicaId, ShardId};
+use tokio::sync::Semaphore;
+
+use super::Shelf;
+use crate::{Client, Error};
+
+/// How many single entries are remembered from earlier searches. They take about 4 MB.
+const REMEMBERED: usize = 16_384;
+
+/// The most entries that are read at once.
+const RUN_ENTRIES: u64 = 2_048;
+
+/// How many reads are with the network at once. A replica takes 16 from one client, and the
+/// client's feed needs some of those.
+const READS: usize = 4;
+
+/// The replica that answered first is asked next time. So that one which dawdles cannot keep that
+/// place, every so many reads go to a rival as well, each replica in turn.
+const READS_PER_RIVAL: usize = 16;
+
+/// Verified entries of one cooperative that the caller has kept: all, none, or any in between.
+pub trait Copies: Sync {
+    /// The entries from number `after + 1`, up to `until` or to the first that is not kept.
+    fn consecutive(&self, after: u64, until: u64) -> impl Future<Output = Vec<Entry>> + Send;
+
+    /// At least the first `limit` of a member's entries after number `after` that are kept, in any order.
+    fn of_member(
+        &self,
+        member: u32,
+        after: u64,
+        limit: usize,
+    ) -> impl Future<Output = Vec<Entry>> + Send;
+}
+
+impl Copies for () {
+    async fn consecutive(&self, _: u64, _: u64) -> Vec<Entry> {
+        Vec::new()
+    }
+
+    async fn of_member(&self, _: u32, _: u64, _: usize) -> Vec<Entry> {
+        Vec::new()
+    }
+}
+
+pub(super) struct Sources<C> {
+    client: Client,
+    cooperative: CooperativeId,
+    shard: ShardId,
+    copies: C,
+    memory: Mutex<Memory>,
+    reading: Semaphore,
+}
+
+struct Memory {
+    shelf: Shelf,
+    favourite: Option<ReplicaId>,
+    reads: usize,
+}
+
+impl<C: Copies> Sources<C> {
+    pub fn new(client: Client, cooperative: CooperativeId, copies: C) -> Result<Self, Error> {
+        let shard = client.readable(cooperative)?;
+        let memory =
+            Mutex::new(Memory { shelf: Shelf::new(REMEMBERED), favourite: None, reads: 0 });
+        Ok(Self { client, cooperative, shard, copies, memory, reading: Semaphore::new(READS) })
+    }
+
+    /// One entry, which must exist. It is at hand afterwards.
+    pub async fn entry(&self, number: u64) -> Result<Entry, Error> {
+        let remembered = self.memory().shelf.consecutive(number - 1, number).pop();
+        if let Some(entry) = remembered {
+            return Ok(entry);
+        }
+        let entry = self.consecutive(number - 1, number).await?.swap_remove(0);
+        self.memory().shelf.put(entry.clone());
+        Ok(entry)
+    }
+
+    /// Entry `after + 1`, which must exist, and some of those that follow it up to `until`.
+    pub async fn consecutive(&self, after: u64, until: u64) -> Result<Vec<Entry>, Error> {
+        let until = until.min(after.saturating_add(RUN_ENTRIES));
+        let copies = self.copies.consecutive(after, until).await;
+        if copies.is_empty() { self.fetch(after, until).await } else { Ok(copies) }
+    }
+
+    /// Some of a member's entries after a number, in order, without asking the network.
+    pub async fn at_hand(&self, member: u32, after: u64, limit: usize) -> Vec<Entry> {
+        let mut entries = self.copies.of_member(member, after, limit).await;
+        entries.extend(self.memory().shelf.of_member(member, after, limit));
+        entries.sort_by_key(|entry| entry.number);
+        entries.dedup_by_key(|entry| entry.number);
+        entries
+    }
+
+    async fn fetch(&self, after: u64, until: u64) -> Result<Vec<Entry>, Error> {
+        let _place = self.reading.acquire().await.expect("it is never closed");
+        let mut feed = self.client.feed(self.cooperative, after)?;
+        feed.look_back(until, self.first_to_ask());
+        loop {
+            // A replica that lags can say truly that it has none.
+            let mut entries = feed.next().await?.entries;
+            if !entries.is_empty() {
+                self.memory().favourite = feed.favourite();
+                entries.retain(|entry| entry.number <= until);
+                return Ok(entries);
+            }
+        }
+    }
+
+    fn first_to_ask(&self) -> Vec<ReplicaId> {
+        let memory = &mut *self.memory();
+        memory.reads += 1;
+        let turn = memory.reads / READS_PER_RIVAL % REPLICAS;
+        let rival = self.shard.replicas().nth(turn).filter(|&it| Some(it) != memory.favourite);
+        let rival = rival.filter(|_| memory.reads.is_multiple_of(READS_PER_RIVAL));
+        memory.favourite.into_iter().chain(rival).collect()
+    }
+
+    fn memory(&self) -> MutexGuard<'_, Memory> {
+        self.memory.lock().expect("nothing panics while it holds this")
+    }
+}

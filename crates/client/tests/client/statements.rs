@@ -1,0 +1,280 @@
+//! Statements by account and by date are whole, and read little.
+
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use tallyport_client::{Copies, Error, Selection, Shelf, Statements};
+use tallyport_ledger::Ledger;
+use tallyport_protocol::{
+    AccountId, Action, Amount, Certificate, CooperativeId, Entry, ExtractProof, Finality, Inputs,
+    Leg, Request, RequestId, SignedRequest, Transfer, Verified,
+    wire::{EntriesRequest, Excerpt, Serial, ToClient, ToReplica},
+};
+use tokio::time::Instant;
+
+use crate::stage::{HOME, Stage};
+
+const OWN: CooperativeId = CooperativeId(0);
+
+/// It pays or is paid in every block.
+const BUSY: u32 = 0;
+/// It is paid in every hundredth block.
+const QUIET: u32 = 15;
+/// It is never paid.
+const IDLE: u32 = 14;
+
+const BLOCKS: u64 = 1_000;
+const START_MS: u64 = 1_700_000_000_000;
+const HOUR_MS: u64 = 3_600_000;
+const YEAR_MS: u64 = 8_760 * HOUR_MS;
+
+/// The most extracts in one answer.
+const ANSWER_EXTRACTS: usize = 16;
+
+/// What [`HOME`] can prove after [`BLOCKS`] blocks, each of which gives [`OWN`] two entries.
+struct Books {
+    ledger: Ledger,
+    certificate: Certificate,
+    extracts: Vec<ExtractProof>,
+    /// The entries up to this number are beyond the retention.
+    kept_after: u64,
+    /// How many entries have been served, and the lowest number among them.
+    served: AtomicU64,
+    oldest: AtomicU64,
+}
+
+fn hourly(height: u64) -> u64 {
+    START_MS + height * HOUR_MS
+}
+
+/// The clocks are a year ahead for a while, and later ten days behind.
+fn wandering(height: u64) -> u64 {
+    match height {
+        300..320 => hourly(height) + YEAR_MS,
+        700..750 => hourly(height - 240),
+        _ => hourly(height),
+    }
+}
+
+impl Books {
+    fn new(stage: &Stage, date: fn(u64) -> u64) -> Self {
+        let (mut ledger, rng) = (stage.shards.ledger(HOME, 0), &mut StdRng::seed_from_u64(0));
+        let extracts = Vec::from_iter((1..=BLOCKS).map(|height| {
+            let other = if height % 100 == 0 { QUIET } else { rng.random_range(1..IDLE) };
+            let leg = |member| vec![Leg { account: AccountId::new(0, member), amount: Amount(1) }];
+            let [debits, credits] = if height % 2 == 0 { [BUSY, other] } else { [other, BUSY] }
+                .map(|member| leg(member).into());
+            let action = Action::Transfer(Transfer { debits, credits, reference: String::new() });
+            let request = Request::new(OWN, RequestId::new(date(height), rng), 1_000, action);
+            let signed = SignedRequest { request, signatures: Default::default(), tags: None };
+            let inputs = Inputs { requests: vec![signed], ..Inputs::default() };
+            let verified = Verified::vouched_by_quorum(&inputs);
+            let made = ledger.finalize(ledger.settled().execute(height, date(height), verified));
+            let certified = stage.shards.certify(ledger.header().clone());
+            let finality = Finality { ancestors: Vec::new(), certified };
+            made.entries.prove(OWN, 2 * height, &made.list, &finality).unwrap()
+        }));
+        let certificate = extracts.last().unwrap().finality.certified.certificate.clone();
+        let (served, oldest) = (AtomicU64::new(0), AtomicU64::new(u64::MAX));
+        Self { ledger, certificate, extracts, kept_after: 0, served, oldest }
+    }
+
+    /// What reading every entry would find.
+    fn select(&self, Selection { member, after, dates_ms }: &Selection) -> Vec<Entry> {
+        let all = self.extracts.iter().cloned().flat_map(ExtractProof::into_entries);
+        let is_selected = |entry: &Entry| {
+            member.is_none_or(|member| member == entry.account.member)
+                && entry.number > *after
+                && dates_ms.contains(&entry.time_ms)
+        };
+        all.filter(is_selected).collect()
+    }
+
+    fn answer(&self, message: &ToReplica) -> Option<ToClient> {
+        match *message {
+            ToReplica::Entries(serial, request) => Some(self.excerpt(serial, request)),
+            ToReplica::Read { serial, account, .. } => Some(ToClient::Balance(
+                serial,
+                self.ledger.prove(account, &self.certificate)?.into(),
+            )),
+            _ => None,
+        }
+    }
+
+    fn excerpt(&self, serial: Serial, request: EntriesRequest) -> ToClient {
+        let EntriesRequest { after, until, .. } = request;
+        if after < self.kept_after {
+            return ToClient::EntriesGone(serial, self.kept_after);
+        }
+        let later = self.extracts.iter().skip((after / 2) as usize).take(ANSWER_EXTRACTS);
+        let extracts = Vec::from_iter(later.take_while(|it| it.extract.first <= until).cloned());
+        self.served.fetch_add(2 * extracts.len() as u64, Relaxed);
+        self.oldest.fetch_min(after, Relaxed);
+        let latest = self.ledger.prove_entry_count(OWN, &self.certificate).unwrap();
+        ToClient::Entries(serial, Box::new(Excerpt { latest, extracts }))
+    }
+
+    fn serve(self, stage: &Stage) -> Arc<Self> {
+        let books = Arc::new(self);
+        let replicas = books.clone();
+        stage.script(move |_, message| replicas.answer(message));
+        books
+    }
+
+    /// Checks a new reader's statement, and returns how many entries it took.
+    async fn cost(&self, stage: &Stage, selection: Selection) -> u64 {
+        let before = self.served.load(Relaxed);
+        let statements = stage.client.statements(OWN, ()).unwrap();
+        assert_eq!(read(&statements, &selection, 100).await.unwrap(), self.select(&selection));
+        self.served.load(Relaxed) - before
+    }
+}
+
+async fn read(
+    statements: &Statements<impl Copies>,
+    selection: &Selection,
+    limit: usize,
+) -> Result<Vec<Entry>, Error> {
+    let (mut selection, mut entries) = (selection.clone(), Vec::new());
+    loop {
+        let page = statements.page(&selection, limit).await?;
+        assert!(page.entries.len() <= limit);
+        let has_more = page.has_more();
+        entries.extend(page.entries);
+        if !has_more {
+            return Ok(entries);
+        }
+        selection.after = page.next;
+    }
+}
+
+fn of(member: u32) -> Selection {
+    Selection { member: Some(member), ..Selection::default() }
+}
+
+fn during(member: Option<u32>, heights: Range<u64>) -> Selection {
+    Selection { member, after: 0, dates_ms: hourly(heights.start)..hourly(heights.end) }
+}
+
+struct Kept(Shelf);
+
+impl Copies for Kept {
+    async fn consecutive(&self, after: u64, until: u64) -> Vec<Entry> {
+        self.0.consecutive(after, until)
+    }
+
+    async fn of_member(&self, member: u32, after: u64, limit: usize) -> Vec<Entry> {
+        self.0.of_member(member, after, limit)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_statement_is_whole_though_time_steps_back_and_the_copies_have_holes() {
+    let (stage, rng) = (Stage::new(), &mut StdRng::seed_from_u64(1));
+    let books = Books::new(&stage, wandering).serve(&stage);
+    for case in 0..60 {
+        let mut shelf = Shelf::new(usize::MAX);
+        let kept_share = [0.0, 0.5, 0.99, 1.0][case % 4];
+        let all = books.select(&Selection::default()).into_iter();
+        all.filter(|_| rng.random_bool(kept_share)).for_each(|entry| shelf.put(entry));
+
+        let mut dates = [(); 2].map(|()| wandering(rng.random_range(0..BLOCKS + 10)));
+        dates.sort_unstable();
+        let selection = Selection {
+            member: [None, Some(BUSY), Some(QUIET), Some(IDLE), Some(5)][case % 5],
+            after: rng.random_range(0..3 * BLOCKS).saturating_sub(BLOCKS),
+            dates_ms: [0..u64::MAX, dates[0]..u64::MAX, 0..dates[1], dates[0]..dates[1]]
+                [rng.random_range(0..6).min(3)]
+            .clone(),
+        };
+        let statements = stage.client.statements(OWN, Kept(shelf)).unwrap();
+        let found = read(&statements, &selection, [1, 7, 1_000][case % 3]).await.unwrap();
+        assert!(found == books.select(&selection), "{selection:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_dates_that_clocks_went_through_twice_have_the_entries_of_both_times() {
+    let stage = Stage::new();
+    let books = Books::new(&stage, wandering).serve(&stage);
+    let statements = stage.client.statements(OWN, ()).unwrap();
+    let twice = read(&statements, &during(Some(BUSY), 470..472), 10).await.unwrap();
+    assert_eq!(Vec::from_iter(twice.iter().map(|entry| entry.height)), [470, 471, 710, 711]);
+    assert!(books.served.load(Relaxed) < BLOCKS / 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_statement_reads_little_besides_its_own_entries() {
+    let stage = Stage::new();
+    let books = Books::new(&stage, hourly).serve(&stage);
+    books.cost(&stage, during(Some(BUSY), 990..2_000)).await;
+    assert!(books.oldest.load(Relaxed) > 1_800, "a recent date needs nothing old");
+
+    assert_eq!(books.cost(&stage, of(IDLE)).await, 0);
+    assert_eq!(books.cost(&stage, of(QUIET)).await, 20);
+    assert!(books.cost(&stage, during(None, 100..110)).await < 100);
+    // Its links alone would lead through 1,800.
+    assert!(books.cost(&stage, during(Some(BUSY), 100..110)).await < 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn liars_who_skip_an_entry_or_keep_silent_leave_nothing_out_and_cost_little_time() {
+    let stage = Stage::new();
+    let books = Books::new(&stage, hourly).serve(&stage);
+    let (replicas, mut first_asked) = (books.clone(), Vec::new());
+    stage.script(move |replica, message| {
+        if !first_asked.contains(&replica) {
+            first_asked.push(replica);
+        }
+        match (first_asked.iter().position(|&it| it == replica), message) {
+            (Some(0), &ToReplica::Entries(serial, request)) if request.until < u64::MAX => {
+                let skipped =
+                    EntriesRequest { after: request.after + 2, until: u64::MAX, ..request };
+                Some(replicas.excerpt(serial, skipped))
+            }
+            (Some(1), ToReplica::Entries(..)) => None,
+            _ => replicas.answer(message),
+        }
+    });
+    let began = Instant::now();
+    books.cost(&stage, during(Some(5), 200..900)).await;
+    assert!(began.elapsed() < Duration::from_secs(5));
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_statement_that_may_need_entries_beyond_the_retention_is_refused() {
+    let stage = Stage::new();
+    let books = Books { kept_after: 150, ..Books::new(&stage, hourly) }.serve(&stage);
+    let statements = stage.client.statements(OWN, ()).unwrap();
+    for lacking in [Selection::default(), of(BUSY), during(None, 70..90)] {
+        let ended = read(&statements, &lacking, 100).await;
+        assert!(matches!(ended, Err(Error::TooOld { resume_after: 150, .. })), "{lacking:?}");
+    }
+    for whole in [of(QUIET), during(None, 80..90), Selection { after: 150, ..of(BUSY) }] {
+        books.cost(&stage, whole).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_page_ends_before_what_cannot_be_read_and_the_next_one_fails() {
+    let stage = Stage::new();
+    let books = Books::new(&stage, hourly);
+    stage.script(move |_, message| match *message {
+        ToReplica::Entries(serial, EntriesRequest { after: 32..64, .. }) => {
+            Some(ToClient::Unavailable(serial))
+        }
+        _ => books.answer(message),
+    });
+    let statements = stage.client.statements(OWN, ()).unwrap();
+    let page = statements.page(&Selection::default(), 100).await.unwrap();
+    assert_eq!((page.entries.len(), page.next, page.has_more()), (32, 32, true));
+    let next = statements.page(&Selection { after: 32, ..Selection::default() }, 100).await;
+    assert!(matches!(next, Err(Error::Unavailable(HOME))));
+}
