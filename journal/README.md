@@ -7,6 +7,7 @@ An entry says what was true when it was written.
 
 - [Where the system stands at full size](measurements.md)
 - [Separate machines](separate-machines.md)
+- [The lab calls real gateways](load-through-gateways.md)
 - [A thousand shards, on paper](a-thousand-shards.md)
 - [The baseline](baseline.md)
 - [A fair PostgreSQL](a-fair-postgres.md)

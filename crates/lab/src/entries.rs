@@ -23,8 +23,8 @@ pub struct Entry {
     pub account: Account,
     /// The block that applied it.
     pub height: u64,
-    /// The leg's number in its transfer.
-    pub leg: u16,
+    /// The leg's number in its transfer. A gateway does not show it.
+    pub leg: Option<u16>,
     /// Whether the money came in.
     pub is_credit: bool,
     /// How much.
@@ -45,7 +45,7 @@ impl Entry {
                         number: number.parse()?,
                         account: account.parse()?,
                         height: height.parse()?,
-                        leg: leg.parse()?,
+                        leg: (!leg.is_empty()).then(|| leg.parse()).transpose()?,
                         is_credit: side == "credit",
                         amount: amount.parse()?,
                         balance: balance.parse()?,
@@ -64,6 +64,7 @@ impl Entry {
             writeln!(writer, "{HEADING}")?;
             rows.iter().try_for_each(|row| {
                 let Self { number, account, height, leg, is_credit, amount, balance } = row;
+                let leg = leg.map(|leg| leg.to_string()).unwrap_or_default();
                 let side = if *is_credit { "credit" } else { "debit" };
                 writeln!(writer, "{number},{account},{height},{leg},{side},{amount},{balance}")
             })

@@ -10,7 +10,7 @@ use crate::{
     faults::{Absence, Flood},
     history::Record,
     lines,
-    trace::{Operation, Trace},
+    trace::{Action, Op, Operation, Trace},
 };
 
 const TRACE: &str = "trace.jsonl";
@@ -19,6 +19,7 @@ const BALANCES: &str = "balances.csv";
 const OPENING: &str = "opening.csv";
 const CLOCK_ERROR: &str = "clock_error_us";
 const ENTRIES: &str = "entries.csv";
+const ONLY_FEED: &str = "only_feed";
 const FAULTS: &str = "faults.jsonl";
 const FLOOD: &str = "flood.json";
 
@@ -41,6 +42,8 @@ pub struct Evidence {
     pub balances: Vec<Balance>,
     /// `entries.csv`, if the cooperatives followed their feeds.
     pub entries: Option<Vec<Entry>>,
+    /// `only_feed`: the one cooperative that did. Without that file, they all did.
+    pub only_feed: Option<u32>,
 }
 
 impl Evidence {
@@ -61,6 +64,7 @@ impl Evidence {
         let absences = optional(FAULTS).map(|path| lines::read_json(&path)).transpose()?;
         let flood = optional(FLOOD).map(|path| lines::read_json(&path)).transpose()?;
         let clock_error = optional(CLOCK_ERROR).map(|path| lines::read_json(&path)).transpose()?;
+        let only_feed = optional(ONLY_FEED).map(|path| lines::read_json(&path)).transpose()?;
         Ok(Self {
             opening: opening.unwrap_or(Opening::Generated(*trace.size())),
             trace,
@@ -70,13 +74,20 @@ impl Evidence {
             clock_error_us: clock_error.and_then(|mut lines| lines.pop()).unwrap_or(0),
             balances: balances?,
             entries: optional(ENTRIES).map(|path| Entry::read_all(&path)).transpose()?,
+            only_feed: only_feed.and_then(|mut lines| lines.pop()),
         })
     }
 
-    /// Adds operations that were not in the trace, and numbers everything again.
+    /// Adds operations that were not in the trace, and numbers everything again. A retry among them
+    /// names its transfer by its place among them.
     pub fn add(&mut self, played: Vec<(Operation, Record)>) -> Result<()> {
         let known = self.trace.operations().len();
-        let (operations, records): (_, Vec<_>) = played.into_iter().unzip();
+        let (mut operations, records): (Vec<_>, Vec<_>) = played.into_iter().unzip();
+        for operation in &mut operations {
+            if let Action::Retry { of } = &mut operation.action {
+                *of += known as Op;
+            }
+        }
         let numbers = self.trace.interleave(operations)?;
         self.history.iter_mut().for_each(|record| record.op = numbers[record.op as usize]);
         let added = records.into_iter().zip(&numbers[known..]);
@@ -86,7 +97,8 @@ impl Evidence {
 
     /// Writes a run's folder, in place of any earlier run's files.
     pub fn write(&self, folder: &Path) -> Result<()> {
-        for path in [OPENING, FLOOD, CLOCK_ERROR, ENTRIES].map(|name| folder.join(name)) {
+        for path in [OPENING, FLOOD, CLOCK_ERROR, ENTRIES, ONLY_FEED].map(|name| folder.join(name))
+        {
             if let Err(error) = fs::remove_file(&path)
                 && error.kind() != io::ErrorKind::NotFound
             {
@@ -101,6 +113,9 @@ impl Evidence {
         }
         if let error_us @ 1.. = self.clock_error_us {
             lines::write(&folder.join(CLOCK_ERROR), |file| lines::write_json(file, &[error_us]))?;
+        }
+        if let Some(cooperative) = self.only_feed {
+            lines::write(&folder.join(ONLY_FEED), |file| lines::write_json(file, &[cooperative]))?;
         }
         self.entries.iter().try_for_each(|rows| Entry::write_all(&folder.join(ENTRIES), rows))?;
         lines::write(&folder.join(FAULTS), |file| lines::write_json(file, &self.absences))?;

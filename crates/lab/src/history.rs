@@ -9,6 +9,8 @@
 //! A read that proves that there is no such account is a `read` of 0 with the reason
 //! `unknown_account`. One that no shard could answer, because the account can have no place on any,
 //! is `refused` for that reason. One that got no proof in time is `unknown`.
+//!
+//! A transfer that is `refused` as `expired` has its gateway's word that it never paid, and never will.
 
 use std::{fmt, ops::Not};
 
@@ -111,6 +113,9 @@ pub struct Record {
     /// The held amount read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub held: Option<u64>,
+    /// If its gateway was stopped before it answered: when another was started.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resumed_us: Option<u64>,
     /// Whether it was part of a flood, and so went round its cooperative's client.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub flood: bool,
@@ -120,8 +125,20 @@ impl Record {
     /// A record with nothing but its times and outcome.
     pub fn new(op: Op, sent_us: u64, done_us: u64, outcome: Outcome) -> Self {
         let heights = Vec::new();
-        let (reason, leg, balance, held) = (None, None, None, None);
-        Self { op, sent_us, done_us, outcome, reason, leg, heights, balance, held, flood: false }
+        let (reason, leg, balance, held, resumed_us, flood) = (None, None, None, None, None, false);
+        Self {
+            op,
+            sent_us,
+            done_us,
+            outcome,
+            reason,
+            leg,
+            heights,
+            balance,
+            held,
+            resumed_us,
+            flood,
+        }
     }
 
     /// The height that it gives for a shard.

@@ -184,7 +184,14 @@ impl Trace {
         self.operations[op as usize].at_us
     }
 
-    /// Puts transfers and reads, which are in order, among these operations. Returns the new
+    /// Takes out the operations of one cooperative, and numbers the rest again. The trace must have no
+    /// retries.
+    pub fn extract(&mut self, cooperative: u32) -> Vec<Operation> {
+        let is_its = |it: &mut Operation| it.action.cooperative() == Some(cooperative);
+        self.operations.extract_if(.., is_its).collect()
+    }
+
+    /// Puts more operations among these, as if they had been numbered after them. Returns the new
     /// numbers: first of these, and then of those.
     pub fn interleave(&mut self, more: Vec<Operation>) -> Result<Vec<Op>> {
         let all = std::mem::take(&mut self.operations).into_iter().chain(more);

@@ -49,6 +49,13 @@ pub fn action(transfer: &Transfer) -> protocol::Action {
     })
 }
 
+pub fn transfer(transfer: &protocol::Transfer) -> Transfer {
+    let leg = |leg: &protocol::Leg| (account(leg.account), leg.amount.0);
+    let [debits, credits] =
+        [&transfer.debits, &transfer.credits].map(|legs| legs.iter().map(leg).collect());
+    Transfer { debits, credits }
+}
+
 /// An account as a run leaves it.
 pub fn balance((id, state): (AccountId, protocol::Account)) -> Balance {
     Balance { account: account(id), balance: state.balance.0, held: state.held.0 }
@@ -70,6 +77,7 @@ pub fn entry(entry: &protocol::Entry) -> Entry {
     let &protocol::Entry { number, account, height, leg, side, amount, balance, .. } = entry;
     let account = self::account(account);
     let is_credit = side == Side::Credit;
+    let leg = Some(leg);
     Entry { number, account, height, leg, is_credit, amount: amount.0, balance: balance.0 }
 }
 

@@ -87,3 +87,32 @@ async fn parts_merge_into_the_run_that_one_player_would_have_had_and_only_if_the
     let late = "--share 0/1 --out late --workload uniform --rate 1 --seconds 1 --start-at 1";
     assert!(run(&format!("lab play --dir network {late}"), 2).contains("a later --start-at"));
 }
+
+#[tokio::test]
+async fn players_with_gateways_collect_signatures_from_each_others() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (path, size) = (scratch.path(), Size { shards: 2, cooperatives: 4, ..Size::default() });
+    let [ports, doors] = [size.replicas(), 4].map(|count| Ports::reserve(count).unwrap());
+    let folder = NetworkFolder::create(&path.join("network"), &size, ports.first()).unwrap();
+    let replicas =
+        LocalNetwork::start(&Path::new(LAB).with_file_name("tallyport"), &folder).unwrap();
+    replicas.wait_ready(Duration::from_secs(120), |_| {}).await.unwrap();
+
+    let start_at = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + LEAD_S;
+    let players = [0, 1].map(|index| {
+        let traffic = format!("--workload clearing --rate 200 --seconds 3 --start-at {start_at}");
+        let gateways = format!("--gateways --gateway-port {}", doors.first());
+        let share = format!("--share {index}/2 --hosts 127.0.0.2,127.0.0.3 --out part-{index}");
+        start(path, &format!("lab play --dir network {traffic} {gateways} {share}"))
+    });
+    players.into_iter().for_each(|player| drop(finish(player, 0)));
+    finish(start(path, "lab merge --dir network --out out part-*"), 0);
+    let report = fs::read_to_string(path.join("out/report.json")).unwrap();
+    let report: Value = serde_json::from_str(&report).unwrap();
+    assert_eq!((&report["clients"], &report["failed_share"]), (&4.into(), &0.0.into()));
+    assert_eq!(report["gateways"]["receipts_verified"], report["transfers"]);
+    assert!(report["gateway_cpu_us_per_transfer"].as_f64() > Some(0.0), "{report}");
+    let Evidence { trace, .. } = Evidence::read(&path.join("out")).unwrap();
+    let mut transfers = (0..trace.operations().len() as u32).filter_map(|op| trace.transfer(op));
+    assert!(transfers.any(|(_, transfer)| transfer.debits.len() > 1));
+}

@@ -1,7 +1,7 @@
 //! Once every shard involved has a quorum, a transfer reaches a certified outcome within 10 s.
 //!
-//! The 10 s start when it is sent, and start again whenever one of those quorums comes back. A
-//! replica that was killed is back as soon as it is started with its disk intact. A
+//! The 10 s start when it is sent, and start again whenever one of those quorums comes back, or its
+//! gateway does. A replica that was killed is back as soon as it is started with its disk intact. A
 //! cooperative that floods forfeits the promise where those 10 s overlap its flood or the draining.
 
 use std::ops::Range;
@@ -42,7 +42,8 @@ pub fn check(case: &Case, quorums: &Quorums, verdict: &mut Verdict) {
         if (unknown || record.is_decision() && waited_us > PROMISE_US)
             && let Some((_, transfer)) = case.trace.transfer(record.op)
         {
-            let deadline_us = quorums.deadline_us(&transfer.shards(case.size), record.sent_us);
+            let from_us = record.resumed_us.unwrap_or(record.sent_us);
+            let deadline_us = quorums.deadline_us(&transfer.shards(case.size), from_us);
             let is_flooded = case.flood_by(record.op).is_some_and(|flood| {
                 record.sent_us < flood.drained_us() && flood.from_us < deadline_us
             });

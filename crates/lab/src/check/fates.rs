@@ -58,6 +58,9 @@ impl<'a> Case<'a> {
             }
             case.add_attempt(op, verdict);
         }
+        let is_void =
+            |r: &&Record| (r.outcome, r.reason) == (Outcome::Refused, Some(Reason::Expired));
+        evidence.history.iter().filter(is_void).for_each(|record| case.void(record.op, verdict));
         case
     }
 
@@ -153,7 +156,7 @@ impl<'a> Case<'a> {
             Outcome::Unknown => Ok(()),
             Outcome::Refused => {
                 let excused = match record.reason {
-                    Some(Reason::Overloaded) => true,
+                    Some(Reason::Overloaded | Reason::Expired) => true,
                     Some(Reason::Malformed) => !is_well_formed(transfer),
                     Some(Reason::UnknownAccount) => transfer.home(self.size).is_none(),
                     _ => false,
@@ -193,6 +196,19 @@ impl<'a> Case<'a> {
             }
             Some(known) if known.done_us <= record.done_us => {}
             _ => fate.decision = Some(record),
+        }
+    }
+
+    /// Holds a transfer to the word that it would never have an outcome, whatever else was heard.
+    fn void(&mut self, op: Op, verdict: &mut Verdict) {
+        let Some((first, _)) = self.trace.transfer(op) else { return };
+        match self.fate(first).and_then(|fate| fate.decision) {
+            Some(known) => {
+                let detail =
+                    format!("op {} has an outcome, and op {op} says it never will", known.op);
+                verdict.add(Kind::TwoOutcomes, detail);
+            }
+            None => self.fates[first as usize] = None,
         }
     }
 }

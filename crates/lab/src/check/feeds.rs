@@ -1,7 +1,8 @@
 //! The feeds tell of every committed leg, once and in order, and of nothing else.
 //!
 //! A history has no ids, so an entry is matched with a leg by its account, number, side, amount and
-//! height. The legs of a transfer whose outcome nobody heard may be there or not, at any height.
+//! height. The number is left out if any entry lacks it. The legs of a transfer whose outcome nobody heard
+//! may be there or not, at any height.
 
 use std::collections::HashMap;
 
@@ -17,12 +18,20 @@ use crate::{
 };
 
 /// A leg's account, its number, whether it is a credit, and its amount.
-type Leg = (Account, u16, bool, u64);
+type Leg = (Account, Option<u16>, bool, u64);
 
-pub fn check(case: &Case<'_>, entries: &[Entry], balances: &[Balance], verdict: &mut Verdict) {
+/// With `only`, no other cooperative's entries are expected.
+pub fn check(
+    case: &Case<'_>,
+    entries: &[Entry],
+    only: Option<u32>,
+    balances: &[Balance],
+    verdict: &mut Verdict,
+) {
+    let is_followed = |account: Account| only.is_none_or(|only| account.cooperative == only);
     check_order(case, entries, verdict);
-    check_balances(case, entries, balances, verdict);
-    check_legs(case, entries, verdict);
+    check_balances(case, entries, balances.iter().filter(|row| is_followed(row.account)), verdict);
+    check_legs(case, entries, is_followed, verdict);
 }
 
 /// A fresh network's numbers start at 1. A used one's start anywhere.
@@ -41,7 +50,12 @@ fn check_order(case: &Case<'_>, entries: &[Entry], verdict: &mut Verdict) {
 }
 
 /// Each entry's balance follows from the one before, and the last is the final balance.
-fn check_balances(case: &Case<'_>, entries: &[Entry], closing: &[Balance], verdict: &mut Verdict) {
+fn check_balances<'a>(
+    case: &Case<'_>,
+    entries: &[Entry],
+    closing: impl Iterator<Item = &'a Balance>,
+    verdict: &mut Verdict,
+) {
     let mut running = HashMap::new();
     for &Entry { number, account, is_credit, amount, balance, .. } in entries {
         let opening = || case.opening.get(account).map(|start| start.balance);
@@ -61,7 +75,17 @@ fn check_balances(case: &Case<'_>, entries: &[Entry], closing: &[Balance], verdi
     }
 }
 
-fn check_legs(case: &Case<'_>, entries: &[Entry], verdict: &mut Verdict) {
+fn check_legs(
+    case: &Case<'_>,
+    entries: &[Entry],
+    is_followed: impl Fn(Account) -> bool,
+    verdict: &mut Verdict,
+) {
+    let is_numbered = entries.iter().all(|entry| entry.leg.is_some());
+    let plain = |(account, number, is_credit, amount): Leg| {
+        (account, number.filter(|_| is_numbered), is_credit, amount)
+    };
+    let legs = |transfer| legs(transfer).filter(|leg| is_followed(leg.0)).map(plain);
     let (mut owed, mut possible) = (Vec::new(), HashMap::<Leg, usize>::new());
     for (_, fate) in case.fates() {
         match fate.decision {
@@ -73,7 +97,7 @@ fn check_legs(case: &Case<'_>, entries: &[Entry], verdict: &mut Verdict) {
             None => legs(fate.transfer).for_each(|leg| *possible.entry(leg).or_default() += 1),
         }
     }
-    let told = entries.iter().map(|e| ((e.account, e.leg, e.is_credit, e.amount), e.height));
+    let told = entries.iter().map(|e| (plain((e.account, e.leg, e.is_credit, e.amount)), e.height));
     let mut told = Vec::from_iter(told);
     rayon::join(|| owed.par_sort_unstable(), || told.par_sort_unstable());
 
@@ -100,5 +124,6 @@ fn check_legs(case: &Case<'_>, entries: &[Entry], verdict: &mut Verdict) {
 fn legs(transfer: &Transfer) -> impl Iterator<Item = Leg> {
     let is_credit = |number: u16| usize::from(number) >= transfer.debits.len();
     let numbered = transfer.legs().zip(0..=u16::MAX);
-    numbered.map(move |((account, amount), number)| (account, number, is_credit(number), amount))
+    numbered
+        .map(move |((account, amount), number)| (account, Some(number), is_credit(number), amount))
 }

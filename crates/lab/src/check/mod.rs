@@ -43,7 +43,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
     );
     totals::check(&case, &changes, &evidence.balances, &mut verdict);
     if let Some(entries) = &evidence.entries {
-        feeds::check(&case, entries, &evidence.balances, &mut verdict);
+        feeds::check(&case, entries, evidence.only_feed, &evidence.balances, &mut verdict);
     }
     verdict
 }

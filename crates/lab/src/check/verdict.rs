@@ -2,13 +2,13 @@
 
 use std::{collections::BTreeMap, fmt};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// How many violations of each kind are described. All are counted.
 const EXAMPLES: u64 = 10;
 
 /// A way to break a promise.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
     /// An operation has no line in the history, or several, or one that does not fit it.
@@ -41,6 +41,11 @@ pub enum Kind {
     Late,
     /// A replica exited by itself. Only a run can see this.
     ReplicaExited,
+    /// A gateway exited by itself. Only a run can see this.
+    GatewayExited,
+    /// A gateway gave an answer that its API does not allow, or that its receipt does not prove. Only a
+    /// run can see this.
+    WrongAnswer,
     /// A replica that was started again did not vote within 30 s. Only a run can see this.
     NotRecovered,
     /// A correct replica equivocated, or voted for an invalid block. Only a run can see this.
@@ -50,7 +55,7 @@ pub enum Kind {
 }
 
 /// One broken promise.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Violation {
     /// Which.
     pub kind: Kind,
@@ -59,7 +64,7 @@ pub struct Violation {
 }
 
 /// All that was found.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verdict {
     /// How many violations there are.
     pub violations: u64,

@@ -1,6 +1,6 @@
-//! Every cooperative follows its feed, through the client that sends its transfers.
+//! Every cooperative follows its feed, through the client that sends its transfers or its gateway.
 
-use std::{collections::BTreeMap, fmt, time::Duration};
+use std::{collections::BTreeMap, fmt, thread, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::future::{join_all, try_join_all};
@@ -13,7 +13,11 @@ use tokio::{
     time::sleep,
 };
 
-use super::survey;
+use super::{
+    gateways::{Directory, Door, Feed},
+    load::new_runtime,
+    survey,
+};
 use crate::{
     check::{Kind, Verdict},
     entries::Entry,
@@ -39,7 +43,7 @@ pub struct Followers {
     /// Where each begins, until a client has taken it on.
     unhosted: BTreeMap<CooperativeId, u64>,
     end: watch::Sender<Option<Heights>>,
-    heard: Vec<(CooperativeId, oneshot::Receiver<Result<Heard, Error>>)>,
+    heard: Vec<(CooperativeId, oneshot::Receiver<Result<Heard>>)>,
 }
 
 /// What one cooperative has heard.
@@ -87,6 +91,25 @@ impl Followers {
         async { drop(join_all(tasks).await) }
     }
 
+    /// Starts every feed at its cooperative's gateway, on a thread of their own.
+    pub fn through(&mut self, directory: &Directory, auditor: &Client) -> Result<()> {
+        let mut feeds = Vec::new();
+        for (cooperative, cursor) in std::mem::take(&mut self.unhosted) {
+            let door = Door::new(&directory[&cooperative.0][0])?;
+            let (done, is_done) = oneshot::channel();
+            self.heard.push((cooperative, is_done));
+            feeds.push((door, cooperative, cursor, self.end.subscribe(), done));
+        }
+        let (runtime, auditor) = (new_runtime()?, auditor.clone());
+        thread::Builder::new().name("feeds".to_owned()).spawn(move || {
+            let feeds = feeds.into_iter().map(async |(door, cooperative, cursor, end, done)| {
+                _ = done.send(follow_gateway(&door, &auditor, cooperative, cursor, end).await);
+            });
+            runtime.block_on(join_all(feeds));
+        })?;
+        Ok(())
+    }
+
     /// Lets every feed reach these heights, and returns all that they said.
     pub async fn finish(
         self,
@@ -105,7 +128,7 @@ impl Followers {
                 }
                 Err(error) => {
                     verdict
-                        .add(Kind::WrongFeed, format_args!("cooperative {cooperative}: {error}"));
+                        .add(Kind::WrongFeed, format_args!("cooperative {cooperative}: {error:#}"));
                 }
             }
         }
@@ -123,7 +146,7 @@ async fn follow(
     cooperative: CooperativeId,
     cursor: u64,
     mut end: watch::Receiver<Option<Heights>>,
-) -> Result<Heard, Error> {
+) -> Result<Heard> {
     let mut heard = Heard { cursor, entries: Vec::new(), lags_ms: Vec::new() };
     let mut feed = client.feed(cooperative, cursor)?;
     loop {
@@ -131,7 +154,7 @@ async fn follow(
             statement = feed.next() => match statement {
                 Ok(statement) => heard.take(&statement.entries),
                 Err(Error::Unavailable(_)) => {}
-                Err(error) => return Err(error),
+                Err(error) => return Err(error.into()),
             },
             _ = end.changed() => break,
         }
@@ -146,6 +169,49 @@ async fn follow(
         } else if heard.cursor >= statement.latest {
             return Ok(heard);
         }
+    }
+}
+
+/// The same at a gateway. The auditor says where the feed ends.
+async fn follow_gateway(
+    door: &Door,
+    auditor: &Client,
+    cooperative: CooperativeId,
+    cursor: u64,
+    mut end: watch::Receiver<Option<Heights>>,
+) -> Result<Heard> {
+    let mut heard = Heard { cursor, entries: Vec::new(), lags_ms: Vec::new() };
+    let mut feed = Feed::new(door, cursor);
+    let mut keep = |entry, time_ms| {
+        heard.entries.push(entry);
+        heard.lags_ms.push(unix_ms().saturating_sub(time_ms) as u32);
+    };
+    loop {
+        tokio::select! {
+            more = feed.next(&mut keep) => more?,
+            _ = end.changed() => break,
+        }
+    }
+    let heights = end.borrow().clone();
+    if let Some(heights) = heights {
+        feed.reach(latest_entry(auditor, cooperative, &heights).await?, &mut keep).await?;
+    }
+    Ok(heard)
+}
+
+/// The number of a cooperative's latest entry, at these heights or later.
+pub async fn latest_entry(
+    auditor: &Client,
+    cooperative: CooperativeId,
+    heights: &Heights,
+) -> Result<u64> {
+    let shard = auditor.network().shard_of(cooperative).expect("it has a feed");
+    loop {
+        let statement = auditor.statement(cooperative, u64::MAX).await?;
+        if statement.height >= heights.get(shard) {
+            return Ok(statement.latest);
+        }
+        sleep(PAUSE).await;
     }
 }
 

@@ -2,20 +2,20 @@
 
 use std::{
     collections::HashMap,
-    fmt, fs,
+    fmt,
     path::{Path, PathBuf},
-    sync::Arc,
     time::Duration,
 };
 
 use anyhow::Result;
 use futures::FutureExt;
-use procfs::process::Process;
 use serde::Serialize;
-use tallyport::local::LocalNetwork;
 use tokio::{sync::oneshot, task::spawn_blocking, time::timeout};
 
-use super::clock::RunClock;
+use super::{
+    census::{self, Kind},
+    clock::RunClock,
+};
 use crate::{latency::Milliseconds, service::Service};
 
 /// How many samples a run has, unless they would be closer or further apart than this.
@@ -116,9 +116,10 @@ pub struct Gauge {
 }
 
 impl Gauge {
-    /// Samples from now until `load` ends, which is expected after `duration_us`.
+    /// Samples the replicas in the folder `network` from now until `load` ends, which is expected
+    /// after `duration_us`.
     pub async fn during<T>(
-        replicas: &Arc<LocalNetwork>,
+        network: &Path,
         clock: RunClock,
         duration_us: u64,
         load: impl Future<Output = T>,
@@ -126,9 +127,9 @@ impl Gauge {
         let period = Duration::from_micros(duration_us) / SAMPLES;
         let period = period.clamp(SHORTEST_PERIOD, LONGEST_PERIOD);
         let sample = |mut gauge: Self| {
-            let replicas = Arc::clone(replicas);
+            let network = network.to_owned();
             spawn_blocking(move || {
-                gauge.sample(&replicas, clock);
+                gauge.sample(&network, clock);
                 gauge
             })
         };
@@ -144,12 +145,12 @@ impl Gauge {
         Ok((output, gauge?))
     }
 
-    fn sample(&mut self, replicas: &LocalNetwork, clock: RunClock) {
+    fn sample(&mut self, network: &Path, clock: RunClock) {
         let at_s = clock.now_us() as f64 / 1e6;
         let (mut largest, mut total) = (Sizes::default(), Sizes::default());
-        for id in replicas.folder().replicas() {
-            let rss_mb = replicas.pid(id).and_then(resident_mb).unwrap_or(0.0);
-            let sizes = Sizes { rss_mb, ..self.files(&replicas.folder().replica_path(id)) };
+        for replica in census::replica_folders(network) {
+            let rss_mb = resident_mb(&replica).unwrap_or(0.0);
+            let sizes = Sizes { rss_mb, ..self.files(&replica) };
             largest = largest.combine(sizes, f64::max);
             total = total.combine(sizes, |a, b| a + b);
         }
@@ -159,18 +160,17 @@ impl Gauge {
     /// Files come and go meanwhile, and one that has gone counts for nothing.
     fn files(&mut self, replica: &Path) -> Sizes {
         let mut sizes = Sizes::default();
-        for entry in fs::read_dir(replica.join("data")).into_iter().flatten().flatten() {
-            let (name, bytes) = (entry.file_name(), entry.metadata().map_or(0, |file| file.len()));
-            let size_mb = match name.to_string_lossy().split(['-', '.']).next() {
-                Some("log") => &mut sizes.log_mb,
-                Some("snapshot") => &mut sizes.snapshot_mb,
-                Some("history") => {
+        for (kind, entry) in census::files(replica) {
+            let bytes = entry.metadata().map_or(0, |file| file.len());
+            let size_mb = match kind {
+                Kind::Log => &mut sizes.log_mb,
+                Kind::Snapshot => &mut sizes.snapshot_mb,
+                Kind::History => {
                     let first = if self.samples.is_empty() { bytes } else { 0 };
                     let (_, most) = self.history_bytes.entry(entry.path()).or_insert((first, 0));
                     *most = bytes.max(*most);
                     &mut sizes.history_mb
                 }
-                _ => continue,
             };
             *size_mb += bytes as f64 / 1e6;
         }
@@ -209,8 +209,8 @@ impl Gauge {
     }
 }
 
-fn resident_mb(pid: u32) -> Option<f64> {
-    let pages = Process::new(pid.try_into().ok()?).ok()?.statm().ok()?.resident;
+fn resident_mb(replica: &Path) -> Option<f64> {
+    let pages = census::process(replica)?.statm().ok()?.resident;
     Some((pages * procfs::page_size()) as f64 / 1e6)
 }
 

@@ -7,8 +7,8 @@ use rayon::slice::ParallelSliceMut;
 use tallyport_protocol::Timing;
 
 use super::{
-    FaultCount, Flooding, Following, Lying, Plan, Recovery, Report, Usage, flooder::Aftermath,
-    footprint::Gauge, output, page,
+    FaultCount, Flooding, Following, Lying, Plan, Recovery, Report, Usage, drills::Played,
+    flooder::Aftermath, footprint::Gauge, gateways::GatewayUsage, output, page,
 };
 use crate::{
     balances::{Balance, Opening},
@@ -36,27 +36,48 @@ pub struct Observed {
     pub usage: Usage,
     pub gauge: Gauge,
     pub aftermath: Option<Aftermath>,
+    pub gateways: Option<GatewayUsage>,
+    pub drilled: Option<Played>,
+    /// Empty for another build.
     pub blocks_per_s: BTreeMap<u16, f64>,
-    pub timing: Timing,
+    pub timing: Option<Timing>,
 }
 
 pub fn judge(plan: &Plan, trace: Trace, strikes: usize, observed: Observed) -> Result<Report> {
     let Observed { opening, histories, absences, balances, mut verdict, usage, .. } = observed;
-    let clients = histories.len();
-    let mut history = Vec::from_iter(histories.into_iter().flatten());
-    history.par_sort_unstable_by_key(|record| record.op);
+    let gateways = observed.gateways;
+    let mut clients = gateways.map_or(histories.len(), |gateways| gateways.count);
+    let history = Vec::from_iter(histories.into_iter().flatten());
+    let ((entries, feeds), flood) = (observed.feeds.unzip(), plan.flood);
+    let mut evidence = Evidence {
+        trace,
+        opening,
+        history,
+        absences,
+        flood,
+        clock_error_us: 0,
+        balances,
+        entries,
+        only_feed: None,
+    };
+    let mut drill = None;
+    if let Some(Played { report, operations, entries }) = observed.drilled {
+        evidence.add(operations)?;
+        (evidence.entries, evidence.only_feed) = (Some(entries), Some(report.cooperative));
+        clients += report.name.gateways();
+        drill = Some(report);
+    }
+    evidence.history.par_sort_unstable_by_key(|record| record.op);
+    let Evidence { trace, history, absences, .. } = &evidence;
     let ((service, outage), surge) = rayon::join(
         || {
             rayon::join(
-                || Service::measure(&trace, &history, plan.duration_us),
-                || Outage::measure(&trace, &history, &absences),
+                || Service::measure(trace, history, plan.duration_us),
+                || Outage::measure(trace, history, absences),
             )
         },
-        || plan.surges.then(|| Surge::measure(&trace, &history, &middle_half(plan.duration_us))),
+        || plan.surges.then(|| Surge::measure(trace, history, &middle_half(plan.duration_us))),
     );
-    let ((entries, feeds), flood) = (observed.feeds.unzip(), plan.flood);
-    let mut evidence =
-        Evidence { trace, opening, history, absences, flood, clock_error_us: 0, balances, entries };
     let mut flooding = None;
     if let Some((flood, Aftermath { toll, decided })) = plan.flood.zip(observed.aftermath) {
         let neighbours = Neighbours::measure(&evidence.trace, &evidence.history, &flood);
@@ -72,12 +93,15 @@ pub fn judge(plan: &Plan, trace: Trace, strikes: usize, observed: Observed) -> R
         size,
         timing: observed.timing,
         clients,
+        gateways,
+        drill,
         faults: plan.faults.map(|name| {
             FaultCount::new(name, strikes, &evidence.absences, observed.recoveries, observed.lying)
         }),
         feeds,
         verdict,
         replica_cpu_us_per_transfer: service.per_transfer(usage.replica_cpu_s * 1e6),
+        gateway_cpu_us_per_transfer: gateways.map(|it| service.per_transfer(it.cpu_s * 1e6)),
         client_cpu_us_per_transfer: service.per_transfer(usage.client_cpu_s * 1e6),
         packets_per_transfer: service.per_transfer(usage.packets as f64),
         fsyncs_per_transfer: service.per_transfer(usage.replica_writes as f64),
@@ -86,8 +110,8 @@ pub fn judge(plan: &Plan, trace: Trace, strikes: usize, observed: Observed) -> R
         flood: flooding,
         footprint: observed.gauge.finish(&service, plan.duration_us),
         usage,
-        blocks_per_s_per_shard: observed.blocks_per_s.values().sum::<f64>()
-            / f64::from(size.shards),
+        blocks_per_s_per_shard: (!observed.blocks_per_s.is_empty())
+            .then(|| observed.blocks_per_s.values().sum::<f64>() / f64::from(size.shards)),
         blocks_per_s_by_shard: observed.blocks_per_s,
         service,
     };

@@ -2,10 +2,12 @@
 //!
 //! A client hosts whole cooperatives, so a cooperative's reads follow its own commits. It hosts
 //! whole shards of them where it can, so a shard's requests travel in as few packets as may be.
+//! Where cooperatives have gateways, those are the clients, and each thread has a [`Caller`].
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    io,
     num::NonZero,
     sync::Arc,
     thread,
@@ -17,15 +19,17 @@ use futures::future::{OptionFuture, join, try_join_all};
 use tallyport::folder::NetworkFolder;
 use tallyport_client::{Config, Credentials, Heights};
 use tokio::{
-    runtime,
+    runtime::{self, Runtime},
     sync::{oneshot, watch},
 };
 
 use super::{
     Plan,
     clock::RunClock,
+    cues::{self, Cue},
     followers::Followers,
-    player::{Cue, Player},
+    gateways::{Caller, Directory, Findings},
+    player::Player,
 };
 use crate::{
     history::Record,
@@ -39,16 +43,18 @@ const OPERATIONS_PER_CLIENT_PER_S: usize = 9_000;
 /// Long enough to ride out any scheduled outage.
 pub const DEADLINE: Duration = Duration::from_secs(60);
 
-/// Clients that are connected, and wait for the start. They give up when this is dropped.
+/// Threads that are connected, and wait for the start. They give up when this is dropped.
+#[derive(Default)]
 pub struct Load {
     start: watch::Sender<Option<RunClock>>,
-    histories: Vec<oneshot::Receiver<Vec<Record>>>,
+    readiness: Vec<oneshot::Receiver<Result<()>>>,
+    results: Vec<oneshot::Receiver<(Vec<Record>, Findings)>>,
 }
 
 impl Load {
     /// Connects the plan's clients, or as many as the trace needs, and starts any `followers` on
     /// them. None will accept a block older than `heights`.
-    pub async fn prepare(
+    pub async fn pooled(
         folder: &NetworkFolder,
         trace: &Arc<Trace>,
         plan: &Plan,
@@ -58,14 +64,13 @@ impl Load {
         let Plan { clients, flood, .. } = *plan;
         let keys = folder.credentials()?;
         let config = Config { deadline: DEADLINE, heights: heights.clone(), ..Config::default() };
-        let start = watch::Sender::new(None);
-        let (mut readiness, mut histories) = (Vec::new(), Vec::new());
+        let mut load = Self::default();
         let mut shares = share_out(trace, clients.map_or_else(|| clients_for(trace), NonZero::get));
         if let Some(flood) = flood {
             set_apart(flood.cooperative, trace, &mut shares);
         }
         for (later, ops) in (0..shares.len()).rev().zip(shares) {
-            let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+            let runtime = new_runtime()?;
             let (player, following) = {
                 let _entered = runtime.enter();
                 let mut own = credentials_for(trace, &ops, &keys);
@@ -77,42 +82,105 @@ impl Load {
                 let following = followers.as_mut().map(|all| all.host(player.client(), hosted));
                 (player, OptionFuture::from(following))
             };
-            let ((ready, is_ready), (done, is_done)) = (oneshot::channel(), oneshot::channel());
-            let part =
-                take_part(player, Cue::all(trace.clone(), ops), ready, start.subscribe(), done);
-            thread::Builder::new()
-                .name("client".to_owned())
-                .spawn(move || runtime.block_on(join(part, following)))?;
-            readiness.push(is_ready);
-            histories.push(is_done);
+            let cues = Cue::all(trace.clone(), ops);
+            load.spawn(runtime, move |seat| async {
+                let part = async {
+                    player.warm_up().await;
+                    let play = async |clock, history: &mut Vec<_>| {
+                        history.reserve(cues.size_hint().0);
+                        player.play(clock, cues, |record| history.push(record)).await;
+                        Findings::default()
+                    };
+                    seat.take(Ok(()), play).await
+                };
+                join(part, following).await;
+            })?;
         }
-        try_join_all(readiness).await.context("a client failed to start")?;
-        Ok(Self { start, histories })
+        load.ready().await
     }
 
-    /// Plays the whole trace, and waits for every answer.
-    pub async fn play(self, clock: RunClock) -> Result<Vec<Vec<Record>>> {
+    /// Connects as many callers as the trace needs to these gateways. They will keep about
+    /// `plan.receipts` claims.
+    pub async fn through(directory: &Directory, trace: &Arc<Trace>, plan: &Plan) -> Result<Self> {
+        let (mut load, shares) = (Self::default(), share_out(trace, clients_for(trace)));
+        let (callers, stride) = (shares.len(), plan.receipts.stride(trace.operations().len()));
+        for ops in shares {
+            let mut loads = BTreeMap::new();
+            let performers = ops.iter().filter_map(|&op| trace.cooperative(op));
+            performers.for_each(|cooperative| *loads.entry(cooperative).or_default() += 1);
+            let caller = Caller::new(*trace.size(), directory, &loads, callers, stride)?;
+            let cues = Cue::all(trace.clone(), ops);
+            load.spawn(new_runtime()?, move |seat| async move {
+                let play = async |clock, history: &mut Vec<_>| {
+                    history.reserve(cues.size_hint().0);
+                    let send = |cue| caller.perform(cue, clock);
+                    cues::play(clock, cues, send, |record| history.push(record)).await;
+                    caller.findings()
+                };
+                seat.take(caller.warm_up().await, play).await;
+            })?;
+        }
+        load.ready().await
+    }
+
+    /// Plays the whole trace, and waits for every answer. Returns each thread's history.
+    pub async fn play(self, clock: RunClock) -> Result<(Vec<Vec<Record>>, Findings)> {
         self.start.send_replace(Some(clock));
-        try_join_all(self.histories).await.context("a client failed")
+        let results = try_join_all(self.results).await.context("a client failed")?;
+        let (histories, found): (_, Vec<_>) = results.into_iter().unzip();
+        let mut findings = Findings::default();
+        found.into_iter().for_each(|found| findings.merge(found));
+        Ok((histories, findings))
+    }
+
+    fn spawn<Part: Future>(
+        &mut self,
+        runtime: Runtime,
+        part: impl FnOnce(Seat) -> Part + Send + 'static,
+    ) -> Result<()> {
+        let ((ready, is_ready), (done, is_done)) = (oneshot::channel(), oneshot::channel());
+        let seat = Seat { ready, start: self.start.subscribe(), done };
+        let run = move || drop(runtime.block_on(part(seat)));
+        thread::Builder::new().name("client".to_owned()).spawn(run)?;
+        self.readiness.push(is_ready);
+        self.results.push(is_done);
+        Ok(())
+    }
+
+    async fn ready(mut self) -> Result<Self> {
+        let warmed = try_join_all(self.readiness.drain(..)).await;
+        warmed.context("a client failed to start")?.into_iter().collect::<Result<()>>()?;
+        Ok(self)
     }
 }
 
-async fn take_part(
-    player: Player,
-    cues: impl Iterator<Item = Cue>,
-    ready: oneshot::Sender<()>,
-    mut start: watch::Receiver<Option<RunClock>>,
-    done: oneshot::Sender<Vec<Record>>,
-) -> Option<()> {
-    player.warm_up().await;
-    ready.send(()).ok()?;
-    let clock = (*start.wait_for(Option::is_some).await.ok()?)?;
-    let mut history = Vec::with_capacity(cues.size_hint().0);
-    tokio::select! {
-        () = player.play(clock, cues, |record| history.push(record)) => {}
-        _ = start.changed() => return None,
+/// One thread's side of a [`Load`].
+struct Seat {
+    ready: oneshot::Sender<Result<()>>,
+    start: watch::Receiver<Option<RunClock>>,
+    done: oneshot::Sender<(Vec<Record>, Findings)>,
+}
+
+impl Seat {
+    /// Says how warming up went, waits for the start, and plays.
+    async fn take(
+        mut self,
+        warmed: Result<()>,
+        play: impl AsyncFnOnce(RunClock, &mut Vec<Record>) -> Findings,
+    ) -> Option<()> {
+        self.ready.send(warmed).ok()?;
+        let clock = (*self.start.wait_for(Option::is_some).await.ok()?)?;
+        let mut history = Vec::new();
+        let findings = tokio::select! {
+            findings = play(clock, &mut history) => findings,
+            _ = self.start.changed() => return None,
+        };
+        self.done.send((history, findings)).ok()
     }
-    done.send(history).ok()
+}
+
+pub fn new_runtime() -> io::Result<Runtime> {
+    runtime::Builder::new_current_thread().enable_all().build()
 }
 
 /// Enough for the trace's busiest second, on at most half of the cores.

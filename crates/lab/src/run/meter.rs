@@ -1,10 +1,11 @@
 //! What the replicas, the clients and the whole machine spend while load runs, from `/proc`.
 
-use std::{cell::RefCell, collections::BTreeMap, time::Instant};
+use std::{cell::RefCell, collections::BTreeMap, path::Path, time::Instant};
 
 use procfs::{CurrentSI, KernelStats, process::Process};
 use serde::{Deserialize, Serialize};
-use tallyport::local::LocalNetwork;
+
+use super::census;
 
 /// What was spent from the first operation to the last answer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +30,9 @@ pub struct Usage {
     pub machine_cores: usize,
     /// How many of them were busy on average, with anything at all.
     pub machine_cores_busy: f64,
+    /// How many of them its host took away on average, while they had work: `steal` in `/proc/stat`.
+    #[serde(default)]
+    pub machine_cores_stolen: f64,
 }
 
 /// One process's totals since it started.
@@ -56,24 +60,25 @@ impl Sample {
 }
 
 pub struct Meter<'a> {
-    replicas: &'a LocalNetwork,
+    /// The folder of the replicas' network.
+    network: &'a Path,
     started: Instant,
     own_ticks: u64,
-    machine_ticks: u64,
+    machine: Machine,
     packets: u64,
     /// Each process at the start, and when it was last looked at.
     samples: RefCell<BTreeMap<u32, (Sample, Sample)>>,
 }
 
 impl<'a> Meter<'a> {
-    pub fn start(replicas: &'a LocalNetwork) -> Self {
+    pub fn start(network: &'a Path) -> Self {
         let sample = |pid| Sample::of(pid).map(|sample| (pid, (sample, sample)));
         Self {
-            samples: RefCell::new(replicas.pids().into_values().filter_map(sample).collect()),
-            replicas,
+            samples: RefCell::new(census::pids(network).into_iter().filter_map(sample).collect()),
+            network,
             started: Instant::now(),
             own_ticks: own_ticks(),
-            machine_ticks: machine().0,
+            machine: Machine::now(),
             packets: packets(),
         }
     }
@@ -85,11 +90,19 @@ impl<'a> Meter<'a> {
         }
     }
 
+    /// Takes the totals of every replica that is running.
+    pub fn look(&self) {
+        census::pids(self.network).into_iter().for_each(|pid| self.look_at(pid));
+    }
+
     pub fn read(&self) -> Usage {
         let seconds = |ticks: u64| ticks as f64 / procfs::ticks_per_second() as f64;
         let load_window_s = self.started.elapsed().as_secs_f64();
-        let (own_ticks, (machine_ticks, machine_cores)) = (own_ticks(), machine());
-        self.replicas.pids().into_values().for_each(|pid| self.look_at(pid));
+        let (own_ticks, machine) = (own_ticks(), Machine::now());
+        let cores = |ticks: fn(&Machine) -> u64| {
+            seconds(ticks(&machine).saturating_sub(ticks(&self.machine))) / load_window_s
+        };
+        self.look();
         let samples = self.samples.borrow();
         let spent = |total: fn(&Sample) -> u64| {
             samples.values().map(|(first, last)| total(last).saturating_sub(total(first))).sum()
@@ -105,9 +118,9 @@ impl<'a> Meter<'a> {
             replica_bytes_written: spent(|sample| sample.bytes_written),
             replica_writes: spent(|sample| sample.writes),
             packets: packets().saturating_sub(self.packets),
-            machine_cores,
-            machine_cores_busy: seconds(machine_ticks.saturating_sub(self.machine_ticks))
-                / load_window_s,
+            machine_cores: machine.cores,
+            machine_cores_busy: cores(|machine| machine.busy_ticks),
+            machine_cores_stolen: cores(|machine| machine.stolen_ticks),
         }
     }
 }
@@ -121,10 +134,24 @@ fn packets() -> u64 {
     devices.get("lo").map_or(0, |loopback| loopback.sent_packets)
 }
 
-/// The ticks that the machine has been busy for, and its cores.
-fn machine() -> (u64, usize) {
-    KernelStats::current().map_or((0, 0), |KernelStats { total, cpu_time, .. }| {
+/// The machine's totals since it started.
+#[derive(Default)]
+struct Machine {
+    cores: usize,
+    busy_ticks: u64,
+    stolen_ticks: u64,
+}
+
+impl Machine {
+    fn now() -> Self {
+        let Ok(KernelStats { total, cpu_time, .. }) = KernelStats::current() else {
+            return Self::default();
+        };
         let interrupts = total.irq.unwrap_or(0) + total.softirq.unwrap_or(0);
-        (total.user + total.nice + total.system + interrupts, cpu_time.len())
-    })
+        Self {
+            cores: cpu_time.len(),
+            busy_ticks: total.user + total.nice + total.system + interrupts,
+            stolen_ticks: total.steal.unwrap_or(0),
+        }
+    }
 }

@@ -8,23 +8,32 @@
 //! | Files | Are about |
 //! |---|---|
 //! | `venue`, `stage`, `troupe` | The network, its processes, and those of them that lie |
-//! | `load`, `player`, `followers` | The clients: their transfers, reads and feeds |
+//! | `build`, `other_build` | Whose binaries those are, and a run on another build's |
+//! | `load`, `cues`, `player`, `followers` | The clients: their transfers, reads and feeds |
+//! | `gateways/`, `tether` | The same through real gateways, over HTTP |
+//! | `drills/` | One cooperative's gateways, killed and wiped |
 //! | `flooder`, `bookkeeper` | A flood, and what became of it |
 //! | `injector`, `damage` | Faults, in processes and on disks |
-//! | `survey`, `meter`, `footprint` | What is observed: certified balances, CPU, memory and files |
+//! | `survey`, `census`, `meter`, `footprint` | What is observed: certified balances, CPU, memory and files |
 //! | `judging`, `report`, `page`, `output` | What is made of it |
 //! | [`shares`] | The same with clients on many machines |
 
 mod bookkeeper;
+mod build;
+mod census;
 mod clock;
+mod cues;
 mod damage;
+mod drills;
 mod flooder;
 mod followers;
 mod footprint;
+mod gateways;
 mod injector;
 mod judging;
 mod load;
 mod meter;
+mod other_build;
 mod output;
 mod page;
 mod player;
@@ -32,21 +41,39 @@ mod report;
 pub mod shares;
 mod stage;
 mod survey;
+mod tether;
 mod troupe;
 mod venue;
 
 use std::{num::NonZero, path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::future::OptionFuture;
 use tallyport_client::{Client, Heights};
 use tokio::{task::spawn_blocking, time::sleep_until};
 
+pub use self::{
+    build::{Build, Subject},
+    drills::{Drill, Drilled},
+    flooder::Toll,
+    followers::Following,
+    footprint::{Footprint, Sample, Sizes, Trend},
+    gateways::{GatewayUsage, Sampling},
+    injector::Recovery,
+    meter::Usage,
+    other_build::OtherRun,
+    report::{FaultCount, Flooding, Report},
+    tether::Tethered,
+    troupe::Lying,
+    venue::{Pace, Retention, Venue},
+};
 use self::{
     clock::RunClock,
+    drills::{Drilling, Part},
     flooder::Flooder,
     followers::Followers,
     footprint::Gauge,
+    gateways::Fleet,
     injector::Injector,
     judging::{Observed, judge},
     load::Load,
@@ -54,22 +81,12 @@ use self::{
     stage::Stage,
     troupe::Troupe,
 };
-pub use self::{
-    flooder::Toll,
-    followers::Following,
-    footprint::{Footprint, Sample, Sizes, Trend},
-    injector::Recovery,
-    meter::Usage,
-    report::{FaultCount, Flooding, Report},
-    troupe::Lying,
-    venue::{Pace, Retention, Venue},
-};
 use crate::{
     balances::{Balance, Opening},
     check::{Kind, Verdict},
     faults::{Faults, Flood, Strike},
     history::Record,
-    trace::Trace,
+    trace::{Action, Trace},
     workload::Workload,
 };
 
@@ -84,8 +101,8 @@ const READY_TIMEOUT: Duration = Duration::from_secs(120);
 pub struct Plan {
     /// The folder to write to.
     pub out: PathBuf,
-    /// The `tallyport` binary.
-    pub binary: PathBuf,
+    /// The build under test.
+    pub build: Build,
     /// The `tallyport-lab` binary, which plays the liars.
     pub lab: PathBuf,
     /// Which network.
@@ -104,35 +121,58 @@ pub struct Plan {
     pub seed: u64,
     /// How many clients share the load, if not as many as it needs.
     pub clients: Option<NonZero<usize>>,
+    /// Whether every cooperative has a gateway, in place of those clients.
+    pub gateways: bool,
+    /// How many of the gateways' receipts are verified.
+    pub receipts: Sampling,
+    /// What is done to one cooperative's gateways.
+    pub drill: Option<Drill>,
     /// Whether every cooperative follows its feed.
     pub follow_feeds: bool,
+}
+
+impl Plan {
+    fn check(&self, trace: &Trace) -> Result<()> {
+        let reads_others = trace.operations().iter().any(|operation| {
+            matches!(operation.action, Action::Read { account, by } if account.cooperative != by)
+        });
+        ensure!(
+            !(self.gateways && reads_others),
+            "a gateway reads only its own cooperative's accounts"
+        );
+        Ok(())
+    }
 }
 
 /// A run whose input was good. Dropping it, or its future, stops every process that it started.
 pub struct Run {
     plan: Plan,
     trace: Arc<Trace>,
+    /// What was taken out of the trace for a drill.
+    drilled: Option<Part>,
     strikes: Vec<Strike>,
     stage: Stage,
 }
 
 impl Run {
     /// Starts the network's processes, or finds them. An error here is one of bad input.
-    pub fn new(plan: Plan, trace: Trace) -> Result<Self> {
-        let Plan { out, binary, venue, .. } = &plan;
+    pub fn new(plan: Plan, mut trace: Trace) -> Result<Self> {
+        let Plan { out, build, venue, .. } = &plan;
+        plan.check(&trace)?;
+        let drilled = plan.drill.map(|drill| Part::take(drill, &mut trace)).transpose()?;
         let cast = |faults| Troupe::new(&plan.lab, faults, trace.size().shards, plan.seed);
         let troupe = plan.faults.map(cast).unwrap_or_default();
-        let stage = Stage::set(venue, binary, out, trace.size(), troupe)?;
+        let stage = Stage::set(venue, &build.tallyport(), out, trace.size(), troupe)?;
         output::prepare(out)?;
         let schedule = |f: Faults| f.schedule(trace.size().shards, plan.duration_us, plan.seed);
         let strikes = plan.faults.map(schedule).unwrap_or_default();
-        Ok(Self { plan, trace: Arc::new(trace), strikes, stage })
+        Ok(Self { plan, trace: Arc::new(trace), drilled, strikes, stage })
     }
 
     /// Plays, checks and writes everything, and tells `progress` of each step.
     pub async fn finish(self, progress: impl Fn(&str)) -> Result<Report> {
         let observed = self.observe(&progress).await?;
-        let Self { plan, trace, strikes, stage } = self;
+        let Self { plan, trace, strikes, stage, .. } = self;
         progress("checking");
         let trace = Arc::unwrap_or_clone(trace);
         let judging = spawn_blocking(move || judge(&plan, trace, strikes.len(), observed));
@@ -141,56 +181,77 @@ impl Run {
     }
 
     async fn observe(&self, progress: impl Fn(&str)) -> Result<Observed> {
-        let Self { plan, trace, strikes, stage } = self;
-        let auditor = survey::auditor(stage.folder(), Heights::default())?;
+        let Self { plan, trace, drilled, strikes, stage } = self;
+        let (folder, size) = (stage.folder(), *trace.size());
+        let subject = Subject::open(plan.build.clone(), folder.path())?;
+        let auditor = survey::auditor(folder, Heights::default())?;
         progress("waiting for the network");
         stage.replicas.wait_ready(READY_TIMEOUT, |_| {}).await?;
         let (opening, heights) = self.opening(&auditor).await?;
-        let mut followers = match plan.follow_feeds {
-            true => Some(Followers::prepare(stage.folder(), heights.clone()).await?),
-            false => None,
-        };
-        let load = Load::prepare(stage.folder(), trace, plan, &heights, followers.as_mut()).await?;
-        let flooder = plan.flood.map(|flood| Flooder::new(stage.folder(), *trace.size(), flood));
-        let flooder = flooder.transpose()?;
-
         if stage.is_fresh() {
             // Replicas open their links to other shards gently, after they start.
-            tokio::time::sleep(SETTLING_PER_SHARD * u32::from(trace.size().shards)).await;
+            tokio::time::sleep(SETTLING_PER_SHARD * u32::from(size.shards)).await;
         }
+        let mut followers = match plan.follow_feeds {
+            true => Some(Followers::prepare(folder, heights.clone()).await?),
+            false => None,
+        };
+        let fleet = plan.gateways.then(|| Fleet::for_all(&subject, &plan.out, &size, &progress));
+        let fleet = OptionFuture::from(fleet).await.transpose()?;
+        let load = match fleet.as_ref().map(Fleet::directory) {
+            Some(directory) => {
+                followers.iter_mut().try_for_each(|all| all.through(&directory, &auditor))?;
+                Load::through(&directory, trace, plan).await?
+            }
+            None => Load::pooled(folder, trace, plan, &heights, followers.as_mut()).await?,
+        };
+        let flooder = plan.flood.map(|flood| Flooder::new(folder, size, flood)).transpose()?;
+        let drilling =
+            drilled.as_ref().map(|part| Drilling::prepare(part, plan, &subject, &auditor));
+        let drilling = OptionFuture::from(drilling).await.transpose()?;
+
         progress(&format!("playing {} operations", trace.operations().len()));
         let first_tips = survey::tips(&auditor).await;
-        let meter = Meter::start(&stage.replicas);
+        let (meter, first_cpu_s) = (Meter::start(folder.path()), fleet.as_ref().map(Fleet::cpu_s));
         let injector = Injector::new(stage, &auditor, &meter);
         let clock = RunClock::start();
         let play = async {
-            let histories = load.play(clock).await;
+            let played = load.play(clock).await;
             sleep_until(clock.instant(plan.duration_us)).await;
-            (histories, meter.read(), survey::tips(&auditor).await)
+            let (usage, last_tips) = (meter.read(), survey::tips(&auditor).await);
+            let gateways = fleet.as_ref().zip(first_cpu_s).map(|(fleet, first)| fleet.usage(first));
+            (played, usage, gateways, last_tips)
         };
-        let (played, absences, aftermath) = tokio::join!(
-            Gauge::during(&stage.replicas, clock, plan.duration_us, play),
+        let (played, absences, aftermath, drilled) = tokio::join!(
+            Gauge::during(folder.path(), clock, plan.duration_us, play),
             injector.run(strikes, clock),
             OptionFuture::from(flooder.map(|flooder| flooder.run(clock))),
+            OptionFuture::from(drilling.as_ref().map(|drilling| drilling.run(clock, &progress))),
         );
-        let ((histories, usage, last_tips), gauge) = played?;
-        let (histories, aftermath) = (histories?, aftermath.transpose()?);
+        let ((played, usage, mut gateways, last_tips), gauge) = played?;
+        let ((histories, findings), aftermath) = (played?, aftermath.transpose()?);
+        drilled.transpose()?;
         let blocks_per_s = last_tips.iter().map(|(shard, height)| {
             (shard.0, height.saturating_sub(first_tips.get(shard)) as f64 / usage.load_window_s)
         });
 
         progress("collecting balances");
-        let (balances, mut verdict) = self.closing(&auditor, &histories).await;
-        let feeds = match followers {
-            Some(followers) => {
-                Some(followers.finish(survey::tips(&auditor).await, &mut verdict).await?)
-            }
-            None => None,
-        };
+        let drilled = drilling.iter().flat_map(Drilling::history).collect::<Vec<_>>();
+        let history = histories.iter().flatten().chain(&drilled);
+        let (balances, mut verdict) = self.closing(&auditor, history).await;
+        let tips = survey::tips(&auditor).await;
+        let drilled = drilling.map(|drilling| drilling.finish(&tips, &mut verdict));
+        let drilled = OptionFuture::from(drilled).await.transpose()?;
+        let feeds = followers.map(|followers| followers.finish(tips, &mut verdict));
+        let feeds = OptionFuture::from(feeds).await.transpose()?;
+        if let Some((fleet, usage)) = fleet.zip(gateways.as_mut()) {
+            progress("verifying receipts");
+            fleet.review(&subject, findings, usage, &mut verdict).await?;
+        }
         let lying = stage.troupe.review(stage, &auditor, &absences, &mut verdict).await;
         let recoveries = injector.review(&mut verdict);
         injector.make_amends().await;
-        let (blocks_per_s, timing) = (blocks_per_s.collect(), auditor.network().timing().clone());
+        let (blocks_per_s, timing) = (blocks_per_s.collect(), subject.timing());
         Ok(Observed {
             opening,
             histories,
@@ -203,6 +264,8 @@ impl Run {
             usage,
             gauge,
             aftermath,
+            gateways,
+            drilled,
             blocks_per_s,
             timing,
         })
@@ -220,9 +283,8 @@ impl Run {
     async fn closing(
         &self,
         auditor: &Client,
-        histories: &[Vec<Record>],
+        history: impl Iterator<Item = &Record>,
     ) -> (Vec<Balance>, Verdict) {
-        let history = histories.iter().flatten();
         let (balances, mut verdict) = survey::closing(self.stage.folder(), auditor, history).await;
         while let Some(exit) = self.stage.replicas.next_exit() {
             verdict.add(Kind::ReplicaExited, exit);

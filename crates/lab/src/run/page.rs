@@ -155,9 +155,11 @@ fn row(name: &str, &Latency { count, failed, p50, p99, p999, max }: &Latency) ->
 
 fn costs(report: &Report) -> Markup {
     let history_bytes = report.footprint.history_bytes_per_transfer;
+    let gateways = report.gateway_cpu_us_per_transfer.map(|cpu_us| format!("{cpu_us:.0} µs"));
     let costs = [
         ("CPU of all replicas", format!("{:.0} µs", report.replica_cpu_us_per_transfer)),
-        ("CPU of the clients", format!("{:.0} µs", report.client_cpu_us_per_transfer)),
+        ("CPU of the gateways", gateways.unwrap_or("none".to_owned())),
+        ("CPU of the lab", format!("{:.0} µs", report.client_cpu_us_per_transfer)),
         ("Packets", format!("{:.2}", report.packets_per_transfer)),
         ("Fsyncs", format!("{:.2}", report.fsyncs_per_transfer)),
         ("History on all replicas", format!("{history_bytes:.0} bytes")),

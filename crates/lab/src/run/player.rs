@@ -1,60 +1,29 @@
-//! Plays one client's share of a trace, open loop: each operation goes out when it is due, whatever
-//! is outstanding. A player that cannot keep up refuses what has grown stale, as its client would.
+//! Plays one client's share of a trace. A player that cannot keep up refuses what has grown stale, as
+//! its client would.
 
 use std::{
-    collections::{HashMap, HashSet, hash_map::Entry},
-    pin::pin,
+    collections::{HashMap, hash_map::Entry},
     sync::Arc,
     time::Duration,
 };
 
 use anyhow::Result;
 use futures::{
-    FutureExt, StreamExt,
+    FutureExt,
     future::{Either, join_all},
-    stream::FuturesUnordered,
 };
 use tallyport_client::{Client, Config, Credentials, Error, PATIENCE, Patience};
 use tallyport_protocol::{Network, ShardId, SignedRequest};
-use tokio::{task::yield_now, time::sleep_until};
 
-use super::clock::RunClock;
+use super::{
+    clock::RunClock,
+    cues::{self, Cue},
+};
 use crate::{
     history::{Outcome, Record},
-    trace::{Action, Op, Operation, Trace},
+    trace::{Action, Op},
     translate::{account_id, action, with_balance, with_decision},
 };
-
-/// A player that has fallen behind lets its client work after this many operations.
-const BURST: usize = 128;
-
-/// An operation, with all that it takes to send it.
-pub struct Cue {
-    op: Op,
-    at_us: u64,
-    /// A retry has its transfer here.
-    action: Action,
-    /// For a transfer that is sent more than once, the first operation that sends it.
-    repeats: Option<Op>,
-}
-
-impl Cue {
-    /// An operation that neither is a retry nor has one.
-    pub fn new(op: Op, Operation { at_us, action }: Operation) -> Self {
-        Self { op, at_us, action, repeats: None }
-    }
-
-    /// Some of a trace's operations, among which are all the retries of each.
-    pub fn all(trace: Arc<Trace>, ops: Vec<Op>) -> impl Iterator<Item = Self> {
-        let first = |op| trace.transfer(op).map(|(first, _)| first).filter(|&first| first != op);
-        let retried = HashSet::<_>::from_iter(ops.iter().copied().filter_map(first));
-        ops.into_iter().map(move |op| {
-            let first = trace.transfer(op).map_or(op, |(first, _)| first);
-            let action = trace.operations()[first as usize].action.clone();
-            Self { op, at_us: trace.due_us(op), action, repeats: retried.get(&first).copied() }
-        })
-    }
-}
 
 pub struct Player {
     client: Client,
@@ -95,25 +64,9 @@ impl Player {
         mut self,
         clock: RunClock,
         cues: impl Iterator<Item = Cue>,
-        mut keep: impl FnMut(Record),
+        keep: impl FnMut(Record),
     ) {
-        let mut cues = cues.peekable();
-        let mut outstanding = FuturesUnordered::new();
-        let mut alarm = pin!(sleep_until(clock.instant(0)));
-        loop {
-            tokio::select! {
-                biased;
-                Some(record) = outstanding.next() => keep(record),
-                () = &mut alarm, if cues.peek().is_some() => {
-                    let now_us = clock.now_us();
-                    let due = std::iter::from_fn(|| cues.next_if(|cue| cue.at_us <= now_us));
-                    outstanding.extend(due.take(BURST).map(|cue| self.send(cue, clock)));
-                    alarm.as_mut().reset(clock.instant(cues.peek().map_or(now_us, |cue| cue.at_us)));
-                    yield_now().await;
-                }
-                else => return,
-            }
-        }
+        cues::play(clock, cues, |cue| self.send(cue, clock), keep).await;
     }
 
     /// Sends an operation at once, and returns the wait for its record.

@@ -6,8 +6,8 @@ use serde::Serialize;
 use tallyport_protocol::Timing;
 
 use super::{
-    flooder::Toll, followers::Following, footprint::Footprint, injector::Recovery, meter::Usage,
-    troupe::Lying,
+    drills::Drilled, flooder::Toll, followers::Following, footprint::Footprint,
+    gateways::GatewayUsage, injector::Recovery, meter::Usage, troupe::Lying,
 };
 use crate::{
     check::Verdict,
@@ -30,10 +30,14 @@ pub struct Report {
     pub seed: u64,
     /// The network's size.
     pub size: Size,
-    /// Its timing.
-    pub timing: Timing,
-    /// How many clients shared the load.
+    /// Its timing, unless it was another build's.
+    pub timing: Option<Timing>,
+    /// How many clients shared the load. A gateway is one.
     pub clients: usize,
+    /// What the gateways spent, if every cooperative had one.
+    pub gateways: Option<GatewayUsage>,
+    /// What came of a drill, if there was one.
+    pub drill: Option<Drilled>,
     /// The faults, if any were asked for.
     pub faults: Option<FaultCount>,
     /// How the feeds kept up, if they were followed.
@@ -43,7 +47,9 @@ pub struct Report {
     pub verdict: Verdict,
     /// All replicas' CPU time, over the transfers that got a certified outcome.
     pub replica_cpu_us_per_transfer: f64,
-    /// The same for the clients.
+    /// The same for the gateways, if every cooperative had one.
+    pub gateway_cpu_us_per_transfer: Option<f64>,
+    /// The same for the lab: its pooled clients, or its callers of gateways.
     pub client_cpu_us_per_transfer: f64,
     /// Packets, over the same transfers.
     pub packets_per_transfer: f64,
@@ -60,8 +66,8 @@ pub struct Report {
     /// What was spent in all.
     #[serde(flatten)]
     pub usage: Usage,
-    /// The mean over the shards.
-    pub blocks_per_s_per_shard: f64,
+    /// The mean over the shards, unless they were another build's.
+    pub blocks_per_s_per_shard: Option<f64>,
     /// Each shard's own.
     pub blocks_per_s_by_shard: BTreeMap<u16, f64>,
     /// What clients saw.
@@ -177,11 +183,16 @@ impl fmt::Display for Report {
         let Self { service, usage, .. } = self;
         writeln!(f, "checked     {}", self.verdict)?;
         self.faults.iter().try_for_each(|faults| write!(f, "{faults}"))?;
+        self.drill.iter().try_for_each(|drill| write!(f, "{drill}"))?;
+        let blocks =
+            self.blocks_per_s_per_shard.map(|rate| format!("{rate:.1} blocks/s per shard, "));
+        let blocks = blocks.unwrap_or_default();
+        let gateways = self.gateways.zip(self.gateway_cpu_us_per_transfer);
+        gateways.iter().try_for_each(|(gateways, cpu_us)| gateways.describe(f, *cpu_us))?;
         if service.transfers == 0 {
             let Usage { replica_cores_busy: cores, replica_rss_mb_max: rss_mb, .. } = usage;
-            let blocks = format_args!("{:.1} blocks/s per shard", self.blocks_per_s_per_shard);
             let memory = format_args!("{rss_mb:.0} MB resident at most");
-            return write!(f, "idle        {cores:.2} cores for all replicas, {blocks}, {memory}");
+            return write!(f, "idle        {cores:.2} cores for all replicas, {blocks}{memory}");
         }
         self.outage.iter().try_for_each(|outage| write!(f, "{outage}"))?;
         self.surge.iter().try_for_each(|surge| write!(f, "{surge}"))?;
@@ -192,20 +203,21 @@ impl fmt::Display for Report {
         self.feeds.iter().try_for_each(|feeds| write!(f, "{feeds}"))?;
         writeln!(
             f,
-            "cost        {:.0} µs of replica CPU and {:.0} µs of client CPU per transfer, \
-             {:.0} MB resident at most",
+            "cost        {:.0} µs of replica CPU and {:.0} µs of the lab's per transfer, with {} \
+             clients; {:.0} MB resident at most",
             self.replica_cpu_us_per_transfer,
             self.client_cpu_us_per_transfer,
+            self.clients,
             usage.replica_rss_mb_max
         )?;
         writeln!(
             f,
-            "machine     {:.1} of {} cores busy, {:.1} MB/s written, {:.1} blocks/s per shard, \
+            "machine     {:.1} of {} cores busy and {:.1} stolen, {:.1} MB/s written, {blocks}\
              {:.2} packets and {:.2} fsyncs per transfer",
             usage.machine_cores_busy,
             usage.machine_cores,
+            usage.machine_cores_stolen,
             usage.replica_bytes_written as f64 / 1e6 / usage.load_window_s,
-            self.blocks_per_s_per_shard,
             self.packets_per_transfer,
             self.fsyncs_per_transfer
         )?;

@@ -12,6 +12,7 @@ use tallyport::{
 use tallyport_protocol::{CooperativeId, ReplicaId, ShardId};
 
 use super::{
+    census,
     troupe::{Troupe, partition_file},
     venue::Venue,
 };
@@ -47,7 +48,7 @@ impl Stage {
         let timing = pace.applied_to(genesis.network().timing());
         let genesis = genesis.with_timing(timing)?;
         let path = out.join("network");
-        clear_earlier(binary, &path)?;
+        clear_earlier(&path)?;
         let folder = genesis.write(&path)?;
         folder.replicas().try_for_each(|id| retention.impose_on(&folder.replica_path(id)))?;
         let replicas = LocalNetwork::start_with(binary, &folder, troupe.stand_ins(&folder))?;
@@ -90,12 +91,17 @@ impl Drop for Stage {
     fn drop(&mut self) {
         let Some(Fresh { keep, .. }) = self.fresh else { return drop(self.dismiss_troupe()) };
         self.replicas.stop();
-        let entries = fs::read_dir(self.folder().path()).into_iter().flatten().flatten();
-        for path in entries.map(|entry| entry.path()) {
-            if !keep && path != self.folder().logs_path() {
-                let _ = fs::remove_dir_all(&path).or_else(|_| fs::remove_file(&path));
-            }
+        if !keep {
+            clear_data(self.folder().path());
         }
+    }
+}
+
+/// Removes all of a network that has been stopped but its logs.
+pub fn clear_data(network: &Path) {
+    let entries = fs::read_dir(network).into_iter().flatten().flatten();
+    for path in entries.map(|entry| entry.path()).filter(|path| !path.ends_with("logs")) {
+        let _ = fs::remove_dir_all(&path).or_else(|_| fs::remove_file(&path));
     }
 }
 
@@ -114,11 +120,8 @@ pub fn check_fits(size: &Size, folder: &NetworkFolder) -> Result<()> {
 }
 
 /// Removes what an earlier run left, and nothing else.
-fn clear_earlier(binary: &Path, path: &Path) -> Result<()> {
-    if let Ok(folder) = NetworkFolder::open(path) {
-        let stopped = LocalNetwork::attach(binary, &folder).pids().is_empty();
-        ensure!(stopped, "the network in {} is running", path.display());
-    }
+pub fn clear_earlier(path: &Path) -> Result<()> {
+    ensure!(census::pids(path).is_empty(), "the network in {} is running", path.display());
     if path.join("logs").is_dir() {
         fs::remove_dir_all(path).with_context(|| format!("cannot remove {}", path.display()))?;
     }

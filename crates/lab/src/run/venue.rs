@@ -5,9 +5,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
-use clap::value_parser;
+use anyhow::{Context, Result, ensure};
 use tallyport_protocol::Timing;
+
+const MIB: f64 = 1_048_576.0;
 
 /// Where a run takes place.
 #[derive(Clone, Debug)]
@@ -53,12 +54,18 @@ impl Pace {
 /// Changes to what a fresh network's replicas keep on disk. A long run of many fills one disk.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct Retention {
-    /// The cap on each replica's history of outcomes [default: 256]
-    #[arg(long, value_name = "MIB", conflicts_with = "dir", value_parser = value_parser!(u32).range(1..))]
-    pub history_mib: Option<u32>,
+    /// The cap on each replica's own history of outcomes, which may be a fraction [default: 256]
+    #[arg(long, value_name = "MIB", conflicts_with = "dir", value_parser = mebibytes)]
+    pub history_mib: Option<f64>,
     /// The log between two snapshots, unless twice a snapshot is more [default: 32]
-    #[arg(long, value_name = "MIB", conflicts_with = "dir", value_parser = value_parser!(u32).range(1..))]
-    pub snapshot_interval_mib: Option<u32>,
+    #[arg(long, value_name = "MIB", conflicts_with = "dir", value_parser = mebibytes)]
+    pub snapshot_interval_mib: Option<f64>,
+}
+
+fn mebibytes(text: &str) -> Result<f64> {
+    let mib = text.parse()?;
+    ensure!((1.0 / 32.0..=MIB).contains(&mib), "it is from 32 KiB to 1 TiB");
+    Ok(mib)
 }
 
 impl Retention {
@@ -71,7 +78,7 @@ impl Retention {
             ("history_bytes", self.history_mib),
             ("snapshot_interval_bytes", self.snapshot_interval_mib),
         ] {
-            limits.extend(mib.map(|mib| (name.to_owned(), (i64::from(mib) << 20).into())));
+            limits.extend(mib.map(|mib| (name.to_owned(), ((mib * MIB) as i64).into())));
         }
         Ok(fs::write(path, settings.to_string())?)
     }

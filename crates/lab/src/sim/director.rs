@@ -234,6 +234,7 @@ impl<'a> Director<'a> {
         let is_whole = self.readers.iter().all(|reader| !reader.has_skipped.get());
         let entries = self.readers.iter().flat_map(|reader| reader.entries.take());
         let verdict = check(&Evidence {
+            only_feed: None,
             flood: None,
             trace: self.trace.into_inner(),
             opening: Opening::Generated(scenario.size),

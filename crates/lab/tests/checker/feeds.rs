@@ -7,7 +7,7 @@ use crate::story::Story;
 fn entry(number: u64, account: &str, height: u64, leg: u16, change: i64, balance: u64) -> Entry {
     let (account, is_credit, amount) =
         (account.parse().unwrap(), change > 0, change.unsigned_abs());
-    Entry { number, account, height, leg, is_credit, amount, balance }
+    Entry { number, account, height, leg: Some(leg), is_credit, amount, balance }
 }
 
 /// The last transfer was applied, though nobody heard so.
@@ -52,4 +52,23 @@ fn an_entry_that_is_missing_misplaced_changed_or_invented_is_found() {
         |entries| entries[0].balance = 131,
     ];
     spoilers.into_iter().for_each(|spoil| followed(spoil).assert_finds(&[WrongFeed]));
+}
+
+#[test]
+fn one_gateways_feed_is_checked_without_leg_numbers_and_without_the_others() {
+    let of_one = |spoil: fn(&mut Vec<Entry>)| {
+        let mut story = followed(|entries| {
+            entries.truncate(2);
+            entries.iter_mut().for_each(|entry| entry.leg = None);
+            spoil(entries);
+        });
+        story.evidence.only_feed = Some(1);
+        story
+    };
+    let (story, folder) = (of_one(|_| {}), tempfile::tempdir().unwrap());
+    story.assert_finds(&[]);
+    story.evidence.write(folder.path()).unwrap();
+    assert_eq!(Evidence::read(folder.path()).unwrap(), story.evidence);
+    of_one(Vec::clear).assert_finds(&[WrongFeed]);
+    of_one(|entries| entries[0].height = 5).assert_finds(&[WrongFeed]);
 }

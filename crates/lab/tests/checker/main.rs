@@ -1,6 +1,7 @@
 //! The checker passes what a correct network can do, and catches each way of breaking a promise.
 
 mod feeds;
+mod gateways;
 mod story;
 
 use story::{SECOND_US, Story};

@@ -34,6 +34,7 @@ impl Story {
             clock_error_us: 0,
             balances: balances.collect(),
             entries: None,
+            only_feed: None,
         };
         Self { evidence, now_us: 0 }
     }

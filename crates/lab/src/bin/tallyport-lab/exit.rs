@@ -9,7 +9,7 @@ pub enum Exit {
     Violation = 1,
     BadInput = 2,
     /// There is no telling: a run was cut short, or some of its outcomes are unknown because
-    /// quorums never came back.
+    /// quorums never came back, or it was too short for its drill.
     Unknown = 3,
 }
 

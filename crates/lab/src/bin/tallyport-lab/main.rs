@@ -20,7 +20,7 @@ use std::{
 
 use clap::{Parser, Subcommand};
 use serde::Serialize;
-use tallyport_lab::{check::check, evidence::Evidence, puppet::Puppet};
+use tallyport_lab::{check::check, evidence::Evidence, puppet::Puppet, run::Tethered};
 
 use crate::{
     exit::{Exit, Failure, OrExit},
@@ -59,6 +59,9 @@ enum Command {
     /// Run one replica that lies, has a twin, or obeys a partition
     #[command(hide = true)]
     Liar(Puppet),
+    /// Become a program that is killed when the lab ends
+    #[command(hide = true)]
+    Tethered(Tethered),
     /// Run real replicas and clients through faults in a deterministic simulator
     Sim(SimArgs),
 }
@@ -73,6 +76,9 @@ fn main() -> ExitCode {
         }
         Command::Shares(command) => command.run(json),
         Command::Check { out } => check_folder(&out, json),
+        Command::Tethered(program) => {
+            program.run().map(|never| match never {}).or_exit(Exit::BadInput)
+        }
         Command::Liar(puppet) => puppet.run().map(|()| Exit::Clean).or_exit(Exit::Unknown),
     };
     let exit = ended.unwrap_or_else(|(exit, error)| {

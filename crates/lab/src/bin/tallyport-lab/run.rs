@@ -4,9 +4,10 @@ use std::{env, num::NonZero, path::PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
+use futures::FutureExt;
 use tallyport_lab::{
     faults::{Faults, Flood},
-    run::{Pace, Plan, Report, Retention, Run, Venue},
+    run::{Build, Drill, OtherRun, Pace, Plan, Report, Retention, Run, Sampling, Subject, Venue},
     trace::Trace,
     workload::Workload,
 };
@@ -73,6 +74,19 @@ pub struct RunArgs {
     /// How many clients share the load [default: to suit the rate and the cores]
     #[arg(long, value_name = "N")]
     clients: Option<NonZero<usize>>,
+    /// Give every cooperative a gateway process, and load those over HTTP
+    #[arg(long, conflicts_with_all = ["clients", "flood"])]
+    gateways: bool,
+    #[command(flatten)]
+    receipts: Sampling,
+    /// Test the `tallyport` and `tallyport-lab` in this folder, which may be of another version
+    #[arg(long, value_name = "DIR", requires = "gateways")]
+    #[arg(conflicts_with_all = ["faults", "follow_feeds", "Pace", "Retention"])]
+    build: Option<PathBuf>,
+    /// Give the busiest cooperative gateways of its own, and do this to them
+    #[arg(long, value_name = "NAME", requires = "workload")]
+    #[arg(conflicts_with_all = ["dir", "flood", "follow_feeds", "gateways", "trace", "idle"])]
+    drill: Option<Drill>,
     /// Have every cooperative follow its feed, and check what the feeds say
     #[arg(long)]
     follow_feeds: bool,
@@ -84,16 +98,16 @@ impl RunArgs {
             out, workload, faults, seed, pace, retention, keep, clients, follow_feeds, ..
         } = self;
         let lab = env::current_exe()?;
-        let binary = lab.with_file_name("tallyport");
-        ensure!(binary.exists(), "{} is missing: `cargo build` makes it", binary.display());
+        let build = Build::new(self.build)?;
+        let network = self.dir.as_ref().map(|dir| Subject::open(build.clone(), dir)).transpose()?;
+        let size = self.size.resolve(network.as_ref());
         let trace = match (workload, self.rate, self.seconds) {
             (Some(workload), Some(rate), Some(seconds)) => {
-                let size = self.size.resolve(self.dir.as_deref())?;
                 workload.generate_with_surge(size, rate, self.surge, seconds, seed)?
             }
             (None, _, Some(seconds)) if self.idle => {
                 ensure!((0.0..=MAX_IDLE_S).contains(&seconds), "--idle is for a day at most");
-                Trace::new(self.size.resolve(self.dir.as_deref())?)?
+                Trace::new(size)?
             }
             _ => Trace::read(&self.trace.context("a run needs --trace or --workload")?)?,
         };
@@ -104,7 +118,7 @@ impl RunArgs {
         let surges = self.surge > 1.0;
         let plan = Plan {
             out,
-            binary,
+            build,
             lab,
             venue,
             workload,
@@ -114,6 +128,9 @@ impl RunArgs {
             faults,
             seed,
             clients,
+            gateways: self.gateways,
+            receipts: self.receipts,
+            drill: self.drill,
             follow_feeds,
         };
         Ok((plan, trace))
@@ -129,7 +146,10 @@ pub fn run(arguments: RunArgs, json: bool) -> Result<Exit, Failure> {
     runtime.shutdown_background();
     let report = report?;
     print(&report, json);
-    Ok(Exit::of_run(&report.verdict, &report.service))
+    Ok(match Exit::of_run(&report.verdict, &report.service) {
+        Exit::Clean if report.drill.is_some_and(|drill| !drill.is_complete()) => Exit::Unknown,
+        exit => exit,
+    })
 }
 
 async fn run_until_signalled(
@@ -140,9 +160,14 @@ async fn run_until_signalled(
     let listen = |kind| signal(kind).or_exit(Exit::Unknown);
     let mut interrupt = listen(SignalKind::interrupt())?;
     let mut terminate = listen(SignalKind::terminate())?;
-    let run = Run::new(plan, trace).or_exit(Exit::BadInput)?;
+    let run = match plan.build.is_own() {
+        true => Run::new(plan, trace).or_exit(Exit::BadInput)?.finish(progress).left_future(),
+        false => {
+            OtherRun::new(plan, trace).or_exit(Exit::BadInput)?.finish(progress).right_future()
+        }
+    };
     let report = tokio::select! {
-        report = run.finish(progress) => report,
+        report = run => report,
         _ = interrupt.recv() => Err(anyhow!("interrupted")),
         _ = terminate.recv() => Err(anyhow!("terminated")),
     };

@@ -4,7 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use tallyport::folder::NetworkFolder;
-use tallyport_lab::run::shares::{Merge, Recipe, Share, merge, meter, play, record_opening};
+use tallyport_lab::run::{
+    Build, Subject,
+    shares::{Gateways, Merge, Recipe, Share, merge, meter, play, record_opening},
+};
 use tokio::runtime;
 
 use crate::{
@@ -36,6 +39,11 @@ pub enum Command {
         share: Share,
         #[command(flatten)]
         recipe: Recipe,
+        #[command(flatten)]
+        gateways: Gateways,
+        /// Take the gateways from the `tallyport` in this folder, which may be of another version
+        #[arg(long, value_name = "DIR", requires = "gateways")]
+        build: Option<PathBuf>,
     },
     /// Print, as a line of JSON, what a machine and its replicas spend while the players play
     Meter {
@@ -56,6 +64,9 @@ pub enum Command {
         dir: PathBuf,
         #[command(flatten)]
         sources: Merge,
+        /// Take the balances with the `tallyport-lab` in this folder, which may be of another version
+        #[arg(long, value_name = "DIR")]
+        build: Option<PathBuf>,
     },
 }
 
@@ -74,16 +85,17 @@ impl Command {
             Self::Survey { dir, out } => {
                 print(&record_opening(&NetworkFolder::open(&dir)?, &out).await?, json);
             }
-            Self::Play { dir, out, share, recipe } => {
-                let folder = NetworkFolder::open(&dir)?;
-                print(&play(&folder, recipe, share, &out, progress).await?, json);
+            Self::Play { dir, out, share, recipe, gateways, build } => {
+                let subject = Subject::open(Build::new(build)?, &dir)?;
+                print(&play(&subject, recipe, share, &gateways, &out, progress).await?, json);
             }
             Self::Meter { dir, start_at, seconds } => {
-                let usage = meter(&NetworkFolder::open(&dir)?, start_at, seconds).await?;
+                let usage = meter(&dir, start_at, seconds).await?;
                 print(&serde_json::to_value(usage)?, json);
             }
-            Self::Merge { dir, sources } => {
-                let merged = merge(&NetworkFolder::open(&dir)?, &sources, progress).await?;
+            Self::Merge { dir, sources, build } => {
+                let subject = Subject::open(Build::new(build)?, &dir)?;
+                let merged = merge(&subject, &sources, progress).await?;
                 print(&merged, json);
                 return Ok(Exit::of_run(&merged.verdict, &merged.service));
             }

@@ -1,11 +1,8 @@
 //! The flags that give a network's size.
 
-use std::path::Path;
-
-use anyhow::Result;
 use clap::Args;
-use tallyport::folder::{self, NetworkFolder};
-use tallyport_lab::size::Size;
+use tallyport::folder;
+use tallyport_lab::{run::Subject, size::Size};
 
 /// Each defaults to that of the network at `--dir`, or else to that of `tallyport dev`.
 #[derive(Args)]
@@ -25,15 +22,15 @@ pub struct SizeArgs {
 }
 
 impl SizeArgs {
-    pub fn resolve(&self, dir: Option<&Path>) -> Result<Size> {
-        let network = dir.map(NetworkFolder::open).transpose()?;
-        let base: folder::Size = network.and_then(|folder| folder.size()).unwrap_or_default();
-        Ok(Size {
+    pub fn resolve(&self, network: Option<&Subject>) -> Size {
+        let base = network.and_then(|network| network.size().ok());
+        let base = base.unwrap_or(folder::Size::default().into());
+        Size {
             shards: self.shards.unwrap_or(base.shards),
             cooperatives: self.cooperatives.unwrap_or(base.cooperatives),
             accounts_per_cooperative: (self.accounts_per_cooperative)
                 .unwrap_or(base.accounts_per_cooperative),
             opening_balance: self.opening_balance.unwrap_or(base.opening_balance),
-        })
+        }
     }
 }

@@ -32,6 +32,6 @@ pub struct TraceArgs {
 impl TraceArgs {
     pub fn write(self) -> Result<()> {
         let Self { out, workload, rate, seconds, seed, size } = self;
-        workload.generate(size.resolve(None)?, rate, seconds, seed)?.write(&out)
+        workload.generate(size.resolve(None), rate, seconds, seed)?.write(&out)
     }
 }

@@ -7,8 +7,6 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
-use tallyport::folder::NetworkFolder;
-use tallyport_client::Heights;
 
 use super::{
     Merged, Share,
@@ -18,7 +16,7 @@ use crate::{
     balances::Opening,
     evidence::Evidence,
     lines,
-    run::{judging::write_and_check, output, page, survey},
+    run::{GatewayUsage, Subject, Usage, judging::write_and_check, output, page},
     service::Service,
     trace::Trace,
 };
@@ -46,15 +44,13 @@ pub struct Merge {
     pub parts: Vec<PathBuf>,
 }
 
-/// Merges the parts, takes the final balances with the auditor's key in `folder`, and checks.
-pub async fn merge(
-    folder: &NetworkFolder,
-    merge: &Merge,
-    progress: impl Fn(&str),
-) -> Result<Merged> {
+/// Merges the parts, takes the final balances with the auditor's key in its folder, and checks.
+pub async fn merge(subject: &Subject, merge: &Merge, progress: impl Fn(&str)) -> Result<Merged> {
     let Merge { out, clock_error_ms, .. } = merge;
-    let auditor = survey::auditor(folder, Heights::default())?;
-    let (absences, machines) = (read_optional(&merge.faults)?, read_optional(&merge.meters)?);
+    // A missing key should not wait for the parts to be read.
+    subject.own.iter().try_for_each(|folder| folder.auditor_credentials().map(drop))?;
+    let (absences, machines): (_, Vec<Usage>) =
+        (read_optional(&merge.faults)?, read_optional(&merge.meters)?);
     let opening = merge.opening.as_deref().map(Opening::read).transpose()?;
     output::prepare(out)?;
 
@@ -62,13 +58,14 @@ pub async fn merge(
     let mut parts: Vec<_> =
         merge.parts.par_iter().map(|it| Part::read(it)).collect::<Result<_>>()?;
     let Heading { network, size, recipe, .. } = agree(&parts, &merge.parts)?;
-    ensure!(network == folder.network().id(), "the parts were played against another network");
+    ensure!(network == subject.id()?, "the parts were played against another network");
     let trace = weave(&mut parts)?;
     let mut history = concatenate(&mut parts, |part| &mut part.history);
     history.par_sort_unstable_by_key(|record| record.op);
 
     progress("collecting balances");
-    let (balances, mut verdict) = survey::closing(folder, &auditor, &history).await;
+    let (balances, mut verdict) = subject.closing(&history, out).await?;
+    parts.iter_mut().for_each(|part| verdict.merge(mem::take(&mut part.ending.verdict)));
     progress("checking");
     let (opening, clock_error_us) =
         (opening.unwrap_or(Opening::Generated(size)), u64::from(*clock_error_ms) * 1_000);
@@ -81,16 +78,33 @@ pub async fn merge(
         clock_error_us,
         balances,
         entries: None,
+        only_feed: None,
     };
     verdict.merge(write_and_check(&evidence, out)?);
 
     let service =
         Service::measure(&evidence.trace, &evidence.history, (recipe.seconds * 1e6) as u64);
-    let players = parts.into_iter().map(|part| part.ending).collect();
-    let timing = folder.network().timing().clone();
-    let clock_error_ms = *clock_error_ms;
-    let merged =
-        Merged { recipe, size, timing, clock_error_ms, verdict, players, machines, service };
+    let players = Vec::from_iter(parts.into_iter().map(|part| part.ending));
+    let gateways = players.iter().filter_map(|player| player.gateways).reduce(GatewayUsage::and);
+    let replica_cpu_s = machines.iter().map(|machine| machine.replica_cpu_s).reduce(|a, b| a + b);
+    let per_transfer_us = |cpu_s: f64| service.per_transfer(cpu_s * 1e6);
+    let merged = Merged {
+        recipe,
+        size,
+        timing: subject.timing(),
+        clock_error_ms: *clock_error_ms,
+        clients: gateways.map_or(players.len(), |gateways| gateways.count),
+        gateways,
+        verdict,
+        replica_cpu_us_per_transfer: replica_cpu_s.map(per_transfer_us),
+        gateway_cpu_us_per_transfer: gateways.map(|gateways| per_transfer_us(gateways.cpu_s)),
+        client_cpu_us_per_transfer: per_transfer_us(
+            players.iter().map(|it| it.usage.client_cpu_s).sum(),
+        ),
+        players,
+        machines,
+        service,
+    };
     output::write_report(out, &merged, page::render_merged(&merged, &evidence.absences)?)?;
     Ok(merged)
 }
@@ -101,12 +115,15 @@ fn read_optional<T: serde::de::DeserializeOwned>(path: &Option<PathBuf>) -> Resu
 
 /// Checks that the parts are of one run, and are each of its shares once.
 fn agree(parts: &[Part], paths: &[impl AsRef<Path>]) -> Result<Heading> {
-    let first = parts.first().context("there is no part")?.heading;
+    let first = parts.first().context("there is no part")?.heading.clone();
     let count = first.share.count;
     let mut is_seen = vec![false; count.into()];
     for (Part { heading, .. }, path) in parts.iter().zip(paths) {
         let (share, file) = (Share { index: heading.share.index, count }, path.as_ref().display());
-        ensure!(*heading == Heading { share, ..first }, "{file} is of another run than the first");
+        ensure!(
+            *heading == Heading { share, ..first.clone() },
+            "{file} is of another run than the first"
+        );
         let is_repeated = mem::replace(&mut is_seen[usize::from(share.index)], true);
         ensure!(!is_repeated, "{file} repeats share {share}");
     }

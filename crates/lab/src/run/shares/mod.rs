@@ -6,11 +6,15 @@
 //! 3. [`merge`] reads the parts once each, so they may be pipes. It takes the final balances, and
 //!    writes and checks the same evidence as any run.
 //!
+//! With [`Gateways`], a player runs a gateway for each cooperative of its share, and calls it over the
+//! loopback. It calls the other players' gateways only for co-payers' signatures.
+//!
 //! A player's memory does not grow with the run. The checker's does.
 //!
 //! A cooperative has only one player, so what it saw and when is by one clock. Where the checker
 //! compares two players' times, it allows for the most that their clocks may differ.
 
+mod hosting;
 mod merging;
 mod part;
 mod playing;
@@ -26,16 +30,18 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
-use tallyport::{folder::NetworkFolder, local::LocalNetwork};
+use tallyport::folder::NetworkFolder;
 use tallyport_client::Heights;
 use tokio::time::{Instant, sleep, sleep_until};
 
 pub use self::{
+    hosting::Gateways,
     merging::{Merge, merge},
     playing::{Played, play},
     summary::Merged,
 };
 use super::{
+    build::MANIFEST,
     meter::{Meter, Usage},
     survey,
 };
@@ -97,14 +103,14 @@ pub async fn record_opening(folder: &NetworkFolder, path: &Path) -> Result<usize
 }
 
 /// What this machine, and the replicas whose folders are here, spend from `start_at` on.
-pub async fn meter(folder: &NetworkFolder, start_at: u64, seconds: u32) -> Result<Usage> {
-    let replicas = LocalNetwork::attach(Path::new("tallyport"), folder);
+pub async fn meter(network: &Path, start_at: u64, seconds: u32) -> Result<Usage> {
+    ensure!(network.join(MANIFEST).exists(), "there is no network in {}", network.display());
     sleep_until(instant_of(start_at)?).await;
-    let meter = Meter::start(&replicas);
+    let meter = Meter::start(network);
     // A replica's totals end with it, so one that is killed counts up to the second before.
     for _ in 0..u64::from(seconds).min(HORIZON.as_secs()) {
         sleep(Duration::from_secs(1)).await;
-        replicas.pids().into_values().for_each(|pid| meter.look_at(pid));
+        meter.look();
     }
     Ok(meter.read())
 }

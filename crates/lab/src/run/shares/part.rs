@@ -17,7 +17,6 @@ use std::{
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use tallyport_protocol::Digest;
 
 use super::{Played, Recipe, Share};
 use crate::{
@@ -37,9 +36,12 @@ pub enum Line {
 }
 
 /// What was played, and against which network.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Heading {
-    pub network: Digest,
+    pub network: String,
+    /// Whether it was played through gateways.
+    #[serde(default)]
+    pub gateways: bool,
     pub size: Size,
     pub recipe: Recipe,
     pub share: Share,

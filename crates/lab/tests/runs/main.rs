@@ -2,6 +2,8 @@
 //!
 //! These need the `tallyport` binary, which `cargo build --workspace` makes.
 
+mod gateways;
+
 use std::{
     collections::BTreeSet,
     fs,
