@@ -15,19 +15,22 @@ use tallyport_ledger::{
     audit::{self, Position},
 };
 use tallyport_protocol::{
-    Block, CooperativeId, Decision, Digest, Header, Message, Network, Nonce, Outcome, QUORUM,
-    Reason, ReplicaId, RequestKey, ShardId, Verified,
+    Block, CooperativeId, Decision, Digest, Header, MAX_LIFETIME_MS, Message, Network, Nonce,
+    Outcome, QUORUM, Reason, ReplicaId, RequestKey, ShardId, Verified,
 };
 
 use super::{
     findings::{Findings, RarePath},
     junk::is_junk,
     scenario::{AMPLE, Scenario},
+    time::Time,
 };
 
 pub struct Chains {
     network: Arc<Network>,
     findings: Findings,
+    /// The true date.
+    date_ms: Box<dyn Fn() -> u64 + Send>,
     /// Every block that was ever sent.
     blocks: BTreeMap<Digest, Arc<Block>>,
     /// The first of them in each view.
@@ -53,7 +56,8 @@ struct Chain {
 }
 
 impl Chains {
-    pub fn new(scenario: &Scenario, findings: Findings) -> Self {
+    pub fn new(scenario: &Scenario, time: &Time, findings: Findings) -> Self {
+        let (time, auditor) = (time.clone(), scenario.auditor_host());
         let network = scenario.network.clone();
         let shards = Vec::from_iter(network.shards().map(|shard| {
             let ledger = Ledger::genesis(network.clone(), shard, None).expect("it is generated");
@@ -68,6 +72,7 @@ impl Chains {
         Self {
             network,
             findings,
+            date_ms: Box::new(move || time.date_ms(auditor)),
             blocks,
             proposals,
             finalizers,
@@ -118,7 +123,10 @@ impl Chains {
     fn apply(&mut self, shard: ShardId, Block { header, inputs }: &Block) -> Result<(), String> {
         let Chain { ledger, finals, .. } = &mut self.shards[shard.index()];
         let &Header { height, view, time_ms, .. } = header;
-        tracing::debug!(%shard, height, view, requests = inputs.requests.len(), "final");
+        tracing::debug!(%shard, height, view, time_ms, requests = inputs.requests.len(), "final");
+        if time_ms > (self.date_ms)() + MAX_LIFETIME_MS {
+            self.findings.reached(RarePath::MisdatedBlock);
+        }
         let draft = ledger.settled().execute(view, time_ms, Verified::vouched_by_quorum(inputs));
         if draft.header() != header {
             return Err(format!("shard {shard}'s final block {height} has wrong roots"));

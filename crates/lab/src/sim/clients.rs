@@ -4,13 +4,15 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
 use rand::RngExt;
 use tallyport_client::{Client, Config, Credentials, Decided, Error, Heights};
-use tallyport_protocol::{Action, CooperativeId, Request, RequestId, SignedRequest, Tagger, Tags};
+use tallyport_protocol::{
+    Action, CooperativeId, Outcome as Verdict, Request, RequestId, SignedRequest, Tagger, Tags,
+};
 
 use super::{
     PROMISE,
@@ -18,6 +20,7 @@ use super::{
     hosts::Host,
     readers::reference,
     scenario::Scenario,
+    time::SKEW_MS,
     wire::Identity,
     world::{Process, World},
 };
@@ -29,7 +32,7 @@ use crate::{
 };
 
 /// The pause before a request that its client could not take is offered again.
-const PAUSE: Duration = Duration::from_millis(200);
+pub const PAUSE: Duration = Duration::from_millis(200);
 
 /// Starts a real client on a host.
 pub fn connect(
@@ -59,14 +62,28 @@ pub struct Cooperative<'a> {
     pub started: Cell<Duration>,
     /// Under the first operation that sends each.
     signed: RefCell<BTreeMap<Op, SignedRequest>>,
+    /// The ids that it made while its clock was wrong.
+    misdated: RefCell<BTreeSet<RequestId>>,
+    /// Whether it has stopped waiting for one of those.
+    has_abandoned: Cell<bool>,
 }
 
 impl<'a> Cooperative<'a> {
     pub fn new(world: &'a World, number: u32) -> Self {
         let (id, host) = (CooperativeId(number), world.scenario.client_host(number));
-        let (client, heights, started, signed) = Default::default();
-        let cooperative =
-            Self { world, id, host, client, heights, outages: Cell::new(1), started, signed };
+        let (client, heights, started, signed, misdated, has_abandoned) = Default::default();
+        let cooperative = Self {
+            world,
+            id,
+            host,
+            client,
+            heights,
+            outages: Cell::new(1),
+            started,
+            signed,
+            misdated,
+            has_abandoned,
+        };
         cooperative.resume();
         cooperative
     }
@@ -93,56 +110,111 @@ impl<'a> Cooperative<'a> {
         self.outages.get() == 0
     }
 
-    pub async fn read(&self, op: Op, account: Account) -> Record {
-        let Some(client) = self.present_client() else { return self.unsent(op) };
-        let sent_us = self.world.time.now_us();
-        let answer = client.balance(account_id(account)).await;
-        if let Ok(balance) = &answer {
-            self.world.watch.lock().chains.confirm(&balance.proof.certified.header);
+    /// Replaces its client if that is still sending a request which the run cannot wait for.
+    pub fn stop_retrying(&self) {
+        if self.has_abandoned.take() {
+            self.crash();
+            self.resume();
         }
-        with_balance(self.record(op, sent_us), answer)
+    }
+
+    pub async fn read(&self, op: Op, account: Account) -> Record {
+        let World { scenario, quorums, time, watch, findings, .. } = self.world;
+        let Some(client) = self.present_client() else { return self.unsent(op) };
+        let (sent, id) = (time.now(), account_id(account));
+        let answer = client.balance(id).await;
+        if let Ok(balance) = &answer {
+            watch.lock().chains.confirm(&balance.proof.certified.header);
+        }
+        let shard = scenario.network.shard_of(id.cooperative);
+        if time.now() > quorums.deadline(self.host, shard.as_slice(), sent) {
+            findings.violation(format_args!("a read of {id}, sent at {sent:.3?}, was late"));
+        }
+        with_balance(self.record(op, sent.as_micros() as u64), answer)
     }
 
     /// Sends the transfer of operation `first`, for the first time or again.
     pub async fn submit(&self, op: Op, first: Op, transfer: &Transfer) -> Record {
-        let World { time, watch, findings, .. } = self.world;
         if !self.is_present() {
             return self.unsent(op);
         }
-        let signed = self.signed.borrow_mut().entry(first).or_insert(self.sign(transfer)).clone();
+        let sign = || self.sign(action(transfer));
+        let signed = self.signed.borrow_mut().entry(first).or_insert_with(sign).clone();
+        let sent_us = self.world.time.now_us();
+        let answer = self.send(&signed).await;
+        with_decision(self.record(op, sent_us), answer)
+    }
+
+    /// Sends a request, and judges the answer.
+    pub async fn send(&self, signed: &SignedRequest) -> Result<Decided, Error> {
+        let World { time, watch, findings, .. } = self.world;
         let (sent, Request { key, expires_ms, .. }) = (time.now(), &signed.request);
         let (is_decided, is_forgotten) = {
             let chains = &watch.lock().chains;
             (chains.outcome(*key).is_some(), chains.is_forgotten(*key))
         };
         let is_late = is_decided && time.date_ms(self.host) > *expires_ms;
+        let is_payroll = signed.request.weight() >= 100;
+        let wait = self.until_admissible(key.id);
+        if wait > PROMISE {
+            return self.abandon(signed).await;
+        }
 
-        let answer = self.pursue(&signed, sent).await;
+        let answer = self.pursue(signed, sent + wait).await;
         match &answer {
             Ok(decided) => {
                 self.verify(decided);
-                let paths = [(is_late, RarePath::LateRetry), (is_forgotten, RarePath::ForgottenId)];
+                let paths = [
+                    (is_late, RarePath::LateRetry),
+                    (is_forgotten, RarePath::ForgottenId),
+                    (is_payroll && decided.outcome() == Verdict::Committed, RarePath::Payroll),
+                ];
                 paths.iter().filter(|path| path.0).for_each(|path| findings.reached(path.1));
             }
             Err(Error::Refused) => {}
             Err(Error::Unknown { too_old: true, .. } | Error::NeverDecided(_))
-                if self.may_be_lost(&signed) =>
+                if self.may_be_lost(signed) =>
             {
                 findings.reached(RarePath::TooOld);
             }
-            Err(error) => findings.violation(format_args!("op {op}, sent at {sent:.3?}: {error}")),
+            Err(error) => findings.violation(format_args!("sent at {sent:.3?}: {error}")),
         }
-        with_decision(self.record(op, sent.as_micros() as u64), answer)
+        answer
+    }
+
+    /// How long it is until no correct replica finds an id premature. Only a client whose clock is
+    /// wrong makes one that must wait.
+    fn until_admissible(&self, id: RequestId) -> Duration {
+        let World { scenario, time, .. } = self.world;
+        let lead_ms = u64::from(scenario.network.rules().id_lead_ms);
+        let latest_ms = time.date_ms(scenario.auditor_host()) + lead_ms - 2 * SKEW_MS as u64;
+        Duration::from_millis(id.time_ms().saturating_sub(latest_ms))
+    }
+
+    /// Sends a request whose date is too far off to wait for. It may be decided all the same, if its
+    /// shard's clocks are as wrong.
+    async fn abandon(&self, signed: &SignedRequest) -> Result<Decided, Error> {
+        let World { time, findings, .. } = self.world;
+        findings.reached(RarePath::DatedAhead);
+        self.has_abandoned.set(true);
+        let submitting = self.next_client().await.submit(signed.clone());
+        let answer = time.by(time.now() + PROMISE / 5, submitting).await;
+        let unknown = Error::Unknown { key: signed.request.key, too_old: false };
+        answer.unwrap_or(Err(unknown)).inspect(|decided| self.verify(decided))
     }
 
     /// Sends a request until it is answered, or until the network has had its ten seconds with
     /// quorums and a client to answer.
     async fn pursue(&self, signed: &SignedRequest, sent: Duration) -> Result<Decided, Error> {
-        let World { time, scenario, .. } = self.world;
+        let World { time, scenario, quorums, findings, .. } = self.world;
+        let shards = signed.request.shards(&scenario.network);
         let mut is_first_try = true;
         loop {
             let client = self.next_client().await;
-            let deadline = sent.max(scenario.calm).max(self.started.get()) + PROMISE;
+            let deadline = quorums.deadline(self.host, &shards, sent.max(self.started.get()));
+            if deadline < scenario.calm {
+                findings.reached(RarePath::DeadlineInStorm);
+            }
             match time.by(deadline, client.submit(signed.clone())).await {
                 None => return Err(Error::Unknown { key: signed.request.key, too_old: false }),
                 Some(Err(Error::Refused)) if is_first_try => return Err(Error::Refused),
@@ -157,14 +229,17 @@ impl<'a> Cooperative<'a> {
         }
     }
 
-    /// Whether "too old" can be true: a short history dropped the decision, or home, allowing no
-    /// time after an outage, forgot the id without one.
+    /// Whether "too old" can be true: a short history dropped the decision, or home forgot the id
+    /// without one. It may do that if it allows no time after an outage, or the id was born old.
     fn may_be_lost(&self, signed: &SignedRequest) -> bool {
         let World { scenario, watch, .. } = self.world;
         let (chains, key) = (&watch.lock().chains, signed.request.key);
+        let is_rash = scenario.network.rules().outage_grace_ms == 0;
         match chains.outcome(key) {
             Some(_) => scenario.has_short_history(),
-            None => scenario.network.rules().outage_grace_ms == 0 && chains.is_forgotten(key),
+            None => {
+                chains.is_forgotten(key) && (is_rash || self.misdated.borrow().contains(&key.id))
+            }
         }
     }
 
@@ -180,10 +255,12 @@ impl<'a> Cooperative<'a> {
         }
     }
 
-    fn sign(&self, transfer: &Transfer) -> SignedRequest {
+    pub fn sign(&self, mut action: Action) -> SignedRequest {
         let World { scenario, time, .. } = self.world;
         let id = RequestId::new(time.date_ms(self.host), &mut self.world.rng());
-        let mut action = action(transfer);
+        if id.time_ms().abs_diff(time.date_ms(scenario.auditor_host())) > 2 * SKEW_MS as u64 {
+            self.misdated.borrow_mut().insert(id);
+        }
         if let Action::Transfer(transfer) = &mut action {
             transfer.reference = reference(id);
         }

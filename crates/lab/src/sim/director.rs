@@ -4,7 +4,7 @@ use std::{cell::RefCell, collections::BTreeSet, pin::pin, time::Duration};
 
 use futures::{
     StreamExt,
-    future::{join, join_all, pending, select},
+    future::{join, join_all, join3, pending, select},
     stream::FuturesUnordered,
 };
 use rand::{RngExt, seq::IteratorRandom};
@@ -17,22 +17,21 @@ use super::{
     inquest,
     readers::Reader,
     replicas::Replica,
+    scenario::AFTERMATH,
     storm::{Episode, Fault},
+    tills::Tills,
+    time::SKEW_MS,
     world::World,
 };
 use crate::{
     balances::{Balance, Opening},
     check::{Kind, check},
+    entries::Entry,
     evidence::Evidence,
     faults::{Absence, Harm, REPLICAS},
     history::Record,
     trace::{Action, Op, Operation, Trace},
 };
-
-/// How far off a date is when nothing is wrong with it.
-const SKEW_MS: i64 = 300;
-
-const HOUR_MS: i64 = 3_600_000;
 
 /// How many transfers are sent again when all is over.
 const LAST_RETRIES: usize = 8;
@@ -46,6 +45,7 @@ pub struct Director<'a> {
     cooperatives: Vec<Cooperative<'a>>,
     /// One for each cooperative.
     readers: Vec<Reader>,
+    tills: Tills<'a>,
     trace: RefCell<Trace>,
     outstanding: RefCell<BTreeSet<Op>>,
     history: RefCell<Vec<Record>>,
@@ -63,6 +63,7 @@ impl<'a> Director<'a> {
             replicas: (0..scenario.machines.len()).map(|host| Replica::new(world, host)).collect(),
             readers: cooperatives.clone().map(|_| Reader::default()).collect(),
             cooperatives: cooperatives.map(|number| Cooperative::new(world, number)).collect(),
+            tills: Tills::new(world),
             trace: RefCell::new(scenario.trace.clone()),
             outstanding: RefCell::default(),
             history: RefCell::default(),
@@ -76,8 +77,10 @@ impl<'a> Director<'a> {
             self.recall_vanished(episodes).await;
         };
         let traffic = async {
-            join(self.play(ops), storm).await;
-            self.play(self.add_last_retries()).await;
+            join3(self.play(ops), self.tills.change_accounts(&self.cooperatives), storm).await;
+            let retries = self.play(self.add_last_retries());
+            join(retries, self.tills.pay_everyone(&self.cooperatives)).await;
+            self.cooperatives.iter().for_each(Cooperative::stop_retrying);
             self.await_quiet().await;
             self.await_feeds().await;
         };
@@ -113,9 +116,9 @@ impl<'a> Director<'a> {
                 self.cooperatives_on(*hosts).for_each(Cooperative::resume);
             }
             fault => {
-                if fault == Fault::HourAway {
-                    time.shift_dates(Hosts::ALL, HOUR_MS);
-                    findings.reached(RarePath::HourAway);
+                if let Fault::LongOutage(length_ms) = fault {
+                    time.shift_dates(Hosts::ALL, length_ms);
+                    findings.reached(RarePath::LongOutage);
                 }
                 let suffer = |host: Host| self.replicas[host].suffer(fault, during.end);
                 join_all(hosts.iter().map(suffer)).await;
@@ -131,7 +134,7 @@ impl<'a> Director<'a> {
     async fn recall_vanished(&self, episodes: &[Episode]) {
         let World { time, scenario, .. } = self.world;
         let last_due = Duration::from_micros(scenario.trace.last_us());
-        time.sleep_until(last_due.max(scenario.calm) + POLL).await;
+        time.sleep_until(last_due.max(scenario.calm + AFTERMATH) + POLL).await;
         while self.outstanding.borrow().iter().any(|&op| self.performer(op).is_present()) {
             time.sleep(POLL).await;
         }
@@ -218,10 +221,11 @@ impl<'a> Director<'a> {
     }
 
     /// Has the history checker judge what the clients saw.
-    fn judge(self, balances: Vec<Balance>) {
+    fn judge(self, mut balances: Vec<Balance>) {
         let World { scenario, findings, .. } = self.world;
-        // The checker is told that no shard had a quorum until the last fault had healed.
-        let until_us = Some(scenario.calm.as_micros() as u64);
+        self.tills.check(balances.extract_if(.., |balance| !scenario.size.has(balance.account)));
+        // Its quorums are of whole shards, and a storm's are not. So it is told of none until the end.
+        let until_us = Some((scenario.calm + AFTERMATH).as_micros() as u64);
         let out = |shard, index| Absence {
             shard,
             index,
@@ -232,7 +236,12 @@ impl<'a> Director<'a> {
         };
         let shards = 0..scenario.size.shards;
         let is_whole = self.readers.iter().all(|reader| !reader.has_skipped.get());
-        let entries = self.readers.iter().flat_map(|reader| reader.entries.take());
+        // The readers have checked the true numbers, of which the tills took some.
+        let entries = self.readers.iter().flat_map(|reader| {
+            let traced =
+                reader.entries.take().into_iter().filter(|it| scenario.size.has(it.account));
+            traced.zip(1..).map(|(entry, number)| Entry { number, ..entry })
+        });
         let verdict = check(&Evidence {
             only_feed: None,
             flood: None,
@@ -244,7 +253,7 @@ impl<'a> Director<'a> {
             balances,
             entries: is_whole.then(|| entries.collect()),
         });
-        // The cooperatives have kept the deadline themselves: they know when they had no client.
+        // The cooperatives have kept a stricter deadline themselves.
         for found in verdict.violation_examples.iter().filter(|found| found.kind != Kind::Late) {
             findings.violation(format_args!("{:?}: {}", found.kind, found.detail));
         }

@@ -42,6 +42,8 @@ pub enum RarePath {
     Equivocation,
     /// A replica went on from a peer's snapshot.
     SnapshotCatchUp,
+    /// That snapshot came in several chunks.
+    SnapshotInChunks,
     /// A replica was sent history that it lacked.
     HistoryRefill,
     /// A replica restarted, and voted once its nonce was final.
@@ -56,8 +58,18 @@ pub enum RarePath {
     UnsentVote,
     /// A replica stopped because its disk failed or was full.
     DiskFailure,
-    /// A shard was away while an hour passed.
-    HourAway,
+    /// A shard was away while an hour or a month passed.
+    LongOutage,
+    /// A block became final with a date that only wrong clocks can have agreed to.
+    MisdatedBlock,
+    /// A request was dated too far ahead to be decided in the run.
+    DatedAhead,
+    /// A request's 10 s were due to end before the storm did.
+    DeadlineInStorm,
+    /// A transfer of a hundred legs or more committed.
+    Payroll,
+    /// An account was closed while it was being paid.
+    AccountClosed,
 }
 
 impl fmt::Display for RarePath {

@@ -1,6 +1,9 @@
 //! The simulated machines: those of replicas, then those of twins, then those of clients.
 
-use std::{fmt, ops::Not};
+use std::{
+    fmt,
+    ops::{BitAnd, Not},
+};
 
 /// A machine's number. It runs one process at a time.
 pub type Host = usize;
@@ -22,6 +25,10 @@ impl Hosts {
         self.0 == 0
     }
 
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
     pub fn contains(self, host: Host) -> bool {
         self.0 & (1 << host) != 0
     }
@@ -36,6 +43,14 @@ impl Not for Hosts {
 
     fn not(self) -> Self {
         Self(!self.0)
+    }
+}
+
+impl BitAnd for Hosts {
+    type Output = Self;
+
+    fn bitand(self, other: Self) -> Self {
+        Self(self.0 & other.0)
     }
 }
 

@@ -2,7 +2,7 @@
 //! simulated clocks and disks, all on one thread. A seed decides everything, so it replays exactly.
 //!
 //! A seed draws a `scenario` (shards, rules, limits, traffic, and up to two faulty replicas in each
-//! shard) and a `storm` of faults. The `director` plays both, lets the faults heal, and holds an
+//! shard, which may collude) and a `storm` of faults. The `director` plays both, lets the faults heal, and holds an
 //! `inquest`.
 //!
 //! | When | What must hold | Checked in |
@@ -12,7 +12,9 @@
 //! | Always | Every receipt verifies, and tells what the shards did | `clients` |
 //! | Always | A feed gives the next entry, of a transfer that committed | `readers` |
 //! | Always | Nothing panics, and only a broken disk stops a replica | `world`, `replicas` |
-//! | Healed | Every request is certified within 10 s | `clients` |
+//! | Always | No account is paid once it is frozen or closed | `tills` |
+//! | With `quorums`, even in the storm | Every request is certified, and every read answered, within 10 s | `clients` |
+//! | Healed | Every cooperative can pay all the others within 10 s | `tills` |
 //! | Healed | Every hold ends, even without its client; streams empty; disks are within limits | `director` |
 //! | Healed | Every feed reaches its latest entry within 10 s | `director` |
 //! | Healed | Every correct replica votes, and has its shard's history | `inquest` |
@@ -25,12 +27,15 @@ mod findings;
 mod hosts;
 mod inquest;
 mod junk;
+mod quorums;
 mod readers;
 mod replicas;
 mod scenario;
 mod storm;
 mod sweep;
+mod tills;
 mod time;
+mod traffic;
 mod watch;
 mod wire;
 mod witnesses;
@@ -44,7 +49,8 @@ use tallyport_protocol::Digest;
 use tracing_subscriber::EnvFilter;
 
 use self::{
-    director::Director, findings::Found, scenario::Scenario, storm::Storm, time::Time, world::World,
+    director::Director, findings::Found, quorums::Quorums, scenario::Scenario, storm::Storm,
+    time::Time, world::World,
 };
 pub use self::{
     findings::RarePath,
@@ -79,11 +85,13 @@ pub fn simulate(seed: u64, trace: Option<EnvFilter>) -> Report {
         });
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let scenario = Scenario::draw(&mut rng);
-        let Storm { weather, episodes } = Storm::draw(&scenario, &mut rng);
+        let storm = Storm::draw(&scenario, &mut rng);
+        let quorums = Quorums::new(&scenario, &storm);
+        let Storm { weather, episodes } = storm;
         scenario.describe();
         weather.iter().for_each(|weather| tracing::info!(?weather));
 
-        let world = World::new(scenario, weather, time, rng);
+        let world = World::new(scenario, quorums, weather, time, rng);
         Director::new(&world).run(&episodes).await;
         let Found { violations, paths } = world.findings.take();
         let blocks = world.watch.lock().chains.heights().iter().map(|(_, height)| height).sum();

@@ -166,8 +166,13 @@ impl<'a> Replica<'a> {
         let scenario = &self.world.scenario;
         let Some(lies) = scenario.lies.get(&self.host) else { return serve(self.parts()).boxed() };
         let key = scenario.key(self.machine.id).clone();
+        let (mut parts, plot) = (self.parts(), scenario.plot(self.host));
+        if plot.is_some() {
+            // Colluders keep time together, and know the true date whatever they say of it.
+            parts.clock = Arc::new(self.world.time.clock(scenario.auditor_host(), 100));
+        }
         let (mut parts, listening) =
-            corrupt(self.parts(), key, lies.clone(), Default::default(), scenario.conspiracy);
+            corrupt(parts, key, lies.clone(), plot.unwrap_or_default(), scenario.conspiracy);
         parts.proposer = self.world.junk.fit(parts.proposer);
         let listening = listening.map(|()| Error::Stopped("liar's shell"));
         select(serve(parts).boxed(), listening.boxed()).map(|e| e.factor_first().0).boxed()

@@ -3,7 +3,7 @@
 //! Each seed has a character of its own: it picks one value of each setting, and only some kinds of
 //! fault. That reaches further than giving every run a little of everything.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, num::NonZero, ops::Range, sync::Arc, time::Duration};
 
 use rand::{
     RngExt,
@@ -11,20 +11,27 @@ use rand::{
 };
 use rand_chacha::ChaCha8Rng;
 use tallyport_protocol::{
-    Amount, FAULTS, Keyring, Manifest, Network, Opening, REPLICAS, ReplicaId, Rules, SecretKey,
-    ShardId, Timing,
+    Amount, FAULTS, Keyring, MAX_LEGS, Manifest, Network, Opening, REPLICAS, ReplicaId, Rules,
+    SecretKey, ShardId, Timing,
 };
 use tallyport_replica::Limits;
 
-use super::hosts::{Host, Hosts};
+use super::{
+    hosts::{Host, Hosts},
+    tills,
+    traffic::{self, Custom},
+};
 use crate::{
-    liars::{Lie, Lies},
-    size::{Account, Size},
-    trace::{Action, Operation, Trace, Transfer},
+    liars::{Lie, Lies, Plot, Strategy},
+    size::Size,
+    trace::Trace,
 };
 
-/// For how long traffic goes on once the faults have healed.
-const AFTERMATH: Duration = Duration::from_secs(1);
+/// For how long traffic goes on once the storm is over.
+pub const AFTERMATH: Duration = Duration::from_secs(3);
+
+/// So many accounts make a snapshot of more than one chunk.
+const MANY_ACCOUNTS: u32 = 50_000;
 
 /// A limit that no run reaches.
 pub const AMPLE: u32 = 1 << 30;
@@ -65,6 +72,7 @@ pub struct Machine {
 }
 
 pub struct Scenario {
+    /// That of the trace. Each cooperative also has a [till](tills).
     pub size: Size,
     pub network: Arc<Network>,
     pub keys: Keyring,
@@ -72,56 +80,74 @@ pub struct Scenario {
     pub machines: Vec<Machine>,
     /// What each liar tells.
     pub lies: BTreeMap<Host, Lies>,
+    /// What they all do together, if they collude.
+    plot: Option<Plot>,
     /// The seed by which liars pick the same victims.
     pub conspiracy: u64,
     /// How long a frame takes in fair weather.
     pub latency: Range<Duration>,
     /// How long a request is valid.
     pub lifetime_ms: u64,
-    /// When the last fault that heals has healed.
+    /// When the storm is over. Only restarts come later, within the [`AFTERMATH`].
     pub calm: Duration,
     pub trace: Trace,
 }
 
 impl Scenario {
     pub fn draw(rng: &mut ChaCha8Rng) -> Self {
-        let shards = pick(rng, [2, 2, 2, 3, 3, 4]);
+        let (is_large, has_payrolls) = (rng.random_ratio(1, 12), rng.random_ratio(1, 6));
+        let shards = if is_large { 2 } else { pick(rng, [2, 2, 2, 3, 3, 4]) };
+        let members = pick(rng, [2, 5, 20]);
+        let accounts_per_cooperative = match (is_large, has_payrolls) {
+            (true, _) => MANY_ACCOUNTS,
+            (_, true) => traffic::STAFF,
+            _ => members,
+        };
+        let member_limit = (accounts_per_cooperative + tills::MEMBERS + 1).next_power_of_two();
+        let custom = Custom { members, nobody: member_limit - 1, has_payrolls };
         let size = Size {
             shards,
             cooperatives: u32::from(shards) + pick(rng, [0, 1, 2]),
-            accounts_per_cooperative: pick(rng, [2, 5, 20]),
+            accounts_per_cooperative,
             opening_balance: 1_000,
         };
         let opening = Opening::Generated {
-            accounts_per_cooperative: size.accounts_per_cooperative,
+            accounts_per_cooperative: accounts_per_cooperative + 1,
             balance: Amount(size.opening_balance),
         };
-        let rules = rules(rng);
+        let rules = Rules { member_limit, ..rules(rng) };
         let (manifest, keys) =
             Manifest::generate(shards, size.cooperatives, opening, rules, 1, rng);
         let network = Network::new(Manifest { timing: timing(rng), ..manifest });
-        let calm = millis(rng, 7_000..14_000);
-        let machines = machines(shards, rng);
+        let calm = if rng.random_ratio(1, 8) {
+            millis(rng, 15_000..18_000)
+        } else {
+            millis(rng, 5_000..12_000)
+        };
+        let plot = rng.random_ratio(2, 5).then(|| plot(rng));
+        let machines = machines(shards, plot.is_some(), has_payrolls, rng);
+        let mut lies = || if plot.is_some() { Lies::new() } else { lies(rng) };
         let liars = (0..).zip(&machines).filter(|(_, machine)| machine.role == Role::Liar);
         Self {
             size,
             network: Arc::new(network.expect("the manifest is sound")),
             keys,
-            lies: liars.map(|(host, _)| (host, lies(rng))).collect(),
+            lies: liars.map(|(host, _)| (host, lies())).collect(),
+            plot,
             conspiracy: rng.random(),
             machines,
             latency: Duration::from_micros(100)..Duration::from_millis(pick(rng, [1, 5, 20])),
             lifetime_ms: pick(rng, [2_000, 8_000, 30_000]),
             calm,
-            trace: traffic(size, calm + AFTERMATH, rng),
+            trace: traffic::draw(size, &custom, calm + AFTERMATH, rng),
         }
     }
 
     /// Puts all but the keys and the traffic in the trace of events.
     pub fn describe(&self) {
-        let Self { size, network, latency, lifetime_ms, calm, .. } = self;
+        let Self { size, network, latency, lifetime_ms, calm, plot, .. } = self;
         let (rules, timing) = (network.rules(), network.timing());
-        tracing::info!(?size, ?rules, ?timing, ?latency, lifetime_ms, ?calm);
+        tracing::info!(?size, ?rules, ?timing, ?latency, lifetime_ms, ?calm, ?plot);
         for (host, Machine { id, role, limits }) in self.machines.iter().enumerate() {
             tracing::info!(host, %id, ?role, ?limits, lies = ?self.lies.get(&host));
         }
@@ -129,6 +155,15 @@ impl Scenario {
 
     pub fn key(&self, id: ReplicaId) -> &SecretKey {
         &self.keys.replicas[id.shard.index() * REPLICAS + usize::from(id.index)]
+    }
+
+    /// The plot of the replica on this host, if it is a colluder.
+    pub fn plot(&self, host: Host) -> Option<Plot> {
+        let own = self.machines.get(host).filter(|machine| machine.role == Role::Liar)?.id;
+        let liars = self.machines.iter().filter(|machine| machine.role == Role::Liar);
+        let peers =
+            liars.map(|machine| machine.id).filter(|&id| id.shard == own.shard && id != own);
+        Some(Plot { accomplices: peers.map(|id| id.index).collect(), ..self.plot.clone()? })
     }
 
     /// Whether replicas may have to drop decisions from their history.
@@ -146,7 +181,7 @@ impl Scenario {
         self.machines.len() + cooperative as usize
     }
 
-    /// The last host.
+    /// The last host. Its clock is never wrong.
     pub fn auditor_host(&self) -> Host {
         self.client_host(self.size.cooperatives)
     }
@@ -164,7 +199,6 @@ fn rules(rng: &mut ChaCha8Rng) -> Rules {
     let (stream_weight, silence_limit_ms) =
         pick(rng, [(AMPLE, 3_000), (AMPLE, 800), (8, AMPLE), (40, AMPLE), (40, 3_000)]);
     Rules {
-        member_limit: 32,
         stream_weight,
         silence_limit_ms,
         remembered_ids: pick(rng, [16, 16, 48, 16_384]),
@@ -184,14 +218,19 @@ fn timing(rng: &mut ChaCha8Rng) -> Timing {
     }
 }
 
-fn machines(shards: u16, rng: &mut ChaCha8Rng) -> Vec<Machine> {
+fn machines(shards: u16, collude: bool, has_payrolls: bool, rng: &mut ChaCha8Rng) -> Vec<Machine> {
     use Role::{Doomed, Forgetful, Liar, Sound, Twin};
     let history_bytes = pick(rng, [16 << 10, 48 << 10, AMPLE, AMPLE, AMPLE]).into();
     let proposal_weight = proposal_weight(rng);
+    let least_queue_weight = if has_payrolls { MAX_LEGS as u32 } else { 0 };
     let mut machines = Vec::new();
     for shard in (0..shards).map(ShardId) {
         let mut roles = [Sound; REPLICAS];
         roles[..FAULTS].fill_with(|| pick(rng, [Sound, Forgetful, Forgetful, Doomed, Twin, Liar]));
+        if collude {
+            let second = pick(rng, [Liar, Liar, Liar, Liar, Doomed, Forgetful]);
+            roles[..FAULTS].copy_from_slice(&[Liar, second]);
+        }
         roles.shuffle(rng);
         let interval_bytes = pick(rng, [32 << 10, 128 << 10, 4 << 20]);
         for (id, role) in shard.replicas().zip(roles) {
@@ -199,7 +238,7 @@ fn machines(shards: u16, rng: &mut ChaCha8Rng) -> Vec<Machine> {
                 snapshot_interval_bytes: interval_bytes * pick(rng, [1, 2]),
                 log_segment_bytes: pick(rng, [8 << 10, 16 << 10, 64 << 10]),
                 history_bytes,
-                queue_weight: pick(rng, [12, 64, 32_768]),
+                queue_weight: pick(rng, [12, 64, 32_768]).max(least_queue_weight),
                 proposal_weight,
             };
             machines.push(Machine { id, role, limits });
@@ -217,6 +256,13 @@ fn proposal_weight(rng: &ChaCha8Rng) -> u32 {
     if aside.random_ratio(1, 4) { 4 } else { Limits::default().proposal_weight }
 }
 
+/// Some colluders keep to one strategy throughout, since a halt must last to be seen.
+fn plot(rng: &mut ChaCha8Rng) -> Plot {
+    let count = pick(rng, [1, 2, 3, usize::MAX, usize::MAX]).min(Strategy::all().len());
+    let act_ms = NonZero::new(pick(rng, [700, 3_000, u64::MAX])).expect("it is not zero");
+    Plot { strategies: Strategy::all().into_iter().sample(rng, count), act_ms, ..Plot::default() }
+}
+
 /// One lie may hide another, so some liars tell very few.
 fn lies(rng: &mut ChaCha8Rng) -> Lies {
     if rng.random() {
@@ -224,40 +270,4 @@ fn lies(rng: &mut ChaCha8Rng) -> Lies {
     } else {
         Lie::all().into_iter().sample(rng, 3).into_iter().collect()
     }
-}
-
-/// Few accounts and large amounts, so that transfers contend for the same money.
-fn traffic(size: Size, end: Duration, rng: &mut ChaCha8Rng) -> Trace {
-    let mut trace = Trace::new(size).expect("the size is sound");
-    let (gap_ms, most) = (pick(rng, [80, 150, 400]), pick(rng, [20, 300]));
-    let mut accounts = Vec::from_iter(size.accounts());
-    let (mut transfers, mut now) = (Vec::new(), Duration::ZERO);
-    while now < end {
-        accounts.shuffle(rng);
-        let action = match (rng.random_range(0..10), transfers.choose(rng)) {
-            (0, Some(&of)) => Action::Retry { of },
-            (1 | 2, _) => Action::Read { account: accounts[0], by: accounts[0].cooperative },
-            _ => {
-                transfers.push(trace.operations().len() as u32);
-                Action::Transfer(transfer(&accounts, most, rng))
-            }
-        };
-        let at_us = now.as_micros() as u64;
-        trace.push(Operation { at_us, action }).expect("operations are in order");
-        now += if rng.random_bool(0.3) { Duration::ZERO } else { millis(rng, 0..gap_ms) };
-    }
-    trace
-}
-
-/// A transfer among the first of these accounts, of which there are at least four.
-fn transfer(accounts: &[Account], most: u64, rng: &mut ChaCha8Rng) -> Transfer {
-    let (payers, payees) = pick(rng, [(1, 1), (1, 1), (1, 3), (2, 1), (2, 2)]);
-    let unit = rng.random_range(1..=most);
-    let legs = |side: &[Account], amount| Vec::from_iter(side.iter().map(|&a| (a, amount)));
-    let debits = legs(&accounts[..payers], unit * payees as u64);
-    let mut credits = legs(&accounts[payers..][..payees], unit * payers as u64);
-    if rng.random_ratio(1, 30) {
-        credits[0].0.member = 31;
-    }
-    Transfer { debits: debits.into(), credits: credits.into() }
 }

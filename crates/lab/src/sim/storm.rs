@@ -1,17 +1,20 @@
 //! The faults of a run. They overlap freely, and all have healed by [`Scenario::calm`], except that
-//! twins and liars go on and the doomed stay dead.
+//! twins and liars go on and the doomed stay dead. After that a few sound replicas restart.
 
 use std::{ops::Range, time::Duration};
 
 use rand::{RngExt, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
-use tallyport_protocol::{FAULTS, ShardId};
+use tallyport_protocol::{QUORUM, ShardId};
 
 use super::{
+    PROMISE,
     hosts::{Host, Hosts},
-    scenario::{Role, Scenario, millis, pick},
+    scenario::{AFTERMATH, Role, Scenario, millis, pick},
     wire::{Effect, Weather},
 };
+
+const HOUR_MS: i64 = 3_600_000;
 
 /// What befalls machines for a while.
 #[derive(Clone, Debug)]
@@ -27,8 +30,8 @@ pub enum Fault {
     Kill,
     /// Unsynced writes are lost or torn.
     PowerCut,
-    /// A power cut during which an hour passes on every clock's date.
-    HourAway,
+    /// A power cut during which this many milliseconds truly pass, on every clock's date.
+    LongOutage(i64),
     /// The machine never comes back.
     Death,
     SlowDisk,
@@ -72,12 +75,20 @@ impl Storm {
             Forecast::wrong_date,
             Forecast::client_crash,
         ];
+        // A storm that is long enough for a request's 10 s to end in it has few other faults.
+        let is_siege = scenario.calm > PROMISE + AFTERMATH;
+        let counts = if is_siege { [0, 0, 0, 0, 0, 1] } else { [0, 0, 1, 1, 2, 3] };
         for kind in kinds {
-            (0..pick(forecast.rng, [0, 0, 1, 1, 2, 3])).for_each(|_| kind(&mut forecast));
+            (0..pick(forecast.rng, counts)).for_each(|_| kind(&mut forecast));
         }
+        if is_siege {
+            forecast.siege();
+        }
+        (0..pick(forecast.rng, [0, 1, 1, 3])).for_each(|_| forecast.aftershock());
         if forecast.rng.random_ratio(1, 3) {
             let (during, shard) = (forecast.spell(), forecast.shard());
-            forecast.add(during, shard, Fault::HourAway);
+            let length_ms = pick(forecast.rng, [HOUR_MS, 30 * 24 * HOUR_MS]);
+            forecast.add(during, shard, Fault::LongOutage(length_ms));
         }
         (0..scenario.machines.len()).for_each(|host| forecast.fate(host));
         forecast.storm
@@ -96,10 +107,14 @@ impl Forecast<'_> {
         self.storm.weather.push(Weather { during, from: Hosts::ALL, to, effect });
     }
 
-    /// Frames across it are either lost, or all arrive when it ends.
     fn partition(&mut self) {
         let choices = [self.shard(), self.part_of_shard(), self.part_of_shard(), self.anyone()];
         let (during, side) = (self.spell(), pick(self.rng, choices));
+        self.cut_off(during, side);
+    }
+
+    /// Frames across the cut are either lost, or all arrive when it ends.
+    fn cut_off(&mut self, during: Range<Duration>, side: Hosts) {
         let effect = pick(self.rng, [Effect::Loss(1.0), Effect::Delay(self.scenario.calm * 2)]);
         let ways = [(side, !side), (!side, side)];
         for &(from, to) in pick(self.rng, [&ways[..], &ways[..], &ways[..1], &ways[1..]]) {
@@ -133,19 +148,51 @@ impl Forecast<'_> {
         self.add(during, hosts, fault);
     }
 
-    /// Block time never goes back, so a quorum that runs ahead stops its shard until the true date
-    /// has caught up. Only two clocks of a shard therefore do, which with two liars is no quorum.
+    /// One bad source of time, which any machines may share. It is off by up to centuries, and each
+    /// order of magnitude is as likely as any other.
     fn wrong_date(&mut self) {
-        let by_ms = pick(self.rng, [-3_600_000, -20_000, -1_500, 1_500, 20_000, 3_600_000]);
-        let may_be_wrong =
-            |&host: &Host| by_ms < 0 || usize::from(self.scenario.machines[host].id.index) < FAULTS;
-        let (during, hosts) = (self.spell(), self.part_of_shard());
-        self.add(during, hosts.iter().filter(may_be_wrong).collect(), Fault::WrongDate(by_ms));
+        let (shard, all) = (self.shard(), !Hosts::one(self.scenario.auditor_host()));
+        let most_of_shard = shard.iter().sample(self.rng, QUORUM).into_iter().collect();
+        let (replicas, client) = (self.scenario.hosts(|_| true), self.client());
+        let (some, anyone) = (self.part_of_shard(), self.anyone());
+        let choices = [some, some, most_of_shard, shard, replicas, client, anyone, all];
+        let (during, hosts, fault) = (self.spell(), pick(self.rng, choices), self.date_error());
+        self.add(during, hosts, fault);
+    }
+
+    fn date_error(&mut self) -> Fault {
+        let magnitude_ms = 1_i64 << self.rng.random_range(9..44);
+        let by_ms = self.rng.random_range(magnitude_ms..2 * magnitude_ms);
+        Fault::WrongDate(if self.rng.random() { by_ms } else { -by_ms })
+    }
+
+    /// Part of one shard is out for most of a long storm, and all else must be served meanwhile.
+    fn siege(&mut self) {
+        let (during, hosts) =
+            (millis(self.rng, 1_000..3_000)..self.scenario.calm, self.part_of_shard());
+        match self.rng.random_range(0..4) {
+            0 => self.cut_off(during, hosts),
+            1 => self.add(during, hosts, Fault::Pause),
+            2 => self.add(during, hosts, Fault::Kill),
+            _ => {
+                let fault = self.date_error();
+                self.add(during, hosts, fault);
+            }
+        }
+    }
+
+    /// A sound replica restarts when all else is well, and the liars have nothing else to watch.
+    fn aftershock(&mut self) {
+        let sound = self.scenario.hosts(|machine| machine.role == Role::Sound);
+        let host = sound.iter().choose(self.rng).expect("most are sound");
+        let start = self.scenario.calm + self.rng.random_range(AFTERMATH / 6..AFTERMATH * 2 / 3);
+        let during = start..start + millis(self.rng, 0..300);
+        let fault = pick(self.rng, [Fault::Kill, Fault::PowerCut]);
+        self.add(during, Hosts::one(host), fault);
     }
 
     fn client_crash(&mut self) {
-        let cooperative = self.rng.random_range(0..self.scenario.size.cooperatives);
-        let host = Hosts::one(self.scenario.client_host(cooperative));
+        let host = self.client();
         let fault = pick(self.rng, [Fault::ClientCrash, Fault::ClientCrash, Fault::ClientVanishes]);
         let during = self.spell();
         self.add(during, host, fault);
@@ -186,6 +233,11 @@ impl Forecast<'_> {
         let length = millis(self.rng, 50..longest_ms);
         let start = self.rng.random_range(Duration::from_secs(1)..self.scenario.calm);
         start..self.scenario.calm.min(start + length)
+    }
+
+    fn client(&mut self) -> Hosts {
+        let cooperative = self.rng.random_range(0..self.scenario.size.cooperatives);
+        Hosts::one(self.scenario.client_host(cooperative))
     }
 
     fn shard(&mut self) -> Hosts {

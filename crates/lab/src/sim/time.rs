@@ -20,6 +20,9 @@ use super::hosts::{Host, Hosts};
 /// The date on which every run starts: the first instant of 2030.
 const START_MS: u64 = 1_893_456_000_000;
 
+/// How far off a date is when nothing is wrong with it.
+pub const SKEW_MS: i64 = 300;
+
 /// The time that a turn of the scheduler takes.
 const TURN: Duration = Duration::from_micros(10);
 

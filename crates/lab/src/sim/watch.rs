@@ -72,8 +72,8 @@ struct Life {
     unsent: Vec<(Vote, Signature)>,
     /// The frame that it sent last. A broadcast is looked at once.
     last_frame: Bytes,
-    /// The height of the snapshot that it was sent last.
-    offered: Option<u64>,
+    /// The height of the snapshot that it was sent last, and where the last chunk began.
+    offered: Option<(u64, u64)>,
     /// The plan that it sent last.
     plan: Option<Arc<Plan>>,
     witnesses: Witnesses,
@@ -92,7 +92,8 @@ impl Watch {
             Subject { machine, memory, votes, starts, life }
         };
         let subjects = scenario.machines.iter().map(subject).collect();
-        let (chains, timing) = (Chains::new(scenario, findings.clone()), scenario.network.timing());
+        let (chains, timing) =
+            (Chains::new(scenario, &time, findings.clone()), scenario.network.timing());
         Self { chains, findings, time, timing: timing.clone(), subjects }
     }
 
@@ -200,11 +201,17 @@ impl Watch {
             PeerMessage::Rejoin(nonce) => life.nonce = Some(nonce),
             PeerMessage::Chunk(Some(chunk)) => {
                 let asker = self.subjects.iter_mut().filter(|subject| subject.machine.id == to);
-                asker.for_each(|asker| asker.life.offered = Some(chunk.certified.header.height));
+                asker.for_each(|asker| {
+                    asker.life.offered = Some((chunk.certified.header.height, chunk.offset))
+                });
             }
-            PeerMessage::WantChain(after) if life.offered == Some(after) => {
-                life.offered = None;
-                self.findings.reached(RarePath::SnapshotCatchUp);
+            PeerMessage::WantChain(after) => {
+                if let Some((_, offset)) = life.offered.take_if(|(height, _)| *height == after) {
+                    self.findings.reached(RarePath::SnapshotCatchUp);
+                    if offset > 0 {
+                        self.findings.reached(RarePath::SnapshotInChunks);
+                    }
+                }
             }
             PeerMessage::History(blocks) if !blocks.is_empty() => {
                 self.findings.reached(RarePath::HistoryRefill);

@@ -13,6 +13,7 @@ use super::{
     findings::Findings,
     hosts::Host,
     junk::Valve,
+    quorums::Quorums,
     scenario::Scenario,
     time::Time,
     watch::Watch,
@@ -21,6 +22,7 @@ use super::{
 
 pub struct World {
     pub scenario: Scenario,
+    pub quorums: Quorums,
     pub time: Time,
     pub wire: Wire,
     pub watch: Arc<Mutex<Watch>>,
@@ -37,7 +39,13 @@ pub struct Process {
 }
 
 impl World {
-    pub fn new(scenario: Scenario, weather: Vec<Weather>, time: Time, mut rng: ChaCha8Rng) -> Self {
+    pub fn new(
+        scenario: Scenario,
+        quorums: Quorums,
+        weather: Vec<Weather>,
+        time: Time,
+        mut rng: ChaCha8Rng,
+    ) -> Self {
         let findings = Findings::new(time.clone());
         let wire_rng = ChaCha8Rng::from_rng(&mut rng);
         let watch = Arc::new(Mutex::new(Watch::new(&scenario, findings.clone(), time.clone())));
@@ -49,6 +57,7 @@ impl World {
             junk: Valve::default(),
             rng: Mutex::new(rng),
             scenario,
+            quorums,
             time,
             findings,
         }

@@ -1,0 +1,82 @@
+//! When the promise of 10 s is in force, worked out from the storm alone.
+//!
+//! It is in force for a client and some shards while each of those has five correct replicas that
+//! are *well*, and no bad weather lies between any two of all these. No replica is asked: one that has
+//! just restarted with its disk intact is well, whether or not it has caught up or votes.
+//!
+//! | A machine is not well | Because the promise is for |
+//! |---|---|
+//! | While it is down or paused, or its disk is slow, full or failing | Replicas that are connected |
+//! | While its clock is wrong | Correct ones. A wrong clock may cost time while it is wrong |
+//! | From when it loses any of its disk, for good | Correct ones. It is one of its shard's two faults |
+
+use std::{ops::Range, time::Duration};
+
+use tallyport_protocol::{QUORUM, ShardId};
+
+use super::{
+    PROMISE,
+    hosts::{Host, Hosts},
+    scenario::Scenario,
+    storm::{Episode, Fault, Storm},
+    wire::{Effect, Weather},
+};
+
+pub struct Quorums {
+    /// Each shard's correct replicas.
+    correct: Vec<Hosts>,
+    /// For a while, any one of these sets must be done without.
+    troubles: Vec<(Range<Duration>, Vec<Hosts>)>,
+    /// The instants at which any trouble begins or ends, ascending.
+    changes: Vec<Duration>,
+}
+
+impl Quorums {
+    pub fn new(scenario: &Scenario, Storm { weather, episodes }: &Storm) -> Self {
+        let ailing = episodes.iter().map(|Episode { during, hosts, fault }| {
+            let is_for_good =
+                matches!(fault, Fault::Death | Fault::Wipe | Fault::Rollback | Fault::Corruption);
+            (during.start..if is_for_good { Duration::MAX } else { during.end }, vec![*hosts])
+        });
+        let harmful = weather.iter().filter(|it| !matches!(it.effect, Effect::Duplication(_)));
+        let cuts =
+            harmful.map(|Weather { during, from, to, .. }| (during.clone(), vec![*from, *to]));
+        let troubles = Vec::from_iter(ailing.chain(cuts));
+        let mut changes = Vec::from_iter(troubles.iter().flat_map(|(it, _)| [it.start, it.end]));
+        changes.sort_unstable();
+        changes.dedup();
+        let correct = |shard| scenario.hosts(|it| it.id.shard == shard && it.role.is_correct());
+        Self { correct: scenario.network.shards().map(correct).collect(), troubles, changes }
+    }
+
+    /// The end of the first 10 s after `from` throughout which the promise is in force.
+    pub fn deadline(&self, client: Host, shards: &[ShardId], from: Duration) -> Duration {
+        let (mut start, mut at) = (from, from);
+        for &next in self.changes.iter().filter(|&&change| change > from) {
+            if at >= start + PROMISE {
+                break;
+            }
+            if !self.is_in_force(client, shards, at) {
+                assert!(next < Duration::MAX, "a storm leaves every shard a quorum");
+                start = next;
+            }
+            at = next;
+        }
+        start + PROMISE
+    }
+
+    fn is_in_force(&self, client: Host, shards: &[ShardId], at: Duration) -> bool {
+        let suffices = |well: &Hosts| {
+            let has_quorum =
+                |shard: &ShardId| (*well & self.correct[shard.index()]).len() >= QUORUM;
+            well.contains(client) && shards.iter().all(has_quorum)
+        };
+        let present = self.troubles.iter().filter(|(during, _)| during.contains(&at));
+        let ways = present.fold(vec![Hosts::ALL], |ways, (_, choices)| {
+            let narrowed =
+                ways.iter().flat_map(|&well| choices.iter().map(move |&ill| well & !ill));
+            narrowed.filter(suffices).collect()
+        });
+        !ways.is_empty()
+    }
+}

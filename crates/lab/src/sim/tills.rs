@@ -1,0 +1,156 @@
+//! Business that a trace cannot express, on accounts that the history checker is not shown.
+//!
+//! Each cooperative has one funded account beyond the trace's, its *till*. During the storm new
+//! accounts are opened, and are frozen, thawed and closed while tills on other shards pay them.
+//! Afterwards each till pays all the others, and that must *commit*: a network that answered
+//! everything with an abort would keep every other promise.
+
+use std::{cell::RefCell, collections::BTreeSet};
+
+use futures::future::join_all;
+use rand::seq::IndexedRandom;
+use tallyport_protocol::{
+    AccountChange, AccountId, Action, Amount, Leg, Outcome, Request, Transfer,
+};
+
+use super::{
+    PROMISE,
+    clients::{Cooperative, PAUSE},
+    findings::RarePath,
+    scenario::{millis, pick},
+    world::World,
+};
+use crate::{balances::Balance, translate::account_id};
+
+/// How many member numbers of each cooperative are kept for its till and its new accounts.
+pub const MEMBERS: u32 = 24;
+
+pub struct Tills<'a> {
+    world: &'a World,
+    /// All that may have been sent.
+    sent: RefCell<Vec<Request>>,
+    closed: RefCell<BTreeSet<AccountId>>,
+}
+
+impl<'a> Tills<'a> {
+    pub fn new(world: &'a World) -> Self {
+        Self { world, sent: RefCell::default(), closed: RefCell::default() }
+    }
+
+    /// Puts one new account after another through its changes, for as long as there is traffic.
+    pub async fn change_accounts(&self, cooperatives: &[Cooperative<'_>]) {
+        let World { scenario, time, .. } = self.world;
+        for number in 1..MEMBERS {
+            if time.now_us() > scenario.trace.last_us() {
+                return;
+            }
+            let owner = cooperatives.choose(&mut self.world.rng()).expect("there are some");
+            let account = AccountId {
+                member: till(self.world, owner).member + number,
+                cooperative: owner.id,
+            };
+            match self.commits(owner, Action::Account(account, AccountChange::Open)).await {
+                true => self.race(cooperatives, owner, account).await,
+                false => time.sleep(PAUSE).await,
+            }
+        }
+    }
+
+    /// Changes race payments to and from an account. Once it is frozen or closed, none may commit.
+    async fn race(&self, all: &[Cooperative<'_>], owner: &Cooperative<'_>, account: AccountId) {
+        use AccountChange::{Close, Freeze, Unfreeze};
+        let World { time, findings, .. } = self.world;
+        let mut rng = self.world.rng();
+        let changes =
+            pick(&mut rng, [&[Close][..], &[Freeze], &[Freeze, Close], &[Freeze, Unfreeze]]);
+        let mut credit = || {
+            let payer = all.choose(&mut rng).expect("there are some");
+            (payer, payment(till(self.world, payer), [account]))
+        };
+        let (early, late) = (credit(), credit());
+        let changing = changes.iter().map(|&change| (owner, Action::Account(account, change)));
+        let moves = changing.chain([early, (owner, payment(account, [till(self.world, owner)]))]);
+        let staggered = moves.map(|(cooperative, action)| {
+            let pause = time.sleep(millis(&mut rng, 0..500));
+            async move {
+                pause.await;
+                self.commits(cooperative, action).await
+            }
+        });
+        let committed = join_all(staggered).await;
+        let is_done = |change| changes.iter().zip(&committed).any(|it| it == (&change, &true));
+        if is_done(Close) {
+            self.closed.borrow_mut().insert(account);
+            findings.reached(RarePath::AccountClosed);
+        }
+        let is_shut = is_done(Close) || (is_done(Freeze) && !changes.contains(&Unfreeze));
+        if self.commits(late.0, late.1).await && is_shut {
+            findings.violation(format_args!("{account} was paid after it was frozen or closed"));
+        }
+    }
+
+    /// Has each cooperative pay every other, as often as it takes within 10 s.
+    pub async fn pay_everyone(&self, cooperatives: &[Cooperative<'_>]) {
+        let World { time, findings, .. } = self.world;
+        let deadline = time.now() + PROMISE;
+        let pay = async |payer: &Cooperative<'_>| {
+            let others = cooperatives.iter().filter(|other| other.id != payer.id);
+            let action = payment(till(self.world, payer), others.map(|it| till(self.world, it)));
+            while !self.commits(payer, action.clone()).await {
+                if time.now() >= deadline {
+                    return findings.violation(format_args!("cooperative {} cannot pay", payer.id));
+                }
+                time.sleep(PAUSE).await;
+            }
+        };
+        join_all(cooperatives.iter().map(pay)).await;
+    }
+
+    /// Checks that each of these accounts has what its committed legs come to.
+    pub fn check(&self, balances: impl Iterator<Item = Balance>) {
+        let World { scenario, watch, findings, .. } = self.world;
+        let (sent, chains) = (self.sent.borrow(), &watch.lock().chains);
+        let committed = sent.iter().filter(|it| chains.outcome(it.key) == Some(Outcome::Committed));
+        let transfers = Vec::from_iter(committed.filter_map(|request| match &request.action {
+            Action::Transfer(transfer) => Some(transfer),
+            Action::Account(..) => None,
+        }));
+        for Balance { account, balance, held } in balances {
+            let id = account_id(account);
+            let sum = |side: fn(&Transfer) -> &[Leg]| -> u64 {
+                let legs = transfers.iter().flat_map(|transfer| side(transfer));
+                legs.filter(|leg| leg.account == id).map(|leg| leg.amount.0).sum()
+            };
+            let is_till = account.member == scenario.size.accounts_per_cooperative;
+            let opening = if is_till { scenario.size.opening_balance } else { 0 };
+            if balance + sum(|it| &it.debits) != opening + sum(|it| &it.credits)
+                || held != 0
+                || (balance != 0 && self.closed.borrow().contains(&id))
+            {
+                findings.violation(format_args!("{id} ends with {balance}, and {held} held"));
+            }
+        }
+    }
+
+    async fn commits(&self, cooperative: &Cooperative<'_>, action: Action) -> bool {
+        if !cooperative.is_present() {
+            return false;
+        }
+        let signed = cooperative.sign(action);
+        self.sent.borrow_mut().push(signed.request.clone());
+        cooperative.send(&signed).await.is_ok_and(|it| it.outcome() == Outcome::Committed)
+    }
+}
+
+fn till(world: &World, cooperative: &Cooperative<'_>) -> AccountId {
+    AccountId { cooperative: cooperative.id, member: world.scenario.size.accounts_per_cooperative }
+}
+
+/// One minor unit to each payee.
+fn payment(payer: AccountId, payees: impl IntoIterator<Item = AccountId>) -> Action {
+    let credits = payees.into_iter().map(|account| Leg { account, amount: Amount(1) });
+    let credits = Vec::from_iter(credits);
+    let debits = vec![Leg { account: payer, amount: Amount(credits.len() as u64) }];
+    let (debits, credits) = (debits.into(), credits.into());
+    Action::Transfer(Transfer { debits, credits, reference: String::new() })
+}
