@@ -76,7 +76,9 @@ impl Pool {
             return Arrival::Refused;
         }
         match lane.requests.entry(id) {
-            Entry::Vacant(place) if lane.weight + weight <= self.lane_weight => {
+            // The last request may overfill it. A heavy one would otherwise never find room in a
+            // lane that is small, or that light ones keep nearly full.
+            Entry::Vacant(place) if lane.weight < self.lane_weight => {
                 lane.weight += weight;
                 place.insert(Box::new(signed));
                 Arrival::New

@@ -154,7 +154,8 @@ impl<'a> Cooperative<'a> {
             (chains.outcome(*key).is_some(), chains.is_forgotten(*key))
         };
         let is_late = is_decided && time.date_ms(self.host) > *expires_ms;
-        let is_payroll = signed.request.weight() >= 100;
+        let is_payroll =
+            matches!(&signed.request.action, Action::Transfer(it) if it.credits.len() >= 100);
         let wait = self.until_admissible(key.id);
         if wait > PROMISE {
             return self.abandon(signed).await;

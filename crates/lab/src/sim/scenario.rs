@@ -11,8 +11,8 @@ use rand::{
 };
 use rand_chacha::ChaCha8Rng;
 use tallyport_protocol::{
-    Amount, FAULTS, Keyring, MAX_LEGS, Manifest, Network, Opening, REPLICAS, ReplicaId, Rules,
-    SecretKey, ShardId, Timing,
+    Amount, FAULTS, Keyring, Manifest, Network, Opening, REPLICAS, ReplicaId, Rules, SecretKey,
+    ShardId, Timing,
 };
 use tallyport_replica::Limits;
 
@@ -125,7 +125,7 @@ impl Scenario {
             millis(rng, 5_000..12_000)
         };
         let plot = rng.random_ratio(2, 5).then(|| plot(rng));
-        let machines = machines(shards, plot.is_some(), has_payrolls, rng);
+        let machines = machines(shards, plot.is_some(), rng);
         let mut lies = || if plot.is_some() { Lies::new() } else { lies(rng) };
         let liars = (0..).zip(&machines).filter(|(_, machine)| machine.role == Role::Liar);
         Self {
@@ -218,11 +218,10 @@ fn timing(rng: &mut ChaCha8Rng) -> Timing {
     }
 }
 
-fn machines(shards: u16, collude: bool, has_payrolls: bool, rng: &mut ChaCha8Rng) -> Vec<Machine> {
+fn machines(shards: u16, collude: bool, rng: &mut ChaCha8Rng) -> Vec<Machine> {
     use Role::{Doomed, Forgetful, Liar, Sound, Twin};
     let history_bytes = pick(rng, [16 << 10, 48 << 10, AMPLE, AMPLE, AMPLE]).into();
     let proposal_weight = proposal_weight(rng);
-    let least_queue_weight = if has_payrolls { MAX_LEGS as u32 } else { 0 };
     let mut machines = Vec::new();
     for shard in (0..shards).map(ShardId) {
         let mut roles = [Sound; REPLICAS];
@@ -238,7 +237,7 @@ fn machines(shards: u16, collude: bool, has_payrolls: bool, rng: &mut ChaCha8Rng
                 snapshot_interval_bytes: interval_bytes * pick(rng, [1, 2]),
                 log_segment_bytes: pick(rng, [8 << 10, 16 << 10, 64 << 10]),
                 history_bytes,
-                queue_weight: pick(rng, [12, 64, 32_768]).max(least_queue_weight),
+                queue_weight: pick(rng, [12, 64, 32_768]),
                 proposal_weight,
             };
             machines.push(Machine { id, role, limits });
