@@ -138,7 +138,7 @@ impl<'a> Cooperative<'a> {
         if !self.is_present() {
             return self.unsent(op);
         }
-        let sign = || self.sign(action(transfer));
+        let sign = || self.sign(action(transfer), self.world.scenario.lifetime_ms);
         let signed = self.signed.borrow_mut().entry(first).or_insert_with(sign).clone();
         let sent_us = self.world.time.now_us();
         let answer = self.send(&signed).await;
@@ -256,7 +256,7 @@ impl<'a> Cooperative<'a> {
         }
     }
 
-    pub fn sign(&self, mut action: Action) -> SignedRequest {
+    pub fn sign(&self, mut action: Action, lifetime_ms: u64) -> SignedRequest {
         let World { scenario, time, .. } = self.world;
         let id = RequestId::new(time.date_ms(self.host), &mut self.world.rng());
         if id.time_ms().abs_diff(time.date_ms(scenario.auditor_host())) > 2 * SKEW_MS as u64 {
@@ -265,7 +265,7 @@ impl<'a> Cooperative<'a> {
         if let Action::Transfer(transfer) = &mut action {
             transfer.reference = reference(id);
         }
-        let request = Request::new(self.id, id, scenario.lifetime_ms, action);
+        let request = Request::new(self.id, id, lifetime_ms, action);
         let key_of = |payer: CooperativeId| scenario.keys.cooperatives.get(payer.0 as usize);
         let signed = request.sign(&scenario.network, key_of).expect("every key is at hand");
         let tags = self.world.rng().random_ratio(3, 4).then(|| self.tags(&signed.request));

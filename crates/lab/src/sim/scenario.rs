@@ -125,7 +125,7 @@ impl Scenario {
             millis(rng, 5_000..12_000)
         };
         let plot = rng.random_ratio(2, 5).then(|| plot(rng));
-        let machines = machines(shards, plot.is_some(), rng);
+        let machines = machines(shards, plot.is_some(), is_large, rng);
         let mut lies = || if plot.is_some() { Lies::new() } else { lies(rng) };
         let liars = (0..).zip(&machines).filter(|(_, machine)| machine.role == Role::Liar);
         Self {
@@ -203,7 +203,7 @@ fn rules(rng: &mut ChaCha8Rng) -> Rules {
         silence_limit_ms,
         remembered_ids: pick(rng, [16, 16, 48, 16_384]),
         outage_grace_ms: pick(rng, [0, 0, 60_000]),
-        vote_deadline_ms: pick(rng, [700, 2_000, 5_000]),
+        vote_deadline_ms: pick(rng, [700, 2_000, 5_000, 5_000]),
         ..Rules::new(4, 32)
     }
 }
@@ -218,7 +218,7 @@ fn timing(rng: &mut ChaCha8Rng) -> Timing {
     }
 }
 
-fn machines(shards: u16, collude: bool, rng: &mut ChaCha8Rng) -> Vec<Machine> {
+fn machines(shards: u16, collude: bool, is_large: bool, rng: &mut ChaCha8Rng) -> Vec<Machine> {
     use Role::{Doomed, Forgetful, Liar, Sound, Twin};
     let history_bytes = pick(rng, [16 << 10, 48 << 10, AMPLE, AMPLE, AMPLE]).into();
     let proposal_weight = proposal_weight(rng);
@@ -226,12 +226,17 @@ fn machines(shards: u16, collude: bool, rng: &mut ChaCha8Rng) -> Vec<Machine> {
     for shard in (0..shards).map(ShardId) {
         let mut roles = [Sound; REPLICAS];
         roles[..FAULTS].fill_with(|| pick(rng, [Sound, Forgetful, Forgetful, Doomed, Twin, Liar]));
+        // A large snapshot is fetched only by a replica that lost its disk, from peers with short logs.
+        if is_large {
+            roles[1] = Forgetful;
+        }
         if collude {
             let second = pick(rng, [Liar, Liar, Liar, Liar, Doomed, Forgetful]);
             roles[..FAULTS].copy_from_slice(&[Liar, second]);
         }
         roles.shuffle(rng);
-        let interval_bytes = pick(rng, [32 << 10, 128 << 10, 4 << 20]);
+        let interval_bytes =
+            if is_large { 32 << 10 } else { pick(rng, [32 << 10, 128 << 10, 4 << 20]) };
         for (id, role) in shard.replicas().zip(roles) {
             let limits = Limits {
                 snapshot_interval_bytes: interval_bytes * pick(rng, [1, 2]),

@@ -10,7 +10,8 @@ use std::{cell::RefCell, collections::BTreeSet};
 use futures::future::join_all;
 use rand::seq::IndexedRandom;
 use tallyport_protocol::{
-    AccountChange, AccountId, Action, Amount, Leg, Outcome, Request, Transfer,
+    AccountChange, AccountId, Action, Amount, Leg, MAX_LIFETIME_MS, Outcome, Request, Rules,
+    Transfer,
 };
 
 use super::{
@@ -90,12 +91,21 @@ impl<'a> Tills<'a> {
     }
 
     /// Has each cooperative pay every other, as often as it takes within 10 s.
+    ///
+    /// Liars can move block time by the clock tolerance. So under rules that give a vote less time
+    /// than the usual ones do, only what home decides alone must commit.
     pub async fn pay_everyone(&self, cooperatives: &[Cooperative<'_>]) {
-        let World { time, findings, .. } = self.world;
+        let World { scenario, time, findings, .. } = self.world;
         let deadline = time.now() + PROMISE;
+        let is_hasty =
+            scenario.network.rules().vote_deadline_ms < Rules::new(0, 0).vote_deadline_ms;
         let pay = async |payer: &Cooperative<'_>| {
             let others = cooperatives.iter().filter(|other| other.id != payer.id);
-            let action = payment(till(self.world, payer), others.map(|it| till(self.world, it)));
+            let own = till(self.world, payer);
+            let action = match is_hasty {
+                true => Action::Account(own, AccountChange::Unfreeze),
+                false => payment(own, others.map(|other| till(self.world, other))),
+            };
             while !self.commits(payer, action.clone()).await {
                 if time.now() >= deadline {
                     return findings.violation(format_args!("cooperative {} cannot pay", payer.id));
@@ -136,7 +146,7 @@ impl<'a> Tills<'a> {
         if !cooperative.is_present() {
             return false;
         }
-        let signed = cooperative.sign(action);
+        let signed = cooperative.sign(action, MAX_LIFETIME_MS);
         self.sent.borrow_mut().push(signed.request.clone());
         cooperative.send(&signed).await.is_ok_and(|it| it.outcome() == Outcome::Committed)
     }
