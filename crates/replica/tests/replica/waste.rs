@@ -8,14 +8,15 @@ use tallyport_protocol::{
     AccountId, Action, Amount, CooperativeId, Leg, Request, RequestId, Transfer, encode,
     wire::ToReplica,
 };
+use tallyport_replica::Limits;
 
 use crate::{shard::Shard, stage::Stage};
 
 const CLIENT: ClientId = ClientId(77);
 const OWN: CooperativeId = CooperativeId(0);
 
-async fn stage_with_client() -> Stage {
-    let mut shard = Shard::join(Stage::new().await).await;
+async fn stage_with_client(limits: Limits) -> Stage {
+    let mut shard = Shard::join(Stage::limited(limits).await).await;
     shard.play_view(Duration::ZERO).await.expect("nobody is late");
     let rights = Rights { cooperatives: [OWN].into(), auditor: false };
     shard.stage.events.try_send(Event::Joined(CLIENT, rights)).unwrap();
@@ -32,9 +33,7 @@ fn account(member: u32) -> AccountId {
     AccountId { cooperative: OWN, member }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_client_is_charged_for_repeating_a_request_and_not_for_sending_it() {
-    let mut stage = stage_with_client().await;
+fn submission(stage: &Stage) -> ToReplica {
     let [debits, credits] = [0, 1]
         .map(|member| [Leg { account: account(member), amount: Amount(1) }].into_iter().collect());
     let id = RequestId::new(stage.clock.unix_ms(), &mut StdRng::seed_from_u64(0));
@@ -45,15 +44,28 @@ async fn a_client_is_charged_for_repeating_a_request_and_not_for_sending_it() {
         Action::Transfer(Transfer { debits, credits, reference: String::new() }),
     );
     let signed = request.sign(&stage.network, |_| stage.keyring.cooperatives.first()).unwrap();
-    let submit = ToReplica::Submit(vec![signed]);
+    ToReplica::Submit(vec![signed])
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_is_charged_for_repeating_a_request_and_not_for_sending_it() {
+    let mut stage = stage_with_client(Limits::default()).await;
+    let submit = submission(&stage);
     assert!(!is_slowed_for(&mut stage, &submit, 1).await);
     assert!(is_slowed_for(&mut stage, &submit, 1).await);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_client_is_charged_only_for_the_reads_beyond_its_limits() {
-    let mut stage = stage_with_client().await;
+    let mut stage = stage_with_client(Limits::default()).await;
     let read = ToReplica::Read { serial: 0, account: account(0), min_height: u64::MAX };
     assert!(!is_slowed_for(&mut stage, &read, 1_000).await);
     assert!(is_slowed_for(&mut stage, &read, 1_000).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_is_heavier_than_its_whole_queue_is_not_turned_away() {
+    let mut stage = stage_with_client(Limits { queue_weight: 1, ..Limits::default() }).await;
+    let submit = submission(&stage);
+    assert!(!is_slowed_for(&mut stage, &submit, 1).await);
 }
