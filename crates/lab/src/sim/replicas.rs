@@ -24,6 +24,7 @@ use super::{
     hosts::Host,
     scenario::{Machine, millis, pick},
     storm::Fault,
+    time::DRIFT_PERCENT,
     watch::{Memory, Tapped},
     wire::{Identity, Socket},
     world::{Process, World},
@@ -182,7 +183,7 @@ impl<'a> Replica<'a> {
         let Self { world, host, machine: Machine { id, limits, .. }, .. } = *self;
         let World { scenario, time, wire, watch, .. } = world;
         let (socket, events) = wire.plug(host, Identity::Replica(id));
-        let mut rng = world.rng();
+        let (mut rng, drift) = (world.rng(), u64::from(DRIFT_PERCENT));
         Parts {
             network: scenario.network.clone(),
             id,
@@ -200,7 +201,7 @@ impl<'a> Replica<'a> {
             probes: Default::default(),
             disk: Arc::new(self.disk()),
             store: Arc::new(tallyport_archive::MemoryStore::default()),
-            clock: Arc::new(time.clock(host, rng.random_range(97..=103))),
+            clock: Arc::new(time.clock(host, rng.random_range(100 - drift..=100 + drift))),
             seed: rng.random(),
         }
     }

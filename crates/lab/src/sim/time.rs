@@ -23,6 +23,9 @@ const START_MS: u64 = 1_893_456_000_000;
 /// How far off a date is when nothing is wrong with it.
 pub const SKEW_MS: i64 = 300;
 
+/// By how many percent a replica's timers may run fast or slow.
+pub const DRIFT_PERCENT: u32 = 3;
+
 /// The time that a turn of the scheduler takes.
 const TURN: Duration = Duration::from_micros(10);
 

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use tallyport_protocol::{QUORUM, REPLICAS, Timing};
 
+use super::time::DRIFT_PERCENT;
+
 const TIMEOUTS: u32 = 4;
 
 #[derive(Default)]
@@ -26,6 +28,8 @@ impl Witnesses {
 
     pub fn suffice_for(&self, first_view: u64, timing: &Timing, now: Duration) -> bool {
         let wait = Duration::from_millis(timing.leader_timeout_ms.into()) * TIMEOUTS;
+        // The replica goes by its own timers, which may be fast.
+        let wait = wait * 100 / (100 + DRIFT_PERCENT);
         let is_witness = |answers: &&Vec<Answer>| {
             let mut taken = answers.iter().filter(|answer| answer.view < first_view);
             taken.next().is_some_and(|first| first.arrived + wait <= now) && taken.next().is_some()

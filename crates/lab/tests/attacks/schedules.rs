@@ -68,6 +68,14 @@ async fn transfers_commit_while_two_replicas_of_every_shard_collude() {
 }
 
 #[tokio::test]
+async fn colluders_keep_no_restarted_replica_out() {
+    let (report, evidence) = fresh_run("--seconds 16 --faults colluders-and-restarts").await;
+    assert_eq!(harms(&evidence.absences), [Harm::Restart, Harm::Lie].into());
+    assert_eq!(most_out(&evidence.absences), TOLERATED + 1);
+    assert!(report["faults"]["strategies"]["filibuster"].as_u64() > Some(0), "{report}");
+}
+
+#[tokio::test]
 async fn a_shard_outage_ends_in_certified_outcomes() {
     let (report, evidence) = fresh_run("--seconds 9 --faults shard-outage").await;
     assert_eq!((evidence.absences.len(), most_out(&evidence.absences)), (3, 3));
