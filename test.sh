@@ -8,6 +8,8 @@ cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
 
 missing=()
 command -v curl >/dev/null || missing+=(curl)
+# It gives a gateway or a command a wrong clock.
+command -v faketime >/dev/null || missing+=(faketime)
 # Debian ships Python without the part that puts pip in a virtual environment.
 python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3-venv)
 # The console is tested in a real browser. CHROMIUM may name one that is not on the path.

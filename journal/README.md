@@ -57,6 +57,8 @@ An entry says what was true when it was written.
 - [A command that may die at any moment](a-command-that-may-die.md)
 - [A payroll that can be run again](payroll-from-a-file.md)
 - [What a gateway keeps, and what that costs](the-gateway.md)
+- [The caller's key is the id, and a gateway is a cache](the-key-is-the-id.md)
+- [A payroll finds its earlier runs in the ledger](a-payroll-without-a-record.md)
 - [One verdict in two languages](one-verdict-in-two-languages.md)
 - [A verifier from the document](a-verifier-from-the-document.md)
 - [The console believes no replica](the-console.md)

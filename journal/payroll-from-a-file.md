@@ -1,7 +1,8 @@
 # A payroll that can be run again
 
 Whoever sees a payroll die halfway runs it again, perhaps after editing or renaming the file. This is
-reasoned from the promises; nothing here was measured.
+reasoned from the promises; nothing here was measured. The ids have [since been derived](a-payroll-without-a-record.md)
+after all.
 
 **Requests are recorded, not derived.** Ids derived from the file would need no record, but an id
 carries its time and a request expires within a minute of it. A run an hour later needs new ids for

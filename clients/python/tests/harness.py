@@ -2,12 +2,14 @@
 
 import os
 import random
+import shutil
 import signal
 import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from functools import cache
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import count
 from pathlib import Path
@@ -16,7 +18,7 @@ from typing import Self
 
 import httpx
 
-from tallyport import Client, Network
+from tallyport import Client, Network, new_key
 
 ROOT = Path(__file__).resolve().parents[3]
 BINARY = os.environ.get("TALLYPORT_BINARY", ROOT / "target/debug/tallyport")
@@ -63,6 +65,12 @@ def start(folder: Path, arguments: str) -> subprocess.Popen[bytes]:
         process.kill()
         raise
     return process
+
+
+@cache
+def key_of(name: str) -> str:
+    """The same key whenever it is given the same name."""
+    return new_key()
 
 
 class Dev:
@@ -113,6 +121,10 @@ class Gateway:
 
     def start(self) -> None:
         self._process = self._process or start(self._folder, self._arguments)
+
+    def wipe(self) -> None:
+        self.kill()
+        shutil.rmtree(self._folder / "tallyport-dev/gateways/1/data")
 
     def kill(self) -> None:
         if self._process is not None:

@@ -1,17 +1,29 @@
 """Whatever happens to an answer, money moves once, and doubt is never shown as failure."""
 
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
 from functools import partial
 
 import pytest
-from harness import OPENING, Dev, Gateway, Meddler, fresh
+from harness import OPENING, Dev, Gateway, Meddler, fresh, key_of
 from httpx import Response
 
-from tallyport import Client, Committed, Outcome, Unavailable, Unknown
+from tallyport import (
+    Aborted,
+    AwaitingSignatures,
+    Client,
+    Committed,
+    Outcome,
+    Refused,
+    Unavailable,
+    Unknown,
+    dated_key,
+    new_key,
+)
 
 
 def pay(client: Client, payer: str) -> Outcome:
-    return client.transfer({payer: 5}, {"3:1": 5}, idempotency_key=payer)
+    return client.transfer({payer: 5}, {"3:1": 5}, idempotency_key=key_of(payer))
 
 
 def problem(status: int, code: str) -> Response:
@@ -33,7 +45,6 @@ def test_lost_answers_are_asked_for_again(meddler: Meddler) -> None:
     "answers",
     [
         pytest.param([None, problem(401, "unauthorized")], id="a refusal after a lost answer"),
-        pytest.param([problem(409, "idempotency_key_expired")], id="a key that is too old"),
         pytest.param([Response(200, text="welcome")], id="a success that is not the gateway's"),
         pytest.param([Response(402, text="pay up")], id="an abort that is not the gateway's"),
     ],
@@ -48,7 +59,9 @@ def test_a_paid_transfer_never_raises(meddler: Meddler, answers: list[Response |
 @pytest.mark.parametrize("lie", ["altered", "missing", "another's", "an earlier twin's"])
 def test_no_commit_is_believed_without_its_own_receipt(meddler: Meddler, lie: str) -> None:
     payer = fresh(1)
-    earlier = meddler.client.transfer({payer: 5}, {"3:1": 5}, idempotency_key=f"twin-{payer}")
+    earlier = meddler.client.transfer(
+        {payer: 5}, {"3:1": 5}, idempotency_key=key_of(f"twin-{payer}")
+    )
     assert isinstance(earlier, Committed)
 
     def meddle(answer: Response) -> Response:
@@ -113,3 +126,55 @@ def test_a_call_outlives_a_gateway_that_is_killed_in_mid_transfer(
         assert isinstance(waiting.result(), Committed)
         assert waiting.result().id == taken
     assert client.account(payer).balance == OPENING - 5
+
+
+def test_a_repeat_at_a_gateway_with_a_new_disk_gets_the_same_outcome(
+    gateway: Gateway, client: Client
+) -> None:
+    payer, created = fresh(1), datetime.now().astimezone()
+    paid = client.transfer({payer: 5}, {"3:1": 5}, idempotency_key=dated_key("rent", created))
+    assert isinstance(paid, Committed)
+    gateway.wipe()
+    gateway.start()
+    key = dated_key("rent", created.astimezone(UTC))
+    with pytest.raises(Refused, match="idempotency_key_reused"):
+        client.transfer({payer: 6}, {"3:1": 6}, idempotency_key=key)
+    again = client.transfer({payer: 5}, {"3:1": 5}, idempotency_key=key)
+    assert isinstance(again, Committed)
+    assert (again.id, again.receipt.heights) == (paid.id, paid.receipt.heights)
+    assert client.account(payer).balance == OPENING - 5
+
+
+def test_a_signature_is_handed_in_at_a_gateway_that_has_lost_the_transfer(
+    gateway: Gateway, client: Client, other: Client
+) -> None:
+    waiting = client.transfer({fresh(1): 1, fresh(2): 2}, {"3:1": 3}, idempotency_key=new_key())
+    assert isinstance(waiting, AwaitingSignatures)
+    gateway.wipe()
+    gateway.start()
+    assert isinstance(
+        client.add_signature(waiting.proposal, other.sign(waiting.proposal)), Committed
+    )
+
+
+def test_a_late_key_is_aborted_with_proof_and_an_undated_one_is_refused(client: Client) -> None:
+    payer, earlier = fresh(1), datetime.now(UTC) - timedelta(seconds=61)
+    for debits, reason in [({payer: 2}, "expired"), ({payer: 1, fresh(2): 1}, "unsigned")]:
+        late = client.transfer(debits, {"3:1": 2}, idempotency_key=dated_key(reason, earlier))
+        assert isinstance(late, Aborted)
+        assert (late.reason, late.receipt is None) == (reason, False)
+    with pytest.raises(Refused, match="idempotency_key_undated"):
+        client.transfer({payer: 2}, {"3:1": 2}, idempotency_key="rent-01")
+    assert client.account(payer).balance == OPENING
+
+
+def test_a_client_asks_for_no_less_than_it_has_seen(dev: Dev, client: Client) -> None:
+    paid = pay(client, fresh(1))
+    assert isinstance(paid, Committed)
+    assert client.seen >= paid.receipt.heights[1]
+    url, token = dev.gateway_file(1, "url"), dev.gateway_file(1, "read.token")
+    with (
+        Client(url, token, dev.network, seen=client.seen + 10**9) as ahead,
+        pytest.raises(Refused, match="has not reached"),
+    ):
+        ahead.account("1:1")

@@ -8,7 +8,7 @@ from typing import Any
 from uuid import UUID
 
 import pytest
-from harness import BINARY, OPENING, PATIENCE_S, ROOT, Dev, fresh
+from harness import BINARY, OPENING, PATIENCE_S, ROOT, Dev, fresh, key_of
 
 from tallyport import (
     Aborted,
@@ -36,17 +36,19 @@ def test_the_readmes_example_prints_what_it_shows(dev: Dev, client: Client) -> N
 
 def test_a_key_pays_once_and_for_one_transfer(client: Client, other: Client) -> None:
     payer, payee = fresh(1), fresh(2)
-    paid = client.transfer({payer: 70}, {payee: 70}, idempotency_key=payer, reference="Löhne")
+    paid = client.transfer(
+        {payer: 70}, {payee: 70}, idempotency_key=key_of(payer), reference="Löhne"
+    )
     assert isinstance(paid, Committed)
     assert paid.receipt.action == Transfer({payer: 70}, {payee: 70}, "Löhne")
     assert paid.receipt.heights.keys() == {0, 1}
     assert client.receipt(paid.id) == verify_receipt(paid.receipt.file, other.network)
 
     assert paid == client.transfer(
-        {payer: 70}, {payee: 70}, idempotency_key=payer, reference="Löhne"
+        {payer: 70}, {payee: 70}, idempotency_key=key_of(payer), reference="Löhne"
     )
     with pytest.raises(Refused, match="idempotency_key_reused"):
-        client.transfer({payer: 71}, {payee: 71}, idempotency_key=payer)
+        client.transfer({payer: 71}, {payee: 71}, idempotency_key=key_of(payer))
     assert client.account(payer).balance == OPENING - 70
     assert other.account(payee).balance == OPENING + 70
 
@@ -59,7 +61,7 @@ def test_a_new_key_tells_the_gateway_its_age() -> None:
 
 def test_an_abort_is_returned_with_its_proof(client: Client) -> None:
     payer = fresh(1)
-    outcome = client.transfer({payer: 3}, {fresh(3): 1, "2:5000": 2}, idempotency_key=payer)
+    outcome = client.transfer({payer: 3}, {fresh(3): 1, "2:5000": 2}, idempotency_key=key_of(payer))
     assert isinstance(outcome, Aborted)
     assert (outcome.reason, outcome.account) == ("unknown_account", "2:5000")
     assert outcome.receipt is not None
@@ -71,7 +73,7 @@ def test_an_abort_is_returned_with_its_proof(client: Client) -> None:
 
 def test_a_co_payer_is_debited_only_with_its_consent(client: Client, other: Client) -> None:
     payer, co_payer = fresh(1), fresh(2)
-    waiting = client.transfer({payer: 1, co_payer: 2}, {fresh(3): 3}, idempotency_key=payer)
+    waiting = client.transfer({payer: 1, co_payer: 2}, {fresh(3): 3}, idempotency_key=key_of(payer))
     assert isinstance(waiting, AwaitingSignatures)
     assert waiting.missing == (2,)
     assert other.account(co_payer).balance == OPENING
@@ -91,10 +93,10 @@ def test_an_account_is_opened_frozen_unfrozen_and_closed(client: Client) -> None
         "close": "closed",
     }
     for change, status in life.items():
-        outcome = client.change_account("1:5000", change, idempotency_key=change)
+        outcome = client.change_account("1:5000", change, idempotency_key=key_of(change))
         assert isinstance(outcome, Committed)
         assert client.account("1:5000").status == status
-    again = client.change_account("1:5000", "open", idempotency_key="again")
+    again = client.change_account("1:5000", "open", idempotency_key=key_of("again"))
     assert isinstance(again, Aborted)
     assert (again.reason, again.account) == ("account_closed", "1:5000")
 
@@ -111,7 +113,7 @@ def test_a_wrong_token_and_anothers_account_are_refused(dev: Dev, client: Client
             (client, fresh(2), "foreign_account"),
         ]:
             with pytest.raises(Refused) as refusal:
-                caller.transfer({account: 1}, {fresh(3): 1}, idempotency_key=payer)
+                caller.transfer({account: 1}, {fresh(3): 1}, idempotency_key=key_of(payer))
             assert refusal.value.code == code
         assert reader.account(payer).balance == OPENING
 
@@ -122,7 +124,7 @@ def test_a_wrong_token_and_anothers_account_are_refused(dev: Dev, client: Client
         ({"1:1": 5.0}, "bad", TypeError),
         ({"01:1": 5}, "bad", ValueError),
         ({"1:1": 5}, "line\nbreak", ValueError),
-        ({"1:1": 6}, "bad", Refused),
+        ({"1:1": 6}, "2027-01-01T00:00:00Z/bad", Refused),
     ],
 )
 def test_a_malformed_transfer_is_an_error(

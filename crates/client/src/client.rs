@@ -9,8 +9,8 @@ use std::{
 use rand::{CryptoRng, SeedableRng, rngs::StdRng};
 use tallyport_net::{Credentials, Events, Links, tcp};
 use tallyport_protocol::{
-    AccountId, Action, CooperativeId, Malformed, Network, Receipt, ReplicaId, Request, RequestKey,
-    SecretKey, ShardId, SignedRequest, Tagger, wire::Status,
+    AccountId, Action, CooperativeId, Few, Malformed, Network, Receipt, ReplicaId, Request,
+    RequestKey, SecretKey, ShardId, Signature, SignedRequest, Tagger, wire::Status,
 };
 use tokio::{runtime::Handle, sync::mpsc};
 
@@ -116,6 +116,11 @@ impl Client {
         self.shared.with_core(|core, _| core.heights().clone())
     }
 
+    /// The highest height that this client has seen of one shard.
+    pub fn height(&self, shard: ShardId) -> u64 {
+        self.shared.with_core(|core, _| core.heights().get(shard))
+    }
+
     /// Dials every replica and follows every shard, so that no request waits for a handshake.
     pub fn warm_up(&self) {
         self.start(|core, now| core.warm_up(now));
@@ -143,15 +148,28 @@ impl Client {
         let now_ms = self.shared.clock.unix_ms();
         let id = self.shared.with_core(|core, _| core.new_id(now_ms));
         let request = Request::new(own.cooperative, id, self.lifetime_ms, action);
-        let home = request.check(&self.network)?;
-        let key_of = |payer| self.credentials.cooperatives.get(&payer);
-        let mut signed = request.sign(&self.network, key_of).map_err(Error::NoKey)?;
-        if let ([_], Some(key)) = (&signed.signatures[..], key_of(own.cooperative)) {
+        self.sign_request(request, &BTreeMap::new())
+    }
+
+    /// Checks a request, and signs it for every payer whose signature is not among `consents`.
+    pub fn sign_request(
+        &self,
+        request: Request,
+        consents: &BTreeMap<CooperativeId, Signature>,
+    ) -> Result<SignedRequest, Error> {
+        let (home, digest) = (request.check(&self.network)?, request.digest(&self.network));
+        let (keys, submitter) = (&self.credentials.cooperatives, request.key.submitter);
+        let sign = |payer| {
+            let own = || keys.get(&payer).map(|key| key.sign(&digest));
+            consents.get(&payer).copied().or_else(own).ok_or(Error::NoKey(payer))
+        };
+        let signatures = request.signers(&self.network).into_iter().map(sign);
+        let signatures = signatures.collect::<Result<Few<_>, _>>()?;
+        let tags = keys.get(&submitter).filter(|_| signatures.len() == 1).map(|key| {
             let agree = || Tagger::new(&self.network, key, home);
-            let tagger = self.taggers[&own.cooperative].get_or_init(agree);
-            signed.tags = Some(tagger.tag(&signed.request.digest(&self.network)));
-        }
-        Ok(signed)
+            self.taggers[&submitter].get_or_init(agree).tag(&digest)
+        });
+        Ok(SignedRequest { request, signatures, tags })
     }
 
     /// Sends a request, and waits for its certified outcome.
@@ -183,6 +201,18 @@ impl Client {
             self.start(|core, now| core.submit(now, now_ms, submission))
         });
         async move { started?.await.unwrap_or(Err(Error::Unknown { key, too_old: false })) }
+    }
+
+    /// Sends a request, and returns the receipt of its id. That is another body's, if one was first.
+    pub async fn settle(
+        &self,
+        request: SignedRequest,
+        patience: Patience,
+    ) -> Result<Receipt, Error> {
+        match self.submit_with_patience(request, patience).await {
+            Err(Error::IdReused(key)) => Ok(self.lookup(key).await?.receipt()),
+            answer => Ok(answer?.receipt()),
+        }
     }
 
     /// Asks for the decision on an id, and the request that used it, however long ago that was.

@@ -9,7 +9,9 @@ use std::{
     time::Duration,
 };
 
-use tallyport_client::{Client, Config, Credentials};
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
+use tallyport_client::{Client, Config, Credentials, TokioClock};
 use tallyport_protocol::{CooperativeId, Network, SecretKey, ShardId};
 use tokio::{net::TcpListener, time::sleep};
 
@@ -17,9 +19,10 @@ use crate::{
     Error, Tls, Tokens,
     api::{self, Readiness},
     archive::Archive,
-    desk::Desk,
+    desk::{Desk, Parts},
+    floor::Floor,
     metrics::Metrics,
-    register::Register,
+    register::DiskRegister,
     server,
 };
 
@@ -43,7 +46,7 @@ pub struct Settings {
 /// How much a gateway keeps.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// For how long it remembers an entry, and a request with its key and its receipt.
+    /// For how long it keeps its copy of an entry.
     pub retention: Duration,
     /// Beyond this it refuses new requests. It never forgets early to make room.
     pub disk_bytes: u64,
@@ -57,6 +60,12 @@ pub struct Gateway {
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) readiness: Readiness,
     pub(crate) tokens: Tokens,
+    pub(crate) floor: Floor,
+    /// For co-payers' proposals.
+    pub(crate) key: SecretKey,
+    register: Arc<DiskRegister>,
+    /// The desk's work, until [`Self::serve`] takes it.
+    work: Mutex<Option<BoxFuture<'static, Infallible>>>,
     limits: Limits,
 }
 
@@ -69,23 +78,43 @@ impl Gateway {
         let created = DirBuilder::new().recursive(true).mode(0o700).create(&folder);
         created.map_err(|cause| Error::file(&folder, cause))?;
 
-        let metrics = Arc::new(Metrics::new());
+        let metrics = Arc::new(Metrics::default());
         let (path, owner) = (folder.join("data/requests"), (network.id(), cooperative.0));
         let timer = metrics.commit_seconds("requests");
-        let register = Register::open(&path, owner, shard, timer).await?;
+        let register = Arc::new(DiskRegister::open(&path, owner, timer).await?);
+        let floor = Floor::open(&folder.join("data/height"))?;
         // A store of its own, so that no request waits for a batch of entries to be written.
         let (path, timer) = (folder.join("data/entries"), metrics.commit_seconds("entries"));
         let archive = Archive::open(&path, timer).await?;
         let tokens = Tokens::open(&folder)?;
 
-        let seen = [register.height().await?, archive.height().await?];
+        let seen = [floor.height(), archive.height().await?];
         let heights = seen.map(|height| (shard, height)).into_iter().collect();
         let cooperatives = [(cooperative, key.clone())].into();
         let credentials = Credentials { cooperatives, auditor: None };
-        let client =
-            Client::connect(network, credentials, Config { heights, ..Config::default() })?;
-        let desk = Desk::open(cooperative, key, client, register, metrics.clone()).await?;
-        Ok(Self { desk, archive, shard, metrics, readiness: Readiness::default(), tokens, limits })
+        let config = Config { heights, ..Config::default() };
+        let (desk, work) = Desk::open(Parts {
+            cooperative,
+            unsettled: register.unsettled(&network).await?,
+            client: Client::connect(network, credentials, config)?,
+            clock: Box::new(TokioClock::default()),
+            register: register.clone(),
+            metrics: metrics.clone(),
+        })?;
+        let (readiness, work) = (Readiness::default(), Mutex::new(Some(work.boxed())));
+        Ok(Self {
+            desk,
+            archive,
+            shard,
+            metrics,
+            readiness,
+            tokens,
+            floor,
+            key,
+            register,
+            work,
+            limits,
+        })
     }
 
     /// The tokens that it accepts.
@@ -98,20 +127,22 @@ impl Gateway {
         let gateway = Arc::new(self);
         let (router, connections) = (api::router(&gateway), gateway.metrics.connections.clone());
         let tokens = gateway.tokens.clone();
-        let Desk { client, cooperative, register, .. } = &*gateway.desk;
+        let Desk { client, cooperative, .. } = &*gateway.desk;
+        // A task of its own, so that its frequent wake-ups do not poll all that is below.
+        let work = tokio::spawn(gateway.work.lock().take().expect("a gateway serves once"));
         tokio::select! {
             never = server::serve(listener, tls, router, tokens, connections) => Ok(never),
             failure = gateway.sweep() => failure,
             failure = gateway.archive.follow(client, *cooperative) => failure,
-            () = register.store.stopped() => Err(Error::Stopped),
+            _ = work => Err(Error::Stopped),
+            () = gateway.register.store.stopped() => Err(Error::Stopped),
         }
     }
 
     async fn sweep(&self) -> Result<Infallible, Error> {
         loop {
-            self.desk.register.forget(self.limits.retention).await?;
             self.archive.forget(self.limits.retention).await?;
-            let bytes = self.desk.register.store.disk_bytes()? + self.archive.store.disk_bytes()?;
+            let bytes = self.register.store.disk_bytes()? + self.archive.store.disk_bytes()?;
             self.metrics.disk_bytes.set(bytes as i64);
             self.desk.is_full.store(bytes > self.limits.disk_bytes, Relaxed);
             sleep(SWEEP_INTERVAL).await;

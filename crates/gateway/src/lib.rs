@@ -2,25 +2,28 @@
 //!
 //! # Promises
 //!
-//! - One idempotency key makes at most one request. The two are on disk together before anything
-//!   is sent, and the request is pursued from then on, whoever is waiting and across restarts.
-//! - An outcome is on disk before it is shown, with the height that it was certified at. So it is
-//!   the same ever after, and no later balance is older.
-//! - A request is shown as aborted only on home's certificate, or if the gateway never sent it and
-//!   never will. Whatever is not known is not a failure.
+//! - One idempotency key has one outcome, at every gateway of its cooperative and for ever. The key
+//!   and the body decide the whole request, and the ledger decides that once. So a gateway's disk is
+//!   only a cache.
+//! - A request is shown as aborted only on home's certificate, or on the word of a quorum of home
+//!   that it never will decide it. Whatever is not known is not a failure.
+//! - A request that is shown without an outcome is on disk, and is pursued across restarts.
+//! - No balance is older than an answer that this gateway has given, even with another disk.
 //! - The feed and the statements leave out no entry without saying so.
 //!
-//! The `desk` takes requests in and pursues them, the `register` keeps a `record` of each on disk, and
+//! The [`desk`] takes requests in and pursues them, the `register` keeps the open ones on disk, and
 //! the `archive` keeps the cooperative's entries. `api` has the routes.
 //!
 //! Stopping is the same as crashing. `docs/gateway.md` describes the routes.
 
 mod api;
-mod desk;
+pub mod desk;
 mod error;
+mod floor;
 mod gateway;
 mod metrics;
 mod places;
+mod register;
 mod server;
 mod store;
 mod tokens;
@@ -30,12 +33,9 @@ mod tokens;
 pub mod archive;
 #[doc(hidden)]
 pub mod entry;
-#[doc(hidden)]
-pub mod record;
-#[doc(hidden)]
-pub mod register;
 
 pub use error::Error;
 pub use gateway::{Gateway, Limits, Settings};
+pub use metrics::Metrics;
 pub use server::{Tls, serve};
 pub use tokens::{Scope, Tokens};

@@ -14,24 +14,25 @@ use prometheus_client::{
 };
 use tallyport_protocol::Outcome;
 
-use crate::record::{Record, Stage};
+use crate::desk::{Record, Stage};
 
 type Labels<const N: usize> = [(&'static str, String); N];
 
+/// One gateway's counters.
 pub struct Metrics {
     registry: Registry,
     answers: Family<Labels<2>, Counter>,
     answer_seconds: Family<Labels<1>, Histogram, fn() -> Histogram>,
     outcomes: Family<Labels<1>, Counter>,
     commit_seconds: Family<Labels<1>, Histogram, fn() -> Histogram>,
-    pub pursued: Gauge,
-    pub connections: Gauge,
-    pub disk_bytes: Gauge,
-    pub feed_cursor: Gauge,
+    pub(crate) pursued: Gauge,
+    pub(crate) connections: Gauge,
+    pub(crate) disk_bytes: Gauge,
+    pub(crate) feed_cursor: Gauge,
 }
 
-impl Metrics {
-    pub fn new() -> Self {
+impl Default for Metrics {
+    fn default() -> Self {
         let mut registry = Registry::with_prefix("tallyport_gateway");
         let to = &mut registry;
         let timings = || Family::<Labels<1>, _, fn() -> _>::new_with_constructor(timing);
@@ -47,32 +48,32 @@ impl Metrics {
             registry,
         }
     }
+}
 
-    pub fn commit_seconds(&self, store: &str) -> Histogram {
+impl Metrics {
+    pub(crate) fn commit_seconds(&self, store: &str) -> Histogram {
         self.commit_seconds.get_or_create(&[("store", store.to_owned())]).clone()
     }
 
-    pub fn count_answer(&self, route: &str, status: u16, took: Duration) {
+    pub(crate) fn count_answer(&self, route: &str, status: u16, took: Duration) {
         let route = ("route", route.to_owned());
         self.answers.get_or_create(&[route.clone(), ("status", status.to_string())]).inc();
         self.answer_seconds.get_or_create(&[route]).observe(took.as_secs_f64());
     }
 
-    /// Counts a request, if it has ended.
-    pub fn count_outcome(&self, record: &Record) {
-        let outcome = match &record.stage {
-            Stage::Collecting(_) | Stage::Signed { too_old: false, .. } => return,
-            Stage::Signed { too_old: true, .. } => "unknown".to_owned(),
-            Stage::Lapsed => "unsigned".to_owned(),
-            Stage::Decided(proofs) => match proofs[0].decision.decision.outcome {
-                Outcome::Committed => "committed".to_owned(),
-                Outcome::Aborted { reason, .. } => reason.to_string(),
-            },
+    /// Counts a request that has ended.
+    pub(crate) fn count_outcome(&self, record: &Record) {
+        let outcome = match (record.outcome(), &record.stage) {
+            (Some(Outcome::Committed), _) => "committed".to_owned(),
+            (Some(_), _) if record.request.is_withdrawal() => "unsigned".to_owned(),
+            (Some(Outcome::Aborted { reason, .. }), _) => reason.to_string(),
+            (None, Stage::TooLate) => "too_late".to_owned(),
+            (None, _) => "unknown".to_owned(),
         };
         self.outcomes.get_or_create(&[("outcome", outcome)]).inc();
     }
 
-    pub fn to_text(&self) -> String {
+    pub(crate) fn to_text(&self) -> String {
         let mut text = String::new();
         encode(&mut text, &self.registry).expect("writing to memory cannot fail");
         text

@@ -146,6 +146,23 @@ impl Request {
         Self { version: VERSION, key: RequestKey { submitter, id }, expires_ms, action }
     }
 
+    /// The same body, expired before any block. It uses up the id and can only be aborted, so the
+    /// submitter alone signs it. Home decides either it or the original, whichever comes first.
+    pub fn withdrawal(self) -> Self {
+        Self { expires_ms: 0, ..self }
+    }
+
+    /// Whether this is a [withdrawal](Self::withdrawal).
+    pub fn is_withdrawal(&self) -> bool {
+        self.expires_ms == 0
+    }
+
+    /// Whether home must abort it in a block of this date. A withdrawal lacks its co-payers'
+    /// signatures, so it has expired at every date.
+    pub fn has_expired(&self, time_ms: u64) -> bool {
+        self.is_withdrawal() || time_ms > self.expires_ms
+    }
+
     /// What payers sign and decisions name. It covers the network id and the whole body.
     pub fn digest(&self, network: &Network) -> Digest {
         REQUEST.hash(&(network.id(), self))
@@ -183,7 +200,8 @@ impl Request {
 
     /// The same in any order, and perhaps repeated.
     fn payers(&self, network: &Network) -> impl Iterator<Item = CooperativeId> {
-        let debits = self.transfer().map_or(&[][..], |transfer| &transfer.debits);
+        let transfer = self.transfer().filter(|_| !self.is_withdrawal());
+        let debits = transfer.map_or(&[][..], |transfer| &transfer.debits);
         let payers = debits.iter().map(|leg| leg.account.cooperative);
         payers.chain([self.key.submitter]).filter(|&c| network.shard_of(c).is_some())
     }

@@ -4,8 +4,9 @@ An account is `"COOP:MEMBER"`, amounts are whole minor units, and times are mill
 """
 
 from .books import Account, Entry
-from .client import Client, new_key
+from .client import Client
 from .errors import InvalidManifest, InvalidReceipt, Refused, TallyportError, Unavailable
+from .keys import dated_key, new_key
 from .network import Network
 from .outcomes import Aborted, AwaitingSignatures, Committed, Consent, Outcome, Proposal, Unknown
 from .receipt import Receipt, verify_receipt
@@ -33,6 +34,7 @@ __all__ = [
     "Transfer",
     "Unavailable",
     "Unknown",
+    "dated_key",
     "new_key",
     "verify_receipt",
 ]

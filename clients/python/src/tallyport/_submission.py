@@ -2,7 +2,7 @@
 
 Once an attempt may have reached the gateway, nothing is raised: whatever goes wrong from then on,
 a later refusal included, leaves the outcome `Unknown`. A commit or an abort is reported only with a
-valid receipt of this very request, except that one which was never sent can have none.
+valid receipt of this very request, except that a key which came too late can have none.
 """
 
 from collections.abc import Mapping
@@ -38,8 +38,7 @@ class Submission:
                 self.patience.pause("the network has not decided it yet")
             return self._conclude(request)
         except Refused as refusal:
-            may_apply = self.id is not None or self.patience.has_repeated
-            if may_apply or refusal.code == "idempotency_key_expired":
+            if self.id is not None or self.patience.has_repeated:
                 return Unknown(self.id, str(refusal))
             raise
         except (TallyportError, ValidationError) as error:
@@ -58,17 +57,19 @@ class Submission:
 
     def _conclude(self, request: _wire.Request) -> Outcome:
         if request.status == "unknown":
-            return Unknown(request.id, "the network has forgotten it, so look in the statement")
+            return Unknown(request.id, "it is older than the network's retention")
         if request.status == "awaiting_signatures" and isinstance(self.action, Transfer):
             proposal = Proposal(request.id, request.expires_ms, self.action)
             return AwaitingSignatures(request.id, request.missing_signatures, proposal)
-        if request.reason == "unsigned":
-            return Aborted(request.id, "unsigned", None, None)
+        if request.reason == "too_late":
+            return Aborted(request.id, "too_late", None, None)
         receipt = fetch_receipt(self.http, self.network, self.patience, self.id or request.id)
         if receipt.action != self.action:
             return Unknown(request.id, "the gateway gave the receipt of another request")
         if receipt.reason is None:
             return Committed(receipt.id, receipt)
+        if request.reason == "unsigned" and receipt.reason == "expired":
+            return Aborted(receipt.id, "unsigned", None, receipt)
         return Aborted(receipt.id, receipt.reason, _at_fault(receipt), receipt)
 
 

@@ -3,36 +3,27 @@
 import re
 import ssl
 from collections.abc import Generator, Iterator, Mapping
+from contextlib import closing
 from dataclasses import asdict
 from typing import Any, Self, TypeVar
 from uuid import UUID
 
 import httpx
 from pydantic import TypeAdapter, ValidationError
-from uuid6 import uuid7
 
 from . import _feed, _wire
-from ._http import Patience, call
+from ._http import Patience, Seen, call
 from ._submission import Submission, fetch_receipt
 from .books import Account, Entry
 from .errors import Unavailable
 from .network import Network
-from .outcomes import Consent, Outcome, Proposal
+from .outcomes import AwaitingSignatures, Consent, Outcome, Proposal
 from .receipt import Receipt
 from .requests import AccountChange, Action, Change, Transfer
 
 T = TypeVar("T")
 
 _ACCOUNT, _CONSENT, _PAGE = TypeAdapter(Account), TypeAdapter(Consent), TypeAdapter(_wire.Page)
-
-
-def new_key() -> str:
-    """An idempotency key that tells its age.
-
-    The gateway forgets keys after its retention. It then refuses one like this, and would take any
-    other for new, and pay again.
-    """
-    return str(uuid7())
 
 
 class Client:
@@ -50,14 +41,24 @@ class Client:
         *,
         timeout: float = 30.0,
         tls: ssl.SSLContext | None = None,
+        seen: int = 0,
     ) -> None:
-        """Receipts are held against `network`. `tls` replaces the usual trust in certificates."""
+        """Receipts are held against `network`. `tls` replaces the usual trust in certificates.
+
+        To read your own writes after moving to another gateway, pass the last client's `seen`.
+        """
         if httpx.URL(url).scheme not in ("http", "https"):
             raise ValueError(f"{url!r} is not an address such as 'http://127.0.0.1:8401'")
         self.network = network
         self.timeout = timeout
         headers = {"Authorization": f"Bearer {_visible('a token', token)}"}
         self._http = httpx.Client(base_url=url, headers=headers, verify=tls or True)
+        self._seen = Seen(self._http, seen)
+
+    @property
+    def seen(self) -> int:
+        """The highest block behind any answer so far. No later balance or statement is older."""
+        return self._seen.height
 
     def close(self) -> None:
         self._http.close()
@@ -78,8 +79,9 @@ class Client:
     ) -> Outcome:
         """Moves money, and waits for the outcome. The first debit is the cooperative's own.
 
-        Store the key first: after a crash, only the same key makes it safe to call again. The best
-        is a `new_key()`. An exception means that this call moved no money.
+        Store the key first: after a crash, only the same key makes it safe to call again, here or
+        at any other gateway. It is a `new_key()` or a `dated_key()`. An exception means that this
+        call moved no money.
         """
         transfer = Transfer(dict(debits), dict(credits), reference)
         body = _wire.transfer(transfer)
@@ -98,8 +100,11 @@ class Client:
 
     def add_signature(self, proposal: Proposal, consent: Consent) -> Outcome:
         """Hands in a co-payer's consent to an own transfer. The last one sends it."""
-        patience = Patience(self.timeout)
-        submission = Submission(self._http, self.network, patience, proposal.transfer, proposal.id)
+        # This gateway may never have heard of the transfer. Its id is a key for it.
+        submission = self._submission(proposal.transfer, str(proposal.id))
+        outcome = submission.post("/v1/transfers", _wire.transfer(proposal.transfer))
+        if not isinstance(outcome, AwaitingSignatures):
+            return outcome
         return submission.post(f"/v1/transfers/{proposal.id}/signatures", asdict(consent))
 
     def receipt(self, id: UUID) -> Receipt:
@@ -107,7 +112,7 @@ class Client:
         return fetch_receipt(self._http, self.network, Patience(self.timeout), id)
 
     def account(self, account: str) -> Account:
-        """Its balance and status, which reflect every outcome that this gateway has shown."""
+        """Its balance and status, which reflect every outcome that this client has been shown."""
         return self._ask(_ACCOUNT, "GET", f"/v1/accounts/{_wire.account(account)}")
 
     def statement(
@@ -128,7 +133,10 @@ class Client:
         It reconnects by itself, and raises `Unavailable` only if that fails for `timeout` seconds.
         Store each entry's `cursor` together with its effect, and pass the last one to resume.
         """
-        return _feed.follow(self._http, after, self.timeout)
+        with closing(_feed.follow(self._http, after, self.timeout)) as entries:
+            for entry in entries:
+                self._seen.note(entry.height)
+                yield entry
 
     def _submission(self, action: Action, key: str) -> Submission:
         headers = {"Idempotency-Key": _visible("an idempotency key", key)}

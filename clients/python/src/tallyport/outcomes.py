@@ -26,11 +26,11 @@ class Aborted(_Outcome):
     """It applies nowhere, and never will. To try again, use a new key."""
 
     id: UUID
-    reason: Reason | Literal["unsigned"]
+    reason: Reason | Literal["unsigned", "too_late"]
     account: str | None
     """The account at fault, if one is."""
     receipt: Receipt | None
-    """Verified here. An `unsigned` transfer has none, since the gateway never sent it."""
+    """Verified here. A key that came `too_late` has none, since no block ever took it."""
 
 
 @dataclass(frozen=True)

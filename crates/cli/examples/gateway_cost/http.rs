@@ -17,6 +17,8 @@ use hyper::{
 use hyper_util::rt::TokioIo;
 use serde_json::{Value, json};
 use tallyport::folder::NetworkFolder;
+use tallyport_client::unix_ms;
+use tallyport_protocol::RequestId;
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
     net::TcpStream,
@@ -54,8 +56,7 @@ impl Gateway {
         let [debits, credits] = [from, to].map(|a| json!([{ "account": a, "amount": amount }]));
         let reference = format!("invoice {number}");
         let asked = json!({ "debits": debits, "credits": credits, "reference": reference });
-        // Callers' keys are usually random, which is the hard case for an ordered store.
-        let key = format!("{:032x}", rand::random::<u128>());
+        let key = RequestId::new(unix_ms(), &mut rand::rng()).to_string();
         let answer = loop {
             let request = Request::post("/v1/transfers").header("idempotency-key", &key);
             let answer: Value =

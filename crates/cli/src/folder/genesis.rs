@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc, thread};
 
 use anyhow::{Context, Result, ensure};
 use tallyport_protocol::{
-    CooperativeId, Keyring, Manifest, Network, REPLICAS, ReplicaId, SecretKey, Timing,
+    CooperativeId, Keyring, Manifest, Network, REPLICAS, ReplicaId, Rules, SecretKey, Timing,
 };
 
 use super::{
@@ -39,6 +39,12 @@ impl Genesis {
     /// The same network with other pacing and timeouts.
     pub fn with_timing(self, timing: Timing) -> Result<Self> {
         let network = Network::new(Manifest { timing, ..self.network.manifest().clone() })?;
+        Ok(Self { network, ..self })
+    }
+
+    /// The same network with other rules.
+    pub fn with_rules(self, rules: Rules) -> Result<Self> {
+        let network = Network::new(Manifest { rules, ..self.network.manifest().clone() })?;
         Ok(Self { network, ..self })
     }
 

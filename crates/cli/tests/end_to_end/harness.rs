@@ -14,11 +14,12 @@ use std::{
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tallyport::{
-    folder::{NetworkFolder, Size},
+    folder::{Genesis, NetworkFolder, Size},
     local::LocalNetwork,
     ports::Ports,
+    terms::Terms,
 };
-use tallyport_protocol::{REPLICAS, ReplicaId};
+use tallyport_protocol::{REPLICAS, ReplicaId, Rules};
 use tempfile::TempDir;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_tallyport");
@@ -83,6 +84,18 @@ impl Scratch {
         command
     }
 
+    /// The same, on a machine whose date is wrong by this much, such as `-3m`. The `faketime`
+    /// command would stay as its parent, so it only says what to preload.
+    pub fn command_with_clock(&self, arguments: &str, error: &str) -> Command {
+        let library =
+            Command::new("faketime").args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"]).output();
+        let library = library.expect("faketime is not installed; ./test.sh installs it").stdout;
+        let mut command = self.command(arguments);
+        command.env("LD_PRELOAD", String::from_utf8(library).unwrap().trim());
+        command.envs([("FAKETIME", error), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]);
+        command
+    }
+
     /// Runs `tallyport ARGUMENTS`.
     pub fn run(&self, arguments: &str) -> Ran {
         Ran::of(self.command(arguments))
@@ -122,11 +135,30 @@ impl Scratch {
         NetworkFolder::create(&self.path("tallyport-dev"), &size, self.port()).unwrap()
     }
 
+    /// The same, with its rules changed.
+    pub fn create_with_rules(&self, change: impl FnOnce(&mut Rules)) -> NetworkFolder {
+        let terms = Terms::generate(&Size { shards: 1, ..Size::default() }).unwrap();
+        let genesis = Genesis::new(terms, self.port()).unwrap();
+        let mut rules = genesis.network().rules().clone();
+        change(&mut rules);
+        genesis.with_rules(rules).unwrap().write(&self.path("tallyport-dev")).unwrap()
+    }
+
     /// Starts `tallyport dev FLAGS`, and waits for the word "ready".
     pub fn dev(&self, flags: &str) -> Dev {
+        self.start_dev(self.command(&format!("dev --port {} {flags}", self.port())))
+    }
+
+    /// The same, with every date wrong by this much.
+    pub fn dev_with_clock(&self, flags: &str, error: &str) -> Dev {
+        self.start_dev(
+            self.command_with_clock(&format!("dev --port {} {flags}", self.port()), error),
+        )
+    }
+
+    fn start_dev(&self, mut command: Command) -> Dev {
         let _turn = Turn::wait();
         let log = File::create(self.path("dev.log")).unwrap();
-        let mut command = self.command(&format!("dev --port {} {flags}", self.port()));
         let child = command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap();
         let mut dev = Dev { child, folder: self.folder.path().to_owned(), _turn };
         eventually("the network is ready", || {
@@ -207,7 +239,7 @@ pub struct Ran {
 }
 
 impl Ran {
-    fn of(mut command: Command) -> Self {
+    pub fn of(mut command: Command) -> Self {
         let output = command.output().unwrap();
         Self {
             command: format!("{:?}", command.get_args()),

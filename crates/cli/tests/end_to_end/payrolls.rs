@@ -7,10 +7,13 @@ use std::{
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
+use tallyport::local::LocalNetwork;
+use tallyport_client::unix_ms;
+use tallyport_protocol::RequestId;
 
 use crate::{
     bad_input::assert_refused,
-    harness::{ONE_SHARD, OPENING, Scratch, TWO_SHARDS, eventually, replica},
+    harness::{ONE_SHARD, OPENING, Ran, Scratch, TWO_SHARDS, eventually, replica},
 };
 
 const AS_ONE: &str = "transfer --csv pay.csv";
@@ -28,6 +31,36 @@ fn start(scratch: &Scratch, arguments: &str) -> Child {
 fn wait_for_wave(scratch: &Scratch, wave: usize) {
     let path = scratch.path(&format!("tallyport-dev/client/payrolls/pay.csv/waves/{wave}"));
     eventually("the wave is on record", || path.exists());
+}
+
+/// Leaves shard 0 able to prove what it has decided, and unable to decide more, until this is dropped.
+struct Stall(LocalNetwork);
+
+impl Stall {
+    const SILENT: [&str; 3] = ["0-0", "0-3", "0-4"];
+
+    fn begin(scratch: &Scratch) -> Self {
+        let replicas = scratch.replicas();
+        Self::SILENT.into_iter().for_each(|id| replicas.pause(replica(id)).unwrap());
+        Self(replicas)
+    }
+}
+
+impl Drop for Stall {
+    fn drop(&mut self) {
+        Self::SILENT.into_iter().for_each(|id| self.0.resume(replica(id)).unwrap());
+    }
+}
+
+fn lose_records(scratch: &Scratch) {
+    fs::remove_dir_all(scratch.path("tallyport-dev/client")).unwrap();
+}
+
+/// Another machine's folder, with the manifest and the keys.
+fn other_machine(scratch: &Scratch) -> &'static str {
+    let copy = "mkdir other && cp -a tallyport-dev/network.toml tallyport-dev/cooperatives other";
+    scratch.shell(copy).exits(0);
+    "--dir other"
 }
 
 fn column(answer: &Value, name: &str) -> Value {
@@ -103,12 +136,11 @@ fn what_was_paid_behind_a_killed_commands_back_is_not_paid_again() {
         let _dev = scratch.dev(TWO_SHARDS);
         write(&scratch, "0:1,2:1,100\n0:1,2:2,20\n");
         // A copy of the record from before the outcome is what a kill at that moment leaves.
-        let (replicas, silent) = (scratch.replicas(), ["0-0", "0-3", "0-4"].map(replica));
-        silent.iter().for_each(|&id| replicas.pause(id).unwrap());
+        let stall = Stall::begin(&scratch);
         let mut run = start(&scratch, pay);
         wait_for_wave(&scratch, 0);
         scratch.shell("cp -r tallyport-dev/client/payrolls in-doubt").exits(0);
-        silent.iter().for_each(|&id| replicas.resume(id).unwrap());
+        drop(stall);
         assert!(run.wait().unwrap().success());
         scratch.shell("cp -r in-doubt/. tallyport-dev/client/payrolls").exits(0);
 
@@ -120,7 +152,8 @@ fn what_was_paid_behind_a_killed_commands_back_is_not_paid_again() {
 #[test]
 fn an_interrupted_payroll_says_what_is_unknown_and_finishes_later() {
     let scratch = Scratch::new();
-    scratch.dev(ONE_SHARD).end(Signal::TERM);
+    let _dev = scratch.dev(ONE_SHARD);
+    let stall = Stall::begin(&scratch);
     write(&scratch, &"0:1,1:1,1\n".repeat(300));
     let run = start(&scratch, BY_LINE);
     wait_for_wave(&scratch, 0);
@@ -131,7 +164,7 @@ fn an_interrupted_payroll_says_what_is_unknown_and_finishes_later() {
     let answer: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!([&answer["unknown"], &answer["unsent"], &answer["aborted"]], [256, 44, 0]);
 
-    let _dev = scratch.dev("");
+    drop(stall);
     scratch.json(BY_LINE, 0);
     assert_eq!(scratch.balance("1:1"), (OPENING + 300, 0));
 }
@@ -139,10 +172,18 @@ fn an_interrupted_payroll_says_what_is_unknown_and_finishes_later() {
 #[test]
 fn a_request_that_expired_while_nobody_ran_it_is_replaced() {
     let scratch = Scratch::new();
-    scratch.dev(ONE_SHARD).end(Signal::TERM);
+    let mut dev = scratch.dev(ONE_SHARD);
     write(&scratch, "0:1,1:1,100\n");
-    let unknown = scratch.json(&format!("{AS_ONE} --timeout 0.1"), 3);
-    std::thread::sleep(tallyport_client::Config::default().lifetime);
+    // The replicas that are given the request lose it when they stop.
+    let stall = Stall::begin(&scratch);
+    let unknown = scratch.json(&format!("{AS_ONE} --timeout 3"), 3);
+    let replicas = scratch.replicas();
+    replicas.folder().replicas().for_each(|id| replicas.kill(id).unwrap());
+    std::mem::forget(stall);
+    dev.end(Signal::TERM);
+    drop(dev);
+    let made_ms = unknown["id"].as_str().unwrap().parse::<RequestId>().unwrap().time_ms();
+    eventually("it has expired", || unix_ms() > made_ms + 60_000);
 
     let _dev = scratch.dev("");
     assert_ne!(scratch.json(AS_ONE, 0)["id"], unknown["id"]);
@@ -154,9 +195,12 @@ fn a_request_that_expired_while_nobody_ran_it_is_replaced() {
 #[test]
 fn an_edit_a_copy_and_a_damaged_record_are_noticed() {
     let scratch = Scratch::new();
-    scratch.create();
+    let mut dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
     write(&scratch, "0:1,1:1,100\n0:1,1:2,20\n");
-    scratch.json(&format!("{BY_LINE} --timeout 0.01"), 3);
+    let stall = Stall::begin(&scratch);
+    scratch.json(&format!("{BY_LINE} --timeout 3"), 3);
+    drop(stall);
+    dev.end(Signal::TERM);
     fs::rename(scratch.path("pay.csv"), scratch.path("copy.csv")).unwrap();
     write(&scratch, "0:1,1:1,100\n0:1,1:2,21\n");
     let resume = "transfer --csv copy.csv --name pay.csv";
@@ -179,6 +223,109 @@ fn an_edit_a_copy_and_a_damaged_record_are_noticed() {
     bytes[55] ^= 1;
     fs::write(&wave, bytes).unwrap();
     assert_refused(&scratch, &[(&original, "is damaged")]);
+}
+
+#[test]
+fn a_payroll_whose_record_is_lost_pays_nobody_again() {
+    for pay in [AS_ONE, BY_LINE] {
+        let scratch = Scratch::new();
+        let _dev = scratch.dev(TWO_SHARDS);
+        write(&scratch, "0:1,1:1,100\n0:1,1:2,20\n");
+        let first = scratch.json(pay, 0);
+        lose_records(&scratch);
+
+        // Neither a copy of the file nor an edit of it gets past the ledger.
+        fs::copy(scratch.path("pay.csv"), scratch.path("copy.csv")).unwrap();
+        scratch.run(&pay.replace("pay.csv", "copy.csv")).exits(2).says("under another name");
+        write(&scratch, "0:1,1:1,100\n0:1,1:2,21\n");
+        scratch.run(pay).exits(2).says("the file was edited");
+
+        write(&scratch, "0:1,1:1,100\n0:1,1:2,20\n");
+        let again = scratch.json(pay, 0);
+        assert_eq!((&again["id"], &again["lines"]), (&first["id"], &first["lines"]));
+        assert_ne!(again["paid_before"], 0);
+        assert_eq!(scratch.balance("0:1"), (OPENING - 120, 0));
+    }
+}
+
+#[test]
+fn two_machines_that_pay_one_payroll_at_once_pay_each_line_once() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(TWO_SHARDS);
+    write(&scratch, &"0:1,1:1,1\n".repeat(2_000));
+    let runs =
+        ["", other_machine(&scratch)].map(|dir| start(&scratch, &format!("{BY_LINE} {dir}")));
+    let [here, there] = runs.map(|run| {
+        let output = run.wait_with_output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        column(&serde_json::from_slice(&output.stdout).unwrap(), "id")
+    });
+    assert_eq!(here, there);
+    assert_eq!(scratch.balance("1:1"), (OPENING + 2_000, 0));
+}
+
+/// Every clock is put forward three days, which is the same as waiting for them.
+#[test]
+fn a_payroll_that_was_killed_is_finished_days_later_on_another_machine() {
+    let scratch = Scratch::new();
+    let mut dev = scratch.dev(&format!("{TWO_SHARDS} --no-gateways"));
+    write(&scratch, &"0:1,1:1,1\n".repeat(4_000));
+    let key = scratch.run("key").exits(0).stdout;
+    let runs = [BY_LINE.to_owned(), format!("{BY_LINE} --key {key}")];
+    for (pay, name) in runs.iter().zip(["pay.csv", key.trim()]) {
+        let mut run = start(&scratch, pay);
+        let wave = scratch.path(&format!("tallyport-dev/client/payrolls/{name}/waves/1"));
+        eventually("a wave has been paid", || wave.exists());
+        run.kill().unwrap();
+        run.wait().unwrap();
+    }
+    dev.end(Signal::TERM);
+    drop(dev);
+
+    let _dev = scratch.dev_with_clock("--no-gateways", "+3d");
+    let there = other_machine(&scratch);
+    for pay in runs {
+        let later = scratch.command_with_clock(&format!("{pay} {there} --json"), "+3d");
+        let answer = Ran::of(later).exits(0).json();
+        assert!((256..4_000).contains(&answer["paid_before"].as_u64().unwrap()), "{pay}");
+    }
+    assert_eq!(scratch.balance("1:1"), (OPENING + 8_000, 0));
+}
+
+#[test]
+fn a_transfer_with_a_key_has_one_outcome_on_any_machine() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(TWO_SHARDS);
+    let key = scratch.run("key").exits(0).stdout;
+    let pay = |amount| format!("transfer --from 0:1={amount} --to 1:1={amount} --key {key}");
+    let (first, there) = (scratch.json(&pay(1), 0), other_machine(&scratch));
+    scratch.run(&format!("{} {there}", pay(2))).exits(2).says("a different request");
+    assert_eq!(scratch.json(&format!("{} {there}", pay(1)), 0), first);
+
+    let undated = "transfer --from 0:1=1 --to 1:1=1 --key rent";
+    scratch.run(undated).exits(2).says("must say when it was made");
+    let late = format!("transfer --from 0:1=1 --to 1:1=1 --key {}/rent", unix_ms() - 61_000);
+    assert_eq!(scratch.abort_reason(&late), "expired");
+    assert_eq!(scratch.balance("1:1"), (OPENING + 100, 0));
+}
+
+#[test]
+fn a_command_whose_clock_is_wrong_says_so_and_still_answers_an_old_key() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    write(&scratch, "0:1,1:1,100\n");
+    let pay = "transfer --from 0:1=1 --to 1:1=1";
+    let run = |arguments: &str, error| Ran::of(scratch.command_with_clock(arguments, error));
+    for error in ["-3m", "+3m"] {
+        run(pay, error).exits(2).says("clock is wrong");
+        run(BY_LINE, error).exits(2).says("clock is wrong");
+    }
+    let keyed = format!("{pay} --key {}/rent", unix_ms());
+    scratch.json(&keyed, 0);
+    for error in ["-3m", "+3m"] {
+        run(&keyed, error).exits(0).says("Committed");
+    }
+    assert_eq!(scratch.balance("1:1"), (OPENING + 100, 0));
 }
 
 #[test]

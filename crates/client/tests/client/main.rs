@@ -7,6 +7,7 @@ mod decisions;
 mod deferring;
 mod feeds;
 mod inspection;
+mod keys;
 mod pulse;
 mod reads;
 mod routing;

@@ -8,11 +8,13 @@ use utoipa::ToSchema;
 
 use super::{
     Shared,
+    fresh::Fresh,
     guard::check_own,
     input::Path,
     problem::{Answer, Kind},
     shapes::AccountNumber,
 };
+use crate::desk::Refusal;
 
 /// An account, as of a certified block.
 #[derive(Serialize, ToSchema)]
@@ -31,17 +33,20 @@ pub struct Account {
 
 /// Read a balance
 ///
-/// It reflects every outcome and every entry that this gateway has shown, even before a restart.
+/// It reflects every outcome and every entry that this gateway has shown, even before it lost its disk.
 #[utoipa::path(
-    get, path = "/v1/accounts/{account}", tag = "accounts", params(("account" = AccountNumber, Path)),
+    get, path = "/v1/accounts/{account}", tag = "accounts",
+    params(("account" = AccountNumber, Path), Fresh),
     responses((status = 200, body = Account, description = "The account.")),
 )]
 pub async fn get_account(
     gateway: Shared,
     Path(account): Path<AccountNumber>,
+    _: Fresh,
 ) -> Answer<Json<Account>> {
     check_own(&gateway, account.0)?;
-    let Balance { account: state, shard, height, .. } = gateway.desk.balance(account.0).await?;
+    let balance = gateway.desk.client.balance(account.0).await.map_err(Refusal::from)?;
+    let Balance { account: state, shard, height, .. } = balance;
     let protocol::Account { balance, held, status, .. } = state;
     if status == AccountStatus::Unknown {
         return Err(Kind::NotFound.because(format!("there is no account {}", account.0)));

@@ -19,6 +19,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Shared,
+    fresh::Fresh,
     guard::check_own,
     input::{Path, Query},
     problem::{Answer, Kind},
@@ -73,13 +74,14 @@ pub struct Statement {
 /// The last page has every transfer that this gateway has shown as committed.
 #[utoipa::path(
     get, path = "/v1/accounts/{account}/statement", tag = "entries",
-    params(("account" = AccountNumber, Path), Paging),
+    params(("account" = AccountNumber, Path), Paging, Fresh),
     responses((status = 200, body = Statement, description = "A page.")),
 )]
 pub async fn get_statement(
     gateway: Shared,
     Path(AccountNumber(account)): Path<AccountNumber>,
     Query(Paging { after, limit }): Query<Paging>,
+    _: Fresh,
 ) -> Answer<Json<Statement>> {
     let limit @ 1..=MAX_LIMIT = limit.unwrap_or(USUAL_LIMIT) else {
         return Err(Kind::InvalidRequest.because(format!("limit is 1 to {MAX_LIMIT}")));
@@ -93,13 +95,14 @@ pub async fn get_statement(
 /// A reference that a spreadsheet would take for a formula has `'` put before it.
 #[utoipa::path(
     get, path = "/v1/accounts/{account}/statement.csv", tag = "entries",
-    params(("account" = AccountNumber, Path), Start),
+    params(("account" = AccountNumber, Path), Start, Fresh),
     responses((status = 200, body = String, content_type = "text/csv", description = "One entry on a line.")),
 )]
 pub async fn export_statement(
     gateway: Shared,
     Path(AccountNumber(account)): Path<AccountNumber>,
     Query(Start { after }): Query<Start>,
+    _: Fresh,
 ) -> Answer<Response> {
     let first = first_page(&gateway, account, after, MAX_LIMIT).await?;
     if let Some(gap) = first.gap_ahead {

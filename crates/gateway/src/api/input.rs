@@ -8,20 +8,17 @@ use axum::{
     http::request::Parts,
 };
 use serde::{Deserialize, de::DeserializeOwned};
-use tallyport_client::unix_ms;
+use tallyport_client::{self as client, KeyError};
 use tokio::time::timeout;
 use utoipa::IntoParams;
 
 use super::problem::{Answer, Kind, Problem};
-use crate::register::{KEY_LEAD_MS, key_time_ms};
 
 /// Room for 1,000 legs, however they are laid out.
 const MAX_BODY_BYTES: usize = 256 << 10;
 
 /// How long a body may take to arrive.
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
-
-const MAX_KEY_BYTES: usize = 255;
 
 const MAX_WAIT_SECONDS: f64 = 60.0;
 
@@ -71,9 +68,12 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
 #[derive(IntoParams)]
 #[into_params(names("Idempotency-Key"), parameter_in = Header)]
 pub struct IdempotencyKey(
-    /// Your name for this request. A repeat with the same key and body has the same outcome.
-    #[param(pattern = "^[!-~]+$", min_length = 1, max_length = 255, example = "payroll-01")]
-    pub String,
+    /// Your name for this request, which says when it was made: a new UUIDv7, or `TIME/NAME`. Send it
+    /// within a minute of that time. A repeat with the same key and body has the same outcome, at
+    /// any of your gateways and at any later time.
+    #[param(value_type = String, pattern = "^[!-~]+$", min_length = 1, max_length = 255)]
+    #[param(example = "2027-05-31T09:00:00Z/payroll-05")]
+    pub client::IdempotencyKey,
 );
 
 impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
@@ -83,17 +83,10 @@ impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
         let Some(value) = parts.headers.get("idempotency-key") else {
             return Err(Kind::IdempotencyKeyMissing.because("the request has no Idempotency-Key"));
         };
-        let key = value.to_str().unwrap_or_default();
-        let is_visible = key.bytes().all(|byte| byte.is_ascii_graphic());
-        if !is_visible || !(1..=MAX_KEY_BYTES).contains(&key.len()) {
-            let rule =
-                format!("an idempotency key is 1 to {MAX_KEY_BYTES} visible ASCII characters");
-            return Err(Kind::InvalidRequest.because(rule));
-        }
-        if key_time_ms(key).is_some_and(|made_ms| made_ms > unix_ms() + KEY_LEAD_MS) {
-            return Err(Kind::InvalidRequest.because("the idempotency key is dated in the future"));
-        }
-        Ok(Self(key.to_owned()))
+        value.to_str().unwrap_or_default().parse().map(Self).map_err(|error| match error {
+            KeyError::Unprintable => Kind::InvalidRequest.because(error),
+            KeyError::Undated => Kind::IdempotencyKeyUndated.because(error),
+        })
     }
 }
 

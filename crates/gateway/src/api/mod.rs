@@ -2,6 +2,7 @@
 
 mod accounts;
 mod entries;
+mod fresh;
 mod guard;
 mod input;
 mod operations;
@@ -65,6 +66,7 @@ pub fn router(gateway: &Arc<Gateway>) -> Router {
         .routes(routes!(entries::export_statement))
         .routes(routes!(entries::follow_feed))
         .routes(routes!(operations::get_network))
+        .route_layer(from_fn_with_state(gateway.clone(), fresh::stamp))
         .route_layer(from_fn_with_state(gateway.clone(), guard::check_token));
     describe_guard(guarded.get_openapi_mut());
     let (router, document) = OpenApiRouter::with_openapi(Preamble::openapi())

@@ -67,7 +67,7 @@ pub async fn get_health() -> &'static str {
 #[utoipa::path(
     get, path = "/readyz", tag = "operations",
     responses(
-        (status = 200, body = String, description = "Its shard answers, and it has room on disk."),
+        (status = 200, body = String, description = "Its shard answers, and its disk and clock are well."),
         (status = 503, body = Document, content_type = MEDIA_TYPE, description = "Why not."),
     ),
 )]
@@ -75,6 +75,7 @@ pub async fn get_readiness(gateway: Shared) -> Answer<&'static str> {
     if gateway.desk.is_full.load(Relaxed) {
         return Err(Refusal::Full.into());
     }
+    gateway.desk.date_ms().await?;
     if !shard_answers(&gateway).await {
         return Err(Kind::Unavailable.because(format!("shard {} does not answer", gateway.shard)));
     }

@@ -66,17 +66,19 @@ enum Retry {
 pub enum Kind {
     InvalidRequest,
     IdempotencyKeyMissing,
+    IdempotencyKeyUndated,
+    IdempotencyKeyPremature,
     Unauthorized,
     ReadOnlyToken,
     ForeignAccount,
     NotFound,
     MethodNotAllowed,
     IdempotencyKeyReused,
-    IdempotencyKeyExpired,
     NoReceipt,
     CursorTooOld,
     Overloaded,
     Unavailable,
+    ClockWrong,
     #[serde(untagged)]
     Aborted(AbortReason),
 }
@@ -104,8 +106,8 @@ impl Kind {
     fn retry(self) -> Retry {
         use Reason::{Expired, FundsHeld, ShardUnavailable};
         match self {
-            Self::Overloaded | Self::Unavailable => Retry::SameKey,
-            Self::Aborted(AbortReason::Unsigned) => Retry::NewKey,
+            Self::Overloaded | Self::Unavailable | Self::ClockWrong => Retry::SameKey,
+            Self::Aborted(AbortReason::Unsigned | AbortReason::TooLate) => Retry::NewKey,
             Self::Aborted(AbortReason::Certified(FundsHeld | Expired | ShardUnavailable)) => {
                 Retry::NewKey
             }
@@ -120,7 +122,11 @@ impl Kind {
             Self::InvalidRequest => (400, "The request is not valid",
                 "Correct it. /openapi.json describes every route."),
             Self::IdempotencyKeyMissing => (400, "An idempotency key is needed",
-                "Add an Idempotency-Key header, such as a new UUID, and keep it for any repeat."),
+                "Add an Idempotency-Key header, such as a new UUIDv7, and keep it for any repeat."),
+            Self::IdempotencyKeyUndated => (400, "The idempotency key has no time in it",
+                "Use a new UUIDv7, or TIME/NAME as in 2027-05-31T09:00:00Z/invoice-42, and store it."),
+            Self::IdempotencyKeyPremature => (400, "The idempotency key is dated in the future",
+                "Check the clock of the machine that made it. A key has the time of its making."),
             Self::Unauthorized => (401, "A token is needed",
                 "Send `Authorization: Bearer TOKEN`, from the gateway's read.token or spend.token."),
             Self::ReadOnlyToken => (403, "The token is read-only",
@@ -128,13 +134,11 @@ impl Kind {
             Self::ForeignAccount => (403, "The account is another cooperative's",
                 "Ask that cooperative's gateway. A transfer's first debit must be of an own account."),
             Self::NotFound => (404, "There is no such thing here",
-                "Check the address. To learn what became of a request, repeat it with its key."),
+                "Check the address. This is not an outcome: for that, repeat the request with its key."),
             Self::MethodNotAllowed => (405, "The method is not allowed",
                 "Use one of those in the Allow header."),
             Self::IdempotencyKeyReused => (409, "The idempotency key has been used",
                 "Send the first body to learn its outcome, or use a new key for a new request."),
-            Self::IdempotencyKeyExpired => (409, "The idempotency key is too old",
-                "It may have paid already. Check your records before you make a new request."),
             Self::NoReceipt => (409, "There is no receipt",
                 "Look the request up. It has a receipt once the network has decided it."),
             Self::CursorTooOld => (410, "Some entries are no longer kept",
@@ -143,6 +147,8 @@ impl Kind {
                 "Wait, and repeat the request with the same key."),
             Self::Unavailable => (503, "There is no answer for now",
                 "This is not an outcome. Wait, and repeat the request, with the same key if any."),
+            Self::ClockWrong => (503, "The gateway's clock is wrong",
+                "This is not an outcome. Set that clock, or repeat the request at another gateway."),
             Self::Aborted(reason) => (402, "The request was aborted, and changed nothing",
                 advice(reason)),
         }
@@ -150,8 +156,14 @@ impl Kind {
 }
 
 fn advice(reason: AbortReason) -> &'static str {
-    let AbortReason::Certified(reason) = reason else {
-        return "Make a new transfer with a new key, and collect its signatures within 60 s.";
+    const LATE: &str = "Make a new key, and send it within 60 s of its time. If you did, check the \
+        clock of the machine that made it.";
+    let reason = match reason {
+        AbortReason::Certified(reason) => reason,
+        AbortReason::TooLate => return LATE,
+        AbortReason::Unsigned => {
+            return "Make a new transfer with a new key, and collect its signatures within 60 s.";
+        }
     };
     match reason {
         Reason::InsufficientFunds => "Fund the account or pay less, then use a new key.",
@@ -161,7 +173,7 @@ fn advice(reason: AbortReason) -> &'static str {
         Reason::AccountClosed => "The account is closed for good. Use another, and a new key.",
         Reason::AccountExists => "No member number is used twice. Use another, and a new key.",
         Reason::AccountInUse => "Empty the account and let its transfers end, then use a new key.",
-        Reason::Expired => "It reached its shard too late. Make it again, with a new key.",
+        Reason::Expired => LATE,
         Reason::ShardUnavailable => "A shard is not answering. Try later, with a new key.",
     }
 }
@@ -177,7 +189,9 @@ impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Self {
         let kind = match &refusal {
             Refusal::KeyReused(_) => Kind::IdempotencyKeyReused,
-            Refusal::KeyExpired => Kind::IdempotencyKeyExpired,
+            Refusal::KeyPremature { .. } => Kind::IdempotencyKeyPremature,
+            Refusal::WrongClock(_) => Kind::ClockWrong,
+            Refusal::FalseSignature(_) | Refusal::Unreached(..) => Kind::InvalidRequest,
             Refusal::Overloaded => Kind::Overloaded,
             Refusal::Client(error) if error.is_bad_input() => Kind::InvalidRequest,
             Refusal::Full | Refusal::Client(_) | Refusal::Store(_) => Kind::Unavailable,

@@ -1,6 +1,6 @@
 //! Making transfers and account changes, and asking after them.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json,
@@ -11,7 +11,6 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use tallyport_protocol::{Action, RequestId, Transfer};
-use tokio::time::timeout;
 
 use super::{
     Shared,
@@ -22,7 +21,7 @@ use super::{
 };
 use crate::{
     Gateway,
-    desk::{Accepted, Progress},
+    desk::{Accepted, Record},
 };
 
 /// How long a `POST` waits for its outcome unless told otherwise. The network promises 10 s.
@@ -106,8 +105,8 @@ pub async fn get_account_change(
     )),
 )]
 pub async fn get_receipt(gateway: Shared, Path(Id(id)): Path<Id>) -> Answer<Response> {
-    let record = find(&gateway, id).await?.borrow().clone();
-    let Some(receipt) = gateway.desk.register.receipt(record).await? else {
+    let record = find(&gateway, id, Duration::ZERO).await?;
+    let Some(receipt) = record.receipt() else {
         return Err(Kind::NoReceipt.because(format!("no certified outcome of {id} is known")));
     };
     let name = format!("attachment; filename=\"{id}.receipt\"");
@@ -122,8 +121,8 @@ async fn submit(
     wait: Wait,
 ) -> Answer<Response> {
     let wait = wait.or(USUAL_WAIT)?;
-    let Accepted { progress, is_replay } = gateway.desk.submit(key, action).await?;
-    let mut response = report(after(gateway, progress, wait).await);
+    let Accepted { record, is_replay } = gateway.desk.submit(key, action, wait).await?;
+    let mut response = report(gateway, &record);
     if is_replay {
         response.headers_mut().insert("idempotent-replayed", HeaderValue::from_static("true"));
     }
@@ -136,39 +135,31 @@ async fn look_up(
     wait: Wait,
     is_wanted: fn(&Action) -> bool,
 ) -> Answer<Json<Request>> {
-    let (wait, progress) = (wait.or(Duration::ZERO)?, find(gateway, id).await?);
-    if !is_wanted(&progress.borrow().request.action) {
+    let record = find(gateway, id, wait.or(Duration::ZERO)?).await?;
+    if !is_wanted(&record.request.action) {
         return Err(Kind::NotFound.because(format!("request {id} is of another kind")));
     }
-    Ok(Json(after(gateway, progress, wait).await))
+    Ok(Json(Request::new(gateway.desk.network(), &record)))
 }
 
-pub async fn find(gateway: &Gateway, id: RequestId) -> Answer<Progress> {
-    gateway.desk.find(id).await?.ok_or_else(|| not_here(id))
+async fn find(gateway: &Gateway, id: RequestId, wait: Duration) -> Answer<Arc<Record>> {
+    gateway.desk.find(id, wait).await?.ok_or_else(|| not_here(id))
 }
 
 pub fn not_here(id: RequestId) -> Problem {
-    Kind::NotFound.because(format!(
-        "this gateway did not make request {id}, or has forgotten it; that is not an outcome"
-    ))
-}
-
-/// A request once it is no longer pending, or else after `wait`.
-pub async fn after(gateway: &Gateway, mut progress: Progress, wait: Duration) -> Request {
-    if !wait.is_zero() {
-        let _ = timeout(wait, progress.wait_for(|record| !record.is_pending())).await;
-    }
-    Request::new(gateway.desk.network(), &progress.borrow())
+    Kind::NotFound
+        .because(format!("request {id} is not open here, and the network shows no decision on it"))
 }
 
 /// The answer to a `POST`. Its status alone tells a commit, an abort and neither apart.
-pub fn report(request: Request) -> Response {
+pub fn report(gateway: &Gateway, record: &Record) -> Response {
+    let request = Request::new(gateway.desk.network(), record);
     let location = [(LOCATION, request.location())];
     if let Some(reason) = request.reason {
         let Id(id) = request.id;
         let detail = match request.account_at_fault {
             Some(AccountNumber(account)) => format!("request {id} was aborted over {account}"),
-            None => format!("request {id} ran out of time"),
+            None => format!("request {id} came too late: it never applied, and never will"),
         };
         return (location, Kind::Aborted(reason).because(detail).about(request)).into_response();
     }

@@ -11,7 +11,7 @@ use tallyport_protocol::{
 };
 use utoipa::ToSchema;
 
-use crate::record::{Record, Stage};
+use crate::desk::{Record, Stage};
 
 /// `COOP:MEMBER`.
 #[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
@@ -80,8 +80,8 @@ pub enum Change {
     Close,
 }
 
-/// Only `aborted` is a failure. `pending` may still commit, and `unknown` may have: the network no
-/// longer remembers it.
+/// Only `aborted` is a failure. `pending` may still commit, and `unknown` may have: it is older
+/// than the network's retention.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Status {
@@ -95,8 +95,10 @@ pub enum Status {
 #[derive(Clone, Copy, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AbortReason {
-    /// The gateway never sent it.
+    /// Home certified its withdrawal.
     Unsigned,
+    /// Home never decided it, and never will.
+    TooLate,
     #[serde(untagged)]
     Certified(Reason),
 }
@@ -106,9 +108,10 @@ pub enum AbortReason {
 pub struct Request {
     pub id: Id,
     pub status: Status,
+    /// As it was sent. A gateway that knows only the id gives that, which is a key for it too.
     idempotency_key: String,
     created_ms: u64,
-    /// After this the network will not start on it.
+    /// After this the network will not start on it. It is 0 if it was withdrawn as `unsigned`.
     expires_ms: u64,
     /// A transfer's payers.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -159,27 +162,23 @@ impl Request {
         let Record { request, stage, .. } = record;
         let pending = Self::pending(record);
         match stage {
-            Stage::Collecting(signatures) => {
-                let signers = request.signers(network).into_iter();
-                let missing = signers.filter(|signer| !signatures.contains_key(signer));
-                Self {
-                    status: Status::AwaitingSignatures,
-                    missing_signatures: Some(missing.map(|signer| signer.0).collect()),
-                    proposal: Proposal::of(request),
-                    ..pending
-                }
+            Stage::Collecting => Self {
+                status: Status::AwaitingSignatures,
+                missing_signatures: Some(record.missing(network).map(|payer| payer.0).collect()),
+                proposal: Proposal::of(request),
+                ..pending
+            },
+            Stage::Sending => pending,
+            Stage::Forgotten => Self { status: Status::Unknown, ..pending },
+            Stage::TooLate => {
+                Self { status: Status::Aborted, reason: Some(AbortReason::TooLate), ..pending }
             }
-            Stage::Signed { too_old: false, .. } => pending,
-            Stage::Signed { too_old: true, .. } => Self { status: Status::Unknown, ..pending },
-            Stage::Lapsed => {
-                Self { status: Status::Aborted, reason: Some(AbortReason::Unsigned), ..pending }
-            }
-            Stage::Decided(proofs) => {
-                let blocks = proofs.iter().map(|proof| proof.block);
+            Stage::Decided(decided) => {
+                let blocks = decided.proofs.iter().map(|proof| proof.finality.header());
                 let heights = Some(blocks.map(|block| (block.shard.0, block.height)).collect());
                 let receipt = Some(format!("/v1/receipts/{}", record.id()));
                 Self { heights, receipt, ..pending }
-                    .end(request, proofs[0].decision.decision.outcome)
+                    .end(request, decided.proofs[0].decision.decision.outcome)
             }
         }
     }
@@ -199,7 +198,7 @@ impl Request {
         Self {
             id: Id(record.id()),
             status: Status::Pending,
-            idempotency_key: record.key.clone(),
+            idempotency_key: record.key.to_string(),
             created_ms: record.id().time_ms(),
             expires_ms: record.request.expires_ms,
             debits: transfer.map(|transfer| shown(&transfer.debits)),
@@ -221,9 +220,13 @@ impl Request {
             return Self { status: Status::Committed, ..self };
         };
         let at_fault = request.account_of(leg).filter(|_| reason != Reason::Expired);
+        let reason = match request.is_withdrawal() {
+            true => AbortReason::Unsigned,
+            false => AbortReason::Certified(reason),
+        };
         Self {
             status: Status::Aborted,
-            reason: Some(AbortReason::Certified(reason)),
+            reason: Some(reason),
             account_at_fault: at_fault.map(AccountNumber),
             ..self
         }

@@ -6,7 +6,6 @@
 
 use axum::{Json, response::Response};
 use serde::{Deserialize, Serialize};
-use tallyport_client::unix_ms;
 use tallyport_protocol::{Action, CooperativeId, MAX_LIFETIME_MS, Request, Signature, Transfer};
 use utoipa::ToSchema;
 
@@ -14,7 +13,7 @@ use super::{
     Shared,
     input::{Body, Path, Query, Wait},
     problem::{Answer, Kind},
-    requests::{USUAL_WAIT, after, find, not_here, report},
+    requests::{USUAL_WAIT, not_here, report},
     shapes::{self, Id, NewTransfer, Proposal},
 };
 
@@ -51,21 +50,25 @@ pub async fn sign_proposal(
     request.check(desk.network())?;
 
     let own = desk.cooperative;
-    // Its own requests are made only by the desk, which alone can say that one was never sent.
+    // Its own requests are made only by the desk, from their keys.
     if submitter == own || !request.signers(desk.network()).contains(&own) {
         let detail = format!("cooperative {own} is not a co-payer of this proposal");
         return Err(Kind::ForeignAccount.because(detail));
     }
-    if expires_ms > unix_ms() + MAX_VALIDITY_MS {
+    if expires_ms > desk.date_ms().await? + MAX_VALIDITY_MS {
         return Err(Kind::InvalidRequest.because("the proposal is dated in the future"));
     }
     tracing::info!(%id, %submitter, "signed a proposal");
-    Ok(Json(Consent { cooperative: own.0, signature: desk.sign(&request).0 }))
+    Ok(Json(Consent {
+        cooperative: own.0,
+        signature: gateway.key.sign(&request.digest(desk.network())).0,
+    }))
 }
 
 /// Add a co-payer's signature
 ///
-/// The last one sends the transfer. Adding one again changes nothing.
+/// The last one sends the transfer. Adding one again changes nothing. All of a transfer's
+/// signatures go to one gateway. To move to another, post the transfer there first, with its key.
 #[utoipa::path(
     post, path = "/v1/transfers/{id}/signatures", tag = "co-payers",
     params(("id" = Id, Path), Wait), request_body = Consent,
@@ -80,14 +83,7 @@ pub async fn add_signature(
     Query(wait): Query<Wait>,
     Body(consent): Body<Consent>,
 ) -> Answer<Response> {
-    let (wait, network) = (wait.or(USUAL_WAIT)?, gateway.desk.network());
-    let (payer, signature) = (CooperativeId(consent.cooperative), Signature(consent.signature));
-    let request = find(&gateway, id).await?.borrow().request.clone();
-    let entry = network.cooperative(payer).filter(|_| request.signers(network).contains(&payer));
-    if !entry.is_some_and(|entry| entry.key.signed(&request.digest(network), &signature)) {
-        let detail = format!("this is not a payer's signature on the proposal of {id}");
-        return Err(Kind::InvalidRequest.because(detail));
-    }
-    let progress = gateway.desk.add_signature(id, payer, signature).await?;
-    Ok(report(after(&gateway, progress.ok_or_else(|| not_here(id))?, wait).await))
+    let consent = (CooperativeId(consent.cooperative), Signature(consent.signature));
+    let record = gateway.desk.add_signature(id, consent, wait.or(USUAL_WAIT)?).await?;
+    Ok(report(&gateway, &*record.ok_or_else(|| not_here(id))?))
 }

@@ -138,7 +138,7 @@ impl Execution<'_> {
     /// Uses up the request's id, and starts on it. Any other id has no effect and gets no decision:
     /// it may have committed long ago, and only history can say.
     fn admit(&mut self, signed: &SignedRequest, digest: Digest) {
-        let Request { key, expires_ms, action, .. } = &signed.request;
+        let Request { key, action, .. } = &signed.request;
         let slot = self.network.slot(self.shard, key.submitter).expect("inputs are verified");
         let (tally, rules) = (&mut self.books.ids[slot], self.network.rules());
         if self.ids.of(slot).admission(tally, key.id, self.now_ms, rules) != Admission::Fresh {
@@ -147,7 +147,9 @@ impl Execution<'_> {
         self.ids.remember(slot, tally, key.id);
 
         let verdict = match action {
-            _ if self.now_ms > *expires_ms => Err(Refusal { reason: Reason::Expired, leg: 0 }),
+            _ if signed.request.has_expired(self.now_ms) => {
+                Err(Refusal { reason: Reason::Expired, leg: 0 })
+            }
             Action::Account(account, change) => {
                 self.change(*account, *change).map_err(|reason| Refusal { reason, leg: 0 })
             }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use tallyport::durable;
 use tallyport_client::Error;
-use tallyport_protocol::{Receipt, RequestKey};
+use tallyport_protocol::{QUORUM, Receipt, RequestKey};
 
 use crate::{
     answer::{Answer, Verdict, keyword, warn},
@@ -44,7 +44,7 @@ impl Doubt {
     /// The doubt that a client's error leaves, unless the error is bad input.
     pub fn of(error: Error) -> Result<Self> {
         match error {
-            Error::Unknown { too_old: true, .. } | Error::NeverDecided(_) => Ok(Self::TooOld),
+            Error::Unknown { too_old: true, .. } => Ok(Self::TooOld),
             error if error.is_bad_input() => Err(error.into()),
             _ => Ok(Self::Timeout),
         }
@@ -55,7 +55,7 @@ impl Doubt {
         match self {
             Self::Timeout => ("timeout", format!("No certified outcome came within {timeout:?}.")),
             Self::Interrupted => ("interrupted", "The wait was interrupted.".to_owned()),
-            Self::TooOld => ("too_old", "The id is older than the history kept.".to_owned()),
+            Self::TooOld => ("too_old", "The id is older than the network's retention.".to_owned()),
         }
     }
 }
@@ -84,6 +84,20 @@ impl Ending {
                 answer.field("receipt_error", error.to_string())
             }
         }
+    }
+
+    /// Reports why the client has no receipt, unless that is bad input.
+    pub fn undecided(&self, key: RequestKey, error: Error, on_file: bool) -> Result<Answer> {
+        let Error::NeverDecided(RequestKey { submitter, id }) = error else {
+            return Ok(self.unknown(key, Doubt::of(error)?, on_file));
+        };
+        let json =
+            json!({ "outcome": "aborted", "reason": "too_late", "id": id, "submitter": submitter });
+        let headline = format!("{}  {id}", keyword(Verdict::Negative, "Aborted"));
+        Ok(Answer::new(Verdict::Negative, headline, json).paragraph(format!(
+            "  too_late: the request never applied, and never will. Make a new one.\n  \
+             That is the word of {QUORUM} replicas of its shard, and there is no receipt."
+        )))
     }
 
     /// Says that the outcome is unknown, and how to ask again.

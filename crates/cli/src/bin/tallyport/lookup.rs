@@ -1,53 +1,32 @@
-//! `tallyport lookup`: the outcome of an id, found without sending any request.
-//!
-//! A commit is reported only with the certificate of every shard involved. With the request on
-//! file, the result is a whole receipt.
+//! `tallyport lookup`: the outcome of an id, and its receipt, found without sending any request.
 
-use anyhow::{Context, Result, ensure};
-use tallyport_protocol::{Request, RequestId, RequestKey};
-use tokio::time::timeout;
+use anyhow::{Context, Result};
+use tallyport_client::Error;
+use tallyport_protocol::RequestKey;
 
 use crate::{
     answer::Answer,
-    ending::{Doubt, Ending},
-    outcome::Decided,
+    ending::Ending,
     request::{AgainArgs, on_file},
 };
 
 pub async fn run(AgainArgs { id, ending }: AgainArgs) -> Result<Answer> {
     let ending = Ending::prepare(ending)?;
-    match on_file(&ending.session, id)? {
-        Some(signed) => of_request(&ending, signed.request).await,
-        None => of_id(&ending, id).await,
-    }
-}
-
-async fn of_request(ending: &Ending, request: Request) -> Result<Answer> {
-    let (session, key) = (&ending.session, request.key);
-    let client = session.connect_as(key.submitter)?;
-    let found = timeout(session.timeout, client.receipt(request)).await;
-    session.remember(&client);
-    Ok(match found {
-        Ok(Ok(receipt)) => ending.decided(&receipt),
-        Ok(Err(error)) => ending.unknown(key, Doubt::of(error)?, true),
-        Err(_) => ending.unknown(key, Doubt::Timeout, true),
-    })
-}
-
-async fn of_id(ending: &Ending, id: RequestId) -> Result<Answer> {
     let session = &ending.session;
-    let submitter = session.only.with_context(|| {
+    let filed = on_file(session, id)?.map(|signed| signed.request);
+    let submitter = filed.as_ref().map(|request| request.key.submitter).or(session.only);
+    let submitter = submitter.with_context(|| {
         format!("request {id} is not on file, so name the cooperative that made it with --as")
     })?;
-    ensure!(ending.receipt.is_none(), "request {id} is not on file, and a receipt must hold it");
     let (client, key) = (session.connect_as(submitter)?, RequestKey { submitter, id });
     let found = client.lookup(key).await;
     session.remember(&client);
-    Ok(match found {
-        Ok(found) => {
-            let (outcome, heights) = (found.decision().outcome, found.heights());
-            Decided { key, request: None, outcome, heights }.answer(session.network())
+    match found {
+        // The caller means the request on file, and must not take another's commit for its own.
+        Ok(found) if filed.as_ref().is_some_and(|it| it.action != found.request().action) => {
+            Err(Error::IdReused(key).into())
         }
-        Err(error) => ending.unknown(key, Doubt::of(error)?, false),
-    })
+        Ok(found) => Ok(ending.decided(&found.receipt())),
+        Err(error) => ending.undecided(key, error, filed.is_some()),
+    }
 }

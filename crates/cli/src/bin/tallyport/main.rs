@@ -11,6 +11,7 @@ mod ending;
 mod equivocation;
 mod gateway;
 mod interrupt;
+mod key;
 mod layout;
 mod logging;
 mod lookup;
@@ -61,6 +62,8 @@ enum Command {
     Status(status::Args),
     /// Move money, and wait for the certified outcome
     Transfer(request::TransferArgs),
+    /// Print a new key for `transfer --key`, or for a gateway's Idempotency-Key
+    Key,
     /// Show an account's proved balance
     Balance(balance::Args),
     /// List a cooperative's or an account's debits and credits, proved to have no gap
@@ -108,6 +111,7 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Dev(args) => block_on(dev::run(args, matches, format)),
         Command::Status(args) => block_on(status::run(args)),
         Command::Transfer(args) => block_on(request::transfer(args)),
+        Command::Key => Ok(key::run()),
         Command::Balance(args) => block_on(balance::run(args)),
         Command::Statement(args) => block_on(statement::run(args)),
         Command::Account(args) => block_on(request::account(args)),

@@ -16,13 +16,12 @@ use crate::{
 /// A longer transfer is shown by its first legs and the one at fault. The JSON has them all.
 const SHOWN_LEGS: usize = 20;
 
-/// A certified outcome, with the request if that is known.
-pub struct Decided<'a> {
-    pub key: RequestKey,
-    pub request: Option<&'a Request>,
-    pub outcome: Outcome,
+/// A request and its certified outcome.
+struct Decided<'a> {
+    request: &'a Request,
+    outcome: Outcome,
     /// The block of each shard that certified it.
-    pub heights: BTreeMap<ShardId, u64>,
+    heights: BTreeMap<ShardId, u64>,
 }
 
 /// What a verified receipt proves.
@@ -30,31 +29,29 @@ pub fn of_receipt(network: &Network, receipt: &Receipt) -> Answer {
     let outcome = receipt.claimed_outcome().expect("a verified receipt has a proof");
     let headers = receipt.proofs.iter().map(|proof| proof.finality.header());
     let heights = headers.map(|header| (header.shard, header.height)).collect();
-    let request = &receipt.request;
-    Decided { key: request.key, request: Some(request), outcome, heights }.answer(network)
+    Decided { request: &receipt.request, outcome, heights }.answer(network)
 }
 
 impl Decided<'_> {
-    pub fn answer(&self, network: &Network) -> Answer {
+    fn answer(&self, network: &Network) -> Answer {
         let (verdict, word, name) = match self.outcome {
             Outcome::Committed => (Verdict::Success, "Committed", "committed"),
             Outcome::Aborted { .. } => (Verdict::Negative, "Aborted", "aborted"),
         };
-        let RequestKey { submitter, id } = self.key;
+        let RequestKey { submitter, id } = self.request.key;
         let json =
             json!({ "outcome": name, "id": id, "submitter": submitter, "heights": self.heights });
         let mut answer = Answer::new(verdict, format!("{}  {id}", keyword(verdict, word)), json);
         if let Outcome::Aborted { reason, leg } = self.outcome {
-            let account = self.request.and_then(|request| request.account_of(leg));
+            let account = self.request.account_of(leg);
             let explanation = explain(network, reason, leg, account);
             answer = answer.paragraph(format!("  {reason}: {explanation}\n  Nothing has changed."));
             answer = answer.field("reason", json!(reason)).field("leg", leg);
             answer = answer.field("account", json!(account)).field("explanation", explanation);
         }
-        match self.request.map(|request| &request.action) {
-            Some(Action::Transfer(transfer)) => self.with_transfer(answer, network, transfer),
-            Some(&Action::Account(account, change)) => self.with_change(answer, account, change),
-            None => answer,
+        match &self.request.action {
+            Action::Transfer(transfer) => self.with_transfer(answer, network, transfer),
+            &Action::Account(account, change) => self.with_change(answer, account, change),
         }
         .paragraph(certified_by(&self.heights))
     }

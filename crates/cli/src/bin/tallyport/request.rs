@@ -1,10 +1,14 @@
 //! `tallyport transfer`, `account` and `retry`: the commands that send a request.
 
+use std::{collections::BTreeMap, time::Duration};
+
 use anyhow::{Context, Result, ensure};
-use tallyport_client::Client;
+use futures::future::OptionFuture;
+use tallyport_client::{Client, Error, IdempotencyKey, Patience, unix_ms};
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Leg, RequestId, SignedRequest, Transfer,
 };
+use tokio::time::timeout;
 
 use crate::{
     answer::Answer,
@@ -13,6 +17,9 @@ use crate::{
     payroll,
     session::Session,
 };
+
+/// How long home has to show a decision on a key. It says nothing of one that is unused.
+const LOOKUP_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct TransferArgs {
@@ -27,6 +34,10 @@ pub struct TransferArgs {
     /// What the payment is for
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
+    /// A UUIDv7, as `tallyport key` prints, or TIME/NAME. With the same key the command has the same
+    /// outcome, on any machine and at any later time
+    #[arg(long, value_name = "KEY")]
+    key: Option<IdempotencyKey>,
     #[command(flatten)]
     payroll: Option<payroll::Args>,
     #[command(flatten)]
@@ -38,6 +49,9 @@ pub struct AccountArgs {
     change: Change,
     /// COOP:MEMBER
     account: AccountId,
+    /// As for `transfer`
+    #[arg(long, value_name = "KEY")]
+    key: Option<IdempotencyKey>,
     #[command(flatten)]
     ending: ending::Args,
 }
@@ -70,15 +84,15 @@ fn parse_leg(text: &str) -> Result<Leg> {
 pub async fn transfer(args: TransferArgs) -> Result<Answer> {
     let reference = args.reference.unwrap_or_default();
     if let Some(payroll) = args.payroll {
-        return payroll::run(payroll, &reference, Ending::prepare(args.ending)?).await;
+        return payroll::run(payroll, args.key, &reference, Ending::prepare(args.ending)?).await;
     }
     let transfer = Transfer { debits: args.from.into(), credits: args.to.into(), reference };
     transfer.check()?;
     let payers = Vec::from_iter(transfer.debits.iter().map(|leg| leg.account));
-    send_new(&Ending::prepare(args.ending)?, Action::Transfer(transfer), &payers).await
+    send_new(&Ending::prepare(args.ending)?, args.key, Action::Transfer(transfer), &payers).await
 }
 
-pub async fn account(AccountArgs { change, account, ending }: AccountArgs) -> Result<Answer> {
+pub async fn account(AccountArgs { change, account, key, ending }: AccountArgs) -> Result<Answer> {
     let change = match change {
         Change::Open => AccountChange::Open,
         Change::Freeze => AccountChange::Freeze,
@@ -88,7 +102,7 @@ pub async fn account(AccountArgs { change, account, ending }: AccountArgs) -> Re
     let ending = Ending::prepare(ending)?;
     let limit = ending.session.network().rules().member_limit;
     ensure!(account.member < limit, "this network's member numbers are below {limit}");
-    send_new(&ending, Action::Account(account, change), &[account]).await
+    send_new(&ending, key, Action::Account(account, change), &[account]).await
 }
 
 pub async fn retry(AgainArgs { id, ending }: AgainArgs) -> Result<Answer> {
@@ -110,11 +124,33 @@ pub fn on_file(session: &Session, id: RequestId) -> Result<Option<SignedRequest>
 }
 
 /// Signs for the cooperatives of `accounts`, puts the request on file, and only then sends it.
-async fn send_new(ending: &Ending, action: Action, accounts: &[AccountId]) -> Result<Answer> {
-    let client = ending.session.connect_for(accounts)?;
-    let signed = client.sign(action)?;
+async fn send_new(
+    ending: &Ending,
+    key: Option<IdempotencyKey>,
+    action: Action,
+    accounts: &[AccountId],
+) -> Result<Answer> {
+    let (session, submitter) = (&ending.session, accounts[0].cooperative);
+    let client = session.connect_for(accounts)?;
+    let signed = match &key {
+        Some(key) => client.sign_request(key.request(submitter, action), &BTreeMap::new())?,
+        None => client.sign(action)?,
+    };
+    let request = &signed.request;
+    let checked = session.check_clock(&client, submitter).await.and_then(|()| {
+        let is_due = request.key.id.time_ms() <= unix_ms() + IdempotencyKey::LIFETIME_MS;
+        is_due.then_some(()).context("the key is dated in the future")
+    });
+    if let Err(refusal) = checked {
+        // A key that has been used has its outcome, whatever the clocks say now.
+        let found = timeout(session.timeout.min(LOOKUP_PATIENCE), client.lookup(request.key));
+        let found = OptionFuture::from(key.map(|_| found)).await;
+        let Some(Ok(Ok(_))) = found else { return Err(refusal) };
+    }
     let interrupt = Interrupt::catch()?;
-    ending.session.memory.keep(&signed)?;
+    if session.memory.request(request.key.id)?.is_none() {
+        session.memory.keep(&signed)?;
+    }
     send(ending, &client, signed, interrupt).await
 }
 
@@ -124,13 +160,13 @@ async fn send(
     signed: SignedRequest,
     mut interrupt: Interrupt,
 ) -> Result<Answer> {
-    let key = signed.request.key;
-    let decided = interrupt.unless_raised(client.submit(signed)).await;
+    let (key, action) = (signed.request.key, signed.request.action.clone());
+    let decided = interrupt.unless_raised(client.settle(signed, Patience::default())).await;
     ending.session.remember(client);
-    let doubt = match decided {
-        Some(Ok(decided)) => return Ok(ending.decided(&decided.receipt())),
-        Some(Err(error)) => Doubt::of(error)?,
-        None => Doubt::Interrupted,
-    };
-    Ok(ending.unknown(key, doubt, true))
+    match decided {
+        Some(Ok(receipt)) if receipt.request.action == action => Ok(ending.decided(&receipt)),
+        Some(Ok(_)) => Err(Error::IdReused(key).into()),
+        Some(Err(error)) => ending.undecided(key, error, true),
+        None => Ok(ending.unknown(key, Doubt::Interrupted, true)),
+    }
 }

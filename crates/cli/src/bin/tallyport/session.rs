@@ -6,10 +6,11 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use tallyport::folder::NetworkFolder;
 use tallyport_client::{Client, Config, Credentials, Error, Heights};
 use tallyport_protocol::{AccountId, CooperativeId, Network};
+use tokio::time::timeout;
 
 use crate::{
     answer::{Answer, Verdict, warn},
@@ -99,6 +100,14 @@ impl Session {
         let heights = self.memory.heights()?;
         let config = Config { deadline: self.timeout, heights, ..Config::default() };
         Ok(Client::connect(self.folder.network().clone(), credentials, config)?)
+    }
+
+    /// Fails if this machine's clock is wrong, since ids made by it could never run.
+    pub async fn check_clock(&self, client: &Client, cooperative: CooperativeId) -> Result<()> {
+        let checked = timeout(self.timeout, client.check_clock(cooperative)).await;
+        checked
+            .unwrap_or(Ok(()))
+            .map_err(|wrong| anyhow!("this machine's {wrong}. Nothing was sent"))
     }
 
     /// Puts the heights that `client` has seen on file. This comes before any answer is printed.

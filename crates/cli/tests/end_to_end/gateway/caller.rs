@@ -1,15 +1,22 @@
 //! A gateway's caller, and a gateway in a process of its own.
 
 use std::{
+    collections::BTreeMap,
     fs,
     io::{BufRead, BufReader},
+    path::PathBuf,
     process::{Child, Command, Stdio},
+    sync::Mutex,
 };
 
 use serde_json::{Value, json};
 use tallyport::ports::Ports;
+use tallyport_client::{IdempotencyKey, unix_ms};
 
 use crate::harness::{BINARY, Scratch};
+
+/// When each test first used each name, by its scratch folder.
+static NAMES: Mutex<BTreeMap<(PathBuf, String), u64>> = Mutex::new(BTreeMap::new());
 
 /// Someone who has a gateway's address, and perhaps a token.
 #[derive(Clone)]
@@ -18,22 +25,29 @@ pub struct Caller {
     pub token: Option<String>,
     /// More arguments for `curl`.
     pub flags: Vec<String>,
+    pub scratch: PathBuf,
 }
 
 impl Caller {
     /// With the spending token of a cooperative's gateway, which has been started.
     pub fn spending(scratch: &Scratch, cooperative: u32) -> Self {
-        Self::with(scratch, cooperative, "spend.token")
+        Self::with(scratch, "tallyport-dev", cooperative, "spend.token")
     }
 
     pub fn reading(scratch: &Scratch, cooperative: u32) -> Self {
-        Self::with(scratch, cooperative, "read.token")
+        Self::with(scratch, "tallyport-dev", cooperative, "read.token")
     }
 
-    fn with(scratch: &Scratch, cooperative: u32, token: &str) -> Self {
-        let folder = scratch.path(&format!("tallyport-dev/gateways/{cooperative}"));
+    /// With a token of the gateway that was started with `--dir DIR`.
+    pub fn with(scratch: &Scratch, dir: &str, cooperative: u32, token: &str) -> Self {
+        let folder = scratch.path(&format!("{dir}/gateways/{cooperative}"));
         let read = |name| fs::read_to_string(folder.join(name)).unwrap().trim().to_owned();
-        Self { url: read("url"), token: Some(read(token)), flags: Vec::new() }
+        Self {
+            url: read("url"),
+            token: Some(read(token)),
+            flags: Vec::new(),
+            scratch: scratch.path(""),
+        }
     }
 
     #[track_caller]
@@ -46,8 +60,17 @@ impl Caller {
         self.try_post(path, key, body).expect("the gateway did not answer")
     }
 
-    /// An empty key is left out.
+    /// An empty key is left out. A bare name is given the time at which this test first used it.
     pub fn try_post(&self, path: &str, key: &str, body: &Value) -> Option<Reply> {
+        if key.is_empty() || key.parse::<IdempotencyKey>().is_ok() {
+            return self.post_verbatim(path, key, body);
+        }
+        let name = (self.scratch.clone(), key.to_owned());
+        let made_ms = *NAMES.lock().unwrap().entry(name).or_insert_with(unix_ms);
+        self.post_verbatim(path, &format!("{made_ms}/{key}"), body)
+    }
+
+    pub fn post_verbatim(&self, path: &str, key: &str, body: &Value) -> Option<Reply> {
         let key = format!("Idempotency-Key: {key}");
         Reply::to(self.curl(path).args(["--header", &key, "--data", &body.to_string()]))
     }
@@ -133,6 +156,14 @@ impl Process {
         let port = Ports::reserve(1).unwrap();
         let mut command =
             scratch.command(&format!("gateway --listen 127.0.0.1:{} {flags}", port.first()));
+        Self { child: spawn(&mut command), command, _port: port }
+    }
+
+    /// One whose clock is wrong by this much, such as `-3m`.
+    pub fn start_with_clock(scratch: &Scratch, flags: &str, error: &str) -> Self {
+        let port = Ports::reserve(1).unwrap();
+        let gateway = format!("gateway --listen 127.0.0.1:{} {flags}", port.first());
+        let mut command = scratch.command_with_clock(&gateway, error);
         Self { child: spawn(&mut command), command, _port: port }
     }
 

@@ -2,8 +2,10 @@
 
 mod access;
 mod caller;
+mod clocks;
 mod contract;
 mod crashes;
 mod entries;
+mod keys;
 mod retention;
 mod transfers;

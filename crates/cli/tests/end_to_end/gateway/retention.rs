@@ -15,7 +15,7 @@ use super::caller::{Caller, leg};
 use crate::harness::{ONE_SHARD, OPENING, Scratch, eventually};
 
 #[test]
-fn only_what_is_settled_is_forgotten_and_a_dated_key_never_pays_again() {
+fn old_entries_are_forgotten_and_no_key_is() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
     let _gateway = forgetful_gateway(&scratch);
@@ -30,11 +30,10 @@ fn only_what_is_settled_is_forgotten_and_a_dated_key_never_pays_again() {
     std::thread::sleep(Duration::from_secs(1));
     caller.pay("later", "1:3", "2:1", 100).is(200);
 
-    eventually("the transfer and its entry are forgotten", || {
-        caller.get(old["receipt"].as_str().unwrap()).status == 404
-            && caller.get("/v1/accounts/1:1/statement?after=0").status == 410
+    eventually("its entry is forgotten", || {
+        caller.get("/v1/accounts/1:1/statement?after=0").status == 410
     });
-    caller.pay(&dated, "1:1", "2:1", 100).is_problem(409, "idempotency_key_expired");
+    assert_eq!(caller.pay(&dated, "1:1", "2:1", 100).is(200), old);
     assert_eq!(caller.balance("1:1"), OPENING - 100);
     assert_eq!(caller.post("/v1/transfers", "joint", &joint).is(202), unsettled);
 

@@ -87,24 +87,6 @@ fn payers_at_three_cooperatives_pay_once_all_have_signed() {
     assert_eq!([one.balance("1:1"), two.balance("2:1"), three.balance("3:1")], [OPENING - 10; 3]);
 }
 
-#[test]
-fn a_transfer_that_is_not_signed_in_time_is_never_sent() {
-    let scratch = Scratch::new();
-    scratch.create();
-    let _gateways = ["--as 1", "--as 2"].map(|flags| Process::start(&scratch, flags));
-    let [one, two] = [1, 2].map(|cooperative| Caller::spending(&scratch, cooperative));
-    let (made, signatures) = propose(&one, &["1:1", "2:1"]);
-    let consent = two.post("/v1/signatures", "", &made["proposal"]).is(200);
-
-    let id = made["id"].as_str().unwrap();
-    eventually("it lapses", || {
-        thread::sleep(std::time::Duration::from_secs(1));
-        one.get(&format!("/v1/transfers/{id}")).is(200)["status"] == "aborted"
-    });
-    assert_eq!(one.post(&signatures, "", &consent).is_problem(402, "unsigned")["retry"], "new_key");
-    one.get(&format!("/v1/receipts/{id}")).is_problem(409, "no_receipt");
-}
-
 /// Makes a transfer of 10 from each payer. Returns it, and where its signatures go.
 fn propose(caller: &Caller, payers: &[&str]) -> (Value, String) {
     let debits = Vec::from_iter(payers.iter().map(|payer| leg(payer, 10)));

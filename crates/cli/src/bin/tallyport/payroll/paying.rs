@@ -1,14 +1,18 @@
-//! Paying a payroll, wave by wave: sign, put on record, send, and put the outcomes on record.
+//! Paying a payroll, wave by wave: read the trail, sign, put on record, send, and put the outcomes on record.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use tallyport_client::{Client, Error};
-use tallyport_protocol::{Action, Outcome, Reason, Receipt, SignedRequest};
+use tallyport_client::{Client, Error, Patience};
+use tallyport_protocol::{Outcome, Reason, Receipt, SignedRequest};
 use tokio::time::{sleep, timeout};
 
-use super::record::{Payment, Progress, Record};
+use super::{
+    attempts::{Attempt, Place},
+    record::{Payment, Progress, Record},
+    trail::{Edited, Trail},
+};
 use crate::{ending::Doubt, interrupt::Interrupt, session::Session};
 
 /// How often one call sends a transfer whose aborts are nobody's fault.
@@ -31,43 +35,66 @@ impl<E: Into<anyhow::Error>> From<E> for Stop {
 
 pub struct Payer<'a> {
     pub session: &'a Session,
-    pub client: Client,
+    pub client: &'a Client,
     pub retry_declined: bool,
 }
 
 impl Payer<'_> {
     /// Pays what is still owed. It begins no wave while the network owes an answer to the last.
-    pub async fn pay(&self, record: &mut Record, mut interrupt: Interrupt) -> Result<(), Stop> {
+    pub async fn pay(
+        &self,
+        record: &mut Record,
+        mut trail: Trail<'_>,
+        mut interrupt: Interrupt,
+    ) -> Result<(), Stop> {
         let style = ProgressStyle::with_template("{bar:28.green} {pos}/{len} transfers")?;
         let bar = ProgressBar::new(record.payments.len() as u64).with_style(style);
         let bar = bar.with_finish(ProgressFinish::AndClear);
         for wave in record.waves() {
-            for earlier_tries in 0..TRIES {
-                let declined_too = self.retry_declined && earlier_tries == 0;
-                let owed = self.sign(&mut record.payments[wave.clone()], declined_too)?;
+            let (mut tries, mut declined_too) = (0, self.retry_declined);
+            loop {
+                let payments = &mut record.payments[wave.clone()];
+                let is_owed = |payment: &Payment| match payment.progress.outcome() {
+                    Some(Outcome::Aborted { reason, .. }) => {
+                        declined_too || (is_passing(reason) && tries < TRIES)
+                    }
+                    outcome => outcome.is_none(),
+                };
+                let owed = payments.iter().filter(|payment| is_owed(payment)).count();
                 bar.set_position((wave.end - owed) as u64);
-                if owed > 0 {
-                    self.pay_wave(record, &wave, &bar, &mut interrupt).await?;
+                if owed == 0 {
+                    break;
                 }
+                let reading = interrupt.unless_raised(trail.catch_up()).await;
+                reading.ok_or(Stop::Doubt(Doubt::Interrupted))??;
+                for (number, payment) in (wave.start as u16..).zip(payments) {
+                    self.sign(number, is_owed(payment), payment, &trail)?;
+                }
+                self.pay_wave(record, &wave, &bar, &mut interrupt).await?;
+                (tries, declined_too) = (tries + 1, false);
             }
         }
         Ok(())
     }
 
-    /// Makes a request for each payment that needs a new one, and counts those now in doubt.
-    fn sign(&self, payments: &mut [Payment], declined_too: bool) -> Result<usize, Error> {
-        for Payment { transfer, progress } in payments.iter_mut() {
-            let needs_request = match progress.outcome() {
-                Some(Outcome::Aborted { reason, .. }) => declined_too || is_passing(reason),
-                Some(Outcome::Committed) => false,
-                None => matches!(progress, Progress::Unsent),
-            };
-            if needs_request {
-                let signed = self.client.sign(Action::Transfer(transfer.clone()))?;
-                *progress = Progress::InDoubt(signed.into());
-            }
-        }
-        Ok(payments.iter().filter(|payment| payment.progress.outcome().is_none()).count())
+    /// Puts in doubt the attempt that the trail shows to have paid, since sending it fetches its
+    /// receipt. If there is none and the payment is owed, it does so with the next attempt.
+    fn sign(
+        &self,
+        number: u16,
+        is_owed: bool,
+        Payment { transfer, progress }: &mut Payment,
+        trail: &Trail,
+    ) -> Result<(), Error> {
+        let attempt = match (trail.paid(number), progress.next_attempt()) {
+            _ if progress.outcome() == Some(Outcome::Committed) => return Ok(()),
+            (Some(paid), _) => paid,
+            (None, Some(next)) if is_owed => next.max(trail.first_open(transfer)),
+            (None, _) => return Ok(()),
+        };
+        let request = Place { name: trail.name, transfer: number, attempt }.request(transfer);
+        *progress = Progress::InDoubt(self.client.sign_request(request, &BTreeMap::new())?.into());
+        Ok(())
     }
 
     async fn pay_wave(
@@ -80,7 +107,7 @@ impl Payer<'_> {
         record.save(wave)?;
         let settling = self.settle(&mut record.payments[wave.clone()], bar);
         let settled = interrupt.unless_raised(settling).await;
-        self.session.remember(&self.client);
+        self.session.remember(self.client);
         record.save(wave)?;
         settled.unwrap_or(Err(Stop::Doubt(Doubt::Interrupted)))
     }
@@ -89,33 +116,48 @@ impl Payer<'_> {
     async fn settle(&self, payments: &mut [Payment], bar: &ProgressBar) -> Result<(), Stop> {
         let mut sending = FuturesUnordered::from_iter(payments.iter_mut().map(async |payment| {
             if let Progress::InDoubt(signed) = &payment.progress {
-                payment.progress = Progress::Decided(self.send(signed).await?.into());
+                payment.progress = self.send(signed).await?;
                 bar.inc(1);
             }
             Ok(())
         }));
         let mut stop = None;
         while let Some(sent) = sending.next().await {
-            // What is too old stays in doubt for good, and must not hold up the rest.
-            stop = stop.or(sent.err().filter(|stop| !matches!(stop, Stop::Doubt(Doubt::TooOld))));
+            stop = stop.or(sent.err());
         }
         stop.map_or(Ok(()), Err)
     }
 
-    async fn send(&self, signed: &SignedRequest) -> Result<Receipt, Stop> {
+    async fn send(&self, signed: &SignedRequest) -> Result<Progress, Stop> {
         let admitted = async {
             loop {
-                match self.client.submit(signed.clone()).await {
+                match self.client.settle(signed.clone(), Patience::default()).await {
                     Err(Error::Refused) => sleep(BACK_OFF).await,
                     answer => return answer,
                 }
             }
         };
+        let id = signed.request.key.id;
         match timeout(self.session.timeout, admitted).await {
-            Ok(Ok(decided)) => Ok(decided.receipt()),
+            Ok(Ok(receipt)) => progress_of(signed, receipt),
+            Ok(Err(Error::NeverDecided(_))) => {
+                Ok(Progress::Unsent(Attempt::of(id).after(Reason::Expired)))
+            }
             Ok(Err(error)) => Err(Stop::Doubt(Doubt::of(error)?)),
             Err(_) => Err(Stop::Doubt(Doubt::Timeout)),
         }
+    }
+}
+
+/// An earlier version of the file may have used the id.
+fn progress_of(sent: &SignedRequest, receipt: Receipt) -> Result<Progress, Stop> {
+    let id = sent.request.key.id;
+    match receipt.claimed_outcome() {
+        _ if receipt.request == sent.request => Ok(Progress::Decided(receipt.into())),
+        Some(Outcome::Aborted { reason, .. }) => {
+            Ok(Progress::Unsent(Attempt::of(id).after(reason)))
+        }
+        _ => Err(anyhow::Error::msg(Edited(id)).into()),
     }
 }
 

@@ -5,7 +5,7 @@
 //! - `waves/N` has the [`Progress`] of [`WAVE`] consecutive transfers.
 //!
 //! Each is replaced whole, and a wave is checksummed: damage stops the command, and is never taken
-//! for "not yet sent". A record that may have paid is kept for good, or it could be paid again.
+//! for "not yet sent". A record that is lost is rebuilt from the ledger, but for its declines.
 //! One call at a time may use a record.
 
 use std::{
@@ -22,7 +22,7 @@ use tallyport_protocol::{
     Digest, Domain, Outcome, Receipt, RequestId, SignedRequest, Transfer, decode, encode,
 };
 
-use super::sheet::Sheet;
+use super::{attempts::Attempt, sheet::Sheet};
 use crate::{layout::quoted, memory::read_if_there};
 
 /// How many transfers are put on record together, and then under way together.
@@ -34,7 +34,8 @@ const CHECKSUM: Domain = Domain::new("tallyport payroll wave");
 /// How far a transfer has come.
 #[derive(BorshSerialize, BorshDeserializeBounded)]
 pub enum Progress {
-    Unsent,
+    /// No attempt before this one can pay, and this one has not been sent from here.
+    Unsent(Attempt),
     /// This request may have been sent, and so may apply.
     InDoubt(Box<SignedRequest>),
     /// The verified outcome of its latest request. Any earlier ones were aborted.
@@ -55,9 +56,20 @@ impl Progress {
 
     pub fn id(&self) -> Option<RequestId> {
         match self {
-            Self::Unsent => None,
+            Self::Unsent(_) => None,
             Self::InDoubt(signed) => Some(signed.request.key.id),
             Self::Decided(receipt) => Some(receipt.request.key.id),
+        }
+    }
+
+    /// The attempt to make next, unless one has paid or may yet.
+    pub fn next_attempt(&self) -> Option<Attempt> {
+        match (self, self.outcome()) {
+            (Self::Unsent(next), _) => Some(*next),
+            (_, Some(Outcome::Aborted { reason, .. })) => {
+                Some(Attempt::of(self.id()?).after(reason))
+            }
+            _ => None,
         }
     }
 
@@ -81,28 +93,40 @@ pub struct Record {
 }
 
 impl Record {
-    /// Begins or resumes the payroll `name`. It is refused if that name may have paid for other
-    /// transfers or, unless `may_repeat`, if it is new and these were begun under another name.
+    /// Whether this machine has yet to begin the payroll `name`. It is refused if that name may have
+    /// paid for other transfers or, unless `may_repeat`, if these were begun under another name.
+    pub fn is_new(
+        payrolls: &Path,
+        name: &OsStr,
+        may_repeat: bool,
+        transfers: &[Transfer],
+    ) -> Result<bool> {
+        let (folder, plan) = (payrolls.join(name), PLAN.hash(transfers));
+        if has_plan(&folder, plan)? {
+            return Ok(false);
+        }
+        if !may_repeat {
+            refuse_copy(payrolls, plan)?;
+        }
+        refuse_edit(&folder, name).map(|()| true)
+    }
+
+    /// Begins or resumes the payroll `name`, unless [that is refused](Self::is_new).
     pub fn open(
         payrolls: &Path,
         name: &OsStr,
         may_repeat: bool,
-        transfers: Vec<Transfer>,
+        transfers: &[Transfer],
         sheet: &Sheet,
     ) -> Result<Self> {
         // Two names for one plan must not be begun at once.
         let beginning = File::open(payrolls)?;
         beginning.lock()?;
-        let (folder, plan) = (payrolls.join(name), PLAN.hash(&transfers));
-        let is_new = !has_plan(&folder, plan)?;
-        if is_new && !may_repeat {
-            refuse_copy(payrolls, plan)?;
-        }
+        let folder = payrolls.join(name);
         let lock = lock(&folder)?;
         let failure = || format!("cannot write in {}", folder.display());
-        if is_new {
-            refuse_edit(&folder, name)?;
-            begin(&folder, plan, sheet).with_context(failure)?;
+        if Self::is_new(payrolls, name, may_repeat, transfers)? {
+            begin(&folder, PLAN.hash(transfers), sheet).with_context(failure)?;
         }
         durable::create_folder(&folder.join("waves")).with_context(failure)?;
         let mut payments = Vec::with_capacity(transfers.len());
@@ -110,7 +134,7 @@ impl Record {
             let mut saved = read_wave(&wave_path(&folder, number))?.into_iter();
             payments.extend(wave.iter().map(|transfer| Payment {
                 transfer: transfer.clone(),
-                progress: saved.next().unwrap_or(Progress::Unsent),
+                progress: saved.next().unwrap_or(Progress::Unsent(Attempt::default())),
             }));
         }
         Ok(Self { name: name.to_owned(), payments, folder, _lock: lock })

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     answer::{Answer, Verdict, keyword, warn},
-    ending::{Doubt, Ending},
+    ending::Ending,
     layout::{count, table},
 };
 
@@ -83,12 +83,9 @@ impl Run<'_> {
         let (doubt, why) = match &self.stop {
             Some(Stop::Failure(error)) => ("failure", format!("It stopped: {error:#}.")),
             Some(Stop::Doubt(doubt)) => doubt.describe(timeout),
-            None => Doubt::TooOld.describe(timeout),
+            None => unreachable!("a run goes on until it stops or has every outcome"),
         };
-        let advice = match self.stop {
-            Some(_) => "Run the same command again to finish. It pays nobody twice.",
-            None => "Only the payer's books can tell now. No run will send it anew.",
-        };
+        let advice = "Run the same command again to finish. It pays nobody twice.";
         answer.paragraph(format!("  {why}\n  {advice}")).field("doubt", doubt)
     }
 
@@ -112,7 +109,7 @@ fn result(progress: &Progress) -> &'static str {
     match (progress.outcome(), progress) {
         (Some(Outcome::Committed), _) => "committed",
         (Some(Outcome::Aborted { .. }), _) => "aborted",
-        (None, Progress::Unsent) => "unsent",
+        (None, Progress::Unsent(_)) => "unsent",
         (None, _) => "unknown",
     }
 }

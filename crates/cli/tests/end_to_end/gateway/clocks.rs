@@ -1,0 +1,48 @@
+//! A gateway whose clock is minutes wrong says so, and signs nothing that can never run.
+
+use super::{
+    caller::{Caller, Process, payment},
+    keys::{new_folder, uuid},
+};
+use crate::harness::{ONE_SHARD, OPENING, Scratch};
+
+#[test]
+fn a_gateway_with_a_wrong_clock_refuses_new_keys_and_answers_old_ones() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let (right, rent) = (Caller::spending(&scratch, 1), uuid(0));
+    let paid = right.pay(&rent, "1:1", "2:1", 100).is(200);
+
+    for (seconds, words) in [(-180, "behind"), (180, "ahead of"), (30 * 86_400, "ahead of")] {
+        let dir = format!("at{seconds}");
+        new_folder(&scratch, &dir);
+        let flags = format!("--as 1 --dir {dir}");
+        let _gateway = Process::start_with_clock(&scratch, &flags, &format!("{seconds:+}"));
+        let wrong = Caller::with(&scratch, &dir, 1, "spend.token");
+
+        // Its caller is on the same machine, and has the same clock.
+        let problem = wrong.pay(&uuid(seconds), "1:1", "2:1", 1).is_problem(503, "clock_wrong");
+        assert!(problem["detail"].as_str().unwrap().contains(words), "{problem}");
+        wrong.get("/readyz").is_problem(503, "clock_wrong");
+        assert_eq!(wrong.pay(&rent, "1:1", "2:1", 100).is(200), paid);
+        assert_eq!(wrong.balance("1:1"), OPENING - 100);
+    }
+}
+
+/// To this gateway the shard's last block is an hour old, as after an hour's outage.
+#[test]
+fn a_shard_that_has_halted_is_not_a_wrong_clock() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let replicas = scratch.replicas();
+    let silent = Vec::from_iter(replicas.folder().replicas().take(3));
+    silent.iter().for_each(|&id| replicas.pause(id).unwrap());
+
+    let _gateway = Process::start_with_clock(&scratch, "--as 1", "+3600");
+    let (caller, body) = (Caller::spending(&scratch, 1), payment("1:1", "2:1", 1));
+    assert_eq!(
+        caller.post("/v1/transfers?wait=0", &uuid(3_600), &body).is(202)["status"],
+        "pending"
+    );
+    silent.iter().for_each(|&id| replicas.resume(id).unwrap());
+}

@@ -1,0 +1,191 @@
+//! One key has one outcome, at any of a cooperative's gateways and whatever becomes of their disks.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use tallyport_client::unix_ms;
+use tallyport_protocol::RequestId;
+
+use super::caller::{Caller, Process, leg, payment};
+use crate::harness::{ONE_SHARD, OPENING, Scratch, TWO_SHARDS, eventually, replica};
+
+/// Starts a gateway of cooperative 1 in a new folder, which has only the manifest and its key.
+pub fn new_gateway(scratch: &Scratch, dir: &str) -> (Process, Caller) {
+    new_folder(scratch, dir);
+    let gateway = Process::start(scratch, &format!("--as 1 --dir {dir}"));
+    (gateway, Caller::with(scratch, dir, 1, "spend.token"))
+}
+
+pub fn new_folder(scratch: &Scratch, dir: &str) {
+    let copy = format!(
+        "mkdir -p {dir}/cooperatives && cp tallyport-dev/network.toml {dir} && \
+         cp tallyport-dev/cooperatives/1.key {dir}/cooperatives"
+    );
+    scratch.shell(&copy).exits(0);
+}
+
+/// A UUIDv7 that was made this many seconds from now.
+pub fn uuid(seconds: i64) -> String {
+    RequestId::new(unix_ms().saturating_add_signed(seconds * 1_000), &mut rand::rng()).to_string()
+}
+
+/// What a gateway's copy of a receipt proves.
+fn proved(scratch: &Scratch, caller: &Caller, request: &Value, code: i32) -> Value {
+    let receipt = caller.get(request["receipt"].as_str().unwrap());
+    fs::write(scratch.path("receipt"), receipt.body).unwrap();
+    scratch.json("verify receipt", code)
+}
+
+#[test]
+fn a_key_sent_to_two_gateways_and_then_to_one_with_a_new_disk_pays_once() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --no-gateways"));
+    let [(_a, first), (_b, second)] = ["a", "b"].map(|dir| new_gateway(&scratch, dir));
+    let (rent, car) = (uuid(0), format!("{}/car", unix_ms()));
+    let paid = first.pay(&rent, "1:1", "2:1", 100).is(200);
+    let declined = first.pay(&car, "1:1", "2:1", OPENING).is_problem(402, "insufficient_funds");
+    first.pay("savings", "1:2", "1:1", 100).is(200);
+    let receipt = proved(&scratch, &first, &paid, 0);
+
+    let (_c, third) = new_gateway(&scratch, "c");
+    for caller in [&second, &third] {
+        assert_eq!(caller.pay(&rent, "1:1", "2:1", 100).is(200), paid);
+        assert_eq!(caller.pay(&car, "1:1", "2:1", OPENING).is(402), declined);
+        assert_eq!(proved(&scratch, caller, &paid, 0), receipt);
+    }
+    assert_eq!(scratch.balance("2:1"), (OPENING + 100, 0));
+
+    // This one is asked by id first, and then for another body first.
+    let (_d, fourth) = new_gateway(&scratch, "d");
+    assert_eq!(fourth.get(&format!("/v1/transfers/{rent}")).is(200), paid);
+    assert_eq!(proved(&scratch, &fourth, &paid, 0), receipt);
+    fourth.get(&format!("/v1/transfers/{}", uuid(0))).is_problem(404, "not_found");
+    fourth.pay(&rent, "1:1", "2:1", 101).is_problem(409, "idempotency_key_reused");
+    assert_eq!(fourth.pay(&rent, "1:1", "2:1", 100).is(200), paid);
+    assert_eq!(scratch.balance("2:1"), (OPENING + 100, 0));
+}
+
+#[test]
+fn a_key_that_cannot_be_made_safe_is_refused_and_one_that_is_late_never_pays() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let (caller, body) = (Caller::spending(&scratch, 1), payment("1:1", "2:1", 100));
+    for key in ["rent-01", "0b1e4f6e-4a5c-4d2b-9c1a-7f3e2d1c0b9a"] {
+        let reply = caller.post_verbatim("/v1/transfers", key, &body).unwrap();
+        let problem = reply.is_problem(400, "idempotency_key_undated");
+        assert!(problem["next"].as_str().unwrap().contains("UUIDv7"), "{problem}");
+    }
+    caller.post("/v1/transfers", &uuid(600), &body).is_problem(400, "idempotency_key_premature");
+
+    let late = caller.post("/v1/transfers", &uuid(-61), &body).is_problem(402, "expired");
+    assert_eq!(proved(&scratch, &caller, &late["request"], 1)["reason"], "expired");
+    assert_eq!(caller.balance("1:1"), OPENING);
+
+    // The caller's clock is only a little fast.
+    caller.post("/v1/transfers?wait=60", &uuid(12), &body).is(200);
+}
+
+#[test]
+fn a_key_whose_time_home_has_forgotten_gets_its_outcome_or_never_paid() {
+    let scratch = Scratch::new();
+    scratch.create_with_rules(|rules| (rules.remembered_ids, rules.outage_grace_ms) = (4, 0));
+    let _dev = scratch.dev("--gateways 1");
+    let caller = Caller::spending(&scratch, 1);
+    let (used, unused) = (uuid(-102), uuid(-101));
+    let expired = caller.pay(&used, "1:1", "2:1", 100).is_problem(402, "expired");
+    caller.pay(&uuid(-100), "1:1", "2:1", 100).is_problem(402, "expired");
+    (0..8).for_each(|number| drop(caller.pay(&number.to_string(), "1:2", "2:2", 1).is(200)));
+
+    let (_new, elsewhere) = new_gateway(&scratch, "new");
+    assert_eq!(elsewhere.pay(&used, "1:1", "2:1", 100).is(402), expired);
+    for caller in [&caller, &elsewhere] {
+        let never = caller.pay(&unused, "1:1", "2:1", 100).is_problem(402, "too_late");
+        assert_eq!(
+            (&never["retry"], &never["request"]["status"]),
+            (&json!("new_key"), &json!("aborted"))
+        );
+    }
+    let command = format!("transfer --from 1:1=1.00 --to 2:1=1.00 --key {unused}");
+    assert_eq!(scratch.abort_reason(&command), "too_late");
+    assert_eq!(caller.balance("1:1"), OPENING);
+}
+
+#[test]
+fn only_the_ledger_calls_a_transfer_unsigned() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --gateways 1,2"));
+    let [one, two] = [1, 2].map(|cooperative| Caller::spending(&scratch, cooperative));
+    let (mut other_gateway, other) = new_gateway(&scratch, "other");
+    let body = json!({ "debits": [leg("1:1", 1), leg("2:1", 1)], "credits": [leg("0:1", 2)] });
+    let propose = |caller: &Caller, key: &str| caller.post("/v1/transfers", key, &body);
+    let sign = |key: &str, made: &Value| {
+        let consent = two.post("/v1/signatures", "", &made["proposal"]).is(200);
+        one.post(&format!("/v1/transfers/{key}/signatures"), "", &consent)
+    };
+
+    // Both gateways wait for signatures, and only one is given any. The other is away until too late.
+    let (signed, unsigned) = (uuid(-40), uuid(-40));
+    let made = propose(&other, &signed).is(202);
+    other_gateway.kill();
+    assert_eq!(propose(&one, &signed).is(202), made);
+    let paid = sign(&signed, &made).is(200);
+    let waiting = propose(&one, &unsigned).is(202);
+    eventually("it lapses", || {
+        one.get(&format!("/v1/transfers/{unsigned}")).is(200)["status"] == "aborted"
+    });
+    other_gateway.restart();
+    assert_eq!(propose(&other, &signed).is(200), paid);
+
+    let lapsed = sign(&unsigned, &waiting).is_problem(402, "unsigned");
+    assert_eq!(lapsed["retry"], "new_key");
+    assert_eq!(propose(&other, &unsigned).is(402), lapsed);
+    assert_eq!(proved(&scratch, &other, &lapsed["request"], 1)["reason"], "expired");
+    assert_eq!([one.balance("1:1"), two.balance("2:1")], [OPENING - 1; 2]);
+}
+
+#[test]
+fn a_joint_transfer_that_was_completed_elsewhere_asks_for_no_signatures() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(TWO_SHARDS);
+    let [one, two] = [1, 2].map(|cooperative| Caller::spending(&scratch, cooperative));
+    let body = json!({ "debits": [leg("1:1", 1), leg("2:1", 1)], "credits": [leg("0:1", 2)] });
+    let key = uuid(-3);
+    let made = one.post("/v1/transfers", &key, &body).is(202);
+    let consent = two.post("/v1/signatures", "", &made["proposal"]).is(200);
+    let paid = one.post(&format!("/v1/transfers/{key}/signatures"), "", &consent).is(200);
+
+    let (_other, other) = new_gateway(&scratch, "other");
+    assert_eq!(other.post("/v1/transfers", &key, &body).is(200), paid);
+}
+
+#[test]
+fn a_caller_reads_its_own_writes_at_another_gateway() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let (caller, (_other, other)) = (Caller::spending(&scratch, 1), new_gateway(&scratch, "other"));
+    let having_seen = |seen: &str| {
+        let flags = vec!["--header".to_owned(), format!("Tallyport-Seen: {seen}")];
+        Caller { flags, ..other.clone() }.get("/v1/accounts/1:1")
+    };
+    let paid = caller.pay("rent", "1:1", "2:1", 100);
+    let seen = paid.head.lines().find_map(|line| line.strip_prefix("tallyport-seen: ")).unwrap();
+    assert!(seen.parse().ok() >= paid.is(200)["heights"]["0"].as_u64(), "{paid:?}");
+    assert_eq!(having_seen(seen).is(200)["balance"], OPENING - 100);
+
+    // No balance is served from before a block, even one that the shard has yet to make.
+    having_seen("1000000000").is_problem(400, "invalid_request");
+    assert_eq!(other.balance("1:1"), OPENING - 100);
+}
+
+/// The replicas that still answer could all be behind the commit, for all that the gateway can tell.
+#[test]
+fn a_gateway_with_a_new_disk_serves_no_balance_until_its_shard_has_made_a_block() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let (replicas, silent) = (scratch.replicas(), ["0-0", "0-1", "0-2"].map(replica));
+    silent.iter().for_each(|&id| replicas.pause(id).unwrap());
+    let (_gateway, caller) = new_gateway(&scratch, "new");
+    caller.get("/v1/accounts/1:1").is_problem(503, "unavailable");
+    silent.iter().for_each(|&id| replicas.resume(id).unwrap());
+    eventually("it serves balances", || caller.get("/v1/accounts/1:1").status == 200);
+}

@@ -1,0 +1,107 @@
+//! Idempotency keys: a caller's name for a request, from which the whole request follows.
+//!
+//! The ledger gives an id one outcome for ever. A key decides its request's id and expiry, so every
+//! gateway and every command builds the same request from the same key and body, and none has to
+//! remember anything. An id says when it was made, so a key must too.
+//!
+//! | Key | Id |
+//! |---|---|
+//! | A UUIDv7, with its hyphens | That UUID |
+//! | `TIME/NAME`, where `TIME` is RFC 3339, or 13 digits of Unix milliseconds | A UUIDv7 of that time, whose other bits are a hash of the time and the name |
+//!
+//! A request expires [`IdempotencyKey::LIFETIME_MS`] after its key's time. Changing any of this would
+//! let a key that has paid pay again.
+
+use std::{fmt, str::FromStr};
+
+use jiff::Timestamp;
+use tallyport_protocol::{Action, CooperativeId, Domain, Request, RequestId};
+use uuid::{Builder, Uuid, Variant, fmt::Hyphenated};
+
+const NAME: Domain = Domain::new("tallyport idempotency key");
+
+const MAX_BYTES: usize = 255;
+
+/// Unix milliseconds have this many digits until the year 2286. Seconds have fewer, and are refused.
+const MILLISECOND_DIGITS: usize = 13;
+
+/// A key that says when it was made.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct IdempotencyKey {
+    text: String,
+    id: RequestId,
+}
+
+/// Why a text is not a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum KeyError {
+    /// It could not be sent in a header.
+    #[error("an idempotency key is 1 to {MAX_BYTES} visible ASCII characters")]
+    Unprintable,
+    /// Nothing could tell a repeat of it from a new request.
+    #[error(
+        "an idempotency key must say when it was made: use a new UUIDv7, with its hyphens, or put \
+         the payment's time of creation before your own name for it, as in \
+         2027-05-31T09:00:00Z/invoice-42"
+    )]
+    Undated,
+}
+
+impl IdempotencyKey {
+    /// For how long after its time a key can start a request.
+    pub const LIFETIME_MS: u64 = 60_000;
+
+    /// The id of its request. That id is itself a key for the same request.
+    pub fn id(&self) -> RequestId {
+        self.id
+    }
+
+    /// The one request that this key makes of `action`.
+    pub fn request(&self, submitter: CooperativeId, action: Action) -> Request {
+        Request::new(submitter, self.id, Self::LIFETIME_MS, action)
+    }
+}
+
+impl From<RequestId> for IdempotencyKey {
+    fn from(id: RequestId) -> Self {
+        Self { text: id.to_string(), id }
+    }
+}
+
+impl FromStr for IdempotencyKey {
+    type Err = KeyError;
+
+    fn from_str(text: &str) -> Result<Self, KeyError> {
+        let is_visible = text.bytes().all(|byte| byte.is_ascii_graphic());
+        if !is_visible || !(1..=MAX_BYTES).contains(&text.len()) {
+            return Err(KeyError::Unprintable);
+        }
+        let uuid = uuid_v7(text).or_else(|| dated_name(text)).ok_or(KeyError::Undated)?;
+        Ok(Self { text: text.to_owned(), id: RequestId(uuid.into_bytes()) })
+    }
+}
+
+impl fmt::Display for IdempotencyKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.text)
+    }
+}
+
+/// Hexadecimal without hyphens is more likely a hash, whose first bits are no time.
+fn uuid_v7(text: &str) -> Option<Uuid> {
+    let uuid = text.parse::<Hyphenated>().ok()?.into_uuid();
+    (uuid.get_version_num() == 7 && uuid.get_variant() == Variant::RFC4122).then_some(uuid)
+}
+
+/// All spellings of one instant give one id.
+fn dated_name(text: &str) -> Option<Uuid> {
+    let (time, name) = text.split_once('/').filter(|(_, name)| !name.is_empty())?;
+    let time = match time.parse() {
+        Ok(unix_ms) if time.len() == MILLISECOND_DIGITS => Timestamp::from_millisecond(unix_ms),
+        _ => time.parse(),
+    };
+    let time_ns = u128::try_from(time.ok()?.as_nanosecond()).ok()?;
+    let hash = NAME.hash(&(time_ns, name));
+    let time_ms = (time_ns / 1_000_000) as u64;
+    Some(Builder::from_unix_timestamp_millis(time_ms, hash.0.first_chunk()?).into_uuid())
+}

@@ -1,0 +1,46 @@
+//! What an idempotency key stands for. None of it may ever change: a key that has paid would pay again.
+
+use tallyport_client::{IdempotencyKey, KeyError};
+use tallyport_protocol::{AccountChange, AccountId, Action, CooperativeId};
+
+fn id(key: &str) -> String {
+    key.parse::<IdempotencyKey>().unwrap().id().to_string()
+}
+
+#[test]
+fn a_uuid_v7_is_its_own_id_and_expires_a_minute_after_its_time() {
+    let uuid = "01a5c8f0-6e80-7abc-8def-0123456789ab";
+    assert_eq!([id(uuid), id(&uuid.to_uppercase())], [uuid; 2]);
+    let action = Action::Account(AccountId::new(1, 1), AccountChange::Open);
+    let request = uuid.parse::<IdempotencyKey>().unwrap().request(CooperativeId(1), action);
+    assert_eq!(request.expires_ms, 0x01a5_c8f0_6e80 + 60_000);
+}
+
+#[test]
+fn a_dated_name_has_one_id_however_its_time_is_spelled() {
+    for time in ["2027-05-31T09:00:00Z", "2027-05-31T11:00:00.000+02:00", "1811754000000"] {
+        assert_eq!(id(&format!("{time}/invoice/42")), "01a5d4f4-1e80-7573-b150-9af8308de812");
+    }
+    let others = ["2027-05-31T09:00:00Z/invoice/43", "2027-05-31T09:00:00.0001Z/invoice/42"];
+    assert!(others.iter().all(|other| id(other) != id("1811754000000/invoice/42")));
+}
+
+#[test]
+fn a_key_that_does_not_say_when_it_was_made_is_refused() {
+    for key in [
+        "invoice-42",
+        "2027/42",
+        "1811754000/seconds",
+        "2027-05-31/no-time-of-day",
+        "2027-05-31T09:00:00/no-zone",
+        "2027-05-31T09:00:00Z/",
+        "1969-12-31T23:59:59Z/before-any-id",
+        "01a5c8f0-6e80-4abc-8def-0123456789ab",
+        "01a5c8f06e807abc8def0123456789ab",
+    ] {
+        assert_eq!(key.parse::<IdempotencyKey>(), Err(KeyError::Undated), "{key}");
+    }
+    for key in ["", "1811754000000/a b", &format!("1811754000000/{}", "a".repeat(255))] {
+        assert_eq!(key.parse::<IdempotencyKey>(), Err(KeyError::Unprintable), "{key}");
+    }
+}

@@ -1,0 +1,55 @@
+//! Reading one's own writes, at any gateway.
+//!
+//! Every answer has a `Tallyport-Seen` header: the highest block of the cooperative's shard that it
+//! can rest on. A read that is sent that header is no older, whichever gateway it goes to.
+
+use std::sync::Arc;
+
+use axum::{
+    extract::{FromRequestParts, Request},
+    http::request::Parts,
+    middleware::Next,
+    response::Response,
+};
+use utoipa::IntoParams;
+
+use super::{
+    Shared,
+    problem::{Answer, Kind, Problem},
+};
+use crate::Gateway;
+
+const SEEN: &str = "tallyport-seen";
+
+/// Proof that what the handler reads next reflects all that this gateway has ever shown, and all
+/// that its caller has seen at another.
+#[derive(IntoParams)]
+#[into_params(names("Tallyport-Seen"), parameter_in = Header)]
+pub struct Fresh(
+    /// The highest value of this header in any answer that you have had, from any of your gateways.
+    #[param(nullable = false, maximum = 9007199254740991_u64)]
+    #[expect(dead_code, reason = "it describes the header")]
+    Option<u64>,
+);
+
+impl FromRequestParts<Arc<Gateway>> for Fresh {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Answer<Self> {
+        let seen = parts.headers.get(SEEN).map(|value| {
+            let height = value.to_str().ok().and_then(|text| text.parse().ok());
+            height.ok_or_else(|| Kind::InvalidRequest.because("Tallyport-Seen is not a height"))
+        });
+        let seen = seen.transpose()?;
+        gateway.desk.catch_up(seen.unwrap_or(0)).await?;
+        Ok(Self(seen))
+    }
+}
+
+pub async fn stamp(gateway: Shared, request: Request, next: Next) -> Response {
+    let mut response = next.run(request).await;
+    let seen = gateway.desk.seen();
+    gateway.floor.raise(seen);
+    response.headers_mut().insert(SEEN, seen.into());
+    response
+}

@@ -1,0 +1,373 @@
+//! The desk takes requests in, and reports the ledger's word on each.
+//!
+//! A request follows wholly from its [key](IdempotencyKey) and its body, and the ledger decides an id
+//! once. So the desk decides nothing and need remember nothing: it answers a repeat by sending the
+//! request again. Any number of desks may serve one cooperative.
+//!
+//! A request that is decided while its caller waits never touches the disk. One that is shown
+//! without an outcome is first put in the [`Register`], since that answer says that it will go on.
+//!
+//! The desk meets the world only through its [`Parts`], and all of its work is done by one future
+//! and by its callers. So the simulator runs it too.
+//!
+//! | File | Knows |
+//! |---|---|
+//! | This one | Which requests are taken, and what is answered |
+//! | `record.rs` | The stages of a request |
+//! | `pursuit.rs` | How a request gets from one stage to the next |
+//! | `cases.rs` | Which requests are in memory |
+//! | `timekeeper.rs` | The shard's date, and whether the gateway's clock is wrong |
+
+#![warn(clippy::disallowed_methods)]
+
+mod cases;
+mod pursuit;
+mod record;
+mod timekeeper;
+mod watched;
+
+use std::{
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use futures::{
+    FutureExt, StreamExt,
+    channel::mpsc,
+    future::{BoxFuture, join},
+};
+use parking_lot::Mutex;
+use tallyport_client::{self as client, Client, Clock, IdempotencyKey, Patience, WrongClock};
+use tallyport_protocol::{
+    AccountId, Action, CooperativeId, Network, Receipt, Request, RequestId, RequestKey, ShardId,
+    Signature,
+};
+
+pub use self::record::{Consents, Record, Stage};
+use self::{
+    cases::{Case, Cases},
+    timekeeper::{Now, Timekeeper},
+};
+use crate::{Error, Metrics};
+
+/// While this many requests are open, further ones are refused.
+const MAX_OPEN: usize = 16_000;
+
+/// A key may be dated this far ahead of the shard. Its request is held until home would take it.
+const KEY_LEAD_MS: u64 = 60_000;
+
+/// How long home has to show a decision on an id. It says nothing of one that it could still decide.
+const LOOKUP_PATIENCE: Duration = Duration::from_secs(3);
+
+/// How long a read waits for the shard's first pulse.
+const PULSE_PATIENCE: Duration = Duration::from_secs(10);
+
+/// Where the open requests are kept across restarts.
+pub trait Register: Send + Sync + 'static {
+    /// Resolves once the record is durable. Signatures that are on file already stay.
+    fn keep(&self, record: Arc<Record>) -> BoxFuture<'_, Result<(), Error>>;
+
+    /// Drops a request that has ended. If that fails, the next start finds its outcome again.
+    fn remove(&self, id: RequestId) -> BoxFuture<'_, ()>;
+}
+
+/// All that a desk uses of the world.
+pub struct Parts {
+    /// Whom it acts for.
+    pub cooperative: CooperativeId,
+    /// A client with that cooperative's key.
+    pub client: Client,
+    /// The machine's clock.
+    pub clock: Box<dyn Clock>,
+    /// The gateway's disk.
+    pub register: Arc<dyn Register>,
+    /// What was in the register.
+    pub unsettled: Vec<Record>,
+    /// Where it counts.
+    pub metrics: Arc<Metrics>,
+}
+
+/// One gateway's requests.
+pub struct Desk {
+    /// Whom it acts for.
+    pub cooperative: CooperativeId,
+    /// That cooperative's shard.
+    pub shard: ShardId,
+    /// Its connection to the network.
+    pub client: Client,
+    /// Whether the stores have used up their share of the disk.
+    pub is_full: AtomicBool,
+    clock: Box<dyn Clock>,
+    register: Arc<dyn Register>,
+    metrics: Arc<Metrics>,
+    timekeeper: Timekeeper,
+    cases: Mutex<Cases>,
+    /// Bounded by [`MAX_OPEN`].
+    to_pursue: mpsc::UnboundedSender<Arc<Case>>,
+}
+
+/// The answer to a key and a body.
+pub struct Accepted {
+    /// The request as it stands.
+    pub record: Arc<Record>,
+    /// Whether the key is known to have been used before.
+    pub is_replay: bool,
+}
+
+/// Why the desk has no answer. None of these says how any request ended.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each message says what its variant means")]
+pub enum Refusal {
+    #[error("this idempotency key belongs to request {0}, which asks for something else")]
+    KeyReused(RequestId),
+    #[error("the idempotency key is dated {} s ahead of the network", .ahead_ms / 1_000)]
+    KeyPremature { ahead_ms: u64 },
+    #[error("the gateway's {0}")]
+    WrongClock(WrongClock),
+    #[error("this is not a payer's signature on the proposal of {0}")]
+    FalseSignature(RequestId),
+    #[error("shard {0} has not reached block {1}")]
+    Unreached(ShardId, u64),
+    #[error("too many requests are outstanding")]
+    Overloaded,
+    #[error("the gateway has used all the disk that it may")]
+    Full,
+    #[error(transparent)]
+    Client(#[from] client::Error),
+    #[error(transparent)]
+    Store(#[from] Error),
+}
+
+impl Desk {
+    /// Makes a desk, and the future that does its work. Dropping that future is a crash.
+    pub fn open(
+        parts: Parts,
+    ) -> Result<(Arc<Self>, impl Future<Output = Infallible> + Send + 'static), client::Error> {
+        let Parts { cooperative, client, clock, register, unsettled, metrics } = parts;
+        let shard = client.network().shard_of(cooperative);
+        let (to_pursue, cases) = mpsc::unbounded();
+        let desk = Arc::new(Self {
+            cooperative,
+            shard: shard.ok_or(client::Error::NoSuchCooperative(cooperative))?,
+            client,
+            is_full: AtomicBool::default(),
+            clock,
+            register,
+            metrics,
+            timekeeper: Timekeeper::default(),
+            cases: Mutex::default(),
+            to_pursue,
+        });
+        let filed = unsettled.into_iter().map(|record| desk.take_up(record).0);
+        filed.for_each(|case| case.filed.store(1 + case.record.get().consents.len(), SeqCst));
+        let (pursuer, timer) = (desk.clone(), desk.clone());
+        let pursuits = cases.for_each_concurrent(None, move |case| pursuer.clone().pursue(case));
+        let time =
+            async move { timer.timekeeper.run(&timer.client, &*timer.clock, timer.shard).await };
+        Ok((desk, join(pursuits, time).map(|((), never)| never)))
+    }
+
+    /// The network that it belongs to.
+    pub fn network(&self) -> &Arc<Network> {
+        self.client.network()
+    }
+
+    /// Makes the request that `key` and `action` stand for, and waits up to `wait` for its outcome.
+    pub async fn submit(
+        &self,
+        key: IdempotencyKey,
+        action: Action,
+        wait: Duration,
+    ) -> Result<Accepted, Refusal> {
+        let request = key.request(self.cooperative, action);
+        request.check(self.network()).map_err(client::Error::from)?;
+        let (seen, known) = (self.seen(), self.cases.lock().get(key.id()));
+        let (case, is_new) = match known {
+            Some(case) => (case, false),
+            None => self.admit(&key, &request).await?,
+        };
+        let mut record = self.show(&case, wait).await?;
+        match record.stage {
+            // The id was never used, or nobody can say by which body.
+            Stage::TooLate | Stage::Forgotten => Arc::make_mut(&mut record).request = request,
+            _ if record.request.action == request.action => {}
+            _ => return Err(Refusal::KeyReused(key.id())),
+        }
+        if record.key != key {
+            Arc::make_mut(&mut record).key = key;
+        }
+        let proofs = record.receipt().into_iter().flat_map(|receipt| &receipt.proofs);
+        let mut blocks = proofs.map(|proof| proof.finality.header());
+        let was_decided = blocks.any(|block| block.shard == self.shard && block.height <= seen);
+        Ok(Accepted { record, is_replay: !is_new || was_decided })
+    }
+
+    /// The request with this id, if it is open here or the ledger has decided it.
+    pub async fn find(
+        &self,
+        id: RequestId,
+        wait: Duration,
+    ) -> Result<Option<Arc<Record>>, Refusal> {
+        let Some(case) = self.case_of(id).await? else { return Ok(None) };
+        self.show(&case, wait).await.map(Some)
+    }
+
+    /// Adds a co-payer's signature to the request with this id. The last one sends it.
+    pub async fn add_signature(
+        &self,
+        id: RequestId,
+        (payer, signature): (CooperativeId, Signature),
+        wait: Duration,
+    ) -> Result<Option<Arc<Record>>, Refusal> {
+        let Some(case) = self.case_of(id).await? else { return Ok(None) };
+        let (network, action) = (self.network(), case.record.get().request.action.clone());
+        let proposal = IdempotencyKey::from(id).request(self.cooperative, action);
+        let signer =
+            network.cooperative(payer).filter(|_| proposal.signers(network).contains(&payer));
+        if !signer.is_some_and(|signer| signer.key.signed(&proposal.digest(network), &signature)) {
+            return Err(Refusal::FalseSignature(id));
+        }
+        case.record.update(|record| Arc::make_mut(record).add_consent(network, payer, signature));
+        self.show(&case, wait).await.map(Some)
+    }
+
+    /// The highest block of the cooperative's shard that any answer so far can have rested on.
+    pub fn seen(&self) -> u64 {
+        self.client.height(self.shard)
+    }
+
+    /// Sees to it that no later read is older than any answer of this gateway, even one from before
+    /// it lost its disk, or than `seen`, which the caller has from any gateway.
+    pub async fn catch_up(&self, seen: u64) -> Result<(), Refusal> {
+        let pulse = self.within(PULSE_PATIENCE, self.timekeeper.first_pulse()).await;
+        pulse.ok_or(client::Error::Unavailable(self.shard))?;
+        // Any replica can usually prove that block at once. A pulse takes longer, and is certain.
+        if self.seen() < seen {
+            self.read_anything().await?;
+        }
+        if self.seen() < seen {
+            self.client.pulse(self.shard).await?;
+        }
+        if self.seen() < seen { Err(Refusal::Unreached(self.shard, seen)) } else { Ok(()) }
+    }
+
+    /// The shard's date, unless the gateway's clock is far from it.
+    pub async fn date_ms(&self) -> Result<u64, Refusal> {
+        let Now { shard_ms, wrong, .. } = self.now().await;
+        wrong.map_or(Ok(shard_ms), |wrong| Err(Refusal::WrongClock(wrong)))
+    }
+
+    /// Finds or opens the case of an id that was not in memory. Returns whether it is new too.
+    async fn admit(
+        &self,
+        key: &IdempotencyKey,
+        request: &Request,
+    ) -> Result<(Arc<Case>, bool), Refusal> {
+        let (now, made_ms) = (self.now().await, key.id().time_ms());
+        // An expired request pays nobody, so sending it is only a question, and is always allowed.
+        if !request.has_expired(now.local_ms.min(now.shard_ms)) {
+            let ahead_ms = made_ms.saturating_sub(now.shard_ms);
+            let premature = (ahead_ms > KEY_LEAD_MS).then_some(Refusal::KeyPremature { ahead_ms });
+            if let Some(refusal) = now.wrong.map(Refusal::WrongClock).or(premature) {
+                // The key may have been used at another gateway, or when the clocks were different.
+                let decided = self.case_of(key.id()).await.ok().flatten();
+                return Ok((decided.ok_or(refusal)?, false));
+            }
+            if self.is_full.load(SeqCst) {
+                return Err(Refusal::Full);
+            }
+            let room = self.client.check_room(&request.action, Patience::Promised);
+            room.map_err(|_| Refusal::Overloaded)?;
+        }
+        if self.cases.lock().open_count() >= MAX_OPEN {
+            return Err(Refusal::Overloaded);
+        }
+        let record = Record::new(self.network(), key.clone(), request.clone(), Consents::new());
+        let is_collecting = record.is_collecting();
+        let (case, is_new) = self.take_up(record);
+        if is_collecting {
+            // It may have been completed elsewhere. A key that was only just made has had no time for
+            // that, and is not kept waiting.
+            let age = Duration::from_millis(now.shard_ms.saturating_sub(made_ms));
+            let moved_on = case.record.once(|record| !record.is_collecting());
+            self.within(age.min(LOOKUP_PATIENCE), moved_on).await;
+        }
+        Ok((case, is_new))
+    }
+
+    /// Sees to it that an id is being pursued. Returns its case, and whether that is new.
+    fn take_up(&self, record: Record) -> (Arc<Case>, bool) {
+        let (case, is_new) = self.cases.lock().open(record);
+        if is_new {
+            self.metrics.pursued.inc();
+            // Nothing receives only when the gateway is stopping.
+            let _ = self.to_pursue.unbounded_send(case.clone());
+        }
+        (case, is_new)
+    }
+
+    /// An id's case in memory, or else one that has the ledger's decision.
+    async fn case_of(&self, id: RequestId) -> Result<Option<Arc<Case>>, Refusal> {
+        if let Some(case) = self.cases.lock().get(id) {
+            return Ok(Some(case));
+        }
+        let found = self.within(LOOKUP_PATIENCE, self.look_up(id));
+        // Silence means "not decided" only from a shard that answers other questions.
+        let (found, answers) = join(found, self.read_anything()).await;
+        match found {
+            Some(Ok(receipt)) => Ok(Some(Case::new(Record::decided(id.into(), receipt)))),
+            Some(Err(client::Error::NeverDecided(_))) => Ok(None),
+            Some(Err(error)) => Err(error.into()),
+            None => Ok(answers.map(|()| None)?),
+        }
+    }
+
+    /// A request once it is no longer pending, or else after `wait`. If it is open, it is on file.
+    async fn show(&self, case: &Case, wait: Duration) -> Result<Arc<Record>, Refusal> {
+        self.within(wait, case.record.once(|record| !record.is_pending())).await;
+        let record = case.record.get();
+        let signatures = 1 + record.consents.len();
+        if !record.is_open() || case.filed.load(SeqCst) >= signatures {
+            return Ok(record);
+        }
+        self.register.keep(record.clone()).await?;
+        case.filed.fetch_max(signatures, SeqCst);
+        let latest = case.record.get();
+        if latest.is_open() {
+            return Ok(record);
+        }
+        // Its pursuit may have ended too early to know that it is on file.
+        self.register.remove(record.id()).await;
+        Ok(latest)
+    }
+
+    async fn look_up(&self, id: RequestId) -> Result<Receipt, client::Error> {
+        Ok(self.client.lookup(RequestKey { submitter: self.cooperative, id }).await?.receipt())
+    }
+
+    /// Even an account that does not exist has a proof.
+    async fn read_anything(&self) -> Result<(), client::Error> {
+        self.client.balance(AccountId { cooperative: self.cooperative, member: 0 }).await.map(drop)
+    }
+
+    async fn now(&self) -> Now {
+        self.timekeeper.now(&*self.clock).await
+    }
+
+    async fn sleep(&self, duration: Duration) {
+        self.clock.sleep_until(self.clock.elapsed() + duration).await;
+    }
+
+    /// The future's output, if that comes in time.
+    async fn within<F: Future>(&self, patience: Duration, future: F) -> Option<F::Output> {
+        tokio::select! {
+            biased;
+            output = future => Some(output),
+            () = self.sleep(patience) => None,
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Seeing one id through to the ledger's word on it. No caller's leaving ends that.
+
+use std::{
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::Duration,
+};
+
+use tallyport_client::{self as client, Patience};
+use tallyport_protocol::Receipt;
+
+use super::{Desk, Record, Stage, cases::Case};
+
+/// The pause before a request that the client had no room for, or gave up on, is sent again.
+const RESEND_PAUSE: Duration = Duration::from_millis(250);
+
+/// Dates step when clocks are put right, so a wait for one looks again this often.
+const LONGEST_SLEEP: Duration = Duration::from_secs(2);
+
+impl Desk {
+    pub(super) async fn pursue(self: Arc<Self>, case: Arc<Case>) {
+        let ended = loop {
+            let answer = self.attempt(&case).await;
+            let record = case.record.get();
+            let stage = match answer {
+                Ok(receipt) => break Record::decided(record.key.clone(), receipt),
+                Err(client::Error::NeverDecided(_)) => Stage::TooLate,
+                Err(client::Error::Unknown { too_old: true, .. }) => Stage::Forgotten,
+                // Even a refusal ends nothing: another gateway may have sent the request.
+                Err(_) => {
+                    self.sleep(RESEND_PAUSE).await;
+                    continue;
+                }
+            };
+            break Record { stage, ..Record::clone(&record) };
+        };
+        let id = ended.id();
+        self.metrics.count_outcome(&ended);
+        self.metrics.pursued.dec();
+        self.cases.lock().close(&ended);
+        case.record.update(|record| *record = ended.into());
+        if case.filed.load(SeqCst) > 0 {
+            self.register.remove(id).await;
+        }
+    }
+
+    async fn attempt(&self, case: &Case) -> Result<Receipt, client::Error> {
+        let record = case.record.get();
+        if record.is_collecting() {
+            tokio::select! {
+                biased;
+                _ = case.record.once(|record| !record.is_collecting()) => {}
+                () = self.until(record.request.expires_ms) => {
+                    case.record.update(|record| Arc::make_mut(record).stage = Stage::Sending);
+                }
+                // Another gateway may have been given the signatures.
+                found = self.look_up(record.id()) => return found,
+            }
+        }
+        // Home would call a request that is dated too far ahead busy, which slows all the others.
+        let lead_ms = self.network().rules().id_lead_ms.into();
+        self.until(record.id().time_ms().saturating_sub(lead_ms)).await;
+        self.send(&case.record.get()).await
+    }
+
+    /// Sends the request or, if a signature is missing, its withdrawal.
+    async fn send(&self, record: &Record) -> Result<Receipt, client::Error> {
+        let request = match record.missing(self.network()).next() {
+            None => record.request.clone(),
+            Some(_) => record.request.clone().withdrawal(),
+        };
+        let signed = self.client.sign_request(request, &record.consents)?;
+        self.client.settle(signed, Patience::Promised).await
+    }
+
+    /// Resolves once the shard's date has reached `time_ms`.
+    async fn until(&self, time_ms: u64) {
+        while let left_ms @ 1.. = time_ms.saturating_sub(self.now().await.shard_ms) {
+            self.sleep(Duration::from_millis(left_ms).min(LONGEST_SLEEP)).await;
+        }
+    }
+}

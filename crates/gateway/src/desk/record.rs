@@ -1,0 +1,115 @@
+//! What a gateway knows of one id, and the steps by which that changes.
+//!
+//! ```text
+//! Collecting ──▶ Sending ──▶ Decided, TooLate or Forgotten
+//!      └───────────────────▶ the same, if another gateway was first
+//! ```
+//!
+//! Only the ledger ends a record. A request that still lacks a co-payer's signature when it expires
+//! is not dropped: its [withdrawal](Request::withdrawal) is sent, and home decides between that and
+//! any complete copy that another gateway has sent.
+
+use std::collections::BTreeMap;
+
+use tallyport_client::IdempotencyKey;
+use tallyport_protocol::{CooperativeId, Network, Outcome, Receipt, Request, RequestId, Signature};
+
+/// Co-payers' signatures, which have been verified.
+pub type Consents = BTreeMap<CooperativeId, Signature>;
+
+/// A request as it stands.
+#[derive(Clone, Debug)]
+pub struct Record {
+    /// Its key, or else its id, which is a key for it too.
+    pub key: IdempotencyKey,
+    /// Once the id is decided this is the body that used it, whichever was asked for here.
+    pub request: Request,
+    /// Those that this gateway has been given.
+    pub consents: Consents,
+    /// How far it has come.
+    pub stage: Stage,
+}
+
+/// How far a request has come.
+#[derive(Clone, Debug)]
+pub enum Stage {
+    /// Some co-payers have yet to sign.
+    Collecting,
+    /// It may have been sent or, if a signature is missing, its withdrawal may.
+    Sending,
+    /// The verified outcome.
+    Decided(Box<Receipt>),
+    /// A quorum of home says that the id was never decided, and never will be.
+    TooLate,
+    /// The id is older than the network's retention.
+    Forgotten,
+}
+
+impl Record {
+    /// A request that has no outcome, as far as this gateway knows.
+    pub fn new(
+        network: &Network,
+        key: IdempotencyKey,
+        request: Request,
+        consents: Consents,
+    ) -> Self {
+        let mut record = Self { key, request, consents, stage: Stage::Collecting };
+        record.send_if_complete(network);
+        record
+    }
+
+    pub(super) fn decided(key: IdempotencyKey, receipt: Receipt) -> Self {
+        let (request, consents) = (receipt.request.clone(), Consents::new());
+        Self { key, request, consents, stage: Stage::Decided(receipt.into()) }
+    }
+
+    /// The request's id.
+    pub fn id(&self) -> RequestId {
+        self.request.key.id
+    }
+
+    /// Whether it waits for co-payers.
+    pub fn is_collecting(&self) -> bool {
+        matches!(self.stage, Stage::Collecting)
+    }
+
+    /// Whether it waits for the network.
+    pub fn is_pending(&self) -> bool {
+        matches!(self.stage, Stage::Sending)
+    }
+
+    /// Whether it may yet change.
+    pub fn is_open(&self) -> bool {
+        self.is_collecting() || self.is_pending()
+    }
+
+    /// Its receipt, if it has been decided.
+    pub fn receipt(&self) -> Option<&Receipt> {
+        if let Stage::Decided(receipt) = &self.stage { Some(receipt) } else { None }
+    }
+
+    /// Its certified outcome, if it has one.
+    pub fn outcome(&self) -> Option<Outcome> {
+        self.receipt()?.claimed_outcome()
+    }
+
+    /// The co-payers that have yet to sign.
+    pub fn missing(&self, network: &Network) -> impl Iterator<Item = CooperativeId> {
+        let submitter = self.request.key.submitter;
+        let signers = self.request.signers(network).into_iter();
+        signers.filter(move |payer| *payer != submitter && !self.consents.contains_key(payer))
+    }
+
+    pub(super) fn add_consent(&mut self, network: &Network, payer: CooperativeId, its: Signature) {
+        if self.is_collecting() {
+            self.consents.insert(payer, its);
+            self.send_if_complete(network);
+        }
+    }
+
+    fn send_if_complete(&mut self, network: &Network) {
+        if self.missing(network).next().is_none() {
+            self.stage = Stage::Sending;
+        }
+    }
+}

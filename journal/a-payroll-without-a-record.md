@@ -1,0 +1,35 @@
+# A payroll finds its earlier runs in the ledger
+
+**A payroll's ids spell out its name, the line and the attempt, and each run reads the cooperative's feed to
+see which have paid.** The [record on disk](payroll-from-a-file.md) is now a cache.
+
+## The problem
+
+The record was all that prevented a second payment. With it deleted, or on another machine, the same command
+paid everyone again. A [key](the-key-is-the-id.md) alone does not help: its ids expire after a minute, and a
+payroll of 50,000 lines may be killed, and finished three days later. Those later ids must be found by a third
+run that knows nothing of the second.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Every line's id has the key's time | Safe, but lines that miss the minute can never be paid, and the rest become a new payroll by hand. |
+| An id for each minute, and a lookup of every earlier one | 1,440 lookups for each line and day. |
+| A marker request for each minute that a run uses | Home says nothing of an unused id that it could still decide, so each absent marker must be used up too. |
+| A key in a file beside the payroll, or the file's date | Neither survives a copy. |
+| **An id for each minute, and the feed for the earlier ones** | One pass over the entries. The feed has no gaps, so it proves who was not paid. |
+
+The feed settles the minutes that are over. For the one or two that are not, a run sends the oldest attempt that
+could still pay, and goes on only after home's abort. The abort's reason picks the next attempt. So there is one
+chain for each line, and two runs at once send the same requests.
+
+## What it costs
+
+- Without `--key` a new payroll reads the cooperative's whole feed, since a first run and a run that has lost
+  its record look alike.
+- A payroll needs its shard to answer a read before it sends anything.
+- An attempt is up to 65 s old when it is sent. One run in twelve begins with a round that has expired.
+- A minute is over when both the shard's date and the machine's have passed it. A run with a record also gets
+  home's word on each attempt that it sent. A run without one cannot, so it assumes that the shard's date does
+  not return to that minute while a lying replica holds the attempt back.

@@ -1,0 +1,45 @@
+# The caller's key is the id, and a gateway is a cache
+
+**A key carries a time, and the key and the body decide the whole signed request.** A gateway keeps no key,
+outcome or receipt on disk, and syncs only before a 202. This replaces the first three decisions, and the
+fifth and sixth, of [the first gateway](the-gateway.md).
+
+## The problem
+
+The first gateway made an id of its own, and filed the caller's key beside it. One key, sent to two gateways
+and then to one with a new disk, paid three times. A gateway whose clock was three minutes slow made ids that
+could never run. Each transfer also waited for two syncs. `gateway/keys.rs` and `gateway/clocks.rs`, among the
+end-to-end tests, fail on 1a76bef in those ways.
+
+## Options
+
+| Question | Option | Verdict |
+|---|---|---|
+| Who remembers a key? | A store that the gateways share | A second consensus system, which a cooperative must run and never lose. |
+| | The ledger, for any text | Every key for ever in each replica's memory: 4.3 billion a day at 50,000 a second. |
+| | **The ledger, as an id** | It does that already. The price is that a key must be sent within a minute of its time. |
+| Where is a key's time? | In a second header, or the body | A caller that sends the present time with each repeat has an unchanged key, and pays twice. |
+| | **In the key** | One string is the whole identity. |
+| Who ends an unsigned transfer? | The gateway's timer | It says `unsigned` while another gateway, which has the signatures, pays. |
+| | Waiting until home forgets the id | A quiet cooperative's ids are never forgotten. |
+| | **A withdrawal** | The same body with an expiry of 0, signed by the submitter alone. Home picks one of the two. |
+| What keeps a new gateway's reads fresh? | The highest tip of five replicas | A block is final before most replicas know it. |
+| | A request with a random id | It works, and leaves a decision in the archive for every start. |
+| | **The shard's pulse** | A block made after the question. It also dates the shard, and a halted shard has none. |
+| What does a 202 promise? | Nothing | No disk at all, but callers of the first gateway rely on the promise. |
+| | **That it goes on** | A sync for the few requests that outlast their caller's wait. |
+
+## What it costs
+
+- A key with no time is refused. `rent-01` worked before.
+- A repeat of an old key is a question to the network, and no longer to the gateway's disk.
+- Home says nothing of an id that it could still decide. So a 404 takes 3 s, and a joint transfer with an old
+  key waits up to 3 s, in case it was completed elsewhere, before it asks for signatures.
+- Two copies of a receipt prove one decision in the same blocks, and may have different signers.
+
+## Traps
+
+- The usual comparison is not enough to expire a withdrawal. Block time can step back, and at a date of 0 it
+  would debit co-payers who never signed. So home tests for a withdrawal by name.
+- Python's `uuid6` keeps its keys in order by adding a millisecond to each. 50,000 keys made at once were dated
+  50 s ahead. The client now makes its own.
