@@ -21,7 +21,7 @@ groups:
         for: 15s
         labels: { severity: page }
         annotations:
-          summary: Shard {{ $labels.shard }} makes no blocks.
+          summary: Shard {{ $labels.shard }} decides nothing.
           runbook: docs/runbook.md#a-stalled-shard
       - alert: ShardCannotLoseAnother
         expr: tallyport_shard_sound_replicas <= 5 and tallyport_shard_serving == 1
@@ -37,6 +37,20 @@ groups:
         annotations:
           summary: Shard {{ $labels.shard }} makes blocks, but leaves other shards' batches waiting.
           runbook: docs/runbook.md#a-stalled-shard
+      - alert: ShardDateWrong
+        expr: abs(tallyport_shard_clock_ahead_seconds) > 10
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: Shard {{ $labels.shard }} dates its blocks {{ $value | humanizeDuration }} from the console's clock.
+          runbook: docs/runbook.md#a-wrong-clock
+      - alert: ReplicaClockWrong
+        expr: abs(tallyport_seen_clock_ahead_seconds) >= 2
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: The clock of replica {{ $labels.replica }} is {{ $value | humanizeDuration }} from the console's.
+          runbook: docs/runbook.md#a-wrong-clock
       - alert: ReplicaCaughtLying
         expr: tallyport_seen_lying == 1
         labels: { severity: page }
@@ -62,12 +76,20 @@ groups:
           summary: "{{ $labels.instance }} of {{ $labels.job }} does not answer."
           runbook: docs/runbook.md#a-dead-disk
       - alert: ReplicaNotReady
-        expr: tallyport_replica_voting == 0 or tallyport_replica_block_age_seconds > 5
+        expr: tallyport_replica_ready == 0
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: Replica {{ $labels.replica }} does not vote, or has no recent block.
+          summary: Replica {{ $labels.replica }} does not vote, or sees its shard decide nothing.
           runbook: docs/runbook.md#a-stalled-shard
+      - alert: OwnClockWrong
+        # A scrape may take seconds, and is dated by its start.
+        expr: abs(tallyport_replica_clock_seconds - timestamp(tallyport_replica_clock_seconds)) > 3
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The clock of replica {{ $labels.replica }} is {{ $value | humanizeDuration }} from Prometheus's.
+          runbook: docs/runbook.md#a-wrong-clock
       - alert: ReplicaDiskSlow
         expr: tallyport_replica_log_backlog_bytes > 16 * 1024 * 1024
         for: 1m

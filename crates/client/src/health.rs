@@ -1,12 +1,13 @@
 //! How a network is doing, from asking every replica.
 //!
-//! Heights are certified, and equivocations proved. Whether a replica votes is its own word, which is
-//! good enough to wait for or to show, and for nothing else.
+//! Heights are certified, and equivocations proved. Whether a replica votes, and what its clock
+//! shows, are its own word, which is good enough to wait for or to show. None of it says whether a
+//! shard decides: only its [pulse](Client::pulse) does.
 
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
-use tallyport_protocol::{Equivocation, QUORUM, ReplicaId, ShardId, wire::Status};
+use tallyport_protocol::{Equivocation, Network, ReplicaId, ShardId, wire::Status};
 
 use crate::Client;
 
@@ -17,6 +18,8 @@ pub struct ShardHealth {
     pub shard: ShardId,
     /// Each replica, with its status if it answered.
     pub replicas: Vec<(ReplicaId, Option<Status>)>,
+    /// How far the clock of each that answered is ahead of this machine's, at least.
+    pub clocks_ahead_ms: BTreeMap<ReplicaId, i64>,
 }
 
 impl ShardHealth {
@@ -28,11 +31,6 @@ impl ShardHealth {
     /// How many take part in consensus.
     pub fn voting(&self) -> usize {
         self.statuses().filter(|status| status.voting).count()
-    }
-
-    /// Whether the shard has certified a block, and has the voters to certify more.
-    pub fn is_serving(&self) -> bool {
-        self.height().is_some() && self.voting() >= QUORUM
     }
 
     /// One proof against each replica that any of them has caught.
@@ -47,11 +45,29 @@ impl ShardHealth {
     }
 }
 
+/// Whether a replica's clock is so far from ours that one of the two needs putting right.
+pub fn is_clock_wrong(network: &Network, ahead_ms: i64) -> bool {
+    ahead_ms.unsigned_abs() > network.timing().clock_tolerance_ms.into()
+}
+
+/// Whether a shard's date is so far from our clock that our requests may wait or expire. No f
+/// replicas can move it so far.
+pub fn is_date_wrong(network: &Network, ahead_ms: i64) -> bool {
+    ahead_ms.unsigned_abs() > network.rules().id_lead_ms.into()
+}
+
 /// Asks every replica at once, and returns each shard in order.
 pub async fn survey(client: &Client) -> Vec<ShardHealth> {
-    let ask = |id| async move { (id, client.status(id).await.ok()) };
+    let asked_ms = client.shared.clock.unix_ms();
+    let ask = |id| async move {
+        let status = client.status(id).await.ok();
+        let clock = status.as_ref().map(|status| (id, client.ahead_ms(status.clock_ms, asked_ms)));
+        ((id, status), clock)
+    };
     let ask_shard = |shard: ShardId| async move {
-        ShardHealth { shard, replicas: join_all(shard.replicas().map(ask)).await }
+        let (replicas, clocks): (_, Vec<_>) =
+            join_all(shard.replicas().map(ask)).await.into_iter().unzip();
+        ShardHealth { shard, replicas, clocks_ahead_ms: clocks.into_iter().flatten().collect() }
     };
     join_all(client.network().shards().map(ask_shard)).await
 }

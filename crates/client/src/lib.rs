@@ -72,7 +72,7 @@ pub use feed::Feed;
 pub use heights::Heights;
 pub use key::{IdempotencyKey, KeyError};
 pub use patience::{PATIENCE, Patience};
-pub use pulse::{PULSE_PATIENCE, Pulse};
+pub use pulse::{PULSE_PATIENCE, Pulse, PulseWatch};
 pub use statements::{Copies, Page, Selection, Shelf, Statements};
 pub use tallyport_net::{Clock, Credentials, TokioClock, unix_ms};
 pub use wrong_clock::WrongClock;

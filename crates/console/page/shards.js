@@ -12,11 +12,14 @@ const ROOMY_SHARDS = 8;
 /** The most shards or replicas that a sentence names. */
 const NAMED = 6;
 
+const BY_ANOTHER_CLOCK = "by a clock that is far from this console's";
+
 /** The shard that was clicked. Until there is one, the sickest is shown. */
 let chosen = null;
 let shown = null;
 
 const stateOf = (replica) => (replica.caught_in == null ? replica.state : "caught");
+const isMistimed = ({ clock }) => clock?.is_wrong;
 const severity = (shard) => WORST_FIRST.indexOf(shard.condition);
 const sickest = (shards) => shards.reduce((a, b) => (severity(b) < severity(a) ? b : a));
 
@@ -35,6 +38,8 @@ export function drawVerdict({ shards }, audit) {
     ofReplicas("caught", "was caught lying", "were caught lying"),
     ofReplicas("down", "is down", "are down"),
     ofReplicas("behind", "is behind", "are behind"),
+    sentence("Shard", shards.filter(isMistimed).map((s) => s.shard), `dates its blocks ${BY_ANOTHER_CLOCK}`, `date their blocks ${BY_ANOTHER_CLOCK}`),
+    sentence("Replica", replicas.filter(isMistimed).map((r) => r.id), `goes ${BY_ANOTHER_CLOCK}`, `go ${BY_ANOTHER_CLOCK}`),
   ].filter(Boolean);
   const headline = [isViolated && "The audit found a violation.", stalled || serving].filter(Boolean).join(" ");
   const detail = troubles.join(" ") || `All ${replicas.length} replicas are voting.`;

@@ -21,10 +21,15 @@ pub async fn scrape(State(console): State<Shared>) -> impl IntoResponse {
     let mut gauges = Gauges(Registry::with_prefix("tallyport"));
     gauges.of_shards(&picture);
     gauges.of_replicas(&picture);
+    gauges.of_clocks(&picture);
     gauges.of_audit(&console.auditor.report(false));
     let mut body = String::new();
     prometheus_text::encode(&mut body, &gauges.0).expect("a string takes anything");
     ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], body)
+}
+
+fn labels(Replica { id, .. }: &Replica) -> Labels {
+    vec![("shard", id.shard.to_string()), ("replica", id.to_string())]
 }
 
 struct Gauges(Registry);
@@ -32,11 +37,12 @@ struct Gauges(Registry);
 impl Gauges {
     fn of_shards(&mut self, Picture { shards, backlogs, .. }: &Picture) {
         let mut add = |name, help, value: &dyn Fn(&Shard) -> Option<u64>| {
-            let labelled =
-                |shard: &Shard| Some((vec![("shard", shard.shard.to_string())], value(shard)?));
+            let labelled = |shard: &Shard| {
+                Some((vec![("shard", shard.shard.to_string())], value(shard)? as i64))
+            };
             self.add(name, help, shards.iter().filter_map(labelled));
         };
-        add("shard_serving", "Whether it has a quorum and a recent certified block", &|shard| {
+        add("shard_serving", "Whether three leaders have just made final blocks", &|shard| {
             Some((shard.condition != Condition::Stalled).into())
         });
         add("shard_sound_replicas", "Replicas that vote, keep up and are not caught", &|shard| {
@@ -54,11 +60,7 @@ impl Gauges {
 
     fn of_replicas(&mut self, Picture { shards, .. }: &Picture) {
         let mut add = |name, help, holds: fn(&Replica) -> bool| {
-            let labelled = |replica: &Replica| {
-                let id = replica.id;
-                let labels = vec![("shard", id.shard.to_string()), ("replica", id.to_string())];
-                (labels, holds(replica).into())
-            };
+            let labelled = |replica: &Replica| (labels(replica), holds(replica).into());
             self.add(name, help, shards.iter().flat_map(|shard| &shard.replicas).map(labelled));
         };
         add("seen_down", "Whether it gave no answer", |r| r.state == picture::State::Down);
@@ -66,16 +68,30 @@ impl Gauges {
         add("seen_lying", "Whether it is proved to have equivocated", |r| r.caught_in.is_some());
     }
 
+    fn of_clocks(&mut self, Picture { shards, .. }: &Picture) {
+        let dates = shards.iter().filter_map(|shard| {
+            Some((vec![("shard", shard.shard.to_string())], shard.clock?.ahead_ms / 1_000))
+        });
+        self.add("shard_clock_ahead_seconds", "A new block's date, less the console's", dates);
+        let replicas = shards.iter().flat_map(|shard| &shard.replicas);
+        let clocks = replicas.filter_map(|it| Some((labels(it), it.clock?.ahead_ms / 1_000)));
+        self.add(
+            "seen_clock_ahead_seconds",
+            "Its clock by its own word, less the console's",
+            clocks,
+        );
+    }
+
     fn of_audit(&mut self, Report { latest, .. }: &Report) {
         let balanced = latest.iter().map(|finding| (vec![], finding.balanced.into()));
         self.add("audit_balanced", "Whether the latest audit found all the money", balanced);
-        let time = latest.iter().map(|finding| (vec![], finding.time_ms / 1_000));
+        let time = latest.iter().map(|finding| (vec![], finding.time_ms as i64 / 1_000));
         self.add("audit_timestamp_seconds", "When it ended", time);
     }
 
-    fn add(&mut self, name: &str, help: &str, values: impl Iterator<Item = (Labels, u64)>) {
+    fn add(&mut self, name: &str, help: &str, values: impl Iterator<Item = (Labels, i64)>) {
         let family = Family::<Labels, Gauge>::default();
-        values.for_each(|(labels, value)| _ = family.get_or_create(&labels).set(value as i64));
+        values.for_each(|(labels, value)| _ = family.get_or_create(&labels).set(value));
         self.0.register(name, help, family);
     }
 }

@@ -2,16 +2,18 @@
 
 use std::{
     collections::VecDeque,
+    iter::zip,
     sync::Arc,
     time::{Duration, Instant},
 };
 
+use futures::future::{join, join_all};
 use tallyport_client::{
-    Client,
+    Client, Pulse, PulseWatch,
     health::{ShardHealth, survey},
     unix_ms,
 };
-use tallyport_protocol::{Header, StreamHead};
+use tallyport_protocol::{Header, ShardId, StreamHead};
 use tokio::sync::Mutex;
 
 use crate::{
@@ -33,8 +35,16 @@ pub struct Sample {
     pub taken: Instant,
     pub time_ms: u64,
     pub shards: Vec<ShardHealth>,
+    /// Each shard's, unless it is stalled.
+    pub pulses: Vec<Option<Pulse>>,
     /// Each shard's highest tip in this round or any before it.
     pub tips: Vec<Option<Arc<Tip>>>,
+}
+
+impl Sample {
+    pub fn tip(&self, shard: ShardId) -> Option<&Header> {
+        self.tips[shard.index()].as_ref().map(|tip| &tip.header)
+    }
 }
 
 /// A certified header, and the stream heads that it proves.
@@ -52,6 +62,7 @@ pub struct Observer {
 struct Memory {
     /// The latest and those within a window of it, oldest first.
     samples: VecDeque<Sample>,
+    watches: Vec<PulseWatch>,
     trend: VecDeque<TrendPoint>,
     /// With when it was finished.
     picture: Option<(Instant, Arc<Picture>)>,
@@ -59,7 +70,8 @@ struct Memory {
 
 impl Observer {
     pub fn new(client: Client) -> Self {
-        Self { client, memory: Mutex::default() }
+        let watches = client.network().shards().map(|_| PulseWatch::default()).collect();
+        Self { client, memory: Mutex::new(Memory { watches, ..Memory::default() }) }
     }
 
     pub async fn look(&self) -> Arc<Picture> {
@@ -67,8 +79,8 @@ impl Observer {
         if let Some((_, fresh)) = memory.picture.as_ref().filter(|(at, _)| at.elapsed() < BEAT) {
             return fresh.clone();
         }
-        let now = self.sample(memory.samples.back()).await;
-        let Memory { samples, trend, picture } = &mut *memory;
+        let Memory { samples, watches, trend, picture } = &mut *memory;
+        let now = self.sample(samples.back(), watches).await;
         let then = samples.iter().find(|sample| now.taken - sample.taken <= WINDOW);
         let rates = then.map(|then| Rates::of_each_shard(then, &now));
         trend.retain(|point| now.time_ms.saturating_sub(point.time_ms) <= TREND_MS);
@@ -80,9 +92,11 @@ impl Observer {
         picture.insert((Instant::now(), Arc::new(drawn))).1.clone()
     }
 
-    async fn sample(&self, last: Option<&Sample>) -> Sample {
+    async fn sample(&self, last: Option<&Sample>, watches: &mut [PulseWatch]) -> Sample {
         let (taken, time_ms) = (Instant::now(), unix_ms());
-        let shards = survey(&self.client).await;
+        let watches = zip(watches, self.client.network().shards());
+        let pulses = watches.map(|(watch, shard)| watch.read(&self.client, shard));
+        let (shards, pulses) = join(survey(&self.client), join_all(pulses)).await;
         let highest = |shard: &ShardHealth| {
             let whole = shard.statuses().filter(|status| !status.streams.is_empty());
             let told = whole.filter_map(|status| Some((&status.tip.as_ref()?.header, status)));
@@ -92,6 +106,6 @@ impl Observer {
             let known = last.and_then(|last| last.tips[shard.shard.index()].clone());
             told.into_iter().chain(known).max_by_key(|tip| tip.header.height)
         };
-        Sample { taken, time_ms, tips: shards.iter().map(highest).collect(), shards }
+        Sample { taken, time_ms, tips: shards.iter().map(highest).collect(), shards, pulses }
     }
 }

@@ -1,28 +1,21 @@
 //! The network at one moment, as the page and the metrics show it.
 //!
-//! Heights, block times, leaders, backlogs and equivocations are certified. Whether a replica votes,
-//! its view, and all [rates](crate::rates) are replicas' words. That one is down is the console's.
+//! Pulses, heights, block times, leaders, backlogs and equivocations are certified. Whether a replica
+//! votes, its view, its clock, and all [rates](crate::rates) are replicas' words. That one is down is
+//! the console's. No condition depends on a date.
 
-use std::{collections::VecDeque, iter::zip, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
 use serde::Serialize;
-use tallyport_client::health::ShardHealth;
-use tallyport_protocol::{
-    Digest, Header, Network, QUORUM, REPLICAS, ReplicaId, ShardId, leaders, wire::Status,
-};
+use tallyport_client::health::{ShardHealth, is_clock_wrong, is_date_wrong};
+use tallyport_protocol::{Digest, Header, Network, QUORUM, REPLICAS, ReplicaId, ShardId, leaders};
 
 use crate::{
     observer::Sample,
     rates::{Figures, Rates},
 };
 
-/// A shard whose latest block is older than this is stalled. It leaves room for clocks to differ.
-const STALLED_MS: u64 = 5_000;
-
-/// A replica whose latest block is this much older than its shard's is behind.
-const BEHIND_MS: u64 = 2_500;
-
-/// A batch that has waited this long for its receiver is overdue.
+/// A batch that has waited this long for its receiver is overdue, and so is a block that a replica lacks.
 const OVERDUE: Duration = Duration::from_secs(2);
 
 #[derive(Serialize)]
@@ -41,6 +34,8 @@ pub struct Shard {
     pub shard: ShardId,
     pub condition: Condition,
     pub block: Option<LatestBlock>,
+    /// The date of a block that it has just made, against the console's clock.
+    pub clock: Option<ClockError>,
     rates: Option<Figures>,
     pub replicas: Vec<Replica>,
 }
@@ -54,7 +49,7 @@ pub enum Condition {
     Degraded,
     /// It serves, and cannot.
     Fragile,
-    /// It makes no blocks, or has too few voters to.
+    /// It has no pulse, so it would decide nothing.
     Stalled,
 }
 
@@ -66,12 +61,19 @@ pub struct LatestBlock {
     leader: u8,
 }
 
+#[derive(Clone, Copy, Serialize)]
+pub struct ClockError {
+    pub ahead_ms: i64,
+    is_wrong: bool,
+}
+
 #[derive(Serialize)]
 pub struct Replica {
     pub id: ReplicaId,
     pub state: State,
     /// The view in which it is proved to have equivocated.
     pub caught_in: Option<u64>,
+    pub clock: Option<ClockError>,
     height: Option<u64>,
     /// Blocks behind the highest of its shard.
     lag: Option<u64>,
@@ -121,11 +123,10 @@ impl Picture {
         rates: Option<&[Rates]>,
         trend: &VecDeque<TrendPoint>,
     ) -> Self {
-        let shards = zip(&now.shards, &now.tips).map(|(health, tip)| {
-            let rates = rates.map(|rates| rates[health.shard.index()].figures());
-            Shard::new(network, health, tip.as_ref().map(|tip| &tip.header), now.time_ms, rates)
-        });
         let then = earlier.iter().rfind(|then| now.taken - then.taken >= OVERDUE);
+        let shards = network.shards().map(|shard| {
+            Shard::new(network, shard, then, now, rates.map(|rates| rates[shard.index()].figures()))
+        });
         let pairs = network.shards().flat_map(|from| network.shards().map(move |to| (from, to)));
         Self {
             network: network.id(),
@@ -140,30 +141,32 @@ impl Picture {
 impl Shard {
     fn new(
         network: &Network,
-        health: &ShardHealth,
-        tip: Option<&Header>,
-        now_ms: u64,
+        shard: ShardId,
+        then: Option<&Sample>,
+        now: &Sample,
         rates: Option<Figures>,
     ) -> Self {
-        let describe = |(id, status): &(_, Option<Status>)| {
-            let proof = health.equivocations().find(|proof| proof.replica == *id);
-            Replica::new(network, *id, status.as_ref(), tip, proof.map(|proof| proof.view()))
-        };
-        let replicas = Vec::from_iter(health.replicas.iter().map(describe));
+        let (health, pulse, tip) =
+            (&now.shards[shard.index()], now.pulses[shard.index()], now.tip(shard));
+        let due_height = then.and_then(|then| then.tip(shard)).map_or(0, |header| header.height);
+        let describe = |id| Replica::new(network, id, health, tip, due_height);
+        let replicas = Vec::from_iter(shard.replicas().map(describe));
         let block = tip.map(|header| LatestBlock {
             height: header.height,
-            age_ms: now_ms.saturating_sub(header.time_ms),
+            age_ms: now.time_ms.saturating_sub(header.time_ms),
             decided: header.decided,
             leader: leaders::leader(header.shard, header.view),
         });
-        let is_moving = block.as_ref().is_some_and(|block| block.age_ms <= STALLED_MS);
+        let clock = pulse.map(|pulse| pulse.ahead_ms);
+        let clock =
+            clock.map(|ms| ClockError { ahead_ms: ms, is_wrong: is_date_wrong(network, ms) });
         let condition = match replicas.iter().filter(|replica| replica.is_sound()).count() {
-            _ if !is_moving || !health.is_serving() => Condition::Stalled,
+            _ if pulse.is_none() => Condition::Stalled,
             REPLICAS => Condition::Healthy,
             ..=QUORUM => Condition::Fragile,
             _ => Condition::Degraded,
         };
-        Self { shard: health.shard, condition, block, rates, replicas }
+        Self { shard, condition, block, clock, rates, replicas }
     }
 }
 
@@ -171,13 +174,14 @@ impl Replica {
     fn new(
         network: &Network,
         id: ReplicaId,
-        status: Option<&Status>,
+        health: &ShardHealth,
         highest: Option<&Header>,
-        caught_in: Option<u64>,
+        due_height: u64,
     ) -> Self {
+        let status = health.replicas[usize::from(id.index)].1.as_ref();
         let own = status.and_then(|status| Some(&status.tip.as_ref()?.header));
         let both = highest.zip(own);
-        let keeps_up = both.is_some_and(|(a, b)| a.time_ms.saturating_sub(b.time_ms) <= BEHIND_MS);
+        let keeps_up = own.is_some_and(|header| header.height >= due_height);
         let entry = network.replica(id).expect("only the manifest's replicas are asked");
         Self {
             id,
@@ -186,7 +190,11 @@ impl Replica {
                 Some(status) if status.voting && keeps_up => State::Voting,
                 Some(_) => State::Behind,
             },
-            caught_in,
+            caught_in: health.equivocations().find(|it| it.replica == id).map(|proof| proof.view()),
+            clock: health
+                .clocks_ahead_ms
+                .get(&id)
+                .map(|&ms| ClockError { ahead_ms: ms, is_wrong: is_clock_wrong(network, ms) }),
             height: own.map(|header| header.height),
             lag: both.map(|(highest, own)| highest.height.saturating_sub(own.height)),
             view: status.map(|status| status.view),

@@ -1,8 +1,12 @@
 //! Waiting until a network serves.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, ensure};
+use futures::future::join_all;
 use tallyport_client::{Client, Config, health};
 use tallyport_protocol::QUORUM;
 
@@ -22,7 +26,7 @@ const PID_GRACE: Duration = Duration::from_secs(10);
 pub struct Progress {
     /// Replicas that take part in consensus.
     pub voting: usize,
-    /// Shards that have a certified block and a quorum of such replicas.
+    /// Shards that have proved, by their pulse, that they decide.
     pub serving: usize,
 }
 
@@ -39,7 +43,7 @@ impl LocalNetwork {
         let (network, credentials) = (self.folder.network(), self.folder.auditor_credentials()?);
         let client = Client::connect(network.clone(), credentials, Config::default())?;
         let began = Instant::now();
-        let mut serving_since = None;
+        let (mut serving, mut serving_since) = (BTreeSet::new(), None);
         loop {
             let starting = self.ownership.is_none() && began.elapsed() < PID_GRACE;
             let running = match self.count_running() {
@@ -51,9 +55,14 @@ impl LocalNetwork {
             };
             let shards = health::survey(&client).await;
             let voting = shards.iter().map(|shard| shard.voting()).sum();
-            let serving = shards.iter().filter(|shard| shard.is_serving()).count();
-            progress(Progress { voting, serving });
-            if let Some(late) = shards.iter().find(|shard| !shard.is_serving()) {
+            let likely = shards.iter().filter(|it| it.voting() >= QUORUM).map(|it| it.shard);
+            let unproved = Vec::from_iter(likely.filter(|shard| !serving.contains(shard)));
+            let pulses = join_all(unproved.iter().map(|&shard| client.pulse(shard))).await;
+            serving.extend(
+                unproved.iter().zip(pulses).filter_map(|(&it, pulse)| pulse.ok().and(Some(it))),
+            );
+            progress(Progress { voting, serving: serving.len() });
+            if let Some(late) = shards.iter().find(|it| !serving.contains(&it.shard)) {
                 ensure!(
                     began.elapsed() < timeout,
                     "shard {} is not serving after {timeout:?}: see the logs in {}",

@@ -8,6 +8,7 @@ mod deployment;
 mod distance;
 mod faults;
 mod gateway;
+mod halts;
 mod harness;
 mod lifetime;
 mod monitoring;

@@ -17,10 +17,11 @@ use tallyport_protocol::{
 use crate::harness::{ONE_SHARD, Scratch, eventually, replica};
 
 /// The whole answer to a `GET`, or nothing if there was none.
-fn get(address: &str, path: &str) -> String {
+pub fn get(address: &str, path: &str) -> String {
     let mut answer = String::new();
     if let Ok(mut stream) = TcpStream::connect(address) {
-        write!(stream, "GET {path} HTTP/1.1\r\nHost: {address}\r\n\r\n").unwrap();
+        write!(stream, "GET {path} HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\n\r\n")
+            .unwrap();
         _ = stream.read_to_string(&mut answer);
     }
     answer

@@ -1,12 +1,13 @@
 //! A shard has a pulse only if more than f different leaders prove new final blocks.
 
-use tallyport_client::Error;
+use tallyport_client::{Error, PulseWatch};
 use tallyport_protocol::{
     Finality, Header, ReplicaId,
     wire::{ToClient, ToReplica},
 };
+use tokio::time::Instant;
 
-use crate::stage::{HOME, Stage};
+use crate::stage::{HOME, Stage, pass};
 
 /// A block of `HOME`, whose leader is the replica with the index `view % 7`.
 fn block(stage: &Stage, height: u64, view: u64) -> Finality {
@@ -14,12 +15,16 @@ fn block(stage: &Stage, height: u64, view: u64) -> Finality {
     Finality { ancestors: Vec::new(), certified: stage.shards.certify(header) }
 }
 
-/// The height of the pulse, if there is one when the first replicas answer with these blocks.
-async fn pulse(stage: &Stage, blocks: Vec<Finality>) -> Option<u64> {
+fn answer_with(stage: &Stage, blocks: Vec<Finality>) {
     stage.script(move |ReplicaId { index, .. }, message| {
         let ToReplica::Lead(serial) = *message else { return None };
         Some(ToClient::Led(serial, Box::new(blocks.get(usize::from(index))?.clone())))
     });
+}
+
+/// The height of the pulse, if there is one when the first replicas answer with these blocks.
+async fn pulse(stage: &Stage, blocks: Vec<Finality>) -> Option<u64> {
+    answer_with(stage, blocks);
     match stage.client.pulse(HOME).await {
         Ok(pulse) => Some(pulse.height),
         Err(Error::Unavailable(HOME)) => None,
@@ -55,4 +60,21 @@ async fn the_same_blocks_are_no_second_pulse() {
     let blocks = Vec::from_iter((7..10).map(|view| block(&stage, view, view)));
     assert_eq!(pulse(&stage, blocks.clone()).await, Some(9));
     assert_eq!(pulse(&stage, blocks).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_answers_at_once_while_it_is_read_often_and_never_from_long_ago() {
+    for (pause_ms, is_prompt) in [(1_000, true), (15_000, false)] {
+        let (stage, mut watch) = (Stage::new(), PulseWatch::default());
+        answer_with(&stage, Vec::from_iter((7..10).map(|view| block(&stage, view, view))));
+        assert!(watch.read(&stage.client, HOME).await.is_some());
+        stage.script(|_, _| None);
+        for read in 1..20 {
+            pass(pause_ms).await;
+            let began = Instant::now();
+            let is_alive = watch.read(&stage.client, HOME).await.is_some();
+            assert!(!is_alive || read * pause_ms <= 7_000, "{read}");
+            assert_eq!(began.elapsed().is_zero(), is_prompt, "{read}");
+        }
+    }
 }

@@ -1,15 +1,12 @@
 //! What the gateway says of itself.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::sync::atomic::Ordering::Relaxed;
 
 use axum::{Json, http::header::CONTENT_TYPE, response::IntoResponse};
 use prometheus_client::encoding::prometheus_text;
 use serde::Serialize;
-use tallyport_protocol::AccountId;
-use tokio::{
-    sync::Mutex,
-    time::{Instant, timeout},
-};
+use tallyport_client::PulseWatch;
+use tokio::sync::Mutex;
 use utoipa::ToSchema;
 
 use super::{
@@ -18,15 +15,9 @@ use super::{
 };
 use crate::{Gateway, desk::Refusal};
 
-/// How long the shard has to prove that it answers.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// For how long a probe's result stands. Anyone may ask, so asking must not load the network.
-const PROBE_LIFE: Duration = Duration::from_secs(1);
-
-/// When the cooperative's shard was last probed, and whether it answered.
+/// Whether the cooperative's shard decides. Anyone may ask, so asking must not load the network.
 #[derive(Default)]
-pub struct Readiness(Mutex<Option<(Instant, bool)>>);
+pub struct Readiness(Mutex<PulseWatch>);
 
 /// Whom the gateway acts for, and where.
 #[derive(Serialize, ToSchema)]
@@ -67,7 +58,7 @@ pub async fn get_health() -> &'static str {
 #[utoipa::path(
     get, path = "/readyz", tag = "operations",
     responses(
-        (status = 200, body = String, description = "Its shard answers, and its disk and clock are well."),
+        (status = 200, body = String, description = "Its shard decides, and its disk and clock are well."),
         (status = 503, body = Document, content_type = MEDIA_TYPE, description = "Why not."),
     ),
 )]
@@ -75,10 +66,10 @@ pub async fn get_readiness(gateway: Shared) -> Answer<&'static str> {
     if gateway.desk.is_full.load(Relaxed) {
         return Err(Refusal::Full.into());
     }
-    gateway.desk.date_ms().await?;
-    if !shard_answers(&gateway).await {
-        return Err(Kind::Unavailable.because(format!("shard {} does not answer", gateway.shard)));
+    if !shard_decides(&gateway).await {
+        return Err(Kind::Unavailable.because(format!("shard {} decides nothing", gateway.shard)));
     }
+    gateway.desk.date_ms().await?;
     Ok("ok\n")
 }
 
@@ -92,13 +83,7 @@ pub async fn get_metrics(gateway: Shared) -> impl IntoResponse {
     ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], gateway.metrics.to_text())
 }
 
-async fn shard_answers(gateway: &Gateway) -> bool {
-    let mut last = gateway.readiness.0.lock().await;
-    if let Some((_, answered)) = last.filter(|(at, _)| at.elapsed() < PROBE_LIFE) {
-        return answered;
-    }
-    // Even an account that does not exist has a proof.
-    let account = AccountId { cooperative: gateway.desk.cooperative, member: 0 };
-    let proof = timeout(PROBE_TIMEOUT, gateway.desk.client.balance(account)).await;
-    last.insert((Instant::now(), matches!(proof, Ok(Ok(_))))).1
+async fn shard_decides(gateway: &Gateway) -> bool {
+    let mut watch = gateway.readiness.0.lock().await;
+    watch.read(&gateway.desk.client, gateway.shard).await.is_some()
 }

@@ -1,12 +1,20 @@
 //! `tallyport status`: a line for each shard, and in it a mark for each replica.
+//!
+//! A shard is serving if it has a [pulse](tallyport_client::Client::pulse). The marks are the
+//! replicas' own words.
 
-use std::path::PathBuf;
+use std::{iter::zip, path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use console::style;
+use futures::future::{join, join_all};
+use indicatif::HumanDuration;
 use serde_json::{Value, json};
-use tallyport_client::health::{ShardHealth, survey};
-use tallyport_protocol::{FAULTS, QUORUM, ReplicaId, wire::Status};
+use tallyport_client::{
+    Pulse,
+    health::{ShardHealth, is_clock_wrong, is_date_wrong, survey},
+};
+use tallyport_protocol::{FAULTS, Network, QUORUM, ReplicaId, wire::Status};
 
 use crate::{
     answer::{Answer, Verdict, keyword},
@@ -56,15 +64,19 @@ pub async fn run(args: Args) -> Result<Answer> {
         Some(cooperative) => session.connect_as(cooperative)?,
         None => session.connect_as_auditor()?,
     };
-    let shards = survey(&client).await;
+    let network = session.network();
+    let pulses = network.shards().map(async |shard| client.pulse(shard).await.ok());
+    let (shards, pulses) = join(survey(&client), join_all(pulses)).await;
     session.remember(&client);
 
-    let serving = shards.iter().filter(|shard| shard.is_serving()).count();
-    let verdict = if serving == shards.len() { Verdict::Success } else { Verdict::Negative };
+    let serving = pulses.iter().flatten().count();
+    let is_misdated = pulses.iter().flatten().any(|pulse| is_date_wrong(network, pulse.ahead_ms));
+    let is_up = serving == shards.len() && !is_misdated;
+    let verdict = if is_up { Verdict::Success } else { Verdict::Negative };
     let json = json!({
-        "network": session.network().id(),
-        "serving": verdict == Verdict::Success,
-        "shards": Value::from_iter(shards.iter().map(to_json)),
+        "network": network.id(),
+        "serving": serving == shards.len(),
+        "shards": Value::from_iter(zip(&shards, &pulses).map(to_json)),
     });
     let replicas = || shards.iter().flat_map(|shard| &shard.replicas);
     if replicas().all(|(_, status)| status.is_none()) {
@@ -74,36 +86,59 @@ pub async fn run(args: Args) -> Result<Answer> {
     }
     let headline = format!(
         "{}  {serving} of {} serving, {} of {} voting.",
-        keyword(verdict, if verdict == Verdict::Success { "Up" } else { "Impaired" }),
+        keyword(verdict, if is_up { "Up" } else { "Impaired" }),
         count(shards.len(), "shard"),
         shards.iter().map(ShardHealth::voting).sum::<usize>(),
         count(replicas().count(), "replica"),
     );
     let heading = ["shard", "block", "0 1 2 3 4 5 6", ""].map(str::to_owned);
-    let rows = Vec::from_iter([heading].into_iter().chain(shards.iter().map(row)));
+    let rows = Vec::from_iter([heading].into_iter().chain(zip(&shards, &pulses).map(row)));
     let [voting, behind, silent] =
         [State::Voting, State::CatchingUp, State::Silent].map(State::mark);
     let answer = Answer::new(verdict, headline, json)
         .paragraph(table("rrll", &rows))
-        .paragraph(format!("  {voting} voting   {behind} catching up   {silent} not answering"));
+        .paragraph(format!("  {voting} voting   {behind} catching up   {silent} not answering"))
+        .paragraph(wrong_clocks(network, &shards, &pulses));
     let caught = Vec::from_iter(shards.iter().flat_map(ShardHealth::equivocations));
     equivocation::report(answer, &caught, args.proofs.as_deref())
 }
 
-fn row(shard: &ShardHealth) -> [String; 4] {
+fn row((shard, pulse): (&ShardHealth, &Option<Pulse>)) -> [String; 4] {
     let marks = shard.replicas.iter().map(|(_, status)| State::of(status.as_ref()).mark());
     let remark = match shard.voting().checked_sub(QUORUM) {
-        None => style(format!("stalled until {QUORUM} vote")).red(),
-        Some(_) if !shard.is_serving() => style("has certified no block yet".to_owned()).yellow(),
+        None if pulse.is_none() => style(format!("stalled until {QUORUM} vote")).red(),
+        Some(_) if pulse.is_none() => {
+            style("stalled, though they say that they vote".to_owned()).red()
+        }
         Some(FAULTS) => style("serving".to_owned()),
-        Some(0) => style("serving, but cannot lose another".to_owned()).yellow(),
+        None | Some(0) => style("serving, but cannot lose another".to_owned()).yellow(),
         Some(spare) => style(format!("serving, and can lose {spare} more")),
     };
     let height = shard.height().map_or("-".to_owned(), |height| height.to_string());
     [shard.shard.to_string(), height, Vec::from_iter(marks).join(" "), remark.to_string()]
 }
 
-fn to_json(shard: &ShardHealth) -> Value {
+/// Names each shard whose date, and each replica whose clock, is far from this machine's.
+fn wrong_clocks(network: &Network, shards: &[ShardHealth], pulses: &[Option<Pulse>]) -> String {
+    let row = |name: String, ahead_ms: i64| {
+        let seconds = ahead_ms.unsigned_abs() / 1_000;
+        let error = HumanDuration(Duration::from_secs(seconds));
+        [name, format!("about {error} {}", if ahead_ms > 0 { "ahead" } else { "behind" })]
+    };
+    let mut rows = Vec::new();
+    for (shard, pulse) in zip(shards, pulses) {
+        let date = pulse.map(|pulse| pulse.ahead_ms).filter(|&ms| is_date_wrong(network, ms));
+        rows.extend(date.map(|ms| row(format!("the blocks of shard {}", shard.shard), ms)));
+        let clocks = shard.clocks_ahead_ms.iter().filter(|&(_, &ms)| is_clock_wrong(network, ms));
+        rows.extend(clocks.map(|(id, &ms)| row(format!("replica {id}"), ms)));
+    }
+    if rows.is_empty() {
+        return String::new();
+    }
+    format!("Either this machine's clock is wrong, or these are:\n{}", table("ll", &rows))
+}
+
+fn to_json((shard, pulse): (&ShardHealth, &Option<Pulse>)) -> Value {
     let replica = |(id, status): &(ReplicaId, Option<Status>)| {
         let status = status.as_ref();
         json!({
@@ -111,11 +146,13 @@ fn to_json(shard: &ShardHealth) -> Value {
             "state": State::of(status),
             "height": status.and_then(|status| Some(status.tip.as_ref()?.header.height)),
             "view": status.map(|status| status.view),
+            "clock_ahead_ms": shard.clocks_ahead_ms.get(id),
         })
     };
     json!({
         "shard": shard.shard,
-        "serving": shard.is_serving(),
+        "serving": pulse.is_some(),
+        "clock_ahead_ms": pulse.map(|pulse| pulse.ahead_ms),
         "height": shard.height(),
         "voting": shard.voting(),
         "equivocations": Value::from_iter(shard.equivocations().map(equivocation::to_json)),

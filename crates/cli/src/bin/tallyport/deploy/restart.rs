@@ -2,6 +2,8 @@
 //!
 //! It only ends each replica, and the supervisor starts whatever binary is installed by then. It
 //! goes no further than the first that does not come back, so a bad upgrade costs one replica.
+//!
+//! A replica counts as in only once it has led a new final block, whatever it says of itself.
 
 use std::{
     env,
@@ -10,10 +12,10 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use futures::future::join_all;
+use futures::{StreamExt, stream::FuturesUnordered};
 use serde_json::json;
 use tallyport::{deploy::Supervisor, folder::NetworkFolder, local::LocalNetwork};
-use tallyport_client::Client;
+use tallyport_client::{Client, PULSE_PATIENCE};
 use tallyport_protocol::{QUORUM, REPLICAS, ReplicaId};
 
 use crate::{
@@ -32,7 +34,7 @@ pub struct Args {
     /// Go on even if one other replica of a shard is out, which leaves it none to spare
     #[arg(long)]
     degraded: bool,
-    /// How long to wait for each shard to be whole, and then for its replica to vote
+    /// How long to wait for each shard to be whole, and then for its replica to lead a block
     #[arg(long, value_name = "SECONDS", default_value = "120", value_parser = parse_timeout)]
     timeout: Duration,
 }
@@ -66,7 +68,7 @@ async fn restart(local: &LocalNetwork, me: ReplicaId, args: &Args) -> Result<Dur
         Client::connect_as_operator(folder.network().clone(), me, &folder.replica_key(me)?);
     let others = Vec::from_iter(me.shard.replicas().filter(|&id| id != me));
     let needed = if args.degraded { QUORUM } else { REPLICAS - 1 };
-    if let Err(out) = until_voting(&client, &others, needed, args.timeout).await {
+    if let Err(out) = until_leading(&client, &others, needed, args.timeout).await {
         bail!("left replica {me} running, because its shard is without {out}");
     }
     let began = Instant::now();
@@ -74,14 +76,15 @@ async fn restart(local: &LocalNetwork, me: ReplicaId, args: &Args) -> Result<Dur
     if local.pid(me).is_some() {
         local.kill(me)?;
     }
-    if until_voting(&client, &[me], 1, args.timeout).await.is_err() {
+    if until_leading(&client, &[me], 1, args.timeout).await.is_err() {
         bail!("replica {me} has not come back: see {}", folder.log_path(me).display());
     }
     Ok(began.elapsed())
 }
 
-/// Waits until `needed` of these replicas say that they vote, or else names those that do not.
-async fn until_voting(
+/// Waits until `needed` of these replicas have each led a final block within one round of asking, or
+/// else names those that did not in the last.
+async fn until_leading(
     client: &Client,
     replicas: &[ReplicaId],
     needed: usize,
@@ -89,15 +92,17 @@ async fn until_voting(
 ) -> Result<(), String> {
     let began = Instant::now();
     loop {
-        let statuses = join_all(replicas.iter().map(|&id| client.status(id))).await;
-        let out =
-            replicas.iter().zip(statuses).filter(|(_, it)| !it.as_ref().is_ok_and(|it| it.voting));
-        let out = Vec::from_iter(out.map(|(id, _)| id.to_string()));
-        if replicas.len() - out.len() >= needed {
-            return Ok(());
+        let ask = |&id| async move { (id, client.next_block_of(id, PULSE_PATIENCE).await) };
+        let (mut answers, mut out) =
+            (FuturesUnordered::from_iter(replicas.iter().map(ask)), replicas.to_vec());
+        while let Some((replica, answer)) = answers.next().await {
+            out.retain(|&id| id != replica || answer.is_err());
+            if replicas.len() - out.len() >= needed {
+                return Ok(());
+            }
         }
         if began.elapsed() >= timeout {
-            return Err(out.join(" and "));
+            return Err(Vec::from_iter(out.iter().map(ReplicaId::to_string)).join(" and "));
         }
         tokio::time::sleep(ASKING_PAUSE).await;
     }

@@ -6,11 +6,14 @@
 //!
 //! No date comes into it, and no f replicas can make it succeed or fail.
 
+mod watch;
+
 use std::time::Duration;
 
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use tallyport_protocol::{FAULTS, Header, ReplicaId, ShardId};
 
+pub use self::watch::PulseWatch;
 use crate::{Client, Error};
 
 /// A shard that has no pulse for this long is taken to be stalled. It is half of the time within
