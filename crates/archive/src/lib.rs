@@ -8,12 +8,14 @@
 //! | [`segment`] | The bytes of one segment, and proving them |
 //! | `store` | Objects by name: in a folder, in S3, or in memory |
 //! | `archive` | One shard's objects in a store |
+//! | [`history`] | What a replica keeps, uploads, repairs and reads |
 //!
 //! Nothing that comes from a store is believed until it has been proved.
 
 #![warn(clippy::disallowed_methods)]
 
 mod archive;
+pub mod history;
 pub mod segment;
 mod store;
 

@@ -20,8 +20,8 @@ use std::{
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
-    BlockEntries, CooperativeId, Decision, Digest, Domain, Network, RequestKey, ShardId,
-    SignedRequest,
+    BlockEntries, CooperativeId, Decision, Digest, Domain, MAX_LIFETIME_MS, Network, RequestKey,
+    ShardId, SignedRequest,
 };
 
 const CATALOG: Domain = Domain::new("tallyport catalog");
@@ -67,19 +67,24 @@ impl Span {
 }
 
 /// Whose ids share a span. A cooperative may date its ids as it likes, so each of a shard's own has
-/// a span to itself, and can slow only its own lookups. Other shards send only commits, whose ids
+/// spans to itself, and can slow only its own lookups. Other shards send only commits, whose ids
 /// are within a minute of their home's block time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[derive(BorshSerialize, BorshDeserializeBounded)]
 enum Origin {
     Resident(CooperativeId),
+    /// Its ids that came after any expiry. One from last year would stretch a span over all between.
+    Late(CooperativeId),
     Elsewhere(ShardId),
 }
 
 impl Origin {
-    fn of(network: &Network, shard: ShardId, submitter: CooperativeId) -> Self {
-        let elsewhere = network.shard_of(submitter).filter(|&home| home != shard);
-        elsewhere.map_or(Self::Resident(submitter), Self::Elsewhere)
+    fn of(network: &Network, shard: ShardId, submitter: CooperativeId, is_late: bool) -> Self {
+        match network.shard_of(submitter) {
+            Some(home) if home != shard => Self::Elsewhere(home),
+            _ if is_late => Self::Late(submitter),
+            _ => Self::Resident(submitter),
+        }
     }
 }
 
@@ -120,7 +125,9 @@ impl Summary {
         self.decisions.end += decisions.len() as u64;
         self.dates = self.dates.with(time_ms);
         for &Decision { key, .. } in decisions {
-            let span = slot(&mut self.ids, Origin::of(network, shard, key.submitter), Span::EMPTY);
+            let is_late = key.id.time_ms() + MAX_LIFETIME_MS < time_ms;
+            let origin = Origin::of(network, shard, key.submitter, is_late);
+            let span = slot(&mut self.ids, origin, Span::EMPTY);
             *span = span.with(key.id.time_ms());
         }
         for extract in &entries.extracts {
@@ -131,8 +138,8 @@ impl Summary {
 
     /// Whether these segments of `shard` could have a decision on this id.
     pub fn may_hold(&self, network: &Network, shard: ShardId, key: RequestKey) -> bool {
-        let span = find(&self.ids, Origin::of(network, shard, key.submitter));
-        span.is_some_and(|span| span.contains(key.id.time_ms()))
+        let span = |is_late| find(&self.ids, Origin::of(network, shard, key.submitter, is_late));
+        [false, true].into_iter().filter_map(span).any(|span| span.contains(key.id.time_ms()))
     }
 
     /// The numbers of a cooperative's entries in these segments.

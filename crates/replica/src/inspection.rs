@@ -9,6 +9,7 @@ use futures::{
     FutureExt,
     channel::{mpsc, oneshot},
 };
+use tallyport_archive::history::Health;
 use tallyport_net::ClientId;
 use tallyport_protocol::{
     Header, ReplicaId, ShardId, Work, decode,
@@ -52,6 +53,7 @@ pub(crate) struct Vitals {
     pub unacknowledged: Vec<(ShardId, u64)>,
     pub log_backlog_bytes: u64,
     pub clients: usize,
+    pub archive: Health,
 }
 
 impl Node {
@@ -68,7 +70,7 @@ impl Node {
         })
     }
 
-    pub(crate) fn count_work(&mut self, Finalized { block, decided }: &Finalized) {
+    pub(crate) fn count_work(&mut self, Finalized { block, decided, .. }: &Finalized) {
         let decisions = decided.as_ref().map_or(&[][..], |(decisions, _)| &decisions.list);
         let (height, requests) = (block.header.height, block.inputs.requests.len());
         self.work.count(height, requests, decisions, self.clock.unix_ms());
@@ -120,6 +122,7 @@ impl Node {
                 .collect(),
             log_backlog_bytes: self.log.backlog_bytes(),
             clients: self.sessions.len(),
+            archive: self.history.health(),
         }
     }
 }

@@ -20,11 +20,12 @@
 //! | `pace`, `pressure`, `timeouts`, `leader_bench`, `clocks` | When to propose, and when to give up |
 //! | `courier`, `service`, `statements` | Telling other shards and clients |
 //! | `recovery`, `checkpoint`, `sync` | The disk, and catching up |
-//! | `quotas`, `meters` | Sharing the replica's time |
+//! | `quotas`, `meters`, `admission` | Sharing the replica's time and disk |
 //! | `inspection`, `monitor` | What it says about itself |
 
 #![warn(clippy::disallowed_methods)]
 
+mod admission;
 mod ballots;
 mod chain;
 mod checkpoint;

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::{
     Block, BlockDecisions, Certificate, Digest, Header, Nonce, REPLICAS, ReplicaId, ShardId,
-    SignedRequest, SignedVote, Slice, SliceProof, Tags, encode,
+    SignedRequest, SignedVote, Slice, SliceProof, Tags,
+    catalog::Index,
+    encode,
     wire::{Chunk, ChunkRequest, ToClient},
 };
 
@@ -56,15 +58,16 @@ pub enum PeerMessage {
     Chunk(Option<Box<Chunk>>),
     /// Asks for the decisions numbered from the first up to the second.
     WantHistory(u64, u64),
-    /// The newest of them.
+    /// The first of their blocks, if the sender has it, and some that follow.
     History(Vec<BlockDecisions>),
     /// The sender's tags on its finalize vote in this view, for each shard that is owed a slice.
     Tags(u64, Vec<(ShardId, Tags)>),
     /// A vote of the replica with this index, which may have shown the receiver another.
     Hearsay(u8, SignedVote),
-    /// The sender has none of the decisions that were asked for. It knows that history has been
-    /// dropped up to this block time.
-    NoHistory(u64),
+    /// Asks for the index of the catalog that this segment carries, and that has this digest.
+    WantIndex(u64, Digest),
+    /// The answer to that, if the sender can give one.
+    Index(Option<Index>),
     /// What the sender's own clock shows, in milliseconds since the Unix epoch.
     Clock(u64),
     /// How many milliseconds the sender would add to the interval between blocks.

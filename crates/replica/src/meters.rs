@@ -12,7 +12,8 @@
 
 use std::{collections::BTreeMap, future::poll_fn, pin::pin, time::Duration};
 
-use futures::FutureExt;
+use futures::{FutureExt, future::BoxFuture};
+use tallyport_archive::history::Reach;
 use tallyport_net::{MAX_CLIENT_FRAME_BYTES, Rights};
 use tallyport_protocol::{CooperativeId, FAULTS, ReplicaId, decode, wire::MAX_ITEMS};
 
@@ -26,11 +27,14 @@ use crate::{
 /// An asker may have one part in this many of the replica's time.
 const PARTS: u32 = 5;
 
-/// How much of that time it can save up. No job is charged more, since the process may have paused.
+/// How much of that time it can save up. No step of a job is charged more, since the process may have paused.
 const BURST: Duration = Duration::from_millis(200);
 
 /// How many of an asker's answers may be waiting for the disk, and so not yet paid for.
 const UNFINISHED: usize = 32;
+
+/// How many more may be waiting for the archive, which can take long to fail.
+const WITH_THE_STORE: usize = 16;
 
 /// A frame this short is always decoded. Every vote and certificate is.
 const SHORT_FRAME_BYTES: usize = 4 << 10;
@@ -72,6 +76,7 @@ impl Asker {
             | PeerMessage::WantChain(_)
             | PeerMessage::WantChunk(_)
             | PeerMessage::WantHistory(..)
+            | PeerMessage::WantIndex(..)
             | PeerMessage::Chain(_)
             | PeerMessage::Hearsay(..)
             | PeerMessage::Slice(_) => Some(Self::Peer(peer)),
@@ -80,8 +85,20 @@ impl Asker {
     }
 }
 
+/// An answer that is ready, and what it has cost so far.
+pub(crate) struct Metered {
+    asker: Option<Asker>,
+    reach: Reach,
+    took: Duration,
+    done: Done,
+}
+
 #[derive(Default)]
-pub(crate) struct Meters(BTreeMap<Asker, Meter>);
+pub(crate) struct Meters {
+    meters: BTreeMap<Asker, Meter>,
+    /// How many answers wait for the archive, for each asker and for the auditor.
+    with_the_store: BTreeMap<Option<Asker>, usize>,
+}
 
 #[derive(Default)]
 struct Meter {
@@ -90,8 +107,20 @@ struct Meter {
 }
 
 impl Meters {
+    pub fn may_go_to_the_store(&self, asker: Option<Asker>) -> bool {
+        self.with_the_store.get(&asker).is_none_or(|&count| count < WITH_THE_STORE)
+    }
+
+    /// The count that an answer which goes so far is part of, while it is unfinished.
+    fn unfinished(&mut self, asker: Option<Asker>, reach: Reach) -> Option<&mut usize> {
+        match reach {
+            Reach::Store => Some(self.with_the_store.entry(asker).or_default()),
+            _ => Some(&mut self.of(asker?).unfinished),
+        }
+    }
+
     fn of(&mut self, asker: Asker) -> &mut Meter {
-        self.0.entry(asker).or_default()
+        self.meters.entry(asker).or_default()
     }
 
     fn has_time_for(&mut self, asker: Asker, now: Duration) -> bool {
@@ -144,30 +173,56 @@ impl Node {
         true
     }
 
-    /// Starts an answer that needs the disk. Its asker pays for the work, and not for the waiting.
+    /// Starts an answer that needs the log. Its asker pays for the work, and not for the waiting.
     pub(crate) fn answer_later(
         &mut self,
         asker: Option<Asker>,
         answer: impl Future<Output = Result<Done, Error>> + Send + 'static,
     ) {
-        let Some(asker) = asker else { return self.chores.push(answer.boxed()) };
-        self.meters.of(asker).unfinished += 1;
+        let timed = self.timed(asker, Reach::Disk, answer);
+        self.chores.push(timed);
+    }
+
+    /// The same for one that needs the history, which is read in the background.
+    pub(crate) fn read_history(
+        &mut self,
+        asker: Option<Asker>,
+        reach: Reach,
+        answer: impl Future<Output = Done> + Send + 'static,
+    ) {
+        let timed = self.timed(asker, reach, answer.map(Ok));
+        self.in_background(timed);
+    }
+
+    /// Deals with an answer that is ready, and charges for all of it.
+    pub(crate) fn on_metered(&mut self, Metered { asker, reach, took, done }: Metered) {
+        self.meters.unfinished(asker, reach).into_iter().for_each(|count| *count -= 1);
+        let began = self.clock.elapsed();
+        self.on_done(done);
+        if let Some(asker) = asker {
+            let now = self.clock.elapsed();
+            self.meters.defer(asker, (took + (now - began).min(BURST)) * PARTS, now);
+        }
+    }
+
+    fn timed(
+        &mut self,
+        asker: Option<Asker>,
+        reach: Reach,
+        answer: impl Future<Output = Result<Done, Error>> + Send + 'static,
+    ) -> BoxFuture<'static, Result<Done, Error>> {
+        self.meters.unfinished(asker, reach).into_iter().for_each(|count| *count += 1);
         let clock = self.clock.clone();
         let timed = async move {
             let (mut answer, mut took) = (pin!(answer), Duration::ZERO);
             let done = poll_fn(|context| {
                 let (began, step) = (clock.elapsed(), answer.as_mut().poll(context));
-                took += clock.elapsed() - began;
+                took += (clock.elapsed() - began).min(BURST);
                 step
             });
-            let done = Box::new(done.await?);
-            Ok(Done::Metered { asker, took, done })
+            let done = done.await?;
+            Ok(Done::Metered(Box::new(Metered { asker, reach, took, done })))
         };
-        self.chores.push(timed.boxed());
-    }
-
-    pub(crate) fn metered_answer_sent(&mut self, asker: Asker, took: Duration) {
-        self.meters.of(asker).unfinished -= 1;
-        self.meters.charge(asker, took, self.clock.elapsed());
+        timed.boxed()
     }
 }

@@ -24,6 +24,7 @@ use prometheus_client::{
     metrics::MetricType,
     registry::Registry,
 };
+use tallyport_archive::history::Health;
 use tallyport_protocol::{ReplicaId, Work};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -153,6 +154,21 @@ impl Collector for Vitals {
         out.gauge("undecided", "Transfers voted for and not decided", self.undecided as u64)?;
         out.gauge("log_backlog_bytes", "Log that is not on disk yet", self.log_backlog_bytes)?;
         out.gauge("clients", "Clients that are connected", self.clients as u64)?;
+        let Health { unarchived_bytes, room_bytes, missing_segments, repairs, failures } =
+            self.archive;
+        out.gauge(
+            "unarchived_bytes",
+            "History that only its disk is known to have",
+            unarchived_bytes,
+        )?;
+        out.gauge("unarchived_room_bytes", "What that may grow to", room_bytes)?;
+        out.gauge(
+            "archive_missing_segments",
+            "On neither its disk nor its store",
+            missing_segments,
+        )?;
+        out.counter("archive_repairs", "Segments that it has put in its store again", repairs)?;
+        out.counter("archive_failures", "Operations that its store has failed", failures)?;
         out.counter("decisions", "Decisions that its shard has ever recorded", tip.decided)?;
         out.counter("requests", "Requests in the blocks that it has followed", work.requests)?;
         let caught = self.caught.iter().map(|liar| (liar.to_string(), 1));

@@ -10,12 +10,16 @@ use futures::{
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use tallyport_archive::Archive;
+use tallyport_archive::{
+    Archive,
+    history::{self, Entries, History, Lookup, Offer, Want, Wants},
+};
 use tallyport_net::{ClientId, Clock, Event, Events, Links, Peer};
 use tallyport_protocol::{
     Digest, Network, Nonce, REPLICAS, ReplicaId, ShardId, SignedVote, TagKeys, Work,
 };
-use tallyport_store::{Disk, History, Log, Position};
+use tallyport_store::{Disk, Log, Position};
+use tokio::runtime::Handle;
 
 use crate::{
     Error, Limits, Parts, Probes, Proposer, Signer,
@@ -30,14 +34,15 @@ use crate::{
     inbox::Inbox,
     leader_bench::Bench,
     messages::{Channel, PeerMessage, Post, read_vote},
-    meters::{Asker, Meters},
+    meters::{Asker, Metered, Meters},
     notices::Notices,
     pace::Pace,
     pool::Pool,
     quotas::Quotas,
     recovery::{self, Recovered},
     rehearsal::Rehearsals,
-    service::{Pulse, Session, Sessions},
+    service::{Pulse, Search, Session, Sessions},
+    statements::Reading,
     sync::{Downloads, Exports, Fetcher, Refill, Rejoin},
     timeouts::Timeouts,
 };
@@ -112,6 +117,7 @@ pub(crate) struct Node {
 
     /// Work that waits on the disk, and the engine itself.
     pub chores: FuturesUnordered<BoxFuture<'static, Result<Done, Error>>>,
+    background: Option<Handle>,
     calls: mpsc::UnboundedSender<Call>,
     next_tick: Duration,
     /// The shards whose tag keys and links have not been prepared ahead of need.
@@ -123,10 +129,12 @@ pub(crate) enum Done {
     Checkpoint { start: Position, height: u64, cured: bool },
     Amnesia,
     Lookup(ClientId),
-    Entries(ClientId),
+    Searched(Box<(Search, Lookup)>),
+    Read(Box<(Reading, Entries)>),
     Chain(u8),
-    History(u8),
-    Metered { asker: Asker, took: Duration, done: Box<Done> },
+    Wanted(u8, Want, Wants),
+    Offered(u8, Offer),
+    Metered(Box<Metered>),
 }
 
 /// Recovers from the disk, rejoins the shard, and serves until something fails.
@@ -144,19 +152,30 @@ impl Node {
         let Parts { network, id: me, opening, limits, disk, clock, .. } = parts;
         let mut rng = ChaCha20Rng::from_seed(parts.seed);
         recovery::claim(&disk, &network, me).await?;
-        let (history, history_writer) =
-            History::open(disk.clone(), limits.history_bytes, network.rules().id_lead_ms).await?;
+        let archive = Archive::new(parts.store, network.clone(), me.shard);
+        let setup = history::Setup {
+            index: me.index,
+            disk: disk.clone(),
+            archive: archive.clone(),
+            clock: clock.clone(),
+            seed: rng.random(),
+            history_bytes: limits.history_bytes,
+            unarchived_bytes: limits.unarchived_bytes,
+            scrub_bytes_per_s: limits.scrub_bytes_per_s,
+        };
+        let (history, wants) = History::open(setup).await?;
         let Recovered { chain, log, writer, journal, checkpoint, amnesia } =
             recovery::recover(&network, me, opening, &limits, &disk, &history, &mut rng).await?;
         tracing::info!(height = chain.tip().height, amnesia, "recovered");
 
         let logged_view = chain.latest_final_view().max(journal.latest_view());
-        let writers = [writer.run().boxed(), history_writer.run().boxed()];
+        history.follow(chain.ledger().catalog());
         let (calls, called) = mpsc::unbounded();
-        let node = Self {
+        let mut node = Self {
             checkpoints: Checkpoints::new(checkpoint, &limits, &mut rng),
             rejoin: Some(Rejoin::new(logged_view, network.timing(), &mut rng)),
-            archive: Archive::new(parts.store, network.clone(), me.shard),
+            archive,
+            background: parts.background,
             post: Post::new(me, parts.links),
             proposer: parts.proposer,
             signer: parts.signer,
@@ -184,7 +203,7 @@ impl Node {
             downloads: Downloads::default(),
             exports: Exports::default(),
             refill: Refill::default(),
-            chores: writers.into_iter().map(|w| w.map(|error| Err(error.into())).boxed()).collect(),
+            chores: FuturesUnordered::new(),
             next_tick: Duration::ZERO,
             unprepared: 0..network.shards().len() as u16,
             network,
@@ -200,6 +219,9 @@ impl Node {
             chain,
             calls,
         };
+        node.chores.push(writer.run().map(|error| Err(error.into())).boxed());
+        node.in_background(node.history.clone().keep().map(|error| Err(error.into())).boxed());
+        node.await_want(wants);
         Ok((node, parts.events, called))
     }
 
@@ -261,20 +283,29 @@ impl Node {
         }
     }
 
-    fn on_done(&mut self, done: Done) {
+    /// Starts a chore that keeps off the replica's thread, if there is another.
+    pub(crate) fn in_background(&mut self, chore: BoxFuture<'static, Result<Done, Error>>) {
+        self.chores.push(match &self.background {
+            Some(runtime) => {
+                runtime.spawn(chore).map(|it| it.unwrap_or(Err(Error::Broken))).boxed()
+            }
+            None => chore,
+        });
+    }
+
+    pub(crate) fn on_done(&mut self, done: Done) {
         match done {
             Done::Checkpoint { start, height, cured } => {
                 self.checkpoint_saved(start, height, cured)
             }
             Done::Amnesia => self.rejoin.iter_mut().for_each(Rejoin::marked),
             Done::Lookup(client) => self.lookup_done(client),
-            Done::Entries(client) => self.reader_answered(client),
+            Done::Searched(searched) => self.searched(searched.0, searched.1),
+            Done::Read(read) => self.entries_read(read.0, read.1),
             Done::Chain(peer) => self.chain_answered(peer),
-            Done::History(peer) => self.history_answered(peer),
-            Done::Metered { asker, took, done } => {
-                self.metered_answer_sent(asker, took);
-                self.on_done(*done);
-            }
+            Done::Wanted(peer, want, wants) => self.ask_for_history(peer, want, wants),
+            Done::Offered(peer, offer) => self.send_history(peer, offer),
+            Done::Metered(metered) => self.on_metered(*metered),
         }
     }
 
@@ -348,9 +379,14 @@ impl Node {
                 self.post.to_peers([peer], &PeerMessage::Chunk(chunk));
             }
             PeerMessage::Chunk(chunk) => self.on_chunk(peer, chunk),
-            PeerMessage::WantHistory(start, end) => self.on_want_history(peer, start..end),
-            PeerMessage::History(blocks) => self.on_history(peer, blocks),
-            PeerMessage::NoHistory(dropped_until_ms) => self.on_no_history(peer, dropped_until_ms),
+            PeerMessage::WantHistory(start, end) => {
+                self.on_want_history(peer, Want::Blocks(start..end))
+            }
+            PeerMessage::History(blocks) => self.history.heard(peer, Offer::Blocks(blocks)),
+            PeerMessage::WantIndex(carrier, digest) => {
+                self.on_want_history(peer, Want::Index(carrier, digest))
+            }
+            PeerMessage::Index(index) => self.history.heard(peer, Offer::Index(index)),
             PeerMessage::Hearsay(signer, vote) => {
                 self.watch.compare(&self.network, self.me.shard.replica(signer), vote);
             }
@@ -402,7 +438,6 @@ impl Node {
         self.answer_probes();
         self.tend_download(now);
         self.exports.expire(now);
-        self.refill_history();
         self.checkpoint_if_due();
     }
 
@@ -420,6 +455,7 @@ impl Node {
             }
         };
         if self.chain.tip().height > height {
+            self.history.follow(self.chain.ledger().catalog());
             self.chain
                 .certified()
                 .iter()

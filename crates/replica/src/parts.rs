@@ -12,6 +12,7 @@ use tallyport_protocol::{
     Vote,
 };
 use tallyport_store::{Disk, StoreError};
+use tokio::runtime::Handle;
 
 use crate::Probes;
 
@@ -41,6 +42,8 @@ pub struct Parts<L> {
     pub disk: Arc<dyn Disk>,
     /// The object store that has its archive.
     pub store: Arc<dyn Store>,
+    /// Where it keeps and reads its history. Without this, that too is part of its one future.
+    pub background: Option<Handle>,
     /// Its clock.
     pub clock: Arc<dyn Clock>,
     /// Its only randomness. It must be secret, and new on every start.
@@ -63,6 +66,7 @@ impl<L> Parts<L> {
             probes,
             disk,
             store,
+            background,
             clock,
             seed,
         } = self;
@@ -80,6 +84,7 @@ impl<L> Parts<L> {
             probes,
             disk,
             store,
+            background,
             clock,
             seed,
         }
@@ -138,8 +143,13 @@ pub struct Limits {
     pub snapshot_interval_bytes: u64,
     /// The size of the log's files. A log keeps the size that it was created with.
     pub log_segment_bytes: u64,
-    /// The size of the history of outcomes and entries.
+    /// How much history stays on its disk once the archive has it.
     pub history_bytes: u64,
+    /// The most history that may wait on its disk for the archive. From half of this, or of what the
+    /// disk has room for, the replica proposes ever less.
+    pub unarchived_bytes: u64,
+    /// How fast it reads its archive to find damage.
+    pub scrub_bytes_per_s: u64,
     /// The weight of one cooperative's requests that may wait here, from each sender.
     pub queue_weight: u32,
     /// The weight of deliveries and requests that this replica puts in a block.
@@ -152,6 +162,8 @@ impl Default for Limits {
             snapshot_interval_bytes: 16 << 20,
             log_segment_bytes: tallyport_store::LogConfig::default().segment_bytes,
             history_bytes: 256 << 20,
+            unarchived_bytes: 64 << 30,
+            scrub_bytes_per_s: 1 << 20,
             queue_weight: 32_768,
             proposal_weight: 12_288,
         }

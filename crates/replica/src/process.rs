@@ -131,7 +131,8 @@ impl Folder {
         let store = open_store(&archive).map_err(|problem| bad_file(archive.as_ref(), problem))?;
         let dozer = Arc::new(OnceLock::<Doze>::new());
         let idle = dozer.clone();
-        runtime()
+        let background = background()?;
+        let ended = runtime()
             .on_thread_park(move || idle.get().into_iter().for_each(Doze::wait))
             .build()?
             .block_on(async {
@@ -158,6 +159,7 @@ impl Folder {
                     probes,
                     disk,
                     store,
+                    background: Some(background.handle().clone()),
                     clock: Arc::new(TokioClock::default()),
                     seed: rand::random(),
                 })));
@@ -166,7 +168,10 @@ impl Folder {
                     _ = interrupt.recv() => Ok(()),
                     _ = terminate.recv() => Ok(()),
                 }
-            })
+            });
+        // A store that hangs must not keep the process from ending.
+        background.shutdown_background();
+        ended
     }
 }
 
@@ -195,11 +200,17 @@ async fn end_huge_pages() {
     _ = rustix::thread::disable_transparent_huge_pages(true);
 }
 
-/// One thread does all but the disk's work, so nothing is handed between cores.
+/// One thread does all but the disk's and the history's work, so nothing is handed between cores.
 fn runtime() -> tokio::runtime::Builder {
     let mut builder = tokio::runtime::Builder::new_current_thread();
     builder.max_blocking_threads(8).enable_all();
     builder
+}
+
+/// The history's threads. A store that hangs can block these, and none that the log needs.
+fn background() -> std::io::Result<tokio::runtime::Runtime> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(1).max_blocking_threads(64).thread_name("history").enable_all().build()
 }
 
 fn load<T, E: Display>(file: &Path, parse: impl FnOnce(&str) -> Result<T, E>) -> Result<T, Error> {

@@ -7,6 +7,7 @@ use tallyport_protocol::{Block, Digest, Inputs, MAX_LEGS, leaders};
 
 use crate::{
     Plan,
+    admission::Allowance,
     chain::{Sighting, WORKING_DEPTH},
     engine::Reply,
     messages::PeerMessage,
@@ -143,13 +144,16 @@ impl Node {
 
     fn plan(&mut self, view: u64, parent: Digest, is_wary: bool) -> Option<Plan> {
         let (room, now, time_ms) = (self.room(), self.clock.elapsed(), self.date_ms());
+        let allowance = Allowance::new(self.history.health());
         let Self { network, chain, pool, notices, inbox, rng, me, .. } = self;
         let nonces = self.nonces.iter().flatten().copied().collect();
         let inputs = Inputs { nonces, ..Inputs::default() };
         let mut plan = Plan { view, parent, time_ms, inputs, proofs: Vec::new() };
         chain.on_branch_or(parent, self.rehearsals.draft(parent), |parent| {
             // Half, since the others may have seen less become final than we have.
-            if parent.header().height >= chain.tip().height + WORKING_DEPTH / 2 {
+            if parent.header().height >= chain.tip().height + WORKING_DEPTH / 2
+                || allowance.is_spent()
+            {
                 return;
             }
             if is_wary {
@@ -159,7 +163,7 @@ impl Node {
             (plan.inputs.deliveries, plan.proofs) =
                 slices.map(|slice| (slice.delivery, slice.proof)).unzip();
             // What has been started comes first, but does not starve what waits.
-            let room = (room - plan.inputs.delivery_weight()).max(room / 2);
+            let room = allowance.of((room - plan.inputs.delivery_weight()).max(room / 2));
             let mut selection = pool.select(parent, (time_ms, now), room, view);
             pool.screen(&mut selection, network, now, rng);
             if is_wary {

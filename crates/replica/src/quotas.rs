@@ -72,7 +72,9 @@ impl Quotas {
     pub fn allow_peer(&mut self, peer: u8, message: &PeerMessage, now: Duration) -> bool {
         let cost = match message {
             PeerMessage::WantChain(_) | PeerMessage::WantChunk(_) => LARGE_ANSWER,
-            PeerMessage::WantBlock(_) | PeerMessage::WantHistory(..) => SMALL_ANSWER,
+            PeerMessage::WantBlock(_)
+            | PeerMessage::WantHistory(..)
+            | PeerMessage::WantIndex(..) => SMALL_ANSWER,
             _ => return true,
         };
         self.peers[usize::from(peer)].spend(cost, BURST, now)

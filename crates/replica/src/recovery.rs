@@ -5,7 +5,7 @@
 //! | `identity` | The network id and the replica's | Written again |
 //! | `log*` | [`Record`]s: blocks, certificates, and the engine's journal | Amnesia |
 //! | `snapshot` | A certified header, and the state after it | Fetched from peers |
-//! | `history*` | Outcomes by id, and entries by number | Refilled from peers |
+//! | `history*` | The newest segments of history | Read from the archive, or refilled from peers |
 //! | `amnesia` | Nothing. It says that votes may have been forgotten | |
 
 use std::{sync::Arc, time::Duration};
@@ -13,12 +13,13 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use rand::CryptoRng;
+use tallyport_archive::history::History;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     Block, Certificate, Certified, Digest, Domain, Network, OpeningBalances, ReplicaId, decode,
     decode_first, decode_within, encode, with_encoding,
 };
-use tallyport_store::{Disk, History, Log, LogConfig, Position, StoreError, Writer};
+use tallyport_store::{Disk, Log, LogConfig, Position, StoreError, Writer};
 
 use crate::{
     Error, Limits,
@@ -157,9 +158,8 @@ pub(crate) async fn recover(
 
 /// Keeps a final block's decisions and entries.
 pub(crate) fn record(history: &History, finalized: Finalized) {
-    if let Some((decisions, finality)) = finalized.decided {
-        history.record(decisions.with_finality(finality));
-    }
+    let decided = finalized.decided.map(|(decisions, finality)| decisions.with_finality(finality));
+    history.record(finalized.filing, decided);
 }
 
 /// The contents of the `snapshot` file.

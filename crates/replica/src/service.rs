@@ -3,6 +3,7 @@
 //! Whatever matters is sent with its proof, so a client needs only one correct replica. Until a
 //! replica has caught up it answers nothing but a question about its status.
 
+mod lookups;
 mod pulse;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -10,23 +11,20 @@ use std::{collections::BTreeMap, time::Duration};
 use tallyport_ledger::Admission;
 use tallyport_net::{ClientId, Peer, Rights};
 use tallyport_protocol::{
-    AccountId, DecisionProof, RequestKey, SignedRequest,
+    AccountId, DecisionProof, SignedRequest,
     wire::{MAX_ITEMS, Serial, ToClient, ToReplica},
 };
-use tallyport_store::Lookup;
 
+pub(crate) use self::lookups::Search;
+use self::lookups::{Bodies, LOOKUPS};
 pub(crate) use self::pulse::Pulse;
 use crate::{
     chain::{Chain, Finalized},
     messages::PeerMessage,
-    meters::Asker,
-    node::{Done, Node},
+    node::Node,
     pool::Arrival,
     statements::Readers,
 };
-
-/// How many of one client's lookups may be with the history at once. More are dropped.
-const LOOKUPS: usize = 8;
 
 /// How many of one client's reads may wait for a block.
 const WAITING_READS: usize = 1_024;
@@ -92,7 +90,7 @@ impl Node {
             }
             ToReplica::Lookup(mut keys) => {
                 keys.truncate(MAX_ITEMS);
-                self.look_up(client, keys);
+                self.look_up(client, keys, Bodies::Wanted);
             }
             ToReplica::Read { serial, account, min_height } if is_voting => {
                 let deadline = now + READ_PATIENCE;
@@ -187,7 +185,7 @@ impl Node {
             self.post.to_client(client, &ToClient::Busy(busy));
         }
         self.charge_for_waste(client, wasted);
-        self.look_up(client, old);
+        self.look_up(client, old, Bodies::Known);
     }
 
     /// Takes requests that a peer has passed on.
@@ -207,55 +205,6 @@ impl Node {
             return None;
         }
         self.chain.ledger().settled().admission(signed.request.key, self.clock.unix_ms())
-    }
-
-    fn look_up(&mut self, client: ClientId, mut keys: Vec<RequestKey>) {
-        let Some(session) = self.sessions.get_mut(&client) else { return };
-        let (is_able, now) =
-            (session.lookups < LOOKUPS && self.consensus.is_voting(), self.clock.elapsed());
-        keys.retain(|key| is_able && self.quotas.allow(&session.rights, key.submitter, now));
-        if let Some(first) = keys.first() {
-            let asker = Asker::client(&session.rights, first.submitter);
-            self.metered(asker, |node| node.search(asker, client, keys));
-        }
-    }
-
-    fn search(&mut self, asker: Option<Asker>, client: ClientId, keys: Vec<RequestKey>) {
-        self.sessions.entry(client).and_modify(|session| session.lookups += 1);
-        let mut too_old = self.too_old(&keys);
-        let (lookup, post) = (self.history.lookup(keys), self.post.clone());
-        let (history, decided) = (self.history.clone(), self.chain.tip().decided);
-        let gap = history.missing(decided);
-        let is_whole = gap.is_none() && history.dropped_until_ms() == 0;
-        let (network, shard) = (self.network.clone(), self.me.shard);
-        let answer = async move {
-            let Lookup { found, requests, unsearched } = lookup.await?;
-            too_old.retain(|key| !unsearched.contains(key));
-            for (finality, proofs) in found {
-                too_old.retain(|key| proofs.iter().all(|proof| proof.decision.key != *key));
-                post.to_client(client, &ToClient::Decisions { finality, proofs });
-            }
-            for requests in requests.chunks(MAX_ITEMS / 4) {
-                post.to_client(client, &ToClient::Requests(requests.to_vec()));
-            }
-            let is_own = |key: &mut RequestKey| network.shard_of(key.submitter) == Some(shard);
-            if is_whole && history.missing(decided).is_none() && history.dropped_until_ms() == 0 {
-                let never = Vec::from_iter(too_old.extract_if(.., is_own));
-                if !never.is_empty() {
-                    post.to_client(client, &ToClient::Never(never));
-                }
-            }
-            // A page that was found to be damaged meanwhile is a new gap, and may yet be refilled.
-            if !too_old.is_empty() && history.missing(decided) == gap {
-                post.to_client(client, &ToClient::TooOld(too_old));
-            }
-            Ok(Done::Lookup(client))
-        };
-        self.answer_later(asker, answer);
-    }
-
-    pub(crate) fn lookup_done(&mut self, client: ClientId) {
-        self.sessions.entry(client).and_modify(|session| session.lookups -= 1);
     }
 
     /// Answers those who wait for a block of ours, given the blocks that end at the tip.

@@ -5,20 +5,27 @@
 //! So a feed is one question after another, a slow reader holds nothing up, and a replica
 //! remembers no reader's place.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
+use futures::FutureExt;
+use tallyport_archive::history::{Entries, Reach};
 use tallyport_net::ClientId;
-use tallyport_protocol::wire::{ENTRIES_WAIT, EntriesRequest, Excerpt, Serial, ToClient};
+use tallyport_protocol::{
+    CooperativeId, CountProof,
+    catalog::Catalog,
+    wire::{ENTRIES_WAIT, EntriesRequest, Excerpt, Serial, ToClient},
+};
 
 use crate::{
     meters::Asker,
     node::{Done, Node},
+    service::Session,
 };
 
 /// How many of one client's questions may wait for a block.
 const WAITING: usize = 256;
 
-/// While this many of one client's questions are with the history, it is refused another there.
+/// While this many of one client's questions are with the disk, it is refused another there.
 const READING: usize = 16;
 
 /// One client's unanswered questions.
@@ -27,6 +34,19 @@ pub(crate) struct Readers {
     /// Each with its deadline.
     waiting: Vec<(Serial, EntriesRequest, Duration)>,
     reading: usize,
+}
+
+/// A question that is with the history.
+pub(crate) struct Reading {
+    client: ClientId,
+    serial: Serial,
+    asker: Option<Asker>,
+    cooperative: CooperativeId,
+    wanted: Range<u64>,
+    /// The count and the catalog, as of one block.
+    latest: CountProof,
+    catalog: Catalog,
+    reach: Reach,
 }
 
 impl Node {
@@ -38,7 +58,7 @@ impl Node {
         let readers = &mut session.readers;
         if must_wait && readers.waiting.len() < WAITING {
             readers.waiting.push((serial, request, self.clock.elapsed() + ENTRIES_WAIT));
-        } else if !must_wait && readers.reading < READING {
+        } else if !must_wait {
             self.answer_reader(client, serial, request);
         } else {
             self.post.to_client(client, &ToClient::Unavailable(serial));
@@ -80,30 +100,41 @@ impl Node {
         let Some(latest) = self.chain.certificate().and_then(prove) else {
             return self.post.to_client(client, &ToClient::Unavailable(serial));
         };
-        self.sessions.entry(client).and_modify(|session| session.readers.reading += 1);
         let wanted = after.saturating_add(1)..latest.count.min(until) + 1;
-        let (history, post) = (self.history.clone(), self.post.clone());
-        let (decided, hopeless_end) = (self.chain.tip().decided, self.refill.hopeless_end());
-        let answer = async move {
-            let extracts = history.extracts(cooperative, wanted.clone()).await?;
-            let answer = if wanted.is_empty() || !extracts.is_empty() {
-                ToClient::Entries(serial, Box::new(Excerpt { latest, extracts }))
-            } else if history.missing(decided).is_none_or(|gap| Some(gap.end) == hopeless_end) {
-                ToClient::EntriesGone(
-                    serial,
-                    history.keeps_entries_after(cooperative, latest.count),
-                )
-            } else {
-                // A refill may yet bring them.
-                ToClient::Unavailable(serial)
-            };
-            post.to_client(client, &answer);
-            Ok(Done::Entries(client))
-        };
-        self.answer_later(asker, answer);
+        let (catalog, reach) = (self.chain.ledger().catalog().clone(), Reach::Memory);
+        let entries =
+            self.history.entries(&catalog, cooperative, wanted.clone(), reach).now_or_never();
+        let reading =
+            Reading { client, serial, asker, cooperative, wanted, latest, catalog, reach };
+        self.entries_read(reading, entries.expect("a read of memory never waits"));
     }
 
-    pub(crate) fn reader_answered(&mut self, client: ClientId) {
-        self.sessions.entry(client).and_modify(|session| session.readers.reading -= 1);
+    /// Answers with what was read, or else goes further: from memory to the disk, and to the archive.
+    pub(crate) fn entries_read(&mut self, reading: Reading, entries: Entries) {
+        let Reading { client, serial, asker, .. } = reading;
+        let Some(Session { readers, .. }) = self.sessions.get_mut(&client) else { return };
+        readers.reading -= usize::from(reading.reach == Reach::Disk);
+        let has_room = |&reach: &Reach| match reach {
+            Reach::Store => self.meters.may_go_to_the_store(asker),
+            _ => readers.reading < READING,
+        };
+        let answer = match (entries, reading.reach.further().filter(has_room)) {
+            (Entries::Proved(extracts), _) => {
+                ToClient::Entries(serial, Box::new(Excerpt { latest: reading.latest, extracts }))
+            }
+            (Entries::Pruned(kept_after), _) => ToClient::EntriesGone(serial, kept_after),
+            (Entries::Unavailable, None) => ToClient::Unavailable(serial),
+            (Entries::Unavailable, Some(reach)) => {
+                readers.reading += usize::from(reach == Reach::Disk);
+                let (history, reading) = (self.history.clone(), Reading { reach, ..reading });
+                return self.read_history(asker, reach, async move {
+                    let Reading { catalog, cooperative, wanted, .. } = &reading;
+                    let entries =
+                        history.entries(catalog, *cooperative, wanted.clone(), reach).await;
+                    Done::Read(Box::new((reading, entries)))
+                });
+            }
+        };
+        self.post.to_client(client, &answer);
     }
 }

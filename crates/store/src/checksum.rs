@@ -18,7 +18,7 @@ pub fn check(bytes: &[u8]) -> Option<&[u8]> {
 }
 
 /// Encodes a value behind its checksum.
-pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
+pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
     let mut bytes = tallyport_protocol::encode(&([0u8; BYTES], value));
     stamp(&mut bytes);
     bytes

@@ -1,16 +1,15 @@
-//! What a replica keeps on disk: its log, its snapshots and its history.
+//! What a replica keeps on disk: its log, and files.
 //!
-//! The [`Log`] holds what a replica must not forget, and the [`History`] what it could learn again.
-//! Snapshots are whole files, written with [`Disk::replace`]. Only [`FileDisk`] touches the
+//! The [`Log`] holds what a replica must not forget. Snapshots and segments of history are whole files
+//! on the same [`Disk`]. Only [`FileDisk`] touches the
 //! operating system: everything else spawns no task, reads no clock and draws no randomness, so it
 //! runs unchanged in a simulator.
 
 #![warn(clippy::disallowed_methods)]
 
-mod checksum;
+pub mod checksum;
 mod disk;
 mod error;
-mod history;
 mod log;
 mod waiters;
 
@@ -18,5 +17,4 @@ mod waiters;
 pub use disk::MemoryDisk;
 pub use disk::{Disk, FileDisk, Io, SECTOR_BYTES};
 pub use error::StoreError;
-pub use history::{History, HistoryWriter, Lookup, MAX_PAGES_PER_LOOKUP};
 pub use log::{Log, LogConfig, MAX_RECORD_BYTES, Position, Replay, Writer};

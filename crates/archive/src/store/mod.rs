@@ -1,5 +1,6 @@
 //! Objects by name.
 
+mod impatient;
 mod memory;
 mod real;
 
@@ -7,6 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{future::BoxFuture, stream::BoxStream};
+pub(crate) use impatient::Impatient;
 pub use memory::MemoryStore;
 pub use real::open_store;
 

@@ -1,5 +1,9 @@
 //! Segments, stores, and the history that a replica keeps in them.
 
 mod books;
+mod keeping;
+mod reading;
+mod repairing;
+mod rig;
 mod segments;
 mod stores;

@@ -202,6 +202,7 @@ impl<'a> Replica<'a> {
             disk: Arc::new(self.disk()),
             store: Arc::new(tallyport_archive::MemoryStore::default()),
             clock: Arc::new(time.clock(host, rng.random_range(100 - drift..=100 + drift))),
+            background: None,
             seed: rng.random(),
         }
     }

@@ -6,7 +6,9 @@
 use std::sync::Arc;
 
 use tallyport_ledger::{Decisions, Ledger};
-use tallyport_protocol::{Block, Certificate, Certified, Digest, Finality, Header};
+use tallyport_protocol::{
+    Block, Certificate, Certified, Digest, Finality, Header, catalog::Filing,
+};
 use tallyport_store::{Log, Position};
 
 use super::{Candidate, Chain, Gap};
@@ -20,6 +22,7 @@ pub(crate) struct Finalized {
     pub block: Arc<Block>,
     /// Its decisions and their proof, if it has any.
     pub decided: Option<(Decisions, Finality)>,
+    pub filing: Filing,
 }
 
 /// A final block that peers can fetch.
@@ -84,6 +87,7 @@ impl Chain {
             };
             Finalized {
                 block,
+                filing: decisions.filing.clone(),
                 decided: (!decisions.list.is_empty()).then(|| (decisions, finality())),
             }
         };

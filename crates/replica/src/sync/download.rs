@@ -140,6 +140,7 @@ impl Node {
         .ok()?;
         tracing::info!(height = header.height, from = download.peer, "installed a snapshot");
         self.chain.install(ledger, certificate.clone());
+        self.history.follow(self.chain.ledger().catalog());
         self.downloads.end_turn();
         self.checkpoints.jumped(self.chain.tip().height);
         Some(())

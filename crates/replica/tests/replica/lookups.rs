@@ -3,20 +3,23 @@
 use std::{collections::BTreeSet, iter::repeat_with, sync::Arc, time::Duration};
 
 use rand::{SeedableRng, rngs::StdRng};
+use tallyport_archive::history::MAX_SEGMENTS_PER_LOOKUP;
 use tallyport_protocol::{
     AccountId, Action, Amount, Block, CooperativeId, Inputs, Leg, MAX_LIFETIME_MS,
     MAX_REFERENCE_BYTES, Request, RequestId, RequestKey, SignedRequest, Transfer, Verified,
     wire::{ToClient, ToReplica},
 };
-use tallyport_replica::messages::PeerMessage;
-use tallyport_store::MAX_PAGES_PER_LOOKUP;
+use tallyport_replica::{Limits, messages::PeerMessage};
 
 use crate::stage::{START_MS, Stage};
 
 const SUBMITTER: CooperativeId = CooperativeId(0);
 
-/// So many transfers fill a page of history.
+/// Blocks of so many transfers are 9 s apart, so three of them end a segment.
 const BLOCK_TRANSFERS: usize = 1_100;
+const SEGMENT_BLOCKS: usize = 3;
+
+const YEAR_MS: u64 = 366 * 86_400_000;
 
 /// After so many more blocks the ledger has forgotten a block's ids.
 const REMEMBERED_BLOCKS: usize = 15;
@@ -34,7 +37,7 @@ fn payment(number: u32, id: RequestId) -> SignedRequest {
 async fn catch_up(stage: &mut Stage, blocks: usize, rng: &mut StdRng) -> Vec<RequestKey> {
     let (mut ledger, mut keys) = (stage.genesis(), Vec::new());
     for view in 1..=blocks as u64 {
-        let time_ms = START_MS - 1_000_000 + view * 9_000;
+        let time_ms = START_MS - YEAR_MS + view * 9_000;
         let ids = repeat_with(|| RequestId::new(time_ms, rng)).take(BLOCK_TRANSFERS);
         let requests = (0..).zip(ids).map(|(number, id)| payment(number, id)).collect();
         let inputs = Inputs { requests, ..Inputs::default() };
@@ -54,48 +57,60 @@ fn nothing_new(_: u8, question: PeerMessage) -> Option<PeerMessage> {
     matches!(question, PeerMessage::WantChain(_)).then(|| PeerMessage::Chain(Vec::new()))
 }
 
-/// The ids whose decisions the replica proves, and those that it calls too old.
+/// The ids whose decisions and requests the replica gives, and those that it says were never decided.
 async fn look_up(stage: &mut Stage, keys: Vec<RequestKey>) -> [BTreeSet<RequestKey>; 2] {
     stage.ask(&ToReplica::Lookup(keys));
-    let [mut proved, mut too_old] = [BTreeSet::new(), BTreeSet::new()];
+    let [mut proved, mut bodies, mut never] = [(); 3].map(|()| BTreeSet::new());
     for answer in stage.play(Duration::from_secs(1), nothing_new).await {
         match answer {
             ToClient::Decisions { proofs, .. } => {
                 proved.extend(proofs.iter().map(|proof| proof.decision.key));
             }
-            ToClient::Requests(_) => {}
-            ToClient::TooOld(keys) | ToClient::Never(keys) => too_old.extend(keys),
+            ToClient::Requests(requests) => bodies.extend(requests.iter().map(|it| it.request.key)),
+            ToClient::Never(keys) => never.extend(keys),
             other => panic!("{other:?}"),
         }
     }
-    [proved, too_old]
+    assert_eq!(bodies, proved);
+    [proved, never]
+}
+
+/// A replica that keeps on its disk nothing that its archive has.
+async fn forgetful() -> Stage {
+    Stage::limited(Limits { history_bytes: 0, ..Limits::default() }).await
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_id_is_not_too_old_just_because_one_lookup_did_not_reach_its_page() {
-    let (mut stage, rng) = (Stage::new().await, &mut StdRng::seed_from_u64(0));
-    let forgotten = MAX_PAGES_PER_LOOKUP + 4;
+async fn an_id_is_not_undecided_just_because_one_lookup_did_not_reach_its_segment() {
+    let (mut stage, rng) = (forgetful().await, &mut StdRng::seed_from_u64(0));
+    let forgotten = (3 * MAX_SEGMENTS_PER_LOOKUP + 2) * SEGMENT_BLOCKS / 2;
     let mut keys = catch_up(&mut stage, forgotten + REMEMBERED_BLOCKS, rng).await;
+    assert!(stage.disk.files().iter().all(|(name, _)| !name.starts_with("history-0")));
     keys.truncate(forgotten);
-    let unused = RequestKey { id: RequestId::new(keys[0].id.time_ms(), rng), ..keys[0] };
+    let unused = RequestKey { id: RequestId::new(keys[1].id.time_ms(), rng), ..keys[0] };
+    let fresh = RequestKey { id: RequestId::new(START_MS, rng), ..keys[0] };
 
-    let [proved, too_old] = look_up(&mut stage, [&keys[..], &[unused]].concat()).await;
-    assert_eq!(too_old, [unused].into());
+    let [proved, never] = look_up(&mut stage, [&keys[..], &[unused, fresh]].concat()).await;
+    assert_eq!(never, [unused].into());
     keys.retain(|key| !proved.contains(key));
     assert!(!keys.is_empty(), "one lookup reached them all");
     assert_eq!(look_up(&mut stage, keys.clone()).await, [BTreeSet::from_iter(keys), [].into()]);
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_id_is_not_too_old_just_because_its_page_is_found_to_be_damaged() {
-    let (mut stage, rng) = (Stage::new().await, &mut StdRng::seed_from_u64(0));
-    let forgotten = catch_up(&mut stage, 2 + REMEMBERED_BLOCKS, rng).await[0];
-    let unused = RequestKey { id: RequestId::new(forgotten.id.time_ms(), rng), ..forgotten };
-    assert_eq!(
-        look_up(&mut stage, vec![forgotten, unused]).await,
-        [[forgotten].into(), [unused].into()]
-    );
-
-    assert!(stage.disk.corrupt("history-0000000000", 100_000));
-    assert_eq!(look_up(&mut stage, vec![forgotten]).await, [[].into(), [].into()]);
+async fn an_id_is_not_undecided_just_because_its_segment_is_damaged_or_gone() {
+    for is_gone in [false, true] {
+        let (mut stage, rng) = (forgetful().await, &mut StdRng::seed_from_u64(0));
+        let keys = catch_up(&mut stage, 3 * SEGMENT_BLOCKS + REMEMBERED_BLOCKS, rng).await;
+        let [spoiled, sound] = [keys[1], keys[SEGMENT_BLOCKS]]
+            .map(|key| vec![key, RequestKey { id: RequestId::new(key.id.time_ms(), rng), ..key }]);
+        {
+            let mut objects = stage.store.objects();
+            let (name, bytes) = objects.pop_first().unwrap();
+            assert!(name.ends_with("segments/000000/000/000"));
+            objects.extend((!is_gone).then(|| (name, bytes.slice(..100_000))));
+        }
+        let said = look_up(&mut stage, [&spoiled[..], &sound].concat()).await;
+        assert_eq!(said, [[sound[0]].into(), [sound[1]].into()]);
+    }
 }

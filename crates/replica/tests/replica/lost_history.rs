@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use tallyport_archive::Archive;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     AccountId, Amount, Batch, BlockDecisions, CooperativeId, Delivery, Digest, Finality, Inputs,
@@ -10,10 +11,9 @@ use tallyport_protocol::{
 };
 use tallyport_replica::messages::PeerMessage;
 
-use crate::stage::Stage;
+use crate::stage::{ME, Stage};
 
 const BLOCK_TIME_MS: u64 = 1_000_000;
-const HOUR_MS: u64 = 3_600_000;
 
 /// Another shard's prepare and commit of a transfer with this id.
 fn committed_elsewhere(key: RequestKey) -> Inputs {
@@ -68,11 +68,8 @@ async fn look_up_after_jump(
     stage.play(Duration::from_secs(1), peers).await
 }
 
-/// Whether it calls the id too old, when its six peers have dropped history up to these times.
-async fn is_too_old(id_ms: u64, dropped_until_ms: [u64; 6]) -> bool {
-    let dropped = |peer: u8, _| PeerMessage::NoHistory(dropped_until_ms[usize::from(peer) - 1]);
-    let (key, said) = look_up(id_ms, dropped).await;
-    said == [ToClient::TooOld(vec![key])]
+fn nothing(_: u8) -> PeerMessage {
+    PeerMessage::History(Vec::new())
 }
 
 #[tokio::test(start_paused = true)]
@@ -88,24 +85,12 @@ async fn true_decisions_are_refilled_only_with_their_true_entries() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_id_no_newer_than_the_blocks_that_were_missed_is_too_old() {
-    assert!(is_too_old(BLOCK_TIME_MS, [0; 6]).await);
-}
-
-/// Its home admitted it by its own time, and this shard's lagged.
-#[tokio::test(start_paused = true)]
-async fn an_id_far_newer_than_its_block_is_too_old_if_three_peers_have_dropped_the_like() {
-    let id_ms = BLOCK_TIME_MS + HOUR_MS;
-    assert!(is_too_old(id_ms, [0, id_ms, 0, id_ms, 0, id_ms]).await);
-}
-
-#[tokio::test(start_paused = true)]
-async fn two_liars_cannot_make_an_id_too_old() {
-    assert!(!is_too_old(BLOCK_TIME_MS + HOUR_MS, [u64::MAX, u64::MAX, 0, 0, 0, 0]).await);
+async fn an_id_is_not_too_old_just_because_no_peer_has_what_was_missed() {
+    assert_eq!(look_up(BLOCK_TIME_MS, |peer, _| nothing(peer)).await.1, []);
 }
 
 /// Home can commit on an early vote, and then be cut off before its prepare has arrived. The shard
-/// that voted knows the transfer only by its digest, and its history moves on meanwhile.
+/// that voted knows the transfer only by its digest, and its history is pruned meanwhile.
 #[tokio::test(start_paused = true)]
 async fn an_id_is_not_too_old_while_its_commit_may_be_held_up_behind_an_early_vote() {
     let submitter = CooperativeId(1);
@@ -126,13 +111,14 @@ async fn an_id_is_not_too_old_while_its_commit_may_be_held_up_behind_an_early_vo
     ] {
         let mut stage = Stage::new().await;
         let (mut ledger, idle) = (stage.genesis(), Inputs::default());
-        for (view, inputs) in (1..).zip([&voting, &idle, &idle, &idle, &last]) {
+        for (view, inputs) in (1..).zip([&voting].into_iter().chain([&idle; 10]).chain([&last])) {
             let (time_ms, inputs) =
                 (BLOCK_TIME_MS + view * 1_000, Verified::vouched_by_quorum(inputs));
             ledger.finalize(ledger.settled().execute(view, time_ms, inputs));
         }
-        let said =
-            look_up_after_jump(&mut stage, &ledger, held_up, |_| PeerMessage::NoHistory(0)).await;
+        let archive = Archive::new(Arc::new(stage.store.clone()), stage.network.clone(), ME.shard);
+        archive.set_pruned(1).await.unwrap();
+        let said = look_up_after_jump(&mut stage, &ledger, held_up, nothing).await;
         assert_eq!(said == [ToClient::TooOld(vec![held_up])], is_too_old, "{case}: {said:?}");
     }
 }

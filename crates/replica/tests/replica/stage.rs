@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use rand::{SeedableRng, rngs::StdRng};
+use tallyport_archive::MemoryStore;
 use tallyport_ledger::Ledger;
 use tallyport_net::{ClientId, Clock, Event, Links, Peer, Rights, TokioClock};
 use tallyport_protocol::{
@@ -76,6 +77,7 @@ pub struct Stage {
     pub keyring: Keyring,
     pub clock: StageClock,
     pub disk: Arc<MemoryDisk>,
+    pub store: MemoryStore,
     pub events: mpsc::Sender<Event>,
     pub dialled: mpsc::UnboundedReceiver<ReplicaId>,
     pub slowed: mpsc::UnboundedReceiver<ClientId>,
@@ -126,6 +128,7 @@ impl Stage {
             (mpsc::channel(4_096), mpsc::unbounded_channel());
         let ((dials, dialled), clock) = (mpsc::unbounded_channel(), StageClock::default());
         let (slowings, slowed) = mpsc::unbounded_channel();
+        let store = MemoryStore::default();
         tokio::spawn(serve(Parts {
             network: network.clone(),
             id: ME,
@@ -138,13 +141,14 @@ impl Stage {
             events: received,
             probes: Default::default(),
             disk: disk.clone(),
-            store: Arc::new(tallyport_archive::MemoryStore::default()),
+            store: Arc::new(store.clone()),
+            background: None,
             clock: Arc::new(clock),
             seed: [0; 32],
         }));
         let rights = Rights { auditor: true, ..Rights::default() };
         events.try_send(Event::Joined(AUDITOR, rights)).unwrap();
-        Self { network, keyring, clock, disk, events, dialled, slowed, sent }
+        Self { network, keyring, clock, disk, store, events, dialled, slowed, sent }
     }
 
     pub fn genesis(&self) -> Ledger {

@@ -74,6 +74,7 @@ impl Shard {
             probes: Default::default(),
             disk: self.disks[slot].clone(),
             store: Arc::new(tallyport_archive::MemoryStore::default()),
+            background: None,
             clock: Arc::new(end),
             seed: self.rng.random(),
         });

@@ -151,6 +151,13 @@ impl Disk for FileDisk {
         self.run("list", "", |folder, _| folder.list())
     }
 
+    fn free_bytes(&self) -> Io<Option<u64>> {
+        self.run("measure", "", |folder, _| {
+            let measured = rustix::fs::fstatvfs(&folder.handle).ok().filter(|it| it.f_blocks > 0);
+            Ok(measured.map(|it| it.f_bavail.saturating_mul(it.f_frsize)))
+        })
+    }
+
     fn read(&self, name: &str) -> Io<Option<Bytes>> {
         self.run("read", name, |_, path| if_exists(fs::read(path).map(expand)))
     }

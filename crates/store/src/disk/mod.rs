@@ -25,10 +25,15 @@ pub type Io<T> = BoxFuture<'static, Result<T, StoreError>>;
 /// Named files in one folder. *Durable* means that it survives a power cut. A write that is not
 /// yet durable may be lost whole or in any part. Callers change a file one operation at a time.
 ///
-/// Names that start with `log` or `history`, or end in `.partial`, belong to this crate.
+/// Names that start with `log`, or end in `.partial`, belong to this crate.
 pub trait Disk: Send + Sync + 'static {
     /// Every file's name and length, in order of name.
     fn list(&self) -> Io<Vec<(String, u64)>>;
+
+    /// How much more the disk has room for, if it can tell.
+    fn free_bytes(&self) -> Io<Option<u64>> {
+        Box::pin(async { Ok(None) })
+    }
 
     /// A whole file, if it exists.
     fn read(&self, name: &str) -> Io<Option<Bytes>>;
@@ -61,6 +66,10 @@ pub trait Disk: Send + Sync + 'static {
 impl<D: Disk + ?Sized> Disk for Arc<D> {
     fn list(&self) -> Io<Vec<(String, u64)>> {
         D::list(self)
+    }
+
+    fn free_bytes(&self) -> Io<Option<u64>> {
+        D::free_bytes(self)
     }
 
     fn read(&self, name: &str) -> Io<Option<Bytes>> {

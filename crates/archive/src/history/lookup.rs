@@ -1,0 +1,125 @@
+//! Finding decisions by id.
+//!
+//! Nothing is indexed for each decision. An id begins with its time, and the catalog has the span of
+//! each segment's ids, which usually leads to one segment or two. An id is decided soon after its
+//! time, unless it came late, so the oldest of those is read first.
+
+use std::collections::BTreeSet;
+
+use tallyport_protocol::{
+    DecisionProof, Finality, RequestKey, SignedRequest,
+    catalog::{Catalog, Span, Summary},
+};
+
+use super::{
+    History, Reach,
+    loose::Block,
+    walk::{Step, Walk},
+};
+
+/// The most segments that one lookup reads for all of its ids.
+pub const MAX_SEGMENTS_PER_LOOKUP: usize = 16;
+
+/// The most that it reads for its oldest id. So asking again for the rest makes progress.
+const MAX_SEGMENTS_PER_ID: usize = 1_024;
+
+/// What came of a lookup. Each id is in one of these.
+#[derive(Debug, Default)]
+pub struct Lookup {
+    /// The decisions that were found, block by block.
+    pub found: Vec<(Finality, Vec<DecisionProof>)>,
+    /// Their requests, if this shard is their home.
+    pub requests: Vec<SignedRequest>,
+    /// The ids on which the shard had recorded no decision, as of the catalog.
+    pub absent: Vec<RequestKey>,
+    /// Those that could be only in segments that have been pruned.
+    pub pruned: Vec<RequestKey>,
+    /// Those that could be in segments which were out of reach.
+    pub unsearched: Vec<RequestKey>,
+}
+
+/// The ids that have yet to be found, in order of id.
+struct Wanted(Vec<RequestKey>);
+
+impl History {
+    /// Proves the decisions on these ids, or that there are none.
+    pub async fn look_up(&self, catalog: &Catalog, keys: Vec<RequestKey>, reach: Reach) -> Lookup {
+        let (mut wanted, mut lookup) = (Wanted::new(keys), Lookup::default());
+        let may_hold = |summary: &Summary, key| summary.may_hold(self.network(), self.shard(), key);
+        let mut walk = Walk::oldest_first(catalog, reach, |it| wanted.any(|key| may_hold(it, key)));
+        let (oldest, mut skipped, mut read) = (wanted.0.first().copied(), Vec::new(), 0);
+        while let Some(step) = walk.next(self, |it| wanted.any(|key| may_hold(it, key))).await {
+            let (summary, reach) = match step {
+                Step::Segment(summary, reach) => (summary, reach),
+                Step::Blocked(summary) => {
+                    skipped.push(summary);
+                    continue;
+                }
+            };
+            let selection = self.select(&summary, reach, |_, ids| wanted.any_within(ids)).await;
+            selection.blocks.iter().for_each(|block| lookup.search(block, &mut wanted));
+            skipped.extend((!selection.is_complete).then_some(summary));
+            read += 1;
+            if read == MAX_SEGMENTS_PER_LOOKUP {
+                let others = wanted.0.extract_if(.., |key| Some(*key) != oldest);
+                let is_done = |key: &RequestKey| {
+                    !skipped.iter().chain(walk.rest()).any(|it| may_hold(it, *key))
+                };
+                let (absent, unsearched): (Vec<_>, _) = others.partition(is_done);
+                (lookup.absent, lookup.unsearched) = (absent, unsearched);
+            } else if read == MAX_SEGMENTS_PER_ID {
+                skipped.extend_from_slice(walk.rest());
+                break;
+            }
+        }
+        let horizon = self.holdings().horizon;
+        for key in wanted.0 {
+            let doubts = skipped.iter().filter(|summary| may_hold(summary, key));
+            match doubts.map(Summary::last_segment).max() {
+                None => lookup.absent.push(key),
+                Some(newest) if newest < horizon => lookup.pruned.push(key),
+                Some(_) => lookup.unsearched.push(key),
+            }
+        }
+        lookup
+    }
+}
+
+impl Lookup {
+    /// Proves the block's decisions on any of the ids, which are then wanted no more.
+    fn search(&mut self, block: &Block, wanted: &mut Wanted) {
+        let decisions = &block.contents.decisions;
+        let positions = (0..decisions.len()).filter(|&at| wanted.remove(decisions[at].key));
+        let proofs =
+            Vec::from_iter(positions.map(|at| DecisionProof::new(decisions, block.tree(), at)));
+        if !proofs.is_empty() {
+            let keys = BTreeSet::from_iter(proofs.iter().map(|proof| proof.decision.key));
+            let requests = block.contents.requests.iter();
+            self.requests.extend(requests.filter(|it| keys.contains(&it.request.key)).cloned());
+            self.found.push((block.contents.finality.clone(), proofs));
+        }
+    }
+}
+
+impl Wanted {
+    fn new(mut keys: Vec<RequestKey>) -> Self {
+        keys.sort_unstable_by_key(|key| (key.id, key.submitter));
+        keys.dedup();
+        Self(keys)
+    }
+
+    fn any(&self, test: impl Fn(RequestKey) -> bool) -> bool {
+        self.0.iter().copied().any(test)
+    }
+
+    fn any_within(&self, ids: Span) -> bool {
+        let first = self.0.partition_point(|key| key.id.time_ms() < ids.earliest_ms);
+        self.0.get(first).is_some_and(|key| ids.contains(key.id.time_ms()))
+    }
+
+    fn remove(&mut self, key: RequestKey) -> bool {
+        let place =
+            self.0.binary_search_by_key(&(key.id, key.submitter), |it| (it.id, it.submitter));
+        place.map(|place| self.0.remove(place)).is_ok()
+    }
+}

@@ -1,0 +1,75 @@
+//! Blocks in memory, whose segment is not yet whole.
+//!
+//! That is the open segment, and also any that the replica left or entered by a snapshot. Such a
+//! fragment may be all that the shard has of those blocks, so it is kept until the whole is safe.
+
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
+
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_protocol::{
+    BlockDecisions, Decision,
+    catalog::{Closing, Span},
+    merkle::Tree,
+};
+
+/// A final block with at least one decision, ready to be searched.
+#[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
+pub struct Block {
+    pub contents: BlockDecisions,
+    /// The times of its ids.
+    pub ids: Span,
+    /// Built by the first lookup that needs it.
+    #[borsh(skip)]
+    tree: OnceLock<Tree>,
+}
+
+impl Block {
+    pub fn new(contents: BlockDecisions) -> Arc<Self> {
+        let ids = Span::of(contents.decisions.iter().map(|decision| decision.key.id.time_ms()));
+        Arc::new(Self { contents, ids, tree: OnceLock::new() })
+    }
+
+    pub fn tree(&self) -> &Tree {
+        self.tree.get_or_init(|| Decision::tree(&self.contents.decisions))
+    }
+}
+
+/// Some or all of one segment.
+#[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
+pub struct Loose {
+    /// By the number of their first decision.
+    blocks: BTreeMap<u64, Arc<Block>>,
+    /// Once it is known where the segment ends.
+    pub closing: Option<Closing>,
+}
+
+impl Loose {
+    pub fn insert(&mut self, block: Arc<Block>) {
+        self.blocks.insert(block.contents.numbers().start, block);
+    }
+
+    /// Oldest first.
+    pub fn blocks(&self) -> impl DoubleEndedIterator<Item = &Arc<Block>> {
+        self.blocks.values()
+    }
+
+    /// The first run of these decisions that it lacks.
+    pub fn gap(&self, decisions: &Range<u64>) -> Option<Range<u64>> {
+        let mut next = decisions.start;
+        for (&start, block) in self.blocks.range(decisions.clone()) {
+            if start > next {
+                return Some(next..start);
+            }
+            next = block.contents.numbers().end;
+        }
+        (next < decisions.end).then_some(next..decisions.end)
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.closing.as_ref().is_some_and(|closing| self.gap(&closing.decisions).is_none())
+    }
+}

@@ -1,0 +1,188 @@
+//! All that one replica knows of its shard's past: in memory, on its disk, and in its archive.
+//!
+//! ```text
+//! final block ─▶ loose ─segment ends─▶ local file ─upload─▶ object store
+//!                  ▲                                              │
+//!        peers ─refill◀────────── missing or spoiled ◀─scrub, or any read
+//! ```
+//!
+//! | File | Is about |
+//! |---|---|
+//! | [`holdings`], [`loose`] | What is where |
+//! | [`writer`] | The local disk |
+//! | [`upload`] | Putting files in the store, and dropping them once they are verified there |
+//! | [`refill`] | Getting what is nowhere from peers |
+//! | [`scrub`] | Reading the whole archive, slowly |
+//! | [`sources`], [`walk`] | Finding a segment by the catalog, and reading it from the nearest place |
+//! | [`lookup`], [`entries`] | Answering clients |
+//!
+//! **Kept.** A block that was recorded before a [sync](History::sync) is durable on this disk until
+//! its whole segment has been read back from the store and found true. It is read back once more just
+//! before the file is dropped. Nothing here deletes from the store, or goes by a date in dropping.
+//!
+//! **Proved.** Whatever comes from the store or from a peer is checked against certificates and the
+//! ledger's catalog before it is used. Only the replica's own disk is trusted, behind checksums.
+
+mod entries;
+mod holdings;
+mod lookup;
+mod loose;
+mod refill;
+mod scrub;
+mod sources;
+mod upload;
+mod walk;
+mod writer;
+
+use std::{future::pending, sync::Arc, time::Duration};
+
+use futures::channel::{mpsc, oneshot};
+use parking_lot::{Mutex, MutexGuard};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use tallyport_net::Clock;
+use tallyport_protocol::{
+    BlockDecisions, Network, ShardId,
+    catalog::{Catalog, Filing},
+};
+use tallyport_store::{Disk, StoreError};
+use tokio::sync::Notify;
+
+pub use self::{
+    entries::Entries,
+    holdings::Health,
+    lookup::{Lookup, MAX_SEGMENTS_PER_LOOKUP},
+    refill::{Offer, Want, Wants},
+    sources::Reach,
+};
+use self::{holdings::Holdings, sources::Caches};
+use crate::{Archive, store::Impatient};
+
+/// What a history is given.
+pub struct Setup {
+    /// The replica's place in its shard.
+    pub index: u8,
+    /// Its disk.
+    pub disk: Arc<dyn Disk>,
+    /// Its archive.
+    pub archive: Archive,
+    /// Its clock.
+    pub clock: Arc<dyn Clock>,
+    /// Secret randomness.
+    pub seed: [u8; 32],
+    /// How much to keep on the disk, when the store has all the rest.
+    pub history_bytes: u64,
+    /// The most that should wait on the disk for the store.
+    pub unarchived_bytes: u64,
+    /// How fast the archive is read to find damage.
+    pub scrub_bytes_per_s: u64,
+}
+
+/// A handle to a replica's history. Nothing is written anywhere unless [`History::keep`] runs.
+#[derive(Clone)]
+pub struct History(Arc<Shared>);
+
+struct Shared {
+    setup: Setup,
+    holdings: Mutex<Holdings>,
+    caches: Mutex<Caches>,
+    rng: Mutex<ChaCha20Rng>,
+    writing: Notify,
+    uploading: Notify,
+    wants: mpsc::UnboundedSender<(u8, Want)>,
+    /// The peer that was asked last, and the way to the refill that waits for it.
+    asked: Mutex<Option<(u8, oneshot::Sender<Offer>)>>,
+}
+
+impl History {
+    /// Opens the history that is on the disk, or an empty one. It reads one small file and the names
+    /// of the others, and nothing of the store. The caller must pass the [`Wants`] on to its peers.
+    pub async fn open(mut setup: Setup) -> Result<(Self, Wants), StoreError> {
+        let Setup { archive, clock, .. } = &setup;
+        let store = Arc::new(Impatient { store: archive.store().clone(), clock: clock.clone() });
+        setup.archive = Archive::new(store, archive.network().clone(), archive.shard());
+        let (wants, wanted) = mpsc::unbounded();
+        let shared = Shared {
+            holdings: Mutex::new(writer::recover(&*setup.disk).await?),
+            caches: Mutex::default(),
+            rng: Mutex::new(ChaCha20Rng::from_seed(setup.seed)),
+            writing: Notify::new(),
+            uploading: Notify::new(),
+            asked: Mutex::new(None),
+            wants,
+            setup,
+        };
+        Ok((Self(Arc::new(shared)), wanted))
+    }
+
+    /// Does all the writing, uploading and repairing, until the disk fails. It may run on any thread.
+    pub async fn keep(self) -> StoreError {
+        tokio::select! {
+            biased;
+            error = self.write() => error,
+            never = self.upload() => match never {},
+            never = self.refill() => match never {},
+            never = self.scrub() => match never {},
+        }
+    }
+
+    /// Adds a final block that the ledger has just executed, or only its filing if it decided nothing.
+    pub fn record(&self, filing: Filing, block: Option<BlockDecisions>) {
+        let ends = filing.closing.is_some();
+        self.holdings().record(filing, block);
+        if ends {
+            self.0.writing.notify_one();
+        }
+    }
+
+    /// Learns how far the ledger has got, and so what is missing. Its blocks must be recorded first.
+    pub fn follow(&self, catalog: &Catalog) {
+        self.holdings().catalog.clone_from(catalog);
+    }
+
+    /// Resolves once all that was recorded before this call is durable, and never if the disk fails.
+    /// It writes the whole of the open segment, so call it for each snapshot and not for each block.
+    pub fn sync(&self) -> impl Future<Output = ()> + Send + use<> {
+        let (synced, waiter) = oneshot::channel();
+        self.holdings().syncs.push(synced);
+        self.0.writing.notify_one();
+        async move {
+            if waiter.await.is_err() {
+                pending().await
+            }
+        }
+    }
+
+    /// How the archiving is going.
+    pub fn health(&self) -> Health {
+        self.holdings().health(self.0.setup.unarchived_bytes)
+    }
+
+    fn holdings(&self) -> MutexGuard<'_, Holdings> {
+        self.0.holdings.lock()
+    }
+
+    fn archive(&self) -> &Archive {
+        &self.0.setup.archive
+    }
+
+    fn network(&self) -> &Network {
+        self.archive().network()
+    }
+
+    fn shard(&self) -> ShardId {
+        self.archive().shard()
+    }
+
+    fn rng(&self) -> ChaCha20Rng {
+        ChaCha20Rng::from_rng(&mut *self.0.rng.lock())
+    }
+
+    fn now(&self) -> Duration {
+        self.0.setup.clock.elapsed()
+    }
+
+    async fn sleep(&self, duration: Duration) {
+        self.0.setup.clock.sleep_until(self.now() + duration).await;
+    }
+}

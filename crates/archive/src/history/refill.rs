@@ -1,0 +1,270 @@
+//! Getting from peers what is neither on the disk nor in the store, newest first.
+//!
+//! A replica lacks what it jumped over by a snapshot, and whatever its disk or its store has lost.
+//! The catalog says exactly what that is. Peers are asked for blocks, and not for whole segments,
+//! since each of them may have only some of a segment. One question is out at a time.
+
+use std::{convert::Infallible, ops::Range, sync::Arc, time::Duration};
+
+use futures::channel::{mpsc, oneshot};
+use rangemap::RangeSet;
+use tallyport_protocol::{
+    BlockDecisions, Digest, REPLICAS, SignatureBatch,
+    catalog::{Catalog, Closing, Index, Summary},
+};
+
+use super::{
+    History, Reach,
+    entries::overlap,
+    loose::Block,
+    walk::{Step, Walk},
+};
+use crate::{ArchiveError, Flaw};
+
+/// The size of an answer, which is checked between two blocks.
+const ANSWER_BYTES: usize = 256 << 10;
+
+/// Twice the headers that fit an answer. A liar could pad true proofs with ever later ones, and so
+/// fill the history.
+const MAX_ANCESTORS: usize = 2_048;
+
+/// How long a peer has to answer.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// The same, for a second round: it may have had to go to a slow store.
+const SLOW_PATIENCE: Duration = Duration::from_secs(5);
+
+/// The pause when nothing is missing, or all that is has been tried.
+const PAUSE: Duration = Duration::from_secs(1);
+
+/// What one replica asks of another.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Want {
+    /// The first of the blocks with these decisions.
+    Blocks(Range<u64>),
+    /// The index with this digest, which that segment carries.
+    Index(u64, Digest),
+}
+
+/// The answer. It is empty if the other has nothing to give.
+#[derive(Clone, Debug)]
+#[expect(missing_docs, reason = "each answers the `Want` of its name")]
+pub enum Offer {
+    Blocks(Vec<BlockDecisions>),
+    Index(Option<Index>),
+}
+
+/// The questions that a history has, each with the peer to ask.
+pub type Wants = mpsc::UnboundedReceiver<(u8, Want)>;
+
+/// The refill's memory of its peers.
+struct Asking {
+    /// The last one that helped, or was asked.
+    peer: u8,
+    patience: Duration,
+}
+
+impl History {
+    /// Takes a peer's answer.
+    pub fn heard(&self, peer: u8, offer: Offer) {
+        if let Some((_, reply)) = self.0.asked.lock().take_if(|(asked, _)| *asked == peer) {
+            _ = reply.send(offer);
+        }
+    }
+
+    /// Answers a peer.
+    pub async fn offer(&self, catalog: &Catalog, want: Want) -> Offer {
+        match want {
+            Want::Blocks(numbers) => Offer::Blocks(self.first_blocks(catalog, numbers).await),
+            Want::Index(carrier, digest) => {
+                let index = self.index_for_peer(catalog, carrier, digest).await;
+                Offer::Index(index.map(Arc::unwrap_or_clone))
+            }
+        }
+    }
+
+    pub(super) async fn refill(&self) -> Infallible {
+        let mut asking = Asking { peer: self.0.setup.index, patience: PATIENCE };
+        let (mut tried, mut has_failed) = (RangeSet::new(), false);
+        let mut open_tried = None;
+        loop {
+            let catalog = self.holdings().catalog.clone();
+            let open = catalog.summaries().next_back().expect("one segment is open");
+            if open_tried.replace(open.last_segment()) != Some(open.last_segment()) {
+                has_failed |= self.fetch_blocks(open, &mut asking).await.is_none();
+            }
+            let missing = self.holdings().newest_missing(&tried);
+            if let Some(number) = missing.filter(|&number| self.has_room_for(number)) {
+                tried.insert(number..number + 1);
+                has_failed |= self.restore(number, &mut asking).await.is_none();
+            } else {
+                asking.patience = if has_failed { SLOW_PATIENCE } else { PATIENCE };
+                (tried, has_failed, open_tried) = (RangeSet::new(), false, None);
+                self.sleep(PAUSE).await;
+            }
+        }
+    }
+
+    /// While the store is down, what is fetched stays on the disk. It must not slow the shard.
+    fn has_room_for(&self, number: u64) -> bool {
+        let health = self.health();
+        health.unarchived_bytes <= health.room_bytes / 4
+            || self.holdings().loose.contains_key(&number)
+    }
+
+    /// Finds a segment in the store, or else gathers its blocks for the writer.
+    async fn restore(&self, number: u64, asking: &mut Asking) -> Option<()> {
+        self.learn_horizon().await;
+        if number < self.holdings().horizon {
+            return Some(());
+        }
+        let (summary, indexes) = self.describe(number, asking).await?;
+        match self.fetch(&summary).await {
+            Ok((_, carried)) if carried == indexes => {
+                self.holdings().verified(number, false);
+                return Some(());
+            }
+            Ok(_) => self.lose(number, &ArchiveError::Spoiled(number, Flaw::Incomplete)),
+            Err(ArchiveError::Missing(_)) => {}
+            Err(error) => self.lose(number, &error),
+        }
+        self.fetch_blocks(&summary, asking).await?;
+        let closing = Closing { decisions: summary.decisions, indexes };
+        self.holdings().loose.entry(number).and_modify(|loose| loose.closing = Some(closing));
+        self.0.writing.notify_one();
+        Some(())
+    }
+
+    /// A segment's summary, and the indexes that it must carry.
+    async fn describe(&self, number: u64, asking: &mut Asking) -> Option<(Summary, Vec<Index>)> {
+        let has_it = |summary: &&Summary| summary.segments.contains(&number);
+        let mut summary = self.holdings().catalog.summaries().find(has_it)?.clone();
+        let mut carried = Vec::new();
+        while let Some(digest) = summary.index {
+            let carrier = summary.last_segment();
+            let index = match self.index(carrier, digest, Reach::Store).await {
+                Some(index) => index,
+                None => {
+                    let is_it = |offer| match offer {
+                        Offer::Index(index) => index.filter(|index| index.digest() == digest),
+                        Offer::Blocks(_) => None,
+                    };
+                    self.keep_index(
+                        digest,
+                        self.ask(Want::Index(carrier, digest), asking, is_it).await?,
+                    )
+                }
+            };
+            summary = index.0.iter().find(has_it)?.clone();
+            carried.extend((carrier == number).then(|| Index::clone(&index)));
+        }
+        carried.reverse();
+        Some((summary, carried))
+    }
+
+    /// Fills the gaps among a segment's loose blocks, unless some block is not to be had.
+    async fn fetch_blocks(&self, summary: &Summary, asking: &mut Asking) -> Option<()> {
+        let number = summary.last_segment();
+        let mut fetched = Vec::new();
+        let mut next = summary.decisions.start;
+        let result = loop {
+            let Some(gap) = self.holdings().gap(number, next..summary.decisions.end) else {
+                break Some(());
+            };
+            let check = |offer| self.check_blocks(offer, &gap);
+            let Some(blocks) = self.ask(Want::Blocks(gap.clone()), asking, check).await else {
+                break None;
+            };
+            next = blocks.last().map_or(gap.end, |last| last.numbers().end);
+            fetched.extend(blocks.into_iter().map(Block::new));
+        };
+        self.holdings().add_fetched(number, fetched, result.is_some());
+        result
+    }
+
+    /// The blocks of an offer, if they are true, and the first of those in the gap.
+    fn check_blocks(&self, offer: Offer, gap: &Range<u64>) -> Option<Vec<BlockDecisions>> {
+        let Offer::Blocks(blocks) = offer else { return None };
+        let ancestors: usize = blocks.iter().map(|block| block.finality.ancestors.len()).sum();
+        let (mut batch, mut next) = (SignatureBatch::default(), gap.start);
+        let is_next = |block: &BlockDecisions| {
+            let numbers = block.numbers();
+            let follows = numbers.start == next && !numbers.is_empty() && numbers.end <= gap.end;
+            next = numbers.end;
+            follows && block.check(self.network(), self.shard(), &mut batch).is_ok()
+        };
+        let are_true = !blocks.is_empty()
+            && ancestors <= MAX_ANCESTORS
+            && blocks.iter().all(is_next)
+            && batch.verify(&mut self.rng());
+        are_true.then_some(blocks)
+    }
+
+    /// Asks each peer in turn, until `take` makes something of an answer.
+    async fn ask<T>(
+        &self,
+        want: Want,
+        asking: &mut Asking,
+        take: impl Fn(Offer) -> Option<T>,
+    ) -> Option<T> {
+        for _ in 0..REPLICAS {
+            if asking.peer != self.0.setup.index {
+                let ((reply, answer), began) = (oneshot::channel(), self.now());
+                *self.0.asked.lock() = Some((asking.peer, reply));
+                _ = self.0.wants.unbounded_send((asking.peer, want.clone()));
+                let offer = tokio::select! {
+                    biased;
+                    offer = answer => offer.ok(),
+                    () = self.sleep(asking.patience) => None,
+                };
+                if let Some(taken) = offer.and_then(&take) {
+                    // A liar could give one true block at a time, each as late as it dares.
+                    asking.peer = (asking.peer + u8::from(self.now() - began > PATIENCE / 4))
+                        % REPLICAS as u8;
+                    return Some(taken);
+                }
+            }
+            asking.peer = (asking.peer + 1) % REPLICAS as u8;
+        }
+        None
+    }
+
+    async fn first_blocks(&self, catalog: &Catalog, numbers: Range<u64>) -> Vec<BlockDecisions> {
+        let has_first = |summary: &Summary| summary.decisions.contains(&numbers.start);
+        let mut walk = Walk::oldest_first(catalog, Reach::Store, has_first);
+        let Some(Step::Segment(summary, reach)) = walk.next(self, has_first).await else {
+            return Vec::new();
+        };
+        let is_wanted = |own: Range<u64>, _| overlap(&own, &numbers);
+        let mut blocks = self.select_in_memory(&summary, is_wanted).blocks;
+        if blocks.first().is_none_or(|first| first.contents.numbers().start != numbers.start) {
+            blocks = self.select(&summary, reach, is_wanted).await.blocks;
+        }
+        let (mut bytes, mut next) = (0, numbers.start);
+        let fitting = blocks.into_iter().take_while(|block| {
+            let fits = bytes < ANSWER_BYTES && block.contents.numbers().start == next;
+            bytes += borsh::object_length(&block.contents).expect("counting cannot fail");
+            next = block.contents.numbers().end;
+            fits
+        });
+        fitting.map(|block| Arc::unwrap_or_clone(block).contents).collect()
+    }
+
+    /// Only an index that the catalog names is looked for, so a liar cannot have a segment called spoiled.
+    async fn index_for_peer(
+        &self,
+        catalog: &Catalog,
+        carrier: u64,
+        digest: Digest,
+    ) -> Option<Arc<Index>> {
+        let has_it = |summary: &&Summary| summary.segments.contains(&carrier);
+        let mut summary = catalog.summaries().find(has_it)?.clone();
+        loop {
+            let index = self.index(summary.last_segment(), summary.index?, Reach::Store).await?;
+            if summary.index == Some(digest) {
+                return Some(index);
+            }
+            summary = index.0.iter().find(has_it)?.clone();
+        }
+    }
+}

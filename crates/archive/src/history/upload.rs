@@ -1,0 +1,144 @@
+//! Putting segments in the store, and dropping the files that it is seen to have.
+//!
+//! A replica first looks whether the store has the segment already. Replicas take turns to be the
+//! first to look, so those that share a store write one copy between them, without a word. Each
+//! compares what is there with its own file, which takes no signature unless a certificate differs.
+
+use std::{convert::Infallible, future::pending, time::Duration};
+
+use futures::future::join_all;
+use tallyport_protocol::{Domain, REPLICAS};
+
+use super::{History, holdings::File};
+use crate::{ArchiveError, Segment, StoreFailure};
+
+/// How much later than the one before it each replica looks for a new segment.
+const TURN: Duration = Duration::from_millis(500);
+
+/// How many segments are dealt with at once.
+const AT_ONCE: usize = 4;
+
+/// The pause after a failure.
+const RETRY: Duration = Duration::from_secs(1);
+
+/// The store is told how far this replica has got, each time that it is this many segments further.
+const REPORT_SEGMENTS: u64 = 16;
+
+const SET_ASIDE: Domain = Domain::new("tallyport set aside");
+
+impl History {
+    pub(super) async fn upload(&self) -> Infallible {
+        let (setup, mut reported) = (&self.0.setup, None);
+        loop {
+            if self.report(&mut reported).await.is_err() {
+                self.sleep(RETRY).await;
+                continue;
+            }
+            let (now, limit_bytes) = (self.now(), setup.history_bytes);
+            let (work, next): (Vec<_>, _) = {
+                let holdings = self.holdings();
+                let due = holdings.unarchived().filter(|&file| self.turn_for(file) <= now);
+                let surplus = holdings.surplus(limit_bytes).map(|file| (file, true));
+                let work = surplus.take(AT_ONCE).chain(due.take(AT_ONCE).map(|file| (file, false)));
+                (work.collect(), holdings.unarchived().map(|file| self.turn_for(file)).min())
+            };
+            if work.is_empty() {
+                let turn = next.map(|next| setup.clock.sleep_until(next));
+                tokio::select! {
+                    biased;
+                    () = self.0.uploading.notified() => {}
+                    () = turn.unwrap_or_else(|| Box::pin(pending())) => {}
+                }
+            }
+            let secured = work.into_iter().map(async |(file, is_surplus)| {
+                let is_safe = self.secure(file).await;
+                if is_safe && is_surplus {
+                    self.discard(file);
+                }
+                is_safe
+            });
+            if join_all(secured).await.contains(&false) {
+                self.sleep(RETRY).await;
+            }
+        }
+    }
+
+    /// Has a file removed.
+    pub(super) fn discard(&self, file: File) {
+        self.holdings().discard(file);
+        self.0.writing.notify_one();
+    }
+
+    /// Counts a failure of the store, and logs the first and then ever fewer.
+    pub(super) fn failed(&self, failure: &StoreFailure) {
+        let mut holdings = self.holdings();
+        holdings.failures += 1;
+        if holdings.failures.is_power_of_two() {
+            tracing::warn!(count = holdings.failures, "{failure}");
+        }
+    }
+
+    /// Has a segment that is missing or spoiled in the store repaired.
+    pub(super) fn lose(&self, number: u64, error: &ArchiveError) {
+        if let ArchiveError::Store(failure) = error {
+            self.failed(failure);
+        } else if self.holdings().lose(number) {
+            tracing::warn!("in the archive, {error}");
+            self.0.uploading.notify_one();
+        }
+    }
+
+    fn turn_for(&self, File { number, written, .. }: File) -> Duration {
+        let place = (number + u64::from(self.0.setup.index)) % REPLICAS as u64;
+        written + TURN * place as u32
+    }
+
+    /// Learns from the store how far an earlier run got, and from then on keeps it told. So a
+    /// replica that has lost its disk does not verify ten years again, and one with a new store does.
+    async fn report(&self, reported: &mut Option<u64>) -> Result<(), ()> {
+        let (index, reached) = (self.0.setup.index, self.holdings().archived_below());
+        let told = match *reported {
+            None => self.archive().verified(index).await.inspect(|&it| self.holdings().presume(it)),
+            Some(told) if (told..told.saturating_add(REPORT_SEGMENTS)).contains(&reached) => {
+                Ok(told)
+            }
+            Some(_) => self.archive().set_verified(index, reached).await.map(|()| reached),
+        };
+        *reported = Some(told.map_err(|failure| self.failed(&failure))?);
+        Ok(())
+    }
+
+    /// Sees to it that the store has a file's segment. Returns whether it was just read there, true.
+    async fn secure(&self, file: File) -> bool {
+        let Some(own) = self.read_file(file).await else { return false };
+        let stored = self.store_unless_there(&own).await;
+        match &stored {
+            Ok(was_put) => self.holdings().verified(file.number, *was_put),
+            Err(error) => self.lose(file.number, error),
+        }
+        stored.is_ok()
+    }
+
+    /// Returns whether it had to be written.
+    async fn store_unless_there(&self, own: &Segment) -> Result<bool, ArchiveError> {
+        let (archive, number) = (self.archive(), own.head().number);
+        let check = |found: &Segment| {
+            let checked = found.check_against(own, self.network(), &mut self.rng());
+            checked.map_err(|flaw| ArchiveError::Spoiled(number, flaw))
+        };
+        match archive.get(number).await {
+            Ok(found) => {
+                let Err(error) = check(&found) else { return Ok(false) };
+                self.lose(number, &error);
+                // No accident leaves checksums true, so someone will want to look at it.
+                let name = format!("set-aside/{number}-{:?}", SET_ASIDE.hash(&found.bytes()[..]));
+                archive.store().put(&archive.name(&name), found.bytes().clone()).await?;
+            }
+            Err(ArchiveError::Missing(_)) if !self.holdings().is_archived(number) => {}
+            Err(error @ ArchiveError::Store(_)) => return Err(error),
+            Err(error) => self.lose(number, &error),
+        }
+        archive.put(own).await?;
+        check(&archive.get(number).await?).map(|()| true)
+    }
+}

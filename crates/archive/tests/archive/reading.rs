@@ -1,0 +1,154 @@
+//! What a read costs, and what it says of history that has been pruned.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use tallyport_archive::{
+    Segment,
+    history::{Entries, MAX_SEGMENTS_PER_LOOKUP, Reach},
+    open_store,
+    segment::Part,
+};
+use tallyport_protocol::{
+    AccountId, CooperativeId, Receipt, RequestId, RequestKey, ShardProof,
+    catalog::{FANOUT, Summary},
+};
+
+use crate::{
+    books::{Books, START_MS, rng},
+    rig::{DAY_MS, Rig, Watched, pass},
+};
+
+/// An id that differs from this one only in its last bit.
+fn neighbour(mut key: RequestKey) -> RequestKey {
+    key.id.0[15] ^= 1;
+    key
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_reach_finds_what_the_last_left_unsearched() {
+    let rig = Rig::new(20).keeping(40 << 10).run(0..1).await;
+    for (segment, nearest) in [(20, Reach::Memory), (16, Reach::Disk), (2, Reach::Store)] {
+        let keys = vec![rig.key_in(segment), neighbour(rig.key_in(segment))];
+        for reach in [Reach::Memory, Reach::Disk, Reach::Store] {
+            let lookup = rig.history(0).look_up(rig.catalog(), keys.clone(), reach).await;
+            let counts = [lookup.found.len(), lookup.absent.len(), lookup.unsearched.len()];
+            assert_eq!(
+                counts,
+                if reach < nearest { [0, 0, 2] } else { [1, 1, 0] },
+                "{segment} {reach:?}"
+            );
+        }
+    }
+    let others = RequestKey { submitter: CooperativeId(5), ..rig.key_in(2) };
+    assert!(others != rig.key_in(2) && rig.look_up(0, others).await.absent == [others]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_lookup_reads_a_bounded_number_of_segments_and_asking_again_finds_the_rest() {
+    let rig = Rig::new(3 * MAX_SEGMENTS_PER_LOOKUP as u64).run(0..1).await;
+    let mut keys = Vec::from_iter((0..rig.catalog().open_segment()).map(|it| rig.key_in(it)));
+    let mut lookups = 0;
+    while !keys.is_empty() {
+        let lookup = rig.history(0).look_up(rig.catalog(), keys, Reach::Store).await;
+        assert!(
+            lookup.absent.is_empty() && (1..=MAX_SEGMENTS_PER_LOOKUP).contains(&lookup.found.len())
+        );
+        (keys, lookups) = (lookup.unsearched, lookups + 1);
+    }
+    assert!(lookups >= 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn ids_that_come_late_are_found_and_do_not_slow_the_lookups_of_others() {
+    let (mut books, payer) = (Books::new(1), AccountId::new(0, 1));
+    for count in 0..100 {
+        books.now_ms += 1_000;
+        let [late, timely] = [START_MS - DAY_MS + count, books.now_ms]
+            .map(|id_ms| books.transfer(id_ms, payer, &[AccountId::new(2, 1)]));
+        books.block(0, vec![late, timely]);
+    }
+    let rig = Rig::of(books).run(0..1).await;
+    let between = RequestKey { id: RequestId::new(START_MS + 500, &mut rng()), ..rig.key_in(0) };
+    rig.stores[0].segment_reads.store(0, Relaxed);
+    assert_eq!(rig.look_up(0, between).await.absent, [between]);
+    assert_eq!(rig.stores[0].segment_reads.load(Relaxed), 0);
+    rig.assert_whole(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cooperatives_entries_are_read_without_the_others() {
+    let mut books = Books::new(256 << 10);
+    books.fill(4, 60);
+    let (rig, whose) = (Rig::of(books).run(0..1).await, CooperativeId(2));
+    let first = rig.catalog().summaries().next().unwrap().entries(whose);
+    rig.stores[0].read_bytes.store(0, Relaxed);
+    assert!(matches!(rig.entries(0, whose, first).await, Entries::Proved(_)));
+    let segment = rig.books.segment(0);
+    let needed =
+        [Part::Proofs, Part::Cooperative(whose)].map(|it| segment.part(it).unwrap().len() as u64);
+    assert_eq!(rig.stores[0].read_bytes.load(Relaxed), 4_096 + needed[0] + needed[1]);
+}
+
+/// Only the first segment and the indexes above it are real. The others would never be read.
+#[tokio::test]
+async fn a_year_old_receipt_takes_two_reads_of_a_folder_for_each_level_and_one_more() {
+    const LEVELS: u32 = 4;
+    let mut books = Books::new(1 << 20);
+    books.fill(1, 50);
+    let (folder, mut rig) = (tempfile::tempdir().unwrap(), Rig::of(books));
+    rig.stores[0] = Watched::new(open_store(folder.path().to_str().unwrap()).unwrap());
+    let (network, blocks) = (&rig.books.network.clone(), rig.books.blocks_of(0));
+    rig.archive(0).put(&rig.books.segment(0)).await.unwrap();
+    let mut catalog = rig.catalog().clone();
+    for number in 1..(FANOUT as u64).pow(LEVELS) {
+        let indexes = catalog.append(Summary::empty(number, 0)).indexes;
+        if (FANOUT as u64).pow(indexes.len() as u32) == number + 1 {
+            rig.archive(0).put(&Segment::build(network, number, &blocks, &indexes)).await.unwrap();
+        }
+    }
+    rig.date_ms.store(START_MS + 366 * DAY_MS, Relaxed);
+    rig.start(0).await;
+    rig.stores[0].segment_reads.store(0, Relaxed);
+
+    let is_local = |decision: &&tallyport_protocol::Decision| decision.shards == 1;
+    let key = blocks[9].decisions.iter().find(is_local).unwrap().key;
+    let began = std::time::Instant::now();
+    let mut lookup = rig.history(0).look_up(&catalog, vec![key], Reach::Store).await;
+    let ((finality, mut proofs), signed) = (lookup.found.remove(0), lookup.requests.remove(0));
+    let proofs = vec![ShardProof { finality, decision: proofs.remove(0) }];
+    Receipt { request: signed.request, proofs }.verify(network, &mut rng()).unwrap();
+    println!("{} segments: {:?}", catalog.open_segment(), began.elapsed());
+    assert_eq!(rig.stores[0].segment_reads.load(Relaxed), 2 * u64::from(LEVELS) + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_is_pruned_only_if_the_store_says_so_and_it_is_beyond_the_retention() {
+    for (is_said, is_old) in [(true, true), (true, false), (false, true)] {
+        let rig = Rig::new(40).run(0..2).await;
+        let (archive, whose) = (rig.archive(0), CooperativeId(0));
+        let retention_ms = rig.books.network.rules().retention_ms();
+        rig.date_ms.store(START_MS + retention_ms + if is_old { DAY_MS } else { 0 }, Relaxed);
+        archive.set_pruned(if is_said { 20 } else { 0 }).await.unwrap();
+        for number in 0..20 {
+            archive.store().delete(&archive.segment_name(number)).await.unwrap();
+        }
+        for _ in 0..2 {
+            for number in 0..20 {
+                assert!(rig.look_up(0, rig.key_in(number)).await.absent.is_empty());
+            }
+            pass(200).await;
+        }
+        if is_said && is_old {
+            assert_eq!(rig.look_up(0, rig.key_in(3)).await.pruned, [rig.key_in(3)]);
+            let Entries::Pruned(after) = rig.entries(0, whose, 1..9).await else { panic!() };
+            assert_eq!(rig.entries(0, whose, after..after + 1).await, Entries::Pruned(after));
+            assert!(matches!(
+                rig.entries(0, whose, after + 1..after + 2).await,
+                Entries::Proved(_)
+            ));
+            assert_eq!(Vec::from_iter(archive.list().await.unwrap()), [20..40; 1]);
+        } else {
+            rig.assert_whole(0).await;
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! What is missing or spoiled is noticed, believed by nobody, and fetched from peers.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use tallyport_archive::{
+    Segment,
+    history::{Entries, Offer},
+};
+use tallyport_protocol::{CooperativeId, REPLICAS, catalog::Summary};
+
+use crate::rig::{Rig, pass};
+
+/// The segment that carries the first index.
+const CARRIER: u64 = 15;
+
+/// Ways to spoil what a store has of the first segment, or the way to it. Each gives the segment
+/// that is to be replaced, and what with.
+fn harms(rig: &Rig) -> [(&'static str, u64, Option<Vec<u8>>); 5] {
+    let (books, blocks) = (&rig.books, rig.books.blocks_of(0));
+    let mut flipped = books.segment(0).bytes().to_vec();
+    let middle = flipped.len() / 4;
+    flipped[middle] ^= 1;
+    let carrier = books.segment(CARRIER).prove(&books.network, &mut crate::books::rng()).unwrap();
+    let mut indexes = carrier.indexes;
+    indexes[0].0[0] = Summary::empty(0, 0);
+    let hiding = Segment::build(&books.network, CARRIER, &carrier.blocks, &indexes);
+    [
+        ("deleted", 0, None),
+        ("a flipped bit", 0, Some(flipped)),
+        ("another segment", 0, Some(books.segment(1).bytes().to_vec())),
+        ("its first block left out", 0, Some(books.build(0, &blocks[1..]).bytes().to_vec())),
+        ("an index that says it has nothing", CARRIER, Some(hiding.bytes().to_vec())),
+    ]
+}
+
+async fn harm(rig: &Rig, number: u64, bytes: Option<Vec<u8>>) {
+    let archive = rig.archive(0);
+    let (store, name) = (archive.store(), archive.segment_name(number));
+    bytes
+        .map_or_else(|| store.delete(&name), |bytes| store.put(&name, bytes.into()))
+        .await
+        .unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spoiled_store_hides_no_decision_and_is_repaired_once_it_is_read() {
+    for (what, number, bytes) in harms(&Rig::new(20)) {
+        for is_lookup in [true, false] {
+            let rig = Rig::new(20).run(0..REPLICAS).await;
+            harm(&rig, number, bytes.clone()).await;
+            if is_lookup {
+                assert_eq!(
+                    rig.look_up(0, rig.key_in(0)).await.unsearched,
+                    [rig.key_in(0)],
+                    "{what}"
+                );
+            } else {
+                let whose = rig.books.blocks_of(0)[0].entries.extracts[0].cooperative;
+                assert_eq!(rig.entries(0, whose, 1..2).await, Entries::Unavailable, "{what}");
+            }
+            pass(10).await;
+            assert_eq!(rig.history(0).health().repairs, 1, "{what}");
+            rig.assert_archived(0).await;
+            rig.assert_whole(0).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_scrub_finds_what_nobody_reads() {
+    for (what, number, bytes) in harms(&Rig::new(20)) {
+        let mut rig = Rig::new(20).run(1..REPLICAS).await;
+        rig.scrub_bytes_per_s = 8 << 20;
+        let rig = rig.run(0..1).await;
+        harm(&rig, number, bytes).await;
+        pass(1_000).await;
+        assert_eq!(rig.history(0).health().repairs, 1, "{what}");
+        rig.assert_archived(0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_with_nothing_gets_everything_although_two_peers_lie() {
+    let lies: [fn(&mut Offer); 3] = [
+        |offer| match offer {
+            Offer::Blocks(blocks) => _ = blocks.drain(..blocks.len().min(1)),
+            Offer::Index(index) => index.iter_mut().for_each(|index| index.0.swap(0, 1)),
+        },
+        |offer| {
+            let Offer::Blocks(blocks) = offer else { return };
+            let requests = blocks.iter_mut().flat_map(|block| &mut block.requests);
+            requests.for_each(|signed| signed.signatures[0].0[0] ^= 1);
+        },
+        |offer| {
+            let Offer::Blocks(blocks) = offer else { return };
+            blocks
+                .iter_mut()
+                .for_each(|it| it.finality.certified.certificate.signatures.swap(0, 1));
+        },
+    ];
+    for lie in lies {
+        let mut rig = Rig::new(40).run(1..REPLICAS).await;
+        rig.wires.lock().lies[1..3].fill(Some(lie));
+        rig.start(0).await;
+        rig.record(0, 0..0);
+        assert_eq!(rig.history(0).health().missing_segments, 40);
+        pass(10).await;
+        assert_eq!(rig.history(0).health().missing_segments, 0);
+        rig.assert_archived(0).await;
+        rig.assert_whole(0).await;
+    }
+}
+
+/// Each executed a different stretch, and jumped over the rest by snapshots. Then all restarted.
+#[tokio::test(start_paused = true)]
+async fn a_segment_of_which_every_replica_has_only_a_fragment_is_put_together() {
+    let mut rig = Rig::new(3);
+    for index in 0..REPLICAS {
+        rig.start(index).await;
+        for place in (index..rig.books.blocks.len()).step_by(REPLICAS) {
+            rig.record(index, place..place + 1);
+        }
+        rig.history(index).sync().await;
+    }
+    for index in 0..REPLICAS {
+        rig.start(index).await;
+        rig.record(index, 0..0);
+    }
+    pass(30).await;
+    for index in 0..REPLICAS {
+        rig.assert_archived(index).await;
+        rig.assert_whole(index).await;
+    }
+}
+
+/// Otherwise replicas that lose their disks one after another would wear the copies down to none.
+#[tokio::test(start_paused = true)]
+async fn a_damaged_or_lost_disk_is_refilled_even_while_every_store_is_down() {
+    let rig = Rig::new(20);
+    rig.stores.iter().for_each(|store| store.is_down.store(true, Relaxed));
+    let mut rig = rig.run(0..REPLICAS).await;
+    for index in 0..REPLICAS {
+        rig.disks[index] = Default::default();
+        rig.start(index).await;
+        rig.record(index, 0..0);
+        pass(5).await;
+    }
+    assert!(rig.disks[0].corrupt("history-000000000000", 40));
+    assert_eq!(rig.entries(0, CooperativeId(0), 1..2).await, Entries::Unavailable);
+    pass(5).await;
+    rig.assert_whole(0).await;
+}
