@@ -243,6 +243,11 @@ impl Chains {
         &self.shards[shard.index()].decided
     }
 
+    /// How many of a shard's segments have ended.
+    pub fn segments(&self, shard: ShardId) -> u64 {
+        self.shards[shard.index()].ledger.catalog().open_segment()
+    }
+
     pub fn is_forgotten(&self, key: RequestKey) -> bool {
         let mut verdicts = self.shards.iter().map(|chain| chain.ledger.settled().admission(key, 0));
         verdicts.any(|verdict| verdict == Some(Admission::Forgotten))

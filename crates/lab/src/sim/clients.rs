@@ -173,10 +173,8 @@ impl<'a> Cooperative<'a> {
                 paths.iter().filter(|path| path.0).for_each(|path| findings.reached(path.1));
             }
             Err(Error::Refused) => {}
-            Err(Error::Unknown { too_old: true, .. } | Error::NeverDecided(_))
-                if self.may_be_lost(signed) =>
-            {
-                findings.reached(RarePath::TooOld);
+            Err(Error::NeverDecided(_)) if self.may_be_forgotten_unseen(signed) => {
+                findings.reached(RarePath::NeverDecided);
             }
             Err(error) => findings.violation(format_args!("sent at {sent:.3?}: {error}")),
         }
@@ -230,18 +228,15 @@ impl<'a> Cooperative<'a> {
         }
     }
 
-    /// Whether "too old" can be true: a short history dropped the decision, or home forgot the id
-    /// without one. It may do that if it allows no time after an outage, or the id was born old.
-    fn may_be_lost(&self, signed: &SignedRequest) -> bool {
+    /// Whether home forgot the id without deciding it. It may do that if it allows no time after an
+    /// outage, or the id was born old.
+    fn may_be_forgotten_unseen(&self, signed: &SignedRequest) -> bool {
         let World { scenario, watch, .. } = self.world;
         let (chains, key) = (&watch.lock().chains, signed.request.key);
         let is_rash = scenario.network.rules().outage_grace_ms == 0;
-        match chains.outcome(key) {
-            Some(_) => scenario.has_short_history(),
-            None => {
-                chains.is_forgotten(key) && (is_rash || self.misdated.borrow().contains(&key.id))
-            }
-        }
+        chains.outcome(key).is_none()
+            && chains.is_forgotten(key)
+            && (is_rash || self.misdated.borrow().contains(&key.id))
     }
 
     /// Checks a receipt as a stranger would, and against what the shards did.

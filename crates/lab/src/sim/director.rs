@@ -200,12 +200,17 @@ impl<'a> Director<'a> {
         }
     }
 
-    /// A slow disk may put off a snapshot, and with it the pruning, but not for good.
+    /// A slow disk may put off a snapshot, and with it the pruning, but not for good. The same goes
+    /// for a store, and the archiving.
     async fn check_disks(&self) {
         let machines = self.world.scenario.machines.iter().zip(&self.replicas);
         for (machine, replica) in machines.filter(|(machine, _)| machine.role.must_recover()) {
             let excess = || Some(format!("{} has {}", machine.id, replica.excess()?));
             self.expect(self.world.time.now() + PROMISE, excess).await;
+            let ended = self.world.watch.lock().chains.segments(machine.id.shard);
+            let lacking = || replica.store.first_lacking(ended);
+            let gap = || Some(format!("the store of {} lacks segment {}", machine.id, lacking()?));
+            self.expect(self.world.time.now() + PROMISE, gap).await;
         }
     }
 
@@ -235,7 +240,6 @@ impl<'a> Director<'a> {
             until_us,
         };
         let shards = 0..scenario.size.shards;
-        let is_whole = self.readers.iter().all(|reader| !reader.has_skipped.get());
         // The readers have checked the true numbers, of which the tills took some.
         let entries = self.readers.iter().flat_map(|reader| {
             let traced =
@@ -251,7 +255,7 @@ impl<'a> Director<'a> {
             absences: shards.flat_map(|s| (0..REPLICAS).map(move |index| out(s, index))).collect(),
             clock_error_us: 0,
             balances,
-            entries: is_whole.then(|| entries.collect()),
+            entries: Some(entries.collect()),
         });
         // The cooperatives have kept a stricter deadline themselves.
         for found in verdict.violation_examples.iter().filter(|found| found.kind != Kind::Late) {

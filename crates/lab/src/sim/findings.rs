@@ -28,10 +28,12 @@ pub enum RarePath {
     LateRetry,
     /// The same, although home had forgotten its id.
     ForgottenId,
-    /// A client was told that an id is older than the history kept.
-    TooOld,
-    /// A feed was told that its next entry is no longer kept.
-    EntriesTooOld,
+    /// A client was told that an id was never decided, and never will be.
+    NeverDecided,
+    /// A segment in a store was deleted, damaged or forged.
+    SpoiledSegment,
+    /// It was forged: a block was left out, and its checksums were true.
+    ForgedSegment,
     /// A replica had no room for a request.
     Busy,
     /// A block became final only through a descendant.

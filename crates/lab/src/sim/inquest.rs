@@ -10,7 +10,7 @@ use tallyport_client::Credentials;
 use tallyport_ledger::audit;
 use tallyport_net::{Event, Events, Links, Peer, Rights};
 use tallyport_protocol::{
-    CooperativeId, ExtractProof, ReplicaId, RequestKey, decode, encode,
+    CooperativeId, Digest, ExtractProof, ReplicaId, RequestKey, decode, encode,
     wire::{EntriesRequest, ToClient, ToReplica},
 };
 
@@ -25,6 +25,9 @@ use crate::{balances::Balance, translate};
 
 /// How often a replica is asked again.
 const ROUND: Duration = Duration::from_millis(250);
+
+/// How many ids that nobody used each replica is asked about.
+const UNUSED: usize = 4;
 
 /// Every account, from snapshots that match certified headers and reconcile with each other.
 pub async fn balances(world: &World) -> Result<Vec<Balance>, tallyport_client::Error> {
@@ -50,11 +53,14 @@ struct Debt {
     id: ReplicaId,
     /// It must be voting, and have reached this height.
     height: Option<u64>,
-    /// It must prove a decision on each of these, or be right to call it too old.
+    /// It must prove a decision on each of these.
     keys: BTreeSet<RequestKey>,
-    /// The same for each cooperative's entries with these numbers.
+    /// It must give the requests with these digests.
+    requests: BTreeSet<Digest>,
+    /// It must say that these were never decided.
+    unused: BTreeSet<RequestKey>,
+    /// It must prove each cooperative's entries with these numbers.
     entries: BTreeMap<CooperativeId, Range<u64>>,
-    may_drop: bool,
 }
 
 /// Checks that every correct replica that is alive catches up, votes, and has its shard's history.
@@ -65,7 +71,11 @@ pub async fn roll_call(world: &World) {
         let (height, keys) = (Some(chains.tip(id.shard).height), chains.decided(id.shard).clone());
         let residents = scenario.network.residents(id.shard).iter();
         let entries = residents.map(|&whose| (whose, 1..chains.entry_count(whose) + 1)).collect();
-        Debt { id, height, keys, entries, may_drop: scenario.has_short_history() }
+        let own =
+            keys.iter().filter(|key| scenario.network.shard_of(key.submitter) == Some(id.shard));
+        let requests = own.clone().filter_map(|&key| Some(chains.decision(key)?.request)).collect();
+        let unused = own.map(|&key| next_to(key)).filter(|&key| chains.is_forgotten(key));
+        Debt { id, height, requests, unused: unused.take(UNUSED).collect(), keys, entries }
     };
     let is_due = |machine: &&Machine| machine.role.must_recover();
     let mut debts = Vec::from_iter(scenario.machines.iter().filter(is_due).map(debt));
@@ -75,32 +85,41 @@ pub async fn roll_call(world: &World) {
     let deadline = time.now() + PROMISE;
     while !debts.is_empty() && time.now() < deadline {
         debts.iter().for_each(|debt| debt.ask(&socket));
-        time.by(time.now() + ROUND, collect(&mut debts, &mut events)).await;
+        time.by(time.now() + ROUND, collect(world, &mut debts, &mut events)).await;
     }
-    for Debt { id, height, keys, entries, .. } in debts {
+    for Debt { id, height, keys, requests, unused, entries } in debts {
         findings.violation(match height {
             Some(height) => format!("{id} is not voting at height {height}"),
-            None => format!("{id} lacks {} decisions, and entries {entries:?}", keys.len()),
+            None => format!(
+                "{id} lacks {:?} decisions, requests and nevers, and entries {entries:?}",
+                [keys.len(), requests.len(), unused.len()]
+            ),
         });
     }
     wire.unplug(scenario.auditor_host());
 }
 
-async fn collect(debts: &mut Vec<Debt>, events: &mut Events) {
+/// An id that nobody has used.
+fn next_to(mut key: RequestKey) -> RequestKey {
+    key.id.0[15] ^= 1;
+    key
+}
+
+async fn collect(world: &World, debts: &mut Vec<Debt>, events: &mut Events) {
     while !debts.is_empty()
         && let Some(event) = events.recv().await
     {
         if let Event::Frame(Peer::Replica(id), frame) = event
             && let Ok(answer) = decode(&frame)
         {
-            debts.retain_mut(|debt| debt.id != id || !debt.settle(&answer));
+            debts.retain_mut(|debt| debt.id != id || !debt.settle(world, &answer));
         }
     }
 }
 
 impl Debt {
     fn ask(&self, socket: &Socket) {
-        let lookup = ToReplica::Lookup(self.keys.iter().copied().collect());
+        let lookup = ToReplica::Lookup(self.keys.iter().chain(&self.unused).copied().collect());
         let entries = self.entries.iter().map(|(&cooperative, numbers)| {
             let request = EntriesRequest {
                 cooperative,
@@ -116,7 +135,7 @@ impl Debt {
     }
 
     /// Returns whether nothing more is owed.
-    fn settle(&mut self, answer: &ToClient) -> bool {
+    fn settle(&mut self, world: &World, answer: &ToClient) -> bool {
         match answer {
             ToClient::Status(_, status) if status.voting => {
                 let reached = status.tip.as_ref().map_or(0, |tip| tip.header.height);
@@ -126,7 +145,20 @@ impl Debt {
                 let proved = proofs.iter().filter(|proof| proof.check(finality.header()).is_ok());
                 proved.for_each(|proof| _ = self.keys.remove(&proof.decision.key));
             }
-            ToClient::TooOld(keys) if self.may_drop => self.keys.retain(|key| !keys.contains(key)),
+            ToClient::Requests(requests) => {
+                let network = &world.scenario.network;
+                requests
+                    .iter()
+                    .for_each(|signed| _ = self.requests.remove(&signed.request.digest(network)));
+            }
+            ToClient::Never(keys)
+                if keys.iter().all(|key| world.watch.lock().chains.decision(*key).is_none()) =>
+            {
+                self.unused.retain(|key| !keys.contains(key));
+            }
+            ToClient::Never(_) | ToClient::TooOld(_) | ToClient::EntriesGone(..) => {
+                world.findings.violation(format_args!("{} said {answer:?}", self.id));
+            }
             ToClient::Entries(_, excerpt) => {
                 let proved = excerpt.extracts.iter().filter(|proof| proof.check().is_ok());
                 for entry in proved.cloned().flat_map(ExtractProof::into_entries) {
@@ -134,13 +166,13 @@ impl Debt {
                     owed.filter(|owed| owed.start == entry.number).and_then(Iterator::next);
                 }
             }
-            ToClient::EntriesGone(serial, kept_after) if self.may_drop => {
-                let owed = self.entries.entry(CooperativeId(*serial as u32));
-                owed.and_modify(|owed| owed.start = owed.start.max(kept_after + 1));
-            }
             _ => {}
         }
         self.entries.retain(|_, owed| !owed.is_empty());
-        self.height.is_none() && self.keys.is_empty() && self.entries.is_empty()
+        self.height.is_none()
+            && self.keys.is_empty()
+            && self.requests.is_empty()
+            && self.unused.is_empty()
+            && self.entries.is_empty()
     }
 }

@@ -1,5 +1,5 @@
 //! The deterministic simulator: real replicas and real clients on a simulated network, with
-//! simulated clocks and disks, all on one thread. A seed decides everything, so it replays exactly.
+//! simulated clocks, disks and object stores, all on one thread. A seed decides everything, so it replays exactly.
 //!
 //! A seed draws a `scenario` (shards, rules, limits, traffic, and up to two faulty replicas in each
 //! shard, which may collude) and a `storm` of faults. The `director` plays both, lets the faults heal, and holds an
@@ -17,7 +17,8 @@
 //! | Healed | Every cooperative can pay all the others within 10 s | `tills` |
 //! | Healed | Every hold ends, even without its client; streams empty; disks are within limits | `director` |
 //! | Healed | Every feed reaches its latest entry within 10 s | `director` |
-//! | Healed | Every correct replica votes, and has its shard's history | `inquest` |
+//! | Healed | Every correct replica votes, and proves every decision, request and entry, however old | `inquest` |
+//! | Healed | Its store has every segment | `director` |
 //! | At the end | All that clients saw passes the [history checker](crate::check) | `director` |
 
 mod chains;
@@ -31,6 +32,7 @@ mod quorums;
 mod readers;
 mod replicas;
 mod scenario;
+mod stores;
 mod storm;
 mod sweep;
 mod tills;

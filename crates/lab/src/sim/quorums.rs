@@ -7,6 +7,7 @@
 //! | A machine is not well | Because the promise is for |
 //! |---|---|
 //! | While it is down or paused, or its disk is slow, full or failing | Replicas that are connected |
+//! | While its store fails, if its history is short | Replicas that are connected. A repeat's outcome may be only there |
 //! | While its clock is wrong | Correct ones. A wrong clock may cost time while it is wrong |
 //! | From when it loses any of its disk, for good | Correct ones. It is one of its shard's two faults |
 
@@ -33,7 +34,9 @@ pub struct Quorums {
 
 impl Quorums {
     pub fn new(scenario: &Scenario, Storm { weather, episodes }: &Storm) -> Self {
-        let ailing = episodes.iter().map(|Episode { during, hosts, fault }| {
+        let matters =
+            |it: &&Episode| scenario.has_short_history() || !matches!(it.fault, Fault::Store(_));
+        let ailing = episodes.iter().filter(matters).map(|Episode { during, hosts, fault }| {
             let is_for_good =
                 matches!(fault, Fault::Death | Fault::Wipe | Fault::Rollback | Fault::Corruption);
             (during.start..if is_for_good { Duration::MAX } else { during.end }, vec![*hosts])

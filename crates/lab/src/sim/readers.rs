@@ -8,7 +8,7 @@ use std::{
 use tallyport_client::{Error, Statement};
 use tallyport_protocol::{self as protocol, Outcome, RequestId};
 
-use super::{PROMISE, clients::Cooperative, findings::RarePath, world::World};
+use super::{PROMISE, clients::Cooperative, world::World};
 use crate::{entries::Entry, translate::entry};
 
 /// How long a wait for entries lasts before it is dropped, to see whether the client is still there.
@@ -19,8 +19,6 @@ const GLANCE: Duration = Duration::from_millis(300);
 pub struct Reader {
     pub cursor: Cell<u64>,
     pub entries: RefCell<Vec<Entry>>,
-    /// Whether it was ever told that entries were too old, and went on after them.
-    pub has_skipped: Cell<bool>,
 }
 
 /// What the transfer with this id is for. About half say nothing.
@@ -41,14 +39,6 @@ impl Reader {
                     Some(Ok(Statement { entries, .. })) => {
                         entries.iter().for_each(|entry| self.take(world, entry));
                     }
-                    Some(Err(Error::TooOld { resume_after, .. }))
-                        if world.scenario.has_short_history() =>
-                    {
-                        world.findings.reached(RarePath::EntriesTooOld);
-                        self.has_skipped.set(true);
-                        self.cursor.set(resume_after.max(self.cursor.get()));
-                        break;
-                    }
                     Some(Err(error)) => return world.findings.violation(error),
                 }
             }
@@ -60,13 +50,10 @@ impl Reader {
         let asked = cooperative.next_client().await.statement(cooperative.id, 0);
         let is_as_before = |page: &Statement| {
             let entries = Vec::from_iter(page.entries.iter().map(entry));
-            self.has_skipped.get() || self.entries.borrow().starts_with(&entries)
+            self.entries.borrow().starts_with(&entries)
         };
         match world.time.by(world.time.now() + PROMISE, asked).await {
             Some(Ok(page)) if is_as_before(&page) => {}
-            Some(Err(Error::TooOld { .. })) if world.scenario.has_short_history() => {
-                world.findings.reached(RarePath::EntriesTooOld);
-            }
             other => world.findings.violation(format_args!("a first page was {other:?}")),
         }
     }

@@ -23,6 +23,7 @@ use super::{
     findings::RarePath,
     hosts::Host,
     scenario::{Machine, millis, pick},
+    stores::Access,
     storm::Fault,
     time::DRIFT_PERCENT,
     watch::{Memory, Tapped},
@@ -36,6 +37,7 @@ pub struct Replica<'a> {
     host: Host,
     machine: Machine,
     ailments: Arc<Ailments>,
+    pub store: Arc<Access>,
     state: RefCell<State>,
 }
 
@@ -60,7 +62,8 @@ impl<'a> Replica<'a> {
         let formatted = format(Arc::new(disk.clone()), &machine.limits).now_or_never();
         formatted.and_then(Result::ok).expect("a new disk neither waits nor fails");
         let state = RefCell::new(State { disk, process: None, outages: 0 });
-        let replica = Self { world, host, machine, ailments: Arc::default(), state };
+        let store = Arc::new(Access::new(world, host));
+        let replica = Self { world, host, machine, ailments: Arc::default(), store, state };
         replica.start();
         replica
     }
@@ -77,6 +80,7 @@ impl<'a> Replica<'a> {
                 self.ailments.slowing.fetch_sub(1, Relaxed);
             }
             Fault::FailedSyncs | Fault::FullDisk => self.break_disk(fault, spell).await,
+            Fault::Store(mishap) => self.store.suffer(self.world, mishap, spell).await,
             Fault::Rollback => {
                 let old = self.disk().copy().lose_power(&mut self.world.rng());
                 spell.await;
@@ -200,7 +204,7 @@ impl<'a> Replica<'a> {
             events,
             probes: Default::default(),
             disk: Arc::new(self.disk()),
-            store: Arc::new(tallyport_archive::MemoryStore::default()),
+            store: self.store.clone(),
             clock: Arc::new(time.clock(host, rng.random_range(100 - drift..=100 + drift))),
             background: None,
             seed: rng.random(),

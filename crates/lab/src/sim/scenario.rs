@@ -84,6 +84,8 @@ pub struct Scenario {
     plot: Option<Plot>,
     /// The seed by which liars pick the same victims.
     pub conspiracy: u64,
+    /// Whether the replicas have one object store between them, or one each.
+    pub shares_stores: bool,
     /// How long a frame takes in fair weather.
     pub latency: Range<Duration>,
     /// How long a request is valid.
@@ -115,7 +117,10 @@ impl Scenario {
             accounts_per_cooperative: accounts_per_cooperative + 1,
             balance: Amount(size.opening_balance),
         };
-        let rules = Rules { member_limit, ..rules(rng) };
+        let mut archive_rng = aside(rng, 2);
+        let segment_bytes =
+            pick(&mut archive_rng, [1, 2 << 10, 2 << 10, 4 << 10, 4 << 10, 1 << 20]);
+        let rules = Rules { member_limit, segment_bytes, ..rules(rng) };
         let (manifest, keys) =
             Manifest::generate(shards, size.cooperatives, opening, rules, 1, rng);
         let network = Network::new(Manifest { timing: timing(rng), ..manifest });
@@ -125,7 +130,11 @@ impl Scenario {
             millis(rng, 5_000..12_000)
         };
         let plot = rng.random_ratio(2, 5).then(|| plot(rng));
-        let machines = machines(shards, plot.is_some(), is_large, rng);
+        let mut machines = machines(shards, plot.is_some(), is_large, rng);
+        for Machine { limits, .. } in &mut machines {
+            // The open segment is on the disk whatever the limit.
+            limits.history_bytes = limits.history_bytes.max(4 * u64::from(segment_bytes));
+        }
         let mut lies = || if plot.is_some() { Lies::new() } else { lies(rng) };
         let liars = (0..).zip(&machines).filter(|(_, machine)| machine.role == Role::Liar);
         Self {
@@ -136,6 +145,7 @@ impl Scenario {
             plot,
             conspiracy: rng.random(),
             machines,
+            shares_stores: archive_rng.random_ratio(1, 3),
             latency: Duration::from_micros(100)..Duration::from_millis(pick(rng, [1, 5, 20])),
             lifetime_ms: pick(rng, [2_000, 8_000, 30_000]),
             calm,
@@ -145,9 +155,9 @@ impl Scenario {
 
     /// Puts all but the keys and the traffic in the trace of events.
     pub fn describe(&self) {
-        let Self { size, network, latency, lifetime_ms, calm, plot, .. } = self;
+        let Self { size, network, latency, lifetime_ms, calm, plot, shares_stores, .. } = self;
         let (rules, timing) = (network.rules(), network.timing());
-        tracing::info!(?size, ?rules, ?timing, ?latency, lifetime_ms, ?calm, ?plot);
+        tracing::info!(?size, ?rules, ?timing, ?latency, lifetime_ms, ?calm, ?plot, shares_stores);
         for (host, Machine { id, role, limits }) in self.machines.iter().enumerate() {
             tracing::info!(host, %id, ?role, ?limits, lies = ?self.lies.get(&host));
         }
@@ -166,7 +176,7 @@ impl Scenario {
         Some(Plot { accomplices: peers.map(|id| id.index).collect(), ..self.plot.clone()? })
     }
 
-    /// Whether replicas may have to drop decisions from their history.
+    /// Whether replicas may have to go to their stores for a decision.
     pub fn has_short_history(&self) -> bool {
         self.machines.iter().any(|machine| machine.limits.history_bytes < u64::from(AMPLE))
     }
@@ -189,6 +199,13 @@ impl Scenario {
 
 pub fn pick<T: Copy>(rng: &mut ChaCha8Rng, choices: impl AsRef<[T]>) -> T {
     *choices.as_ref().choose(rng).expect("there is a choice")
+}
+
+/// Randomness from a stream of its own, which has no bearing on a seed's other draws.
+pub fn aside(rng: &ChaCha8Rng, stream: u64) -> ChaCha8Rng {
+    let mut aside = rng.clone();
+    aside.set_stream(stream);
+    aside
 }
 
 pub fn millis(rng: &mut ChaCha8Rng, range: Range<u64>) -> Duration {
@@ -244,6 +261,7 @@ fn machines(shards: u16, collude: bool, is_large: bool, rng: &mut ChaCha8Rng) ->
                 history_bytes,
                 queue_weight: pick(rng, [12, 64, 32_768]),
                 proposal_weight,
+                scrub_bytes_per_s: 16 << 20,
                 ..Limits::default()
             };
             machines.push(Machine { id, role, limits });
@@ -253,12 +271,9 @@ fn machines(shards: u16, collude: bool, is_large: bool, rng: &mut ChaCha8Rng) ->
     machines
 }
 
-/// In a quarter of seeds two transfers fill a block, so that leaders build theirs ahead. It is drawn
-/// from a stream of its own, and has no bearing on a seed's other draws.
+/// In a quarter of seeds two transfers fill a block, so that leaders build theirs ahead.
 fn proposal_weight(rng: &ChaCha8Rng) -> u32 {
-    let mut aside = rng.clone();
-    aside.set_stream(1);
-    if aside.random_ratio(1, 4) { 4 } else { Limits::default().proposal_weight }
+    if aside(rng, 1).random_ratio(1, 4) { 4 } else { Limits::default().proposal_weight }
 }
 
 /// Some colluders keep to one strategy throughout, since a halt must last to be seen.

@@ -10,7 +10,8 @@ use tallyport_protocol::{QUORUM, ShardId};
 use super::{
     PROMISE,
     hosts::{Host, Hosts},
-    scenario::{AFTERMATH, Role, Scenario, millis, pick},
+    scenario::{AFTERMATH, Role, Scenario, aside, millis, pick},
+    stores::Mishap,
     wire::{Effect, Weather},
 };
 
@@ -43,6 +44,8 @@ pub enum Fault {
     Rollback,
     /// It comes back with a few bytes of its files inverted.
     Corruption,
+    /// Its object store, or its way there, fails.
+    Store(Mishap),
     /// Its date is off by this many milliseconds.
     WrongDate(i64),
     /// A cooperative's client dies with its requests outstanding, and a new one takes over.
@@ -91,6 +94,9 @@ impl Storm {
             forecast.add(during, shard, Fault::LongOutage(length_ms));
         }
         (0..scenario.machines.len()).for_each(|host| forecast.fate(host));
+        let Forecast { rng, storm, .. } = forecast;
+        let mut forecast = Forecast { scenario, rng: &mut aside(rng, 2), storm };
+        forecast.bad_stores();
         forecast.storm
     }
 }
@@ -146,6 +152,24 @@ impl Forecast<'_> {
         let (during, hosts) = (self.spell(), self.part_of_shard());
         let fault = pick(self.rng, [Fault::SlowDisk, Fault::FailedSyncs, Fault::FullDisk]);
         self.add(during, hosts, fault);
+    }
+
+    fn bad_stores(&mut self) {
+        for _ in 0..pick(self.rng, [0, 1, 1, 2, 3]) {
+            let choices = [self.scenario.hosts(|_| true), self.shard(), self.part_of_shard()];
+            let (spell, hosts) = (self.spell(), pick(self.rng, choices));
+            let end = pick(self.rng, [spell.end, spell.end, self.scenario.calm]);
+            let mishap = pick(self.rng, [Mishap::Down, Mishap::Down, Mishap::Slow, Mishap::Fickle]);
+            self.add(spell.start..end, hosts, Fault::Store(mishap));
+        }
+        if !self.scenario.shares_stores && self.rng.random_ratio(2, 3) {
+            // One sound replica's, besides those of all that are faulty anyway.
+            let sound = self.scenario.hosts(|machine| machine.role == Role::Sound);
+            let faulty = self.scenario.hosts(|machine| machine.role != Role::Sound);
+            let hosts = faulty.iter().chain(sound.iter().choose(self.rng)).collect();
+            let during = self.spell();
+            self.add(during, hosts, Fault::Store(Mishap::Spoiled));
+        }
     }
 
     /// One bad source of time, which any machines may share. It is off by up to centuries, and each

@@ -6,6 +6,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use tallyport_archive::MemoryStore;
 use tokio::sync::mpsc;
 use tracing::{Instrument, Span};
 
@@ -28,6 +29,8 @@ pub struct World {
     pub watch: Arc<Mutex<Watch>>,
     pub findings: Findings,
     pub junk: Valve,
+    /// The store of every replica, in a seed where they share one.
+    pub shared_store: MemoryStore,
     rng: Mutex<ChaCha8Rng>,
 }
 
@@ -55,6 +58,7 @@ impl World {
             wire: Wire::start(&time, scenario.latency.clone(), weather, wire_rng, tap),
             watch,
             junk: Valve::default(),
+            shared_store: MemoryStore::default(),
             rng: Mutex::new(rng),
             scenario,
             quorums,
