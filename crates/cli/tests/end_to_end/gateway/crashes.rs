@@ -86,7 +86,7 @@ fn transfers_repeated_through_many_kills_pay_once_each() {
 
 /// Putting the gateway's data back is a kill just before the outcome came, at a moment of our choice.
 #[test]
-fn a_transfer_that_the_network_has_forgotten_is_unknown_and_not_paid_again() {
+fn a_transfer_whose_outcome_a_gateway_lost_long_ago_is_found_and_not_paid_again() {
     let scratch = Scratch::new();
     create_with_short_history(&scratch);
     let _dev = scratch.dev("--gateways 1");
@@ -109,7 +109,7 @@ fn a_transfer_that_the_network_has_forgotten_is_unknown_and_not_paid_again() {
         .shell("rm -r tallyport-dev/gateways/3/data; mv pending tallyport-dev/gateways/3/data")
         .exits(0);
     gateway.restart();
-    assert_eq!(pay(60).is(202)["status"], "unknown");
+    assert_eq!(pay(60).is(200)["status"], "committed");
     assert_eq!(caller.balance("3:1"), OPENING - 1);
 }
 

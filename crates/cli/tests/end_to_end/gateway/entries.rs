@@ -130,7 +130,7 @@ fn the_feed_goes_on_beyond_one_page() {
 }
 
 #[test]
-fn entries_that_the_network_dropped_meanwhile_are_never_passed_over_in_silence() {
+fn a_gateway_that_was_away_for_longer_than_the_replicas_own_history_misses_nothing() {
     let scratch = Scratch::new();
     create_with_short_history(&scratch);
     let _dev = scratch.dev("--gateways 1");
@@ -140,16 +140,10 @@ fn entries_that_the_network_dropped_meanwhile_are_never_passed_over_in_silence()
     assert_eq!(payee.get("/v1/accounts/2:1/statement").is(200)["next"], 1);
 
     gateway.kill();
-    pay_everyone(&payer, 2, 20);
+    pay_everyone(&payer, 2, 60);
     gateway.restart();
-    let page = payee.get("/v1/accounts/2:1/statement").is(200);
-    assert_eq!((&page["next"], &page["has_more"]), (&json!(1), &json!(true)));
-    payee.get("/v1/accounts/2:1/statement.csv").is_problem(410, "cursor_too_old");
-    assert!(Feed::after(&payee, 0).map(|entry| entry["cursor"].clone()).eq([json!(1)]));
-
-    let problem = payee.get("/v1/feed?after=1").is_problem(410, "cursor_too_old");
-    let resumed = problem["resume_after"].as_u64().unwrap() as usize;
-    assert_eq!(Feed::after(&payee, resumed).next().unwrap()["cursor"], resumed + 1);
+    let cursors = Feed::after(&payee, 0).map(|entry| entry["cursor"].as_u64().unwrap());
+    assert!(cursors.take(1 + 60 * 999).eq(1..=1 + 60 * 999));
 }
 
 /// Pays 999 members of a cooperative from 1:0, so many times.
