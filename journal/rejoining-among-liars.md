@@ -1,6 +1,6 @@
 # A restarted replica waits a fixed time for its nonce, whatever the shard is doing
 
-**Decision.** A replica with an intact log votes once four peers have each sent it all their final blocks, twice, four
+**Decision.** A replica with an intact log votes once four peers have each sent it all their final blocks, twice, two
 leader timeouts apart. It no longer asks that the shard stand still. In return it looks for its own signature in the
 certificates that it fetches, and never trusts a log that lacks such a vote.
 
@@ -34,6 +34,19 @@ Only the chosen one was built. The others fell to an attack on paper.
 
 An answer counts even if it brings new blocks, as long as it is far below every limit on answers. Counting only empty answers would
 let liars who finalize empty blocks as fast as the links allow keep R one block behind for ever.
+
+## How long a restart stalls a shard
+
+The first version waited four timeouts, and passed every test. At 40 x 7 and 50,000 transfers a second, `colluders-and-restarts` then had 271 and 251
+transfers late, with waits of up to 15 s, and 22% refused. A transfer across shards can meet several stalls in a row. The logs of one, on ten shards, showed 4.1 s:
+
+| Part | Cause | Change |
+|---|---|---|
+| 1.3 s of waiting | Four timeouts, and peers that were asked one at a time | Two timeouts, and all are asked at once. A longer wait helps only a shard with two other faults, which probably needs the replica |
+| 2.5 s more, with five voting | Liars nullified nine views in 0.3 s, and the count of failed views stretched every timeout eightfold | A timeout grows by at most a quarter of the time that the failed view took |
+| Part of that | The engine started 20 views behind its peers, having dropped all that they said while it waited | It is handed the certificates that came meanwhile |
+
+On ten shards the longest wait fell from 10.4 s to 6.6, and refusals from 13% to 4.6%, in one run each on a busy machine. The three changes were not measured apart.
 
 ## What it does to rolled-back disks
 

@@ -82,10 +82,10 @@ impl<'a> Branch<'a> {
     }
 
     /// Executes the next block. Any verified inputs will do: what is stale or out of turn has no
-    /// effect. The block's time is [`Timing::block_time_ms`](tallyport_protocol::Timing::block_time_ms).
+    /// effect. The block's time is [`Header::child_time_ms`].
     pub fn execute(&self, view: u64, time_ms: u64, inputs: Verified<&Inputs>) -> Draft {
         let Self { ledger, header: parent, .. } = *self;
-        let time_ms = ledger.network.timing().block_time_ms(parent.time_ms, time_ms);
+        let time_ms = Header::child_time_ms(parent.time_ms, time_ms);
         let earlier = self.drafts.iter().map(|draft| &draft.accounts).collect();
         let turnovers = self.drafts.iter().map(|draft| &draft.ids[..]).collect();
         let mut execution = Execution {

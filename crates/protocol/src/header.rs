@@ -46,6 +46,16 @@ pub struct Header {
 }
 
 impl Header {
+    /// The furthest that a block's time may be ahead of its child's date, and still be kept.
+    pub const MAX_STANDSTILL_MS: u64 = 5_000;
+
+    /// The time of a block whose leader's date is `date_ms`. It stays at the parent's while that is
+    /// a little ahead, and steps back from one that no correct clock could have accepted.
+    pub fn child_time_ms(parent_ms: u64, date_ms: u64) -> u64 {
+        let is_correction = parent_ms.saturating_sub(date_ms) > Self::MAX_STANDSTILL_MS;
+        if is_correction { date_ms } else { date_ms.max(parent_ms) }
+    }
+
     /// The block's name.
     pub fn digest(&self) -> Digest {
         HEADER.hash(self)

@@ -7,8 +7,8 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, MAX_LEGS, Opening, PAGE_ACCOUNTS, PublicKey, REPLICAS, ReplicaId, SecretKey, ShardId,
-    VERSION,
+    Amount, Header, MAX_LEGS, Opening, PAGE_ACCOUNTS, PublicKey, REPLICAS, ReplicaId, SecretKey,
+    ShardId, VERSION,
 };
 
 /// A manifest as written. A [`Network`](crate::Network) is one that has been checked.
@@ -136,14 +136,6 @@ fn is_zero(number: &u32) -> bool {
 }
 
 impl Timing {
-    /// The time of a block whose leader's date is `date_ms`. It stays at the parent's while that is
-    /// a little ahead, and steps back from one that no correct clock could have accepted.
-    pub fn block_time_ms(&self, parent_ms: u64, date_ms: u64) -> u64 {
-        let is_correction =
-            parent_ms.saturating_sub(date_ms) > 2 * u64::from(self.clock_tolerance_ms);
-        if is_correction { date_ms } else { date_ms.max(parent_ms) }
-    }
-
     /// Timing for `shards` shards that share one machine. A block's fixed cost grows with the
     /// number of shards that it hears from, so a larger network cuts blocks less often.
     pub fn local(shards: u16) -> Self {
@@ -278,6 +270,12 @@ impl Manifest {
         require(rules.retention_days > 0, "retention_days must be at least 1")?;
         let weights = 2 * MAX_LEGS as u32..=65_536;
         require(weights.contains(&rules.block_weight), "block_weight must be 2000 to 65536")?;
+        // A leader steps back only from a time that its voters will all see to be wrong.
+        let tolerance_ms = u64::from(timing.clock_tolerance_ms);
+        require(
+            2 * tolerance_ms <= Header::MAX_STANDSTILL_MS,
+            "clock_tolerance_ms must be at most 2500",
+        )?;
         require(
             0 < timing.block_interval_ms
                 && timing.block_interval_ms <= timing.heartbeat_ms

@@ -17,7 +17,7 @@
 
 use std::{cmp::Ordering, time::Duration};
 
-use tallyport_protocol::{REPLICAS, Timing};
+use tallyport_protocol::{Header, REPLICAS, Timing};
 
 use crate::{messages::PeerMessage, node::Node};
 
@@ -93,7 +93,7 @@ impl Node {
         let is_future = |time_ms: u64| time_ms.saturating_sub(own_ms) > tolerance_ms;
         match time_ms.cmp(&parent_ms) {
             Ordering::Greater => !is_future(time_ms),
-            Ordering::Equal => timing.block_time_ms(parent_ms, own_ms) >= parent_ms,
+            Ordering::Equal => Header::child_time_ms(parent_ms, own_ms) >= parent_ms,
             Ordering::Less => is_future(parent_ms) && time_ms.abs_diff(own_ms) <= tolerance_ms,
         }
     }

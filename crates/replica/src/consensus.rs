@@ -33,8 +33,9 @@ pub(crate) struct Consensus {
 }
 
 impl Consensus {
-    pub fn start(&mut self, engine: Engine, final_view: u64) {
-        *self = Self { engine: Some(engine), view: final_view + 1, final_view, ..Self::default() };
+    pub fn start(&mut self, engine: Engine, final_view: u64) -> &mut Engine {
+        *self = Self { view: final_view + 1, final_view, ..Self::default() };
+        self.engine.insert(engine)
     }
 
     pub fn is_voting(&self) -> bool {

@@ -357,6 +357,8 @@ impl Node {
                 }
                 if let Some(engine) = &mut self.consensus.engine {
                     engine.receive(peer, channel, bytes);
+                } else if let Some(rejoin) = &mut self.rejoin {
+                    rejoin.overhear(peer, channel, bytes);
                 }
             }
             PeerMessage::Plan(plan) => self.on_plan(peer, plan, frame_bytes),
@@ -487,7 +489,7 @@ impl Node {
         recovery::record(&self.history, finalized);
     }
 
-    pub(crate) fn start_engine(&mut self) {
+    pub(crate) fn start_engine(&mut self) -> &mut Engine {
         let setup = engine::Setup {
             network: self.network.clone(),
             me: self.me,
@@ -499,9 +501,9 @@ impl Node {
             seed: self.rng.random(),
         };
         let (engine, running) = Engine::start(setup, self.chain.tip(), self.chain.certificate());
-        self.consensus.start(engine, self.chain.tip().view);
         self.timeouts.entered = self.clock.elapsed();
         self.chores.push(running.map(|()| Err(Error::Stopped("consensus engine"))).boxed());
+        self.consensus.start(engine, self.chain.tip().view)
     }
 }
 

@@ -32,12 +32,12 @@ const SLOW_BLOCK: Duration = Duration::from_millis(150);
 /// A lighter block counts as this heavy, since its time is mostly that of any block.
 const LIGHT: u32 = 2_000;
 
-/// Waits stretch this far on a count of views alone. Views can pass in no time, and a lying leader
-/// wastes three whole waits, so going further takes evidence in time.
-const FREE_STRETCH: f32 = 8.0;
+/// A wait grows by at most this share of the view that has just failed. Liars can make views pass
+/// in no time, so a count of views is no evidence that waits are too short.
+const EARNED_SHARE: f32 = 1.0 / 4.0;
 
-/// Beyond that, a wait grows by at most this share of the view that has just failed.
-const EARNED_SHARE: f32 = 1.0 / 8.0;
+/// Beyond this stretch the share is halved, since a lying leader wastes three whole waits.
+const FAR_STRETCH: f32 = 8.0;
 
 /// And a final block cuts it to this many times what that block took.
 const AMPLE_LATENCIES: f32 = 4.0;
@@ -165,15 +165,15 @@ impl Pace {
     pub fn finalized(&mut self, latency: Duration) {
         self.latency.add(latency, self.slack);
         let ample = latency.div_duration_f32(self.usual_patience()) * AMPLE_LATENCIES;
-        self.stretch = (self.stretch.min(ample.max(FREE_STRETCH)) * 0.7).max(1.0);
+        self.stretch = (self.stretch.min(ample.max(FAR_STRETCH)) * 0.7).max(1.0);
     }
 
     /// Faulty leaders can waste f views in a row. Many more mean that correct ones lack time.
     pub fn entered_view(&mut self, views_since_final: u64, last_view_took: Duration) {
         if views_since_final > FAULTS as u64 + 2 {
-            let earned = last_view_took.div_duration_f32(self.usual_patience()) * EARNED_SHARE;
-            let most = (self.stretch + earned).max(FREE_STRETCH);
-            self.stretch = (self.stretch * 1.5).min(most).min(MAX_STRETCH);
+            let share = if self.stretch < FAR_STRETCH { EARNED_SHARE } else { EARNED_SHARE / 2.0 };
+            let earned = last_view_took.div_duration_f32(self.usual_patience()) * share;
+            self.stretch = (self.stretch + earned).min(self.stretch * 1.5).min(MAX_STRETCH);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Whether a replica has been told enough to trust its log.
 //!
 //! Each of four peers must have answered two of its questions about final blocks, the first at
-//! least four leader timeouts before its first vote. That vote must be beyond every block in those
+//! least two leader timeouts before its first vote. That vote must be beyond every block in those
 //! answers.
 
 use std::time::Duration;
@@ -10,7 +10,7 @@ use tallyport_protocol::{QUORUM, REPLICAS, Timing};
 
 use super::time::DRIFT_PERCENT;
 
-const TIMEOUTS: u32 = 4;
+const TIMEOUTS: u32 = 2;
 
 #[derive(Default)]
 pub struct Witnesses([Vec<Answer>; REPLICAS]);

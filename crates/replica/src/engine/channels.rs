@@ -26,7 +26,7 @@ use crate::messages::{Channel, PeerMessage, Post};
 const MUTE: Duration = Duration::from_secs(2);
 
 /// No message of the engine's is longer.
-const MAX_MESSAGE_BYTES: usize = 1024;
+pub(crate) const MAX_MESSAGE_BYTES: usize = 1024;
 
 #[derive(Clone)]
 pub(super) struct Sender {

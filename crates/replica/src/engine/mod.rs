@@ -34,6 +34,7 @@ use self::{
 };
 pub(crate) use self::{
     application::{Call, Phase, Reply},
+    channels::MAX_MESSAGE_BYTES,
     journal::{Journal, Sections},
 };
 use crate::{

@@ -23,7 +23,7 @@
 //! - It has yet to reach a block that its log calls final. It has then lost its snapshot, and the
 //!   log need not have its votes from before that.
 
-use std::time::Duration;
+use std::{collections::VecDeque, mem, time::Duration};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -31,13 +31,18 @@ use rand::{Rng, RngExt};
 use tallyport_protocol::{Block, Certificate, Nonce, QUORUM, REPLICAS, Timing};
 
 use crate::{
-    messages::PeerMessage,
+    engine::MAX_MESSAGE_BYTES,
+    messages::{Channel, PeerMessage},
     node::{Done, Node},
     recovery::AMNESIA,
 };
 
-/// How many leader timeouts a nonce is given: two faulty leaders', and two more.
-const NONCE_TIMEOUTS: u32 = 4;
+/// How many leader timeouts a nonce is given: a faulty leader's, and a correct one's. With a second
+/// faulty replica the shard may be waiting for this one.
+const NONCE_TIMEOUTS: u32 = 2;
+
+/// How many of each peer's latest certificates are kept for the engine.
+const OVERHEARD: usize = 32;
 
 pub(crate) struct Rejoin {
     nonce: Nonce,
@@ -49,13 +54,15 @@ pub(crate) struct Rejoin {
     level: [Option<(Duration, Duration)>; REPLICAS],
     /// Whether the mark of amnesia is on its way to the disk.
     is_marking: bool,
+    /// Unchecked. With them the engine starts in its peers' view, and need not fetch its way there.
+    overheard: [VecDeque<Vec<u8>>; REPLICAS],
 }
 
 impl Rejoin {
     pub fn new(logged_view: u64, timing: &Timing, rng: &mut impl Rng) -> Self {
         let nonce_time = Duration::from_millis(timing.leader_timeout_ms.into()) * NONCE_TIMEOUTS;
-        let (nonce, level) = (rng.random(), [None; REPLICAS]);
-        Self { nonce, is_final: false, nonce_time, logged_view, level, is_marking: false }
+        let (nonce, (is_final, level, is_marking, overheard)) = (rng.random(), Default::default());
+        Self { nonce, is_final, nonce_time, logged_view, level, is_marking, overheard }
     }
 
     /// Notes that a peer has no final block which this replica lacks.
@@ -65,6 +72,14 @@ impl Rejoin {
 
     pub fn saw_final(&mut self, block: &Block) {
         self.is_final |= block.inputs.nonces.contains(&self.nonce);
+    }
+
+    pub fn overhear(&mut self, peer: u8, channel: Channel, bytes: Vec<u8>) {
+        if channel == Channel::Certificates && bytes.len() <= MAX_MESSAGE_BYTES {
+            let overheard = &mut self.overheard[usize::from(peer)];
+            overheard.push_back(bytes);
+            overheard.drain(..overheard.len().saturating_sub(OVERHEARD));
+        }
     }
 
     pub fn marked(&mut self) {
@@ -81,6 +96,10 @@ impl Node {
     pub(crate) fn ask_to_rejoin(&self) {
         if let Some(rejoin) = &self.rejoin {
             self.post.to_shard(&PeerMessage::Rejoin(rejoin.nonce));
+            // Once it is nearly there, asking its peers one at a time would only lengthen the wait.
+            if rejoin.level.iter().any(Option::is_some) {
+                self.post.to_shard(&PeerMessage::WantChain(self.chain.tip().height));
+            }
         }
     }
 
@@ -108,13 +127,19 @@ impl Node {
         if let Some(tip) = self.rejoin.as_ref().and_then(|_| self.chain.certified()) {
             self.look_for_lost_vote(tip.header.view, &tip.certificate);
         }
-        let Some(rejoin) = self.rejoin.as_ref().filter(|rejoin| !rejoin.is_marking) else { return };
+        let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| !rejoin.is_marking) else { return };
         let is_needed = rejoin.has_waited() && !self.chain.is_behind();
         if rejoin.is_final || (is_needed && !self.amnesia) {
             let height = self.chain.tip().height;
             tracing::info!(height, trusting_the_log = !rejoin.is_final, "voting");
+            let overheard = mem::take(&mut rejoin.overheard);
             self.rejoin = None;
-            self.start_engine();
+            let engine = self.start_engine();
+            for (peer, certificates) in (0..).zip(overheard) {
+                certificates
+                    .into_iter()
+                    .for_each(|it| engine.receive(peer, Channel::Certificates, it));
+            }
             if self.amnesia {
                 self.checkpoints.owe();
             }
