@@ -13,7 +13,9 @@ from .errors import InvalidReceipt
 from .requests import Change, Reason
 
 QUORUM = 5
+MAX_LEGS = 1_000
 
+_LEG_BYTES = 16
 _FIRST_LINE = b"tallyport receipt 1\n"
 _CHANGES: Sequence[Change] = get_args(Change)
 _REASONS: Sequence[Reason] = get_args(Reason)
@@ -175,7 +177,15 @@ def _request(cursor: _Cursor) -> Request:
 def _action(cursor: _Cursor) -> TransferAction | AccountAction:
     if cursor.case(["transfer", "account"]) == "account":
         return AccountAction(_account(cursor), cursor.case(_CHANGES))
-    return TransferAction(cursor.list_of(_leg), cursor.list_of(_leg), cursor.text())
+    return TransferAction(_legs(cursor), _legs(cursor), cursor.text())
+
+
+def _legs(cursor: _Cursor) -> list[Leg]:
+    """A leg takes 13 times its bytes in memory, so a list ends as soon as it has too many."""
+    count = cursor.uint(32)
+    legs = [_leg(cursor) for _ in range(min(count, MAX_LEGS + 1))]
+    cursor.take((count - len(legs)) * _LEG_BYTES)
+    return legs
 
 
 def _leg(cursor: _Cursor) -> Leg:

@@ -6,14 +6,23 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 from uuid import UUID
 
-from ._format import QUORUM, AccountAction, Header, Outcome, Proof, Request, TransferAction, parse
+from ._format import (
+    MAX_LEGS,
+    QUORUM,
+    AccountAction,
+    Header,
+    Outcome,
+    Proof,
+    Request,
+    TransferAction,
+    parse,
+)
 from ._primitives import keyed_hash, signature_is_valid
 from .errors import InvalidReceipt
 from .network import REPLICAS_PER_SHARD, Network
 from .requests import AccountChange, Action, Reason, Transfer
 
 _MAX_LIFETIME_MS = 60_000
-_MAX_LEGS = 1_000
 _MAX_REFERENCE_BYTES = 140
 _MAX_PATH_DIGESTS = 64
 
@@ -89,8 +98,8 @@ def _check_transfer(transfer: TransferAction) -> None:
     legs = transfer.debits + transfer.credits
     if not transfer.debits or not transfer.credits:
         raise InvalidReceipt("request", "its transfer lacks a debit or a credit")
-    if len(legs) > _MAX_LEGS:
-        raise InvalidReceipt("request", f"its transfer has over {_MAX_LEGS} legs")
+    if len(legs) > MAX_LEGS:
+        raise InvalidReceipt("request", f"its transfer has over {MAX_LEGS} legs")
     if len(transfer.reference.encode()) > _MAX_REFERENCE_BYTES:
         raise InvalidReceipt("request", f"its reference has over {_MAX_REFERENCE_BYTES} bytes")
     if any(leg.amount == 0 for leg in legs):
