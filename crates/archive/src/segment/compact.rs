@@ -4,7 +4,7 @@
 //! are small, and the rest of it is ids, digests and signatures, which no compressor can shorten.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::decode_first;
+use tallyport_protocol::{MAX_REFERENCE_BYTES, decode_first};
 
 use super::Flaw;
 
@@ -62,8 +62,10 @@ impl<'a> Reader<'a> {
         self.0.split_off(..length).ok_or(Flaw::Malformed)
     }
 
-    pub fn text(&mut self) -> Result<String, Flaw> {
-        str::from_utf8(self.bytes()?).map(str::to_owned).map_err(|_| Flaw::Malformed)
+    /// A transfer's reference. Each of its entries will have a copy, so its length is checked first.
+    pub fn reference(&mut self) -> Result<String, Flaw> {
+        let bytes = Some(self.bytes()?).filter(|bytes| bytes.len() <= MAX_REFERENCE_BYTES);
+        bytes.and_then(|bytes| String::from_utf8(bytes.to_vec()).ok()).ok_or(Flaw::Malformed)
     }
 
     pub fn value<T: BorshDeserializeBounded>(&mut self) -> Result<T, Flaw> {

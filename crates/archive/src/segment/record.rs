@@ -91,7 +91,7 @@ impl Record {
         let mut key = RequestKey { submitter: cooperative, id: from.value()? };
         let (signed, request, reference) = if from.value()? {
             key.submitter = CooperativeId(from.number()?);
-            (None, from.value()?, from.text()?)
+            (None, from.value()?, from.reference()?)
         } else {
             let signed = read_request(key, from)?;
             let reference = signed.request.transfer().map(|transfer| transfer.reference.clone());
@@ -134,7 +134,7 @@ fn read_request(key: RequestKey, from: &mut Reader<'_>) -> Result<SignedRequest,
         Ok(Leg { account: read_account(from)?, amount: Amount(from.number()?) })
     };
     let action = if from.value()? {
-        let (debits, credits, reference) = (from.list(leg)?, from.list(leg)?, from.text()?);
+        let (debits, credits, reference) = (from.list(leg)?, from.list(leg)?, from.reference()?);
         Action::Transfer(Transfer { debits, credits, reference })
     } else {
         Action::Account(read_account(from)?, from.value()?)

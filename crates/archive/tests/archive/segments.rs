@@ -5,7 +5,8 @@ use tallyport_archive::{
     segment::{self, Part},
 };
 use tallyport_protocol::{
-    AccountId, Amount, BlockDecisions, CooperativeId, Outcome, ProofError, ShardId,
+    AccountId, Action, Amount, BlockDecisions, CooperativeId, MAX_REFERENCE_BYTES, Outcome,
+    ProofError, ShardId,
     catalog::{Catalog, FANOUT, SEGMENT_AGE_MS},
 };
 
@@ -129,4 +130,20 @@ fn another_replicas_copy_is_as_good_if_its_other_certificates_are_true() {
     assert_eq!(check(&blocks), Ok(()));
     blocks[1].finality.certified.certificate.signatures.swap(0, 1);
     assert_eq!(check(&blocks), Err(ProofError::Signature.into()));
+}
+
+/// Each of a record's entries gets a copy of its reference, so a long one would cost its square.
+#[test]
+fn a_record_with_a_longer_reference_than_any_request_has_is_not_read() {
+    let books = books();
+    let mut blocks = books.blocks_of(0);
+    let reference = "x".repeat(MAX_REFERENCE_BYTES + 1);
+    for BlockDecisions { requests, .. } in &mut blocks {
+        for signed in requests {
+            let Action::Transfer(transfer) = &mut signed.request.action else { continue };
+            transfer.reference.clone_from(&reference);
+        }
+    }
+    let read = books.build(0, &blocks).blocks(&books.network, |_, _| true);
+    assert_eq!(read.err(), Some(Flaw::Malformed));
 }
