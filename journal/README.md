@@ -7,6 +7,7 @@ An entry says what was true when it was written.
 
 - [Where the system stands at full size](measurements.md)
 - [Separate machines](separate-machines.md)
+- [The README leads with 400 gateways](what-the-figures-hid.md)
 - [The lab calls real gateways](load-through-gateways.md)
 - [A thousand shards, on paper](a-thousand-shards.md)
 - [The baseline](baseline.md)
@@ -25,6 +26,8 @@ An entry says what was true when it was written.
 ## A replica
 
 - [The engine runs inside the replica's one future, on two fsyncs a block](the-engine-in-one-future.md)
+- [Every decoding has a room in memory](a-room-for-every-decoding.md)
+- [A shard is up if three leaders make new final blocks](a-shards-pulse.md)
 - [One log, in stamped sectors](one-log.md)
 - [A log that goes round](a-log-that-goes-round.md)
 - [History needs no index per decision](history-index.md)

@@ -21,3 +21,10 @@ A large `wal_buffers` was the wrong guess, probably because 128 new processes ea
 None of these helped: 64 connections (37,800 against 39,900), a `commit_delay` of 200 µs (40,000),
 and in runs of 7 s, 256 connections (45,900 against 45,000, for a fifth more CPU) and those with
 `open_datasync` (42,800). What is left is the wait for the one log, which is the design's own limit.
+
+## What is still unfair
+
+All of this tuning was for `clearing`. On `hot-merchant` the harness refuses a third of the load, and we reported that as
+PostgreSQL's failure. But the harness has one pool of 128 connections for all calls. Those that wait for the merchant's row fill it, and
+every other transfer is then refused for want of a connection. Anyone who ran such a merchant would give it a pool of
+its own, or batch its credits. We have tried neither, so those rows say nothing about PostgreSQL.

@@ -78,3 +78,5 @@
 | One request that jumped the queue let a client send a slow shard any backlog, and transfers waited over 15 s. | Review, and then a scripted test | What [overtaking](a-queue-in-the-client.md#overtaking) excuses is bounded. |
 | Two liars could keep a restarted replica from voting, and so halt their shard for good. | A review that read the code | [A wait that nothing restarts](rejoining-among-liars.md). |
 | Five clocks that ran ahead for 2 s stopped a shard for the size of their error. | The same | [Block time may step back](dates-that-step-back.md). |
+| `status`, readiness and the alerts called a shard up during both of those halts. | The same | [They take its pulse](a-shards-pulse.md). |
+| A false snapshot took over 20 times its size in memory before it was checked, and a liar's frame did the same to a client. | The same | [Every decoding has a room](a-room-for-every-decoding.md). |

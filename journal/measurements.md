@@ -2,7 +2,8 @@
 
 All of these are 40 shards of 7 replicas with 20 million accounts, offered 50,000 transfers a second.
 The 280 replicas and the load shared one virtual machine with 32 cores and one ext4 disk: Intel Xeon for the
-latest figures, and AMD EPYC for the earlier ones.
+latest figures, and AMD EPYC for the earlier ones. The load came from 6 clients, which pool all 400 cooperatives and
+bypass the gateway. [Through 400 gateways](what-the-figures-hid.md) the figures are much worse.
 
     cargo build --release
     target/release/tallyport-lab run --out /tmp/o --workload clearing --rate 50000 --seconds 60 --seed S \
@@ -16,6 +17,7 @@ work, and [a slower one](#on-a-full-machine) is full.
 
 Ours and `baseline` ran in turn, for 20 s, on seeds 1941 to 1943. None had a violation or a failure.
 [PostgreSQL](../postgres/README.md) played the same traces straight after. It is one copy with no signatures, and its CPU is its server's.
+Its refusals on `hot-merchant`, here and below, [come from our harness](a-fair-postgres.md#what-is-still-unfair).
 
 | Run | Version | Committed/s | p50 | p99 | CPU | Client CPU |
 |---|---|---|---|---|---|---|
@@ -33,6 +35,7 @@ no longer costs was spent on more blocks. Given only 19 cores the beat slows, an
 
 - **The surge** offers 280,000 a second for 30 s of 60, on seeds 1931 to 1933. 218,000, 224,000 and 218,000 a second committed, and 96,000 to 97,000 in the
   worst second. The longest waits were 7.6, 7.1 and 7.1 s, and latency was normal for good [4 s after each](a-log-that-goes-round.md).
+  That is a rate in overload. The last that we measured as sustainable is [130,000](#earlier-at-c006061).
 - **One shard**, offered 102,000 a second for 60 s, committed 101,012 with a p99 of 321 ms, in one run.
 - **Four shards at 100 a second** had a cross-shard median of 51, 48 and 51 ms, in three runs of 30 s side by side. **Idle** for 10 s,
   the 280 replicas took 2.4, 2.3 and 2.4 cores.

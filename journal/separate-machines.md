@@ -4,7 +4,7 @@
 |---|---|---|
 | [Four sites, with faults](#four-sites) | p99 1 s, none over 10 s, under 0.1% failed | Met on 70 machines: p99 607 ms, longest 2.6 s, 0.002% failed. [Later code](#again-with-later-code), for 6 minutes on 52: p99 764 ms |
 | [Every machine loses power](#beyond-the-fault-limit) | Nothing lost, and all certified within 10 s of quorums returning | Met: within 7.2 s of the replicas' start on 12 machines. [On 52 small ones](#again-with-later-code), 9.6 s after the last was started, and 10.1 s after the first |
-| [The ceiling](#the-ceiling) | 500,000 a second, on up to 560 cores | Met on 224 cores, 3 ms apart: p99 496 to 899 ms in four runs. The most was 780,000, once |
+| [The ceiling](#the-ceiling) | 500,000 a second, on up to 560 cores | Met on 224 cores, 3 ms apart: p99 496 to 899 ms in four runs. Above 600,000 it held only with the round trip misdeclared |
 | [142 shards](#growth) | p99 1 s, and 1.5 times the CPU per transfer of 40 | Met: 789 ms, and 1.24 times |
 
 ![Latency and commits, second by second](separate-machines/plots.png)
@@ -15,8 +15,8 @@ traffic went through a tunnel on the machine's own cores, which also made the de
 "Busy" counts all of a machine's work, and the tunnel is 15 to 30% of it.
 
 Networks were [deployed](../docs/deploying.md) without a dealer, and [loaded](../docs/load.md) by
-`tallyport-lab play` with seed 1 and the code of `d0cd7a7`, unless others are named. Fsync and all
-verification were on. Each row is one run, and [its summary](separate-machines/summaries.txt) is kept. Times are in ms.
+`tallyport-lab play` with seed 1 and the code of `d0cd7a7`, unless others are named. Each player pools many cooperatives and bypasses the gateway, which
+[flatters every figure](what-the-figures-hid.md). Fsync and all verification were on. Each row is one run, and [its summary](separate-machines/summaries.txt) is kept. Times are in ms.
 
 ## Four sites
 
@@ -143,7 +143,8 @@ A second set of the same shape, where one players' machine lost 2.6 to 3.4 of it
 | 700,000 | `8be0826` | 3 | 14 | 7112 | 119 | 0.13% | 258 | 1,522 |
 | 700,000 | `f743f99` | 3 | 14 | 7112 | 110 | 0.91% | 166 | 2,716 |
 
-So 500,000 held on both sets, and 700,000 on one. In the last row that one machine's players fell 2 s
+So 500,000 held on both sets. 700,000 held on one, and only with the round trip declared as 14 ms, where it was 2 idle and 6.5
+under load. Declared as 3 ms, it missed in all four runs. In the last row that one machine's players fell 2 s
 behind, and made three quarters of the refusals. The later code had the worse median, while hosts took 20
 of its replicas' cores against 15. One run of each cannot say which was the cause.
 

@@ -1,0 +1,39 @@
+# A shard is up if three leaders make new final blocks
+
+`status`, `dev`, the rolling restart, the gateway's `/readyz`, the console and the alerts all ask each replica for the next block that it proposes and that becomes
+final. Three certified answers from three leaders are the shard's *pulse*. A replica's own `/readyz` counts the leaders of the blocks that it has just
+applied, on its monotonic clock.
+
+## The problem
+
+We called a shard up if five replicas said that they voted, and in places if its latest block had a recent date. Both [halts](bugs.md) passed. A block
+dated a month ahead looked recent for a month, and two liars' empty blocks really were recent. [The tests](../crates/cli/tests/end_to_end/halts.rs)
+play both symptoms with six faulty replicas. All five judges that they try were deceived by each.
+
+## The options
+
+| Evidence | Fails because |
+|---|---|
+| The count of decisions grows | An idle shard is healthy |
+| The height grows | Liars' empty blocks |
+| A real transfer | The auditor and operators have no account, and it would fill history |
+| The asker's nonce in a final block | Liars can carry nonces and drop requests. Proving one input without showing the others also needs a new block format |
+| **New final blocks of f + 1 leaders** | |
+
+We first designed the nonce, under a Merkle root of its own, and then saw that it would need three leaders as well. With three it adds nothing. One of them is
+correct, and that one answers only with a block that it planned after the question. So the highest of the three blocks is newer than anything that was final before,
+which is also what a gateway needs when it starts. No block changes, and an idle shard makes no extra ones.
+
+## The price
+
+- An idle shard makes a block every 200 ms, so `status` takes about 0.6 s longer. It takes 5 s to call a shard stalled if three or more of its replicas can be reached.
+- The console and the gateway keep the latest result for some seconds, so they are that much later to notice.
+- A restart waits until each of the other six has led. One that its peers are [passing over](waiting-for-leaders.md) gets a turn in 16 rounds, or 22 s when idle.
+- A pulse shows that a correct leader's blocks become final. It does not show that other shards can reach this one: `ShardNotTakingBatches` does.
+
+`/healthz` still says only that a process answers, since a supervisor restarts whatever fails it. `deploy probe` still measures only distance and versions, and needs no key.
+
+## Clocks
+
+A pulse depends on no date, but it carries a fresh one. `status` and the console compare that, and each replica's word for its clock, with their own. A shard whose
+date is over 10 s away has a pulse, and yet would defer or expire the asker's requests. So `status` calls it serving, names it, and exits 1.
