@@ -120,6 +120,7 @@ impl History {
         tokio::select! {
             biased;
             error = self.write() => error,
+            never = self.report() => match never {},
             never = self.upload() => match never {},
             never = self.refill() => match never {},
             never = self.scrub() => match never {},

@@ -4,9 +4,9 @@
 //! first to look, so those that share a store write one copy between them, without a word. Each
 //! compares what is there with its own file, which takes no signature unless a certificate differs.
 
-use std::{convert::Infallible, future::pending, time::Duration};
+use std::{convert::Infallible, future::pending, mem, time::Duration};
 
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use tallyport_protocol::{Domain, REPLICAS};
 
 use super::{History, holdings::File};
@@ -24,32 +24,23 @@ const RETRY: Duration = Duration::from_secs(1);
 /// The store is told how far this replica has got, each time that it is this many segments further.
 const REPORT_SEGMENTS: u64 = 16;
 
+/// How often that is looked at.
+const REPORT_PAUSE: Duration = Duration::from_secs(2);
+
 const SET_ASIDE: Domain = Domain::new("tallyport set aside");
 
 impl History {
     pub(super) async fn upload(&self) -> Infallible {
-        let (setup, mut reported) = (&self.0.setup, None);
+        // It moves past a failure, so that files which always fail hold up no others.
+        let mut first = 0;
         loop {
-            if self.report(&mut reported).await.is_err() {
-                self.sleep(RETRY).await;
-                continue;
-            }
-            let (now, limit_bytes) = (self.now(), setup.history_bytes);
-            let (work, next): (Vec<_>, _) = {
-                let holdings = self.holdings();
-                let due = holdings.unarchived().filter(|&file| self.turn_for(file) <= now);
-                let surplus = holdings.surplus(limit_bytes).map(|file| (file, true));
-                let work = surplus.take(AT_ONCE).chain(due.take(AT_ONCE).map(|file| (file, false)));
-                (work.collect(), holdings.unarchived().map(|file| self.turn_for(file)).min())
-            };
-            if work.is_empty() {
-                let turn = next.map(|next| setup.clock.sleep_until(next));
-                tokio::select! {
-                    biased;
-                    () = self.0.uploading.notified() => {}
-                    () = turn.unwrap_or_else(|| Box::pin(pending())) => {}
+            let work = self.due(first);
+            let Some(last) = work.iter().map(|(file, _)| file.number).max() else {
+                if mem::take(&mut first) == 0 {
+                    self.await_work().await;
                 }
-            }
+                continue;
+            };
             let secured = work.into_iter().map(async |(file, is_surplus)| {
                 let is_safe = self.secure(file).await;
                 if is_safe && is_surplus {
@@ -58,8 +49,30 @@ impl History {
                 is_safe
             });
             if join_all(secured).await.contains(&false) {
+                first = last + 1;
                 self.sleep(RETRY).await;
             }
+        }
+    }
+
+    /// Learns from the store how far an earlier run got, and from then on keeps it told. So a
+    /// replica that has lost its disk does not verify ten years again, and one with a new store does.
+    pub(super) async fn report(&self) -> Infallible {
+        let (archive, index, mut reported) = (self.archive(), self.0.setup.index, None::<u64>);
+        loop {
+            let reached = self.holdings().archived_below();
+            let told = match reported {
+                None => archive.verified(index).await.inspect(|&it| self.holdings().presume(it)),
+                Some(told) if (told..told.saturating_add(REPORT_SEGMENTS)).contains(&reached) => {
+                    Ok(told)
+                }
+                Some(_) => archive.set_verified(index, reached).await.map(|()| reached),
+            };
+            if reported.is_none() {
+                self.0.uploading.notify_one();
+            }
+            reported = told.inspect_err(|failure| self.failed(failure)).ok().or(reported);
+            self.sleep(REPORT_PAUSE).await;
         }
     }
 
@@ -93,19 +106,25 @@ impl History {
         written + TURN * place as u32
     }
 
-    /// Learns from the store how far an earlier run got, and from then on keeps it told. So a
-    /// replica that has lost its disk does not verify ten years again, and one with a new store does.
-    async fn report(&self, reported: &mut Option<u64>) -> Result<(), ()> {
-        let (index, reached) = (self.0.setup.index, self.holdings().archived_below());
-        let told = match *reported {
-            None => self.archive().verified(index).await.inspect(|&it| self.holdings().presume(it)),
-            Some(told) if (told..told.saturating_add(REPORT_SEGMENTS)).contains(&reached) => {
-                Ok(told)
-            }
-            Some(_) => self.archive().set_verified(index, reached).await.map(|()| reached),
-        };
-        *reported = Some(told.map_err(|failure| self.failed(&failure))?);
-        Ok(())
+    /// The next files from number `first` on that are to be verified, and whether each may then go.
+    fn due(&self, first: u64) -> Vec<(File, bool)> {
+        let (holdings, now) = (self.holdings(), self.now());
+        let surplus = holdings.surplus(self.0.setup.history_bytes).map(|file| (file, true));
+        let new = holdings.unarchived().filter(|&file| self.turn_for(file) <= now);
+        let is_ahead = |(file, _): &(File, bool)| file.number >= first;
+        let new = new.map(|file| (file, false)).filter(is_ahead).take(AT_ONCE);
+        surplus.filter(is_ahead).take(AT_ONCE).chain(new).collect()
+    }
+
+    async fn await_work(&self) {
+        let next = self.holdings().unarchived().map(|file| self.turn_for(file)).min();
+        let turn =
+            next.map_or_else(|| pending().boxed(), |next| self.0.setup.clock.sleep_until(next));
+        tokio::select! {
+            biased;
+            () = self.0.uploading.notified() => {}
+            () = turn => {}
+        }
     }
 
     /// Sees to it that the store has a file's segment. Returns whether it was just read there, true.

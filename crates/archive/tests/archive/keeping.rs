@@ -128,3 +128,10 @@ async fn a_replica_with_a_new_disk_does_not_read_its_whole_archive_again() {
     let lookup = rig.history(0).look_up(rig.catalog(), vec![rig.key_in(0)], Reach::Store).await;
     assert_eq!(lookup.found.len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn segments_that_the_store_refuses_hold_up_no_others() {
+    let rig = Rig::new(30);
+    *rig.stores[0].refused.lock() = Some("/000/00");
+    assert_eq!(rig.run(0..1).await.files(0), 10);
+}

@@ -39,6 +39,8 @@ pub struct Watched {
     pub is_down: AtomicBool,
     /// Whether it says that it has written what it has not.
     pub is_forgetful: AtomicBool,
+    /// It refuses to write the objects whose names have this in them.
+    pub refused: Mutex<Option<&'static str>>,
     pub segment_reads: AtomicU64,
     pub read_bytes: Arc<AtomicU64>,
     pub segments_put: AtomicU64,
@@ -46,8 +48,17 @@ pub struct Watched {
 
 impl Watched {
     pub fn new(inner: Arc<dyn Store>) -> Arc<Self> {
-        let (is_down, is_forgetful, segment_reads, read_bytes, segments_put) = Default::default();
-        Arc::new(Self { inner, is_down, is_forgetful, segment_reads, read_bytes, segments_put })
+        let (is_down, is_forgetful, refused, segment_reads, read_bytes, segments_put) =
+            Default::default();
+        Arc::new(Self {
+            inner,
+            is_down,
+            is_forgetful,
+            refused,
+            segment_reads,
+            read_bytes,
+            segments_put,
+        })
     }
 
     pub fn in_memory() -> Arc<Self> {
@@ -75,6 +86,9 @@ impl Store for Watched {
 
     fn put(&self, name: &str, bytes: Bytes) -> Reply<()> {
         self.segments_put.fetch_add(name.contains("/segments/").into(), Relaxed);
+        if self.refused.lock().is_some_and(|part| name.contains(part)) {
+            return ready(Err(StoreFailure("refused".into()))).boxed();
+        }
         let is_forgetful = self.is_forgetful.load(Relaxed);
         self.unless_down(if is_forgetful {
             ready(Ok(())).boxed()

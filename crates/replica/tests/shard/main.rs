@@ -1,5 +1,6 @@
 //! Seven real replicas of one shard, in one process and on paused time.
 
+mod archiving;
 mod clocks;
 mod restarts;
 mod shard;

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+use tallyport_archive::{MemoryStore, Store};
 use tallyport_net::{ClientId, Event, Peer, Rights};
 use tallyport_protocol::{
     AccountId, Action, Amount, CooperativeId, Leg, Manifest, Network, Opening, Outcome, REPLICAS,
@@ -30,6 +31,8 @@ pub const ALL: std::ops::Range<u8> = 0..REPLICAS as u8;
 pub struct Shard {
     pub wires: Arc<Wires>,
     pub disks: [Arc<MemoryDisk>; REPLICAS],
+    limits: Limits,
+    store: Arc<dyn Store>,
     tasks: [Option<AbortHandle>; REPLICAS],
     rng: StdRng,
 }
@@ -37,6 +40,11 @@ pub struct Shard {
 impl Shard {
     /// A running shard, with the timing of a network of 40.
     pub async fn new(round_trip_ms: u16) -> Self {
+        Self::with(round_trip_ms, Limits::default(), Arc::new(MemoryStore::default())).await
+    }
+
+    /// The same, with these limits, and one store for all its replicas.
+    pub async fn with(round_trip_ms: u16, limits: Limits, store: Arc<dyn Store>) -> Self {
         let opening = Opening::Generated { accounts_per_cooperative: 8, balance: Amount(100) };
         let mut rng = StdRng::seed_from_u64(0);
         let (manifest, keyring) =
@@ -44,9 +52,16 @@ impl Shard {
         let manifest = Manifest { timing: Timing::for_round_trip(40, round_trip_ms), ..manifest };
         let round_trip = Duration::from_millis(round_trip_ms.into());
         let wires = Wires::new(Network::new(manifest).unwrap(), keyring, round_trip);
-        let mut shard = Self { wires, disks: Default::default(), tasks: Default::default(), rng };
+        let mut shard = Self {
+            wires,
+            disks: Default::default(),
+            limits,
+            store,
+            tasks: Default::default(),
+            rng,
+        };
         for index in ALL {
-            format(shard.disks[usize::from(index)].clone(), &Limits::default()).await.unwrap();
+            format(shard.disks[usize::from(index)].clone(), &limits).await.unwrap();
             shard.start(index);
         }
         sleep(Duration::from_secs(5)).await;
@@ -65,7 +80,7 @@ impl Shard {
             network: network.clone(),
             id,
             opening: None,
-            limits: Limits::default(),
+            limits: self.limits,
             signer: Arc::new(key.clone()),
             tag_keys: TagKeys::new(network, id, key),
             proposer: Box::new(end.clone()),
@@ -73,7 +88,7 @@ impl Shard {
             events,
             probes: Default::default(),
             disk: self.disks[slot].clone(),
-            store: Arc::new(tallyport_archive::MemoryStore::default()),
+            store: self.store.clone(),
             background: None,
             clock: Arc::new(end),
             seed: self.rng.random(),
