@@ -27,6 +27,19 @@ if ((${#missing[@]})); then
   apt-get install -y --no-install-recommends "${missing[@]}"
 fi
 
+# The archive is tested against a real S3 server. Its build takes some minutes of one core, so it
+# is kept outside the checkout, and goes on beside the steps below.
+garage_version=2.5.0
+garage="${XDG_CACHE_HOME:-$HOME/.cache}/tallyport/garage-$garage_version"
+if [[ ! -x $garage/bin/garage ]]; then
+  mkdir -p "$garage"
+  CARGO_PROFILE_DEV_DEBUG=false CARGO_PROFILE_DEV_STRIP=true \
+    cargo install garage --version "$garage_version" --locked --debug --root "$garage" \
+    --no-default-features --features bundled-libs,sqlite >"$garage/build.log" 2>&1 &
+  garage_build=$!
+  trap 'kill "$garage_build" 2>/dev/null || true' EXIT
+fi
+
 python3 -m venv target/venv
 export PATH="$PWD/target/venv/bin:$PATH"
 pip install --quiet --disable-pip-version-check --requirement test-requirements.txt ./clients/python
@@ -36,6 +49,12 @@ cargo fmt --all --check
 (cd clients/python && ruff format --check && ruff check && mypy)
 ruff format --check --line-length 100 crates/console/tests clients/generated
 cargo clippy --workspace --all-targets --locked -- -D warnings
+cargo test --workspace --locked --no-run
+if [[ -v garage_build ]]; then
+  wait "$garage_build" || { cat "$garage/build.log" >&2; exit 1; }
+  trap - EXIT
+fi
+ln -sf "$garage/bin/garage" target/venv/bin/garage
 # Some kernels let only root make a socket's packets vanish.
 for_root=()
 ((EUID == 0)) || for_root=(--skip silence::)

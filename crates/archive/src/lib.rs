@@ -21,4 +21,4 @@ mod store;
 
 pub use archive::{Archive, ArchiveError};
 pub use segment::{Flaw, Segment};
-pub use store::{MemoryStore, Reply, Store, StoreFailure, open_store};
+pub use store::{Location, MemoryStore, Reply, Store, StoreFailure, open_store};

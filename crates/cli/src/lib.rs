@@ -2,6 +2,7 @@
 //! [`ports`] that it listens on, its replicas as [`local`] processes; and how several
 //! operators [`deploy`] one on the [`terms`] that they agree.
 
+pub mod archive;
 pub mod deploy;
 pub mod durable;
 pub mod folder;

@@ -48,6 +48,11 @@ impl Terms {
         Ok(Self { csv: Some(csv), ..terms })
     }
 
+    /// The same terms, with history kept for this long.
+    pub fn with_retention(self, retention_days: u32) -> Self {
+        Self { rules: Rules { retention_days, ..self.rules }, ..self }
+    }
+
     fn new(shards: u16, cooperatives: u32, members: u32, opening: Opening) -> Result<Self> {
         ensure!((1..=MAX_SHARDS).contains(&shards), "a network has 1 to {MAX_SHARDS} shards");
         ensure!(

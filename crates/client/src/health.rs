@@ -58,16 +58,18 @@ pub fn is_date_wrong(network: &Network, ahead_ms: i64) -> bool {
 
 /// Asks every replica at once, and returns each shard in order.
 pub async fn survey(client: &Client) -> Vec<ShardHealth> {
+    join_all(client.network().shards().map(|shard| survey_shard(client, shard))).await
+}
+
+/// Asks each of one shard's replicas.
+pub async fn survey_shard(client: &Client, shard: ShardId) -> ShardHealth {
     let asked_ms = client.shared.clock.unix_ms();
     let ask = |id| async move {
         let status = client.status(id).await.ok();
         let clock = status.as_ref().map(|status| (id, client.ahead_ms(status.clock_ms, asked_ms)));
         ((id, status), clock)
     };
-    let ask_shard = |shard: ShardId| async move {
-        let (replicas, clocks): (_, Vec<_>) =
-            join_all(shard.replicas().map(ask)).await.into_iter().unzip();
-        ShardHealth { shard, replicas, clocks_ahead_ms: clocks.into_iter().flatten().collect() }
-    };
-    join_all(client.network().shards().map(ask_shard)).await
+    let (replicas, clocks): (_, Vec<_>) =
+        join_all(shard.replicas().map(ask)).await.into_iter().unzip();
+    ShardHealth { shard, replicas, clocks_ahead_ms: clocks.into_iter().flatten().collect() }
 }

@@ -52,6 +52,8 @@ pub(crate) struct Vitals {
     /// The shards that have yet to acknowledge batches, and how many.
     pub unacknowledged: Vec<(ShardId, u64)>,
     pub log_backlog_bytes: u64,
+    /// The last block that its store's backup was known to have.
+    pub backup_height: u64,
     pub clients: usize,
     pub archive: Health,
 }
@@ -120,6 +122,7 @@ impl Node {
             unacknowledged: waiting
                 .map(|(to, batches)| (to, batches.end - batches.start))
                 .collect(),
+            backup_height: self.shipper.reached(),
             log_backlog_bytes: self.log.backlog_bytes(),
             clients: self.sessions.len(),
             archive: self.history.health(),

@@ -153,6 +153,7 @@ impl Collector for Vitals {
         out.gauge("absent_leaders", "Replicas that missed their turn", tip.absent.count_ones())?;
         out.gauge("undecided", "Transfers voted for and not decided", self.undecided as u64)?;
         out.gauge("log_backlog_bytes", "Log that is not on disk yet", self.log_backlog_bytes)?;
+        out.gauge("backup_height", "The last block in its store's backup", self.backup_height)?;
         out.gauge("clients", "Clients that are connected", self.clients as u64)?;
         let Health { unarchived_bytes, room_bytes, missing_segments, repairs, failures } =
             self.archive;

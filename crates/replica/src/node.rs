@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use tallyport_archive::{
     Archive,
-    history::{self, Entries, History, Lookup, Offer, Want, Wants},
+    history::{Entries, History, Lookup, Offer, Want, Wants},
 };
 use tallyport_net::{ClientId, Clock, Event, Events, Links, Peer};
 use tallyport_protocol::{
@@ -43,6 +43,7 @@ use crate::{
     rehearsal::Rehearsals,
     service::{Pulse, Search, Session, Sessions},
     statements::Reading,
+    storage::backup::{Shipper, Step},
     sync::{Downloads, Exports, Fetcher, Refill, Rejoin},
     timeouts::Timeouts,
 };
@@ -81,9 +82,8 @@ pub(crate) struct Node {
     pub log: Log,
     pub journal: Journal,
     pub history: History,
-    #[expect(dead_code, reason = "nothing is archived yet")]
-    pub archive: Archive,
     pub checkpoints: Checkpoints,
+    pub shipper: Shipper,
     /// Whether this replica knows that it may have forgotten votes.
     pub amnesia: bool,
 
@@ -128,6 +128,7 @@ pub(crate) struct Node {
 pub(crate) enum Done {
     Checkpoint { start: Position, height: u64, cured: bool },
     Amnesia,
+    Backup(Step),
     Lookup(ClientId),
     Searched(Box<(Search, Lookup)>),
     Read(Box<(Reading, Entries)>),
@@ -153,17 +154,8 @@ impl Node {
         let mut rng = ChaCha20Rng::from_seed(parts.seed);
         recovery::claim(&disk, &network, me).await?;
         let archive = Archive::new(parts.store, network.clone(), me.shard);
-        let setup = history::Setup {
-            index: me.index,
-            disk: disk.clone(),
-            archive: archive.clone(),
-            clock: clock.clone(),
-            seed: rng.random(),
-            history_bytes: limits.history_bytes,
-            unarchived_bytes: limits.unarchived_bytes,
-            scrub_bytes_per_s: limits.scrub_bytes_per_s,
-        };
-        let (history, wants) = History::open(setup).await?;
+        let (history, wants) =
+            recovery::open_history(&archive, me, &limits, &disk, &clock, &mut rng).await?;
         let Recovered { chain, log, writer, journal, checkpoint, amnesia } =
             recovery::recover(&network, me, opening, &limits, &disk, &history, &mut rng).await?;
         tracing::info!(height = chain.tip().height, amnesia, "recovered");
@@ -174,7 +166,7 @@ impl Node {
         let mut node = Self {
             checkpoints: Checkpoints::new(checkpoint, &limits, &mut rng),
             rejoin: Some(Rejoin::new(logged_view, network.timing(), &mut rng)),
-            archive,
+            shipper: Shipper::new(archive, me.index, clock.elapsed()),
             background: parts.background,
             post: Post::new(me, parts.links),
             proposer: parts.proposer,
@@ -299,6 +291,11 @@ impl Node {
                 self.checkpoint_saved(start, height, cured)
             }
             Done::Amnesia => self.rejoin.iter_mut().for_each(Rejoin::marked),
+            Done::Backup(step) => {
+                let now = self.clock.elapsed();
+                let work = self.shipper.step(step, &self.chain, &self.log, now, &mut self.rng);
+                self.back_up(work);
+            }
             Done::Lookup(client) => self.lookup_done(client),
             Done::Searched(searched) => self.searched(searched.0, searched.1),
             Done::Read(read) => self.entries_read(read.0, read.1),
@@ -441,6 +438,14 @@ impl Node {
         self.tend_download(now);
         self.exports.expire(now);
         self.checkpoint_if_due();
+        let work = self.shipper.tick(now);
+        self.back_up(work);
+    }
+
+    fn back_up(&mut self, work: Option<BoxFuture<'static, Step>>) {
+        if let Some(work) = work {
+            self.in_background(work.map(|step| Ok(Done::Backup(step))).boxed());
+        }
     }
 
     /// Applies every block that is known to be final, up to one that is missing, which it returns.

@@ -182,6 +182,8 @@ pub enum Error {
     Listen(#[from] ListenError),
     #[error("the data folder is that of another replica or network")]
     ForeignData,
+    #[error("replica {0} has data, which may be newer than any backup; if it is not, move it away")]
+    NotEmpty(ReplicaId),
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error("the operating system refused: {0}")]
@@ -197,6 +199,7 @@ impl Error {
     pub fn is_bad_input(&self) -> bool {
         match self {
             Self::File { .. } | Self::Genesis(_) | Self::Listen(_) | Self::ForeignData => true,
+            Self::NotEmpty(_) => true,
             Self::Store(error) => matches!(error, StoreError::Locked { .. }),
             Self::System(_) | Self::Stopped(_) | Self::Broken => false,
         }

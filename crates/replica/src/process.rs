@@ -11,7 +11,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tallyport_archive::open_store;
+use tallyport_archive::{Archive, Location, Store, open_store};
 use tallyport_net::{
     Links, TokioClock,
     tcp::{self, Doze, TcpLinks},
@@ -20,7 +20,13 @@ use tallyport_protocol::{Network, Opening, OpeningBalances, ReplicaId, SecretKey
 use tallyport_store::FileDisk;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::{Error, Honest, Limits, Parts, Probes, format, monitor::Monitor, serve};
+use crate::{
+    Error, Honest, Limits, Parts, Probes,
+    backup::{Installer, Purpose},
+    format,
+    monitor::Monitor,
+    serve,
+};
 
 /// The pause between two links that are opened ahead of need.
 const DIAL_GAP: Duration = Duration::from_millis(10);
@@ -39,7 +45,7 @@ struct Settings {
     network: PathBuf,
     /// The opening balances, if the manifest's are imported.
     opening: PathBuf,
-    /// The object store for the archive: a folder, or `s3://BUCKET/PREFIX`.
+    /// The object store for the archive: any [`Location`].
     archive: String,
     /// `HOST:PORT`, for metrics, health and readiness. By default that is the replica's own port at
     /// [`MONITOR_HOST`].
@@ -81,6 +87,12 @@ pub fn run(folder: &Path) -> Result<(), Error> {
     Folder::open(folder)?.run(|parts| parts)
 }
 
+/// Where the replica in `folder` keeps its history.
+pub fn archive_location(folder: &Path) -> Result<String, Error> {
+    let settings: Settings = load(&folder.join("replica.toml"), |text| toml::from_str(text))?;
+    Ok(Location::of(&settings.archive).resolved(folder))
+}
+
 /// A replica's folder, read and checked.
 pub struct Folder {
     path: PathBuf,
@@ -112,12 +124,26 @@ impl Folder {
             Opening::Generated { .. } => None,
         };
         let monitor = settings.monitor.unwrap_or_else(|| default_monitor(&network, id));
-        let archive = match settings.archive {
-            bucket if bucket.starts_with("s3://") => bucket,
-            folder => path.join(folder).display().to_string(),
-        };
+        let archive = Location::of(&settings.archive).resolved(path);
         let (network, limits) = (Arc::new(network), settings.limits);
         Ok(Self { path: path.to_owned(), network, id, key, opening, archive, monitor, limits })
+    }
+
+    /// Takes the disk of a replica that is not running, to put a backup on it.
+    pub async fn lock_disk(&self, purpose: Purpose) -> Result<Installer, Error> {
+        let installer = Installer {
+            me: self.id,
+            limits: self.limits,
+            disk: Arc::new(FileDisk::open(self.path.join("data"))?),
+            archive: Archive::new(self.store()?, self.network.clone(), self.id.shard),
+            clock: Arc::new(TokioClock::default()),
+            purpose,
+        };
+        installer.if_fit().await
+    }
+
+    fn store(&self) -> Result<Arc<dyn Store>, Error> {
+        open_store(&self.archive).map_err(|why| bad_file(&self.path.join("replica.toml"), why))
     }
 
     /// Runs until SIGINT or SIGTERM, with whatever `adapt` makes of the usual parts. It is called
@@ -126,9 +152,9 @@ impl Folder {
         self,
         adapt: impl FnOnce(Parts<TcpLinks>) -> Parts<L>,
     ) -> Result<(), Error> {
-        let Self { path, network, id, key, opening, archive, monitor, limits } = self;
+        let store = self.store()?;
+        let Self { path, network, id, key, opening, monitor, limits, .. } = self;
         let disk = Arc::new(FileDisk::open(path.join("data"))?);
-        let store = open_store(&archive).map_err(|problem| bad_file(archive.as_ref(), problem))?;
         let dozer = Arc::new(OnceLock::<Doze>::new());
         let idle = dozer.clone();
         let background = background()?;

@@ -12,12 +12,16 @@ use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
-use rand::CryptoRng;
-use tallyport_archive::history::History;
+use rand::{CryptoRng, RngExt};
+use tallyport_archive::{
+    Archive,
+    history::{History, Setup, Wants},
+};
 use tallyport_ledger::Ledger;
+use tallyport_net::Clock;
 use tallyport_protocol::{
-    Block, Certificate, Certified, Digest, Domain, Network, OpeningBalances, ReplicaId, decode,
-    decode_first, decode_within, encode, with_encoding,
+    Block, Certificate, Certified, Digest, Domain, Network, OpeningBalances, ReplicaId, ShardId,
+    decode, decode_first, decode_within, encode, with_encoding,
 };
 use tallyport_store::{Disk, Log, LogConfig, Position, StoreError, Writer};
 
@@ -29,7 +33,7 @@ use crate::{
 
 /// What this replica once held in memory is never too large to load. Whoever else can write to its
 /// disk has its key as well.
-const OWN_ROOM_BYTES: usize = usize::MAX;
+pub(crate) const OWN_ROOM_BYTES: usize = usize::MAX;
 
 const IDENTITY: &str = "identity";
 pub(crate) const SNAPSHOT: &str = "snapshot";
@@ -90,6 +94,28 @@ pub(crate) async fn claim(disk: &dyn Disk, network: &Network, me: ReplicaId) -> 
     }
 }
 
+/// Opens the history that is on the disk, or an empty one.
+pub(crate) async fn open_history(
+    archive: &Archive,
+    me: ReplicaId,
+    limits: &Limits,
+    disk: &Arc<dyn Disk>,
+    clock: &Arc<dyn Clock>,
+    rng: &mut impl CryptoRng,
+) -> Result<(History, Wants), StoreError> {
+    History::open(Setup {
+        index: me.index,
+        disk: disk.clone(),
+        archive: archive.clone(),
+        clock: clock.clone(),
+        seed: rng.random(),
+        history_bytes: limits.history_bytes,
+        unarchived_bytes: limits.unarchived_bytes,
+        scrub_bytes_per_s: limits.scrub_bytes_per_s,
+    })
+    .await
+}
+
 /// Loads the snapshot, and replays the log on top of it.
 pub(crate) async fn recover(
     network: &Arc<Network>,
@@ -101,7 +127,8 @@ pub(crate) async fn recover(
     rng: &mut impl CryptoRng,
 ) -> Result<Recovered, Error> {
     let mut amnesia = disk.read(AMNESIA).await?.is_some();
-    let saved = disk.read(SNAPSHOT).await?.map(|bytes| load_snapshot(network, me, &bytes, rng));
+    let saved =
+        disk.read(SNAPSHOT).await?.map(|bytes| load_snapshot(network, me.shard, &bytes, rng));
     if matches!(saved, Some(None)) {
         tracing::warn!("the snapshot is damaged; the state will be fetched from peers");
     }
@@ -168,14 +195,14 @@ pub(crate) fn save_snapshot(certified: &Certified, ledger: &Ledger) -> Bytes {
 }
 
 /// Checks the file as it would a peer's snapshot.
-fn load_snapshot(
+pub(crate) fn load_snapshot(
     network: &Arc<Network>,
-    me: ReplicaId,
+    shard: ShardId,
     mut bytes: &[u8],
     rng: &mut impl CryptoRng,
 ) -> Option<(Ledger, Certificate)> {
     let certified: Certified = decode_first(&mut bytes).ok()?;
-    certified.verify(network, me.shard, rng).ok()?;
+    certified.verify(network, shard, rng).ok()?;
     let ledger = Ledger::restore_within(network.clone(), certified.header, bytes, OWN_ROOM_BYTES);
     Some((ledger.ok()?, certified.certificate))
 }

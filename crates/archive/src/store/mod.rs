@@ -1,6 +1,7 @@
 //! Objects by name.
 
 mod impatient;
+mod location;
 mod memory;
 mod real;
 
@@ -9,6 +10,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::{future::BoxFuture, stream::BoxStream};
 pub(crate) use impatient::Impatient;
+pub use location::Location;
 pub use memory::MemoryStore;
 pub use real::open_store;
 

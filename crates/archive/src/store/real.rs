@@ -1,31 +1,17 @@
 //! A folder or an S3 bucket, through the `object_store` crate.
 
-use std::{fmt::Display, fs, ops::Range, sync::Arc};
+use std::{fmt::Display, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::BoxStream};
-use object_store::{
-    Error, ObjectStore, ObjectStoreExt, aws::AmazonS3Builder, local::LocalFileSystem, path::Path,
-    prefix::PrefixStore,
-};
+use object_store::{Error, ObjectStore, ObjectStoreExt, path::Path};
 
-use super::{Reply, Store, StoreFailure};
+use super::{Location, Reply, Store, StoreFailure};
 
-/// Opens `s3://BUCKET/PREFIX`, as the `AWS_*` variables of the environment describe it, or else a
-/// folder, which it creates if need be. Its operations need a tokio runtime.
+/// Opens the store at a [`Location`], which need not be up. Its operations need a tokio runtime.
 pub fn open_store(location: &str) -> Result<Arc<dyn Store>, StoreFailure> {
-    let store: Arc<dyn ObjectStore> = match location.strip_prefix("s3://") {
-        Some(path) => {
-            let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-            let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build();
-            Arc::new(PrefixStore::new(bucket.map_err(failure)?, prefix))
-        }
-        None => {
-            fs::create_dir_all(location).map_err(failure)?;
-            Arc::new(LocalFileSystem::new_with_prefix(location).map_err(failure)?.with_fsync(true))
-        }
-    };
-    Ok(Arc::new(RealStore(store)))
+    let store = Location::of(location).open();
+    Ok(Arc::new(RealStore(store.map_err(|why| StoreFailure(format!("{location}: {why}")))?)))
 }
 
 struct RealStore(Arc<dyn ObjectStore>);

@@ -23,7 +23,7 @@ use super::{Holder, Part, Plan, original};
 use crate::{
     durable,
     folder::{
-        AUDITOR_KEY, MANIFEST, NetworkFolder, OPENING, PART, cooperative_key,
+        AUDITOR_KEY, BUCKET, MANIFEST, NetworkFolder, OPENING, PART, cooperative_key,
         creation::{self, sync_folder, write_file, write_key},
         read_manifest, read_opening, replica_folder,
     },
@@ -109,8 +109,8 @@ pub fn restore(dir: &Path, backup: &Path) -> Result<NetworkFolder> {
                 }
             }
         }
-        let opening = backup.join(OPENING).exists().then_some(OPENING);
-        [PART, MANIFEST].into_iter().chain(opening).try_for_each(copy_named)
+        let optional = [OPENING, BUCKET].into_iter().filter(|name| backup.join(name).exists());
+        [PART, MANIFEST].into_iter().chain(optional).try_for_each(copy_named)
     })?;
     NetworkFolder::open(dir)
 }

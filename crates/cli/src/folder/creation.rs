@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use tallyport_protocol::SecretKey;
 
 use super::{
-    AUDITOR_KEY, COOPERATIVES, FolderLock, LOGS, MANIFEST, OPENING, PART, REPLICA_FOLDERS,
+    AUDITOR_KEY, BUCKET, COOPERATIVES, FolderLock, LOGS, MANIFEST, OPENING, PART, REPLICA_FOLDERS,
     UNFINISHED,
 };
 
@@ -80,7 +80,7 @@ fn discard_unfinished(path: &Path) {
     for name in [COOPERATIVES, REPLICA_FOLDERS, LOGS] {
         let _ = fs::remove_dir_all(path.join(name));
     }
-    for name in [MANIFEST, OPENING, AUDITOR_KEY, PART, UNFINISHED] {
+    for name in [MANIFEST, OPENING, AUDITOR_KEY, BUCKET, PART, UNFINISHED] {
         let _ = fs::remove_file(path.join(name));
     }
 }

@@ -5,6 +5,8 @@
 //! network.toml           the manifest
 //! opening.csv            the opening balances, if they were imported
 //! part.toml              the public halves of the keys here, in a deployment
+//! archive/               the replicas' object store, unless they are given another
+//! archive.toml           the address and keys of a bucket, if they are given one
 //! auditor.key
 //! cooperatives/N.key
 //! replicas/SHARD-INDEX/  all that one replica needs and writes
@@ -38,6 +40,7 @@ use crate::terms::Terms;
 pub(crate) const MANIFEST: &str = "network.toml";
 pub(crate) const OPENING: &str = "opening.csv";
 pub(crate) const AUDITOR_KEY: &str = "auditor.key";
+pub(crate) const BUCKET: &str = "archive.toml";
 pub(crate) const PART: &str = "part.toml";
 const COOPERATIVES: &str = "cooperatives";
 pub(crate) const REPLICA_FOLDERS: &str = "replicas";

@@ -76,7 +76,7 @@ fn a_restart_waits_for_a_whole_shard_and_a_replica_that_keeps_failing_is_tried_e
 
 #[test]
 fn no_command_gives_an_old_key_a_log_that_looks_complete() {
-    let deployment = Deployment::before("## 4. Run");
+    let deployment = Deployment::before("## 5. Run");
     let on = |line| deployment.on(FIRST, line);
     let keygen = "tallyport deploy keygen --dir $HOST --host $HOST";
     on("cp -a $HOST backup && rm -r $HOST/replicas/*/data").exits(0);

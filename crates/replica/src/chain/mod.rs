@@ -18,8 +18,11 @@ use std::{
 use tallyport_ledger::{Branch, Draft, Ledger};
 use tallyport_protocol::{Block, Certificate, Certified, Digest, Header, Network};
 
-use self::{candidates::Candidate, finality::Archived};
-pub(crate) use self::{candidates::Sighting, finality::Finalized};
+use self::candidates::Candidate;
+pub(crate) use self::{
+    candidates::Sighting,
+    finality::{Archived, Finalized},
+};
 use crate::unvouched::Unvouched;
 
 /// How far beyond the final tip a block with any work in it may be. While more than f replicas fail,

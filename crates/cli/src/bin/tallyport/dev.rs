@@ -16,6 +16,7 @@ use console::style;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
 use tallyport::{
+    archive,
     folder::{Genesis, NetworkFolder, Size, read_opening},
     local::{Exit, LocalNetwork},
     ports,
@@ -49,6 +50,10 @@ pub struct Args {
     port: u16,
     #[command(flatten)]
     network: NewNetwork,
+    /// Where a new network keeps its history: a folder, s3://BUCKET/PREFIX, or a .toml file that
+    /// describes a bucket [default: DIR/archive]
+    #[arg(long, value_name = "LOCATION")]
+    archive: Option<String>,
     #[command(flatten)]
     gateways: gateway::DevArgs,
 }
@@ -59,7 +64,7 @@ pub async fn run(args: Args, matches: &ArgMatches, format: Format) -> Result<Ans
     let (folder, event, word) = if NetworkFolder::exists(&args.dir) {
         (reopen(&args, matches)?, "reopened", "Reopened")
     } else {
-        (create(&args, matches)?, "created", "Created")
+        (create(&args, matches).await?, "created", "Created")
     };
     let local = LocalNetwork::start(&env::current_exe()?, &folder)?;
     let is_usual = first_port(folder.network()) == Some(USUAL_PORT);
@@ -78,14 +83,19 @@ pub async fn run(args: Args, matches: &ArgMatches, format: Format) -> Result<Ans
     })
 }
 
-fn create(args: &Args, matches: &ArgMatches) -> Result<NetworkFolder> {
+async fn create(args: &Args, matches: &ArgMatches) -> Result<NetworkFolder> {
     let genesis = Genesis::new(args.network.terms(matches)?, args.port)?;
     ports::check(genesis.network()).context("choose other ports with --port")?;
+    if let Some(location) = &args.archive {
+        archive::try_out(location).await?;
+    }
     let progress = ProgressBar::new_spinner().with_message("Making keys and folders");
     progress.enable_steady_tick(Duration::from_millis(100));
     let folder = genesis.write(&args.dir);
     progress.finish_and_clear();
-    folder
+    let folder = folder?;
+    args.archive.iter().try_for_each(|location| archive::choose(&folder, location))?;
+    Ok(folder)
 }
 
 /// Opens the folder, provided that every flag given agrees with it.
@@ -94,11 +104,13 @@ fn reopen(args: &Args, matches: &ArgMatches) -> Result<NetworkFolder> {
     let (network, asked, size) = (folder.network(), &args.network.size, folder.size());
     let accounts = size.map(|size| size.accounts_per_cooperative.into());
     let cooperatives = network.manifest().cooperatives.len() as u64;
+    let retention_days = args.network.retention_days.unwrap_or_default();
     let flags: [(&str, u64, Option<u64>); _] = [
         ("shards", asked.shards.into(), Some(network.shards().len() as u64)),
         ("cooperatives", asked.cooperatives.into(), Some(cooperatives)),
         ("accounts_per_cooperative", asked.accounts_per_cooperative.into(), accounts),
         ("opening_balance", asked.opening_balance, size.map(|size| size.opening_balance)),
+        ("retention_days", retention_days.into(), Some(network.rules().retention_days.into())),
         ("port", args.port.into(), first_port(network).map(u64::from)),
     ];
     let dir = args.dir.display();
@@ -109,6 +121,12 @@ fn reopen(args: &Args, matches: &ArgMatches) -> Result<NetworkFolder> {
         ensure!(
             !is_given(matches, name) || actual == Some(asked),
             "the network in {dir} was made with {made}, not {flag} {asked}: {remedy}"
+        );
+    }
+    if let Some(location) = &args.archive {
+        ensure!(
+            archive::is_chosen(&folder, location)?,
+            "the network in {dir} does not keep its history in {location}: {remedy}"
         );
     }
     if let Some(csv) = &args.network.opening_csv {

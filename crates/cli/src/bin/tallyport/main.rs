@@ -1,6 +1,7 @@
 //! The `tallyport` command.
 
 mod answer;
+mod archive;
 mod audit;
 mod balance;
 mod completions;
@@ -78,6 +79,9 @@ enum Command {
     Verify(verify::Args),
     /// Prove from certified state that all the money is there
     Audit(audit::Args),
+    /// Verify, export or prune the archive, or bring replicas back from it
+    #[command(subcommand)]
+    Archive(archive::Command),
     /// Serve a cooperative's HTTP API
     Gateway(gateway::Args),
     /// Serve a web page that shows the network live
@@ -119,6 +123,7 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Retry(args) => block_on(request::retry(args)),
         Command::Verify(args) => verify::run(&args),
         Command::Audit(args) => block_on(audit::run(args)),
+        Command::Archive(command) => archive::run(command),
         Command::Gateway(args) => block_on(gateway::run(args, format)),
         Command::Console(args) => block_on(console::run(args, format)),
         Command::Deploy(command) => deploy::run(command, matches, format),

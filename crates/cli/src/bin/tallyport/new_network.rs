@@ -14,14 +14,20 @@ pub struct NewNetwork {
     #[arg(long, value_name = "FILE")]
     #[arg(conflicts_with_all = ["accounts_per_cooperative", "opening_balance"])]
     pub opening_csv: Option<PathBuf>,
+    /// Keep all history for at least this long [default: ten years]
+    #[arg(long, value_name = "DAYS", value_parser = clap::value_parser!(u32).range(1..))]
+    pub retention_days: Option<u32>,
 }
 
 impl NewNetwork {
     /// `matches` are those that these flags were parsed from.
     pub fn terms(&self, matches: &ArgMatches) -> Result<Terms> {
-        let Some(csv) = &self.opening_csv else { return Terms::generate(&self.size) };
         let cooperatives = is_given(matches, "cooperatives").then_some(self.size.cooperatives);
-        Terms::import(csv, self.size.shards, cooperatives)
+        let terms = match &self.opening_csv {
+            Some(csv) => Terms::import(csv, self.size.shards, cooperatives)?,
+            None => Terms::generate(&self.size)?,
+        };
+        Ok(self.retention_days.into_iter().fold(terms, Terms::with_retention))
     }
 }
 

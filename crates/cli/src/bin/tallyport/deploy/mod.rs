@@ -1,5 +1,6 @@
 //! `tallyport deploy`: a network on the machines of several operators.
 
+mod archive;
 mod keys;
 mod manifest;
 mod probe;
@@ -23,6 +24,8 @@ pub enum Command {
     Assemble(manifest::AssembleArgs),
     /// Check a manifest against the plan and the keys made here, and install it
     Join(keys::JoinArgs),
+    /// Try an object store, and make it the archive of this machine's replicas
+    Archive(archive::Args),
     /// Bring keys back from a backup after a lost disk; replicas then catch up before they vote
     Restore(keys::RestoreArgs),
     /// Measure the round trip to every replica, and find any of another version
@@ -37,6 +40,7 @@ pub fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Ans
         Command::Keygen(args) => keys::keygen(&args),
         Command::Assemble(args) => manifest::assemble(&args),
         Command::Join(args) => keys::join(&args),
+        Command::Archive(args) => block_on(archive::run(args)),
         Command::Restore(args) => keys::restore(&args),
         Command::Probe(args) => block_on(probe::run(args)),
         Command::Restart(args) => block_on(restart::run(args, format)),

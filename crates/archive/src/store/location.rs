@@ -1,0 +1,109 @@
+//! Where a store is, and how to reach it.
+
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    path::{self, Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use object_store::{
+    ObjectStore, RetryConfig,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    local::LocalFileSystem,
+    prefix::PrefixStore,
+};
+
+const SCHEME: &str = "s3://";
+
+/// Whoever uses a store asks again by itself, and should hear soon that it is down.
+const RETRIES: usize = 2;
+const RETRY_WITHIN: Duration = Duration::from_secs(10);
+
+/// The three ways to name a store.
+#[derive(Clone, Copy, Debug)]
+pub enum Location<'a> {
+    /// `s3://BUCKET/PREFIX`. The `AWS_*` variables of the environment say the rest, or else the
+    /// machine's own role in its cloud.
+    Url(&'a str),
+    /// A `.toml` file with such a `url`, and any of the [settings](AmazonS3ConfigKey) of a bucket,
+    /// such as `endpoint`, `region`, `access_key_id` and `secret_access_key`.
+    Bucket(&'a Path),
+    /// Any other path. The first object creates the folder.
+    Folder(&'a Path),
+}
+
+impl<'a> Location<'a> {
+    /// Tells which of them a text is.
+    pub fn of(text: &'a str) -> Self {
+        match Path::new(text) {
+            _ if text.starts_with(SCHEME) => Self::Url(text),
+            path if path.extension().is_some_and(|it| it == "toml") => Self::Bucket(path),
+            path => Self::Folder(path),
+        }
+    }
+
+    /// The one name of the same store, from anywhere, if a path was meant from `base`.
+    pub fn resolved(self, base: &Path) -> String {
+        match self {
+            Self::Url(url) => url.to_owned(),
+            Self::Bucket(path) | Self::Folder(path) => {
+                let path = base.join(path);
+                resolve(&path).unwrap_or(path).display().to_string()
+            }
+        }
+    }
+
+    /// An error never quotes the file, which has secrets.
+    pub(super) fn open(self) -> Result<Arc<dyn ObjectStore>, String> {
+        match self {
+            Self::Url(url) => bucket(url, AmazonS3Builder::from_env()),
+            Self::Bucket(path) => {
+                let text = fs::read_to_string(path).map_err(|error| error.to_string())?;
+                let mut settings: BTreeMap<String, toml::Value> =
+                    toml::from_str(&text).map_err(|error| error.message().to_owned())?;
+                let url = settings.remove("url").map(plain).ok_or("it has no `url`")?;
+                // The environment may hold the keys of another store.
+                let mut builder = AmazonS3Builder::new();
+                for (name, value) in settings {
+                    let key = name.parse::<AmazonS3ConfigKey>();
+                    let key = key.map_err(|_| format!("`{name}` is not a setting of a bucket"))?;
+                    builder = builder.with_config(key, plain(value));
+                }
+                bucket(&url, builder)
+            }
+            Self::Folder(path) if path.to_string_lossy().contains("://") => {
+                Err(format!("the only kind of URL is {SCHEME}BUCKET/PREFIX"))
+            }
+            Self::Folder(path) => {
+                let path = resolve(path).map_err(|error| error.to_string())?;
+                let prefix = object_store::path::Path::from_absolute_path(path);
+                let files = LocalFileSystem::new().with_fsync(true);
+                Ok(Arc::new(PrefixStore::new(files, prefix.map_err(|error| error.to_string())?)))
+            }
+        }
+    }
+}
+
+/// The same path from the root, without links or `..`. Its last parts need not exist.
+fn resolve(path: &Path) -> io::Result<PathBuf> {
+    let path = path::absolute(path)?;
+    path.canonicalize().or_else(|error| match path.parent().zip(path.file_name()) {
+        Some((parent, name)) => Ok(resolve(parent)?.join(name)),
+        None => Err(error),
+    })
+}
+
+fn plain(value: toml::Value) -> String {
+    value.as_str().map_or_else(|| value.to_string(), str::to_owned)
+}
+
+fn bucket(url: &str, builder: AmazonS3Builder) -> Result<Arc<dyn ObjectStore>, String> {
+    let path = url.strip_prefix(SCHEME).ok_or(format!("its `url` must begin with {SCHEME}"))?;
+    let (name, prefix) = path.split_once('/').unwrap_or((path, ""));
+    let retry =
+        RetryConfig { max_retries: RETRIES, retry_timeout: RETRY_WITHIN, ..RetryConfig::default() };
+    let bucket = builder.with_bucket_name(name).with_retry(retry).build();
+    Ok(Arc::new(PrefixStore::new(bucket.map_err(|error| error.to_string())?, prefix)))
+}

@@ -1,0 +1,235 @@
+//! `tallyport archive rebuild`: the last state of a shard that has lost all of its disks.
+//!
+//! A shard that went on from an older block than one that it had certified would reverse commits. So
+//! this looks for a trace of a later block wherever one can be, and refuses if it finds any:
+//!
+//! | Where | The trace |
+//! |---|---|
+//! | The stores | A backup beyond a gap, or a later segment |
+//! | The shard's replicas | One that still runs, and has a later block |
+//! | Receipts | One that a later block certifies |
+//! | Every other shard | It took a batch that this state never sent, or had one acknowledged that this state never took |
+//!
+//! A block that left none of these traces cannot be known of. The answer says so, and
+//! [`resume`](super::resume) makes each operator accept it.
+
+use std::{fs, path::PathBuf};
+
+use anyhow::{Context, Result};
+use serde_json::{Value, json};
+use tallyport::durable;
+use tallyport_archive::{Archive, ArchiveError, StoreFailure};
+use tallyport_client::health::survey_shard;
+use tallyport_ledger::Ledger;
+use tallyport_protocol::{Header, Network, Receipt};
+use tallyport_replica::backup::{Findings, Rebuilt};
+
+use super::{
+    date,
+    source::{existing_shards, latest_state, open_store},
+    walk,
+};
+use crate::{
+    answer::{Answer, Verdict, keyword, warn},
+    layout::{count, program, quoted, table},
+    session::{self, Session},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The shard that is lost. Name every one that is
+    #[arg(long, value_name = "SHARD", required = true)]
+    shard: Vec<u16>,
+    /// A store of one of its operators. Name every one that is left [default: the archive of DIR's
+    /// replicas]
+    #[arg(long, value_name = "LOCATION")]
+    archive: Vec<String>,
+    /// The latest receipts that its cooperatives hold
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    receipt: Vec<PathBuf>,
+    /// The folder for SHARD.backup, which its operators resume from
+    #[arg(long, value_name = "FOLDER")]
+    out: PathBuf,
+    #[command(flatten)]
+    session: session::Args,
+}
+
+struct Lost {
+    rebuilt: Rebuilt,
+    /// How many of its segments no store has, and the backup does not make again.
+    missing_segments: u64,
+}
+
+pub async fn run(args: Args) -> Result<Answer> {
+    let session = Session::open(&args.session)?;
+    let (network, client) = (session.folder.network(), session.connect_as_auditor()?);
+    let shards = existing_shards(&session, &args.shard)?;
+    let locations = args.archive.iter().map(|location| Some(location.as_str()));
+    let locations = locations.chain(args.archive.is_empty().then_some(None));
+    let stores = locations.map(|it| open_store(&session, it)).collect::<Result<Vec<_>>>()?;
+    let receipts = args.receipt.iter().map(|path| read_receipt(network, path));
+    let receipts = receipts.collect::<Result<Vec<_>>>()?;
+
+    let (mut lost, mut traces) = (Vec::new(), Vec::new());
+    for &shard in &shards {
+        let archive = |store: &_| Archive::new(Clone::clone(store), network.clone(), shard);
+        let archives = Vec::from_iter(stores.iter().map(archive));
+        let Findings { rebuilt, latest, spoiled } =
+            Findings::of(&archives, &mut rand::rng()).await?;
+        spoiled.iter().for_each(|name| warn(format!("{name} is spoiled")));
+        let Some(rebuilt) = rebuilt else {
+            return Ok(refusal(&[format!("No store has a sound snapshot of shard {shard}.")]));
+        };
+        let proofs = receipts.iter().flat_map(|receipt| &receipt.proofs);
+        let headers = proofs.map(|proof| &proof.finality.certified.header);
+        let witnesses = [
+            ("a backup", latest.map(|header| header.height)),
+            ("a segment", last_in_segments(&archives, &rebuilt.ledger).await?),
+            ("a replica that still runs", survey_shard(&client, shard).await.height()),
+            ("a receipt", headers.filter(|it| it.shard == shard).map(|it| it.height).max()),
+        ];
+        let height = rebuilt.ledger.header().height;
+        traces.extend(witnesses.into_iter().filter_map(|(witness, later)| {
+            let later = later.filter(|&later| later > height)?;
+            Some(format!(
+                "Shard {shard} is rebuilt to block {height}, but {witness} has block {later}."
+            ))
+        }));
+        let missing_segments = missing_segments(&archives, rebuilt.first_segment).await?;
+        lost.push(Lost { rebuilt, missing_segments });
+    }
+
+    let ledgers = Vec::from_iter(lost.iter().map(|lost| &lost.rebuilt.ledger));
+    let mut silent = None;
+    for shard in network.shards() {
+        let running;
+        let other = match ledgers.iter().find(|ledger| ledger.header().shard == shard) {
+            Some(ledger) => Some(*ledger),
+            None => {
+                running = latest_state(&session, shard).await?;
+                running.as_ref()
+            }
+        };
+        match other {
+            Some(other) => traces.extend(ledgers.iter().filter_map(|it| contradiction(it, other))),
+            None => silent = Some(shard),
+        }
+    }
+    if !traces.is_empty() {
+        return Ok(refusal(&traces));
+    }
+    if let Some(shard) = silent {
+        let why = format!("shard {shard} makes no blocks, so nothing says what it was sent");
+        return Ok(Answer::error(Verdict::Unknown, why));
+    }
+    publish(network, &lost, &args)
+}
+
+fn read_receipt(network: &Network, path: &PathBuf) -> Result<Receipt> {
+    let read = || {
+        let receipt = Receipt::from_file(&fs::read(path)?)?;
+        receipt.verify(network, &mut rand::rng())?;
+        anyhow::Ok(receipt)
+    };
+    read().with_context(|| path.display().to_string())
+}
+
+/// The last block in any sound segment that had not ended by `ledger`.
+async fn last_in_segments(archives: &[Archive], ledger: &Ledger) -> Result<Option<u64>> {
+    let (open, mut last) = (ledger.catalog().open_segment(), None);
+    for archive in archives {
+        let numbers = archive.list().await?.into_iter().rev().flat_map(Iterator::rev);
+        for number in numbers.take_while(|&number| number >= open) {
+            match walk::prove(archive, number, None).await {
+                Ok((proved, _)) => {
+                    let heights = proved.blocks.iter().map(|it| it.finality.header().height);
+                    last = last.max(heights.max());
+                    break;
+                }
+                Err(ArchiveError::Store(failure)) => return Err(failure.into()),
+                Err(flaw) => warn(format!("shard {}: {flaw}", archive.shard())),
+            }
+        }
+    }
+    Ok(last)
+}
+
+/// How many segments below `end` are in no store, and were not pruned.
+async fn missing_segments(archives: &[Archive], end: u64) -> Result<u64, StoreFailure> {
+    let (mut present, mut pruned) = (Vec::new(), 0);
+    for archive in archives {
+        present.push(archive.list().await?);
+        pruned = pruned.max(archive.pruned().await?);
+    }
+    let present = present.into_iter().reduce(|all, more| &all | &more).unwrap_or_default();
+    Ok(present.gaps(&(pruned.min(end)..end)).map(|gap| gap.end - gap.start).sum())
+}
+
+/// What `other` has had from the lost shard that its rebuilt state has not done.
+fn contradiction(rebuilt: &Ledger, other: &Ledger) -> Option<String> {
+    let (shard, witness) = (rebuilt.header().shard, other.header().shard);
+    let ours = rebuilt.stream_heads().nth(witness.index())?;
+    let taken = other.stream_heads().nth(shard.index())?.received;
+    let acknowledged = other.unacknowledged(shard).start;
+    let (sent, received) = (ours.sent, ours.received);
+    (taken > sent || acknowledged > received).then(|| {
+        format!(
+            "Shard {witness} took {taken} batches from shard {shard}, and had {acknowledged} \
+             acknowledged. By block {} that shard had sent {sent}, and taken {received}.",
+            rebuilt.header().height
+        )
+    })
+}
+
+fn refusal(reasons: &[String]) -> Answer {
+    let word = keyword(Verdict::Negative, "Refused");
+    let headline = format!("{word}  Going on from the archive would undo what was certified.");
+    Answer::new(Verdict::Negative, headline, json!({ "rebuilt": false, "reasons": reasons }))
+        .paragraph(reasons.iter().map(|reason| format!("  {reason}\n")).collect::<String>())
+        .paragraph("Look for another operator's store, or for any replica's disk.")
+}
+
+fn publish(network: &Network, lost: &[Lost], Args { out, .. }: &Args) -> Result<Answer> {
+    durable::create_folder(out).with_context(|| format!("cannot create {}", out.display()))?;
+    let word = keyword(Verdict::Success, "Rebuilt");
+    let headline =
+        format!("{word}  No trace of a later block was found, which is no proof of none.");
+    let (mut answer, mut shards) = (Answer::new(Verdict::Success, headline, json!({})), Vec::new());
+    for Lost { rebuilt: Rebuilt { ledger, backup, .. }, missing_segments } in lost {
+        let &Header { shard, height, time_ms, .. } = ledger.header();
+        let path = out.join(format!("{shard}.backup"));
+        durable::replace(&path, &backup.to_file())
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        let residents = network.residents(shard).iter();
+        let entries =
+            Vec::from_iter(residents.map(|&id| (id, ledger.entry_count(id).unwrap_or(0))));
+        let heading = ["cooperative", "last entry"].map(str::to_owned);
+        let rows = entries.iter().map(|(id, last)| [id.to_string(), last.to_string()]);
+        let gone = format!(
+            "No store has {} of its history.",
+            count(*missing_segments as usize, "segment")
+        );
+        answer = answer
+            .paragraph(format!(
+                "Shard {shard} reached block {height}, dated {}.\n\
+                 It may have certified later blocks that reached no store and no other shard. Going on\n\
+                 would reverse their commits, and their ids could be decided again. Before that, ask each\n\
+                 cooperative whether it has seen a later entry, or holds a later receipt:",
+                date(time_ms)
+            ))
+            .paragraph(table("rr", &Vec::from_iter([heading].into_iter().chain(rows))))
+            .paragraph(if *missing_segments > 0 { &gone } else { "" })
+            .paragraph(format!(
+                "If none has, then on each of the shard's machines:\n  \
+                 {} archive resume --dir DIR {} --accept-loss-after {height}",
+                program(),
+                quoted(&path)
+            ));
+        let entries = entries.iter().map(|(id, last)| (id.to_string(), Value::from(*last)));
+        shards.push(json!({
+            "shard": shard, "height": height, "time_ms": time_ms, "file": path.to_string_lossy(),
+            "last_entries": Value::from_iter(entries), "missing_segments": missing_segments,
+        }));
+    }
+    Ok(answer.field("rebuilt", true).field("shards", shards))
+}

@@ -1,0 +1,107 @@
+//! `tallyport archive seed` and `resume`: the two ways to put a backup on a stopped replica's disk.
+//!
+//! | | The replica gets | It then votes | Safe |
+//! |---|---|---|---|
+//! | `seed` | A later state. Its log stays as it is, or missing | By the usual rules | Always |
+//! | `resume` | The state, and a new log that says that it has cast no later vote | At once | Only if the shard certified nothing later |
+
+use std::{fs, path::PathBuf, slice};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tallyport::folder::NetworkFolder;
+use tallyport_archive::Archive;
+use tallyport_protocol::{Header, ReplicaId};
+use tallyport_replica::{
+    Folder,
+    backup::{Backup, Findings, Purpose},
+};
+
+use super::{date, source::open_location};
+use crate::{
+    answer::{Answer, Verdict, keyword},
+    layout::count,
+    session::DEFAULT_DIR,
+};
+
+#[derive(clap::Args)]
+pub struct SeedArgs {
+    /// The replica, such as 2-5
+    #[arg(value_name = "SHARD-INDEX")]
+    replica: ReplicaId,
+    /// The network's folder
+    #[arg(long, default_value = DEFAULT_DIR)]
+    dir: PathBuf,
+    /// The store to read [default: the replica's own]
+    #[arg(long, value_name = "LOCATION")]
+    archive: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// What `tallyport archive rebuild` wrote
+    file: PathBuf,
+    /// The network's folder
+    #[arg(long, default_value = DEFAULT_DIR)]
+    dir: PathBuf,
+    /// Accept that whatever the shard certified after this block, the file's last, is reversed
+    #[arg(long, value_name = "HEIGHT")]
+    accept_loss_after: u64,
+}
+
+pub async fn seed(SeedArgs { replica, dir, archive }: SeedArgs) -> Result<Answer> {
+    let folder = NetworkFolder::open(&dir)?;
+    ensure!(folder.held().contains(&replica), "{} has no replica {replica}", dir.display());
+    let (id, shard) = (replica, replica.shard);
+    let disk = Folder::open(&folder.replica_path(id))?.lock_disk(Purpose::Seed).await?;
+    let archive = match archive {
+        Some(location) => Archive::new(open_location(&location)?, folder.network().clone(), shard),
+        None => disk.archive().clone(),
+    };
+    let Some(rebuilt) = findings(&archive).await?.rebuilt else {
+        let why = format!("the archive has no sound snapshot of shard {shard}");
+        return Ok(Answer::error(Verdict::Negative, why));
+    };
+    disk.install(&rebuilt.backup, &mut rand::rng()).await?;
+    let word = keyword(Verdict::Success, "Seeded");
+    let &Header { height, time_ms, .. } = rebuilt.ledger.header();
+    let headline = format!("{word}  replica {id} up to block {height}, dated {}.", date(time_ms));
+    Ok(Answer::new(Verdict::Success, headline, json!({ "replica": id, "height": height }))
+        .paragraph("Start it. It gets any later blocks from its log and its peers."))
+}
+
+pub async fn run(Args { file, dir, accept_loss_after }: Args) -> Result<Answer> {
+    let (folder, name) = (NetworkFolder::open(&dir)?, file.display());
+    let bytes = fs::read(&file).with_context(|| format!("cannot read {name}"))?;
+    let backup = Backup::from_file(&bytes).with_context(|| format!("{name} is not a backup"))?;
+    let tip = backup.tip(folder.network(), &mut rand::rng());
+    let Header { shard, height, .. } = tip.with_context(|| format!("{name} proves nothing"))?;
+    ensure!(accept_loss_after == height, "{name} ends at block {height}, not {accept_loss_after}");
+    let held = Vec::from_iter(folder.held().into_iter().filter(|id| id.shard == shard));
+    ensure!(!held.is_empty(), "{} has no replica of shard {shard}", dir.display());
+
+    let mut disks = Vec::new();
+    for &id in &held {
+        let disk = Folder::open(&folder.replica_path(id))?.lock_disk(Purpose::Resume).await?;
+        let latest = findings(disk.archive()).await?.latest.map_or(0, |header| header.height);
+        if latest > height {
+            let why = format!(
+                "replica {id}'s archive has block {latest}. If the shard has resumed, just start \
+                 the replica. If not, rebuild again with that archive"
+            );
+            return Ok(Answer::error(Verdict::Negative, why));
+        }
+        disks.push(disk);
+    }
+    for disk in disks {
+        disk.install(&backup, &mut rand::rng()).await?;
+    }
+    let (word, replicas) = (keyword(Verdict::Success, "Resumed"), count(held.len(), "replica"));
+    let headline = format!("{word}  {replicas} of shard {shard} at block {height}.");
+    Ok(Answer::new(Verdict::Success, headline, json!({ "replicas": held, "height": height }))
+        .paragraph("The shard goes on once five have been started. Never use this file again."))
+}
+
+async fn findings(archive: &Archive) -> Result<Findings> {
+    Ok(Findings::of(slice::from_ref(archive), &mut rand::rng()).await?)
+}

@@ -1,0 +1,170 @@
+//! The three tables of an export. They join on `submitter` and `id`; `docs/archive.md` has the columns.
+
+use std::path::Path;
+
+use anyhow::Result;
+use tallyport_protocol::{
+    AccountChange, AccountId, Action, BlockDecisions, CooperativeId, Decision, Header, Network,
+    Outcome, RequestKey, Side, SignedRequest, encode,
+};
+
+use super::table::{
+    Cell,
+    Kind::{self, Number, Text, Time},
+    Table,
+};
+
+const ENTRIES: [(&str, Kind); 14] = [
+    ("cooperative", Number),
+    ("number", Number),
+    ("time", Time),
+    ("account", Text),
+    ("member", Number),
+    ("side", Text),
+    ("amount", Number),
+    ("balance", Number),
+    ("reference", Text),
+    ("submitter", Number),
+    ("id", Text),
+    ("leg", Number),
+    ("shard", Number),
+    ("height", Number),
+];
+
+const OUTCOMES: [(&str, Kind); 14] = [
+    ("submitter", Number),
+    ("id", Text),
+    ("time", Time),
+    ("outcome", Text),
+    ("reason", Text),
+    ("leg_at_fault", Number),
+    ("action", Text),
+    ("account", Text),
+    ("reference", Text),
+    ("expires", Time),
+    ("digest", Text),
+    ("signatures", Text),
+    ("shard", Number),
+    ("height", Number),
+];
+
+const LEGS: [(&str, Kind); 6] = [
+    ("submitter", Number),
+    ("id", Text),
+    ("leg", Number),
+    ("side", Text),
+    ("account", Text),
+    ("amount", Number),
+];
+
+pub struct Tables {
+    /// The one cooperative whose rows are wanted, if there is such a limit.
+    only: Option<CooperativeId>,
+    entries: Table<{ ENTRIES.len() }>,
+    outcomes: Table<{ OUTCOMES.len() }>,
+    legs: Table<{ LEGS.len() }>,
+}
+
+impl Tables {
+    pub fn create(folder: &Path, only: Option<CooperativeId>) -> Result<Self> {
+        Ok(Self {
+            only,
+            entries: Table::create(folder, "entries", ENTRIES)?,
+            outcomes: Table::create(folder, "outcomes", OUTCOMES)?,
+            legs: Table::create(folder, "legs", LEGS)?,
+        })
+    }
+
+    /// Adds a block that has been proved. An outcome comes from its home alone, so it has one row.
+    pub fn add(&mut self, network: &Network, block: &BlockDecisions) -> Result<()> {
+        let (header, only) = (block.finality.header(), self.only);
+        let is_wanted = |cooperative| only.is_none_or(|only| only == cooperative);
+        let is_own = |it: &&Decision| network.shard_of(it.key.submitter) == Some(header.shard);
+        for (decision, signed) in block.decisions.iter().filter(is_own).zip(&block.requests) {
+            if is_wanted(decision.key.submitter) {
+                self.add_outcome(header, decision, signed)?;
+            }
+        }
+        for extract in block.entries.extracts.iter().filter(|it| is_wanted(it.cooperative)) {
+            for (number, (position, movement)) in extract.numbers().zip(&extract.movements) {
+                let RequestKey { submitter, id } = block.decisions[*position as usize].key;
+                let reference = block.entries.references.get(position);
+                self.entries.push([
+                    Cell::number(extract.cooperative.0),
+                    Cell::number(number),
+                    Cell::number(header.time_ms),
+                    Cell::text(AccountId::new(extract.cooperative.0, movement.member)),
+                    Cell::number(movement.member),
+                    Cell::text(if movement.side == Side::Credit { "credit" } else { "debit" }),
+                    Cell::number(movement.amount.0),
+                    Cell::number(movement.balance.0),
+                    Cell::text(reference.map_or("", String::as_str)),
+                    Cell::number(submitter.0),
+                    Cell::text(id),
+                    Cell::number(movement.leg),
+                    Cell::number(header.shard.0),
+                    Cell::number(header.height),
+                ])?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns each table's name and its number of rows.
+    pub fn finish(self) -> Result<[(&'static str, u64); 3]> {
+        Ok([self.entries.finish()?, self.outcomes.finish()?, self.legs.finish()?])
+    }
+
+    fn add_outcome(
+        &mut self,
+        header: &Header,
+        decision: &Decision,
+        SignedRequest { request, signatures, .. }: &SignedRequest,
+    ) -> Result<()> {
+        let RequestKey { submitter, id } = decision.key;
+        let (outcome, reason, leg) = match decision.outcome {
+            Outcome::Committed => ("committed", Cell::Null, Cell::Null),
+            Outcome::Aborted { reason, leg } => ("aborted", Cell::text(reason), Cell::number(leg)),
+        };
+        let (action, account, reference) = match &request.action {
+            Action::Transfer(transfer) => ("transfer", Cell::Null, Cell::text(&transfer.reference)),
+            Action::Account(account, change) => (name(*change), Cell::text(account), Cell::Null),
+        };
+        self.outcomes.push([
+            Cell::number(submitter.0),
+            Cell::text(id),
+            Cell::number(header.time_ms),
+            Cell::text(outcome),
+            reason,
+            leg,
+            Cell::text(action),
+            account,
+            reference,
+            Cell::number(request.expires_ms),
+            Cell::text(decision.request),
+            Cell::Text(signatures.iter().map(|signature| hex::encode(encode(signature))).collect()),
+            Cell::number(header.shard.0),
+            Cell::number(header.height),
+        ])?;
+        let Some(transfer) = request.transfer() else { return Ok(()) };
+        transfer.legs().enumerate().try_for_each(|(number, leg)| {
+            self.legs.push([
+                Cell::number(submitter.0),
+                Cell::text(id),
+                Cell::number(number as u64),
+                Cell::text(if number < transfer.debits.len() { "debit" } else { "credit" }),
+                Cell::text(leg.account),
+                Cell::number(leg.amount.0),
+            ])
+        })
+    }
+}
+
+fn name(change: AccountChange) -> &'static str {
+    match change {
+        AccountChange::Open => "open",
+        AccountChange::Freeze => "freeze",
+        AccountChange::Unfreeze => "unfreeze",
+        AccountChange::Close => "close",
+    }
+}

@@ -1,0 +1,123 @@
+//! Which store to read, and the certified state that its segments are held to.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Result, anyhow, ensure};
+use tallyport::archive::location_of;
+use tallyport_archive::{Archive, ArchiveError, Location, Store, StoreFailure};
+use tallyport_ledger::Ledger;
+use tallyport_protocol::ShardId;
+use tallyport_replica::backup::Findings;
+use tokio::time::{Instant, sleep};
+
+use crate::session::{self, Session};
+
+const POLL: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+#[group(id = "source")]
+pub struct Args {
+    /// A folder, s3://BUCKET/PREFIX, or a .toml file that describes a bucket [default: the archive
+    /// of DIR's replicas]
+    #[arg(long, value_name = "LOCATION")]
+    archive: Option<String>,
+    /// Only this shard; may be repeated [default: those of DIR's replicas, or else all]
+    #[arg(long, value_name = "SHARD")]
+    shard: Vec<u16>,
+    /// Hold the archive to the running shards' latest state, and not to the latest in the archive
+    /// itself. It takes the auditor's key
+    #[arg(long)]
+    live: bool,
+    #[command(flatten)]
+    session: session::Args,
+}
+
+pub struct Source {
+    pub session: Session,
+    /// Each shard's part of the store.
+    pub archives: Vec<Archive>,
+    is_live: bool,
+}
+
+impl Source {
+    pub fn open(args: &Args) -> Result<Self> {
+        let session = Session::open(&args.session)?;
+        let store = open_store(&session, args.archive.as_deref())?;
+        let mut shards = existing_shards(&session, &args.shard)?;
+        if shards.is_empty() && args.archive.is_none() {
+            shards.extend(session.folder.held().iter().map(|replica| replica.shard));
+            shards.dedup();
+        }
+        if shards.is_empty() {
+            shards.extend(session.network().shards());
+        }
+        let archive = |shard| Archive::new(store.clone(), session.folder.network().clone(), shard);
+        let archives = shards.into_iter().map(archive).collect();
+        Ok(Self { session, archives, is_live: args.live })
+    }
+
+    /// The state whose catalog says which segments there must be, and what the backup holds. The
+    /// state may be ahead of the segments by a moment, so this waits for the last of them.
+    pub async fn anchor(&self, archive: &Archive) -> Result<(Option<Ledger>, Findings)> {
+        let findings = Findings::of(std::slice::from_ref(archive), &mut rand::rng()).await?;
+        let ledger = if self.is_live {
+            latest_state(&self.session, archive.shard()).await?
+        } else {
+            findings.rebuilt.as_ref().map(|rebuilt| rebuilt.ledger.clone())
+        };
+        let deadline = Instant::now() + self.session.timeout;
+        if let Some(last) =
+            ledger.as_ref().and_then(|it| it.catalog().open_segment().checked_sub(1))
+        {
+            while last >= archive.pruned().await?
+                && matches!(archive.get(last).await, Err(ArchiveError::Missing(_)))
+                && Instant::now() < deadline
+            {
+                sleep(POLL).await;
+            }
+        }
+        Ok((ledger, findings))
+    }
+
+    /// Why there is no anchor.
+    pub fn without_anchor(&self, shard: ShardId) -> String {
+        if self.is_live {
+            format!("shard {shard} does not answer")
+        } else {
+            format!("the archive has no sound snapshot of shard {shard}")
+        }
+    }
+}
+
+/// A shard's state as of a block that it makes after this call, unless it makes none.
+pub async fn latest_state(session: &Session, shard: ShardId) -> Result<Option<Ledger>> {
+    let (client, deadline) = (session.connect_as_auditor()?, Instant::now() + session.timeout);
+    while client.pulse(shard).await.is_err() {
+        if Instant::now() >= deadline {
+            return Ok(None);
+        }
+        sleep(POLL).await;
+    }
+    Ok(client.state(shard).await.ok())
+}
+
+pub fn open_store(session: &Session, location: Option<&str>) -> Result<Arc<dyn Store>> {
+    let location = location.map_or_else(|| location_of(&session.folder), |it| Ok(it.to_owned()))?;
+    open_location(&location)
+}
+
+/// A store that must be there already. A mistyped folder is bad input, and not an empty archive.
+pub fn open_location(location: &str) -> Result<Arc<dyn Store>> {
+    let exists = !matches!(Location::of(location), Location::Folder(path) if !path.exists());
+    ensure!(exists, "there is no archive at {location}");
+    tallyport_archive::open_store(location).map_err(|StoreFailure(why)| anyhow!(why))
+}
+
+/// The shards with these numbers, ascending.
+pub fn existing_shards(session: &Session, numbers: &[u16]) -> Result<Vec<ShardId>> {
+    let count = session.network().shards().len();
+    for &number in numbers {
+        ensure!(usize::from(number) < count, "there is no shard {number}");
+    }
+    Ok(session.network().shards().filter(|shard| numbers.contains(&shard.0)).collect())
+}

@@ -1,0 +1,131 @@
+//! A Parquet file that is written a row at a time, and appears whole or not at all.
+
+use std::{
+    fs::File,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, bail};
+use parquet::{
+    basic::{Compression, ZstdLevel},
+    column::writer::ColumnWriter,
+    data_type::ByteArray,
+    file::{properties::WriterProperties, writer::SerializedFileWriter},
+    schema::parser::parse_message_type,
+};
+use tempfile::{NamedTempFile, TempPath};
+
+/// The rows that are held in memory, and then written as one row group.
+const GROUP_ROWS: usize = 65_536;
+
+/// What a column holds.
+#[derive(Clone, Copy)]
+pub enum Kind {
+    /// Below 2^63, as every amount and count is.
+    Number,
+    /// A number of milliseconds since the Unix epoch.
+    Time,
+    Text,
+}
+
+/// One value of a row.
+pub enum Cell {
+    Null,
+    Number(u64),
+    Text(String),
+}
+
+impl Cell {
+    pub fn number(number: impl Into<u64>) -> Self {
+        Self::Number(number.into())
+    }
+
+    pub fn text(text: impl ToString) -> Self {
+        Self::Text(text.to_string())
+    }
+}
+
+#[derive(Default)]
+struct Column {
+    /// 1 for each row that has a value, and 0 for each that has none.
+    is_present: Vec<i16>,
+    numbers: Vec<i64>,
+    texts: Vec<ByteArray>,
+}
+
+pub struct Table<const COLUMNS: usize> {
+    name: &'static str,
+    path: PathBuf,
+    partial: TempPath,
+    writer: SerializedFileWriter<File>,
+    columns: [Column; COLUMNS],
+    rows: usize,
+}
+
+impl<const COLUMNS: usize> Table<COLUMNS> {
+    /// Begins `NAME.parquet` in `folder`.
+    pub fn create(
+        folder: &Path,
+        name: &'static str,
+        columns: [(&str, Kind); COLUMNS],
+    ) -> Result<Self> {
+        let fields = columns.map(|(name, kind)| match kind {
+            Kind::Number => format!("optional int64 {name};"),
+            Kind::Time => format!("optional int64 {name} (timestamp(millis, true));"),
+            Kind::Text => format!("optional binary {name} (string);"),
+        });
+        let schema = parse_message_type(&format!("message {name} {{ {} }}", fields.concat()))?;
+        let properties =
+            WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
+        let (file, partial) = NamedTempFile::new_in(folder)
+            .with_context(|| format!("cannot write in {}", folder.display()))?
+            .into_parts();
+        Ok(Self {
+            name,
+            path: folder.join(format!("{name}.parquet")),
+            partial,
+            writer: SerializedFileWriter::new(file, schema.into(), Arc::new(properties.build()))?,
+            columns: columns.map(|_| Column::default()),
+            rows: 0,
+        })
+    }
+
+    pub fn push(&mut self, row: [Cell; COLUMNS]) -> Result<()> {
+        for (column, cell) in self.columns.iter_mut().zip(row) {
+            column.is_present.push((!matches!(cell, Cell::Null)).into());
+            match cell {
+                Cell::Null => {}
+                Cell::Number(number) => column.numbers.push(number.cast_signed()),
+                Cell::Text(text) => column.texts.push(text.into_bytes().into()),
+            }
+        }
+        self.rows += 1;
+        if self.rows.is_multiple_of(GROUP_ROWS) { self.write_group() } else { Ok(()) }
+    }
+
+    /// Gives the file its name, and returns the table's name and its number of rows.
+    pub fn finish(mut self) -> Result<(&'static str, u64)> {
+        if !self.rows.is_multiple_of(GROUP_ROWS) {
+            self.write_group()?;
+        }
+        self.writer.into_inner()?.sync_all()?;
+        self.partial.persist(&self.path)?;
+        Ok((self.name, self.rows as u64))
+    }
+
+    fn write_group(&mut self) -> Result<()> {
+        let mut group = self.writer.next_row_group()?;
+        for Column { is_present, numbers, texts } in self.columns.iter_mut().map(std::mem::take) {
+            let mut column = group.next_column()?.context("the schema has each column")?;
+            let levels = Some(&is_present[..]);
+            match column.untyped() {
+                ColumnWriter::Int64ColumnWriter(it) => it.write_batch(&numbers, levels, None)?,
+                ColumnWriter::ByteArrayColumnWriter(it) => it.write_batch(&texts, levels, None)?,
+                _ => bail!("the schema has no such column"),
+            };
+            column.close()?;
+        }
+        Ok(group.close().map(drop)?)
+    }
+}

@@ -1,0 +1,90 @@
+//! Down a certified catalog to its segments, oldest first.
+//!
+//! Each index is checked against the digest above it, and each segment against its summary. So
+//! whatever a walk does not reach is not in the shard's history.
+
+use std::{num::NonZero, ops::Range, thread};
+
+use futures::{Stream, stream};
+use tallyport_archive::{
+    Archive, ArchiveError, Flaw,
+    segment::{Part, Proved},
+};
+use tallyport_protocol::{
+    Digest,
+    catalog::{Catalog, Index, Summary},
+    decode,
+};
+
+/// Consecutive segments that have ended, as the catalog has them.
+pub struct Stretch {
+    pub summary: Summary,
+    /// The digests of the wider indexes that its last segment carries, the narrowest first.
+    carried: Vec<Digest>,
+}
+
+/// Segments that the catalog cannot tell apart, because the last of them has their index.
+pub struct Unindexed {
+    pub segments: Range<u64>,
+    pub cause: ArchiveError,
+}
+
+/// Stretches that cover each ended segment once. One is split for as long as `is_too_wide` says.
+pub fn stretches<'a>(
+    archive: &'a Archive,
+    catalog: &Catalog,
+    is_too_wide: &'a impl Fn(&Summary) -> bool,
+) -> impl Stream<Item = Result<Stretch, Unindexed>> + 'a {
+    let ended = catalog.summaries().rev().skip(1).cloned();
+    let pending = Vec::from_iter(ended.map(|summary| Stretch { summary, carried: Vec::new() }));
+    stream::unfold(pending, move |mut pending| async move {
+        loop {
+            let Stretch { summary, mut carried } = pending.pop()?;
+            let Some(digest) = summary.index.filter(|_| is_too_wide(&summary)) else {
+                return Some((Ok(Stretch { summary, carried }), pending));
+            };
+            let Index(children) = match index(archive, summary.last_segment(), digest).await {
+                Ok(index) => index,
+                Err(cause) => {
+                    return Some((Err(Unindexed { segments: summary.segments, cause }), pending));
+                }
+            };
+            carried.insert(0, digest);
+            for summary in children.into_iter().rev() {
+                pending.push(Stretch { summary, carried: std::mem::take(&mut carried) });
+            }
+        }
+    })
+}
+
+async fn index(archive: &Archive, number: u64, digest: Digest) -> Result<Index, ArchiveError> {
+    let part = archive.get(number).await?.part(Part::Index(digest));
+    let index = part.and_then(|bytes| decode::<Index>(&bytes).ok());
+    index.filter(|it| it.digest() == digest).ok_or(ArchiveError::Spoiled(number, Flaw::Incomplete))
+}
+
+/// How many segments to prove at once.
+pub fn width() -> usize {
+    thread::available_parallelism().map_or(2, NonZero::get)
+}
+
+/// A segment that is proved, and its size. It is also whole, if its `stretch` is given.
+pub async fn prove(
+    archive: &Archive,
+    number: u64,
+    stretch: Option<Stretch>,
+) -> Result<(Proved, u64), ArchiveError> {
+    let (segment, network) = (archive.get(number).await?, archive.network().clone());
+    let bytes = segment.bytes().len() as u64;
+    let proving = tokio::task::spawn_blocking(move || segment.prove(&network, &mut rand::rng()));
+    let proved = proving.await.expect("proving never panics");
+    let proved = proved.map_err(|flaw| ArchiveError::Spoiled(number, flaw))?;
+    let is_whole = stretch.is_none_or(|Stretch { summary, carried }| {
+        proved.summary == summary && proved.indexes.iter().map(Index::digest).eq(carried)
+    });
+    if is_whole {
+        Ok((proved, bytes))
+    } else {
+        Err(ArchiveError::Spoiled(number, Flaw::Incomplete))
+    }
+}

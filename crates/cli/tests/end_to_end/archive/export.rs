@@ -1,0 +1,108 @@
+//! DuckDB reads what `tallyport archive export` writes.
+
+use std::{fs, process::Command};
+
+use serde_json::{Value, json};
+use tallyport_protocol::{AccountChange, Action, encode};
+
+use super::past::{DAY_MS, Past, transfer};
+use crate::harness::{OPENING, Scratch};
+
+/// 2026-03-01, at midnight in UTC.
+const MARCH_MS: u64 = 1_772_323_200_000;
+
+/// The rows that DuckDB gives for a query on the files in a folder.
+pub fn query(scratch: &Scratch, folder: &str, sql: &str) -> Value {
+    let script = "import duckdb, json, sys\n\
+        for name in ('entries', 'outcomes', 'legs'): duckdb.read_parquet(name + '.parquet').create_view(name)\n\
+        print(json.dumps(duckdb.sql(sys.argv[1]).fetchall()))";
+    let mut python = Command::new("python3");
+    let ran = python.args(["-c", script, sql]).current_dir(scratch.path(folder)).output().unwrap();
+    let said = String::from_utf8_lossy(&ran.stderr);
+    assert!(ran.status.success(), "{said}./test.sh installs DuckDB in target/venv");
+    serde_json::from_slice(&ran.stdout).unwrap()
+}
+
+#[test]
+fn a_period_has_exactly_its_entries_outcomes_and_legs() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    past.pay_at((0..40).map(|day| MARCH_MS - (40 - day) * DAY_MS));
+    past.block(MARCH_MS - 1, [transfer("1:7", &["2:9"], 5, "February")]);
+    let sent = past.block(
+        MARCH_MS,
+        [
+            transfer("1:7", &["2:9", "3:4"], 1_250, "Löhne, \"März\""),
+            transfer("2:9", &["1:7"], 2 * OPENING, "too much"),
+            Action::Account("3:5".parse().unwrap(), AccountChange::Freeze),
+        ],
+    );
+    past.block(MARCH_MS + 31 * DAY_MS, [transfer("1:7", &["2:9"], 5, "April")]);
+    past.snapshot();
+    let ids = Vec::from_iter(sent.iter().map(|signed| signed.request.key.id.to_string()));
+
+    let march = "archive export --from 2026-03-01 --until 2026-04-01T02:00:00+02:00";
+    let counts = scratch.json(&format!("{march} --out march"), 0);
+    assert_eq!(["entries", "outcomes", "legs"].map(|name| counts[name].clone()), [3, 3, 5]);
+    let entries = "select cooperative, number, epoch_ms(time), account, side, amount, balance, \
+        reference, id, leg from entries order by leg";
+    let wages = "Löhne, \"März\"";
+    assert_eq!(
+        query(&scratch, "march", entries),
+        json!([
+            [1, 82, MARCH_MS, "1:7", "debit", 2_500, OPENING - 2_505, wages, ids[0], 0],
+            [2, 82, MARCH_MS, "2:9", "credit", 1_250, OPENING + 1_255, wages, ids[0], 1],
+            [3, 1, MARCH_MS, "3:4", "credit", 1_250, OPENING + 1_250, wages, ids[0], 2],
+        ])
+    );
+    let outcomes = "select o.id, action, outcome, reason, leg_at_fault, o.account, sum(amount) \
+        from outcomes o left join legs using (submitter, id) group by all order by o.id";
+    let mut expected = [
+        json!([ids[0], "transfer", "committed", null, null, null, 5_000]),
+        json!([ids[1], "transfer", "aborted", "insufficient_funds", 0, null, 4 * OPENING]),
+        json!([ids[2], "freeze", "committed", null, null, "3:5", null]),
+    ];
+    expected.sort_by_key(|row| row[0].to_string());
+    assert_eq!(query(&scratch, "march", outcomes), json!(expected));
+    let signature = hex::encode(encode(&sent[0].signatures[0]));
+    let signed = "select signatures, typeof(time) from outcomes where submitter = 1";
+    assert_eq!(query(&scratch, "march", signed), json!([[signature, "TIMESTAMP WITH TIME ZONE"]]));
+
+    scratch.json(&format!("{march} --out own --cooperative 2"), 0);
+    let whose = "select cooperative from entries union all select submitter from outcomes";
+    assert_eq!(query(&scratch, "own", whose), json!([[2], [2]]));
+    scratch.json("archive export --from 2020-01-01 --until 2020-01-02 --out none", 0);
+    assert_eq!(query(&scratch, "none", "select count(*) from entries"), json!([[0]]));
+}
+
+#[test]
+fn an_export_of_several_row_groups_has_every_row_once() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    let payees = Vec::from_iter((0..999).map(|member| format!("2:{member}")));
+    let payroll = transfer("1:1", &Vec::from_iter(payees.iter().map(String::as_str)), 1, "");
+    (0..70).for_each(|second| _ = past.block(MARCH_MS + second * 1_000, [payroll.clone()]));
+    past.block(MARCH_MS + DAY_MS, []);
+    past.snapshot();
+    scratch.json("archive export --out all", 0);
+    let sql = "select count(*), count(distinct number), max(number), sum(amount) from entries \
+        where cooperative = 2";
+    assert_eq!(query(&scratch, "all", sql), json!([[69_930, 69_930, 69_930, 69_930]]));
+}
+
+#[test]
+fn a_period_that_cannot_be_proved_whole_gives_no_file() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    past.pay_at((0..5).map(|day| MARCH_MS + day * DAY_MS));
+    past.block(MARCH_MS + 5 * DAY_MS, [transfer("1:7", &["2:9"], 5, "in no segment yet")]);
+    past.block(MARCH_MS + 5 * DAY_MS + 5_000, []);
+    past.snapshot();
+    let export = |period: &str| scratch.run(&format!("archive export --out out {period}"));
+    export("--until 2026-03-06T00:00:01Z").exits(3).says("only until 2026-03-06T00:00:00Z");
+    export("--from 2026-03-02T12:00").exits(2);
+    past.forge(1, &past.blocks[1][..1]);
+    export("--until 2026-03-03").exits(1).says("segment 1 is spoiled");
+    assert_eq!(fs::read_dir(scratch.path("out")).unwrap().count(), 0);
+    export("--from 2026-03-03").exits(0).says("nothing left out until 2026-03-06T00:00:00Z");
+}

@@ -1,0 +1,10 @@
+//! The archive: its commands, a real S3 server behind it, and the way back from it.
+
+mod export;
+mod garage;
+mod load;
+mod past;
+mod prune;
+mod s3;
+mod verify;
+mod way_back;

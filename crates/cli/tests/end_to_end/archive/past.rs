@@ -1,0 +1,139 @@
+//! An archive with any dates. A real ledger makes its blocks, and the replicas' own keys sign them.
+
+use std::{fs, path::PathBuf, sync::Arc, time::SystemTime};
+
+use tallyport::folder::NetworkFolder;
+use tallyport_archive::{Archive, MemoryStore, Segment};
+use tallyport_ledger::Ledger;
+use tallyport_net::Credentials;
+use tallyport_protocol::{
+    Action, Amount, BlockDecisions, Certificate, Certified, Finality, Inputs, Leg, QUORUM, Request,
+    RequestId, SecretKey, ShardId, SignedRequest, Transfer, Verified, catalog::SEGMENT_AGE_MS,
+};
+
+use crate::harness::Scratch;
+
+pub const DAY_MS: u64 = 86_400_000;
+
+const SHARD: ShardId = ShardId(0);
+
+pub fn days_ago(days: u64) -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - days * DAY_MS
+}
+
+/// The history of a network of one shard, which never runs.
+pub struct Past {
+    folder: NetworkFolder,
+    /// Only for its names.
+    archive: Archive,
+    credentials: Credentials,
+    voters: [SecretKey; QUORUM],
+    ledger: Ledger,
+    certified: Option<Certified>,
+    /// Each segment's blocks. The last is the open one's.
+    pub blocks: Vec<Vec<BlockDecisions>>,
+}
+
+impl Past {
+    pub fn new(scratch: &Scratch) -> Self {
+        let folder = scratch.create();
+        let network = folder.network().clone();
+        Self {
+            archive: Archive::new(Arc::new(MemoryStore::default()), network.clone(), SHARD),
+            credentials: folder.credentials().unwrap(),
+            voters: std::array::from_fn(|it| folder.replica_key(SHARD.replica(it as u8)).unwrap()),
+            ledger: Ledger::genesis(network, SHARD, None).unwrap(),
+            certified: None,
+            blocks: vec![Vec::new()],
+            folder,
+        }
+    }
+
+    /// Adds a segment at each of these times, with two blocks of one payment each.
+    pub fn pay_at(&mut self, times_ms: impl IntoIterator<Item = u64>) {
+        for time_ms in times_ms {
+            for time_ms in [time_ms, time_ms + SEGMENT_AGE_MS] {
+                self.block(time_ms, [transfer("1:1", &["2:1"], 1, "")]);
+            }
+        }
+    }
+
+    /// Adds a block, archives any segment that ends with it, and returns its requests.
+    pub fn block(
+        &mut self,
+        time_ms: u64,
+        actions: impl IntoIterator<Item = Action>,
+    ) -> Vec<SignedRequest> {
+        let requests = Vec::from_iter(actions.into_iter().map(|it| self.sign(time_ms, it)));
+        let inputs = Inputs { requests, ..Inputs::default() };
+        let view = self.ledger.header().view + 1;
+        let draft =
+            self.ledger.settled().execute(view, time_ms, Verified::vouched_by_quorum(&inputs));
+        let header = draft.header().clone();
+        assert_eq!(header.time_ms, time_ms);
+        let vote = header.finalize_vote().digest(self.folder.network());
+        let signatures = self.voters.each_ref().map(|key| key.sign(&vote));
+        let certificate = Certificate { signers: (1 << QUORUM) - 1, signatures };
+        let certified = self.certified.insert(Certified { header, certificate }).clone();
+
+        let decisions = self.ledger.finalize(draft);
+        assert_eq!(decisions.list.len(), inputs.requests.len());
+        let (filing, open) = (decisions.filing.clone(), self.blocks.last_mut().unwrap());
+        let block = decisions.with_finality(Finality { ancestors: Vec::new(), certified });
+        open.extend((!block.decisions.is_empty()).then_some(block));
+        if let Some(closing) = filing.closing {
+            let segment =
+                Segment::build(self.folder.network(), filing.segment, open, &closing.indexes);
+            write(self.segment_path(filing.segment), segment.bytes());
+            self.blocks.push(Vec::new());
+        }
+        inputs.requests
+    }
+
+    /// Archives the state, and returns the snapshot's file.
+    pub fn snapshot(&self) -> PathBuf {
+        let path = self.path(&format!("backup/snapshot-{:012}", self.ledger.header().height));
+        write(path.clone(), &self.ledger.snapshot_after(self.certified.as_ref().unwrap()));
+        path
+    }
+
+    /// Puts these blocks in a segment's place, with true checksums.
+    pub fn forge(&self, number: u64, blocks: &[BlockDecisions]) {
+        let segment = Segment::build(self.folder.network(), number, blocks, &[]);
+        write(self.segment_path(number), segment.bytes());
+    }
+
+    pub fn path(&self, object: &str) -> PathBuf {
+        self.folder.path().join("archive").join(self.archive.name(object))
+    }
+
+    pub fn segment_path(&self, number: u64) -> PathBuf {
+        self.folder.path().join("archive").join(self.archive.segment_name(number))
+    }
+
+    fn sign(&self, time_ms: u64, action: Action) -> SignedRequest {
+        let own = match &action {
+            Action::Transfer(transfer) => transfer.debits[0].account,
+            Action::Account(account, _) => *account,
+        };
+        let id = RequestId::new(time_ms, &mut rand::rng());
+        let request = Request::new(own.cooperative, id, 30_000, action);
+        request.sign(self.folder.network(), |it| self.credentials.cooperatives.get(&it)).unwrap()
+    }
+}
+
+/// The same amount to each payee.
+pub fn transfer(payer: &str, payees: &[&str], amount: u64, reference: &str) -> Action {
+    let leg =
+        |account: &str, amount| Leg { account: account.parse().unwrap(), amount: Amount(amount) };
+    Action::Transfer(Transfer {
+        debits: vec![leg(payer, amount * payees.len() as u64)].into(),
+        credits: payees.iter().map(|payee| leg(payee, amount)).collect(),
+        reference: reference.to_owned(),
+    })
+}
+
+fn write(path: PathBuf, bytes: &[u8]) {
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    fs::write(path, bytes).unwrap();
+}

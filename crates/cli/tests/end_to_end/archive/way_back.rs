@@ -1,0 +1,181 @@
+//! The runbook's ways back from the archive's backup, with the runbook's own commands.
+
+use std::{collections::BTreeSet, fs, path::Path};
+
+use serde_json::Value;
+use tallyport::folder::NetworkFolder;
+use tallyport_protocol::ShardId;
+
+use super::{
+    load::{Load, create},
+    verify::flip_a_bit,
+};
+use crate::harness::{Ran, Scratch, eventually};
+
+const RUNBOOK: &str = include_str!("../../../../../docs/runbook.md");
+
+const LOST: ShardId = ShardId(0);
+
+/// Runs the runbook's `tallyport archive VERB`, with these variables set.
+fn follow(scratch: &Scratch, verb: &str, variables: &str) -> Ran {
+    let start = format!("tallyport archive {verb} ");
+    let line = RUNBOOK.lines().map(str::trim).find(|line| line.starts_with(&start)).unwrap();
+    let usual = "DIR=tallyport-dev AUDITOR=tallyport-dev SHARD=0 STORE=tallyport-dev/archive";
+    scratch.shell(&format!("{usual} {variables}; {line} --json"))
+}
+
+fn height(scratch: &Scratch) -> Option<u64> {
+    scratch.run("status --json").json()["shards"][0]["height"].as_u64()
+}
+
+/// The objects of the lost shard's backup, oldest first.
+fn backup(folder: &NetworkFolder, kind: &str) -> Vec<std::path::PathBuf> {
+    let shard = folder.path().join(format!("archive/{:.16}/0", folder.network().id().to_string()));
+    let files = shard.join("backup").read_dir().into_iter().flatten().map(|it| it.unwrap().path());
+    // A name with `#` is that of an object which is being written.
+    let is_kind = |name: &str| name.starts_with(kind) && !name.contains('#');
+    let files = files.filter(|it| is_kind(it.file_name().unwrap().to_str().unwrap()));
+    Vec::from_iter(BTreeSet::from_iter(files))
+}
+
+/// Waits until the shards have told each other all, and the backup has that.
+fn settle(scratch: &Scratch, folder: &NetworkFolder) {
+    // Acknowledgements take a few blocks.
+    let wanted = height(scratch).unwrap() + 10;
+    let last = |path: &Path| path.to_str()?.rsplit('-').next()?.parse::<u64>().ok();
+    eventually("the backup catches up", || {
+        backup(folder, "").iter().filter_map(|path| last(path)).max() >= Some(wanted)
+    });
+}
+
+/// Copies the archive as it is now. Files that come and go meanwhile do not matter.
+fn copy_archive(scratch: &Scratch, name: &str) {
+    scratch
+        .shell(&format!("cp -r tallyport-dev/archive {name}; rm {name}/*/*/backup/head"))
+        .exits(0);
+}
+
+fn lose_every_disk(scratch: &Scratch, folder: &NetworkFolder) {
+    LOST.replicas().for_each(|id| scratch.replicas().kill(id).unwrap());
+    LOST.replicas()
+        .for_each(|id| fs::remove_dir_all(folder.replica_path(id).join("data")).unwrap());
+}
+
+#[track_caller]
+fn refused(ran: Ran, trace: &str) {
+    let answer = ran.exits(1).json();
+    let reasons = answer["reasons"].as_array().unwrap().iter().filter_map(Value::as_str);
+    assert!(reasons.into_iter().any(|reason| reason.contains(trace)), "{answer}");
+}
+
+#[test]
+fn a_shard_that_lost_all_seven_disks_comes_back_with_all_that_it_certified() {
+    let scratch = Scratch::new();
+    let folder = create(&scratch, &[]);
+    let _dev = scratch.dev("--no-gateways");
+    let mut load = Load::start(&folder);
+    load.commit(500);
+    load.stop();
+    scratch.json("account freeze 0:99 --receipt last.receipt", 0);
+    settle(&scratch, &folder);
+    lose_every_disk(&scratch, &folder);
+    let stranded = "transfer --from 1:1=1.00 --to 0:1=1.00";
+    assert_eq!(scratch.abort_reason(stranded), "shard_unavailable");
+
+    let rebuilt = follow(&scratch, "rebuild", "RECEIPTS=last.receipt").exits(0).json();
+    let (last, missing) =
+        (&rebuilt["shards"][0]["height"], &rebuilt["shards"][0]["missing_segments"]);
+    assert_eq!(missing, 0);
+    scratch.run("archive resume rebuilt/0.backup").exits(2).says("--accept-loss-after");
+    follow(&scratch, "resume", "HEIGHT=1").exits(2).says(&format!("ends at block {last}"));
+    let resume = || follow(&scratch, "resume", &format!("HEIGHT={last}"));
+    resume().exits(0);
+    resume().exits(2).says("has data");
+    let replicas = scratch.replicas();
+    LOST.replicas().for_each(|id| replicas.restart(id).unwrap());
+
+    load.resume();
+    load.commit(500);
+    load.stop();
+    load.assert_nothing_is_lost();
+    assert_eq!(scratch.abort_reason("transfer --from 0:99=1.00 --to 1:1=1.00"), "account_frozen");
+    scratch.json("audit", 0);
+    settle(&scratch, &folder);
+    scratch.json("archive verify --live", 0);
+
+    lose_every_disk(&scratch, &folder);
+    resume().exits(1).says("archive has block");
+}
+
+#[test]
+fn a_shard_is_not_rebuilt_while_anything_shows_that_it_went_further() {
+    let scratch = Scratch::new();
+    let folder = create(&scratch, &[]);
+    let _dev = scratch.dev("--no-gateways");
+    scratch.json("transfer --from 0:1=1.00 --to 2:1=1.00 --receipt old.receipt", 0);
+    settle(&scratch, &folder);
+    copy_archive(&scratch, "before-crossing");
+    scratch.json("transfer --from 0:1=1.00 --to 1:1=1.00", 0);
+    settle(&scratch, &folder);
+    copy_archive(&scratch, "before-local");
+    scratch.json("transfer --from 0:1=1.00 --to 2:1=1.00 --receipt new.receipt", 0);
+    settle(&scratch, &folder);
+    let rebuild =
+        |variables| follow(&scratch, "rebuild", &format!("RECEIPTS=old.receipt {variables}"));
+    refused(rebuild("STORE=before-local"), "a replica that still runs");
+
+    lose_every_disk(&scratch, &folder);
+    refused(rebuild("STORE=before-crossing"), "Shard 1 took");
+    refused(rebuild("STORE=before-local RECEIPTS=new.receipt"), "a receipt has block");
+    copy_archive(&scratch, "sound");
+    let shipments = backup(&folder, "blocks");
+    shipments[..shipments.len() - 1].iter().for_each(|file| flip_a_bit(file));
+    refused(rebuild(""), "a backup has block");
+    assert!(!scratch.path("rebuilt").exists());
+
+    // Nothing here knows of the last transfer, so the operators are told what to ask.
+    let unknowing = scratch.run("archive rebuild --shard 0 --archive before-local --out rebuilt");
+    unknowing.exits(0).says("no proof of none").says("would reverse their commits");
+    let last_entries = |ran: Ran| ran.exits(0).json()["shards"][0]["last_entries"]["0"].clone();
+    assert_eq!(last_entries(rebuild("STORE=before-local")), 2);
+    let all = "STORE='tallyport-dev/archive --archive sound' RECEIPTS=new.receipt";
+    assert_eq!(last_entries(rebuild(all)), 3);
+
+    ShardId(1).replicas().take(3).for_each(|id| scratch.replicas().kill(id).unwrap());
+    let silent = scratch.run("archive rebuild --shard 0 --archive sound --out none --timeout 1");
+    silent.exits(3).says("shard 1 makes no blocks");
+}
+
+#[test]
+fn replicas_that_all_lost_their_snapshots_under_load_roll_forward_to_their_last_block() {
+    let scratch = Scratch::new();
+    let folder = create(&scratch, &[("snapshot_interval_bytes", 2 << 20)]);
+    let _dev = scratch.dev("--no-gateways");
+    let (mut load, replicas) = (Load::start(&folder), scratch.replicas());
+    let snapshot = |id| folder.replica_path(id).join("data/snapshot");
+    let mut saved = BTreeSet::new();
+    eventually("every log has lost its start", || {
+        let changed = |id| Some((id, snapshot(id).metadata().ok()?.modified().ok()?));
+        saved.extend(LOST.replicas().filter_map(changed));
+        LOST.replicas().all(|id| saved.iter().filter(|it| it.0 == id).count() > 4)
+    });
+    LOST.replicas().for_each(|id| replicas.kill(id).unwrap());
+    LOST.replicas().for_each(|id| fs::remove_file(snapshot(id)).unwrap());
+    LOST.replicas().for_each(|id| replicas.restart(id).unwrap());
+    eventually("they all answer", || {
+        let log = |id| fs::read_to_string(folder.log_path(id)).unwrap();
+        LOST.replicas().all(|id| log(id).matches("recovered").count() == 2)
+    });
+    assert_eq!(height(&scratch), None);
+
+    follow(&scratch, "seed", "REPLICA=0-0").exits(2);
+    for id in LOST.replicas() {
+        replicas.kill(id).unwrap();
+        follow(&scratch, "seed", &format!("REPLICA={id}")).exits(0);
+        replicas.restart(id).unwrap();
+    }
+    load.commit(500);
+    load.stop();
+    load.assert_nothing_is_lost();
+    scratch.json("audit", 0);
+}

@@ -1,0 +1,84 @@
+//! Putting a backup on a stopped replica's disk.
+//!
+//! The history comes first, then the snapshot, and last of all any new log. So a crash on the way
+//! leaves a replica that knows less, and never one that votes on too little.
+
+use std::sync::Arc;
+
+use rand::CryptoRng;
+use tallyport_archive::Archive;
+use tallyport_net::Clock;
+use tallyport_protocol::ReplicaId;
+use tallyport_store::Disk;
+
+use super::Backup;
+use crate::{
+    Error, Limits,
+    recovery::{self, AMNESIA, SNAPSHOT, load_snapshot, save_snapshot},
+};
+
+/// Why a replica is given a backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// To catch up from. A certified state is as good from a store as from a peer.
+    Seed,
+    /// To vote from. The replica is told that it has cast no later vote, which nothing can prove.
+    Resume,
+}
+
+/// A stopped replica's parts.
+pub struct Installer {
+    pub(crate) me: ReplicaId,
+    pub(crate) limits: Limits,
+    pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) archive: Archive,
+    pub(crate) clock: Arc<dyn Clock>,
+    pub(crate) purpose: Purpose,
+}
+
+impl Installer {
+    /// The replica's own archive.
+    pub fn archive(&self) -> &Archive {
+        &self.archive
+    }
+
+    /// Only a disk without a log can resume. Any other may know of later blocks or votes.
+    pub(crate) async fn if_fit(self) -> Result<Self, Error> {
+        let is_used = |(name, _): &(String, u64)| name.starts_with("log") || name == AMNESIA;
+        if self.purpose == Purpose::Resume && self.disk.list().await?.iter().any(is_used) {
+            return Err(Error::NotEmpty(self.me));
+        }
+        Ok(self)
+    }
+
+    /// Gives the disk the backup's history, and its state unless the disk has a later one.
+    pub async fn install(self, backup: &Backup, rng: &mut impl CryptoRng) -> Result<(), Error> {
+        let Self { me, limits, disk, archive, clock, purpose } = self;
+        let network = archive.network();
+        if backup.shard() != me.shard {
+            return Err(Error::ForeignData);
+        }
+        recovery::claim(&disk, network, me).await?;
+        let (history, _) =
+            recovery::open_history(&archive, me, &limits, &disk, &clock, rng).await?;
+        let chain = backup.replay(network, rng, |block| recovery::record(&history, block));
+        let chain = chain.ok_or(Error::ForeignData)?;
+        history.follow(chain.ledger().catalog());
+        tokio::select! {
+            biased;
+            error = history.clone().keep() => return Err(error.into()),
+            () = history.sync() => {}
+        }
+
+        let certified = chain.certified().expect("a backup begins with a certificate");
+        let saved = disk.read(SNAPSHOT).await?;
+        let saved = saved.and_then(|bytes| load_snapshot(network, me.shard, &bytes, rng));
+        if saved.is_none_or(|(ledger, _)| ledger.header().height < certified.header.height) {
+            disk.replace(SNAPSHOT, save_snapshot(&certified, chain.ledger())).await?;
+        }
+        if purpose == Purpose::Resume {
+            recovery::format(disk, &limits).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,187 @@
+//! From backups to a shard's state.
+//!
+//! Several stores may be read together, and fill each other's gaps. Each snapshot is checked against
+//! its certified header and rolled forward as far as the shipments go. The one that gets furthest is
+//! taken, and of those the oldest, since executing more blocks recovers more history.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+use rand::CryptoRng;
+use tallyport_archive::{Archive, StoreFailure};
+use tallyport_ledger::Ledger;
+use tallyport_protocol::{
+    Block, Certificate, Certified, Header, Network, ShardId, decode, decode_within, encode_large,
+};
+use tallyport_store::Position;
+
+use super::{Head, Object, Shipped};
+use crate::{
+    chain::{Chain, Finalized},
+    recovery::{OWN_ROOM_BYTES, Record, load_snapshot},
+};
+
+const MAGIC: &[u8] = b"tallyport backup 1\n";
+
+/// A snapshot and shipments, none of which is believed until it is replayed.
+#[derive(BorshSerialize, BorshDeserializeBounded)]
+pub struct Backup {
+    shard: ShardId,
+    snapshot: Vec<u8>,
+    /// Oldest first. They may overlap.
+    shipments: Vec<Vec<u8>>,
+}
+
+/// The furthest state that some stores prove.
+pub struct Rebuilt {
+    /// The state.
+    pub ledger: Ledger,
+    /// What leads to it.
+    pub backup: Backup,
+    /// The number of the first segment that replaying it makes whole.
+    pub first_segment: u64,
+}
+
+/// What some stores have of one shard's state.
+#[derive(Default)]
+pub struct Findings {
+    /// The furthest state, if any snapshot is sound.
+    pub rebuilt: Option<Rebuilt>,
+    /// The latest block that they prove to be final. It is beyond that state if they have a gap.
+    pub latest: Option<Header>,
+    /// The names of the objects that prove nothing.
+    pub spoiled: Vec<String>,
+}
+
+impl Findings {
+    /// Reads one shard's backup in each of its archives.
+    pub async fn of(archives: &[Archive], rng: &mut impl CryptoRng) -> Result<Self, StoreFailure> {
+        let (mut findings, mut objects) = (Self::default(), BTreeSet::new());
+        for (place, archive) in archives.iter().enumerate() {
+            // The head comes first, so that all which it speaks of is listed.
+            if let Some(bytes) = Object::Head.get(archive).await? {
+                let head = Head::load(&bytes, archive, rng).map(|head| head.latest.header);
+                findings.note(head, Object::Head.name(archive));
+            }
+            objects.extend(Object::list(archive).await?.into_iter().map(|it| (it, place)));
+        }
+        let (mut snapshots, mut shipments) = (Vec::new(), Vec::new());
+        for (object, place) in objects {
+            let archive = &archives[place];
+            // A replica may have deleted it since it was listed.
+            let Some(bytes) = object.get(archive).await? else { continue };
+            if let Object::Snapshot { .. } = object {
+                snapshots.push((bytes, object.name(archive), archive));
+            } else {
+                let blocks = unpack(&bytes, archive.network(), archive.shard(), rng);
+                shipments.extend(blocks.is_some().then(|| Vec::from(bytes)));
+                let last = blocks.and_then(|mut blocks| Some(blocks.pop()?.0.header.clone()));
+                findings.note(last, object.name(archive));
+            }
+        }
+        for (snapshot, name, archive) in snapshots {
+            let (network, shard) = (archive.network(), archive.shard());
+            let state = load_snapshot(network, shard, &snapshot, rng);
+            findings.note(state.as_ref().map(|(ledger, _)| ledger.header().clone()), name);
+            let reached = findings.rebuilt.as_ref().map(|rebuilt| rebuilt.ledger.header().height);
+            let gets_further = |(ledger, _): &(Ledger, _)| Some(ledger.header().height) > reached;
+            let Some((ledger, certificate)) = state.filter(gets_further) else { continue };
+            let begun = ledger.catalog().summaries().rfind(|it| !it.decisions.is_empty());
+            let first_segment = begun.map_or(0, |summary| summary.segments.end);
+            let mut chain = Chain::new(network.clone(), ledger, Some(certificate));
+            let mut useful = shipments.clone();
+            useful.retain(|bytes| advance(&mut chain, network, bytes, rng, drop));
+            let backup = Backup { shard, snapshot: snapshot.into(), shipments: useful };
+            let ledger = chain.ledger().clone();
+            findings.rebuilt = Some(Rebuilt { ledger, backup, first_segment });
+        }
+        Ok(findings)
+    }
+
+    /// Notes the last block that an object proves, or that it proves none.
+    fn note(&mut self, proved: Option<Header>, name: String) {
+        self.spoiled.extend(proved.is_none().then_some(name));
+        self.latest = self.latest.take().into_iter().chain(proved).max_by_key(|it| it.height);
+    }
+}
+
+impl Backup {
+    /// Whose state it is.
+    pub fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    /// The bytes of a file that carries it to the shard's operators.
+    pub fn to_file(&self) -> Vec<u8> {
+        [MAGIC, &encode_large(self)].concat()
+    }
+
+    /// Parses such a file.
+    pub fn from_file(bytes: &[u8]) -> Option<Self> {
+        decode(bytes.strip_prefix(MAGIC)?).ok()
+    }
+
+    /// The last block that it leads to, unless some of it proves nothing.
+    pub fn tip(&self, network: &Arc<Network>, rng: &mut impl CryptoRng) -> Option<Header> {
+        Some(self.replay(network, rng, drop)?.tip().clone())
+    }
+
+    /// Checks the snapshot, and checks and executes each block.
+    pub(crate) fn replay(
+        &self,
+        network: &Arc<Network>,
+        rng: &mut impl CryptoRng,
+        mut on_final: impl FnMut(Finalized),
+    ) -> Option<Chain> {
+        let (ledger, certificate) = load_snapshot(network, self.shard, &self.snapshot, rng)?;
+        let mut chain = Chain::new(network.clone(), ledger, Some(certificate));
+        let mut shipments = self.shipments.iter();
+        let is_whole = shipments.all(|it| advance(&mut chain, network, it, rng, &mut on_final));
+        is_whole.then_some(chain)
+    }
+}
+
+/// Executes those of a shipment's blocks that follow the tip, and returns whether there were any.
+fn advance(
+    chain: &mut Chain,
+    network: &Network,
+    shipment: &[u8],
+    rng: &mut impl CryptoRng,
+    mut on_final: impl FnMut(Finalized),
+) -> bool {
+    let Header { shard, height, .. } = *chain.tip();
+    for (block, certificate) in unpack(shipment, network, shard, rng).unwrap_or_default() {
+        let (view, digest) = (block.header.view, block.header.digest());
+        // This chain has no log, and never reads one.
+        chain.add_bare(block, Some(Position::default()), Duration::ZERO);
+        match certificate {
+            Some(certificate) if chain.leads_to(digest) => {
+                chain.add_certificate(view, digest, certificate);
+                chain.finalize(None).unwrap_or_default().into_iter().for_each(&mut on_final);
+            }
+            _ => {}
+        }
+    }
+    chain.tip().height > height
+}
+
+/// A shipment's blocks, if they are a chain, whole, and final.
+fn unpack(
+    shipment: &[u8],
+    network: &Network,
+    shard: ShardId,
+    rng: &mut impl CryptoRng,
+) -> Option<Vec<(Arc<Block>, Option<Certificate>)>> {
+    let mut blocks = Vec::<(Arc<Block>, _)>::new();
+    for Shipped { record, certificate } in decode::<Vec<Shipped>>(shipment).ok()? {
+        let Ok(Record::Block(block)) = decode_within(&record, OWN_ROOM_BYTES) else { return None };
+        let Block { header, inputs } = &*block;
+        let follows = blocks.last().is_none_or(|(it, _)| it.header.digest() == header.parent);
+        (follows && header.inputs == inputs.digest()).then_some(())?;
+        if let Some(certificate) = certificate.clone() {
+            Certified { header: header.clone(), certificate }.verify(network, shard, rng).ok()?;
+        }
+        blocks.push((block, certificate));
+    }
+    blocks.last()?.1.is_some().then_some(blocks)
+}

@@ -1,0 +1,213 @@
+//! Keeping the backup up to date.
+//!
+//! Each replica takes a turn every [`ROUND`], and the seven spread their turns over it. In its turn a
+//! replica reads the store's head, ships the final blocks after it from its log, and writes a new
+//! head. So a store of one replica's is at most a round behind, and one that all seven share has one
+//! copy. Two turns that overlap ship some blocks twice, which does no harm.
+//!
+//! A turn adds a snapshot if there is no head, if the log does not reach back to the head, or if
+//! enough has been shipped since the last snapshot. Once it has read that snapshot back, it deletes
+//! all that is older than the one before. No date comes into that.
+//!
+//! Nothing waits for a turn, and a replica has one turn at a time, so a slow store costs the memory
+//! of one snapshot and one stretch of log.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+use rand::CryptoRng;
+use tallyport_archive::{Archive, StoreFailure};
+use tallyport_protocol::{Certified, REPLICAS, encode, encode_large};
+use tallyport_store::Log;
+
+use super::{Base, Head, Object, Shipped};
+use crate::{
+    chain::{Archived, Chain},
+    recovery::save_snapshot,
+};
+
+/// The time from one of a replica's turns to its next.
+const ROUND: Duration = Duration::from_secs(7);
+
+/// A snapshot is due once this many times its size has been shipped, or this many shipments.
+const SHIPPED_PER_SNAPSHOT: u64 = 8;
+const MAX_SHIPMENTS: u32 = 1_000;
+
+/// A small state counts as this large, so that it is not saved in every turn.
+const MIN_SNAPSHOT_BYTES: u64 = 1 << 20;
+
+pub(crate) struct Shipper {
+    archive: Archive,
+    /// When the next turn is due, unless one is under way.
+    due: Option<Duration>,
+    /// The height that the store was last known to reach.
+    reached: u64,
+    is_failing: bool,
+}
+
+/// A part of a turn that has ended.
+pub(crate) enum Step {
+    /// The store's head has been read.
+    Looked(Option<Bytes>),
+    /// The store now reaches this height.
+    Reached(u64),
+    Failed(StoreFailure),
+}
+
+type Work = BoxFuture<'static, Step>;
+
+impl Shipper {
+    pub fn new(archive: Archive, index: u8, now: Duration) -> Self {
+        let due = now + ROUND * (u32::from(index) + 1) / REPLICAS as u32;
+        Self { archive, due: Some(due), reached: 0, is_failing: false }
+    }
+
+    /// The height of the last block that the store was known to have.
+    pub fn reached(&self) -> u64 {
+        self.reached
+    }
+
+    /// Begins a turn, if one is due.
+    pub fn tick(&mut self, now: Duration) -> Option<Work> {
+        self.due.take_if(|due| *due <= now)?;
+        let archive = self.archive.clone();
+        let look = async move { Object::Head.get(&archive).await };
+        Some(look.map(|head| head.map_or_else(Step::Failed, Step::Looked)).boxed())
+    }
+
+    /// Goes on with the turn, or ends it.
+    pub fn step(
+        &mut self,
+        step: Step,
+        chain: &Chain,
+        log: &Log,
+        now: Duration,
+        rng: &mut impl CryptoRng,
+    ) -> Option<Work> {
+        match step {
+            Step::Looked(bytes) => {
+                let head = bytes.and_then(|bytes| Head::load(&bytes, &self.archive, rng));
+                self.reached = head.as_ref().map_or(0, |head| head.latest.header.height);
+                if let Some(latest) =
+                    chain.certified().filter(|_| chain.tip().height > self.reached)
+                {
+                    let turn = Turn::plan(self.archive.clone(), head, latest, chain, log);
+                    let step = |end: Result<_, _>| end.map_or_else(Step::Failed, Step::Reached);
+                    return Some(turn.take().map(step).boxed());
+                }
+                self.is_failing = false;
+            }
+            Step::Reached(height) => (self.reached, self.is_failing) = (height, false),
+            Step::Failed(_) if self.is_failing => {}
+            Step::Failed(failure) => {
+                tracing::warn!(%failure, "the backup is falling behind");
+                self.is_failing = true;
+            }
+        }
+        self.due = Some(now + ROUND);
+        None
+    }
+}
+
+/// What one turn writes.
+struct Turn {
+    archive: Archive,
+    log: Log,
+    latest: Certified,
+    /// Where the log has the blocks from the old head to `latest`. None, if it lacks any.
+    blocks: Vec<Archived>,
+    /// What the old head said.
+    base: Option<Base>,
+    snapshot: Option<Bytes>,
+}
+
+impl Turn {
+    fn plan(
+        archive: Archive,
+        head: Option<Head>,
+        latest: Certified,
+        chain: &Chain,
+        log: &Log,
+    ) -> Self {
+        let after = head.as_ref().and_then(|head| chain.archived_after(head.latest.header.height));
+        let blocks = Vec::from_iter(after.into_iter().flatten().cloned());
+        let base = head.map(|head| head.base);
+        let is_due = blocks.is_empty() || base.is_none_or(Base::is_worn);
+        let snapshot = is_due.then(|| save_snapshot(&latest, chain.ledger()));
+        Self { archive, log: log.clone(), latest, blocks, base, snapshot }
+    }
+
+    /// Returns the height that the store then reaches.
+    async fn take(self) -> Result<u64, StoreFailure> {
+        let (archive, last) = (&self.archive, self.latest.header.height);
+        let shipped_bytes = self.ship_blocks().await?;
+        let base = match (&self.snapshot, self.base, shipped_bytes) {
+            (Some(snapshot), ..) => self.save(snapshot).await?,
+            (None, Some(base), Some(bytes)) => base.after_shipping(bytes),
+            _ => return Err(StoreFailure("the log was pruned before it was shipped".to_owned())),
+        };
+        Object::Head.put(archive, encode(&Head { latest: self.latest, base }).into()).await?;
+        Ok(last)
+    }
+
+    /// Returns the shipment's size, unless the log does not have its blocks.
+    async fn ship_blocks(&self) -> Result<Option<u64>, StoreFailure> {
+        let mut shipment = Vec::new();
+        // One at a time, so that the log's own writes never queue behind these reads.
+        for Archived { position, certificate, .. } in &self.blocks {
+            let Ok(Some(record)) = self.log.read(*position).await else { return Ok(None) };
+            shipment.push(Shipped { record: record.into(), certificate: certificate.clone() });
+        }
+        if shipment.is_empty() {
+            return Ok(None);
+        }
+        let (last, bytes) = (self.latest.header.height, Bytes::from(encode_large(&shipment)));
+        let object = Object::Blocks { first: last + 1 - shipment.len() as u64, last };
+        drop(shipment);
+        object.put(&self.archive, bytes.clone()).await?;
+        Ok(Some(bytes.len() as u64))
+    }
+
+    async fn save(&self, snapshot: &Bytes) -> Result<Base, StoreFailure> {
+        let (height, snapshot_bytes) = (self.latest.header.height, snapshot.len() as u64);
+        let object = Object::Snapshot { height };
+        object.put(&self.archive, snapshot.clone()).await?;
+        if object.get(&self.archive).await?.as_ref() != Some(snapshot) {
+            self.archive.store().delete(&object.name(&self.archive)).await?;
+            return Err(StoreFailure("a snapshot did not read back as it was written".to_owned()));
+        }
+        delete_older(&self.archive, height).await?;
+        Ok(Base { height, snapshot_bytes, shipped_bytes: 0, shipments: 0 })
+    }
+}
+
+impl Base {
+    fn is_worn(self) -> bool {
+        self.shipped_bytes / SHIPPED_PER_SNAPSHOT >= self.snapshot_bytes.max(MIN_SNAPSHOT_BYTES)
+            || self.shipments >= MAX_SHIPMENTS
+    }
+
+    fn after_shipping(self, bytes: u64) -> Self {
+        let shipped_bytes = self.shipped_bytes.saturating_add(bytes);
+        Self { shipped_bytes, shipments: self.shipments + 1, ..self }
+    }
+}
+
+/// Deletes what a rebuild would not read if it began at the last snapshot before `newest`.
+async fn delete_older(archive: &Archive, newest: u64) -> Result<(), StoreFailure> {
+    let objects = Object::list(archive).await?;
+    let previous = objects.range(..Object::Snapshot { height: newest }).next_back();
+    let Some(&Object::Snapshot { height: base }) = previous else { return Ok(()) };
+    for object in objects {
+        let is_needless = match object {
+            Object::Snapshot { height } => height < base,
+            Object::Blocks { last, .. } => last <= base,
+            Object::Head => false,
+        };
+        if is_needless {
+            archive.store().delete(&object.name(archive)).await?;
+        }
+    }
+    Ok(())
+}

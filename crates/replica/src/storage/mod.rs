@@ -1,0 +1,3 @@
+//! What a replica keeps in order to start again.
+
+pub mod backup;
