@@ -97,6 +97,42 @@ groups:
         annotations:
           summary: The disk of replica {{ $labels.replica }} does not keep up with its log.
           runbook: docs/runbook.md#a-dead-disk
+      - alert: ArchiveFailing
+        expr: increase(tallyport_replica_archive_failures_total[2m]) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The object store of replica {{ $labels.replica }} keeps failing.
+          runbook: docs/runbook.md#a-store-that-is-down
+      - alert: ArchiveFallingBehind
+        expr: tallyport_replica_unarchived_bytes > tallyport_replica_unarchived_room_bytes / 4
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: Replica {{ $labels.replica }} has {{ $value | humanize1024 }}B that its store lacks.
+          runbook: docs/runbook.md#a-store-that-is-down
+      - alert: BackupStale
+        expr: |
+          changes(tallyport_replica_backup_height[5m]) == 0
+            and tallyport_replica_height > tallyport_replica_backup_height
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The backup in the store of replica {{ $labels.replica }} has stopped growing.
+          runbook: docs/runbook.md#a-store-that-is-down
+      - alert: ArchiveIncomplete
+        expr: tallyport_replica_archive_missing_segments > 0
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: Replica {{ $labels.replica }} lacks {{ $value }} segments, on its disk and in its store.
+          runbook: docs/runbook.md#a-damaged-archive
+      - alert: ArchiveRepaired
+        expr: increase(tallyport_replica_archive_repairs_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: The store of replica {{ $labels.replica }} lost or spoiled segments.
+          runbook: docs/runbook.md#a-damaged-archive
       - alert: PeerCaughtLying
         expr: max by (liar) (tallyport_replica_caught) > 0
         labels: { severity: page }

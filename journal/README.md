@@ -31,6 +31,9 @@ An entry says what was true when it was written.
 - [One log, in stamped sectors](one-log.md)
 - [A log that goes round](a-log-that-goes-round.md)
 - [History needs no index per decision](history-index.md)
+- [The way back ships blocks, refuses on any trace, and names what it cannot know](the-way-back.md)
+- [History is pruned by the time that later history shows](pruning-without-a-clock.md)
+- [The S3 tests run Garage](a-real-s3-server.md)
 - [A replica rejoins when its nonce is in a final block](rejoining-by-nonce.md)
 - [A restarted replica waits a fixed time for its nonce](rejoining-among-liars.md)
 - [Block time may step back, and forgotten ids are spans of dates](dates-that-step-back.md)

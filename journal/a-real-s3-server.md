@@ -1,0 +1,16 @@
+# The S3 tests run Garage
+
+**The decision.** `./test.sh` builds Garage 2.5.0 from crates.io, unoptimized, once for each machine. The
+build goes on beside the lints, and is kept in `~/.cache/tallyport`.
+
+| Option | To install | |
+|---|---|---|
+| **Garage** | 103 s on six cores, 6.4 minutes of CPU, 67 MB | One process, and one flag makes a bucket. It needs only cargo. |
+| Ceph's gateway | 75 Debian packages, with a monitor and a storage daemon | It needs root and Debian, and three daemons for each test. We did not time it. |
+| A server of our own | | It would share our own mistakes about S3. |
+
+Garage is under the AGPL. The tests only run it, and nothing links to it or ships it. It has no conditional
+put, which suits us: the archive must work on the plainest store.
+
+The tests kill Garage, stop it so that it takes connections and never answers, and slow it through a relay. They give
+three operators a store each, because replicas that share a store have no second copy to repair from.
