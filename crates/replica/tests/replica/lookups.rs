@@ -107,7 +107,8 @@ async fn an_id_is_not_undecided_just_because_its_segment_is_damaged_or_gone() {
         {
             let mut objects = stage.store.objects();
             let first = objects.keys().find(|name| name.ends_with("segments/000000/000/000"));
-            let (name, bytes) = objects.remove_entry(&first.unwrap().clone()).unwrap();
+            let name = first.unwrap().clone();
+            let bytes = objects.remove(&name).unwrap();
             objects.extend((!is_gone).then(|| (name, bytes.slice(..100_000))));
         }
         let said = look_up(&mut stage, [&spoiled[..], &sound].concat()).await;
