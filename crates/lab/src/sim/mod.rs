@@ -32,6 +32,7 @@ mod quorums;
 mod readers;
 mod replicas;
 mod scenario;
+pub mod stopwatch;
 mod stores;
 mod storm;
 mod sweep;

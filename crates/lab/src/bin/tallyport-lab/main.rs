@@ -4,6 +4,7 @@
 //! violation, so it passes a run whose unknown outcomes are excused.
 
 mod exit;
+mod latency;
 mod run;
 mod shares;
 mod sim;
@@ -24,6 +25,7 @@ use tallyport_lab::{check::check, evidence::Evidence, puppet::Puppet, run::Tethe
 
 use crate::{
     exit::{Exit, Failure, OrExit},
+    latency::LatencyArgs,
     run::RunArgs,
     sim::SimArgs,
     trace::TraceArgs,
@@ -64,6 +66,8 @@ enum Command {
     Tethered(Tethered),
     /// Run real replicas and clients through faults in a deterministic simulator
     Sim(SimArgs),
+    /// Report latency at a distance in the simulator, and where each millisecond of it goes
+    Latency(LatencyArgs),
 }
 
 fn main() -> ExitCode {
@@ -71,6 +75,10 @@ fn main() -> ExitCode {
     let ended = match command {
         Command::Run(arguments) => run::run(*arguments, json),
         Command::Sim(arguments) => sim::simulate(arguments, json),
+        Command::Latency(arguments) => {
+            let timed = arguments.time().or_exit(Exit::BadInput);
+            timed.map(|timed| print(&timed, json)).map(|()| Exit::Clean)
+        }
         Command::Trace(arguments) => {
             arguments.write().map(|()| Exit::Clean).or_exit(Exit::BadInput)
         }

@@ -1,0 +1,274 @@
+//! What the frames tell of each transfer, and its path, which is worked out from that afterwards.
+//!
+//! A *parcel* is whatever a block takes in: a request, a notice, or a batch of messages from another
+//! shard. A transfer's path is followed backwards. Its last proof came from some block. That block took
+//! in a parcel about the transfer, which a client or an earlier block sent, and so on. Where a block took
+//! in several, the one that reached its proposer last is the one that the transfer waited for.
+//!
+//! So nothing here knows how many blocks a commit takes, or in which order. Only [`Sightings::note`]
+//! and [`Sightings::transfers_in`] know the messages.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use tallyport_net::Peer;
+use tallyport_protocol::{
+    Batch, Delivery, Digest, Inputs, Message, Network, ReplicaId, ShardId, SignedRequest, Ticket,
+    decode,
+    wire::{ToClient, ToReplica},
+};
+use tallyport_replica::messages::PeerMessage;
+
+use super::path::{Stage, Step};
+
+/// One frame's way from one process to another.
+#[derive(Clone, Copy)]
+pub struct Passage {
+    pub from: Peer,
+    pub to: Peer,
+    pub sent: Duration,
+    pub arrived: Duration,
+}
+
+/// Something on its way into a block of one shard.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Parcel {
+    Request(Digest),
+    Notice(Digest),
+    /// Its source, and its number in that stream.
+    Batch(ShardId, u64),
+}
+
+/// What is known of a parcel.
+struct Journey {
+    /// When it was first sent.
+    sent: Duration,
+    /// For a batch, the block whose certificate it then had.
+    origin: Option<(ShardId, u64)>,
+    /// The transfers that it is about, and what it is to each.
+    contents: Vec<(Digest, &'static str)>,
+    /// When it first reached each replica.
+    arrivals: BTreeMap<ReplicaId, Duration>,
+}
+
+struct Proposal {
+    proposer: ReplicaId,
+    at: Duration,
+    parcels: Vec<Parcel>,
+}
+
+/// The first proof of one shard's decision to reach a client.
+struct Proof {
+    height: u64,
+    passage: Passage,
+}
+
+/// A parcel about some transfer, in a block.
+struct Visit {
+    shard: ShardId,
+    height: u64,
+    parcel: Parcel,
+    what: &'static str,
+}
+
+pub struct Sightings {
+    network: Arc<Network>,
+    /// By the shard that each is for.
+    journeys: HashMap<(ShardId, Parcel), Journey>,
+    /// By home and participant.
+    tickets: HashMap<(ShardId, ShardId, Ticket), Digest>,
+    /// Each replica's latest plan, until its header tells the height.
+    plans: HashMap<ReplicaId, Proposal>,
+    /// By shard and height. Without faults, the last proposal at a height is the final one.
+    blocks: BTreeMap<(ShardId, u64), Proposal>,
+    proofs: HashMap<Digest, BTreeMap<ShardId, Proof>>,
+    /// Filled by [`Self::take`].
+    visits: HashMap<Digest, Vec<Visit>>,
+}
+
+impl Sightings {
+    pub fn new(network: Arc<Network>) -> Self {
+        let (journeys, tickets, plans, blocks, proofs, visits) = Default::default();
+        Self { network, journeys, tickets, plans, blocks, proofs, visits }
+    }
+
+    /// Notes a frame as it is sent.
+    pub fn note(&mut self, passage: Passage, frame: &Bytes) {
+        match (passage.from, passage.to) {
+            (Peer::Client(_), _) => match decode(frame) {
+                Ok(ToReplica::Submit(requests)) => self.note_requests(passage, &requests),
+                Ok(ToReplica::Notify(notices)) => notices.iter().for_each(|notice| {
+                    let contents = |_: &mut _| vec![(notice.request, "notice")];
+                    self.note_parcel(passage, Parcel::Notice(notice.request), None, contents);
+                }),
+                _ => {}
+            },
+            (_, Peer::Client(_)) => {
+                let Ok(ToClient::Decisions { finality, proofs }) = decode(frame) else { return };
+                let (shard, height) = (finality.header().shard, finality.header().height);
+                for proof in proofs {
+                    let known = self.proofs.entry(proof.decision.request).or_default();
+                    if known.get(&shard).is_none_or(|it| passage.arrived < it.passage.arrived) {
+                        known.insert(shard, Proof { height, passage });
+                    }
+                }
+            }
+            (Peer::Replica(from), Peer::Replica(to)) => match decode(frame) {
+                Ok(PeerMessage::Requests(requests)) => self.note_requests(passage, &requests),
+                Ok(PeerMessage::Slice(slice)) => {
+                    let source = slice.delivery.source;
+                    let origin = Some((source, slice.proof.certified.header.height));
+                    for (parcel, batch) in batches(&slice.delivery) {
+                        let contents = |it: &mut Self| it.transfers_in(batch, source, to.shard);
+                        self.note_parcel(passage, parcel, origin, contents);
+                    }
+                }
+                // A plan goes to six peers, and is noted once.
+                Ok(PeerMessage::Plan(plan)) if to.index == u8::from(from.index == 0) => {
+                    let parcels = self.parcels_in(&plan.inputs);
+                    self.plans.insert(from, Proposal { proposer: from, at: passage.sent, parcels });
+                }
+                Ok(PeerMessage::Proposal(header)) => {
+                    let proposal = self.plans.remove(&from);
+                    self.blocks.extend(proposal.map(|it| ((from.shard, header.height), it)));
+                }
+                _ => {}
+            },
+        }
+    }
+
+    /// Takes out all that has been noted, ready to be traced.
+    pub fn take(&mut self) -> Self {
+        let mut all = mem::replace(self, Self::new(self.network.clone()));
+        for (&(shard, height), block) in &all.blocks {
+            for &parcel in &block.parcels {
+                let contents = all.journeys.get(&(shard, parcel)).map(|it| &it.contents);
+                for &(transfer, what) in contents.into_iter().flatten() {
+                    all.visits.entry(transfer).or_default().push(Visit {
+                        shard,
+                        height,
+                        parcel,
+                        what,
+                    });
+                }
+            }
+        }
+        all
+    }
+
+    /// The steps of a transfer, in order. They add up to the time from `due` until `done`.
+    pub fn trace(&self, transfer: Digest, due: Duration, done: Duration) -> Vec<Step> {
+        let (mut steps, mut now) = (Vec::new(), done);
+        let mut back_to = |time: Duration, stage, detail: String| {
+            let time = time.clamp(due, now);
+            let us = (mem::replace(&mut now, time).as_micros() - time.as_micros()) as u64;
+            steps.push(Step { stage, us, detail });
+        };
+        let proofs = self.proofs.get(&transfer).into_iter().flatten();
+        let in_time = proofs.filter(|(_, proof)| proof.passage.arrived <= done);
+        let last = in_time.max_by_key(|(_, proof)| proof.passage.arrived);
+        let mut origin = last.map(|(&shard, Proof { height, passage })| {
+            back_to(passage.arrived, Stage::Client, "its last proof is verified".to_owned());
+            back_to(
+                passage.sent,
+                Stage::Travel,
+                format!("shard {shard}'s proof goes to the client"),
+            );
+            (shard, *height)
+        });
+        let mut first = (Stage::Unexplained, "no frame explains it");
+        while let Some((visit, arrived)) = origin.and_then(|it| self.awaited(transfer, it)) {
+            let &Visit { shard, height, parcel, what } = visit;
+            let journey = &self.journeys[&(shard, parcel)];
+            let block = format!("block {height} of shard {shard}");
+            let proposed = self.blocks[&(shard, height)].at;
+            back_to(proposed, Stage::Consensus, format!("{block} becomes final, and says so"));
+            back_to(arrived, Stage::Turn, format!("the {what} waits for {block}"));
+            back_to(journey.sent, Stage::Travel, format!("the {what} goes to its proposer"));
+            origin = journey.origin;
+            if origin.is_none() {
+                first = (Stage::Client, "it waits to be sent");
+            }
+        }
+        back_to(due, first.0, first.1.to_owned());
+        steps.into_iter().rev().filter(|step| step.us > 0).collect()
+    }
+
+    /// What the latest block up to this one was waiting for, and when its proposer had that.
+    fn awaited(
+        &self,
+        transfer: Digest,
+        (shard, height): (ShardId, u64),
+    ) -> Option<(&Visit, Duration)> {
+        let visits = self.visits.get(&transfer)?.iter();
+        let visits = visits.filter(|visit| visit.shard == shard && visit.height <= height);
+        let timed = visits.filter_map(|visit| {
+            let proposer = self.blocks[&(shard, visit.height)].proposer;
+            Some((visit, *self.journeys[&(shard, visit.parcel)].arrivals.get(&proposer)?))
+        });
+        timed.max_by_key(|&(visit, arrived)| (visit.height, arrived))
+    }
+
+    fn note_requests(&mut self, passage: Passage, requests: &[SignedRequest]) {
+        for signed in requests {
+            let digest = signed.request.digest(&self.network);
+            self.note_parcel(passage, Parcel::Request(digest), None, |_| vec![(digest, "request")]);
+        }
+    }
+
+    fn note_parcel(
+        &mut self,
+        Passage { to, sent, arrived, .. }: Passage,
+        parcel: Parcel,
+        origin: Option<(ShardId, u64)>,
+        contents: impl FnOnce(&mut Self) -> Vec<(Digest, &'static str)>,
+    ) {
+        let Peer::Replica(to) = to else { return };
+        let mut journey = self.journeys.remove(&(to.shard, parcel)).unwrap_or_else(|| Journey {
+            sent,
+            origin,
+            contents: contents(self),
+            arrivals: BTreeMap::new(),
+        });
+        journey.arrivals.entry(to).and_modify(|it| *it = arrived.min(*it)).or_insert(arrived);
+        self.journeys.insert((to.shard, parcel), journey);
+    }
+
+    fn parcels_in(&self, Inputs { deliveries, requests, notices, .. }: &Inputs) -> Vec<Parcel> {
+        let requests = requests.iter().map(|it| Parcel::Request(it.request.digest(&self.network)));
+        let notices = notices.iter().map(|notice| Parcel::Notice(notice.request));
+        let batches = deliveries.iter().flat_map(batches).map(|(parcel, _)| parcel);
+        requests.chain(notices).chain(batches).collect()
+    }
+
+    fn transfers_in(
+        &mut self,
+        batch: &Batch,
+        from: ShardId,
+        to: ShardId,
+    ) -> Vec<(Digest, &'static str)> {
+        let transfer = |message: &Message| match message {
+            &Message::Prepare { ticket, request, .. } => {
+                self.tickets.insert((from, to, ticket), request);
+                Some((request, "prepare"))
+            }
+            &Message::Vote { ticket, .. } => {
+                Some((*self.tickets.get(&(to, from, ticket))?, "vote"))
+            }
+            &Message::Commit(ticket) => Some((*self.tickets.get(&(from, to, ticket))?, "commit")),
+            &Message::Abort(ticket) => Some((*self.tickets.get(&(from, to, ticket))?, "abort")),
+            Message::EarlyVote(notice) => Some((notice.request, "early vote")),
+        };
+        batch.messages.iter().filter_map(transfer).collect()
+    }
+}
+
+fn batches(delivery: &Delivery) -> impl Iterator<Item = (Parcel, &Batch)> {
+    let numbered = (delivery.first..).zip(&delivery.batches);
+    numbered.map(|(number, batch)| (Parcel::Batch(delivery.source, number), &**batch))
+}

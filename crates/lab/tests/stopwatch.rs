@@ -1,0 +1,44 @@
+//! Latency in the simulator, and where it goes.
+
+use tallyport_lab::{
+    sim::stopwatch::{Geography, Path, Stage, Timed, time},
+    size::Size,
+    workload::Workload,
+};
+
+fn timed(round_trip_ms: u16) -> Timed {
+    let size = Size {
+        shards: 2,
+        cooperatives: 8,
+        accounts_per_cooperative: 50,
+        opening_balance: 1_000_000,
+    };
+    let trace = Workload::Clearing.generate(size, 150.0, 2.0, 1).unwrap();
+    let geography = Geography { round_trip_ms, sites: 4, fsync_us: 1_000, block_interval_ms: None };
+    time(geography, &trace, 1).unwrap()
+}
+
+#[test]
+fn every_millisecond_is_accounted_for_and_a_seed_gives_the_same_ones() {
+    let (near, far) = (timed(20), timed(60));
+    assert_eq!(near.to_string(), timed(20).to_string());
+    assert!(far.latency_ms.p50 > near.latency_ms.p50.map(|ms| 2.0 * ms), "{near}\n{far}");
+    for timed in [near, far] {
+        assert_eq!(timed.latency_ms.failed, 0);
+        let (all, cross) = (timed.latency_ms, timed.cross_shard_latency_ms);
+        for (path, latency_ms, least_blocks) in [
+            (&timed.median, all.p50, 1),
+            (&timed.cross_shard_median, cross.p50, 2),
+            (&timed.p99, all.p99, 2),
+        ] {
+            let Path { total_ms, steps, typical_ms, .. } = path.as_ref().unwrap();
+            assert!((total_ms - latency_ms.unwrap()).abs() < 0.01, "{timed}");
+            assert!(!typical_ms.contains_key(&Stage::Unexplained), "{timed}");
+            // No block is final before its proposal has crossed, and the votes have.
+            let blocks = Vec::from_iter(steps.iter().filter(|step| step.stage == Stage::Consensus));
+            let round_trip_us = 1_000 * u64::from(timed.geography.round_trip_ms);
+            assert!(blocks.len() >= least_blocks, "{timed}");
+            assert!(blocks.iter().all(|step| step.us >= round_trip_us), "{timed}");
+        }
+    }
+}
