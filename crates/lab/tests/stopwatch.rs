@@ -25,7 +25,7 @@ fn every_millisecond_is_accounted_for_and_a_seed_gives_the_same_ones() {
     assert!(far.latency_ms.p50 > near.latency_ms.p50.map(|ms| 2.0 * ms), "{near}\n{far}");
     for timed in [near, far] {
         assert_eq!(timed.latency_ms.failed, 0);
-        let (all, cross) = (timed.latency_ms, timed.cross_shard_latency_ms);
+        let (all, cross) = (&timed.latency_ms, &timed.cross_shard_latency_ms);
         for (path, latency_ms, least_blocks) in [
             (&timed.median, all.p50, 1),
             (&timed.cross_shard_median, cross.p50, 2),

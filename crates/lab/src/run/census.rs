@@ -35,6 +35,32 @@ pub fn files(replica: &Path) -> impl Iterator<Item = (Kind, DirEntry)> + use<> {
     })
 }
 
+/// The bytes in a network's archive, if that is its usual folder.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Archived {
+    /// Those of its segments of history.
+    pub segment_bytes: u64,
+    /// The rest, which are backups of the shards' states.
+    pub other_bytes: u64,
+}
+
+impl Archived {
+    pub fn in_folder(network: &Path) -> Self {
+        let (mut total, mut folders) = (Self::default(), vec![network.join("archive")]);
+        while let Some(folder) = folders.pop() {
+            let is_segments = folder.ends_with("segments");
+            let bytes = if is_segments { &mut total.segment_bytes } else { &mut total.other_bytes };
+            for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+                match entry.metadata() {
+                    Ok(found) if found.is_dir() => folders.push(entry.path()),
+                    found => *bytes += found.map_or(0, |file| file.len()),
+                }
+            }
+        }
+        total
+    }
+}
+
 /// The process that runs a replica. A `pid` file outlives a killed replica and pids are used again,
 /// so the process counts only if its command line names the replica.
 pub fn process(replica: &Path) -> Option<Process> {

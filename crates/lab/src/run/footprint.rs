@@ -13,7 +13,7 @@ use serde::Serialize;
 use tokio::{sync::oneshot, task::spawn_blocking, time::timeout};
 
 use super::{
-    census::{self, Kind},
+    census::{self, Archived, Kind},
     clock::RunClock,
 };
 use crate::{latency::Milliseconds, service::Service};
@@ -103,6 +103,11 @@ pub struct Footprint {
     pub history_bytes_per_transfer: f64,
     /// All their files at the end, over the same transfers.
     pub disk_bytes_per_transfer: f64,
+    /// What the archive's segments grew by, over the same transfers. Each shard's last few seconds may
+    /// not have been in a segment yet.
+    pub archive_bytes_per_transfer: f64,
+    /// What its backups grew by.
+    pub archive_backup_mb: f64,
     /// The series that these come from.
     pub samples: Vec<Sample>,
 }
@@ -113,6 +118,8 @@ pub struct Gauge {
     samples: Vec<Sample>,
     /// The size of each file of history at the start, and the most that it has been.
     history_bytes: HashMap<PathBuf, (u64, u64)>,
+    /// The archive at the start, and when it was last looked at.
+    archived: [Archived; 2],
 }
 
 impl Gauge {
@@ -133,9 +140,10 @@ impl Gauge {
                 gauge
             })
         };
+        let archived = [Archived::in_folder(network); 2];
         let (running, mut ended) = oneshot::channel::<()>();
         let sampling = async {
-            let mut gauge = sample(Self::default()).await?;
+            let mut gauge = sample(Self { archived, ..Self::default() }).await?;
             while timeout(period, &mut ended).await.is_err() {
                 gauge = sample(gauge).await?;
             }
@@ -143,6 +151,11 @@ impl Gauge {
         };
         let (output, gauge) = tokio::join!(load.inspect(|_| drop(running)), sampling);
         Ok((output, gauge?))
+    }
+
+    /// Measures the archive. It lags behind the load, so the later the better.
+    pub fn look_at_archive(&mut self, network: &Path) {
+        self.archived[1] = Archived::in_folder(network);
     }
 
     fn sample(&mut self, network: &Path, clock: RunClock) {
@@ -179,7 +192,8 @@ impl Gauge {
 
     /// Sums up a run that offered load for `duration_us`.
     pub fn finish(self, service: &Service, duration_us: u64) -> Footprint {
-        let (Self { samples, history_bytes }, seconds) = (self, &service.per_second);
+        let (Self { samples, history_bytes, archived: [first, last] }, seconds) =
+            (self, &service.per_second);
         let quarter_of = |at_s: f64| ((at_s * 4e6 / duration_us.max(1) as f64) as usize).min(3);
         let most = |size: fn(&Sizes) -> f64| {
             Trend::new(std::array::from_fn(|quarter| {
@@ -204,6 +218,9 @@ impl Gauge {
             history_mb: most(|sizes| sizes.history_mb),
             history_bytes_per_transfer: service.per_transfer(added as f64),
             disk_bytes_per_transfer: service.per_transfer(disk_mb * 1e6),
+            archive_bytes_per_transfer: service
+                .per_transfer(last.segment_bytes.saturating_sub(first.segment_bytes) as f64),
+            archive_backup_mb: last.other_bytes.saturating_sub(first.other_bytes) as f64 / 1e6,
             samples,
         }
     }

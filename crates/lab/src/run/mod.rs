@@ -228,7 +228,7 @@ impl Run {
             OptionFuture::from(flooder.map(|flooder| flooder.run(clock))),
             OptionFuture::from(drilling.as_ref().map(|drilling| drilling.run(clock, &progress))),
         );
-        let ((played, usage, mut gateways, last_tips), gauge) = played?;
+        let ((played, usage, mut gateways, last_tips), mut gauge) = played?;
         let ((histories, findings), aftermath) = (played?, aftermath.transpose()?);
         drilled.transpose()?;
         let blocks_per_s = last_tips.iter().map(|(shard, height)| {
@@ -251,6 +251,7 @@ impl Run {
         let lying = stage.troupe.review(stage, &auditor, &absences, &mut verdict).await;
         let recoveries = injector.review(&mut verdict);
         injector.make_amends().await;
+        gauge.look_at_archive(folder.path());
         let (blocks_per_s, timing) = (blocks_per_s.collect(), subject.timing());
         Ok(Observed {
             opening,

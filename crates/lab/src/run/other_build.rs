@@ -91,7 +91,7 @@ impl OtherRun {
             sleep_until(clock.instant(plan.duration_us)).await;
             (played, meter.read(), fleet.usage(first_cpu_s))
         };
-        let ((played, usage, mut gateways), gauge) =
+        let ((played, usage, mut gateways), mut gauge) =
             Gauge::during(network, clock, plan.duration_us, play).await?;
         let (histories, findings) = played?;
 
@@ -100,6 +100,7 @@ impl OtherRun {
             subject.closing(histories.iter().flatten(), &plan.out).await?;
         progress("verifying receipts");
         fleet.review(&subject, findings, &mut gateways, &mut verdict).await?;
+        gauge.look_at_archive(network);
         let exits = dev.iter_mut().flat_map(Dev::exits);
         exits.for_each(|exit| verdict.add(Kind::ReplicaExited, exit));
         Ok(Observed {

@@ -163,6 +163,7 @@ fn costs(report: &Report) -> Markup {
         ("Packets", format!("{:.2}", report.packets_per_transfer)),
         ("Fsyncs", format!("{:.2}", report.fsyncs_per_transfer)),
         ("History on all replicas", format!("{history_bytes:.0} bytes")),
+        ("The archive", format!("{:.0} bytes", report.footprint.archive_bytes_per_transfer)),
     ];
     html! { table { @for (name, cost) in costs { tr { td { (name) } td { (cost) } } } } }
 }

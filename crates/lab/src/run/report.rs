@@ -200,6 +200,11 @@ impl fmt::Display for Report {
         if service.seconds >= LONG_RUN_S {
             write!(f, "{}", self.footprint)?;
         }
+        let Footprint { archive_bytes_per_transfer: bytes, archive_backup_mb, .. } = self.footprint;
+        if bytes > 0.0 {
+            let backups = format_args!("{archive_backup_mb:.0} MB of backups");
+            writeln!(f, "archive     {bytes:.0} bytes per transfer, and {backups}")?;
+        }
         self.feeds.iter().try_for_each(|feeds| write!(f, "{feeds}"))?;
         writeln!(
             f,

@@ -46,7 +46,8 @@ impl Stage {
         let ports = Ports::reserve(size.replicas())?;
         let genesis = Genesis::new(Terms::generate(&size)?, ports.first())?;
         let timing = pace.applied_to(genesis.network().timing());
-        let genesis = genesis.with_timing(timing)?;
+        let rules = retention.applied_to(genesis.network().rules());
+        let genesis = genesis.with_timing(timing)?.with_rules(rules)?;
         let path = out.join("network");
         clear_earlier(&path)?;
         let folder = genesis.write(&path)?;

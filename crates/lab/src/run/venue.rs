@@ -2,11 +2,12 @@
 
 use std::{
     fs,
+    num::NonZero,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
-use tallyport_protocol::Timing;
+use tallyport_protocol::{Rules, Timing};
 
 const MIB: f64 = 1_048_576.0;
 
@@ -60,6 +61,9 @@ pub struct Retention {
     /// The log between two snapshots, unless twice a snapshot is more [default: 32]
     #[arg(long, value_name = "MIB", conflicts_with = "dir", value_parser = mebibytes)]
     pub snapshot_interval_mib: Option<f64>,
+    /// The size of a segment of history, which is the unit that replicas archive and drop [default: 1024]
+    #[arg(long, value_name = "KIB", conflicts_with = "dir")]
+    pub segment_kib: Option<NonZero<u16>>,
 }
 
 fn mebibytes(text: &str) -> Result<f64> {
@@ -69,6 +73,11 @@ fn mebibytes(text: &str) -> Result<f64> {
 }
 
 impl Retention {
+    pub(super) fn applied_to(self, rules: &Rules) -> Rules {
+        let segment_bytes = self.segment_kib.map(|kib| u32::from(kib.get()) << 10);
+        Rules { segment_bytes: segment_bytes.unwrap_or(rules.segment_bytes), ..rules.clone() }
+    }
+
     pub(super) fn impose_on(self, replica: &Path) -> Result<()> {
         let path = replica.join("replica.toml");
         let mut settings: toml::Table = fs::read_to_string(&path)?.parse()?;

@@ -42,7 +42,9 @@ impl Turnover {
     }
 }
 
+/// A file with no number in its name is used again and again, and so never goes.
 fn history(replica: &Path) -> BTreeSet<OsString> {
     let files = census::files(replica).filter(|(kind, _)| *kind == census::Kind::History);
-    files.map(|(_, entry)| entry.file_name()).collect()
+    let is_numbered = |name: &OsString| name.as_encoded_bytes().iter().any(u8::is_ascii_digit);
+    files.map(|(_, entry)| entry.file_name()).filter(is_numbered).collect()
 }

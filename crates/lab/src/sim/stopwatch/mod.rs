@@ -141,7 +141,7 @@ fn found(
 ) -> Result<(Arc<Network>, Keyring)> {
     let Size { shards, cooperatives, accounts_per_cooperative, opening_balance } = size;
     let opening = Opening::Generated { accounts_per_cooperative, balance: Amount(opening_balance) };
-    let rules = Rules::new(cooperatives.div_ceil(shards.into()), accounts_per_cooperative);
+    let rules = Rules::new(shards, accounts_per_cooperative);
     let (manifest, keys) = Manifest::generate(shards, cooperatives, opening, rules, 1, rng);
     let mut timing = Timing::for_round_trip(shards, geography.round_trip_ms);
     timing.block_interval_ms = geography.block_interval_ms.unwrap_or(timing.block_interval_ms);
