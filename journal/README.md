@@ -9,6 +9,7 @@ An entry says what was true when it was written.
 - [Separate machines](separate-machines.md)
 - [The README leads with 400 gateways](what-the-figures-hid.md)
 - [The lab calls real gateways](load-through-gateways.md)
+- [Where the time goes, in the simulator](where-the-time-goes.md)
 - [A thousand shards, on paper](a-thousand-shards.md)
 - [The baseline](baseline.md)
 - [A fair PostgreSQL](a-fair-postgres.md)
