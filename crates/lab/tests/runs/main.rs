@@ -2,6 +2,7 @@
 //!
 //! These need the `tallyport` binary, which `cargo build --workspace` makes.
 
+mod drills;
 mod gateways;
 
 use std::{

@@ -148,10 +148,17 @@ impl Answer {
                 Self::Decided(id, Ending { heights: heights?, ..ending })
             }
             (Status::Aborted, Some(heights)) => {
-                let reason = serde_json::from_value(reason?).ok()?;
+                // A transfer that lacked a signature is withdrawn, and its receipt shows it as expired.
+                let reason = match reason? {
+                    word if word == "unsigned" => Reason::Expired,
+                    word => serde_json::from_value(word).ok()?,
+                };
                 let at_fault = |(account, _)| Some(account) == account_at_fault;
                 let leg = transfer.legs().position(at_fault).map(|leg| leg as u16);
-                Self::Decided(id, Ending { leg, heights, ..Ending::new(Outcome::Aborted, reason) })
+                Self::Decided(
+                    id,
+                    Ending { leg, heights, ..Ending::new(Outcome::Aborted, Some(reason)) },
+                )
             }
             (Status::Aborted, None) => Self::Void(Reason::Expired),
             (Status::AwaitingSignatures, _) => {
