@@ -71,6 +71,8 @@ An entry says what was true when it was written.
 - [The console believes no replica](the-console.md)
 - [Deploying without a dealer](deploying-without-a-dealer.md)
 - [Rehearsing four sites on one machine](rehearsing-four-sites.md)
+- [Statements follow certified links, and the gateway only caches them](statements-by-links.md)
+- [No more money than a double can count](money-below-2-53.md)
 
 ## Testing
 

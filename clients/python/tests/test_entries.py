@@ -2,11 +2,12 @@
 
 import json
 from contextlib import closing
+from datetime import date, datetime, timedelta, timezone
 from itertools import islice
 from uuid import UUID
 
 import pytest
-from harness import OPENING, Gateway, Meddler, fresh
+from harness import OPENING, Gateway, Meddler, eventually, fresh
 from httpx import Response
 
 from tallyport import Client, Committed, Refused, Unavailable, new_key
@@ -27,6 +28,34 @@ def test_a_statement_is_the_same_in_pages_of_any_size(client: Client, page_size:
     assert {(entry.account, entry.side) for entry in entries} == {(payee, "credit")}
     assert entries[-1].balance == OPENING + 15
     assert list(client.statement(payee, after=entries[2].cursor)) == entries[3:]
+
+
+def test_a_statement_of_some_dates_has_only_their_entries(client: Client) -> None:
+    payer, payee = fresh(1), fresh(1)
+    for amount in range(1, 4):
+        pay(client, payer, payee, amount)
+    entries = list(client.statement(payee))
+    zone = timezone(timedelta(hours=-5))
+    epoch = datetime.fromtimestamp(0, zone)
+    second, third = (epoch + timedelta(milliseconds=entry.time_ms) for entry in entries[1:])
+
+    assert list(client.statement(payee, since=second, page_size=1)) == entries[1:]
+    assert list(client.statement(payee, since=date(2020, 1, 1), before=third)) == entries[:2]
+    assert list(client.statement(payee, before=date(2020, 1, 1))) == []
+    both = client.statement(since=second, before=third)
+    assert [(entry.account, entry.amount) for entry in both] == [(payer, 2), (payee, 2)]
+    with pytest.raises(ValueError, match="no time zone"):
+        next(client.statement(payee, since=second.replace(tzinfo=None)))
+
+
+def test_a_feed_from_now_begins_with_the_next_payment(client: Client) -> None:
+    payer, payee = fresh(1), fresh(1)
+    pay(client, payer, payee, 1)
+    [earlier] = client.statement(payee)
+    eventually("the gateway has it", lambda: client.progress().latest == earlier.cursor)
+    with closing(client.feed(after=client.progress().latest)) as feed:
+        later = pay(client, payer, payee, 2)
+        assert next(feed).transfer == later
 
 
 def test_the_feed_goes_on_across_a_restart_and_resumes_from_a_cursor(

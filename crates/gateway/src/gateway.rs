@@ -18,15 +18,15 @@ use tokio::{net::TcpListener, time::sleep};
 use crate::{
     Error, Tls, Tokens,
     api::{self, Readiness},
-    archive::Archive,
     desk::{Desk, Parts},
+    entries::Entries,
     floor::Floor,
     metrics::Metrics,
     register::DiskRegister,
     server,
 };
 
-/// How often what is old is forgotten, and the stores are measured.
+/// How often the store of requests is measured.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 
 /// What a gateway starts with.
@@ -46,16 +46,16 @@ pub struct Settings {
 /// How much a gateway keeps.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// For how long it keeps its copy of an entry.
-    pub retention: Duration,
-    /// Beyond this it refuses new requests. It never forgets early to make room.
+    /// How many of the latest entries it caches. It fetches any other from the network.
+    pub cached_entries: u64,
+    /// While its open requests take more than this, it refuses new ones.
     pub disk_bytes: u64,
 }
 
 /// One cooperative's gateway.
 pub struct Gateway {
     pub(crate) desk: Arc<Desk>,
-    pub(crate) archive: Archive,
+    pub(crate) entries: Entries,
     pub(crate) shard: ShardId,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) readiness: Readiness,
@@ -83,13 +83,9 @@ impl Gateway {
         let timer = metrics.commit_seconds("requests");
         let register = Arc::new(DiskRegister::open(&path, owner, timer).await?);
         let floor = Floor::open(&folder.join("data/height"))?;
-        // A store of its own, so that no request waits for a batch of entries to be written.
-        let (path, timer) = (folder.join("data/entries"), metrics.commit_seconds("entries"));
-        let archive = Archive::open(&path, timer).await?;
         let tokens = Tokens::open(&folder)?;
 
-        let seen = [floor.height(), archive.height().await?];
-        let heights = seen.map(|height| (shard, height)).into_iter().collect();
+        let heights = [(shard, floor.height())].into_iter().collect();
         let cooperatives = [(cooperative, key.clone())].into();
         let credentials = Credentials { cooperatives, auditor: None };
         let config = Config { heights, ..Config::default() };
@@ -101,10 +97,15 @@ impl Gateway {
             register: register.clone(),
             metrics: metrics.clone(),
         })?;
+        // A store of its own, so that no request waits for a batch of entries to be written.
+        let (path, timer) = (folder.join("data/entries"), metrics.commit_seconds("entries"));
+        let entries =
+            Entries::open(&path, desk.client.clone(), cooperative, limits.cached_entries, timer)
+                .await?;
         let (readiness, work) = (Readiness::default(), Mutex::new(Some(work.boxed())));
         Ok(Self {
             desk,
-            archive,
+            entries,
             shard,
             metrics,
             readiness,
@@ -127,13 +128,14 @@ impl Gateway {
         let gateway = Arc::new(self);
         let (router, connections) = (api::router(&gateway), gateway.metrics.connections.clone());
         let tokens = gateway.tokens.clone();
-        let Desk { client, cooperative, .. } = &*gateway.desk;
-        // A task of its own, so that its frequent wake-ups do not poll all that is below.
+        // Tasks of their own, so that their frequent wake-ups do not poll all that is below.
         let work = tokio::spawn(gateway.work.lock().take().expect("a gateway serves once"));
+        let follower = gateway.clone();
+        let following = tokio::spawn(async move { follower.entries.run().await });
         tokio::select! {
             never = server::serve(listener, tls, router, tokens, connections) => Ok(never),
             failure = gateway.sweep() => failure,
-            failure = gateway.archive.follow(client, *cooperative) => failure,
+            _ = following => Err(Error::Stopped),
             _ = work => Err(Error::Stopped),
             () = gateway.register.store.stopped() => Err(Error::Stopped),
         }
@@ -141,8 +143,7 @@ impl Gateway {
 
     async fn sweep(&self) -> Result<Infallible, Error> {
         loop {
-            self.archive.forget(self.limits.retention).await?;
-            let bytes = self.register.store.disk_bytes()? + self.archive.store.disk_bytes()?;
+            let bytes = self.register.store.disk_bytes()?;
             self.metrics.disk_bytes.set(bytes as i64);
             self.desk.is_full.store(bytes > self.limits.disk_bytes, Relaxed);
             sleep(SWEEP_INTERVAL).await;

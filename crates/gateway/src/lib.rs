@@ -12,7 +12,7 @@
 //! - The feed and the statements leave out no entry without saying so.
 //!
 //! The [`desk`] takes requests in and pursues them, the `register` keeps the open ones on disk, and
-//! the `archive` keeps the cooperative's entries. `api` has the routes.
+//! `entries` follows and caches the cooperative's entries. `api` has the routes.
 //!
 //! Stopping is the same as crashing. `docs/gateway.md` describes the routes.
 
@@ -28,11 +28,9 @@ mod server;
 mod store;
 mod tokens;
 
-// Open to the tests, which cannot wait for a month to pass.
+// Open to the cache's tests.
 #[doc(hidden)]
-pub mod archive;
-#[doc(hidden)]
-pub mod entry;
+pub mod entries;
 
 pub use error::Error;
 pub use gateway::{Gateway, Limits, Settings};

@@ -29,6 +29,7 @@ pub struct Metrics {
     pub(crate) connections: Gauge,
     pub(crate) disk_bytes: Gauge,
     pub(crate) feed_cursor: Gauge,
+    pub(crate) uncopied_entries: Gauge,
 }
 
 impl Default for Metrics {
@@ -43,8 +44,14 @@ impl Default for Metrics {
             commit_seconds: add(to, "commit_seconds", "Time to make writes durable", timings()),
             pursued: add(to, "open_requests", "Requests that await an outcome", Gauge::default()),
             connections: add(to, "connections", "Open connections", Gauge::default()),
-            disk_bytes: add(to, "disk_bytes", "The size of the stores", Gauge::default()),
-            feed_cursor: add(to, "feed_cursor", "The last entry copied", Gauge::default()),
+            disk_bytes: add(
+                to,
+                "disk_bytes",
+                "The size of the store of requests",
+                Gauge::default(),
+            ),
+            feed_cursor: add(to, "feed_cursor", "The latest entry", Gauge::default()),
+            uncopied_entries: add(to, "uncopied_entries", "Yet to be cached", Gauge::default()),
             registry,
         }
     }

@@ -37,6 +37,18 @@ type Reply = Box<dyn FnOnce()>;
 pub struct Store {
     database: SingleWriterTxDatabase,
     writes: mpsc::Sender<Write>,
+    _writer: Writer,
+}
+
+/// Dropping it waits for the writer's thread, after which the store's folder is free.
+struct Writer(Option<thread::JoinHandle<()>>);
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        // A write may own the last handle to its own store.
+        let other = self.0.take().filter(|writer| writer.thread().id() != thread::current().id());
+        let _ = other.map(thread::JoinHandle::join);
+    }
 }
 
 impl Store {
@@ -55,8 +67,8 @@ impl Store {
             }
         };
         let spawned = thread::Builder::new().name("store".to_owned()).spawn(write);
-        spawned.map_err(|cause| Error::file(path, cause))?;
-        Ok(Self { database, writes })
+        let writer = spawned.map_err(|cause| Error::file(path, cause))?;
+        Ok(Self { database, writes, _writer: Writer(Some(writer)) })
     }
 
     pub fn table<V>(&self, name: &str) -> Result<Table<V>, Error> {
@@ -129,10 +141,6 @@ impl<V: BorshSerialize + BorshDeserializeBounded> Table<V> {
         Ok(view.get(&self.0, key)?.map(|bytes| decode(&bytes)).transpose()?)
     }
 
-    pub fn has(&self, view: &impl Readable, key: impl AsRef<[u8]>) -> Result<bool, Error> {
-        Ok(view.contains_key(&self.0, key)?)
-    }
-
     pub fn range<K: AsRef<[u8]>>(
         &self,
         view: &impl Readable,
@@ -147,19 +155,5 @@ impl<V: BorshSerialize + BorshDeserializeBounded> Table<V> {
 
     pub fn remove(&self, transaction: &mut Transaction, key: impl AsRef<[u8]>) {
         transaction.remove(&self.0, key.as_ref());
-    }
-}
-
-/// Numbers that start at 0 and only rise.
-impl Table<u64> {
-    pub fn mark(&self, view: &impl Readable, name: &str) -> Result<u64, Error> {
-        Ok(self.get(view, name)?.unwrap_or(0))
-    }
-
-    pub fn raise(&self, transaction: &mut Transaction, name: &str, to: u64) -> Result<(), Error> {
-        if self.mark(transaction, name)? < to {
-            self.put(transaction, name, &to);
-        }
-        Ok(())
     }
 }

@@ -54,7 +54,7 @@ pub use ids::{AccountId, CooperativeId, ParseError, ReplicaId, RequestId, Reques
 pub use keys::{PublicKey, SecretKey, Signature, SignatureBatch};
 pub use manifest::{Cooperative, Keyring, Manifest, Replica, Rules, Timing};
 pub use message::{Message, Posting, Refusal, Side, Ticket};
-pub use money::Amount;
+pub use money::{Amount, MAX_EXACT};
 pub use network::{ManifestError, Network};
 pub use notice::Notice;
 pub use opening::{Opening, OpeningBalances, OpeningError};

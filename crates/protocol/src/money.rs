@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::ParseError;
 
 /// A double holds every whole number up to this one, and no other number rounds to it.
-pub(crate) const MAX_EXACT: u64 = (1 << 53) - 1;
+pub const MAX_EXACT: u64 = (1 << 53) - 1;
 
 /// Minor units. Files and APIs carry the number; people see and type `12.50`.
 ///

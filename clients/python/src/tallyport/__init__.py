@@ -3,7 +3,7 @@
 An account is `"COOP:MEMBER"`, amounts are whole minor units, and times are milliseconds since 1970.
 """
 
-from .books import Account, Entry
+from .books import Account, Entry, Progress
 from .client import Client
 from .errors import InvalidManifest, InvalidReceipt, Refused, TallyportError, Unavailable
 from .keys import dated_key, new_key
@@ -26,6 +26,7 @@ __all__ = [
     "InvalidReceipt",
     "Network",
     "Outcome",
+    "Progress",
     "Proposal",
     "Reason",
     "Receipt",

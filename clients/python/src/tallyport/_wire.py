@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Mapping
+from datetime import UTC, date, datetime, time, timedelta
 from typing import Any, Literal
 from uuid import UUID
 
@@ -45,6 +46,19 @@ def account(text: str) -> str:
 
 def start(after: int | None) -> dict[str, int]:
     return {} if after is None else {"after": after}
+
+
+def period(since: date | None, before: date | None) -> dict[str, int]:
+    bounds = {"from_ms": since, "before_ms": before}
+    return {name: _first_ms(bound) for name, bound in bounds.items() if bound is not None}
+
+
+def _first_ms(bound: date) -> int:
+    """The first whole millisecond that is not before a moment, or before a day's start."""
+    moment = bound if isinstance(bound, datetime) else datetime.combine(bound, time(), UTC)
+    if moment.utcoffset() is None:
+        raise ValueError(f"{moment} has no time zone")
+    return max(0, -((datetime.fromtimestamp(0, UTC) - moment) // timedelta(milliseconds=1)))
 
 
 def transfer(transfer: Transfer) -> dict[str, Any]:

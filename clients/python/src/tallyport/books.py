@@ -35,3 +35,14 @@ class Entry:
     reference: str
     height: int
     time_ms: int
+
+
+@dataclass(frozen=True)
+class Progress:
+    """How far a gateway has got with its copy of the entries. It fetches the others when asked."""
+
+    latest: int
+    """The cursor of the latest entry that it knows of."""
+    copied: int
+    remaining: int
+    caught_up: bool

@@ -5,6 +5,7 @@ import ssl
 from collections.abc import Generator, Iterator, Mapping
 from contextlib import closing
 from dataclasses import asdict
+from datetime import date
 from typing import Any, Self, TypeVar
 from uuid import UUID
 
@@ -14,7 +15,7 @@ from pydantic import TypeAdapter, ValidationError
 from . import _feed, _wire
 from ._http import Patience, Seen, call
 from ._submission import Submission, fetch_receipt
-from .books import Account, Entry
+from .books import Account, Entry, Progress
 from .errors import Unavailable
 from .network import Network
 from .outcomes import AwaitingSignatures, Consent, Outcome, Proposal
@@ -24,6 +25,7 @@ from .requests import AccountChange, Action, Change, Transfer
 T = TypeVar("T")
 
 _ACCOUNT, _CONSENT, _PAGE = TypeAdapter(Account), TypeAdapter(Consent), TypeAdapter(_wire.Page)
+_PROGRESS = TypeAdapter(Progress)
 
 
 class Client:
@@ -116,27 +118,43 @@ class Client:
         return self._ask(_ACCOUNT, "GET", f"/v1/accounts/{_wire.account(account)}")
 
     def statement(
-        self, account: str, *, after: int | None = None, page_size: int = 100
+        self,
+        account: str | None = None,
+        *,
+        since: date | None = None,
+        before: date | None = None,
+        after: int | None = None,
+        page_size: int = 100,
     ) -> Iterator[Entry]:
-        """An account's entries after a cursor, or all that are kept, fetched page by page."""
-        path = f"/v1/accounts/{_wire.account(account)}/statement"
+        """An account's entries, or else the cooperative's, fetched page by page.
+
+        `since` and `before` are days in UTC, or datetimes that have a zone. `after` is a cursor.
+        The statement is whole if the iterator ends. If it cannot be, the iterator raises.
+        """
+        owner = "/v1" if account is None else f"/v1/accounts/{_wire.account(account)}"
+        path, query = f"{owner}/statement", _wire.period(since, before) | {"limit": page_size}
         while True:
-            page = self._ask(_PAGE, "GET", path, params=_wire.start(after) | {"limit": page_size})
+            page = self._ask(_PAGE, "GET", path, params=_wire.start(after) | query)
             yield from page.data
             if not page.has_more:
                 return
             after = page.next
 
     def feed(self, *, after: int | None = None) -> Generator[Entry, None, None]:
-        """The cooperative's entries after a cursor, or all that are kept, and then each new one.
+        """The cooperative's entries after a cursor, or from the first, and then each new one.
 
         It reconnects by itself, and raises `Unavailable` only if that fails for `timeout` seconds.
         Store each entry's `cursor` together with its effect, and pass the last one to resume.
+        To begin from now, pass `progress().latest`.
         """
         with closing(_feed.follow(self._http, after, self.timeout)) as entries:
             for entry in entries:
                 self._seen.note(entry.height)
                 yield entry
+
+    def progress(self) -> Progress:
+        """The latest cursor, and how far the gateway has got with its copy of the entries."""
+        return self._ask(_PROGRESS, "GET", "/v1/entries/progress")
 
     def _submission(self, action: Action, key: str) -> Submission:
         headers = {"Idempotency-Key": _visible("an idempotency key", key)}

@@ -26,7 +26,7 @@ class Refused(TallyportError):
 
     That says nothing of an earlier call with the same key. `code` is what to match on, such as
     `unauthorized` or `idempotency_key_reused`, and `next` says what to do. With `cursor_too_old`,
-    `resume_after` is where entries go on, beyond those that are lost.
+    `resume_after` is where entries go on, beyond those past the network's retention.
     """
 
     def __init__(

@@ -1,7 +1,8 @@
 //! The routes. Each is declared once, beside its handler, for the router and the OpenAPI document.
 
 mod accounts;
-mod entries;
+mod entry;
+mod feed;
 mod fresh;
 mod guard;
 mod input;
@@ -10,6 +11,7 @@ mod problem;
 mod requests;
 mod shapes;
 mod signatures;
+mod statements;
 
 use std::{sync::Arc, time::Instant};
 
@@ -62,9 +64,12 @@ pub fn router(gateway: &Arc<Gateway>) -> Router {
         .routes(routes!(signatures::sign_proposal))
         .routes(routes!(signatures::add_signature))
         .routes(routes!(accounts::get_account))
-        .routes(routes!(entries::get_statement))
-        .routes(routes!(entries::export_statement))
-        .routes(routes!(entries::follow_feed))
+        .routes(routes!(statements::get_statement))
+        .routes(routes!(statements::export_statement))
+        .routes(routes!(statements::get_cooperative_statement))
+        .routes(routes!(statements::export_cooperative_statement))
+        .routes(routes!(feed::follow_feed))
+        .routes(routes!(feed::get_progress))
         .routes(routes!(operations::get_network))
         .route_layer(from_fn_with_state(gateway.clone(), fresh::stamp))
         .route_layer(from_fn_with_state(gateway.clone(), guard::check_token));

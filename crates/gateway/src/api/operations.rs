@@ -79,7 +79,10 @@ pub async fn get_readiness(gateway: Shared) -> Answer<&'static str> {
     responses((status = 200, body = String, description = "For Prometheus.")),
 )]
 pub async fn get_metrics(gateway: Shared) -> impl IntoResponse {
-    gateway.metrics.feed_cursor.set(gateway.archive.head() as i64);
+    if let Some(progress) = gateway.entries.progress() {
+        gateway.metrics.feed_cursor.set(progress.latest as i64);
+        gateway.metrics.uncopied_entries.set(progress.remaining as i64);
+    }
     ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], gateway.metrics.to_text())
 }
 

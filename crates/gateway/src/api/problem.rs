@@ -14,11 +14,12 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::Serialize;
+use tallyport_client as client;
 use tallyport_protocol::{Malformed, Reason};
 use utoipa::ToSchema;
 
 use super::shapes::{AbortReason, Request};
-use crate::{Error, archive::Gap, desk::Refusal};
+use crate::{Error, desk::Refusal};
 
 pub const MEDIA_TYPE: &str = "application/problem+json";
 
@@ -141,7 +142,7 @@ impl Kind {
                 "Send the first body to learn its outcome, or use a new key for a new request."),
             Self::NoReceipt => (409, "There is no receipt",
                 "Look the request up. It has a receipt once the network has decided it."),
-            Self::CursorTooOld => (410, "Some entries are no longer kept",
+            Self::CursorTooOld => (410, "Some entries are beyond the network's retention",
                 "Go on from `resume_after`, and reconcile with the balances of the entries there."),
             Self::Overloaded => (429, "The network has no room for now",
                 "Wait, and repeat the request with the same key."),
@@ -200,11 +201,13 @@ impl From<Refusal> for Problem {
     }
 }
 
-impl From<Gap> for Problem {
-    fn from(Gap { after, until }: Gap) -> Self {
-        let detail = format!("entries {} to {until} are not kept", after + 1);
-        let mut problem = Kind::CursorTooOld.because(detail);
-        problem.0.resume_after = Some(until);
+impl From<client::Error> for Problem {
+    fn from(error: client::Error) -> Self {
+        let client::Error::TooOld { resume_after, .. } = error else {
+            return Refusal::Client(error).into();
+        };
+        let mut problem = Kind::CursorTooOld.because(error);
+        problem.0.resume_after = Some(resume_after);
         problem
     }
 }

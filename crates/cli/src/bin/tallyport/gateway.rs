@@ -7,7 +7,6 @@ use std::{
     num::NonZero,
     path::PathBuf,
     thread,
-    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -35,7 +34,8 @@ const BASE_PORT: u32 = 8400;
 /// One thread carries a few thousand transfers a second, and a shard limits what more could.
 const MAX_THREADS: usize = 4;
 
-const RETENTION_DAYS: u32 = 30;
+/// About 1.5 GB.
+const CACHED_ENTRIES: u64 = 20_000_000;
 const DISK_GIB: u32 = 64;
 
 /// Those of the README's payer and its first payee.
@@ -54,11 +54,10 @@ pub struct Args {
     listen: Option<SocketAddr>,
     #[command(flatten)]
     encryption: web::Encryption,
-    /// How long idempotency keys, receipts and entries are kept
-    #[arg(long, value_name = "DAYS", default_value_t = RETENTION_DAYS)]
-    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
-    retention_days: u32,
-    /// Refuse new requests while all that takes more disk than this
+    /// How many of the latest entries to keep on disk. Others are fetched when they are asked for
+    #[arg(long, value_name = "N", default_value_t = CACHED_ENTRIES)]
+    cached_entries: u64,
+    /// Refuse new requests while the open ones take more disk than this
     #[arg(long, value_name = "GIB", default_value_t = DISK_GIB)]
     max_disk_gib: u32,
 }
@@ -77,7 +76,7 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
     logging::start();
     let mut interrupt = Interrupt::catch()?;
     let (folder, id) = (NetworkFolder::open(&args.dir)?, CooperativeId(args.cooperative));
-    let settings = settings(&folder, id, args.retention_days, args.max_disk_gib)?;
+    let settings = settings(&folder, id, args.cached_entries, args.max_disk_gib)?;
     let address = args.listen.unwrap_or(usual_address(id));
     let tls = args.encryption.for_address(address)?;
 
@@ -111,7 +110,7 @@ impl Gateways {
         let usual = DEV_GATEWAYS.into_iter().filter(exists).filter(|_| !args.no_gateways);
         let (threads, mut doors) = (Threads::start()?, Vec::new());
         for id in args.gateways.clone().unwrap_or(usual.collect()).into_iter().map(CooperativeId) {
-            let settings = settings(folder, id, RETENTION_DAYS, DISK_GIB)?;
+            let settings = settings(folder, id, CACHED_ENTRIES, DISK_GIB)?;
             let any = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
             let address = if is_usual { usual_address(id) } else { any };
             let (door, serving) = threads.open(settings, address, Some(any), None).await?;
@@ -191,15 +190,19 @@ impl Drop for Threads {
     }
 }
 
-fn settings(folder: &NetworkFolder, id: CooperativeId, days: u32, gib: u32) -> Result<Settings> {
+fn settings(
+    folder: &NetworkFolder,
+    id: CooperativeId,
+    cached_entries: u64,
+    gib: u32,
+) -> Result<Settings> {
     let key = folder.credentials_of([id])?.cooperatives.remove(&id).expect("it was asked for");
-    let retention = Duration::from_hours(24 * u64::from(days));
     Ok(Settings {
         folder: folder.gateway_path(id),
         network: folder.network().clone(),
         cooperative: id,
         key,
-        limits: Limits { retention, disk_bytes: u64::from(gib) << 30 },
+        limits: Limits { cached_entries, disk_bytes: u64::from(gib) << 30 },
     })
 }
 

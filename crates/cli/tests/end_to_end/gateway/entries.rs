@@ -3,7 +3,7 @@
 use std::{
     fs,
     io::{BufRead, BufReader, Lines},
-    process::{Child, ChildStdout, Stdio},
+    process::{Child, ChildStdout, Command, Stdio},
 };
 
 use serde_json::{Value, json};
@@ -12,13 +12,26 @@ use super::caller::{Caller, Process, leg};
 use crate::harness::{ONE_SHARD, OPENING, Scratch, TWO_SHARDS};
 
 /// An open connection to the feed.
-struct Feed(Child, Lines<BufReader<ChildStdout>>);
+pub struct Feed(Child, Lines<BufReader<ChildStdout>>);
 
 impl Feed {
-    fn after(caller: &Caller, cursor: usize) -> Self {
+    pub fn after(caller: &Caller, cursor: usize) -> Self {
         // As a browser reconnects: the header overrides the address that it began with.
         let mut curl = caller.curl("/v1/feed?after=0");
         curl.args(["--no-buffer", "--header", &format!("Last-Event-ID: {cursor}")]);
+        Self::open(curl)
+    }
+
+    /// Returns once the gateway has said where that is.
+    pub fn from_now(caller: &Caller) -> Self {
+        let mut curl = caller.curl("/v1/feed?start=now");
+        curl.arg("--no-buffer");
+        let mut feed = Self::open(curl);
+        assert!(feed.1.next().unwrap().unwrap().starts_with("id: "));
+        feed
+    }
+
+    fn open(mut curl: Command) -> Self {
         let mut child = curl.stdout(Stdio::piped()).spawn().unwrap();
         let lines = BufReader::new(child.stdout.take().unwrap()).lines();
         Self(child, lines)
@@ -105,6 +118,10 @@ fn a_statement_has_an_accounts_entries_in_pages_or_as_csv() {
     assert_eq!(balances, [1, 3, 6, 10, 5]);
     assert_eq!(pages[0]["data"][0]["reference"], reference);
 
+    for query in ["from_ms=2&before_ms=1", "from_ms=9007199254740992", "after=10"] {
+        caller.get(&format!("/v1/statement?{query}")).is_problem(400, "invalid_request");
+    }
+
     let csv = caller.get("/v1/accounts/1:1/statement.csv").text();
     let lines = Vec::from_iter(csv.lines());
     assert_eq!(lines.len(), 6);
@@ -129,23 +146,6 @@ fn the_feed_goes_on_beyond_one_page() {
     assert!(cursors.eq(1..=3_000));
 }
 
-#[test]
-fn a_gateway_that_was_away_for_longer_than_the_replicas_own_history_misses_nothing() {
-    let scratch = Scratch::new();
-    create_with_short_history(&scratch);
-    let _dev = scratch.dev("--gateways 1");
-    let mut gateway = Process::start(&scratch, "--as 2");
-    let (payer, payee) = (Caller::spending(&scratch, 1), Caller::reading(&scratch, 2));
-    payer.pay("first", "1:0", "2:1", 1).is(200);
-    assert_eq!(payee.get("/v1/accounts/2:1/statement").is(200)["next"], 1);
-
-    gateway.kill();
-    pay_everyone(&payer, 2, 60);
-    gateway.restart();
-    let cursors = Feed::after(&payee, 0).map(|entry| entry["cursor"].as_u64().unwrap());
-    assert!(cursors.take(1 + 60 * 999).eq(1..=1 + 60 * 999));
-}
-
 /// Pays 999 members of a cooperative from 1:0, so many times.
 pub fn pay_everyone(caller: &Caller, cooperative: u32, times: u32) {
     let credits =
@@ -157,9 +157,11 @@ pub fn pay_everyone(caller: &Caller, cooperative: u32, times: u32) {
 
 /// Creates a network whose replicas remember only a few of those.
 pub fn create_with_short_history(scratch: &Scratch) {
-    let folder = scratch.create();
+    let folder = scratch.create_with_rules(|rules| rules.segment_bytes = 16 << 10);
     for replica in folder.replicas() {
         let settings = folder.replica_path(replica).join("replica.toml");
-        fs::write(settings, "[limits]\nhistory_bytes = 131072\n").unwrap();
+        let mut table: toml::Table = fs::read_to_string(&settings).unwrap().parse().unwrap();
+        table["limits"]["history_bytes"] = 65_536.into();
+        fs::write(settings, table.to_string()).unwrap();
     }
 }

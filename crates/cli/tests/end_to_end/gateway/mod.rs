@@ -2,10 +2,10 @@
 
 mod access;
 mod caller;
+mod catching_up;
 mod clocks;
 mod contract;
 mod crashes;
 mod entries;
 mod keys;
-mod retention;
 mod transfers;

@@ -1,6 +1,5 @@
-//! An entry, as the gateway keeps and shows it.
+//! An entry, as JSON or a line of CSV.
 
-use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::Serialize;
 use tallyport_protocol::{self as protocol, AccountId, RequestId};
 use utoipa::ToSchema;
@@ -10,7 +9,7 @@ pub const COLUMNS: &str =
     "cursor,account,side,amount,balance,transfer,submitter,reference,height,time_ms\n";
 
 /// A certified debit or credit of one of the cooperative's accounts.
-#[derive(Clone, BorshSerialize, BorshDeserializeBounded, Serialize, ToSchema)]
+#[derive(Clone, Serialize, ToSchema)]
 pub struct Entry {
     /// Its place among all of the cooperative's entries: from 1, without gaps.
     pub cursor: u64,
@@ -32,7 +31,7 @@ pub struct Entry {
     pub time_ms: u64,
 }
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserializeBounded, Serialize, ToSchema)]
+#[derive(Clone, Copy, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Side {
     Debit,

@@ -1,0 +1,223 @@
+//! Statements: the entries of an account or of the cooperative, in pages or as one file.
+//!
+//! A page has every selected entry up to its `next`. An answer that cannot be whole is a problem,
+//! and a file that cannot be finished has its connection broken.
+
+use std::{io, sync::Arc, time::Duration};
+
+use axum::{
+    Json,
+    body::Body,
+    http::header::CONTENT_TYPE,
+    response::{IntoResponse, Response},
+};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tallyport_client::{Page, Selection};
+use tallyport_protocol::{self as protocol, AccountId, MAX_EXACT};
+use tokio::time::timeout;
+use utoipa::{IntoParams, ToSchema};
+
+use super::{
+    Shared,
+    entry::{COLUMNS, Entry},
+    feed::check_cursor,
+    fresh::Fresh,
+    guard::check_own,
+    input::{Path, Query},
+    problem::{Answer, Kind},
+    shapes::AccountNumber,
+};
+use crate::Gateway;
+
+const USUAL_LIMIT: usize = 100;
+
+/// The most entries in a page, which is also all that is held in memory for a slow reader.
+const MAX_LIMIT: usize = 1_000;
+
+/// How long a page may take, with its waits behind other pages.
+const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Period {
+    /// The cursor to begin after. Without one, it begins with the first entry.
+    #[param(nullable = false)]
+    after: Option<u64>,
+    /// Only entries whose `time_ms` is this or later.
+    #[param(nullable = false)]
+    from_ms: Option<u64>,
+    /// Only entries whose `time_ms` is before this.
+    #[param(nullable = false)]
+    before_ms: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Paging {
+    /// The `next` of the page before. Without it, this is the first page.
+    #[param(nullable = false)]
+    after: Option<u64>,
+    #[param(minimum = 1, maximum = 1000, default = 100, nullable = false)]
+    limit: Option<usize>,
+    /// Only entries whose `time_ms` is this or later. Give the same for every page.
+    #[param(nullable = false)]
+    from_ms: Option<u64>,
+    /// Only entries whose `time_ms` is before this. Give the same for every page.
+    #[param(nullable = false)]
+    before_ms: Option<u64>,
+}
+
+/// Every selected entry up to the cursor `next`, in order.
+#[derive(Serialize, ToSchema)]
+pub struct Statement {
+    data: Vec<Entry>,
+    /// Whether the statement goes on. A page may be short, or empty, and still not be the last.
+    has_more: bool,
+    /// The `after` of the next page, now or whenever there is more.
+    next: u64,
+    /// The block as of which the last page is the last.
+    height: u64,
+}
+
+/// Page through an account's statement
+///
+/// The last page has every transfer that this gateway has shown as committed.
+#[utoipa::path(
+    get, path = "/v1/accounts/{account}/statement", tag = "entries",
+    params(("account" = AccountNumber, Path), Paging, Fresh),
+    responses((status = 200, body = Statement, description = "A page.")),
+)]
+pub async fn get_statement(
+    gateway: Shared,
+    Path(AccountNumber(account)): Path<AccountNumber>,
+    Query(paging): Query<Paging>,
+    _: Fresh,
+) -> Answer<Json<Statement>> {
+    show(&gateway, Some(account), paging).await
+}
+
+/// Page through the cooperative's statement
+///
+/// It has the entries of all of the cooperative's accounts.
+#[utoipa::path(
+    get, path = "/v1/statement", tag = "entries", params(Paging, Fresh),
+    responses((status = 200, body = Statement, description = "A page.")),
+)]
+pub async fn get_cooperative_statement(
+    gateway: Shared,
+    Query(paging): Query<Paging>,
+    _: Fresh,
+) -> Answer<Json<Statement>> {
+    show(&gateway, None, paging).await
+}
+
+/// Export an account's statement
+///
+/// A reference that a spreadsheet would take for a formula has `'` put before it. If the file cannot
+/// be finished, the connection is broken.
+#[utoipa::path(
+    get, path = "/v1/accounts/{account}/statement.csv", tag = "entries",
+    params(("account" = AccountNumber, Path), Period, Fresh),
+    responses((status = 200, body = String, content_type = "text/csv", description = "An entry a line.")),
+)]
+pub async fn export_statement(
+    gateway: Shared,
+    Path(AccountNumber(account)): Path<AccountNumber>,
+    Query(period): Query<Period>,
+    _: Fresh,
+) -> Answer<Response> {
+    export(gateway.0, Some(account), period).await
+}
+
+/// Export the cooperative's statement
+///
+/// It is written like an account's.
+#[utoipa::path(
+    get, path = "/v1/statement.csv", tag = "entries", params(Period, Fresh),
+    responses((status = 200, body = String, content_type = "text/csv", description = "An entry a line.")),
+)]
+pub async fn export_cooperative_statement(
+    gateway: Shared,
+    Query(period): Query<Period>,
+    _: Fresh,
+) -> Answer<Response> {
+    export(gateway.0, None, period).await
+}
+
+async fn show(
+    gateway: &Gateway,
+    account: Option<AccountId>,
+    Paging { after, limit, from_ms, before_ms }: Paging,
+) -> Answer<Json<Statement>> {
+    let limit @ 1..=MAX_LIMIT = limit.unwrap_or(USUAL_LIMIT) else {
+        return Err(Kind::InvalidRequest.because(format!("limit is 1 to {MAX_LIMIT}")));
+    };
+    let selection = select(gateway, account, Period { after, from_ms, before_ms }).await?;
+    let page = read(gateway, &selection, limit).await?;
+    let (has_more, Page { entries, next, height, .. }) = (page.has_more(), page);
+    let data = entries.into_iter().map(Entry::from).collect();
+    Ok(Json(Statement { data, has_more, next, height }))
+}
+
+async fn export(
+    gateway: Arc<Gateway>,
+    account: Option<AccountId>,
+    period: Period,
+) -> Answer<Response> {
+    let selection = select(&gateway, account, period).await?;
+    let first = read(&gateway, &selection, MAX_LIMIT).await?;
+    // It ends with the page that reaches what was the latest entry when it began.
+    let end = first.latest;
+    let rest = stream::try_unfold(first.next, move |after| {
+        let (gateway, selection) = (gateway.clone(), Selection { after, ..selection.clone() });
+        async move {
+            if after >= end {
+                return Ok(None);
+            }
+            let page = read(&gateway, &selection, MAX_LIMIT).await;
+            let page = page.map_err(|_| io::Error::other("the statement cannot be finished"))?;
+            Ok(Some((page.entries, page.next)))
+        }
+    });
+    let lines = stream::iter([Ok(first.entries)]).chain(rest).and_then(async |page| to_csv(page));
+    let file = stream::iter([Ok(COLUMNS.into())]).chain(lines);
+    Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], Body::from_stream(file)).into_response())
+}
+
+async fn select(
+    gateway: &Gateway,
+    account: Option<AccountId>,
+    period: Period,
+) -> Answer<Selection> {
+    account.map_or(Ok(()), |account| check_own(gateway, account))?;
+    let after = period.after.unwrap_or(0);
+    if period.from_ms.max(period.before_ms) > Some(MAX_EXACT) {
+        return Err(Kind::InvalidRequest.because("a time is below 2^53"));
+    }
+    let dates_ms = period.from_ms.unwrap_or(0)..period.before_ms.unwrap_or(u64::MAX);
+    if dates_ms.start > dates_ms.end {
+        return Err(Kind::InvalidRequest.because("from_ms is later than before_ms"));
+    }
+    check_cursor(gateway, after).await?;
+    Ok(Selection { member: account.map(|account| account.member), after, dates_ms })
+}
+
+async fn read(gateway: &Gateway, selection: &Selection, limit: usize) -> Answer<Page> {
+    let page = timeout(PAGE_TIMEOUT, gateway.entries.statements.page(selection, limit)).await;
+    Ok(page.map_err(|_| Kind::Unavailable.because("the entries are still being fetched"))??)
+}
+
+fn to_csv(entries: Vec<protocol::Entry>) -> io::Result<Vec<u8>> {
+    let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
+    for mut entry in entries.into_iter().map(Entry::from) {
+        // Any cooperative can write a reference, and must not run code in another's spreadsheet.
+        if entry.reference.trim_start().starts_with(['=', '+', '-', '@']) {
+            entry.reference.insert(0, '\'');
+        }
+        writer.serialize(entry)?;
+    }
+    writer.into_inner().map_err(csv::IntoInnerError::into_error)
+}

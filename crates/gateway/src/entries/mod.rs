@@ -1,0 +1,190 @@
+//! The cooperative's entries: its feed, its statements, and the cache that spares the network.
+//!
+//! The network keeps every entry, and the client proves every statement whole. So the cache is never
+//! asked to be complete. Whatever it lacks, because the gateway is new, was stopped or has dropped
+//! it, is fetched when a caller asks.
+//!
+//! - The **follower** starts at the cooperative's latest entry, however much lies before it. It puts
+//!   each new entry in memory and wakes the feed's readers. It never waits for the disk.
+//! - The **copier** writes to the disk, every few seconds, those of the latest entries that are not
+//!   there. It takes the newest first: what the follower has brought, and then the past.
+//!
+//! The cache keeps a number of entries, and no date makes it drop one.
+
+pub mod cache;
+
+use std::{convert::Infallible, ops::Range, path::Path, time::Duration};
+
+use prometheus_client::metrics::histogram::Histogram;
+use serde::Serialize;
+use tallyport_client::{self as client, Client, Statements};
+use tallyport_protocol::CooperativeId;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout_at},
+};
+use utoipa::ToSchema;
+
+use self::cache::{Cache, RECENT_ENTRIES};
+use crate::Error;
+
+/// The pause before a shard that gave no answer is asked again.
+const FOLLOW_PAUSE: Duration = Duration::from_secs(1);
+
+/// A follower that is this many entries behind leaves them to the copier, and starts afresh.
+const MAX_LAG: u64 = 65_536;
+
+/// How often the copier writes what is new, unless that would overflow the memory first.
+const COPY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The most entries in one write.
+const WRITE_ENTRIES: u64 = RECENT_ENTRIES as u64 / 2;
+
+/// The copier rests this many times as long as a read took. A replica gives a cooperative a fifth of
+/// its time, and the cooperative's payments need some of that.
+const REST_PER_READ: u32 = 4;
+
+pub struct Entries {
+    client: Client,
+    cooperative: CooperativeId,
+    pub statements: Statements<Cache>,
+    cache: Cache,
+    /// How many of the latest entries the disk should have.
+    kept: u64,
+    /// The cursors between which the follower has brought every entry, once it has started.
+    followed: watch::Sender<Option<Range<u64>>>,
+}
+
+/// How far the gateway has got with its own copy of the entries. It serves the others too, but has
+/// to fetch them first.
+#[derive(Clone, Copy, Serialize, ToSchema)]
+pub struct Progress {
+    /// The cursor of the latest entry that it knows of.
+    pub latest: u64,
+    /// How many entries it has.
+    pub copied: u64,
+    /// How many more it means to copy.
+    pub remaining: u64,
+    /// Whether none remains.
+    pub caught_up: bool,
+}
+
+impl Entries {
+    pub async fn open(
+        path: &Path,
+        client: Client,
+        cooperative: CooperativeId,
+        kept: u64,
+        commit_seconds: Histogram,
+    ) -> Result<Self, Error> {
+        let cache = Cache::open(path, (client.network().id(), cooperative), commit_seconds).await?;
+        let statements = client.statements(cooperative, cache.clone())?;
+        Ok(Self {
+            client,
+            cooperative,
+            statements,
+            cache,
+            kept,
+            followed: watch::Sender::new(None),
+        })
+    }
+
+    /// Follows and copies.
+    pub async fn run(&self) -> Infallible {
+        tokio::join!(self.follow(), self.copy()).0
+    }
+
+    /// The latest cursor, once the follower has got to `cursor`.
+    pub async fn reaches(&self, cursor: u64) -> u64 {
+        let mut followed = self.followed.subscribe();
+        let reached = followed.wait_for(|run| run.as_ref().is_some_and(|run| run.end >= cursor));
+        reached.await.ok().and_then(|run| run.clone()).expect("the sender is in `self`").end
+    }
+
+    /// `None` until the shard has said what its latest entry is.
+    pub fn progress(&self) -> Option<Progress> {
+        let followed = self.followed.borrow().clone()?;
+        let (latest, wanted) = (followed.end, self.wanted(followed.end));
+        let gaps = self.cache.gaps(wanted.start..followed.start.max(wanted.start));
+        let remaining = gaps.iter().map(|gap| gap.end - gap.start).sum();
+        let copied = wanted.end - wanted.start - remaining;
+        Some(Progress { latest, copied, remaining, caught_up: remaining == 0 })
+    }
+
+    /// The cursors between which the disk should have every entry.
+    fn wanted(&self, latest: u64) -> Range<u64> {
+        latest.saturating_sub(self.kept)..latest
+    }
+
+    async fn follow(&self) -> Infallible {
+        loop {
+            if let Err(error) = self.follow_from_now().await {
+                tracing::debug!(%error, "the feed has stalled");
+                sleep(FOLLOW_PAUSE).await;
+            }
+        }
+    }
+
+    /// Ends when it has fallen far behind.
+    async fn follow_from_now(&self) -> Result<(), client::Error> {
+        let latest = self.client.statement(self.cooperative, u64::MAX).await?.latest;
+        let earlier = self.followed.borrow().clone().filter(|run| run.end >= latest);
+        let mut run = earlier.unwrap_or(latest..latest);
+        let mut feed = self.client.feed(self.cooperative, run.end)?;
+        loop {
+            self.followed.send_replace(Some(run.clone()));
+            let statement = feed.next().await?;
+            run.end = feed.cursor();
+            if statement.latest > run.end + MAX_LAG {
+                return Ok(());
+            }
+            self.cache.note(statement.entries);
+        }
+    }
+
+    /// Ends if the disk fails. The gateway then goes on with what the cache has.
+    async fn copy(&self) {
+        // The network's retention has ended for the entries up to this cursor.
+        let mut gone = 0;
+        loop {
+            let (latest, until) = (self.reaches(0).await, Instant::now() + COPY_INTERVAL);
+            let wanted = self.wanted(latest);
+            let round = async {
+                self.cache.forget(wanted.start).await?;
+                self.fill(wanted.start.max(gone).min(latest)..latest, until).await
+            };
+            match round.await {
+                Ok(()) => {}
+                Err(Error::Client(client::Error::TooOld { resume_after, .. })) => {
+                    gone = resume_after;
+                }
+                Err(Error::Client(error)) => tracing::debug!(%error, "cannot copy entries for now"),
+                Err(error) => return tracing::error!(%error, "no more entries will be cached"),
+            }
+            let _ = timeout_at(until, self.reaches(latest + WRITE_ENTRIES)).await;
+        }
+    }
+
+    /// Copies what the disk lacks between these cursors, newest first, until the time is up.
+    async fn fill(&self, wanted: Range<u64>, until: Instant) -> Result<(), Error> {
+        while let Some(gap) = self.cache.gaps(wanted.clone()).pop()
+            && Instant::now() < until
+        {
+            let (mut cursor, mut entries) =
+                (gap.start.max(gap.end.saturating_sub(WRITE_ENTRIES)), Vec::new());
+            let read = async {
+                while cursor < gap.end {
+                    let began = Instant::now();
+                    entries.extend(self.statements.consecutive(cursor, gap.end).await?);
+                    cursor = entries.last().map_or(cursor, |last| last.number);
+                    sleep((began.elapsed() * REST_PER_READ).min(FOLLOW_PAUSE)).await;
+                }
+                Ok::<_, client::Error>(())
+            };
+            let read = read.await;
+            self.cache.save(entries).await?;
+            read?;
+        }
+        Ok(())
+    }
+}
