@@ -59,3 +59,27 @@ fn history_that_was_dated_too_early_is_as_young_as_what_came_after_it() {
     let days = RETENTION_DAYS + 40;
     assert!(pruned(misdated().chain(every_fifth(days_ago(days), days))) >= misdated().count());
 }
+
+#[test]
+fn replicas_serve_all_that_was_kept_and_call_nothing_unpaid_that_was_pruned() {
+    let scratch = Scratch::new();
+    let (mut past, days) = (Past::new(&scratch), RETENTION_DAYS + 365);
+    past.pay_at(every_fifth(days_ago(days), days));
+    past.snapshot();
+    let kept = scratch.json("archive prune --yes", 0)["shards"][0]["keep_from"].as_u64().unwrap();
+    (0..7).for_each(|index| _ = scratch.json(&format!("archive seed 0-{index}"), 0));
+    let _dev = scratch.dev("--no-gateways");
+
+    let lookup = |segment: u64| {
+        let id = past.blocks[segment as usize][0].decisions[0].key.id;
+        format!("lookup {id} --as 1 --timeout 60")
+    };
+    scratch.json(&format!("{} --receipt old.receipt", lookup(kept)), 0);
+    scratch.json("verify old.receipt", 0);
+    assert_eq!(scratch.json(&lookup(kept - 1), 3)["doubt"], "too_old");
+    assert_eq!(scratch.json("statement 2", 1)["resume_after"], 2 * kept);
+    scratch.json(&format!("statement 2 --after {}", 2 * kept), 0);
+    scratch.json("transfer --from 1:1=1.00 --to 2:1=1.00", 0);
+    scratch.json("archive verify --live", 0);
+    assert!(!past.segment_path(kept - 1).exists());
+}

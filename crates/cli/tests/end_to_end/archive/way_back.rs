@@ -1,6 +1,10 @@
 //! The runbook's ways back from the archive's backup, with the runbook's own commands.
 
-use std::{collections::BTreeSet, fs, path::Path};
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::{Path, PathBuf},
+};
 
 use serde_json::Value;
 use tallyport::folder::NetworkFolder;
@@ -29,7 +33,7 @@ fn height(scratch: &Scratch) -> Option<u64> {
 }
 
 /// The objects of the lost shard's backup, oldest first.
-fn backup(folder: &NetworkFolder, kind: &str) -> Vec<std::path::PathBuf> {
+fn backup(folder: &NetworkFolder, kind: &str) -> Vec<PathBuf> {
     let shard = folder.path().join(format!("archive/{:.16}/0", folder.network().id().to_string()));
     let files = shard.join("backup").read_dir().into_iter().flatten().map(|it| it.unwrap().path());
     // A name with `#` is that of an object which is being written.
@@ -41,7 +45,10 @@ fn backup(folder: &NetworkFolder, kind: &str) -> Vec<std::path::PathBuf> {
 /// Waits until the shards have told each other all, and the backup has that.
 fn settle(scratch: &Scratch, folder: &NetworkFolder) {
     // Acknowledgements take a few blocks.
-    let wanted = height(scratch).unwrap() + 10;
+    wait_for_backup(folder, height(scratch).unwrap() + 10);
+}
+
+fn wait_for_backup(folder: &NetworkFolder, wanted: u64) {
     let last = |path: &Path| path.to_str()?.rsplit('-').next()?.parse::<u64>().ok();
     eventually("the backup catches up", || {
         backup(folder, "").iter().filter_map(|path| last(path)).max() >= Some(wanted)
@@ -56,7 +63,12 @@ fn copy_archive(scratch: &Scratch, name: &str) {
 }
 
 fn lose_every_disk(scratch: &Scratch, folder: &NetworkFolder) {
-    LOST.replicas().for_each(|id| scratch.replicas().kill(id).unwrap());
+    let replicas = scratch.replicas();
+    replicas
+        .pids()
+        .into_keys()
+        .filter(|id| id.shard == LOST)
+        .for_each(|id| replicas.kill(id).unwrap());
     LOST.replicas()
         .for_each(|id| fs::remove_dir_all(folder.replica_path(id).join("data")).unwrap());
 }
@@ -82,29 +94,39 @@ fn a_shard_that_lost_all_seven_disks_comes_back_with_all_that_it_certified() {
     let stranded = "transfer --from 1:1=1.00 --to 0:1=1.00";
     assert_eq!(scratch.abort_reason(stranded), "shard_unavailable");
 
-    let rebuilt = follow(&scratch, "rebuild", "RECEIPTS=last.receipt").exits(0).json();
-    let (last, missing) =
-        (&rebuilt["shards"][0]["height"], &rebuilt["shards"][0]["missing_segments"]);
-    assert_eq!(missing, 0);
+    let last = rebuild(&scratch);
     scratch.run("archive resume rebuilt/0.backup").exits(2).says("--accept-loss-after");
     follow(&scratch, "resume", "HEIGHT=1").exits(2).says(&format!("ends at block {last}"));
-    let resume = || follow(&scratch, "resume", &format!("HEIGHT={last}"));
-    resume().exits(0);
-    resume().exits(2).says("has data");
+    let resume = |height| follow(&scratch, "resume", &format!("HEIGHT={height}"));
+    resume(last).exits(0);
+    resume(last).exits(2).says("has data");
     let replicas = scratch.replicas();
     LOST.replicas().for_each(|id| replicas.restart(id).unwrap());
-
     load.resume();
     load.commit(500);
+
+    // This time it stalls under load, with transfers undecided on both shards.
+    LOST.replicas().take(3).for_each(|id| replicas.kill(id).unwrap());
+    assert_eq!(scratch.abort_reason(stranded), "shard_unavailable");
+    wait_for_backup(&folder, height(&scratch).unwrap());
+    lose_every_disk(&scratch, &folder);
+    resume(last).exits(1).says("archive has block");
+    resume(rebuild(&scratch)).exits(0);
+    LOST.replicas().for_each(|id| replicas.restart(id).unwrap());
+    load.commit(500);
     load.stop();
+
     load.assert_nothing_is_lost();
     assert_eq!(scratch.abort_reason("transfer --from 0:99=1.00 --to 1:1=1.00"), "account_frozen");
     scratch.json("audit", 0);
-    settle(&scratch, &folder);
     scratch.json("archive verify --live", 0);
+}
 
-    lose_every_disk(&scratch, &folder);
-    resume().exits(1).says("archive has block");
+/// Returns the height that the shard is rebuilt to, with all of its history.
+fn rebuild(scratch: &Scratch) -> u64 {
+    let rebuilt = follow(scratch, "rebuild", "RECEIPTS=last.receipt").exits(0).json();
+    assert_eq!(rebuilt["shards"][0]["missing_segments"], 0);
+    rebuilt["shards"][0]["height"].as_u64().unwrap()
 }
 
 #[test]
