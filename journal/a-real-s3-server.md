@@ -12,5 +12,9 @@ build goes on beside the lints, and is kept in `~/.cache/tallyport`.
 Garage is under the AGPL. The tests only run it, and nothing links to it or ships it. It has no conditional
 put, which suits us: the archive must work on the plainest store.
 
-The tests kill Garage, stop it so that it takes connections and never answers, and slow it through a relay. They give
+**What it found.** We flipped a bit in Garage's own files. It answers a read of such an object with `200`, and then
+hangs up. Replicas took that for an outage, and never repaired the object. Now an object is spoiled if the store fails two reads of
+it, and says after each that it has it. A wrong guess costs little, since a repair looks in the store again first.
+
+The tests also kill Garage, stop it so that it takes connections and never answers, and slow it through a relay. They give
 three operators a store each, because replicas that share a store have no second copy to repair from.

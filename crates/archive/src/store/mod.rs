@@ -24,7 +24,8 @@ pub type Reply<T> = BoxFuture<'static, Result<T, StoreFailure>>;
 
 /// An object store. Names are paths with `/` between their parts. It may be slow, down or wrong.
 pub trait Store: Send + Sync + 'static {
-    /// A whole object, if it exists.
+    /// A whole object, if it exists. One that the store has and cannot read is empty, so that it is
+    /// taken for spoiled and is repaired.
     fn get(&self, name: &str) -> Reply<Option<Bytes>> {
         self.get_range(name, 0..u64::MAX)
     }

@@ -1,12 +1,19 @@
 //! A folder or an S3 bucket, through the `object_store` crate.
 
-use std::{fmt::Display, ops::Range, sync::Arc};
+use std::{fmt::Display, iter::successors, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::BoxStream};
-use object_store::{Error, ObjectStore, ObjectStoreExt, path::Path};
+use object_store::{
+    Error, ObjectStore, ObjectStoreExt,
+    client::{HttpError, HttpErrorKind},
+    path::Path,
+};
 
 use super::{Location, Reply, Store, StoreFailure};
+
+/// How many reads must fail before an object is called damaged.
+const READS: usize = 2;
 
 /// Opens the store at a [`Location`], which need not be up. Its operations need a tokio runtime.
 pub fn open_store(location: &str) -> Result<Arc<dyn Store>, StoreFailure> {
@@ -25,7 +32,7 @@ impl RealStore {
 impl Store for RealStore {
     fn get(&self, name: &str) -> Reply<Option<Bytes>> {
         let (store, path) = self.object(name);
-        async move { if_found(async { store.get(&path).await?.bytes().await }.await) }.boxed()
+        async move { if_found(read_whole(&store, &path).await) }.boxed()
     }
 
     fn get_range(&self, name: &str, range: Range<u64>) -> Reply<Option<Bytes>> {
@@ -59,6 +66,26 @@ impl Store for RealStore {
         let objects = self.0.list(Some(&folder.into()));
         objects.map(|it| it.map(|it| (it.location.into(), it.size)).map_err(failure)).boxed()
     }
+}
+
+/// A server that finds one of its own objects damaged fails every read of it, much as if it were
+/// down. It is told from one that is down by answering, in between, that it has the object.
+async fn read_whole(store: &Arc<dyn ObjectStore>, path: &Path) -> Result<Bytes, Error> {
+    let read = async || store.get(path).await?.bytes().await;
+    for _ in 0..READS {
+        match read().await {
+            Err(error) if !matches!(error, Error::NotFound { .. }) && !is_timeout(&error) => {
+                store.head(path).await?;
+            }
+            result => return result,
+        }
+    }
+    Ok(Bytes::new())
+}
+
+fn is_timeout(error: &Error) -> bool {
+    let mut causes = successors(Some(error as &dyn std::error::Error), |error| error.source());
+    causes.any(|it| it.downcast_ref().map(HttpError::kind) == Some(HttpErrorKind::Timeout))
 }
 
 fn if_found<T>(result: Result<T, Error>) -> Result<Option<T>, StoreFailure> {

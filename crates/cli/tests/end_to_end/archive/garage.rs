@@ -17,6 +17,7 @@ use std::{
 use rustix::process::{Pid, Signal, kill_process};
 use tallyport::ports::Ports;
 
+use super::verify::flip_a_bit;
 use crate::harness::{Scratch, eventually};
 
 pub const ACCESS_KEY: &str = "GK0123456789abcdef01234567";
@@ -41,8 +42,8 @@ struct Relay {
 
 impl Garage {
     /// Starts a server with one empty bucket.
-    pub fn start(scratch: &Scratch) -> Self {
-        let (folder, ports) = (scratch.path("garage"), Ports::reserve(3).unwrap());
+    pub fn start(scratch: &Scratch, name: &str) -> Self {
+        let (folder, ports) = (scratch.path(name), Ports::reserve(3).unwrap());
         let (s3, rpc) = (ports.first(), ports.first() + 1);
         fs::create_dir(&folder).unwrap();
         let settings = format!(
@@ -101,6 +102,19 @@ impl Garage {
     /// `STOP` makes it take connections and never answer, until `CONT`.
     pub fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(self.server.as_ref().unwrap()), signal).unwrap();
+    }
+
+    /// Flips a bit in each file of its own whose contents start like this.
+    pub fn rot(&self, start: &[u8]) -> usize {
+        let (mut pending, mut rotted) = (vec![self.folder.join("data")], 0);
+        while let Some(path) = pending.pop() {
+            pending.extend(path.read_dir().into_iter().flatten().map(|it| it.unwrap().path()));
+            if fs::read(&path).is_ok_and(|bytes| bytes.starts_with(start)) {
+                flip_a_bit(&path);
+                rotted += 1;
+            }
+        }
+        rotted
     }
 
     pub fn slow_down(&self, delay: Duration) {

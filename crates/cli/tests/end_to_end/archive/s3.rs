@@ -7,7 +7,8 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tallyport::folder::NetworkFolder;
 use tallyport_archive::{Archive, Segment, open_store};
-use tallyport_protocol::{ReplicaId, ShardId};
+use tallyport_net::{Links, Peer, tcp};
+use tallyport_protocol::{ReplicaId, RequestKey, ShardId, encode, wire::ToReplica};
 use tallyport_replica::default_monitor;
 use tokio::runtime::Runtime;
 
@@ -25,7 +26,7 @@ use crate::{
 const HISTORY_BYTES: u64 = 128 << 10;
 
 /// A replica's operator is its index modulo this, and each operator has one store.
-const OPERATORS: u8 = 3;
+const OPERATORS: usize = 3;
 
 /// Writes `NAME.toml`, for a store of that name in the bucket.
 fn describe_bucket(scratch: &Scratch, garage: &Garage, name: &str, secret: &str) -> String {
@@ -47,14 +48,15 @@ struct Operators<'a> {
 }
 
 impl<'a> Operators<'a> {
-    fn new(scratch: &'a Scratch, garage: &Garage) -> Self {
+    fn new(scratch: &'a Scratch, garages: [&Garage; OPERATORS]) -> Self {
         let limits = [("history_bytes", HISTORY_BYTES as i64), ("scrub_bytes_per_s", 1 << 20)];
         let folder = create(scratch, &limits);
-        let describe = |it| describe_bucket(scratch, garage, &format!("operator-{it}"), SECRET_KEY);
+        let describe =
+            |it| describe_bucket(scratch, garages[it], &format!("operator-{it}"), SECRET_KEY);
         let stores = Vec::from_iter((0..OPERATORS).map(describe));
         for id in folder.replicas() {
             let file = folder.replica_path(id).join("replica.toml");
-            let store = &stores[usize::from(id.index % OPERATORS)];
+            let store = &stores[usize::from(id.index) % OPERATORS];
             let settings = fs::read_to_string(&file).unwrap().replace("../../archive", store);
             fs::write(file, settings).unwrap();
         }
@@ -91,6 +93,20 @@ impl<'a> Operators<'a> {
         }
     }
 
+    /// Asks every replica for these ids, which makes it prove the segments that it finds them in.
+    async fn ask_each(&self, keys: &[RequestKey]) {
+        let credentials = self.folder.credentials().unwrap();
+        let (links, _answers) = tcp::client(self.folder.network().clone(), &credentials);
+        for id in self.folder.replicas() {
+            links.send(Peer::Replica(id), encode(&ToReplica::Lookup(keys.to_vec())).into());
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+
+    fn repairs(&self) -> u64 {
+        self.folder.replicas().filter_map(|id| self.metric(id, "archive_repairs_total")).sum()
+    }
+
     fn archive(&self, operator: usize, shard: u16) -> Archive {
         let store = open_store(&self.stores[operator]).unwrap();
         Archive::new(store, self.folder.network().clone(), ShardId(shard))
@@ -100,8 +116,8 @@ impl<'a> Operators<'a> {
 #[test]
 fn commits_carry_on_and_nothing_is_lost_while_the_store_is_down_silent_or_slow() {
     let scratch = Scratch::new();
-    let mut garage = Garage::start(&scratch);
-    let operators = Operators::new(&scratch, &garage);
+    let mut garage = Garage::start(&scratch, "garage");
+    let operators = Operators::new(&scratch, [&garage; OPERATORS]);
     let _dev = scratch.dev("--no-gateways");
     let (mut load, replicas) = (Load::start(&operators.folder), scratch.replicas());
     load.commit(1_000);
@@ -142,8 +158,8 @@ fn commits_carry_on_and_nothing_is_lost_while_the_store_is_down_silent_or_slow()
 #[test]
 fn objects_that_are_corrupted_under_load_give_no_wrong_answer_and_are_repaired() {
     let scratch = Scratch::new();
-    let garage = Garage::start(&scratch);
-    let operators = Operators::new(&scratch, &garage);
+    let [rotting, garage] = ["rotting", "garage"].map(|name| Garage::start(&scratch, name));
+    let operators = Operators::new(&scratch, [&rotting, &garage, &garage]);
     let _dev = scratch.dev("--no-gateways");
     let (mut load, runtime) = (Load::start(&operators.folder), Runtime::new().unwrap());
     // Every replica has dropped these from its disk.
@@ -158,43 +174,58 @@ fn objects_that_are_corrupted_under_load_give_no_wrong_answer_and_are_repaired()
     });
 
     // Each segment stays sound in one store of the three.
+    let mut keys = Vec::new();
     for (operator, archives) in (0..).zip(&archives) {
         for number in old.clone().filter(|number| number % 3 != operator) {
-            archives.iter().for_each(|archive| runtime.block_on(spoil(archive, number)));
+            keys.extend(archives.iter().map(|archive| runtime.block_on(spoil(archive, number))));
         }
     }
     load.commit(500);
     load.stop();
     load.assert_nothing_is_lost();
+    // A forgery has true checksums, so reading the whole store finds it only in a sample.
+    eventually("all that was spoiled is repaired", || {
+        runtime.block_on(operators.ask_each(&keys));
+        operators.repairs() >= keys.len() as u64
+            && (0..3).all(|it| operators.verify(it).0 == Some(0))
+    });
     operators.wait_until_whole();
-    let repairs =
-        operators.folder.replicas().filter_map(|id| operators.metric(id, "archive_repairs_total"));
-    assert!(repairs.sum::<u64>() >= 2 * 2 * old.end);
+
+    // The server notices this itself, and then fails every read of those objects.
+    let (repairs, rotted) = (operators.repairs(), rotting.rot(b"tallyport segment"));
+    assert!(rotted as u64 >= 2 * old.end);
+    load.assert_nothing_is_lost();
+    operators.wait_until_whole();
+    assert!(operators.repairs() >= repairs + rotted as u64 / 2);
 }
 
-async fn spoil(archive: &Archive, number: u64) {
+/// Returns an id that the segment had.
+async fn spoil(archive: &Archive, number: u64) -> RequestKey {
     let (segment, name) = (archive.get(number).await.unwrap(), archive.segment_name(number));
-    let mut bytes = segment.bytes().to_vec();
-    let middle = bytes.len() / 2;
+    let mut blocks = segment.blocks(archive.network(), |_, _| true).unwrap();
+    let (mut bytes, middle) = (segment.bytes().to_vec(), segment.bytes().len() / 2);
     match number % 5 {
         0 => bytes[middle] ^= 1,
         1 => bytes.truncate(middle),
-        2 => return archive.store().delete(&name).await.unwrap(),
+        2 => bytes.clear(),
         3 => bytes = archive.get(number + 10).await.unwrap().bytes().to_vec(),
         _ => {
-            let mut blocks = segment.blocks(archive.network(), |_, _| true).unwrap();
             let extracts = blocks.iter_mut().flat_map(|block| &mut block.entries.extracts);
             extracts.for_each(|extract| extract.movements[0].1.amount.0 += 1);
             bytes = Segment::build(archive.network(), number, &blocks, &[]).bytes().to_vec();
         }
     }
-    archive.store().put(&name, bytes.into()).await.unwrap();
+    let store = archive.store();
+    let spoiling =
+        if bytes.is_empty() { store.delete(&name) } else { store.put(&name, bytes.into()) };
+    spoiling.await.unwrap();
+    blocks[0].decisions[0].key
 }
 
 #[test]
 fn a_bucket_is_tried_before_it_is_chosen_and_its_keys_stay_in_one_private_file() {
     let scratch = Scratch::new();
-    let garage = Garage::start(&scratch);
+    let garage = Garage::start(&scratch, "garage");
     let bucket = describe_bucket(&scratch, &garage, "dev", SECRET_KEY);
     describe_bucket(&scratch, &garage, "wrong", &SECRET_KEY.replace('5', "6"));
     let refused = format!("dev --port {} {ONE_SHARD} --archive wrong.toml", scratch.port());
