@@ -62,6 +62,7 @@ mod key;
 mod patience;
 mod pulse;
 mod statements;
+mod unused;
 mod wrong_clock;
 
 pub use answers::{Balance, Decided, Found, Statement};

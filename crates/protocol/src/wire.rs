@@ -63,6 +63,8 @@ pub enum ToReplica {
     Block(Serial, u64),
     /// Asks for the next block that this replica proposes and that becomes final.
     Lead(Serial),
+    /// Asks whether an id whose home is this shard is still unused. A lookup of one gets no answer.
+    IsUnused(Serial, RequestKey),
 }
 
 impl ToReplica {
@@ -108,6 +110,8 @@ pub enum ToClient {
     /// This shard is the home of these ids, never decided them, and never will. The replica has
     /// searched all the history that could hold them, and its ledger will never admit them.
     Never(Vec<RequestKey>),
+    /// No final block here has used the id that was [asked about](ToReplica::IsUnused), and one could.
+    Unused(Serial),
 }
 
 /// Which entries are wanted.

@@ -100,6 +100,16 @@ impl Node {
                 self.post.to_client(client, &ToClient::Status(serial, self.status()));
             }
             ToReplica::Lead(serial) => self.pulse.asked(client, serial),
+            ToReplica::IsUnused(serial, key)
+                if is_voting
+                    && self.quotas.allow(&session.rights, key.submitter, now)
+                    && matches!(
+                        self.chain.ledger().settled().admission(key, 0),
+                        Some(Admission::Fresh | Admission::Premature)
+                    ) =>
+            {
+                self.post.to_client(client, &ToClient::Unused(serial));
+            }
             ToReplica::Block(serial, height)
                 if session.rights.auditor && session.lookups < LOOKUPS =>
             {
@@ -120,6 +130,7 @@ impl Node {
             ToReplica::Read { serial, .. }
             | ToReplica::Snapshot(serial, _)
             | ToReplica::Entries(serial, _)
+            | ToReplica::IsUnused(serial, _)
             | ToReplica::Block(serial, _) => {
                 self.post.to_client(client, &ToClient::Unavailable(serial));
             }

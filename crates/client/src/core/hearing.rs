@@ -108,6 +108,7 @@ impl Core {
             ToClient::Requests(requests) => {
                 self.waits.bodies(now, from, &requests, &mut self.routes, &mut self.rng);
             }
+            ToClient::Unused(serial) => self.on_unused(from, serial),
             ToClient::Busy(keys) => self.waits.busy(now, from, &keys),
             ToClient::Unavailable(serial) => {
                 self.questions.declined(now, from, serial, &mut self.routes)
@@ -217,6 +218,14 @@ impl Core {
             && let Some(Question::Block { reply, .. }) = self.questions.close(serial)
         {
             let _ = reply.send(block);
+        }
+    }
+
+    fn on_unused(&mut self, from: ReplicaId, serial: Serial) {
+        if let Some(Question::IsUnused { .. }) = self.questions.awaiting(serial, from)
+            && let Some(Question::IsUnused { reply, .. }) = self.questions.close(serial)
+        {
+            let _ = reply.send(());
         }
     }
 

@@ -177,6 +177,17 @@ impl Core {
         answer
     }
 
+    /// Asks one replica whether an id is unused. Only a yes is an answer.
+    pub fn is_unused(&mut self, now: Moment, replica: ReplicaId, key: RequestKey) -> Answer<()> {
+        let (reply, answer) = oneshot::channel();
+        self.ask(
+            now,
+            Question::IsUnused { replica, key, reply },
+            now.saturating_add(self.deadline),
+        );
+        answer
+    }
+
     /// A shard's replicas, the likeliest to answer first.
     pub fn ranked(&self, now: Moment, shard: ShardId) -> [ReplicaId; REPLICAS] {
         self.routes.ranked(now, shard)

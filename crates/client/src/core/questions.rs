@@ -1,5 +1,5 @@
-//! Questions with a serial number and one answer: reads, status questions, chunks, entries, blocks
-//! and the next block that a replica leads.
+//! Questions with a serial number and one answer: reads, status questions, chunks, entries, blocks,
+//! the next block that a replica leads, and whether an id is unused.
 //!
 //! A read goes to one replica, and to one more whenever the last is slow, declines, lies or leaves.
 //! Once more than f are slow the client itself may be, and further answers would only make it slower.
@@ -13,7 +13,7 @@ use std::{
 };
 
 use tallyport_protocol::{
-    AccountId, Block, FAULTS, Header, ReplicaId, ShardId,
+    AccountId, Block, FAULTS, Header, ReplicaId, RequestKey, ShardId,
     wire::{Chunk, ChunkRequest, EntriesRequest, Serial, Status, ToReplica},
 };
 use tokio::sync::oneshot::Sender;
@@ -40,6 +40,7 @@ pub enum Question {
     Entries { replica: ReplicaId, request: EntriesRequest, reply: Sender<Reading> },
     Block { replica: ReplicaId, height: u64, reply: Sender<Arc<Block>> },
     Lead { replica: ReplicaId, seen_height: u64, reply: Sender<Header> },
+    IsUnused { replica: ReplicaId, key: RequestKey, reply: Sender<()> },
 }
 
 #[derive(Default)]
@@ -80,6 +81,7 @@ impl Questions {
             | Question::Chunk { replica, .. }
             | Question::Entries { replica, .. }
             | Question::Lead { replica, .. }
+            | Question::IsUnused { replica, .. }
             | Question::Block { replica, .. } => *replica == from,
         })
     }
@@ -154,6 +156,9 @@ impl Questions {
             }
             Question::Lead { replica, .. } => {
                 (Some(replica), ToReplica::Lead(serial), open.deadline)
+            }
+            Question::IsUnused { replica, key, .. } => {
+                (Some(replica), ToReplica::IsUnused(serial, key), open.deadline)
             }
             Question::Block { replica, height, .. } => {
                 (Some(replica), ToReplica::Block(serial, height), open.deadline)

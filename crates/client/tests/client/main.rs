@@ -16,3 +16,4 @@ mod signing;
 mod stage;
 mod statements;
 mod tcp;
+mod unused;

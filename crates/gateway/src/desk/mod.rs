@@ -43,8 +43,7 @@ use futures::{
 use parking_lot::Mutex;
 use tallyport_client::{self as client, Client, Clock, IdempotencyKey, Patience, WrongClock};
 use tallyport_protocol::{
-    AccountId, Action, CooperativeId, Network, Receipt, Request, RequestId, RequestKey, ShardId,
-    Signature,
+    AccountId, Action, CooperativeId, Network, Request, RequestId, RequestKey, ShardId, Signature,
 };
 
 pub use self::record::{Consents, Record, Stage};
@@ -60,8 +59,8 @@ const MAX_OPEN: usize = 16_000;
 /// A key may be dated this far ahead of the shard. Its request is held until home would take it.
 const KEY_LEAD_MS: u64 = 60_000;
 
-/// How long home has to show a decision on an id. It says nothing of one that it could still decide.
-const LOOKUP_PATIENCE: Duration = Duration::from_secs(3);
+/// How long a transfer with co-payers may wait to learn that another gateway has completed it.
+const COMPLETION_PATIENCE: Duration = Duration::from_secs(3);
 
 /// How long a read waits for the shard's first pulse.
 const PULSE_PATIENCE: Duration = Duration::from_secs(10);
@@ -247,7 +246,7 @@ impl Desk {
         pulse.ok_or(client::Error::Unavailable(self.shard))?;
         // Any replica can usually prove that block at once. A pulse takes longer, and is certain.
         if self.seen() < seen {
-            self.read_anything().await?;
+            self.client.balance(AccountId { cooperative: self.cooperative, member: 0 }).await?;
         }
         if self.seen() < seen {
             self.client.pulse(self.shard).await?;
@@ -293,8 +292,14 @@ impl Desk {
             // It may have been completed elsewhere. A key that was only just made has had no time for
             // that, and is not kept waiting.
             let age = Duration::from_millis(now.shard_ms.saturating_sub(made_ms));
-            let moved_on = case.record.once(|record| !record.is_collecting());
-            self.within(age.min(LOOKUP_PATIENCE), moved_on).await;
+            let known = async {
+                tokio::select! {
+                    biased;
+                    _ = case.record.once(|record| !record.is_collecting()) => {}
+                    true = self.client.is_unused(request.key) => {}
+                }
+            };
+            self.within(age.min(COMPLETION_PATIENCE), known).await;
         }
         Ok((case, is_new))
     }
@@ -315,14 +320,10 @@ impl Desk {
         if let Some(case) = self.cases.lock().get(id) {
             return Ok(Some(case));
         }
-        let found = self.within(LOOKUP_PATIENCE, self.look_up(id));
-        // Silence means "not decided" only from a shard that answers other questions.
-        let (found, answers) = join(found, self.read_anything()).await;
-        match found {
-            Some(Ok(receipt)) => Ok(Some(Case::new(Record::decided(id.into(), receipt)))),
-            Some(Err(client::Error::NeverDecided(_))) => Ok(None),
-            Some(Err(error)) => Err(error.into()),
-            None => Ok(answers.map(|()| None)?),
+        match self.client.find(self.key_of(id)).await {
+            Ok(found) => Ok(found.map(|it| Case::new(Record::decided(id.into(), it.receipt())))),
+            Err(client::Error::NeverDecided(_)) => Ok(None),
+            Err(error) => Err(error.into()),
         }
     }
 
@@ -345,13 +346,8 @@ impl Desk {
         Ok(latest)
     }
 
-    async fn look_up(&self, id: RequestId) -> Result<Receipt, client::Error> {
-        Ok(self.client.lookup(RequestKey { submitter: self.cooperative, id }).await?.receipt())
-    }
-
-    /// Even an account that does not exist has a proof.
-    async fn read_anything(&self) -> Result<(), client::Error> {
-        self.client.balance(AccountId { cooperative: self.cooperative, member: 0 }).await.map(drop)
+    fn key_of(&self, id: RequestId) -> RequestKey {
+        RequestKey { submitter: self.cooperative, id }
     }
 
     async fn now(&self) -> Now {

@@ -53,7 +53,7 @@ impl Desk {
                     case.record.update(|record| Arc::make_mut(record).stage = Stage::Sending);
                 }
                 // Another gateway may have been given the signatures.
-                found = self.look_up(record.id()) => return found,
+                found = self.client.lookup(record.request.key) => return Ok(found?.receipt()),
             }
         }
         // Home would call a request that is dated too far ahead busy, which slows all the others.

@@ -46,7 +46,12 @@ impl Liar {
                 false
             }
             ToReplica::Entries(serial, request) => self.hear_reader(client, serial, request),
+            ToReplica::IsUnused(serial, _) if self.tells(Lie::FalseTooOld) => {
+                self.answer(client, &ToClient::Unused(serial));
+                false
+            }
             ToReplica::Follow(_)
+            | ToReplica::IsUnused(..)
             | ToReplica::Status(_)
             | ToReplica::Notify(_)
             | ToReplica::Lead(_)

@@ -1,14 +1,12 @@
 //! `tallyport transfer`, `account` and `retry`: the commands that send a request.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::OptionFuture;
 use tallyport_client::{Client, Error, IdempotencyKey, Patience, unix_ms};
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Leg, RequestId, SignedRequest, Transfer,
 };
-use tokio::time::timeout;
 
 use crate::{
     answer::Answer,
@@ -17,9 +15,6 @@ use crate::{
     payroll,
     session::Session,
 };
-
-/// How long home has to show a decision on a key. It says nothing of one that is unused.
-const LOOKUP_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct TransferArgs {
@@ -143,9 +138,9 @@ async fn send_new(
     });
     if let Err(refusal) = checked {
         // A key that has been used has its outcome, whatever the clocks say now.
-        let found = timeout(session.timeout.min(LOOKUP_PATIENCE), client.lookup(request.key));
-        let found = OptionFuture::from(key.map(|_| found)).await;
-        let Some(Ok(Ok(_))) = found else { return Err(refusal) };
+        if key.is_none() || !matches!(client.find(request.key).await, Ok(Some(_))) {
+            return Err(refusal);
+        }
     }
     let interrupt = Interrupt::catch()?;
     if session.memory.request(request.key.id)?.is_none() {
