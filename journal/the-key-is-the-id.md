@@ -33,8 +33,8 @@ end-to-end tests, fail on 1a76bef in those ways.
 
 - A key with no time is refused. `rent-01` worked before.
 - A repeat of an old key is a question to the network, and no longer to the gateway's disk.
-- Home says nothing of an id that it could still decide. So a 404 takes 3 s, and a joint transfer with an old
-  key waits up to 3 s, in case it was completed elsewhere, before it asks for signatures.
+- A transfer with co-payers asks whether its id is used before it asks for signatures. It waits for the answer
+  no longer than its key is old, so a new key is not kept waiting.
 - Two copies of a receipt prove one decision in the same blocks, and may have different signers.
 
 ## Traps
@@ -43,3 +43,13 @@ end-to-end tests, fail on 1a76bef in those ways.
   would debit co-payers who never signed. So home tests for a withdrawal by name.
 - Python's `uuid6` keeps its keys in order by adding a millisecond to each. 50,000 keys made at once were dated
   50 s ahead. The client now makes its own.
+- A lookup of an unused id gets no answer. We first took 3 s of silence for a 404, which a slow archive would have
+  turned into "no such transfer". A 404 now needs five replicas to say that the id is unused, or never decided.
+
+## How it is tested
+
+`tallyport-lab sim --gateways` runs two real desks for one cooperative, in the simulator's usual storms. Every
+key goes to both, while they are killed, wiped and given wrong clocks. Before the archive, 42 of 150 seeds
+failed, each with a key that a gateway called unknown. With it, 200 of 200 pass. They have 405 wipes, 2,008
+answers of `unsigned` and 120 of `too_late`. Of the first 16 seeds, all catch a gateway that dates ids itself or
+does not file a 202, and 9 catch one that ends an unsigned key alone.

@@ -2,15 +2,27 @@
 
 use std::{process::Command, thread};
 
-use tallyport_lab::sim::sweep;
+use tallyport_lab::sim::{Doors, RarePath, sweep};
 
 const SEEDS: u64 = 64;
+const GATEWAY_SEEDS: u64 = 16;
 
 #[test]
 fn the_fixed_seeds_keep_every_promise_and_reach_every_rare_path() {
-    let summary = sweep(0..SEEDS, thread::available_parallelism().unwrap(), |_, _| {});
+    let summary =
+        sweep(0..SEEDS, Doors::Clients, thread::available_parallelism().unwrap(), |_, _| {});
     assert!(summary.failures.is_empty(), "{summary}");
     assert!(summary.paths.values().all(|reach| reach.times > 0), "{summary}");
+}
+
+#[test]
+fn two_gateways_that_are_killed_and_wiped_give_every_key_one_outcome() {
+    let jobs = thread::available_parallelism().unwrap();
+    let summary = sweep(0..GATEWAY_SEEDS, Doors::Gateways, jobs, |_, _| {});
+    assert!(summary.failures.is_empty(), "{summary}");
+    // Only one seed in fifteen has a key that is too late, so an end-to-end test makes sure of that.
+    let paths = [RarePath::GatewayWiped, RarePath::WrongClockRefused, RarePath::Withdrawn];
+    assert!(paths.iter().all(|path| summary.paths[path].times > 0), "{summary}");
 }
 
 #[test]
@@ -23,5 +35,6 @@ fn a_seed_sends_the_same_traffic_in_any_process_traced_or_not() {
     };
     assert_eq!(digest("--seeds 4 --jobs 1"), digest("--seeds 4 --jobs 4"));
     assert_eq!(digest("--seed 4"), digest("--seed 4 --trace"));
+    assert_eq!(digest("--gateways --seed 4"), digest("--gateways --seed 4 --trace"));
     assert_ne!(digest("--seed 4"), digest("--seed 5"));
 }

@@ -10,9 +10,10 @@ use futures::{
 use rand::{RngExt, seq::IteratorRandom};
 
 use super::{
-    PROMISE,
+    Doors, PROMISE,
     clients::Cooperative,
     findings::RarePath,
+    gateways::{self, Gateways},
     hosts::{Host, Hosts},
     inquest,
     readers::Reader,
@@ -46,13 +47,14 @@ pub struct Director<'a> {
     /// One for each cooperative.
     readers: Vec<Reader>,
     tills: Tills<'a>,
+    gateways: Option<Gateways<'a>>,
     trace: RefCell<Trace>,
     outstanding: RefCell<BTreeSet<Op>>,
     history: RefCell<Vec<Record>>,
 }
 
 impl<'a> Director<'a> {
-    pub fn new(world: &'a World) -> Self {
+    pub fn new(world: &'a World, doors: Doors) -> Self {
         let (scenario, mut rng) = (&world.scenario, world.rng());
         for host in 0..=scenario.auditor_host() {
             world.time.shift_dates(Hosts::one(host), rng.random_range(-SKEW_MS..=SKEW_MS));
@@ -64,6 +66,7 @@ impl<'a> Director<'a> {
             readers: cooperatives.clone().map(|_| Reader::default()).collect(),
             cooperatives: cooperatives.map(|number| Cooperative::new(world, number)).collect(),
             tills: Tills::new(world),
+            gateways: (doors == Doors::Gateways).then(|| Gateways::new(world)),
             trace: RefCell::new(scenario.trace.clone()),
             outstanding: RefCell::default(),
             history: RefCell::default(),
@@ -73,7 +76,8 @@ impl<'a> Director<'a> {
     pub async fn run(self, episodes: &[Episode]) {
         let ops = 0..self.world.scenario.trace.operations().len() as Op;
         let storm = async {
-            together(episodes.iter().map(|episode| self.stage(episode))).await;
+            let staged = together(episodes.iter().map(|episode| self.stage(episode)));
+            join(staged, together(self.gateways.iter().map(Gateways::suffer))).await;
             self.recall_vanished(episodes).await;
         };
         let traffic = async {
@@ -81,6 +85,7 @@ impl<'a> Director<'a> {
             let retries = self.play(self.add_last_retries());
             join(retries, self.tills.pay_everyone(&self.cooperatives)).await;
             self.cooperatives.iter().for_each(Cooperative::stop_retrying);
+            self.gateways.iter().for_each(Gateways::stop);
             self.await_quiet().await;
             self.await_feeds().await;
         };
@@ -151,13 +156,20 @@ impl<'a> Director<'a> {
         let Operation { at_us, action } = self.trace.borrow().operations()[op as usize].clone();
         self.world.time.sleep_until(Duration::from_micros(at_us)).await;
         self.outstanding.borrow_mut().insert(op);
-        let record = match action {
-            Action::Read { account, .. } => self.performer(op).read(op, account).await,
-            Action::Transfer(transfer) => self.performer(op).submit(op, op, &transfer).await,
-            Action::Retry { of } => {
+        let performer = self.performer(op);
+        let gateways = self.gateways.as_ref().filter(|_| performer.id == gateways::COOPERATIVE);
+        let submit = async |first, transfer| match gateways {
+            Some(gateways) => gateways.submit(op, first, transfer).await,
+            None => performer.submit(op, first, transfer).await,
+        };
+        let record = match (&action, gateways) {
+            (&Action::Read { account, .. }, Some(gateways)) => gateways.read(op, account).await,
+            (&Action::Read { account, .. }, None) => performer.read(op, account).await,
+            (Action::Transfer(transfer), _) => submit(op, transfer).await,
+            (&Action::Retry { of }, _) => {
                 let (first, transfer) =
                     self.world.scenario.trace.transfer(of).expect("it was sent");
-                self.performer(op).submit(op, first, transfer).await
+                submit(first, transfer).await
             }
         };
         tracing::debug!(?record);

@@ -72,6 +72,22 @@ pub enum RarePath {
     Payroll,
     /// An account was closed while it was being paid.
     AccountClosed,
+    /// A gateway came back with an empty disk.
+    GatewayWiped,
+    /// A gateway refused a key because its clock was wrong.
+    WrongClockRefused,
+    /// Home took a gateway's withdrawal of a transfer that lacked a signature.
+    Withdrawn,
+    /// A gateway said that a key was never decided, and never will be.
+    KeyTooLate,
+}
+
+impl RarePath {
+    /// Whether only a run with [gateways](super::Doors::Gateways) can reach it.
+    pub(super) fn needs_gateways(self) -> bool {
+        use RarePath::{GatewayWiped, KeyTooLate, Withdrawn, WrongClockRefused};
+        matches!(self, GatewayWiped | WrongClockRefused | Withdrawn | KeyTooLate)
+    }
 }
 
 impl fmt::Display for RarePath {

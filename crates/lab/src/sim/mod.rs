@@ -19,12 +19,14 @@
 //! | Healed | Every feed reaches its latest entry within 10 s | `director` |
 //! | Healed | Every correct replica votes, and proves every decision, request and entry, however old | `inquest` |
 //! | Healed | Its store has every segment | `director` |
+//! | With gateways | Two gateways end every key alike, as the shards did | `gateways` |
 //! | At the end | All that clients saw passes the [history checker](crate::check) | `director` |
 
 mod chains;
 mod clients;
 mod director;
 mod findings;
+mod gateways;
 mod hosts;
 mod inquest;
 mod junk;
@@ -48,6 +50,7 @@ use std::{collections::BTreeMap, io, time::Duration};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use serde::Serialize;
 use tallyport_protocol::Digest;
 use tracing_subscriber::EnvFilter;
 
@@ -62,6 +65,17 @@ pub use self::{
 
 /// How long a network with quorums may take.
 const PROMISE: Duration = Duration::from_micros(crate::PROMISE_US);
+
+/// How the cooperatives reach the network.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Doors {
+    /// Each has one client.
+    #[default]
+    Clients,
+    /// The first has two gateways instead, and sends every key to both.
+    Gateways,
+}
 
 /// What one seed came to.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -79,7 +93,7 @@ pub struct Report {
 }
 
 /// Runs one seed. What `trace` lets through of its events goes to standard error.
-pub fn simulate(seed: u64, trace: Option<EnvFilter>) -> Report {
+pub fn simulate(seed: u64, doors: Doors, trace: Option<EnvFilter>) -> Report {
     Time::run(seed, async |time| {
         let _tracing = trace.map(|filter| {
             let format = tracing_subscriber::fmt().with_ansi(false).with_timer(time.clone());
@@ -95,7 +109,7 @@ pub fn simulate(seed: u64, trace: Option<EnvFilter>) -> Report {
         weather.iter().for_each(|weather| tracing::info!(?weather));
 
         let world = World::new(scenario, quorums, weather, time, rng);
-        Director::new(&world).run(&episodes).await;
+        Director::new(&world, doors).run(&episodes).await;
         let Found { violations, paths } = world.findings.take();
         let blocks = world.watch.lock().chains.heights().iter().map(|(_, height)| height).sum();
         Report {

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tallyport_protocol::Digest;
 
-use super::{RarePath, Report, simulate};
+use super::{Doors, RarePath, Report, simulate};
 
 /// How often a rare path was reached.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -21,6 +21,8 @@ pub struct Reach {
 /// What some seeds came to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Summary {
+    /// How their cooperatives reached the network.
+    pub doors: Doors,
     /// How many were run.
     pub seeds: u64,
     /// The violations of each seed that had any.
@@ -40,14 +42,15 @@ pub struct Summary {
 /// They are not rayon's threads, which would start a second seed while one waits for the checker.
 pub fn sweep(
     seeds: Range<u64>,
+    doors: Doors,
     jobs: NonZero<usize>,
     progress: impl Fn(u64, &Report) + Sync,
 ) -> Summary {
-    let (seeds, summary) = (Mutex::new(seeds), Mutex::new(Summary::default()));
+    let (seeds, summary) = (Mutex::new(seeds), Mutex::new(Summary::new(doors)));
     let next = || seeds.lock().next();
     let work = || {
         while let Some(seed) = next() {
-            let report = simulate(seed, None);
+            let report = simulate(seed, doors, None);
             progress(seed, &report);
             summary.lock().add(seed, report);
         }
@@ -56,15 +59,16 @@ pub fn sweep(
     summary.into_inner()
 }
 
-impl Default for Summary {
-    fn default() -> Self {
-        let paths = RarePath::value_variants().iter().map(|&path| (path, Reach::default()));
-        let (paths, failures) = (paths.collect(), BTreeMap::new());
-        Self { seeds: 0, failures, paths, simulated_ms: 0, blocks: 0, digest: Digest::ZERO }
-    }
-}
-
 impl Summary {
+    /// That of no seeds.
+    pub fn new(doors: Doors) -> Self {
+        let is_possible = |path: &&RarePath| doors == Doors::Gateways || !path.needs_gateways();
+        let paths = RarePath::value_variants().iter().filter(is_possible);
+        let paths = paths.map(|&path| (path, Reach::default()));
+        let (paths, failures) = (paths.collect(), BTreeMap::new());
+        Self { doors, seeds: 0, failures, paths, simulated_ms: 0, blocks: 0, digest: Digest::ZERO }
+    }
+
     /// Takes in one seed's report.
     pub fn add(&mut self, seed: u64, report: Report) {
         self.seeds += 1;
@@ -83,13 +87,17 @@ impl Summary {
 
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { seeds, failures, paths, simulated_ms, blocks, digest } = self;
+        let Self { doors, seeds, failures, paths, simulated_ms, blocks, digest } = self;
         writeln!(f, "{:<22}{:>8}{:>10}", "rare path", "seeds", "times")?;
         for (path, Reach { seeds, times }) in paths {
             writeln!(f, "{:<22}{seeds:>8}{times:>10}", path.to_string())?;
         }
+        let flag = if *doors == Doors::Gateways { " --gateways" } else { "" };
         for (seed, violations) in failures {
-            writeln!(f, "\nseed {seed} FAILED; replay: tallyport-lab sim --seed {seed} --trace")?;
+            writeln!(
+                f,
+                "\nseed {seed} FAILED; replay: tallyport-lab sim{flag} --seed {seed} --trace"
+            )?;
             violations.iter().try_for_each(|violation| writeln!(f, "  {violation}"))?;
         }
         writeln!(f, "\n{} simulated seconds, {blocks} blocks", simulated_ms / 1_000)?;

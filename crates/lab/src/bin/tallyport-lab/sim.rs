@@ -22,6 +22,9 @@ pub struct SimArgs {
     /// How many to run at once [default: one for each core]
     #[arg(long, value_name = "N")]
     jobs: Option<NonZero<usize>>,
+    /// Give cooperative 0 two gateways, which are killed and wiped, and send every key to both
+    #[arg(long)]
+    gateways: bool,
     /// Print what happens in one seed; `tallyport=trace` adds every message
     #[arg(long, value_name = "FILTER", num_args = 0..=1, conflicts_with = "seeds")]
     #[arg(default_missing_value = "tallyport=debug")]
@@ -29,16 +32,17 @@ pub struct SimArgs {
 }
 
 pub fn simulate(
-    SimArgs { seed, seeds, jobs, trace }: SimArgs,
+    SimArgs { seed, seeds, jobs, gateways, trace }: SimArgs,
     json: bool,
 ) -> Result<Exit, Failure> {
-    let mut summary = sim::Summary::default();
+    let doors = if gateways { sim::Doors::Gateways } else { sim::Doors::Clients };
+    let mut summary = sim::Summary::new(doors);
     if let Some(filter) = trace {
         let filter = filter.parse().context("--trace").or_exit(Exit::BadInput)?;
-        summary.add(seed, sim::simulate(seed, Some(filter)));
+        summary.add(seed, sim::simulate(seed, doors, Some(filter)));
     } else {
         let jobs = jobs.or(thread::available_parallelism().ok()).unwrap_or(NonZero::<usize>::MIN);
-        summary = sim::sweep(seed..seed.saturating_add(seeds), jobs, |seed, report| {
+        summary = sim::sweep(seed..seed.saturating_add(seeds), doors, jobs, |seed, report| {
             report.violations.iter().take(1).for_each(|first| eprintln!("seed {seed}: {first}"));
         });
     }

@@ -1,0 +1,386 @@
+//! One cooperative whose every request goes to both of its two gateways.
+//!
+//! Each gateway is the real [`Desk`] on a real client. They are killed, wiped and given wrong clocks
+//! all through the storm. A co-payer's signature goes to only one of them, or to neither, and some
+//! keys are old when they are first sent.
+//!
+//! Both must end each key alike, and as the shards did. What they tell goes to the history checker,
+//! which would find a second payment in the balances, and a stale one among the reads.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::{
+    FutureExt,
+    channel::oneshot,
+    future::{BoxFuture, Shared, join},
+};
+use parking_lot::Mutex;
+use rand::RngExt;
+use tallyport_client::{Client, Config, Credentials, IdempotencyKey};
+use tallyport_gateway::desk::{self, Desk, Parts, Refusal, Register, Stage};
+use tallyport_protocol::{
+    Action, CooperativeId, Outcome as Verdict, RequestId, RequestKey, ShardId,
+};
+
+use super::{
+    PROMISE,
+    clients::PAUSE,
+    findings::RarePath,
+    hosts::{Host, Hosts},
+    readers::reference,
+    scenario::{AFTERMATH, millis, pick},
+    time::Time,
+    wire::Identity,
+    world::{Process, World},
+};
+use crate::{
+    history::{Outcome, Reason, Record},
+    size::Account,
+    trace::{Op, Transfer},
+    translate::{account_id, action, with_balance, with_outcome},
+};
+
+/// Whose gateways they are.
+pub const COOPERATIVE: CooperativeId = CooperativeId(0);
+
+/// A key this old is about to expire, so its withdrawal races its signatures.
+const NEARLY_EXPIRED_MS: u64 = IdempotencyKey::LIFETIME_MS - 1_500;
+
+/// How long a write takes to become durable.
+const SYNC: Duration = Duration::from_millis(5);
+
+pub struct Gateways<'a> {
+    world: &'a World,
+    pair: [Gateway<'a>; 2],
+    /// Under the first operation that sends each.
+    payments: RefCell<BTreeMap<Op, Payment>>,
+    /// The ids that a gateway has said were never decided.
+    too_late: RefCell<Vec<RequestId>>,
+}
+
+/// What the banking system has stored.
+#[derive(Clone)]
+struct Payment {
+    key: IdempotencyKey,
+    action: Action,
+    /// The host of the gateway that is given the co-payers' signatures.
+    collector: Option<Host>,
+}
+
+/// What a gateway says of a key in the end.
+#[derive(Debug, PartialEq)]
+enum End {
+    /// With the block of each shard that certified it.
+    Decided(Verdict, BTreeMap<ShardId, u64>),
+    TooLate,
+    Unknown,
+}
+
+struct Gateway<'a> {
+    world: &'a World,
+    host: Host,
+    disk: RefCell<Arc<Disk>>,
+    running: RefCell<Option<Running>>,
+    /// The highest block behind any of its answers, which outlives its disk.
+    shown: Cell<u64>,
+}
+
+struct Running {
+    desk: Arc<Desk>,
+    /// Resolves when this is dropped, which breaks every call.
+    ended: Shared<oneshot::Receiver<()>>,
+    _life: (oneshot::Sender<()>, Process),
+}
+
+struct Disk {
+    time: Time,
+    records: Mutex<BTreeMap<RequestId, desk::Record>>,
+}
+
+impl<'a> Gateways<'a> {
+    pub fn new(world: &'a World) -> Self {
+        let pair = [1, 2].map(|place| Gateway::start(world, world.scenario.auditor_host() + place));
+        Self { world, pair, payments: RefCell::default(), too_late: RefCell::default() }
+    }
+
+    /// Harms both until the storm is over.
+    pub async fn suffer(&self) {
+        join(self.pair[0].suffer(), self.pair[1].suffer()).await;
+    }
+
+    /// Sends the key of operation `first` to both gateways, until each has ended it.
+    pub async fn submit(&self, op: Op, first: Op, transfer: &Transfer) -> Record {
+        let World { time, scenario, findings, .. } = self.world;
+        let payment = self.payment(first, transfer);
+        let (id, sent) = (payment.key.id(), time.now());
+        let both = join(self.pair[0].insist(&payment), self.pair[1].insist(&payment));
+        // Beyond the promise, a key may have to expire, and a clock to be compared again.
+        let ended = time.by(sent.max(scenario.calm + AFTERMATH) + 2 * PROMISE, both).await;
+        let record = Record::new(op, sent.as_micros() as u64, time.now_us(), Outcome::Unknown);
+        let Some((one, other)) = ended else {
+            findings.violation(format_args!("key {id}, sent at {sent:.3?}, has no outcome"));
+            return record;
+        };
+        let [one, other] = [one, other].map(|record| self.end_of(&payment, &record));
+        if one != other {
+            findings.violation(format_args!("key {id} ended as {one:?}, and as {other:?}"));
+        }
+        match one {
+            End::Decided(outcome, heights) => {
+                self.try_another_body(&payment).await;
+                with_outcome(record, outcome, heights)
+            }
+            End::TooLate => {
+                findings.reached(RarePath::KeyTooLate);
+                self.too_late.borrow_mut().push(id);
+                Record { outcome: Outcome::Refused, reason: Some(Reason::Expired), ..record }
+            }
+            End::Unknown => {
+                findings.violation(format_args!("key {id} ended as unknown"));
+                record
+            }
+        }
+    }
+
+    /// Reads at either gateway. It is sent a token only for what it has not shown itself.
+    pub async fn read(&self, op: Op, account: Account) -> Record {
+        let (time, gateway) = (&self.world.time, &self.pair[op as usize % 2]);
+        let sent_us = time.now_us();
+        let seen = self.pair.iter().map(|each| each.shown.get()).max();
+        let seen = seen.filter(|&seen| seen > gateway.shown.get()).unwrap_or(0);
+        let read = gateway.call(async |desk| {
+            desk.catch_up(seen).await?;
+            Ok(desk.client.balance(account_id(account)).await?)
+        });
+        let answer = read.await;
+        let record = Record::new(op, sent_us, time.now_us(), Outcome::Unknown);
+        match answer {
+            Some(Ok(balance)) => with_balance(record, Ok(balance)),
+            Some(Err(unreached @ Refusal::Unreached(..))) => {
+                self.world.findings.violation(unreached);
+                record
+            }
+            _ => record,
+        }
+    }
+
+    /// Ends the run, and holds the gateways to their word.
+    pub fn stop(&self) {
+        self.pair.iter().for_each(|gateway| drop(gateway.running.take()));
+        let chains = &self.world.watch.lock().chains;
+        for id in self.too_late.take() {
+            if let Some(outcome) = chains.outcome(RequestKey { submitter: COOPERATIVE, id }) {
+                self.world.findings.violation(format_args!("{id} was too late, and {outcome:?}"));
+            }
+        }
+    }
+
+    fn payment(&self, first: Op, transfer: &Transfer) -> Payment {
+        let (World { time, scenario, .. }, mut rng) = (self.world, self.world.rng());
+        let age_ms = pick(&mut rng, [0, 0, 0, 0, 0, NEARLY_EXPIRED_MS, NEARLY_EXPIRED_MS, 200_000]);
+        let made_ms = time.date_ms(scenario.auditor_host()) - age_ms;
+        let key: IdempotencyKey = match rng.random() {
+            true => RequestId::new(made_ms, &mut rng).into(),
+            false => format!("{made_ms}/payment-{first}").parse().expect("it has a time"),
+        };
+        let mut action = action(transfer);
+        if let Action::Transfer(transfer) = &mut action {
+            transfer.reference = reference(key.id());
+        }
+        let is_signed = age_ms == 0 || rng.random_ratio(2, 3);
+        let collector = is_signed.then_some(self.pair[rng.random_range(0..2)].host);
+        self.payments
+            .borrow_mut()
+            .entry(first)
+            .or_insert(Payment { key, action, collector })
+            .clone()
+    }
+
+    /// Checks any receipt as a stranger would, and against what the shards did.
+    fn end_of(&self, payment: &Payment, record: &desk::Record) -> End {
+        let World { scenario, watch, findings, .. } = self.world;
+        let receipt = match &record.stage {
+            Stage::Decided(receipt) => receipt,
+            Stage::TooLate => return End::TooLate,
+            _ => return End::Unknown,
+        };
+        if receipt.request.action != payment.action {
+            findings.violation(format_args!("key {} got another body's receipt", payment.key));
+        }
+        let (key, told) = (receipt.request.key, receipt.claimed_outcome());
+        let proved = receipt.verify(&scenario.network, &mut self.world.rng());
+        if proved.as_ref().ok() != told.as_ref() || watch.lock().chains.outcome(key) != told {
+            findings.violation(format_args!("{} was {told:?}, and proves {proved:?}", key.id));
+        }
+        if receipt.request.is_withdrawal() {
+            findings.reached(RarePath::Withdrawn);
+        }
+        let blocks = receipt.proofs.iter().map(|proof| proof.finality.header());
+        End::Decided(
+            told.expect("it has a proof"),
+            blocks.map(|block| (block.shard, block.height)).collect(),
+        )
+    }
+
+    /// Now and then, sends a key that has been decided with another body.
+    async fn try_another_body(&self, Payment { key, action, .. }: &Payment) {
+        let (Action::Transfer(mut other), true) =
+            (action.clone(), self.world.rng().random_ratio(1, 8))
+        else {
+            return;
+        };
+        other.reference.push('?');
+        let other = Action::Transfer(other);
+        let asked = self.pair[0].call(async |desk| desk.submit(key.clone(), other, PAUSE).await);
+        if let Some(Ok(answer)) = asked.await
+            && !answer.record.is_open()
+        {
+            self.world.findings.violation(format_args!("key {key} ended for another body too"));
+        }
+    }
+}
+
+impl<'a> Gateway<'a> {
+    fn start(world: &'a World, host: Host) -> Self {
+        let disk = RefCell::new(Disk::new(world).into());
+        let gateway = Self { world, host, disk, running: RefCell::default(), shown: Cell::new(0) };
+        gateway.restart();
+        gateway
+    }
+
+    fn restart(&self) {
+        let (World { scenario, time, wire, .. }, host) = (self.world, self.host);
+        let key = scenario.keys.cooperatives[COOPERATIVE.0 as usize].clone();
+        let credentials = Credentials { cooperatives: [(COOPERATIVE, key)].into(), auditor: None };
+        let (links, events) = wire.plug(host, Identity::Client(credentials.rights()));
+        let (network, clock) = (scenario.network.clone(), || time.clock(host, 100));
+        let (config, rng) = (Config::default(), self.world.rng());
+        let (client, driver) =
+            Client::over(network, credentials, config, links, events, clock(), rng);
+        let disk = self.disk.borrow().clone();
+        let unsettled = disk.records.lock().values().cloned().collect();
+        let (clock, metrics) = (Box::new(clock()), Arc::default());
+        let parts =
+            Parts { cooperative: COOPERATIVE, client, clock, register: disk, unsettled, metrics };
+        let (desk, work) = Desk::open(parts).expect("the cooperative exists");
+        let span = tracing::error_span!("gateway", host);
+        let process = self.world.spawn(host, span, join(driver, work).map(drop));
+        let (life, ended) = oneshot::channel();
+        self.running.replace(Some(Running { desk, ended: ended.shared(), _life: (life, process) }));
+    }
+
+    async fn suffer(&self) {
+        let (World { time, scenario, findings, .. }, mut rng) = (self.world, self.world.rng());
+        loop {
+            let begins = time.now() + millis(&mut rng, 100..4_000);
+            let ends = begins + millis(&mut rng, 1..1_500);
+            if ends > scenario.calm {
+                return;
+            }
+            time.sleep_until(begins).await;
+            if rng.random_ratio(1, 4) {
+                let by_ms = pick(&mut rng, [-180_000, 180_000, 30 * 86_400_000]);
+                tracing::info!(self.host, by_ms, "a gateway's clock is wrong");
+                time.shift_dates(Hosts::one(self.host), by_ms);
+                time.sleep_until(ends).await;
+                time.shift_dates(Hosts::one(self.host), -by_ms);
+                continue;
+            }
+            let is_wiped = rng.random();
+            tracing::info!(self.host, is_wiped, "a gateway is killed");
+            self.running.take();
+            if is_wiped {
+                findings.reached(RarePath::GatewayWiped);
+                self.disk.replace(Disk::new(self.world).into());
+            }
+            time.sleep_until(ends).await;
+            self.restart();
+        }
+    }
+
+    /// Does what the answers say, until one is an end.
+    async fn insist(&self, payment: &Payment) -> Arc<desk::Record> {
+        let World { time, findings, .. } = self.world;
+        loop {
+            match self.call(async |desk| self.attempt(desk, payment).await).await {
+                Some(Ok(record)) if !record.is_open() => return record,
+                Some(Ok(record))
+                    if !self.disk.borrow().records.lock().contains_key(&record.id()) =>
+                {
+                    findings.violation(format_args!(
+                        "{} was shown open, and is not on file",
+                        record.id()
+                    ));
+                }
+                Some(Err(Refusal::WrongClock(_))) => findings.reached(RarePath::WrongClockRefused),
+                Some(Err(refusal @ (Refusal::KeyReused(_) | Refusal::FalseSignature(_)))) => {
+                    findings.violation(refusal);
+                }
+                _ => {}
+            }
+            time.sleep(PAUSE).await;
+        }
+    }
+
+    async fn attempt(&self, desk: &Desk, payment: &Payment) -> Result<Arc<desk::Record>, Refusal> {
+        let (scenario, Payment { key, action, collector }) = (&self.world.scenario, payment);
+        let wait = pick(&mut self.world.rng(), [Duration::ZERO, PAUSE, PROMISE]);
+        let record = desk.submit(key.clone(), action.clone(), wait).await?.record;
+        let payer = record.missing(&scenario.network).next();
+        let Some(payer) = payer.filter(|_| record.is_collecting() && *collector == Some(self.host))
+        else {
+            return Ok(record);
+        };
+        let digest = record.request.digest(&scenario.network);
+        let consent = (payer, scenario.keys.cooperatives[payer.0 as usize].sign(&digest));
+        Ok(desk.add_signature(key.id(), consent, wait).await?.unwrap_or(record))
+    }
+
+    /// `None` if the gateway is down, or dies before it has answered.
+    async fn call<T>(
+        &self,
+        ask: impl AsyncFnOnce(&Desk) -> Result<T, Refusal>,
+    ) -> Option<Result<T, Refusal>> {
+        let running = self.running.borrow().as_ref().map(|it| (it.desk.clone(), it.ended.clone()));
+        let (desk, ended) = running?;
+        let answer = tokio::select! {
+            biased;
+            _ = ended => return None,
+            answer = ask(&desk) => answer,
+        };
+        self.shown.set(self.shown.get().max(desk.seen()));
+        Some(answer)
+    }
+}
+
+impl Disk {
+    fn new(world: &World) -> Self {
+        Self { time: world.time.clone(), records: Mutex::default() }
+    }
+}
+
+impl Register for Disk {
+    fn keep(
+        &self,
+        record: Arc<desk::Record>,
+    ) -> BoxFuture<'_, Result<(), tallyport_gateway::Error>> {
+        let write = move |()| {
+            let mut records = self.records.lock();
+            let earlier = records.remove(&record.id()).filter(|it| it.request == record.request);
+            let mut record = Arc::unwrap_or_clone(record);
+            record.consents.extend(earlier.into_iter().flat_map(|it| it.consents));
+            records.insert(record.id(), record);
+            Ok(())
+        };
+        self.time.sleep(SYNC).map(write).boxed()
+    }
+
+    fn remove(&self, id: RequestId) -> BoxFuture<'_, ()> {
+        self.time.sleep(SYNC).map(move |()| drop(self.records.lock().remove(&id))).boxed()
+    }
+}
