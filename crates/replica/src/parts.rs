@@ -163,7 +163,7 @@ impl Default for Limits {
             log_segment_bytes: tallyport_store::LogConfig::default().segment_bytes,
             history_bytes: 256 << 20,
             unarchived_bytes: 64 << 30,
-            scrub_bytes_per_s: 1 << 20,
+            scrub_bytes_per_s: 256 << 10,
             queue_weight: 32_768,
             proposal_weight: 12_288,
         }

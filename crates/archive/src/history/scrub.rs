@@ -16,7 +16,7 @@ use super::{
 use crate::ArchiveError;
 
 /// No segment counts as less, since each costs a request.
-const LEAST_BYTES: u64 = 256 << 10;
+const LEAST_BYTES: u64 = 64 << 10;
 
 /// One segment in this many is proved.
 const PROVED_ONE_IN: u32 = 64;

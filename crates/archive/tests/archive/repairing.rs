@@ -70,7 +70,7 @@ async fn a_spoiled_store_hides_no_decision_and_is_repaired_once_it_is_read() {
 async fn the_scrub_finds_what_nobody_reads() {
     for (what, number, bytes) in harms(&Rig::new(20)) {
         let mut rig = Rig::new(20).run(1..REPLICAS).await;
-        rig.scrub_bytes_per_s = 8 << 20;
+        rig.scrub_bytes_per_s = 2 << 20;
         let rig = rig.run(0..1).await;
         harm(&rig, number, bytes).await;
         pass(1_000).await;

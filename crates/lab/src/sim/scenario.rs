@@ -261,7 +261,7 @@ fn machines(shards: u16, collude: bool, is_large: bool, rng: &mut ChaCha8Rng) ->
                 history_bytes,
                 queue_weight: pick(rng, [12, 64, 32_768]),
                 proposal_weight,
-                scrub_bytes_per_s: 16 << 20,
+                scrub_bytes_per_s: 4 << 20,
                 ..Limits::default()
             };
             machines.push(Machine { id, role, limits });
