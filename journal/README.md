@@ -32,6 +32,8 @@ An entry says what was true when it was written.
 - [One log, in stamped sectors](one-log.md)
 - [A log that goes round](a-log-that-goes-round.md)
 - [History needs no index per decision](history-index.md)
+- [The ledger cuts and indexes the archive](a-catalog-in-the-ledger.md)
+- [Seven replicas write each signed request, in fewer bytes](what-a-segment-costs.md)
 - [The way back ships blocks, refuses on any trace, and names what it cannot know](the-way-back.md)
 - [History is pruned by the time that later history shows](pruning-without-a-clock.md)
 - [The S3 tests run Garage](a-real-s3-server.md)

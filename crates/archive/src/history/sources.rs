@@ -21,7 +21,7 @@ use crate::{
 /// How many segments that have been read stay in memory.
 const CACHED_SEGMENTS: usize = 8;
 
-/// How many indexes do. Ten years are seven deep.
+/// How many indexes do. Ten years are six deep.
 const CACHED_INDEXES: usize = 64;
 
 /// How far a read may go. Each takes longer than the last, and only the store can fail to answer.

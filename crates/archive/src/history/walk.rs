@@ -4,7 +4,7 @@ use tallyport_protocol::catalog::{Catalog, Summary};
 
 use super::{History, Reach};
 
-/// A walk goes through no more indexes than this. Reaching one segment takes seven at most.
+/// A walk goes through no more indexes than this. Reaching one segment of ten years takes six.
 const MAX_INDEXES: usize = 4_096;
 
 /// The summaries that have yet to be looked at, the next one last.
