@@ -120,7 +120,7 @@ impl Node {
         let Checkpoints { latest, is_self_contained, oldest, stretch_bytes, .. } = self.checkpoints;
         let before = latest.min(self.log.end().back(stretch_bytes));
         if is_self_contained && before.bytes_since(oldest) > stretch_bytes / PRUNINGS {
-            self.chain.forget_archive(before);
+            self.chain.forget_logged(before);
             self.log.prune(before);
             self.checkpoints.oldest = before;
         }

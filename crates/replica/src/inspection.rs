@@ -81,8 +81,8 @@ impl Node {
     /// Reads a final block from the log, as one of the client's lookups.
     pub(crate) fn send_block(&mut self, client: ClientId, serial: Serial, height: u64) {
         let before = height.checked_sub(1);
-        let archived = before.and_then(|before| self.chain.archived_after(before)?.next());
-        let read = archived.map(|archived| self.log.read(archived.position));
+        let logged = before.and_then(|before| self.chain.logged_after(before)?.next());
+        let read = logged.map(|logged| self.log.read(logged.position));
         let post = self.post.clone();
         let answer = async move {
             let bytes = match read {

@@ -27,7 +27,7 @@ pub(crate) struct Finalized {
 
 /// A final block that peers can fetch.
 #[derive(Clone)]
-pub(crate) struct Archived {
+pub(crate) struct Logged {
     pub position: Position,
     pub bytes: usize,
     pub certificate: Option<Certificate>,
@@ -75,7 +75,7 @@ impl Chain {
         let commit = |(index, candidate): (usize, Candidate)| {
             self.sighting = candidate.sighting();
             let Candidate { block, bytes, draft, logged, .. } = candidate;
-            self.archive.push_back(Archived {
+            self.logged.push_back(Logged {
                 position: logged.expect("it was realized"),
                 bytes,
                 certificate: (index == ancestors.len()).then(|| certificate.clone()),
@@ -100,7 +100,7 @@ impl Chain {
     pub fn install(&mut self, ledger: Ledger, certificate: Certificate) {
         assert!(ledger.header().height > self.tip().height, "a snapshot would undo final blocks");
         self.ledger = ledger;
-        self.archive.clear();
+        self.logged.clear();
         self.move_tip(certificate);
     }
 
@@ -113,14 +113,14 @@ impl Chain {
     }
 
     /// Stops offering what a prune of the log may remove.
-    pub fn forget_archive(&mut self, before: Position) {
-        let gone = self.archive.iter().rposition(|archived| archived.position < before);
-        self.archive.drain(..gone.map_or(0, |last| last + 1));
+    pub fn forget_logged(&mut self, before: Position) {
+        let gone = self.logged.iter().rposition(|logged| logged.position < before);
+        self.logged.drain(..gone.map_or(0, |last| last + 1));
     }
 
     /// The final blocks after `height`, unless the log does not reach back so far.
-    pub fn archived_after(&self, height: u64) -> Option<impl Iterator<Item = &Archived>> {
+    pub fn logged_after(&self, height: u64) -> Option<impl Iterator<Item = &Logged>> {
         let wanted = usize::try_from(self.tip().height.saturating_sub(height)).ok()?;
-        Some(self.archive.range(self.archive.len().checked_sub(wanted)?..))
+        Some(self.logged.range(self.logged.len().checked_sub(wanted)?..))
     }
 }

@@ -21,7 +21,7 @@ use tallyport_protocol::{Block, Certificate, Certified, Digest, Header, Network}
 use self::candidates::Candidate;
 pub(crate) use self::{
     candidates::Sighting,
-    finality::{Archived, Finalized},
+    finality::{Finalized, Logged},
 };
 use crate::unvouched::Unvouched;
 
@@ -45,7 +45,7 @@ pub(crate) struct Chain {
     /// Certificates of blocks that are final and not yet applied, by view.
     waiting: BTreeMap<u64, (Digest, Certificate)>,
     /// Where the log has the latest final blocks, the tip last.
-    archive: VecDeque<Archived>,
+    logged: VecDeque<Logged>,
 }
 
 /// Why a block cannot be executed.
@@ -69,7 +69,7 @@ impl Chain {
             proposals: BTreeMap::new(),
             unvouched: Unvouched::default(),
             waiting: BTreeMap::new(),
-            archive: VecDeque::new(),
+            logged: VecDeque::new(),
         }
     }
 

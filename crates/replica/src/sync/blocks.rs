@@ -135,15 +135,15 @@ impl Node {
             return;
         }
         let (mut bytes, mut uncertified, mut is_enough) = (0, 0, false);
-        let wanted = self.chain.archived_after(after).map(|archive| {
-            Vec::from_iter(archive.take(MAX_BLOCKS).map_while(|archived| {
-                uncertified += usize::from(archived.certificate.is_none());
+        let wanted = self.chain.logged_after(after).map(|logged| {
+            Vec::from_iter(logged.take(MAX_BLOCKS).map_while(|logged| {
+                uncertified += usize::from(logged.certificate.is_none());
                 let is_wanted = !is_enough
-                    && bytes + archived.bytes <= MAX_ANSWER_BYTES
+                    && bytes + logged.bytes <= MAX_ANSWER_BYTES
                     && uncertified <= MAX_UNCERTIFIED;
-                bytes += archived.bytes + size_of::<Certificate>();
-                is_enough = bytes >= ANSWER_BYTES && archived.certificate.is_some();
-                is_wanted.then(|| archived.clone())
+                bytes += logged.bytes + size_of::<Certificate>();
+                is_enough = bytes >= ANSWER_BYTES && logged.certificate.is_some();
+                is_wanted.then(|| logged.clone())
             }))
         });
         let mut wanted = wanted.unwrap_or_default();
@@ -153,16 +153,15 @@ impl Node {
         }
 
         self.fetcher.answering[usize::from(peer)] = true;
-        let records = try_join_all(wanted.iter().map(|archived| self.log.read(archived.position)));
+        let records = try_join_all(wanted.iter().map(|logged| self.log.read(logged.position)));
         let post = self.post.clone();
         let answer = async move {
             // The asker decodes nothing that takes more memory than this.
             let mut room = unvouched::BYTES;
-            let blocks = records.await?.into_iter().zip(wanted).map(|(bytes, archived)| {
+            let blocks = records.await?.into_iter().zip(wanted).map(|(bytes, logged)| {
                 let Ok(Record::Block(block)) = decode(&bytes?) else { return None };
-                room =
-                    room.checked_sub(unvouched::footprint(&block.inputs, &[], archived.bytes))?;
-                Some((block, archived.certificate))
+                room = room.checked_sub(unvouched::footprint(&block.inputs, &[], logged.bytes))?;
+                Some((block, logged.certificate))
             });
             let answer =
                 blocks.collect::<Option<_>>().map_or(PeerMessage::Pruned, PeerMessage::Chain);

@@ -23,7 +23,7 @@ use tallyport_store::Log;
 
 use super::{Base, Head, Object, Shipped};
 use crate::{
-    chain::{Archived, Chain},
+    chain::{Chain, Logged},
     recovery::save_snapshot,
 };
 
@@ -116,7 +116,7 @@ struct Turn {
     log: Log,
     latest: Certified,
     /// Where the log has the blocks from the old head to `latest`. None, if it lacks any.
-    blocks: Vec<Archived>,
+    blocks: Vec<Logged>,
     /// What the old head said.
     base: Option<Base>,
     snapshot: Option<Bytes>,
@@ -130,7 +130,7 @@ impl Turn {
         chain: &Chain,
         log: &Log,
     ) -> Self {
-        let after = head.as_ref().and_then(|head| chain.archived_after(head.latest.header.height));
+        let after = head.as_ref().and_then(|head| chain.logged_after(head.latest.header.height));
         let blocks = Vec::from_iter(after.into_iter().flatten().cloned());
         let base = head.map(|head| head.base);
         let is_due = blocks.is_empty() || base.is_none_or(Base::is_worn);
@@ -155,7 +155,7 @@ impl Turn {
     async fn ship_blocks(&self) -> Result<Option<u64>, StoreFailure> {
         let mut shipment = Vec::new();
         // One at a time, so that the log's own writes never queue behind these reads.
-        for Archived { position, certificate, .. } in &self.blocks {
+        for Logged { position, certificate, .. } in &self.blocks {
             let Ok(Some(record)) = self.log.read(*position).await else { return Ok(None) };
             shipment.push(Shipped { record: record.into(), certificate: certificate.clone() });
         }
