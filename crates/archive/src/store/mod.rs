@@ -3,6 +3,7 @@
 mod impatient;
 mod location;
 mod memory;
+mod rationed;
 mod real;
 
 use std::ops::Range;

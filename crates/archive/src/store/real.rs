@@ -10,15 +10,17 @@ use object_store::{
     path::Path,
 };
 
-use super::{Location, Reply, Store, StoreFailure};
+use super::{Location, Reply, Store, StoreFailure, rationed::Rationed};
 
 /// How many reads must fail before an object is called damaged.
 const READS: usize = 2;
 
 /// Opens the store at a [`Location`], which need not be up. Its operations need a tokio runtime.
 pub fn open_store(location: &str) -> Result<Arc<dyn Store>, StoreFailure> {
-    let store = Location::of(location).open();
-    Ok(Arc::new(RealStore(store.map_err(|why| StoreFailure(format!("{location}: {why}")))?)))
+    let place = Location::of(location);
+    let store = place.open().map_err(|why| StoreFailure(format!("{location}: {why}")))?;
+    let store = Arc::new(RealStore(store));
+    Ok(if let Location::Folder(_) = place { Arc::new(Rationed::new(store)) } else { store })
 }
 
 struct RealStore(Arc<dyn ObjectStore>);

@@ -1,9 +1,10 @@
 //! A folder and the store in memory behave alike.
 
-use std::sync::Arc;
+use std::{process::Command, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tallyport_archive::{Archive, ArchiveError, MemoryStore, Store, open_store};
+use tokio::time::timeout;
 
 use crate::books::{Books, SHARD};
 
@@ -47,4 +48,22 @@ async fn a_folder_keeps_a_shards_segments() {
 #[tokio::test]
 async fn memory_keeps_a_shards_segments() {
     keeps_a_shards_segments(Arc::new(MemoryStore::default())).await;
+}
+
+/// Opening a pipe that nobody writes to blocks its thread, as a mount that hangs does.
+#[test]
+fn a_folder_that_hangs_leaves_threads_for_the_replicas_own_disk() {
+    let folder = tempfile::tempdir().unwrap();
+    assert!(Command::new("mkfifo").arg(folder.path().join("pipe")).status().unwrap().success());
+    let store = open_store(folder.path().to_str().unwrap()).unwrap();
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.max_blocking_threads(64).enable_all().build().unwrap();
+    let has_a_thread = runtime.block_on(async {
+        for _ in 0..100 {
+            timeout(Duration::from_millis(2), store.get("pipe")).await.unwrap_err();
+        }
+        timeout(Duration::from_secs(10), tokio::task::spawn_blocking(|| ())).await.is_ok()
+    });
+    runtime.shutdown_background();
+    assert!(has_a_thread);
 }
