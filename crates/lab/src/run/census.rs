@@ -46,13 +46,13 @@ pub struct Archived {
 
 impl Archived {
     pub fn in_folder(network: &Path) -> Self {
-        let (mut total, mut folders) = (Self::default(), vec![network.join("archive")]);
-        while let Some(folder) = folders.pop() {
-            let is_segments = folder.ends_with("segments");
+        let (mut total, mut folders) = (Self::default(), vec![(network.join("archive"), false)]);
+        while let Some((folder, is_within_segments)) = folders.pop() {
+            let is_segments = is_within_segments || folder.ends_with("segments");
             let bytes = if is_segments { &mut total.segment_bytes } else { &mut total.other_bytes };
             for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
                 match entry.metadata() {
-                    Ok(found) if found.is_dir() => folders.push(entry.path()),
+                    Ok(found) if found.is_dir() => folders.push((entry.path(), is_segments)),
                     found => *bytes += found.map_or(0, |file| file.len()),
                 }
             }

@@ -1,7 +1,12 @@
 //! A cooperative loses its gateways and their disks, and loses nothing else.
 
+use std::thread;
+
 use serde_json::Value;
-use tallyport_lab::{evidence::Evidence, trace::Action};
+use tallyport_lab::{
+    evidence::Evidence,
+    trace::{Action, Operation},
+};
 
 use super::Bench;
 
@@ -32,4 +37,43 @@ fn every_key_has_one_outcome_at_two_gateways_that_are_killed_and_wiped_among_lia
     assert!(count(&report, "past_receipts") > transfers, "{report}");
     assert!(count(&report, "wipes") >= 2 && count(&report, "past_entries") > transfers, "{report}");
     assert!(report["reads"]["read"].as_u64() > Some(200), "{report}");
+}
+
+/// A replica keeps each file for some seconds, whatever its cap. So these are long, and run side by side.
+#[test]
+fn a_new_gateway_has_the_whole_past_after_history_has_turned_over_ten_times() {
+    let bench = Bench::new();
+    let drill = |faults: &str| {
+        let (report, evidence) = bench.clean_run_in(
+            faults,
+            &format!(
+                "--drill lost-gateway --faults {faults} --history-mib 0.03125 --segment-kib 4 \
+                 --workload clearing --rate 200 --seconds 60 --shards 2 --cooperatives 8"
+            ),
+        );
+        assert!(count(&report, "history_turnovers") >= 10, "{report}");
+        let operations = evidence.trace.operations().iter().zip(0..);
+        let is_past = |(it, op): &(&Operation, _)| {
+            matches!(it.action, Action::Transfer(_))
+                && it.at_us < 12_000_000
+                && evidence.trace.cooperative(*op) == evidence.only_feed
+        };
+        let past = operations.filter(is_past).count();
+        assert!(past > 500 && count(&report, "past_transfers") == past, "{report}");
+        assert!(count(&report, "past_receipts") > past / 2, "{report}");
+        assert!(count(&report, "past_entries") > past && count(&report, "first_payment_ms") > 0);
+        assert!(report["footprint"]["archive_bytes_per_transfer"].as_f64() > Some(0.0), "{report}");
+        assert!(!bench.path(faults).join("network/archive").exists());
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| drill("liars"));
+        drill("amnesia");
+    });
+}
+
+#[test]
+fn a_drill_that_ends_before_history_has_turned_over_does_not_pass() {
+    let traffic = "--workload uniform --rate 20 --seconds 2 --shards 1 --cooperatives 2";
+    let printed = Bench::new().lab(&format!("run --out out --drill lost-gateway {traffic}"), 3);
+    assert!(printed.contains("no violations") && printed.contains("TOO FEW"), "{printed}");
 }

@@ -71,13 +71,18 @@ impl Bench {
     /// A run that must keep every promise, both as it says itself and as its files do.
     #[track_caller]
     fn clean_run(&self, arguments: &str) -> (Value, Evidence) {
-        let printed = self.lab(&format!("run --json --out out {arguments}"), 0);
-        self.lab("check out", 0);
-        let report = fs::read_to_string(self.path("out/report.json")).unwrap();
+        self.clean_run_in("out", arguments)
+    }
+
+    #[track_caller]
+    fn clean_run_in(&self, out: &str, arguments: &str) -> (Value, Evidence) {
+        let printed = self.lab(&format!("run --json --out {out} {arguments}"), 0);
+        self.lab(&format!("check {out}"), 0);
+        let report = fs::read_to_string(self.path(out).join("report.json")).unwrap();
         let report: Value = serde_json::from_str(&report).unwrap();
         assert_eq!(report, serde_json::from_str::<Value>(&printed).unwrap());
         assert_eq!(report["violations"], 0);
-        (report, Evidence::read(&self.path("out")).unwrap())
+        (report, Evidence::read(&self.path(out)).unwrap())
     }
 
     /// Starts a long run, and returns once it is playing.
