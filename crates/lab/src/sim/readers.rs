@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use tallyport_client::{Error, Statement};
+use tallyport_client::{Error, Selection, Statement};
 use tallyport_protocol::{self as protocol, Outcome, RequestId};
 
 use super::{PROMISE, clients::Cooperative, world::World};
@@ -14,11 +14,16 @@ use crate::{entries::Entry, translate::entry};
 /// How long a wait for entries lasts before it is dropped, to see whether the client is still there.
 const GLANCE: Duration = Duration::from_millis(300);
 
+/// How long a whole statement may take. It is many reads, and liars may delay each.
+const STATEMENT_TIME: Duration = Duration::from_secs(30);
+
 /// What one cooperative has read.
 #[derive(Default)]
 pub struct Reader {
     pub cursor: Cell<u64>,
     pub entries: RefCell<Vec<Entry>>,
+    /// The date of each.
+    dates_ms: RefCell<Vec<u64>>,
 }
 
 /// What the transfer with this id is for. About half say nothing.
@@ -56,6 +61,35 @@ impl Reader {
             Some(Ok(page)) if is_as_before(&page) => {}
             other => world.findings.violation(format_args!("a first page was {other:?}")),
         }
+        for selection in self.selections() {
+            let read = statement(cooperative, selection.clone(), self.cursor.get());
+            match world.time.by(world.time.now() + STATEMENT_TIME, read).await {
+                Some(Ok(entries)) if entries == self.select(&selection) => {}
+                other => world.findings.violation(format_args!("{selection:?} was {other:?}")),
+            }
+        }
+    }
+
+    /// The account of the middle entry, and the dates of the middle half of the entries.
+    fn selections(&self) -> Vec<Selection> {
+        let (entries, mut dates_ms) = (self.entries.borrow(), self.dates_ms.borrow().clone());
+        let Some(middle) = entries.get(entries.len() / 2) else { return Vec::new() };
+        dates_ms.sort_unstable();
+        let dates_ms = dates_ms[entries.len() / 4]..dates_ms[entries.len() * 3 / 4] + 1;
+        vec![
+            Selection { member: Some(middle.account.member), ..Selection::default() },
+            Selection { dates_ms, ..Selection::default() },
+        ]
+    }
+
+    /// What a statement must have, by the feed.
+    fn select(&self, Selection { member, dates_ms, .. }: &Selection) -> Vec<Entry> {
+        let (entries, dates) = (self.entries.borrow(), self.dates_ms.borrow());
+        let selected = entries.iter().zip(dates.iter()).filter(|(entry, date_ms)| {
+            member.is_none_or(|member| member == entry.account.member)
+                && dates_ms.contains(*date_ms)
+        });
+        selected.map(|(&entry, _)| entry).collect()
     }
 
     /// Checks what the history checker cannot, since it knows no ids.
@@ -69,5 +103,22 @@ impl Reader {
             world.findings.violation(format_args!("a feed gave {told:?}"));
         }
         self.entries.borrow_mut().push(entry(told));
+        self.dates_ms.borrow_mut().push(told.time_ms);
     }
+}
+
+/// The selected entries up to number `last`, as a client that has kept none reads them.
+async fn statement(
+    cooperative: &Cooperative<'_>,
+    mut selection: Selection,
+    last: u64,
+) -> Result<Vec<Entry>, Error> {
+    let statements = cooperative.next_client().await.statements(cooperative.id, ())?;
+    let mut entries = Vec::new();
+    while selection.after < last {
+        let page = statements.page(&selection, 1_000).await?;
+        entries.extend(page.entries.iter().filter(|told| told.number <= last).map(entry));
+        selection.after = page.next;
+    }
+    Ok(entries)
 }
