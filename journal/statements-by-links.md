@@ -59,8 +59,9 @@ its members 15 credits, 20 times a second, for 30 s.
 | 1a76bef | 600 | 7,193 | 810 ms |
 | Now | 6 | 2,387 | 540 ms |
 
-After 508,500 entries its disk was deleted. It gave a member's whole statement 0.1 s after it was started, found
-a date half way back in 0.04 s, and had copied everything after 8 s. The replicas had those entries on their own disks.
+In another run its disk was deleted after 499,800 entries, which the replicas had only in a folder archive. It gave a
+member's whole statement 0.8 s after it was started, and one of 520 entries in 1 s more. It found an early date in
+0.04 s, and had copied everything after 11 s.
 
 ## Wrong guesses
 
@@ -68,3 +69,5 @@ a date half way back in 0.04 s, and had copied everything after 8 s. The replica
   keeps a number of entries instead.
 - We meant the cache to hold old entries that a caller had asked for. Dropping the oldest would then drop exactly
   those. A search's entries now stay in a small memory of their own.
+- Four reads at a time seemed a harmless bound. With the store down, four old statements then held up every recent
+  one, so a slow read no longer counts.

@@ -1,6 +1,10 @@
 //! Where a statement's entries come from: the caller's copies, or else the network.
 
-use std::sync::{Mutex, MutexGuard};
+use std::{
+    pin::pin,
+    sync::{Mutex, MutexGuard},
+    time::Duration,
+};
 
 use tallyport_protocol::{CooperativeId, Entry, REPLICAS, ReplicaId, ShardId};
 use tokio::sync::Semaphore;
@@ -17,6 +21,10 @@ const RUN_ENTRIES: u64 = 2_048;
 /// How many reads are with the network at once. A replica takes 16 from one client, and the
 /// client's feed needs some of those.
 const READS: usize = 4;
+
+/// A read that has taken this long is no longer counted. It may be waiting for an archive that is
+/// down, and must not hold up reads of recent entries.
+const SLOW_READ: Duration = Duration::from_millis(500);
 
 /// The replica that answered first is asked next time. So that one which dawdles cannot keep that
 /// place, every so many reads go to a rival as well, each replica in turn.
@@ -97,7 +105,17 @@ impl<C: Copies> Sources<C> {
     }
 
     async fn fetch(&self, after: u64, until: u64) -> Result<Vec<Entry>, Error> {
-        let _place = self.reading.acquire().await.expect("it is never closed");
+        let place = self.reading.acquire().await.expect("it is never closed");
+        let (clock, mut read) = (&self.client.shared.clock, pin!(self.read(after, until)));
+        tokio::select! {
+            biased;
+            entries = &mut read => return entries,
+            () = clock.sleep_until(clock.elapsed() + SLOW_READ) => drop(place),
+        }
+        read.await
+    }
+
+    async fn read(&self, after: u64, until: u64) -> Result<Vec<Entry>, Error> {
         let mut feed = self.client.feed(self.cooperative, after)?;
         feed.look_back(until, self.first_to_ask());
         loop {

@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use futures::future::join_all;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyport_client::{Copies, Error, Selection, Shelf, Statements};
 use tallyport_ledger::Ledger;
@@ -17,7 +18,7 @@ use tallyport_protocol::{
     Leg, Request, RequestId, SignedRequest, Transfer, Verified,
     wire::{EntriesRequest, Excerpt, Serial, ToClient, ToReplica},
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::stage::{HOME, Stage};
 
@@ -277,4 +278,27 @@ async fn a_page_ends_before_what_cannot_be_read_and_the_next_one_fails() {
     assert_eq!((page.entries.len(), page.next, page.has_more()), (32, 32, true));
     let next = statements.page(&Selection { after: 32, ..Selection::default() }, 100).await;
     assert!(matches!(next, Err(Error::Unavailable(HOME))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_who_wait_for_an_archive_that_is_down_do_not_hold_up_recent_statements() {
+    let stage = Stage::new();
+    let books = Books::new(&stage, hourly);
+    stage.script(move |_, message| match *message {
+        ToReplica::Entries(_, EntriesRequest { after: ..1_000, .. }) => None,
+        _ => books.answer(message),
+    });
+    let statements = stage.client.statements(OWN, ()).unwrap();
+    let waiting = join_all((0..8).map(|_| async {
+        loop {
+            statements.consecutive(0, 10).await.unwrap_err();
+        }
+    }));
+    let selection = during(Some(BUSY), 990..2_000);
+    let recent = timeout(Duration::from_secs(15), read(&statements, &selection, 100));
+    tokio::select! {
+        biased;
+        _ = waiting => unreachable!(),
+        recent = recent => assert_eq!(recent.unwrap().unwrap().len(), 11),
+    }
 }

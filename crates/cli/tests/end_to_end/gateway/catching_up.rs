@@ -1,6 +1,6 @@
 //! A gateway's entries are a cache. Whatever it lacks comes from the network, and none is left out.
 
-use std::fs;
+use std::{fs, path::PathBuf};
 
 use serde_json::{Value, json};
 
@@ -45,7 +45,16 @@ fn await_turnover(scratch: &Scratch) {
 }
 
 #[test]
+fn a_gateway_that_was_away_for_longer_than_the_replicas_own_history_misses_nothing() {
+    comes_back_to_every_entry(|_| {});
+}
+
+#[test]
 fn a_gateway_with_a_new_disk_has_every_entry_though_history_has_turned_over() {
+    comes_back_to_every_entry(|data| fs::remove_dir_all(data).unwrap());
+}
+
+fn comes_back_to_every_entry(meanwhile: fn(PathBuf)) {
     let scratch = Scratch::new();
     create_with_short_history(&scratch);
     let _dev = scratch.dev("--gateways 1");
@@ -56,7 +65,7 @@ fn a_gateway_with_a_new_disk_has_every_entry_though_history_has_turned_over() {
     assert_eq!(numbers(&first, "amount"), [7]);
 
     gateway.kill();
-    fs::remove_dir_all(scratch.path("tallyport-dev/gateways/2/data")).unwrap();
+    meanwhile(scratch.path("tallyport-dev/gateways/2/data"));
     pay_everyone(&payer, 2, 20);
     await_turnover(&scratch);
     gateway.restart();
