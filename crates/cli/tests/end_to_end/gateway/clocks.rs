@@ -1,10 +1,11 @@
-//! A gateway whose clock is minutes wrong says so, and signs nothing that can never run.
+//! A gateway whose clock is minutes wrong says so, and signs nothing that can never run. No wrong date,
+//! its own or its shard's, makes it forget a key.
 
 use super::{
     caller::{Caller, Process, payment},
     keys::{new_folder, uuid},
 };
-use crate::harness::{ONE_SHARD, OPENING, Scratch};
+use crate::harness::{ONE_SHARD, OPENING, Scratch, eventually};
 
 #[test]
 fn a_gateway_with_a_wrong_clock_refuses_new_keys_and_answers_old_ones() {
@@ -45,4 +46,28 @@ fn a_shard_that_has_halted_is_not_a_wrong_clock() {
         "pending"
     );
     silent.iter().for_each(|&id| replicas.resume(id).unwrap());
+}
+
+#[test]
+fn a_block_dated_over_a_month_ahead_makes_no_key_forgotten() {
+    let scratch = Scratch::new();
+    let dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let mut gateway = Process::start(&scratch, "--as 1");
+    let (caller, rent) = (Caller::spending(&scratch, 1), uuid(0));
+    let paid = caller.pay(&rent, "1:1", "2:1", 100).is(200);
+    drop(dev);
+
+    let dev = scratch.dev_with_clock("--no-gateways", "+40d");
+    caller
+        .post("/v1/transfers?wait=60", &uuid(-61), &payment("1:2", "2:2", 1))
+        .is_problem(402, "expired");
+    drop(dev);
+
+    let _dev = scratch.dev("--no-gateways");
+    gateway.restart();
+    assert_eq!(caller.pay(&rent, "1:1", "2:1", 100).is(200), paid);
+    assert_eq!(caller.get(paid["receipt"].as_str().unwrap()).status, 200);
+    eventually("it is ready", || caller.get("/readyz").status == 200);
+    caller.pay("later", "1:1", "2:1", 1).is(200);
+    assert_eq!(caller.balance("1:1"), OPENING - 101);
 }
