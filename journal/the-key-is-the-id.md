@@ -37,6 +37,21 @@ end-to-end tests, fail on 1a76bef in those ways.
   no longer than its key is old, so a new key is not kept waiting.
 - Two copies of a receipt prove one decision in the same blocks, and may have different signers.
 
+## A gateway's CPU
+
+`tallyport-lab run --gateways --workload uniform --rate 1000 --seconds 10 --shards 4 --cooperatives 8`, so 125
+transfers a second at each gateway, feed included. Each row is two runs, in turn, on a machine that was busy
+with builds. The new rows are of the dev profile.
+
+| Gateway | µs for each transfer |
+|---|---|
+| 1a76bef, release profile | 1,177 and 1,334 |
+| Now, with its four worker threads | 926 and 1,051 |
+| Now, with one | 742 and 788 |
+
+So the syncs were the smaller part. The gateway keeps its four threads, since we did not measure how many
+transfers a second one carries.
+
 ## Traps
 
 - The usual comparison is not enough to expire a withdrawal. Block time can step back, and at a date of 0 it
