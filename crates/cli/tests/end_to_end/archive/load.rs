@@ -14,7 +14,7 @@ use futures::{StreamExt, future::join_all, stream};
 use rand::RngExt;
 use tallyport::folder::{NetworkFolder, Size};
 use tallyport_client::{Client, Config};
-use tallyport_protocol::{CooperativeId, Network, Outcome, SignedRequest};
+use tallyport_protocol::{CooperativeId, Entry, Network, Outcome, SignedRequest};
 use tokio::{runtime::Runtime, task::JoinHandle, time::sleep};
 
 use super::past::transfer;
@@ -110,17 +110,9 @@ impl Load {
             BTreeSet::from_iter(commits.flat_map(|(SignedRequest { request, .. }, _)| {
                 request.transfer().unwrap().legs().map(|leg| (request.key, leg.account, leg.amount))
             }));
-        for cooperative in (0..COOPERATIVES).map(CooperativeId) {
-            let mut feed = client.feed(cooperative, 0).unwrap();
-            loop {
-                let page = self.runtime.block_on(feed.next()).unwrap();
-                for entry in page.entries {
-                    assert!(legs.remove(&(entry.key, entry.account, entry.amount)), "{entry:?}");
-                }
-                if feed.cursor() == page.latest {
-                    break;
-                }
-            }
+        let feeds = join_all((0..COOPERATIVES).map(|it| entries(&client, CooperativeId(it))));
+        for entry in self.runtime.block_on(feeds).concat() {
+            assert!(legs.remove(&(entry.key, entry.account, entry.amount)), "{entry:?}");
         }
         assert_eq!(legs, BTreeSet::new());
     }
@@ -129,6 +121,17 @@ impl Load {
         let (_inside, credentials) = (self.runtime.enter(), self.folder.credentials().unwrap());
         let config = Config { deadline: Duration::from_secs(60), ..Config::default() };
         Client::connect(self.folder.network().clone(), credentials, config).unwrap()
+    }
+}
+
+async fn entries(client: &Client, cooperative: CooperativeId) -> Vec<Entry> {
+    let (mut feed, mut entries) = (client.feed(cooperative, 0).unwrap(), Vec::new());
+    loop {
+        let page = feed.next().await.unwrap();
+        entries.extend(page.entries);
+        if feed.cursor() == page.latest {
+            return entries;
+        }
     }
 }
 
