@@ -25,7 +25,7 @@ const YEAR_MS: u64 = 366 * 86_400_000;
 const REMEMBERED_BLOCKS: usize = 15;
 
 /// A payment with the longest reference. The number says which way it goes.
-fn payment(number: u32, id: RequestId) -> SignedRequest {
+pub fn payment(number: u32, id: RequestId) -> SignedRequest {
     let leg = |member| vec![Leg { account: AccountId::new(0, member), amount: Amount(1) }].into();
     let (debits, credits) = (leg(number % 2), leg(1 - number % 2));
     let transfer = Transfer { debits, credits, reference: "x".repeat(MAX_REFERENCE_BYTES) };
@@ -53,7 +53,7 @@ async fn catch_up(stage: &mut Stage, blocks: usize, rng: &mut StdRng) -> Vec<Req
     keys
 }
 
-fn nothing_new(_: u8, question: PeerMessage) -> Option<PeerMessage> {
+pub fn nothing_new(_: u8, question: PeerMessage) -> Option<PeerMessage> {
     matches!(question, PeerMessage::WantChain(_)).then(|| PeerMessage::Chain(Vec::new()))
 }
 

@@ -1,5 +1,6 @@
 //! One real replica, among peers that the tests play.
 
+mod backup;
 mod clocks;
 mod downloads;
 mod lookups;

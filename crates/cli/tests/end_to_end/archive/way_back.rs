@@ -12,6 +12,7 @@ use tallyport_protocol::ShardId;
 
 use super::{
     load::{Load, create},
+    past::{Past, days_ago},
     verify::flip_a_bit,
 };
 use crate::harness::{Ran, Scratch, eventually};
@@ -147,7 +148,7 @@ fn a_shard_is_not_rebuilt_while_anything_shows_that_it_went_further() {
     refused(rebuild("STORE=before-local"), "a replica that still runs");
 
     lose_every_disk(&scratch, &folder);
-    refused(rebuild("STORE=before-crossing"), "Shard 1 took");
+    refused(rebuild("STORE=before-crossing"), "Shard 1 took messages");
     refused(rebuild("STORE=before-local RECEIPTS=new.receipt"), "a receipt has block");
     copy_archive(&scratch, "sound");
     let shipments = backup(&folder, "blocks");
@@ -166,6 +167,19 @@ fn a_shard_is_not_rebuilt_while_anything_shows_that_it_went_further() {
     ShardId(1).replicas().take(3).for_each(|id| scratch.replicas().kill(id).unwrap());
     let silent = scratch.run("archive rebuild --shard 0 --archive sound --out none --timeout 1");
     silent.exits(3).says("shard 1 makes no blocks");
+}
+
+#[test]
+fn a_later_segment_refuses_a_rebuild_and_a_missing_one_is_told() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    past.pay_at([5, 4, 3].map(days_ago));
+    past.snapshot();
+    fs::remove_file(past.segment_path(1)).unwrap();
+    let rebuild = "archive rebuild --shard 0 --out rebuilt";
+    scratch.run(rebuild).exits(0).says("No store has 1 segment of its history");
+    past.pay_at([days_ago(2)]);
+    refused(scratch.run(&format!("{rebuild} --json")), "a segment has block 8");
 }
 
 #[test]

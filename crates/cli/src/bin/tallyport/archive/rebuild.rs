@@ -165,19 +165,10 @@ async fn missing_segments(archives: &[Archive], end: u64) -> Result<u64, StoreFa
     Ok(present.gaps(&(pruned.min(end)..end)).map(|gap| gap.end - gap.start).sum())
 }
 
-/// What `other` has had from the lost shard that its rebuilt state has not done.
 fn contradiction(rebuilt: &Ledger, other: &Ledger) -> Option<String> {
-    let (shard, witness) = (rebuilt.header().shard, other.header().shard);
-    let ours = rebuilt.stream_heads().nth(witness.index())?;
-    let taken = other.stream_heads().nth(shard.index())?.received;
-    let acknowledged = other.unacknowledged(shard).start;
-    let (sent, received) = (ours.sent, ours.received);
-    (taken > sent || acknowledged > received).then(|| {
-        format!(
-            "Shard {witness} took {taken} batches from shard {shard}, and had {acknowledged} \
-             acknowledged. By block {} that shard had sent {sent}, and taken {received}.",
-            rebuilt.header().height
-        )
+    let (&Header { shard, height, .. }, witness) = (rebuilt.header(), other.header().shard);
+    other.has_seen_beyond(rebuilt).then(|| {
+        format!("Shard {witness} took messages or acknowledgements that shard {shard} sent after block {height}.")
     })
 }
 

@@ -1,0 +1,53 @@
+//! The backup that a replica keeps in its store.
+
+use std::{collections::BTreeSet, iter::repeat_with, sync::Arc, time::Duration};
+
+use rand::{SeedableRng, rngs::StdRng};
+use tallyport_archive::Archive;
+use tallyport_protocol::{Block, Inputs, RequestId, Verified};
+use tallyport_replica::{backup::Findings, messages::PeerMessage};
+
+use crate::{
+    lookups::{nothing_new, payment},
+    stage::{ME, START_MS, Stage},
+};
+
+/// Longer than a replica waits between two turns.
+const ROUND: Duration = Duration::from_secs(8);
+
+#[tokio::test(start_paused = true)]
+async fn it_leads_to_the_latest_block_stays_bounded_and_outlives_a_spoiled_head() {
+    let (mut stage, rng) = (Stage::new().await, &mut StdRng::seed_from_u64(0));
+    let archives = [Archive::new(Arc::new(stage.store.clone()), stage.network.clone(), ME.shard)];
+    let (mut ledger, mut ever) = (stage.genesis(), BTreeSet::new());
+    for view in 1..=24 {
+        let time_ms = START_MS + view * ROUND.as_millis() as u64;
+        let ids = repeat_with(|| RequestId::new(time_ms, rng)).take(5_000);
+        let requests = (0..).zip(ids).map(|(number, id)| payment(number, id)).collect();
+        let inputs = Inputs { requests, ..Inputs::default() };
+        let draft = ledger.settled().execute(view, time_ms, Verified::vouched_by_quorum(&inputs));
+        let certified = stage.certify(draft.header().clone());
+        ledger.finalize(draft);
+        let block = Arc::new(Block { header: certified.header, inputs });
+        stage.say(1, &PeerMessage::Chain(vec![(block, Some(certified.certificate))]));
+        if view == 3 {
+            stage.store.objects().insert(archives[0].name("backup/head"), vec![0xff; 999].into());
+        }
+        stage.play(ROUND, nothing_new).await;
+
+        let heights = |kind: &str| {
+            let objects = stage.store.objects();
+            let names = objects.keys().filter(|name| name.contains(kind));
+            Vec::from_iter(names.map(|it| it.rsplit('-').next().unwrap().parse::<u64>().unwrap()))
+        };
+        let snapshots = heights("/snapshot-");
+        assert!(snapshots.len() <= 2, "{snapshots:?}");
+        assert!(heights("/blocks-").iter().all(|&last| last > snapshots[0]));
+        ever.extend(snapshots);
+        if view % 8 == 0 {
+            let Findings { rebuilt, spoiled, .. } = Findings::of(&archives, rng).await.unwrap();
+            assert_eq!((rebuilt.unwrap().ledger.header(), spoiled), (ledger.header(), vec![]));
+        }
+    }
+    assert!((4..=6).contains(&ever.len()), "snapshots were saved at {ever:?}");
+}
