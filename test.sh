@@ -27,7 +27,7 @@ if ((${#missing[@]})); then
   apt-get install -y --no-install-recommends "${missing[@]}"
 fi
 
-# The archive is tested against a real S3 server. Its build takes some minutes of one core, so it
+# The archive is tested against a real S3 server. Its build takes six minutes of CPU, so it
 # is kept outside the checkout, and goes on beside the steps below.
 garage_version=2.5.0
 garage="${XDG_CACHE_HOME:-$HOME/.cache}/tallyport/garage-$garage_version"

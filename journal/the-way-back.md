@@ -14,10 +14,12 @@ batches under numbers that they have taken, and waits for batches that they have
 |---|---|---|---|
 | A snapshot each hour | An hour | 3 KB/s | Nearly always refused. It cannot even help a replica whose log is intact, since a log holds under a minute. |
 | That, and one whenever the shard falls quiet | Seconds, if it is quiet | Up to 100 KB/s | It needs rules for "quiet" and for "stalled". An idle shard still certifies five empty blocks a second, so an hour later it would fork 18,000 heights. |
-| **Snapshots, and the log after them** | 1 to 7 s | The blocks, about 400 KB/s, and an eighth more | One rule. A stalled shard's last block is shipped like any other. |
+| **Snapshots, and the log after them** | 1 to 7 s | The blocks, 370 KB/s, and an eighth more | One rule. A stalled shard's last block is shipped like any other. |
 | Blocks in the store before each vote | Nothing | A round trip to S3 in every block | The archive would be on the commit path. |
 
-The costs are estimates. We began with the second option, and dropped it on finding the empty blocks. Segments
+The costs are estimates, but for the third. Its blocks took 296 bytes a transfer, and a snapshot 12 MB, which is one snapshot in
+four minutes (`tallyport-lab run --workload clearing --shards 2 --cooperatives 20 --accounts-per-cooperative 50000 --rate 2500 --seconds 45 --keep`).
+We began with the second option, and dropped it on finding the empty blocks. Segments
 cannot stand in for the log: they have what blocks decided, and not the messages and notices that went in.
 
 Replicas that share a store agree through one small object, `head`, and not by listing, because a folder of a thousand shipments
@@ -30,7 +32,8 @@ block would leave:
 
 - **Other shards are the best witnesses.** Their certified state counts the batches that they took from the lost
   shard, and those that it acknowledged. If both counts fit the rebuilt state, the streams can go on and the money adds up,
-  whatever else was lost. If not, nothing can make it safe, so no flag overrides the refusal.
+  whatever else was lost. A test in `crates/ledger/tests/ledger/audit.rs` takes each shard back to each of its states, and fails
+  without either count. If one does not fit, nothing can make it safe, so no flag overrides the refusal.
 - **A later segment, shipment, receipt or running replica** is a certificate, and refuses too.
 - **A transfer inside the shard, in its last seconds,** leaves no trace but at its cooperative. So the command prints
   each cooperative's last entry for it to compare, and `resume` takes the height as an argument.

@@ -19,7 +19,7 @@
 //! | `consensus`, `engine`, `ballots`, `equivocation` | Voting on them |
 //! | `pace`, `pressure`, `timeouts`, `leader_bench`, `clocks` | When to propose, and when to give up |
 //! | `courier`, `service`, `statements` | Telling other shards and clients |
-//! | `recovery`, `checkpoint`, `sync` | The disk, and catching up |
+//! | `recovery`, `checkpoint`, `storage`, `sync` | The disk, the backup, and catching up |
 //! | `quotas`, `meters`, `admission` | Sharing the replica's time and disk |
 //! | `inspection`, `monitor` | What it says about itself |
 
