@@ -96,6 +96,7 @@ impl<'a> Director<'a> {
         together(readers.map(|(reader, whose)| reader.reread(self.world, whose))).await;
 
         inquest::roll_call(self.world).await;
+        inquest::look_back(self.world).await;
         self.check_disks().await;
         self.world.watch.lock().chains.count_uncertified();
         match inquest::balances(self.world).await {

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use tallyport_client::Credentials;
+use tallyport_client::{Client, Credentials, Error};
 use tallyport_ledger::audit;
 use tallyport_net::{Event, Events, Links, Peer, Rights};
 use tallyport_protocol::{
@@ -17,9 +17,10 @@ use tallyport_protocol::{
 use super::{
     PROMISE,
     clients::connect,
+    findings::RarePath,
     scenario::Machine,
     wire::{Identity, Socket},
-    world::World,
+    world::{Process, World},
 };
 use crate::{balances::Balance, translate};
 
@@ -30,12 +31,9 @@ const ROUND: Duration = Duration::from_millis(250);
 const UNUSED: usize = 4;
 
 /// Every account, from snapshots that match certified headers and reconcile with each other.
-pub async fn balances(world: &World) -> Result<Vec<Balance>, tallyport_client::Error> {
+pub async fn balances(world: &World) -> Result<Vec<Balance>, Error> {
     let World { scenario, watch, .. } = world;
-    let auditor = Some(scenario.keys.auditor.clone());
-    let credentials = Credentials { auditor, ..Credentials::default() };
-    let heights = watch.lock().chains.heights();
-    let (client, _process) = connect(world, scenario.auditor_host(), credentials, heights);
+    let (client, _process) = connect_auditor(world);
     let states = scenario.network.shards().map(|shard| client.state(shard));
     let (mut positions, mut balances) = (Vec::new(), Vec::new());
     for ledger in futures::future::try_join_all(states).await? {
@@ -46,6 +44,36 @@ pub async fn balances(world: &World) -> Result<Vec<Balance>, tallyport_client::E
     audit::reconcile(&scenario.network, &positions)?;
     balances.sort_unstable_by_key(|balance| balance.account);
     Ok(balances)
+}
+
+/// Looks up each shard's oldest id by that id alone, and one beside it that nobody used.
+pub async fn look_back(world: &World) {
+    let World { scenario, time, watch, findings, .. } = world;
+    let (client, _process) = connect_auditor(world);
+    let look_up = |key| time.by(time.now() + PROMISE, client.lookup(key));
+    for shard in scenario.network.shards() {
+        let oldest = watch.lock().chains.decided(shard).iter().copied().min_by_key(|key| key.id);
+        let Some(key) = oldest else { continue };
+        let found = look_up(key).await.and_then(Result::ok);
+        let proved =
+            found.and_then(|it| it.receipt().verify(&scenario.network, &mut world.rng()).ok());
+        if proved != watch.lock().chains.outcome(key) {
+            findings.violation(format_args!("a lookup of {} proved {proved:?}", key.id));
+        }
+        if watch.lock().chains.is_forgotten(next_to(key)) {
+            match look_up(next_to(key)).await {
+                Some(Err(Error::NeverDecided(_))) => findings.reached(RarePath::NeverDecided),
+                other => findings.violation(format_args!("an unused id was {other:?}")),
+            }
+        }
+    }
+}
+
+fn connect_auditor(world: &World) -> (Client, Process) {
+    let auditor = Some(world.scenario.keys.auditor.clone());
+    let credentials = Credentials { auditor, ..Credentials::default() };
+    let heights = world.watch.lock().chains.heights();
+    connect(world, world.scenario.auditor_host(), credentials, heights)
 }
 
 /// What one replica has yet to show.
