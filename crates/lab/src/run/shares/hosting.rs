@@ -24,8 +24,9 @@ const WARMING: Duration = Duration::from_secs(10);
 /// How long a player leaves the others to their last answers, before it asks for receipts.
 const TAIL: Duration = Duration::from_secs(2);
 
-/// How long after the load its gateways stay, for the others' last proposals.
-const LINGERING: Duration = Duration::from_secs(5);
+/// How long after the load its gateways stay, for the others' last proposals. Those may first have
+/// waited ten seconds for a socket.
+const LINGERING: Duration = Duration::from_secs(12);
 
 /// Whether players have gateways, and where. All players are told alike.
 #[derive(Clone, Debug, clap::Args)]
