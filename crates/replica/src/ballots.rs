@@ -81,17 +81,18 @@ impl Node {
     /// Sends, or holds, a certificate that the engine has made or been given.
     pub(crate) fn send_certificate(&mut self, view: u64, phase: Phase, bytes: Vec<u8>) {
         let message = PeerMessage::Engine(Channel::Certificates, bytes);
+        let leader = leaders::leader(self.me.shard, view);
         let Ballots { entrusted, held, .. } = &mut self.ballots;
         let own = entrusted.iter().find(|vote| vote.stage == (view, phase));
         if let Some(vote) = own.filter(|_| phase == Phase::Finalize) {
-            self.pace.vote_came_back(self.clock.elapsed() - vote.sent);
+            self.pace.vote_came_back(leader, self.clock.elapsed() - vote.sent);
         }
         entrusted.retain(|vote| match phase {
             Phase::Notarize => vote.stage != (view, phase),
             Phase::Nullify => vote.stage.0 != view,
             Phase::Finalize => vote.stage.0 > view,
         });
-        if phase != Phase::Nullify && leaders::leader(self.me.shard, view) == self.me.index {
+        if phase != Phase::Nullify && leader == self.me.index {
             self.post.to_shard(&message);
         }
         held.push_back(message);
@@ -105,7 +106,7 @@ impl Node {
         let late = self.ballots.entrusted.extract_if(.., |vote| vote.deadline <= now);
         for Entrusted { stage: (view, phase), message, sent, .. } in Vec::from_iter(late) {
             if phase == Phase::Finalize {
-                self.pace.vote_came_back(now - sent);
+                self.pace.vote_came_back(leaders::leader(self.me.shard, view), now - sent);
             }
             tracing::debug!(view, "the leader is late with a certificate");
             self.ballots.let_down = self.ballots.let_down.max(view);

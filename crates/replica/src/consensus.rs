@@ -6,7 +6,7 @@
 
 use std::{mem, time::Duration};
 
-use tallyport_protocol::Digest;
+use tallyport_protocol::{Digest, leaders};
 
 use crate::{
     chain::Gap,
@@ -70,7 +70,8 @@ impl Node {
             Call::Passed { view } => self.enter_view(view + 1),
             Call::Finalized { view, block, certificate } => {
                 if let Some((arrived, _)) = self.chain.proposal(view) {
-                    self.pace.finalized(self.clock.elapsed() - arrived);
+                    let leader = leaders::leader(self.me.shard, view);
+                    self.pace.finalized(leader, self.clock.elapsed() - arrived);
                 }
                 self.chain.add_certificate(view, block, *certificate);
                 self.consensus.final_view = self.consensus.final_view.max(view);

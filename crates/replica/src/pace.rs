@@ -158,12 +158,12 @@ impl Pace {
         self.executed = (weights * 0.75 + weight.max(LIGHT) as f32, times * 3 / 4 + took);
     }
 
-    pub fn vote_came_back(&mut self, round_trip: Duration) {
-        self.pressure.vote_came_back(round_trip, self.slack);
+    pub fn vote_came_back(&mut self, leader: u8, round_trip: Duration) {
+        self.pressure.vote_came_back(leader, round_trip, self.slack);
     }
 
-    pub fn finalized(&mut self, latency: Duration) {
-        self.latency.add(latency, self.slack);
+    pub fn finalized(&mut self, leader: u8, latency: Duration) {
+        self.latency.add(leader, latency, self.slack);
         let ample = latency.div_duration_f32(self.usual_patience()) * AMPLE_LATENCIES;
         self.stretch = (self.stretch.min(ample.max(FAR_STRETCH)) * 0.7).max(1.0);
     }

@@ -87,8 +87,8 @@ impl Pressure {
     }
 
     /// Takes a sample, which counts for at most `step` more than twice the typical one.
-    pub fn vote_came_back(&mut self, round_trip: Duration, step: Duration) {
-        self.round_trip.add(round_trip, step);
+    pub fn vote_came_back(&mut self, leader: u8, round_trip: Duration, step: Duration) {
+        self.round_trip.add(leader, round_trip, step);
         if !self.round_trip.is_full() {
             return;
         }

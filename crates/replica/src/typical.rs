@@ -1,34 +1,35 @@
 //! What something usually takes, when f of the seven leaders may make it take longer.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
-use tallyport_protocol::{FAULTS, REPLICAS};
+use tallyport_protocol::{FAULTS, QUORUM};
 
-/// The third least of one sample from each of the latest seven leaders. That is the median of the
-/// correct ones if f of them dawdle.
+/// The third least of each leader's latest sample. That is the median of the correct ones if f of
+/// them dawdle, even while no view but theirs succeeds.
 #[derive(Debug, Default)]
 pub(crate) struct Typical {
-    samples: VecDeque<Duration>,
+    /// By leader, oldest first.
+    samples: Vec<(u8, Duration)>,
     pub value: Duration,
 }
 
 impl Typical {
     /// A sample counts for at most twice the value plus `step`, so an outage leaves no long wait.
-    pub fn add(&mut self, sample: Duration, step: Duration) {
-        if self.is_full() {
-            self.samples.pop_front();
-        }
-        self.samples.push_back(sample.min(self.value * 2 + step));
-        let mut sorted = Vec::from(self.samples.clone());
+    pub fn add(&mut self, leader: u8, sample: Duration, step: Duration) {
+        self.samples.retain(|&(other, _)| other != leader);
+        self.samples.push((leader, sample.min(self.value * 2 + step)));
+        let mut sorted = Vec::from_iter(self.samples.iter().map(|&(_, sample)| sample));
         self.value = *sorted.select_nth_unstable((self.samples.len() - 1).min(FAULTS)).1;
     }
 
-    /// The least of the latest f + 1 samples. It is quicker to rise, and still no liar's doing.
+    /// The least of the latest f + 1 leaders' samples. It is quicker to rise, and no liar's doing.
     pub fn latest(&self) -> Duration {
-        self.samples.iter().rev().take(FAULTS + 1).min().copied().unwrap_or_default()
+        let latest = self.samples.iter().rev().take(FAULTS + 1);
+        latest.map(|&(_, sample)| sample).min().unwrap_or_default()
     }
 
+    /// Whether enough leaders have given samples for most of those to be correct ones'.
     pub fn is_full(&self) -> bool {
-        self.samples.len() == REPLICAS
+        self.samples.len() >= QUORUM
     }
 }
