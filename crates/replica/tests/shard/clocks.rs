@@ -2,7 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use tallyport_protocol::Outcome::Committed;
+use tallyport_protocol::{Outcome::Committed, wire::ToReplica};
 use tokio::time::sleep;
 
 use crate::shard::{ALL, Shard};
@@ -75,4 +75,20 @@ async fn two_leaders_cannot_take_block_time_back_or_far_ahead() {
             sleep(Duration::from_millis(20)).await;
         }
     }
+}
+
+/// The cooperative's machines share the replicas' time source. Its payrolls of that moment are
+/// still queued when the clocks are put right, and their date is then a month away.
+#[tokio::test(start_paused = true)]
+async fn requests_that_a_wrong_clock_dated_do_not_keep_the_queue_full() {
+    let mut shard = Shard::new(0).await;
+    shard.wires.state().skews_ms.fill(MONTH_MS);
+    sleep(Duration::from_secs(2)).await;
+    let date_ms = shard.wires.true_date_ms() + MONTH_MS as u64;
+    let payrolls = Vec::from_iter((0..64).map(|_| shard.transfer(date_ms, 511)));
+    shard.ask_all(&ToReplica::Submit(payrolls));
+    sleep(Duration::from_millis(1)).await;
+    shard.wires.state().skews_ms.fill(0);
+    sleep(Duration::from_secs(10)).await;
+    shard.must_pay(Duration::from_secs(120)).await;
 }

@@ -2,6 +2,7 @@
 
 mod archiving;
 mod clocks;
+mod comebacks;
 mod restarts;
 mod shard;
 mod wires;

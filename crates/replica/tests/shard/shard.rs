@@ -7,7 +7,7 @@ use tallyport_archive::{MemoryStore, Store};
 use tallyport_net::{ClientId, Event, Peer, Rights};
 use tallyport_protocol::{
     AccountId, Action, Amount, CooperativeId, Leg, Manifest, Network, Opening, Outcome, REPLICAS,
-    Request, RequestId, Rules, TagKeys, Timing, Transfer, encode,
+    Request, RequestId, Rules, SignedRequest, TagKeys, Timing, Transfer, encode,
     wire::{Status, ToReplica},
 };
 use tallyport_replica::{Limits, Parts, format, serve};
@@ -113,15 +113,20 @@ impl Shard {
 
     /// Sends a transfer to every replica, four times a second. `None` if the promise is broken.
     pub async fn pay(&mut self) -> Option<Outcome> {
-        let leg = |member| vec![Leg { account: AccountId::new(0, member), amount: Amount(1) }];
-        let (debits, credits) = (leg(0).into(), leg(1).into());
-        let transfer = Action::Transfer(Transfer { debits, credits, reference: String::new() });
-        let id = RequestId::new(self.wires.true_date_ms(), &mut self.rng);
-        let request = Request::new(COOPERATIVE, id, 60_000, transfer);
-        let (key, secret) = (request.key, &self.wires.keyring.cooperatives[0]);
-        let submit =
-            ToReplica::Submit(vec![request.sign(&self.wires.network, |_| Some(secret)).unwrap()]);
-        let deadline = Instant::now() + PROMISE;
+        self.pay_within(PROMISE).await
+    }
+
+    /// The same, but a broken promise panics, and says how long the transfer did take.
+    pub async fn must_pay(&mut self, limit: Duration) {
+        let began = Instant::now();
+        let (outcome, took) = (self.pay_within(limit).await, began.elapsed());
+        assert!(outcome.is_some() && took <= PROMISE, "{outcome:?} after {took:?}");
+    }
+
+    async fn pay_within(&mut self, limit: Duration) -> Option<Outcome> {
+        let signed = self.transfer(self.wires.true_date_ms(), 1);
+        let (key, submit) = (signed.request.key, ToReplica::Submit(vec![signed]));
+        let deadline = Instant::now() + limit;
         while Instant::now() < deadline {
             self.ask_all(&submit);
             sleep(Duration::from_millis(250)).await;
@@ -132,13 +137,25 @@ impl Shard {
         None
     }
 
+    /// A transfer of this date, in which the first account pays 1 to each of the next `payees`.
+    pub fn transfer(&mut self, date_ms: u64, payees: u32) -> SignedRequest {
+        let leg = |member, amount| Leg { account: AccountId::new(0, member), amount };
+        let debits = vec![leg(0, Amount(payees.into()))].into();
+        let credits = (1..=payees).map(|member| leg(member, Amount(1))).collect();
+        let transfer = Action::Transfer(Transfer { debits, credits, reference: String::new() });
+        let id = RequestId::new(date_ms, &mut self.rng);
+        let secret = &self.wires.keyring.cooperatives[0];
+        let request = Request::new(COOPERATIVE, id, 60_000, transfer);
+        request.sign(&self.wires.network, |_| Some(secret)).unwrap()
+    }
+
     pub async fn status(&self, index: u8) -> Status {
         self.ask_all(&ToReplica::Status(0));
         sleep(Duration::from_millis(10)).await;
         self.wires.state().statuses[usize::from(index)].take().expect("it is running")
     }
 
-    fn ask_all(&self, question: &ToReplica) {
+    pub fn ask_all(&self, question: &ToReplica) {
         let frame = || Event::Frame(Peer::Client(CLIENT), encode(question).into());
         ALL.for_each(|to| self.wires.deliver(to, frame()));
     }

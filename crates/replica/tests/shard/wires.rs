@@ -9,8 +9,8 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tallyport_net::{Clock, Event, Links, Peer, TokioClock};
 use tallyport_protocol::{
-    Decision, Inputs, Keyring, Network, REPLICAS, ReplicaId, ShardId, Vote, VoteKind, decode,
-    encode, leaders,
+    Decision, Inputs, Keyring, Network, REPLICAS, ReplicaId, ShardId, Signature, Vote, VoteKind,
+    decode, encode, leaders,
     wire::{Status, ToClient},
 };
 use tallyport_replica::{
@@ -30,7 +30,11 @@ pub struct Wires {
     clock: TokioClock,
     crossing: Duration,
     state: Mutex<State>,
+    tap: Mutex<Option<Tap>>,
 }
+
+/// Sees each message as it leaves one replica for another, and says whether it goes.
+type Tap = Box<dyn FnMut(&Arc<Wires>, u8, u8, &PeerMessage) -> bool + Send>;
 
 #[derive(Default)]
 pub struct State {
@@ -42,6 +46,10 @@ pub struct State {
     pub liars: Vec<u8>,
     /// These leaders date their blocks so far ahead, whatever their clocks say.
     pub misdating: (Vec<u8>, i64),
+    /// What the liars fill their blocks with. It decides nothing.
+    pub padding: Inputs,
+    /// Nothing reaches these, or comes from them.
+    pub cut_off: Vec<u8>,
     pub statuses: [Option<Status>; REPLICAS],
     pub decisions: Vec<Decision>,
 }
@@ -49,8 +57,8 @@ pub struct State {
 impl Wires {
     pub fn new(network: Network, keyring: Keyring, round_trip: Duration) -> Arc<Self> {
         let (network, crossing) = (network.into(), (round_trip / 2).max(Duration::from_millis(1)));
-        let (clock, state) = Default::default();
-        Arc::new(Self { network, keyring, clock, crossing, state })
+        let (clock, state, tap) = Default::default();
+        Arc::new(Self { network, keyring, clock, crossing, state, tap })
     }
 
     pub fn state(&self) -> MutexGuard<'_, State> {
@@ -67,11 +75,50 @@ impl Wires {
         }
     }
 
+    pub fn tap(&self, tap: impl FnMut(&Arc<Self>, u8, u8, &PeerMessage) -> bool + Send + 'static) {
+        *self.tap.lock().unwrap() = Some(Box::new(tap));
+    }
+
+    pub fn untap(&self) {
+        *self.tap.lock().unwrap() = None;
+    }
+
+    /// Has a liar's message arrive after `delay`, whatever the usual crossing.
+    pub fn say(self: &Arc<Self>, liar: u8, to: u8, message: &PeerMessage, delay: Duration) {
+        let wires = self.clone();
+        let event = Event::Frame(Peer::Replica(SHARD.replica(liar)), encode(message).into());
+        tokio::spawn(async move {
+            sleep(delay).await;
+            if !wires.state().cut_off.contains(&to) {
+                wires.deliver(to, event);
+            }
+        });
+    }
+
+    /// A liar's signature on giving up a view.
+    pub fn nullify_signature(&self, liar: u8, view: u64) -> Signature {
+        self.keyring.replicas[usize::from(liar)].sign(&nullify(view).digest(&self.network))
+    }
+
+    pub fn nullify_vote(&self, liar: u8, view: u64) -> PeerMessage {
+        let bytes = write_vote(liar, &nullify(view), self.nullify_signature(liar, view));
+        PeerMessage::Engine(Channel::Votes, bytes)
+    }
+
+    fn lets_through(self: &Arc<Self>, from: u8, to: u8, frame: &Bytes) -> bool {
+        let is_cut = self.state().cut_off.iter().any(|index| [from, to].contains(index));
+        let mut tap = self.tap.lock().unwrap();
+        !is_cut && tap.as_mut().is_none_or(|tap| tap(self, from, to, &decode(frame).unwrap()))
+    }
+
     fn lies(&self, index: u8) -> bool {
         self.state().liars.contains(&index)
     }
 
     fn post(self: &Arc<Self>, from: u8, to: u8, frame: Bytes) {
+        if !self.lets_through(from, to, &frame) {
+            return;
+        }
         let wires = self.clone();
         tokio::spawn(async move {
             sleep(wires.crossing).await;
@@ -85,9 +132,7 @@ impl Wires {
     }
 
     fn nullify(self: &Arc<Self>, liar: u8, view: u64) {
-        let vote = Vote { shard: SHARD, epoch: 0, view, kind: VoteKind::Nullify };
-        let signature = self.keyring.replicas[usize::from(liar)].sign(&vote.digest(&self.network));
-        let message = PeerMessage::Engine(Channel::Votes, write_vote(liar, &vote, signature));
+        let message = self.nullify_vote(liar, view);
         let peers = (0..REPLICAS as u8).filter(|&peer| peer != liar);
         peers.for_each(|peer| self.post(liar, peer, encode(&message).into()));
     }
@@ -100,6 +145,16 @@ impl Wires {
         let (_, vote, _) = read_vote(SHARD, &bytes).unwrap();
         vote.kind != VoteKind::Nullify && !self.lies(leaders::leader(SHARD, vote.view))
     }
+}
+
+pub fn nullify(view: u64) -> Vote {
+    Vote { shard: SHARD, epoch: 0, view, kind: VoteKind::Nullify }
+}
+
+/// The vote that a message carries, with its signature.
+pub fn vote_in(message: &PeerMessage) -> Option<(Vote, Signature)> {
+    let PeerMessage::Engine(Channel::Votes, bytes) = message else { return None };
+    read_vote(SHARD, bytes).map(|(_, vote, signature)| (vote, signature))
 }
 
 /// One replica's end of the wires.
@@ -148,9 +203,15 @@ impl Clock for End {
 }
 
 impl Proposer for End {
+    /// Long blocks would otherwise follow each other at once, which only slows the test.
+    fn delay(&mut self, _: u64) -> Duration {
+        let is_padded = self.wires.lies(self.index) && self.wires.state().padding.weight() > 0;
+        Duration::from_millis(if is_padded { 45 } else { 0 })
+    }
+
     fn amend(&mut self, plan: &mut Plan) {
         if self.wires.lies(self.index) {
-            (plan.inputs, plan.proofs) = (Inputs::default(), Vec::new());
+            (plan.inputs, plan.proofs) = (self.wires.state().padding.clone(), Vec::new());
         }
         let (leaders, skew_ms) = &self.wires.state().misdating;
         if leaders.contains(&self.index) {
