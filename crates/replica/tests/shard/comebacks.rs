@@ -75,7 +75,7 @@ fn rush_every_view(shard: &mut Shard, round_trip: Duration) {
 }
 
 /// The engine's encoding of a quorum's votes to give up a view.
-fn nullification(view: u64, signed: &BTreeMap<u8, Signature>) -> PeerMessage {
+pub fn nullification(view: u64, signed: &BTreeMap<u8, Signature>) -> PeerMessage {
     // A vote is its kind, its round, a byte for its signer, and the signature.
     let vote = write_vote(0, &nullify(view), Signature([0; 64]));
     let mut bytes = vote[..vote.len() - 65].to_vec();
@@ -146,10 +146,10 @@ async fn liars_with_short_links_cannot_keep_a_restarted_replica_from_being_heard
 /// Views pass as fast as the links allow while the victim is down. Then the liars fall silent.
 #[tokio::test(start_paused = true)]
 async fn a_long_run_of_nullified_views_does_not_hold_up_the_replica_that_missed_it() {
-    let mut shard = Shard::new(0).await;
+    let mut shard = Shard::new(100).await;
     rush_every_view(&mut shard, Duration::from_millis(2));
     shard.kill(VICTIM);
-    sleep(Duration::from_secs(20)).await;
+    sleep(Duration::from_secs(25)).await;
     shard.wires.untap();
     shard.start(VICTIM);
     shard.must_pay(LIMIT).await;

@@ -32,7 +32,8 @@ pub struct Shard {
     pub wires: Arc<Wires>,
     pub disks: [Arc<MemoryDisk>; REPLICAS],
     limits: Limits,
-    store: Arc<dyn Store>,
+    /// What a replica is started with.
+    pub store: Arc<dyn Store>,
     tasks: [Option<AbortHandle>; REPLICAS],
     rng: StdRng,
 }
@@ -45,12 +46,27 @@ impl Shard {
 
     /// The same, with these limits, and one store for all its replicas.
     pub async fn with(round_trip_ms: u16, limits: Limits, store: Arc<dyn Store>) -> Self {
+        Self::open(1, Timing::for_round_trip(40, round_trip_ms), limits, store).await
+    }
+
+    /// The first shard of two. Cooperative 1 is on the other, which is for the test to play.
+    pub async fn one_of_two() -> Self {
+        Self::open(2, Timing::local(2), Limits::default(), Arc::new(MemoryStore::default())).await
+    }
+
+    async fn open(shards: u16, timing: Timing, limits: Limits, store: Arc<dyn Store>) -> Self {
         let opening = Opening::Generated { accounts_per_cooperative: 8, balance: Amount(100) };
         let mut rng = StdRng::seed_from_u64(0);
-        let (manifest, keyring) =
-            Manifest::generate(1, 1, opening, Rules::new(1, 8), 20_000, &mut rng);
-        let manifest = Manifest { timing: Timing::for_round_trip(40, round_trip_ms), ..manifest };
-        let round_trip = Duration::from_millis(round_trip_ms.into());
+        let (manifest, keyring) = Manifest::generate(
+            shards,
+            shards.into(),
+            opening,
+            Rules::new(shards, 8),
+            20_000,
+            &mut rng,
+        );
+        let round_trip = Duration::from_millis(timing.round_trip_ms.into());
+        let manifest = Manifest { timing, ..manifest };
         let wires = Wires::new(Network::new(manifest).unwrap(), keyring, round_trip);
         let mut shard = Self {
             wires,

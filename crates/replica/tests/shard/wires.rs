@@ -9,8 +9,8 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tallyport_net::{Clock, Event, Links, Peer, TokioClock};
 use tallyport_protocol::{
-    Decision, Inputs, Keyring, Network, REPLICAS, ReplicaId, ShardId, Signature, Vote, VoteKind,
-    decode, encode, leaders,
+    Decision, Inputs, Keyring, Network, REPLICAS, ReplicaId, ShardId, Signature, Slice, Vote,
+    VoteKind, decode, encode, leaders,
     wire::{Status, ToClient},
 };
 use tallyport_replica::{
@@ -50,6 +50,8 @@ pub struct State {
     pub padding: Inputs,
     /// Nothing reaches these, or comes from them.
     pub cut_off: Vec<u8>,
+    /// What has been sent to each replica of the other shard.
+    pub slices: Vec<(u8, Slice)>,
     pub statuses: [Option<Status>; REPLICAS],
     pub decisions: Vec<Decision>,
 }
@@ -168,6 +170,10 @@ impl Links for End {
     fn send(&self, to: Peer, frame: Bytes) {
         let Self { wires, index } = self;
         match to {
+            Peer::Replica(to) if to.shard != SHARD => {
+                let PeerMessage::Slice(slice) = decode(&frame).unwrap() else { unreachable!() };
+                wires.state().slices.push((to.index, *slice));
+            }
             Peer::Replica(_) if wires.lies(*index) && wires.helps_the_shard(&frame) => {}
             Peer::Replica(to) => wires.post(*index, to.index, frame),
             Peer::Client(_) => match decode(&frame).unwrap() {
