@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
+use tallyport_archive::history::Custody;
 use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::{
     Block, BlockDecisions, Certificate, Digest, Header, Nonce, REPLICAS, ReplicaId, ShardId,
@@ -42,9 +43,11 @@ pub enum PeerMessage {
     Requests(Vec<SignedRequest>),
     /// The sender has started, and will vote once this nonce is in a final block.
     Rejoin(Nonce),
+    /// The answer to that: the view of the sender's latest final block.
+    Tip(u64),
     /// Asks for a block that is not final yet.
     WantBlock(Digest),
-    /// The answer to that.
+    /// The answer to that. Empty ancestors may follow.
     Block(Arc<Block>),
     /// Asks for the final blocks after this height.
     WantChain(u64),
@@ -52,6 +55,8 @@ pub enum PeerMessage {
     Chain(Vec<(Arc<Block>, Option<Certificate>)>),
     /// The sender is further on, but its log does not reach back so far.
     Pruned,
+    /// What history the sender has. It goes ahead of `Pruned`.
+    Custody(Custody),
     /// Asks for part of a snapshot.
     WantChunk(ChunkRequest),
     /// The answer to that, if the sender can give one.

@@ -362,11 +362,16 @@ impl Node {
             PeerMessage::Proposal(header) => self.on_proposal(peer, *header),
             PeerMessage::Tags(view, tags) => self.courier.keep_tags(peer, view, tags),
             PeerMessage::Requests(requests) => self.on_requests(peer, requests),
-            PeerMessage::Rejoin(nonce) => self.nonces[usize::from(peer)] = Some(nonce),
+            PeerMessage::Rejoin(nonce) => {
+                self.nonces[usize::from(peer)] = Some(nonce);
+                self.post.to_peers([peer], &PeerMessage::Tip(self.chain.tip().view));
+            }
+            PeerMessage::Tip(view) => self.on_tip(peer, view),
             PeerMessage::WantBlock(digest) => self.on_want_block(peer, digest),
             PeerMessage::Block(block) => self.on_block(block),
             PeerMessage::WantChain(after) => self.on_want_chain(peer, after),
-            PeerMessage::Chain(blocks) => self.on_chain(peer, blocks, frame_bytes),
+            PeerMessage::Chain(blocks) => self.on_chain(peer, blocks),
+            PeerMessage::Custody(custody) => self.downloads.heard_custody(peer, custody),
             PeerMessage::Pruned => self.on_pruned(peer),
             PeerMessage::WantChunk(request) => {
                 let chunk = self.exports.chunk(
@@ -472,7 +477,8 @@ impl Node {
             }
             self.answer_waiting_reads();
             self.answer_waiting_readers();
-            self.pool.sweep(self.chain.ledger().settled(), self.clock.elapsed());
+            let latest_ms = self.date_ms().saturating_add(self.network.rules().id_lead_ms.into());
+            self.pool.sweep(self.chain.ledger().settled(), latest_ms, self.clock.elapsed());
             self.inbox.sweep(self.chain.ledger().settled());
         }
         missing

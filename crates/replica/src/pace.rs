@@ -8,7 +8,7 @@
 //! | Votes take longer to come back than they used to | The machines are short of CPU | [Fewer, larger blocks](crate::pressure), which cost less |
 //! | Blocks are slow to become final | The network or the disks are slow | Longer waits, and smaller blocks |
 //! | Blocks are slow to execute | This replica gets little of a core | Smaller blocks, or they would be given up on |
-//! | Views pass with no final block | The waits are still too short | Ever more of both |
+//! | Views pass with no final block | The waits are still too short | More of both, as far as the promised 10 s allow |
 //!
 //! Each replica has evidence of its own. So that none is given up on for going by it, the beat slows
 //! only a step at a time from what the last header shows, and that is what followers wait for.
@@ -36,13 +36,12 @@ const LIGHT: u32 = 2_000;
 /// in no time, so a count of views is no evidence that waits are too short.
 const EARNED_SHARE: f32 = 1.0 / 4.0;
 
-/// Beyond this stretch the share is halved, since a lying leader wastes three whole waits.
-const FAR_STRETCH: f32 = 8.0;
+/// Waits stretch no further than this. A lying leader wastes three whole waits, and two may lead in
+/// a row just as a quorum comes back. That must leave half of the promised 10 s for the transfer.
+const LONGEST_PATIENCE: Duration = Duration::from_millis(750);
 
-/// And a final block cuts it to this many times what that block took.
-const AMPLE_LATENCIES: f32 = 4.0;
-
-const MAX_STRETCH: f32 = 64.0;
+/// While nothing becomes final, blocks only pile up, and whoever comes back must fetch them all.
+const PILED_INTERVAL: Duration = Duration::from_millis(1_500);
 
 #[derive(Debug)]
 pub(crate) struct Pace {
@@ -86,14 +85,15 @@ impl Pace {
 
     /// How long we leave after a block.
     pub fn interval_after(&self, parent: &Sighting) -> Duration {
-        // While nothing becomes final, blocks only pile up. This is a third of the extra patience.
-        let backoff = (self.slack / 3).mul_f32(self.stretch - 1.0);
+        if parent.is_piled {
+            return PILED_INTERVAL;
+        }
         let interval = if self.pressure.agreed().is_zero() {
             self.to_slot(parent.time_ms)
         } else {
             self.interval()
         };
-        interval.min(self.expected_after(parent.beat) + self.slack / 3) + backoff
+        interval.min(self.expected_after(parent) + self.slack / 3)
     }
 
     /// About one interval, but ending nearer to the shard's slot.
@@ -109,8 +109,9 @@ impl Pace {
     }
 
     /// How long another leader is expected to.
-    pub fn expected_after(&self, beat: Duration) -> Duration {
-        beat.clamp(self.interval, self.interval + MAX_PRESSURE)
+    pub fn expected_after(&self, parent: &Sighting) -> Duration {
+        let beat = parent.beat.clamp(self.interval, self.interval + MAX_PRESSURE);
+        if parent.is_piled { PILED_INTERVAL } else { beat }
     }
 
     /// The time between blocks when there is no work.
@@ -125,7 +126,11 @@ impl Pace {
 
     /// How late a proposal may be.
     pub fn patience(&self) -> Duration {
-        self.usual_patience().mul_f32(self.stretch)
+        self.usual_patience().mul_f32(self.stretch.min(self.furthest_stretch()))
+    }
+
+    fn furthest_stretch(&self) -> f32 {
+        LONGEST_PATIENCE.div_duration_f32(self.usual_patience()).max(1.0)
     }
 
     fn usual_patience(&self) -> Duration {
@@ -164,16 +169,15 @@ impl Pace {
 
     pub fn finalized(&mut self, leader: u8, latency: Duration) {
         self.latency.add(leader, latency, self.slack);
-        let ample = latency.div_duration_f32(self.usual_patience()) * AMPLE_LATENCIES;
-        self.stretch = (self.stretch.min(ample.max(FAR_STRETCH)) * 0.7).max(1.0);
+        self.stretch = (self.stretch * 0.7).max(1.0);
     }
 
     /// Faulty leaders can waste f views in a row. Many more mean that correct ones lack time.
     pub fn entered_view(&mut self, views_since_final: u64, last_view_took: Duration) {
         if views_since_final > FAULTS as u64 + 2 {
-            let share = if self.stretch < FAR_STRETCH { EARNED_SHARE } else { EARNED_SHARE / 2.0 };
-            let earned = last_view_took.div_duration_f32(self.usual_patience()) * share;
-            self.stretch = (self.stretch + earned).min(self.stretch * 1.5).min(MAX_STRETCH);
+            let earned = last_view_took.div_duration_f32(self.usual_patience()) * EARNED_SHARE;
+            let stretch = (self.stretch + earned).min(self.stretch * 1.5);
+            self.stretch = stretch.min(self.furthest_stretch());
         }
     }
 }

@@ -105,9 +105,15 @@ impl Pool {
     }
 
     /// Drops, from the front of each lane, what a final state has used or forgotten. That finds the
-    /// requests of blocks that this replica jumped over.
-    pub fn sweep(&mut self, settled: Branch<'_>, now: Duration) {
+    /// requests of blocks that this replica jumped over. From the back it drops what is dated after
+    /// `latest_ms`, which a wrong clock let in, and which would keep its room until its date.
+    pub fn sweep(&mut self, settled: Branch<'_>, latest_ms: u64, now: Duration) {
         self.lanes.retain(|_, lane| {
+            while let Some(&id) =
+                lane.requests.keys().next_back().filter(|id| id.time_ms() > latest_ms)
+            {
+                lane.remove(&id);
+            }
             while let Some((&id, oldest)) = lane.requests.first_key_value()
                 && let Some(Admission::Used | Admission::Forgotten) =
                     settled.admission(oldest.request.key, 0)

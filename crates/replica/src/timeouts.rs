@@ -77,10 +77,9 @@ impl Node {
 
     fn view_deadline(&self, view: u64) -> Duration {
         let Timeouts { entered, gave_up, .. } = self.timeouts;
-        // Without these no quorum is left for the view, and they wait for us to say so too.
-        let has_quit = |index: u8| gave_up[usize::from(index)] == view;
-        let quitters = (0..REPLICAS as u8).filter(|&index| has_quit(index) || self.is_gone(index));
-        if quitters.count() > FAULTS && gave_up.contains(&view) {
+        // Without these no quorum is left for the view, and they wait for us to say so too. A peer
+        // that only seems to be gone does not count: it must have time to vote, or it would stay so.
+        if gave_up.iter().filter(|&&given_up| given_up == view).count() > FAULTS {
             return entered;
         }
         if let Some((arrived, is_invalid)) = self.chain.proposal(view) {
@@ -88,7 +87,7 @@ impl Node {
             return entered.max(arrived) + wait;
         }
         let parent = self.chain.newest_before(view);
-        let expected = self.pace.expected_after(parent.beat);
+        let expected = self.pace.expected_after(&parent);
         let wait = if parent.is_busy { expected } else { expected.max(self.pace.heartbeat()) };
         // A leader that has sent its plan is alive, and executing what took us until then.
         let planned = self.rehearsals.valid(view).map_or(Duration::ZERO, |plan| plan.ready);

@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use futures::channel::oneshot;
 use rangemap::RangeSet;
 use tallyport_protocol::{
@@ -37,6 +38,15 @@ pub struct Health {
     pub repairs: u64,
     /// Operations that the store failed.
     pub failures: u64,
+}
+
+/// The latest stretch of history of which a replica lacks nothing.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserializeBounded)]
+pub struct Custody {
+    /// It begins with this segment.
+    pub from_segment: u64,
+    /// It ends before the decision with this number.
+    pub until_decision: u64,
 }
 
 /// A segment on the disk.
@@ -224,6 +234,15 @@ impl Holdings {
                 None if self.loose.get(&number).is_some_and(Loose::is_whole) => {}
                 None => return Some(number),
             }
+        }
+    }
+
+    pub fn custody(&self) -> Custody {
+        let open = self.catalog.summaries().next_back().expect("one segment is open");
+        let gap = self.gap(open.last_segment(), open.decisions.clone());
+        Custody {
+            from_segment: self.newest_missing(&RangeSet::new()).map_or(0, |number| number + 1),
+            until_decision: gap.map_or(open.decisions.end, |gap| gap.start),
         }
     }
 

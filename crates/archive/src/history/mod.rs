@@ -50,7 +50,7 @@ use tokio::sync::Notify;
 
 pub use self::{
     entries::Entries,
-    holdings::Health,
+    holdings::{Custody, Health},
     lookup::{Lookup, MAX_SEGMENTS_PER_LOOKUP},
     refill::{Offer, Want, Wants},
     sources::Reach,
@@ -152,6 +152,11 @@ impl History {
                 pending().await
             }
         }
+    }
+
+    /// What this replica can vouch that it has, here or in its archive.
+    pub fn custody(&self) -> Custody {
+        self.holdings().custody()
     }
 
     /// How the archiving is going.

@@ -154,9 +154,12 @@ impl Watch {
             && !life.has_rejoined
             && let Peer::Replica(peer) = from
             && peer.shard == machine.id.shard
-            && let Ok(PeerMessage::Chain(blocks)) = decode(frame)
         {
-            let view = blocks.last().map_or(0, |(block, _)| block.header.view);
+            let view = match decode(frame) {
+                Ok(PeerMessage::Tip(view)) => view,
+                Ok(PeerMessage::Chain(blocks)) if blocks.is_empty() => 0,
+                _ => return,
+            };
             life.witnesses.heard(peer.index, view, self.time.now());
         }
     }

@@ -1,8 +1,8 @@
 //! Whether a replica has been told enough to trust its log.
 //!
-//! Each of four peers must have answered two of its questions about final blocks, the first at
-//! least two leader timeouts before its first vote. That vote must be beyond every block in those
-//! answers.
+//! Each of four peers must have twice named its latest final block, or said that it has nothing
+//! newer, the first time at least two leader timeouts before the replica's first vote. That vote
+//! must be beyond the blocks that they named.
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ pub struct Witnesses([Vec<Answer>; REPLICAS]);
 
 struct Answer {
     arrived: Duration,
-    /// The view of its last block, or 0.
+    /// The view of the block that it names, or 0.
     view: u64,
 }
 

@@ -9,7 +9,7 @@ use tallyport_ledger::Draft;
 use tallyport_protocol::{Block, Digest, SliceProof};
 use tallyport_store::{Log, Position};
 
-use super::Chain;
+use super::{Chain, WORKING_DEPTH};
 use crate::{recovery::Record, unvouched::footprint};
 
 pub(super) struct Candidate {
@@ -42,6 +42,8 @@ pub(crate) struct Sighting {
     pub is_busy: bool,
     /// The weight of its requests and deliveries.
     pub weight: u32,
+    /// Whether it is valid, and tops a pile of blocks that are not final and [have no work](WORKING_DEPTH).
+    pub is_piled: bool,
 }
 
 impl Chain {
@@ -58,7 +60,10 @@ impl Chain {
 
     /// A candidate's sighting, or else the tip's.
     pub fn sighting(&self, digest: &Digest) -> Sighting {
-        self.candidates.get(digest).map_or(self.sighting, Candidate::sighting)
+        self.candidates.get(digest).map_or(self.sighting, |candidate| {
+            let is_deep = candidate.block.header.height > self.tip().height + WORKING_DEPTH;
+            Sighting { is_piled: is_deep && candidate.draft.is_some(), ..candidate.sighting() }
+        })
     }
 
     /// The sighting of the likeliest parent of a block in `view`.
@@ -76,6 +81,13 @@ impl Chain {
     pub fn executed_proposal(&self, view: u64) -> Option<Digest> {
         let digest = self.proposals.get(&view)?;
         self.candidates.get(digest)?.draft.as_ref().map(|_| *digest)
+    }
+
+    /// How many decisions the shard has made if all goes well for a block that is in the log and
+    /// not final here: the most, over all such blocks.
+    pub fn logged_decisions(&self) -> u64 {
+        let logged = self.candidates.values().filter(|candidate| candidate.logged.is_some());
+        logged.map(|candidate| candidate.block.header.decided).max().unwrap_or(0)
     }
 
     /// The first view from `view` on whose leader has not been heard from.
@@ -177,6 +189,7 @@ impl Candidate {
             beat: Duration::from_millis(header.beat_ms.into()),
             is_busy,
             weight: self.weight,
+            is_piled: false,
         }
     }
 

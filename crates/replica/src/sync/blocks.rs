@@ -1,13 +1,15 @@
 //! Fetching blocks that this replica missed.
 
-use std::{sync::Arc, time::Duration};
+use std::{iter, sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
+use tallyport_archive::history::History;
 use tallyport_protocol::{Block, Certificate, Digest, REPLICAS, SignatureBatch, decode};
 
 use super::next_peer;
 use crate::{
-    messages::PeerMessage,
+    chain::WORKING_DEPTH,
+    messages::{PeerMessage, Post},
     meters::Asker,
     node::{Done, Node},
     recovery::Record,
@@ -32,6 +34,9 @@ const MAX_UNCERTIFIED: usize = 128;
 
 /// The most blocks in an answer. A liar's could otherwise have all the signatures that fit a frame.
 const MAX_BLOCKS: usize = 2_048;
+
+/// The most blocks that answer a question about one.
+const MAX_PILED: usize = 64;
 
 /// A block, and its certificate if it has one of its own.
 type FinalBlock = (Arc<Block>, Option<Certificate>);
@@ -67,35 +72,27 @@ impl Node {
     }
 
     pub(crate) fn on_block(&mut self, block: Arc<Block>) {
-        let digest = block.header.digest();
+        let (digest, parent) = (block.header.digest(), block.header.parent);
         if self.fetcher.missing.contains(&digest) && !self.chain.is_too_deep(&block) {
             self.chain.add_bare(block, None, self.clock.elapsed());
             if self.chain.candidate(&digest).is_some() {
+                // It may be in the next frame.
+                self.fetcher.missing.push(parent);
                 self.fetcher.due = Some(Duration::ZERO);
             }
         }
     }
 
-    pub(crate) fn on_chain(&mut self, peer: u8, blocks: Vec<FinalBlock>, frame_bytes: usize) {
-        let is_all = blocks.len() <= MAX_UNCERTIFIED / 2 && frame_bytes <= ANSWER_BYTES / 2;
-        let has_news = |(block, _): &FinalBlock| block.header.height > self.chain.tip().height;
-        let is_level = !blocks.last().is_some_and(has_news) || self.add_chain(blocks);
-        // An answer that is well short of every limit has all that its sender had.
-        if let Some(rejoin) = self.rejoin.as_mut().filter(|_| is_level && is_all) {
-            rejoin.drew_level(peer, self.clock.elapsed());
-        }
-    }
-
-    /// Takes the blocks, if they go on from the tip and are final.
-    fn add_chain(&mut self, blocks: Vec<FinalBlock>) -> bool {
-        let Some(((first, _), (_, Some(_)))) = blocks.first().zip(blocks.last()) else {
-            return false;
+    pub(crate) fn on_chain(&mut self, peer: u8, blocks: Vec<FinalBlock>) {
+        let height = self.chain.tip().height;
+        let Some(((first, _), (last, Some(_)))) = blocks.first().zip(blocks.last()) else {
+            return self.on_tip(peer, self.chain.tip().view);
         };
-        let is_next = first.header.height <= self.chain.tip().height + 1;
+        let is_useful = first.header.height <= height + 1 && height < last.header.height;
         let uncertified = blocks.iter().filter(|(_, certificate)| certificate.is_none()).count();
         let is_bounded = blocks.len() <= MAX_BLOCKS && uncertified <= MAX_UNCERTIFIED;
-        if !is_next || !is_bounded || !self.is_final(&blocks) {
-            return false;
+        if !is_useful || !is_bounded || !self.is_final(&blocks) {
+            return;
         }
         for (block, certificate) in blocks {
             if let Some(certificate) = certificate {
@@ -105,7 +102,6 @@ impl Node {
             self.chain.add_bare(block, None, self.clock.elapsed());
         }
         self.fetcher.due = Some(Duration::ZERO);
-        true
     }
 
     /// Whether the blocks are a chain, whole, and every certificate among them true.
@@ -124,8 +120,17 @@ impl Node {
 
     /// A long block that nobody has vouched for could be a liar's own, sent only to be asked for.
     /// A correct peer wants only one that has a quorum's votes, so it can have that from the voters.
+    ///
+    /// Blocks pile up while none becomes final, and a peer that lacks one may lack them all. Those
+    /// beyond the working depth are empty, so some of them follow unasked.
     pub(crate) fn on_want_block(&self, peer: u8, digest: Digest) {
-        if let Some(block) = self.chain.short_or_vouched(&digest, ANSWER_BYTES) {
+        let deep = self.chain.tip().height + WORKING_DEPTH;
+        let wanted = self.chain.short_or_vouched(&digest, ANSWER_BYTES);
+        let lineage = iter::successors(wanted, |block| {
+            let parent = self.chain.short_or_vouched(&block.header.parent, 0)?;
+            (parent.header.height > deep).then_some(parent)
+        });
+        for block in lineage.take(MAX_PILED) {
             self.post.to_peers([peer], &PeerMessage::Block(block.clone()));
         }
     }
@@ -149,12 +154,12 @@ impl Node {
         let mut wanted = wanted.unwrap_or_default();
         wanted.truncate(wanted.iter().rposition(|a| a.certificate.is_some()).map_or(0, |i| i + 1));
         if wanted.is_empty() && after < self.chain.tip().height {
-            return self.post.to_peers([peer], &PeerMessage::Pruned);
+            return say_pruned(&self.post, peer, &self.history);
         }
 
         self.fetcher.answering[usize::from(peer)] = true;
         let records = try_join_all(wanted.iter().map(|logged| self.log.read(logged.position)));
-        let post = self.post.clone();
+        let (post, history) = (self.post.clone(), self.history.clone());
         let answer = async move {
             // The asker decodes nothing that takes more memory than this.
             let mut room = unvouched::BYTES;
@@ -163,9 +168,10 @@ impl Node {
                 room = room.checked_sub(unvouched::footprint(&block.inputs, &[], logged.bytes))?;
                 Some((block, logged.certificate))
             });
-            let answer =
-                blocks.collect::<Option<_>>().map_or(PeerMessage::Pruned, PeerMessage::Chain);
-            post.to_peers([peer], &answer);
+            match blocks.collect() {
+                Some(blocks) => post.to_peers([peer], &PeerMessage::Chain(blocks)),
+                None => say_pruned(&post, peer, &history),
+            }
             Ok(Done::Chain(peer))
         };
         self.answer_later(Some(Asker::Peer(peer)), answer);
@@ -179,4 +185,10 @@ impl Node {
     pub(crate) fn is_fetching(&self) -> bool {
         self.fetcher.due.is_some()
     }
+}
+
+/// Tells a peer that it needs a snapshot, and what it may jump over.
+fn say_pruned(post: &Post, peer: u8, history: &History) {
+    post.to_peers([peer], &PeerMessage::Custody(history.custody()));
+    post.to_peers([peer], &PeerMessage::Pruned);
 }

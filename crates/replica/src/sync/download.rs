@@ -3,17 +3,21 @@
 //! A snapshot can only be checked when it is whole, so a liar could send one that is slow or has no
 //! end, or one that is true and old. Each try therefore has a budget of time, bytes and memory. However it
 //! ends, that peer is passed over until more have tried than can be faulty. Only then do the budgets
-//! double, until this replica has caught up.
+//! double, until this replica has caught up. No try holds up the next for more than a second: up to
+//! f + 1 run at once, so one of them is always free for a correct peer.
 //!
-//! A snapshot has no decisions, so some correct replica must execute each block, or its outcomes
-//! are lost. A replica that holds the blocks therefore takes only the snapshot's certificate. That
-//! is enough: the voters of any two snapshots have a correct replica in common.
+//! A snapshot has no decisions, so some correct replica must execute each block and see it final,
+//! or its outcomes are lost. Three correct replicas have logged each final block. None of them jumps
+//! over a block that it has logged, unless more than f peers say that they have its history. Until
+//! then no later block is final without the vote of one of the three. That one holds all the blocks,
+//! and takes only the certificate of a snapshot.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
+use tallyport_archive::history::Custody;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    Certified, FAULTS, usual_room,
+    Certified, FAULTS, REPLICAS, usual_room,
     wire::{Chunk, ChunkRequest, MAX_SNAPSHOT_BYTES},
 };
 
@@ -26,19 +30,25 @@ const FIRST_BYTE_BUDGET: u64 = 64 << 20;
 /// After this long a question is put again. It may have been beyond our quota.
 const FIRST_PATIENCE: Duration = Duration::from_millis(250);
 
+/// For how long a try runs before another may begin beside it.
+const HEAD_START: Duration = Duration::from_secs(1);
+
 const MAX_DOUBLINGS: u32 = 6;
 const _: () = assert!(FIRST_BYTE_BUDGET << MAX_DOUBLINGS == MAX_SNAPSHOT_BYTES);
 
 #[derive(Default)]
 pub(crate) struct Downloads {
-    current: Option<Download>,
+    /// By peer.
+    current: BTreeMap<u8, Download>,
     /// A bit for each peer that has had its turn in this round.
     tried: u8,
     doublings: u32,
+    /// What each peer last said that it has.
+    custody: [Custody; REPLICAS],
 }
 
 struct Download {
-    peer: u8,
+    began: Duration,
     deadline: Duration,
     /// The question that is open, and when it was last put.
     asked: (ChunkRequest, Duration),
@@ -48,14 +58,25 @@ struct Download {
 }
 
 impl Downloads {
+    pub fn heard_custody(&mut self, peer: u8, custody: Custody) {
+        self.custody[usize::from(peer)] = custody;
+    }
+
     /// Each repeat brings another copy, which a slow link has no room for. So this grows with the
     /// budgets, as far as it can without the peer letting go of its snapshot.
     fn patience(&self) -> Duration {
         (FIRST_PATIENCE * (1 << self.doublings)).min(IDLE / 2)
     }
 
-    fn end_turn(&mut self) {
-        self.tried |= self.current.take().map_or(0, |download| 1 << download.peer);
+    fn may_try(&self, peer: u8, now: Duration) -> bool {
+        self.tried & (1 << peer) == 0
+            && !self.current.contains_key(&peer)
+            && self.current.len() <= FAULTS
+            && self.current.values().all(|download| download.began + HEAD_START <= now)
+    }
+
+    fn end_turn(&mut self, peer: u8) {
+        self.tried |= self.current.remove(&peer).map_or(0, |_| 1 << peer);
         if self.tried.count_ones() as usize > FAULTS {
             (self.tried, self.doublings) = (0, (self.doublings + 1).min(MAX_DOUBLINGS));
         }
@@ -63,35 +84,44 @@ impl Downloads {
 }
 
 impl Node {
-    /// Ends a try that is over its time, and repeats a question that has gone unanswered.
+    /// Ends tries that are over their time, and repeats questions that have gone unanswered.
     pub(crate) fn tend_download(&mut self, now: Duration) {
-        let (is_behind, patience) = (self.is_fetching(), self.downloads.patience());
-        match &mut self.downloads.current {
-            None if !is_behind => self.downloads.doublings = 0,
-            Some(download) if download.deadline <= now => self.downloads.end_turn(),
-            Some(Download { peer, asked: (request, when), .. }) if *when + patience <= now => {
-                self.post.to_peers([*peer], &PeerMessage::WantChunk(*request));
+        let (patience, mut late) = (self.downloads.patience(), Vec::new());
+        if !self.is_fetching() {
+            self.downloads = Downloads::default();
+        }
+        for (&peer, Download { deadline, asked: (request, when), .. }) in
+            &mut self.downloads.current
+        {
+            if *deadline <= now {
+                late.push(peer);
+            } else if *when + patience <= now {
+                self.post.to_peers([peer], &PeerMessage::WantChunk(*request));
                 *when = now;
             }
-            _ => {}
         }
+        late.into_iter().for_each(|peer| self.downloads.end_turn(peer));
     }
 
     pub(crate) fn on_pruned(&mut self, peer: u8) {
-        let Downloads { current, tried, doublings } = &self.downloads;
-        if current.is_some() || tried & (1 << peer) != 0 || !self.is_fetching() {
+        if !self.downloads.may_try(peer, self.clock.elapsed()) || !self.is_fetching() {
             return;
         }
         let (now, min_height) = (self.clock.elapsed(), self.chain.tip().height + 1);
-        let (start, deadline) =
-            (ChunkRequest::Start { min_height }, now + FIRST_TIME_BUDGET * (1 << doublings));
-        self.downloads.current = Some(Download {
+        let (start, deadline) = (
+            ChunkRequest::Start { min_height },
+            now + FIRST_TIME_BUDGET * (1 << self.downloads.doublings),
+        );
+        self.downloads.current.insert(
             peer,
-            deadline,
-            asked: (start, now),
-            certified: None,
-            bytes: Vec::new(),
-        });
+            Download {
+                began: now,
+                deadline,
+                asked: (start, now),
+                certified: None,
+                bytes: Vec::new(),
+            },
+        );
         self.post.to_peers([peer], &PeerMessage::WantChunk(start));
     }
 
@@ -99,23 +129,34 @@ impl Node {
         // A question that was put twice may be answered twice.
         let is_next =
             |d: &Download| chunk.as_ref().is_none_or(|c| c.offset == d.bytes.len() as u64);
-        let is_awaited =
-            self.downloads.current.as_ref().is_some_and(|d| d.peer == peer && is_next(d));
-        if is_awaited && chunk.and_then(|chunk| self.take_chunk(*chunk)).is_none() {
-            self.downloads.end_turn();
+        let is_awaited = self.downloads.current.get(&peer).is_some_and(is_next);
+        if is_awaited && chunk.and_then(|chunk| self.take_chunk(peer, *chunk)).is_none() {
+            self.downloads.end_turn(peer);
         }
     }
 
     /// `None` if the peer has failed.
-    fn take_chunk(&mut self, chunk: Chunk) -> Option<()> {
-        let download = self.downloads.current.as_mut()?;
+    fn take_chunk(&mut self, peer: u8, chunk: Chunk) -> Option<()> {
+        let download = self.downloads.current.get_mut(&peer)?;
         if download.certified.is_none() {
             chunk.certified.verify(&self.network, self.me.shard, &mut self.rng).ok()?;
         }
         let Certified { header, certificate } = download.certified.get_or_insert(chunk.certified);
         if self.chain.leads_to(header.digest()) {
             self.chain.add_certificate(header.view, header.digest(), certificate.clone());
-            self.downloads.end_turn();
+            self.downloads.end_turn(peer);
+            return Some(());
+        }
+        let at_risk = self.chain.logged_decisions().min(header.decided);
+        let covers = |custody: &&Custody| {
+            custody.from_segment <= self.chain.ledger().catalog().open_segment()
+                && at_risk <= custody.until_decision
+        };
+        if at_risk > self.chain.tip().decided
+            && self.downloads.custody.iter().filter(covers).count() <= FAULTS
+        {
+            // The peer has not failed, so it keeps its turn in this round.
+            self.downloads.current.remove(&peer);
             return Some(());
         }
         let fits = chunk.total_bytes <= FIRST_BYTE_BUDGET << self.downloads.doublings;
@@ -125,7 +166,7 @@ impl Node {
         let offset = download.bytes.len() as u64;
         if offset < chunk.total_bytes {
             let next = ChunkRequest::Continue { height: header.height, offset };
-            self.post.to_peers([download.peer], &PeerMessage::WantChunk(next));
+            self.post.to_peers([peer], &PeerMessage::WantChunk(next));
             download.asked = (next, self.clock.elapsed());
             return Some(());
         }
@@ -138,10 +179,10 @@ impl Node {
             room_bytes,
         )
         .ok()?;
-        tracing::info!(height = header.height, from = download.peer, "installed a snapshot");
+        tracing::info!(height = header.height, from = peer, "installed a snapshot");
         self.chain.install(ledger, certificate.clone());
         self.history.follow(self.chain.ledger().catalog());
-        self.downloads.end_turn();
+        self.downloads.end_turn(peer);
         self.checkpoints.jumped(self.chain.tip().height);
         Some(())
     }

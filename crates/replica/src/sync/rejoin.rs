@@ -10,8 +10,8 @@
 //!
 //! **It trusts its log.** A shard that needs this replica cannot finalize the nonce, and liars can
 //! make any shard need it. So the wait has an end that no liar can put off: four peers have each
-//! sent it all the final blocks that they have, twice, with time for a nonce in between. The engine
-//! starts above the latest of those blocks. If the log was in fact rolled back, and no block has
+//! named their latest final block twice, with time for a nonce in between, and it has those blocks.
+//! The engine starts above them. If the log was in fact rolled back, and no block has
 //! become final beyond the votes that it lost, the replica is one of the shard's f faults until
 //! one does. Whether blocks still come does not matter, since liars decide that too.
 //!
@@ -50,24 +50,43 @@ pub(crate) struct Rejoin {
     nonce_time: Duration,
     /// The latest view that the log knew of at the start.
     logged_view: u64,
-    /// When each peer had first, and when last, sent all the final blocks that it had.
-    level: [Option<(Duration, Duration)>; REPLICAS],
+    witnesses: [Witness; REPLICAS],
     /// Whether the mark of amnesia is on its way to the disk.
     is_marking: bool,
     /// Unchecked. With them the engine starts in its peers' view, and need not fetch its way there.
     overheard: [VecDeque<Vec<u8>>; REPLICAS],
 }
 
+/// What a peer has said of its latest final block.
+#[derive(Clone, Copy, Default)]
+enum Witness {
+    #[default]
+    Unheard,
+    /// It was at this view. Later claims are ignored, since liars can keep new blocks coming.
+    First { view: u64 },
+    /// This replica has had that block since this time.
+    Level { since: Duration },
+    /// After the wait for the nonce, it was at this view.
+    Second { view: u64 },
+}
+
 impl Rejoin {
     pub fn new(logged_view: u64, timing: &Timing, rng: &mut impl Rng) -> Self {
         let nonce_time = Duration::from_millis(timing.leader_timeout_ms.into()) * NONCE_TIMEOUTS;
-        let (nonce, (is_final, level, is_marking, overheard)) = (rng.random(), Default::default());
-        Self { nonce, is_final, nonce_time, logged_view, level, is_marking, overheard }
+        let (nonce, (is_final, witnesses, is_marking, overheard)) =
+            (rng.random(), Default::default());
+        Self { nonce, is_final, nonce_time, logged_view, witnesses, is_marking, overheard }
     }
 
-    /// Notes that a peer has no final block which this replica lacks.
-    pub fn drew_level(&mut self, peer: u8, now: Duration) {
-        self.level[usize::from(peer)].get_or_insert((now, now)).1 = now;
+    fn heard_tip(&mut self, peer: u8, view: u64, own_view: u64, now: Duration) {
+        let witness = &mut self.witnesses[usize::from(peer)];
+        *witness = match *witness {
+            Witness::Unheard if view > own_view => Witness::First { view },
+            Witness::Unheard => Witness::Level { since: now },
+            Witness::First { view } if view <= own_view => Witness::Level { since: now },
+            Witness::Level { since } if since + self.nonce_time <= now => Witness::Second { view },
+            unchanged => unchanged,
+        };
     }
 
     pub fn saw_final(&mut self, block: &Block) {
@@ -86,9 +105,10 @@ impl Rejoin {
         self.is_marking = false;
     }
 
-    fn has_waited(&self) -> bool {
-        let spans = self.level.iter().flatten().map(|&(first, last)| last - first);
-        spans.filter(|&span| span >= self.nonce_time).count() >= QUORUM - 1
+    fn has_waited(&self, own_view: u64) -> bool {
+        let is_reached =
+            |it: &&Witness| matches!(it, Witness::Second { view } if *view <= own_view);
+        self.witnesses.iter().filter(is_reached).count() >= QUORUM - 1
     }
 }
 
@@ -96,10 +116,13 @@ impl Node {
     pub(crate) fn ask_to_rejoin(&self) {
         if let Some(rejoin) = &self.rejoin {
             self.post.to_shard(&PeerMessage::Rejoin(rejoin.nonce));
-            // Once it is nearly there, asking its peers one at a time would only lengthen the wait.
-            if rejoin.level.iter().any(Option::is_some) {
-                self.post.to_shard(&PeerMessage::WantChain(self.chain.tip().height));
-            }
+        }
+    }
+
+    /// Takes a peer's word that it has no final block beyond this view.
+    pub(crate) fn on_tip(&mut self, peer: u8, view: u64) {
+        if let Some(rejoin) = &mut self.rejoin {
+            rejoin.heard_tip(peer, view, self.chain.tip().view, self.clock.elapsed());
         }
     }
 
@@ -128,7 +151,7 @@ impl Node {
             self.look_for_lost_vote(tip.header.view, &tip.certificate);
         }
         let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| !rejoin.is_marking) else { return };
-        let is_needed = rejoin.has_waited() && !self.chain.is_behind();
+        let is_needed = rejoin.has_waited(self.chain.tip().view) && !self.chain.is_behind();
         if rejoin.is_final || (is_needed && !self.amnesia) {
             let height = self.chain.tip().height;
             tracing::info!(height, trusting_the_log = !rejoin.is_final, "voting");
