@@ -39,6 +39,8 @@ An entry says what was true when it was written.
 - [The S3 tests run Garage](a-real-s3-server.md)
 - [A replica rejoins when its nonce is in a final block](rejoining-by-nonce.md)
 - [A restarted replica waits a fixed time for its nonce](rejoining-among-liars.md)
+- [No wait may grow beyond what the 10 s allow](waits-that-liars-cannot-grow.md)
+- [Who keeps a block that others jump over](custody-before-a-jump.md)
 - [Block time may step back, and forgotten ids are spans of dates](dates-that-step-back.md)
 - [Our own links, not the engine's p2p](links.md)
 - [Catching equivocation](catching-equivocation.md)

@@ -80,3 +80,6 @@
 | Five clocks that ran ahead for 2 s stopped a shard for the size of their error. | The same | [Block time may step back](dates-that-step-back.md). |
 | `status`, readiness and the alerts called a shard up during both of those halts. | The same | [They take its pulse](a-shards-pulse.md). |
 | A false snapshot took over 20 times its size in memory before it was checked, and a liar's frame did the same to a client. | The same | [Every decoding has a room](a-room-for-every-decoding.md). |
+| Liars could lead every correct replica over one block by snapshots, and its outcomes were lost for ever. | A review that read the code | [Custody before a jump](custody-before-a-jump.md). |
+| Liars could keep a returning replica from being heard, or spend waits and budgets that had grown in its absence. | The same | [No wait may grow beyond what the 10 s allow](waits-that-liars-cannot-grow.md). |
+| Requests that a wrong clock had dated a month ahead kept their cooperative's queue full for a month. | The same | A replica drops what is dated too far ahead to be admitted. |

@@ -1,7 +1,7 @@
 # A restarted replica waits a fixed time for its nonce, whatever the shard is doing
 
-**Decision.** A replica with an intact log votes once four peers have each sent it all their final blocks, twice, two
-leader timeouts apart. It no longer asks that the shard stand still. In return it looks for its own signature in the
+**Decision.** A replica with an intact log votes once four peers have each named their latest final block twice, two
+leader timeouts apart, and it has those blocks. It no longer asks that the shard stand still. In return it looks for its own signature in the
 certificates that it fetches, and never trusts a log that lacks such a vote.
 
 ## The problem
@@ -32,8 +32,9 @@ Only the chosen one was built. The others fell to an attack on paper.
 | Ask peers for their views, and wait for a final block beyond four of them. | Keep certificates back, and release one whenever the wait is nearly over. It needs a deadline too, and is then the chosen rule with more messages. |
 | **A wait that nothing restarts.** | Nothing: four correct peers end it. |
 
-An answer counts even if it brings new blocks, as long as it is far below every limit on answers. Counting only empty answers would
-let liars who finalize empty blocks as fast as the links allow keep R one block behind for ever.
+We made the same mistake once more. The first version counted a peer when its answer with blocks was short, and so had to be all
+that it had. A reviewer's liars padded their blocks to 520 KiB, and released one just before each question. Now a peer names
+its latest block, and R keeps that one target until it has reached it.
 
 ## How long a restart stalls a shard
 

@@ -1,0 +1,29 @@
+# Who keeps a block that others jump over
+
+**Decision.** A replica does not install a snapshot over a block that it has logged, unless three peers say that they have that block's history.
+
+## The problem
+
+A snapshot has balances and no outcomes. We had argued that the voters of any two snapshots have a correct replica in common, so that someone always
+executes each block. A review showed that executing is not keeping: a replica records a block's history only when it sees the block final.
+
+Two liars kept every certificate to themselves while the five correct replicas were cut off from each other. They then offered three snapshots, to two, two
+and one of them. Each dropped the blocks that it had voted for. The transfer was applied, and no correct replica could ever prove it.
+`crates/replica/tests/shard/leapfrog.rs` does this.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Download only when three peers have said that their logs are too short. | The first two to jump truly have no such log, and the liars make up the three. |
+| Keep the dropped blocks aside until they are proved. | Their proof needs later headers, which the others have dropped too. |
+| Vote after a jump only once the history is whole. | Every return would wait for history, and for the archive. |
+| **Jump over a logged block only on three peers' word.** | Chosen. |
+
+One of three peers is correct, so the history is safe. If no correct replica has it, the block's three correct voters all refuse to jump. Every later block
+needs the vote of one of them, who therefore holds the whole chain, and needs only a certificate. A replica that has logged no decision, such as
+one with a new disk, asks for nobody's word.
+
+A peer vouches for a stretch, and not for all of its history. Otherwise one old segment that a shared store had lost would stop every jump for ever.

@@ -1,0 +1,43 @@
+# No wait may grow beyond what the 10 s allow
+
+**Decision.** A replica waits at most 750 ms for a late leader, however long its shard has been stalled. It counts as giving up on a
+view only peers that have said so. It keeps one sample of pace for each leader. It fetches a snapshot from up to three peers at once.
+
+## The problem
+
+A review that read the code, and whose one aim was to halt a shard, found that two liars could use one correct replica's absence to spoil its return.
+Each case is a test in `crates/replica/tests/shard/comebacks.rs`. The times are from when five correct replicas are connected again.
+
+| What the liars did | Before | Why it worked |
+|---|---|---|
+| Voted first to nullify every view, over shorter links | No decision in 30 s | Two liars and one peer that seemed gone counted as three quitters. So every view ended at once, and the peer never got to vote and stop seeming gone. |
+| The same, while the replica was down for 25 s | 26.5 s | Views passed as fast as the links allowed, and it had to fetch the certificate of each. |
+| Seconded every vote to nullify, for 20 s to 5 minutes | Up to 29 s | Waits had grown 64-fold, and each liar's view cost three of them. |
+| Helped to notarize blocks, and never to finalize one | Up to 34 s | The same. The leaders' own back-off had grown too, so the replica that came back gave up on them. |
+| Said that it needed a snapshot, and sent none | 32.5 s | Tries ran one at a time, with a budget that had doubled while its link was bad. |
+
+All five now end within 10 s. They have one cause: something that grew during a fault was still large after it, and liars could spend it.
+
+## Options for the wait
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Let it grow, and reset it when a silent peer is heard again. | Liars can be silent and return at will. Limiting that needs a back-off for each peer, and a slow network that heals has no such moment. |
+| Bound it by a measured round trip to the fourth-fastest peer. | It needs new messages, and must also measure slow disks. Liars can answer pings and withhold votes. |
+| **Bound it by the promise.** | Chosen. |
+
+Two liars in a row can waste six waits, so 750 ms leaves over half of the 10 s. The price is the textbook's guarantee of progress on a network
+of any fixed slowness: a shard whose views always need more than about 1.5 s now makes no blocks. It could not have kept the promise either way.
+The wait is never less than the manifest's, plus the latency that the shard has measured.
+
+## One sample for each leader
+
+The pace went by the third least of the latest seven samples, which two liars cannot move if each leader gives one. While liars nullify all
+other views, all seven are theirs. Under `colluders-and-restarts` on ten shards, keeping one for each leader took refusals from 4.6% to 2.4%, in one run each.
+
+## What is left
+
+Empty blocks and nullified views still pile up, at about one a second, while liars keep a shard without a quorum turning. Every rule that we
+found to stop that either let liars restart it, or could leave a returning replica unheard.
