@@ -22,7 +22,7 @@ pub(crate) struct Timeouts {
     pub entered: Duration,
     /// The latest view given up on, and when.
     abandoned: (u64, Duration),
-    /// The view that we were in when each peer last voted.
+    /// The latest view in which each peer was heard to vote, in that view or the one before.
     heard_in: [u64; REPLICAS],
     /// Whether each peer's link has closed since.
     hung_up: [bool; REPLICAS],
@@ -36,7 +36,10 @@ impl Timeouts {
         if vote.kind == VoteKind::Nullify {
             self.gave_up[usize::from(peer)] = vote.view;
         }
-        (self.heard_in[usize::from(peer)], self.hung_up[usize::from(peer)]) = (view, false);
+        // A vote for a view long past does not show that its sender is ready to lead.
+        let heard_in = &mut self.heard_in[usize::from(peer)];
+        *heard_in = view.min(vote.view.saturating_add(1)).max(*heard_in);
+        self.hung_up[usize::from(peer)] = false;
     }
 
     pub fn hung_up(&mut self, peer: u8) {
