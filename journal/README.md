@@ -84,5 +84,6 @@ An entry says what was true when it was written.
 - [The simulator](simulator.md)
 - [A lost gateway is a drill inside an ordinary run](losing-gateways.md)
 - [The workload generator keeps its own books](workload-amounts.md)
+- [A stream is overdue by its oldest batch](streams-among-liars.md)
 - [Bugs found in the first review of the ledger](ledger-bugs.md)
 - [Bugs](bugs.md)

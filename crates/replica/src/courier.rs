@@ -4,17 +4,24 @@
 //! that shard's likely next proposer. If the slice is lost, the next block's, which another replica
 //! sends to another replica, repeats whatever is still unacknowledged.
 //!
+//! Liars can steer the guess, and anyone can keep a stream new. So once a batch is overdue, every
+//! block's slice goes to a replica chosen at random, whether or not it has anything new. If nothing
+//! at all is being acknowledged, it goes to the likely proposer too. See [`Route::urgency`].
+//!
 //! With its finalize vote each replica gives the proposer its [tags](Tags) on that vote, for those
 //! shards. They go in the slices, and spare all but one of the receivers the certificate.
 //!
 //! Acknowledgements ride on slices going the other way. When there are none, the sender's repeat
-//! fetches one: a slice with nothing new is answered with an empty slice.
+//! fetches one: a slice that repeats several batches already taken, or has nothing else, is answered
+//! with an empty slice.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
-use rand::RngExt;
+use rand::seq::IteratorRandom;
+use tallyport_ledger::Branch;
 use tallyport_protocol::{
-    Digest, Header, Network, REPLICAS, ReplicaId, ShardId, Slice, SliceProof, Tags, Vote, leaders,
+    Delivery, Digest, Header, Network, REPLICAS, ReplicaId, ShardId, Slice, SliceProof, Tags, Vote,
+    leaders,
 };
 
 use crate::{inbox::is_news, messages::PeerMessage, node::Node};
@@ -28,6 +35,9 @@ const WINDOW: u64 = 8;
 
 /// This much weight may go whatever the window, which a long round trip could otherwise fill.
 const LIGHT_SLICE: u32 = 256;
+
+/// A slice that repeats this many batches is acknowledged even if it has news.
+const STALE_BATCHES: u64 = WINDOW / 2;
 
 /// The longest frame that a slice of that weight can need.
 pub(crate) const SLICE_BYTES: usize = 2 << 20;
@@ -51,6 +61,54 @@ struct Route {
     sent: (u64, Duration),
     /// How many have been acknowledged, and by how many that last rose.
     acknowledged: (u64, u64),
+    /// When that last rose, or a batch was sent while none was owed.
+    moved: Duration,
+    /// How many had been sent at some moment, and that moment. It stands until all of those have
+    /// been acknowledged, so neither new batches nor a trickle of acknowledgements can renew it.
+    awaited: (u64, Duration),
+}
+
+/// Why a block's slice is sent, which decides who gets it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Urgency {
+    /// It has a new batch, and goes to the likely proposer.
+    New,
+    /// An acknowledgement is late. It goes to anyone, since the guess may be what went wrong.
+    Overdue,
+    /// None has come for a while. It goes to the likely proposer and to one other.
+    Stuck,
+}
+
+impl Route {
+    /// Notes the batches that a final block leaves unacknowledged. Says why to send them, if at all.
+    ///
+    /// `patience` is how long an acknowledgement takes. A stream that has fallen idle is repeated
+    /// after that. A busy one is repeated by its new slices, and is overdue only after twice that.
+    /// A shard that is merely behind still acknowledges, and so is never sent two copies.
+    fn urgency(&mut self, owed: Range<u64>, now: Duration, patience: Duration) -> Option<Urgency> {
+        if owed.start > self.acknowledged.0 || owed.start >= self.sent.0 {
+            self.moved = now;
+        }
+        if owed.start > self.acknowledged.0 {
+            self.acknowledged = (owed.start, owed.start - self.acknowledged.0);
+        }
+        if owed.start >= self.awaited.0 {
+            self.awaited = (owed.end, now);
+        }
+        let is_new = owed.end > self.sent.0;
+        if is_new {
+            self.sent = (owed.end, now);
+        }
+        if owed.is_empty() {
+            None
+        } else if self.moved + 2 * patience <= now {
+            Some(Urgency::Stuck)
+        } else if self.awaited.1 + 2 * patience <= now || self.sent.1 + patience <= now {
+            Some(Urgency::Overdue)
+        } else {
+            is_new.then_some(Urgency::New)
+        }
+    }
 }
 
 impl Courier {
@@ -116,33 +174,26 @@ impl Node {
         let patience = (self.pace.interval() * 4).max(self.pace.heartbeat());
 
         for receiver in self.network.shards() {
-            let (batches, route) =
-                (ledger.unacknowledged(receiver), &mut self.courier.routes[receiver.index()]);
-            if batches.start > route.acknowledged.0 {
-                route.acknowledged = (batches.start, batches.start - route.acknowledged.0);
-            }
-            let is_new = batches.end > route.sent.0;
-            if is_new {
-                route.sent = (batches.end, now);
-            }
+            let route = &mut self.courier.routes[receiver.index()];
             // Every proposer repeats what is overdue. A timer could always fall on a liar's turn.
-            let is_overdue = route.sent.1 + patience <= now;
-            if !is_sender || batches.is_empty() || !(is_new || is_overdue) {
-                continue;
-            }
-            let index = match &route.heard {
-                Some(heard) if is_new => {
-                    leaders::expected(heard, now_ms.saturating_sub(heard.time_ms), timing)[0]
-                }
-                // A repeat must not depend on a guess that may be what went wrong.
-                _ => self.rng.random_range(0..REPLICAS as u8),
-            };
+            let urgency = route.urgency(ledger.unacknowledged(receiver), now, patience);
+            let Some(urgency) = urgency.filter(|_| is_sender) else { continue };
+            let heard = route.heard.as_ref().filter(|_| urgency != Urgency::Overdue);
+            let likely = heard.map(|heard| {
+                leaders::expected(heard, now_ms.saturating_sub(heard.time_ms), timing)[0]
+            });
+            let copies = if urgency == Urgency::Stuck { 2 } else { 1 };
+            let others = (0..REPLICAS as u8).filter(|&index| Some(index) != likely);
+            let random = others.sample(&mut self.rng, copies - likely.iter().len());
             let window = (WINDOW + 2 * route.acknowledged.1) as usize;
             let room =
                 ledger.unacknowledged_weight(receiver, window).clamp(LIGHT_SLICE, SLICE_WEIGHT);
             let mut slice = Box::new(ledger.slice(receiver, room, certificate));
             slice.proof.tags = self.courier.tags_for(receiver, view);
-            self.post.to_replica(receiver.replica(index), &PeerMessage::Slice(slice));
+            let message = PeerMessage::Slice(slice);
+            for index in likely.into_iter().chain(random) {
+                self.post.to_replica(receiver.replica(index), &message);
+            }
         }
     }
 
@@ -162,8 +213,7 @@ impl Node {
         }
         let settled = self.chain.ledger().settled();
         if is_direct
-            && !slice.delivery.batches.is_empty()
-            && slice.delivery.end() <= settled.received(source)
+            && wants_acknowledgement(&slice.delivery, settled)
             && let Some(certificate) = self.chain.certificate()
         {
             let acknowledgement = Box::new(self.chain.ledger().slice(source, 0, certificate));
@@ -188,4 +238,13 @@ impl Node {
             self.inbox.insert(sender, *slice);
         }
     }
+}
+
+/// Whether the sender has missed an acknowledgement that no slice of ours is about to bring it.
+fn wants_acknowledgement(delivery: &Delivery, settled: Branch<'_>) -> bool {
+    let taken =
+        settled.received(delivery.source).min(delivery.end()).saturating_sub(delivery.first);
+    let is_repeat = taken > 0 && taken == delivery.batches.len() as u64;
+    let is_one_way = !settled.awaits_acknowledgement(delivery.source);
+    is_repeat || (is_one_way && taken >= STALE_BATCHES)
 }

@@ -8,4 +8,5 @@ mod comebacks;
 mod leapfrog;
 mod restarts;
 mod shard;
+mod streams;
 mod wires;

@@ -1,0 +1,152 @@
+//! Streams between the real shard and another, which the test plays.
+
+use std::{mem, ops::Range, sync::Arc, time::Duration};
+
+use rand::{SeedableRng, rngs::StdRng};
+use tallyport_ledger::Ledger;
+use tallyport_net::{Event, Peer};
+use tallyport_protocol::{
+    AccountId, Action, Amount, Certificate, CooperativeId, Delivery, Digest, Inputs, Leg, Message,
+    Notice, Outcome, REPLICAS, Reason, Request, RequestId, ShardId, SignedRequest, Transfer,
+    Verified, encode, leaders, wire::ToReplica,
+};
+use tallyport_replica::messages::PeerMessage;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    shard::{ALL, Shard},
+    wires::{SHARD, Wires},
+};
+
+const PARTICIPANT: ShardId = ShardId(1);
+
+/// They lead one after the other.
+const LIARS: [u8; 2] = [0, 1];
+
+/// How far ahead the first of them dates its blocks.
+const LEAD_MS: u64 = 2_400;
+
+/// The other shard, played by the rules. Only a liar's blocks ever send anything, and all of it is
+/// acknowledged within a heartbeat, so its five correct replicas never have a slice to send.
+struct Participant {
+    wires: Arc<Wires>,
+    ledger: Ledger,
+    rng: StdRng,
+    /// The latest that the liars have been sent.
+    delivery: Option<Delivery>,
+}
+
+impl Participant {
+    fn new(wires: &Arc<Wires>) -> Self {
+        let ledger = Ledger::genesis(wires.network.clone(), PARTICIPANT, None).unwrap();
+        Self { wires: wires.clone(), ledger, rng: StdRng::seed_from_u64(1), delivery: None }
+    }
+
+    /// Makes the next block final. Returns whether a correct replica has been sent a commit.
+    fn step(&mut self) -> bool {
+        let mut has_commit = false;
+        for (to, slice) in mem::take(&mut self.wires.state().slices) {
+            let mut messages = slice.delivery.batches.iter().flat_map(|batch| &batch.messages);
+            has_commit |= !LIARS.contains(&to) && messages.any(|m| matches!(m, Message::Commit(_)));
+            self.delivery = Some(slice.delivery);
+        }
+        let (view, now_ms) = (self.ledger.header().view + 1, self.wires.true_date_ms());
+        if leaders::leader(PARTICIPANT, view) != LIARS[0] {
+            self.finalize(view, now_ms, &Inputs::default());
+            return has_commit;
+        }
+
+        // Once the shard has voted yes, the liar takes home's acknowledgements and nothing else.
+        let mut deliveries = Vec::from_iter(self.delivery.take());
+        if self.ledger.settled().voted().next().is_some() {
+            deliveries.iter_mut().for_each(|delivery| delivery.batches.clear());
+        }
+        // Home must answer this with a vote, which is a new batch however full its stream is.
+        let requests = vec![transfer(&self.wires, (1, 0), 999, &mut self.rng)];
+        let inputs = Inputs { deliveries, requests, ..Inputs::default() };
+        self.finalize(view, now_ms + LEAD_MS, &inputs);
+        assert!(self.ledger.unacknowledged(SHARD).count() <= 1, "correct replicas would repeat");
+        self.send_slice(LIARS[0], ALL);
+        has_commit
+    }
+
+    fn finalize(&mut self, view: u64, time_ms: u64, inputs: &Inputs) {
+        let inputs = Verified::vouched_by_quorum(inputs);
+        self.ledger.finalize(self.ledger.settled().execute(view, time_ms, inputs));
+    }
+
+    fn send_slice(&self, sender: u8, receivers: Range<u8>) {
+        let vote = self.ledger.header().finalize_vote().digest(&self.wires.network);
+        let keys = &self.wires.keyring.replicas[REPLICAS..];
+        let signatures = std::array::from_fn(|index| keys[index].sign(&vote));
+        let slice = self.ledger.slice(SHARD, u32::MAX, &Certificate { signers: 31, signatures });
+        let frame = encode(&PeerMessage::Slice(Box::new(slice)));
+        let from = Peer::Replica(PARTICIPANT.replica(sender));
+        receivers.for_each(|to| self.wires.deliver(to, Event::Frame(from, frame.clone().into())));
+    }
+}
+
+/// One cooperative pays 1 to a member of the other.
+fn transfer(wires: &Wires, (from, to): (u32, u32), payee: u32, rng: &mut StdRng) -> SignedRequest {
+    let leg = |account| vec![Leg { account, amount: Amount(1) }].into();
+    let (debits, credits) = (leg(AccountId::new(from, 0)), leg(AccountId::new(to, payee)));
+    let transfer = Action::Transfer(Transfer { debits, credits, reference: String::new() });
+    let id = RequestId::new(wires.true_date_ms(), rng);
+    let secret = &wires.keyring.cooperatives[from as usize];
+    let request = Request::new(CooperativeId(from), id, 60_000, transfer);
+    request.sign(&wires.network, |_| Some(secret)).unwrap()
+}
+
+/// A block dated ahead, within the tolerance, seems to have no age. So home aims every new slice at
+/// the next leader, which is the second liar, and a stream that is always new is never repeated.
+#[tokio::test(start_paused = true)]
+async fn a_participants_liars_cannot_draw_all_of_a_stream_to_themselves() {
+    let shard = Shard::one_of_two().await;
+    let wires = shard.wires.clone();
+    let mut participant = Participant::new(&wires);
+    let interval = Duration::from_millis(wires.network.timing().block_interval_ms.into());
+    for _ in 0..30 {
+        participant.step();
+        sleep(interval).await;
+    }
+
+    let payment = transfer(&wires, (0, 1), 1, &mut participant.rng);
+    let (key, began) = (payment.request.key, Instant::now());
+    shard.ask_all(&ToReplica::Submit(vec![payment]));
+    let mut has_commit = false;
+    while !has_commit && began.elapsed() < Duration::from_secs(30) {
+        has_commit = participant.step();
+        sleep(interval).await;
+    }
+    let took = began.elapsed();
+    shard.ask_all(&ToReplica::Lookup(vec![key]));
+    sleep(Duration::from_millis(100)).await;
+    let decision = wires.state().decisions.iter().find(|it| it.key == key).copied();
+    assert_eq!(decision.map(|it| it.outcome), Some(Outcome::Committed), "home has committed");
+    assert!(took < Duration::from_secs(10), "commit arrived: {has_commit}, after {took:?}");
+}
+
+/// All fourteen replicas are correct. A hostile cooperative of the real shard sends the other ten
+/// false notices a second. Early votes need no answer, and a slice with news is never acknowledged,
+/// so the real shard seems to have fallen silent.
+#[tokio::test(start_paused = true)]
+async fn a_trickle_of_false_notices_cannot_make_a_healthy_shard_unavailable() {
+    let shard = Shard::one_of_two().await;
+    let mut other = Participant::new(&shard.wires);
+    for view in 1..=31 {
+        let slices = mem::take(&mut shard.wires.state().slices);
+        let deliveries = Vec::from_iter(slices.into_iter().last().map(|(_, it)| it.delivery));
+        let (request, accounts) = (Digest([view; 32]), vec![AccountId::new(1, 0)].into());
+        let notices = vec![Notice { submitter: CooperativeId(0), request, accounts }];
+        let requests = (view == 31).then(|| transfer(&shard.wires, (1, 0), 1, &mut other.rng));
+        let inputs =
+            Inputs { deliveries, notices, requests: Vec::from_iter(requests), nonces: vec![] };
+        let (inputs, now_ms) = (Verified::vouched_by_quorum(&inputs), shard.wires.true_date_ms());
+        let draft = other.ledger.settled().execute(view.into(), now_ms, inputs);
+        let outcomes = other.ledger.finalize(draft).list.into_iter().map(|it| it.outcome);
+        let refusal = Outcome::Aborted { reason: Reason::ShardUnavailable, leg: 1 };
+        assert!(!Vec::from_iter(outcomes).contains(&refusal), "an honest transfer was aborted");
+        other.send_slice(view % 7, view % 5..view % 5 + 1);
+        sleep(Duration::from_millis(100)).await;
+    }
+}
