@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::CryptoRng;
 use tallyport_ledger::Branch;
-use tallyport_protocol::{Batch, Network, ReplicaId, ShardId, Slice};
+use tallyport_protocol::{Batch, Delivery, Network, ReplicaId, ShardId, Slice};
 
 const SUSPICION: Duration = Duration::from_secs(120);
 
@@ -56,20 +56,22 @@ impl Inbox {
     /// The best slice of each source for a child of `parent`, ascending, within `room` of weight.
     /// `turn` says which source goes first.
     pub fn select(&self, parent: Branch<'_>, mut room: u32, turn: u64) -> Vec<Slice> {
-        let mut best = Vec::from_iter(self.slices.iter().filter_map(|(&source, slices)| {
+        let mut offers = Vec::from_iter(self.slices.iter().filter_map(|(&source, slices)| {
             let next = parent.received(source);
-            let usable = slices.values().filter(|slice| {
+            let usable = slices.values().filter(move |slice| {
                 (slice.delivery.first..=slice.delivery.end()).contains(&next)
                     && is_news(slice, parent)
             });
-            Some((next, usable.max_by_key(|s| (s.delivery.end(), s.delivery.acknowledged))?))
+            usable.clone().next().map(|_| (next, usable))
         }));
-        let sources = best.len().max(1);
-        best.rotate_left((turn % sources as u64) as usize);
+        let sources = offers.len().max(1);
+        offers.rotate_left((turn % sources as u64) as usize);
 
         let share = (room / sources as u32).max(Batch::MAX_WEIGHT);
-        let mut chosen = Vec::from_iter(best.into_iter().filter_map(|(next, slice)| {
-            let slice = slice.trimmed(next, share.min(room))?;
+        let mut chosen = Vec::from_iter(offers.into_iter().filter_map(|(next, usable)| {
+            let share = share.min(room);
+            let best = usable.max_by_key(|slice| merit(&slice.delivery, next, share))?;
+            let slice = best.trimmed(next, share)?;
             room -= slice.delivery.weight();
             is_news(&slice, parent).then_some(slice)
         }));
@@ -92,8 +94,55 @@ impl Inbox {
     }
 }
 
+/// Ranks deliveries that reach batch `next`. Batches count only if the first of them fits, so a
+/// forgery that outranks a true slice goes into the block, where it is found out.
+fn merit(delivery: &Delivery, next: u64, room: u32) -> (Option<u64>, u64) {
+    let due = delivery.batches.get((next - delivery.first) as usize);
+    (due.filter(|batch| batch.weight() <= room).map(|_| delivery.end()), delivery.acknowledged)
+}
+
 /// Whether a slice goes beyond what `state` has taken, in its batches or its acknowledgement.
 pub(crate) fn is_news(Slice { delivery, .. }: &Slice, state: Branch<'_>) -> bool {
     delivery.end() > state.received(delivery.source)
         || delivery.acknowledged > state.acknowledged(delivery.source)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use rand::{SeedableRng, rngs::StdRng};
+    use tallyport_ledger::Ledger;
+    use tallyport_protocol::{
+        AccountId, Amount, Certificate, CooperativeId, Digest, Manifest, Message, Notice, Opening,
+        Rules,
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_forgery_that_fits_no_block_does_not_shadow_a_true_slice() {
+        let opening = Opening::Generated { accounts_per_cooperative: 1, balance: Amount(1) };
+        let rng = &mut StdRng::seed_from_u64(0);
+        let (manifest, keyring) = Manifest::generate(2, 2, opening, Rules::new(2, 1), 20_000, rng);
+        let network = Arc::new(Network::new(manifest).unwrap());
+        let [home, source] =
+            [0, 1].map(|shard| Ledger::genesis(network.clone(), ShardId(shard), None).unwrap());
+        let signatures = [keyring.replicas[0].sign(&Digest::default()); _];
+        let slice = |weights: &[u32]| {
+            let mut slice = source.slice(ShardId(0), 0, &Certificate { signers: 31, signatures });
+            for &weight in weights {
+                let accounts = vec![AccountId::new(1, 0); weight as usize].into();
+                let vote =
+                    Notice { submitter: CooperativeId(0), request: Digest([0; 32]), accounts };
+                let messages = vec![Message::EarlyVote(vote)];
+                slice.delivery.batches.push(Arc::new(Batch { messages, paid: 0 }));
+            }
+            slice
+        };
+        let mut inbox = Inbox::default();
+        inbox.insert(ShardId(1).replica(0), slice(&[Batch::MAX_WEIGHT + 1, 1]));
+        inbox.insert(ShardId(1).replica(1), slice(&[1]));
+        assert_eq!(inbox.select(home.settled(), Batch::MAX_WEIGHT, 0), [slice(&[1])]);
+    }
 }
