@@ -1,10 +1,12 @@
 //! A replica's client connections.
 //!
 //! Each takes a seat. Seats are bounded in all and for each grantor, so that no cooperative can take
-//! the others'. A client that finds none is turned away, and those already seated are undisturbed.
+//! the others'. Each client has a *sponsor*, its last grantor. When all seats are taken, the sponsor
+//! with the most gives its newest up to a client whose sponsor has at least two fewer. So every
+//! sponsor is sure of an equal share, whatever the others do. Any other client is turned away.
 //!
-//! More seats must not mean more weight. So each client has a *sponsor*, its last grantor, and all of
-//! a sponsor's clients share one allowance of unread bytes.
+//! More seats must not mean more weight. So all of a sponsor's clients share one allowance of unread
+//! bytes.
 //!
 //! Their queues are bounded together too. To make room, clients are hung up on: first those whose
 //! sponsor has more than its share waiting, then those whose frames have waited longest. Were new
@@ -48,6 +50,19 @@ struct Seats {
 }
 
 impl Seats {
+    /// Takes a seat from the sponsor that has the most, if it is fairer that `sponsor` have it.
+    fn evict_for(&mut self, sponsor: Grantor) -> Option<()> {
+        let mut held = BTreeMap::<Grantor, (usize, ClientId)>::new();
+        for (&id, (holder, _)) in &self.outboxes {
+            let (count, newest) = held.entry(*holder).or_insert((0, id));
+            (*count, *newest) = (*count + 1, id);
+        }
+        let own = held.get(&sponsor).map_or(0, |&(count, _)| count);
+        let (_, newest) = held.into_values().max().filter(|&(most, _)| most > own + 1)?;
+        tracing::debug!("hung up on a client whose sponsor has the most seats");
+        self.outboxes.remove(&newest).map(|(_, outbox)| outbox.hang_up())
+    }
+
     fn make_room(&mut self) {
         let (mut backlogs, mut shares) = (Vec::new(), BTreeMap::<Grantor, usize>::new());
         for (sponsor, outbox) in self.outboxes.values() {
@@ -101,8 +116,11 @@ impl Clients {
     ) -> Option<(ClientId, Arc<Outbox>, Allowance)> {
         let (mut seats, &sponsor) = (self.0.lock(), grantors.last()?);
         let is_full = |grantor| seats.taken.get(grantor) == Some(&MAX_CLIENTS_PER_GRANTOR);
-        if seats.outboxes.len() == MAX_CLIENTS || grantors.iter().any(is_full) {
+        if grantors.iter().any(is_full) {
             return None;
+        }
+        if seats.outboxes.len() == MAX_CLIENTS {
+            seats.evict_for(sponsor)?;
         }
         for &grantor in grantors {
             *seats.taken.entry(grantor).or_default() += 1;
@@ -126,7 +144,7 @@ impl Clients {
 /// Serves a client that has proved its rights, from `Joined` to `Left`.
 pub async fn serve(endpoint: Arc<Endpoint>, connection: Box<Connection>, grantors: Grantors) {
     let Some((id, outbox, allowance)) = endpoint.clients.seat(&grantors, &endpoint.inbox) else {
-        tracing::debug!("turned a client away: it has too many connections, or all clients have");
+        tracing::debug!("turned a client away: it has its share of the connections");
         return;
     };
     if let Ok(connection) = connection.welcome().await {

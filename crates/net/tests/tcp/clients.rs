@@ -124,13 +124,48 @@ async fn client_connections_are_bounded_in_all() {
         replica.joined().await;
         seated.push(client);
     }
-    let mut extra = fixture.client(&fixture.credentials([39]));
-    extra.links.connect(A);
-    assert_eq!(extra.left().await, Peer::Replica(A));
+    // The first twenty cooperatives have 53 seats each, and the others 52.
+    for cooperative in [0, 38] {
+        let mut extra = fixture.client(&fixture.credentials([cooperative]));
+        extra.links.connect(A);
+        assert_eq!(extra.left().await, Peer::Replica(A));
+    }
+    assert!(replica.events.is_empty(), "nobody joined or left");
+
+    // One with none is seated, but only in place of the newest of those that have the most.
+    let newcomer = fixture.client(&fixture.credentials([39]));
+    newcomer.links.connect(A);
+    assert_eq!(seated[2047].left().await, Peer::Replica(A));
+    let events = [replica.next().await, replica.next().await];
+    assert!(events.iter().any(|event| matches!(event, Event::Joined(..))));
+    assert!(events.iter().any(|event| matches!(event, Event::Left(_))));
 
     let b = fixture.replica(B).await;
     b.send(A, "replicas need no seat");
     replica.frame_from(B).await;
+}
+
+#[tokio::test]
+async fn idle_connections_of_other_cooperatives_cannot_shut_one_out() {
+    let fixture = Fixture::with_cooperatives(40);
+    let mut replica = fixture.replica(A).await;
+    let mut seated = Vec::new();
+    for number in 0..2048 {
+        let client = fixture.client(&fixture.credentials([1 + number % 32]));
+        client.links.connect(A);
+        seated.push(client);
+        tokio::select! {
+            _ = replica.next() => {}
+            _ = seated.last_mut().unwrap().next() => {}
+        }
+    }
+    let mut victim = fixture.client(&fixture.credentials([0]));
+    victim.send(A, "a payment");
+    let is_heard = async { while !matches!(replica.next().await, Event::Frame(..)) {} };
+    tokio::select! {
+        () = is_heard => {}
+        _ = victim.left() => panic!("a cooperative with no connection at all was turned away"),
+    }
 }
 
 #[tokio::test]
