@@ -83,3 +83,8 @@
 | Liars could lead every correct replica over one block by snapshots, and its outcomes were lost for ever. | A review that read the code | [Custody before a jump](custody-before-a-jump.md). |
 | Liars could keep a returning replica from being heard, or spend waits and budgets that had grown in its absence. | The same | [No wait may grow beyond what the 10 s allow](waits-that-liars-cannot-grow.md). |
 | Requests that a wrong clock had dated a month ahead kept their cooperative's queue full for a month. | The same | A replica drops what is dated too far ahead to be admitted. |
+| A participant's two liars could draw all of a stream to themselves, so that a commit never arrived. They steered the guess at the next proposer, and a stream that was always new was never repeated. | An independent review | [The oldest batch's wait counts](streams-among-liars.md), and nothing renews it. |
+| Ten false notices a second made a healthy shard unavailable. Early votes need no answer, and a slice with news was never acknowledged. | The same | A slice that repeats four batches is acknowledged, news or not. |
+| A forged slice whose first batch fitted no block was chosen, cut to nothing and never checked, and so hid the true ones. Only about 250 bytes kept it from being small enough to be kept unchecked. | The same | A slice ranks by its batches only if the first of them fits. |
+| 32 cooperatives could take all of a replica's seats with idle connections, and shut every other out. | The same | Whoever has the most seats gives one up. |
+| Two clock errors, of 200 s in all, made home refuse a cooperative's ids for seven hours. The second date judged the gap that the first had left to be worthless. | The same | [The latest gaps are spared](dates-that-step-back.md#ids). |

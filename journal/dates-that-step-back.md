@@ -41,8 +41,17 @@ that its voters agree with it although their clocks differ a little.
 With more than 16 spans one gap must close. Closing the narrowest fails: a cooperative that is quiet every night soon has 16 gaps wider than an
 hour's error. So it is the narrowest for its distance from the present date. A test has a year of such nights.
 
+That alone trusted the date, which may be wrong again. Seen from a year ahead, the seven hours that an earlier error had left
+open were the least valuable gap, and closing it refused the cooperative's ids for those seven hours. So the eight gaps that were made
+last are spared, and no date can change which those are. Always closing the oldest fails too: a cooperative that pauses for
+a minute makes a gap, and sixteen such pauses would close a month's error. Many more spans would be copied and hashed in every block.
+
 ## What is left
 
 If a cooperative and three of its shard's replicas share one wrong date for over a minute, and the cooperative uses over 16,384 ids
 meanwhile, home forgets some of them. When the true date reaches theirs, new ids fall in that span, and are answered "never decided". That lasts
-no longer than the clocks were wrong, and loses nothing. It cannot be avoided in bounded memory: home must refuse an id that it may have paid.
+as long as the span, and loses nothing. It cannot be avoided in bounded memory: home must refuse an id that it may have paid.
+
+The span is no longer than the clocks were wrong, unless it has swallowed the gap before it. For that, home must make eight more gaps
+before the clocks are put right, and the error must by then be narrower, for its distance from the wrong date, than seven other gaps.
+The cooperative's ids are then refused for the size of that error.

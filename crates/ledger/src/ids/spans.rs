@@ -5,6 +5,9 @@
 //! raise it by a month, and no id could be used until then. So dates that the cooperative's ids
 //! jumped over stay open, as a gap between two spans.
 //!
+//! When there are too many, one gap is closed, and the present date says which is least likely to
+//! matter. But that date may be wrong too. So the gaps that were made last are spared, whatever it says.
+//!
 //! Spans only grow and merge, so an id that is inside one stays inside for ever.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
@@ -13,40 +16,61 @@ use tallyport_protocol::{MAX_LIFETIME_MS, RequestId};
 /// With one more, a gap is closed.
 const MAX_SPANS: usize = 16;
 
-/// The least and the greatest id of each span, ascending.
+/// This many of the latest gaps are never the one.
+const SPARED_GAPS: usize = MAX_SPANS / 2;
+
+/// Ascending.
 #[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
-pub(super) struct Spans(Vec<(RequestId, RequestId)>);
+pub(super) struct Spans(Vec<Span>);
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserializeBounded)]
+struct Span {
+    least: RequestId,
+    greatest: RequestId,
+    /// Orders the gap below this span among the others, by when each was made or last narrowed.
+    recency: u64,
+}
 
 impl Spans {
     pub fn contains(&self, id: RequestId) -> bool {
-        self.0.iter().rfind(|(least, _)| *least <= id).is_some_and(|(_, greatest)| id <= *greatest)
+        self.0.iter().rfind(|span| span.least <= id).is_some_and(|span| id <= span.greatest)
     }
 
     pub fn add(&mut self, id: RequestId, now_ms: u64) {
-        let at = self.0.partition_point(|(_, greatest)| *greatest < id);
-        if self.0.get(at).is_some_and(|(least, _)| *least <= id) {
+        let at = self.0.partition_point(|span| span.greatest < id);
+        if self.0.get(at).is_some_and(|span| span.least <= id) {
             return;
         }
-        self.0.insert(at, (id, id));
+        let recency = self.0.iter().map(|span| span.recency + 1).max().unwrap_or(0);
+        if let Some(above) = self.0.get_mut(at) {
+            above.recency = recency;
+        }
+        self.0.insert(at, Span { least: id, greatest: id, recency });
         for gap in [at, at.wrapping_sub(1)] {
             if self.gap(gap).is_some_and(|(from_ms, to_ms)| to_ms - from_ms <= MAX_LIFETIME_MS) {
                 self.close(gap);
             }
         }
         if self.0.len() > MAX_SPANS {
-            let worth = |&gap: &usize| self.gap(gap).map(|dates| worth(dates, now_ms));
-            self.close((0..MAX_SPANS).min_by_key(worth).expect("there are gaps"));
+            self.close(self.least_valuable_gap(now_ms));
         }
+    }
+
+    fn least_valuable_gap(&self, now_ms: u64) -> usize {
+        let mut gaps: [usize; MAX_SPANS] = std::array::from_fn(|gap| gap);
+        gaps.sort_by_key(|&gap| self.0[gap + 1].recency);
+        let worth = |&gap: &usize| self.gap(gap).map(|dates| worth(dates, now_ms));
+        gaps.into_iter().take(MAX_SPANS - SPARED_GAPS).min_by_key(worth).expect("there are gaps")
     }
 
     /// The dates between a span and the next.
     fn gap(&self, index: usize) -> Option<(u64, u64)> {
-        let ((_, from), (to, _)) = (self.0.get(index)?, self.0.get(index + 1)?);
-        Some((from.time_ms(), to.time_ms()))
+        let (below, above) = (self.0.get(index)?, self.0.get(index + 1)?);
+        Some((below.greatest.time_ms(), above.least.time_ms()))
     }
 
     fn close(&mut self, gap: usize) {
-        self.0[gap].1 = self.0.remove(gap + 1).1;
+        self.0[gap].greatest = self.0.remove(gap + 1).greatest;
     }
 }
 

@@ -65,6 +65,24 @@ fn nor_do_they_after_a_year_of_quiet_nights_that_were_longer_than_the_error() {
     expect_a_commit(world.play("rewind 3600000"));
 }
 
+/// Seen from a year ahead, the seven hours that follow the true date are the least valuable gap.
+#[test]
+fn nor_does_a_second_error_close_the_gap_that_the_first_left() {
+    const HOUR_MS: u64 = 3_600_000;
+    let mut world = forgetful();
+    for _ in 0..20 {
+        trade(&mut world, 100);
+        world.play(&format!("wait {}", 12 * HOUR_MS));
+    }
+    trade(&mut world, 100);
+    trade(world.play(&format!("wait {}", 7 * HOUR_MS)), 100);
+    trade(world.play(&format!("wait {}", 12 * MONTH_MS)), 100);
+    // The clocks were wrong for 200 s, and have now been right for six hours.
+    world.play(&format!("rewind {} \n block 0", 12 * MONTH_MS + 7 * HOUR_MS));
+    world.play(&format!("wait {} \n sign new {PAYMENT}", 6 * HOUR_MS));
+    assert_eq!(admission(&world, "new"), Admission::Fresh);
+}
+
 #[test]
 fn ids_from_the_future_are_kept_until_their_date_and_hold_up_no_others() {
     let mut world = forgetful();
