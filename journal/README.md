@@ -41,6 +41,7 @@ An entry says what was true when it was written.
 - [A restarted replica waits a fixed time for its nonce](rejoining-among-liars.md)
 - [No wait may grow beyond what the 10 s allow](waits-that-liars-cannot-grow.md)
 - [Who keeps a block that others jump over](custody-before-a-jump.md)
+- [A stream is overdue by its oldest batch](streams-among-liars.md)
 - [Block time may step back, and forgotten ids are spans of dates](dates-that-step-back.md)
 - [Our own links, not the engine's p2p](links.md)
 - [Catching equivocation](catching-equivocation.md)
@@ -84,6 +85,5 @@ An entry says what was true when it was written.
 - [The simulator](simulator.md)
 - [A lost gateway is a drill inside an ordinary run](losing-gateways.md)
 - [The workload generator keeps its own books](workload-amounts.md)
-- [A stream is overdue by its oldest batch](streams-among-liars.md)
 - [Bugs found in the first review of the ledger](ledger-bugs.md)
 - [Bugs](bugs.md)

@@ -1,7 +1,5 @@
 //! Seven real replicas of one shard, in one process and on paused time.
 
-#![allow(dead_code)]
-
 mod archiving;
 mod clocks;
 mod comebacks;
