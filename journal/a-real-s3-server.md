@@ -16,5 +16,9 @@ put, which suits us: the archive must work on the plainest store.
 hangs up. Replicas took that for an outage, and never repaired the object. Now an object is spoiled if the store fails two reads of
 it, and says after each that it has it. A wrong guess costs little, since a repair looks in the store again first.
 
+On two busy cores the server was slow for real, and feeds failed as unavailable. An answer read 16 segments one after another,
+which took longer than the 10 s that a feed waits, so every answer was dropped and asked for again. An answer now ends with the
+first segment after 500 ms.
+
 The tests also kill Garage, stop it so that it takes connections and never answers, and slow it through a relay. They give
 three operators a store each, because replicas that share a store have no second copy to repair from.

@@ -1,6 +1,6 @@
 //! Finding a cooperative's entries by number.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tallyport_protocol::{
@@ -22,6 +22,10 @@ use crate::{
 /// An answer ends once it has this many entries, or is from this many segments.
 const ANSWER_ENTRIES: u64 = 2_048;
 const ANSWER_SEGMENTS: usize = 16;
+
+/// It also ends after this long, so that a slow store gives short answers. A long one would come
+/// after the reader had given up on it, every time.
+const ANSWER_TIME: Duration = Duration::from_millis(500);
 
 /// What came of asking for entries.
 #[derive(Debug, PartialEq, Eq)]
@@ -48,6 +52,7 @@ impl History {
         let whole = wanted.clone();
         let has_some = |summary: &Summary| overlap(&summary.entries(cooperative), &whole);
         let (mut walk, mut proofs) = (Walk::oldest_first(catalog, reach, has_some), Vec::new());
+        let deadline = self.now() + ANSWER_TIME;
         for _ in 0..ANSWER_SEGMENTS {
             let summary = match walk.next(self, has_some).await {
                 Some(Step::Segment(summary, reach)) => {
@@ -63,7 +68,8 @@ impl History {
             if proofs.is_empty() && summary.last_segment() < self.holdings().horizon {
                 return self.oldest_kept(catalog, cooperative, reach).await;
             }
-            if wanted.start < summary.entries(cooperative).end || proofs.len() == MAX_EXTRACTS {
+            let is_enough = proofs.len() == MAX_EXTRACTS || deadline <= self.now();
+            if wanted.start < summary.entries(cooperative).end || is_enough {
                 break;
             }
         }

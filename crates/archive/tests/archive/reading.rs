@@ -89,6 +89,16 @@ async fn a_cooperatives_entries_are_read_without_the_others() {
     assert_eq!(rig.stores[0].read_bytes.load(Relaxed), 4_096 + needed[0] + needed[1]);
 }
 
+/// A feed drops an answer that takes 10 s, and asks again for the same entries.
+#[tokio::test(start_paused = true)]
+async fn a_slow_store_makes_answers_shorter_and_not_too_late() {
+    let (rig, whose) = (Rig::new(40).run(0..1).await, CooperativeId(0));
+    rig.stores[0].read_ms.store(1_000, Relaxed);
+    let asked = tokio::time::Instant::now();
+    assert!(matches!(rig.entries(0, whose, 1..1_000).await, Entries::Proved(_)));
+    assert!(asked.elapsed().as_secs() < 10, "{:?}", asked.elapsed());
+}
+
 /// Only the first segment and the indexes above it are real. The others would never be read.
 #[tokio::test]
 async fn a_year_old_receipt_takes_two_reads_of_a_folder_for_each_level_and_one_more() {

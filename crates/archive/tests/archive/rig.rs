@@ -41,6 +41,8 @@ pub struct Watched {
     pub is_forgetful: AtomicBool,
     /// It refuses to write the objects whose names have this in them.
     pub refused: Mutex<Option<&'static str>>,
+    /// How long each read takes.
+    pub read_ms: AtomicU64,
     pub segment_reads: AtomicU64,
     pub read_bytes: Arc<AtomicU64>,
     pub segments_put: AtomicU64,
@@ -48,13 +50,14 @@ pub struct Watched {
 
 impl Watched {
     pub fn new(inner: Arc<dyn Store>) -> Arc<Self> {
-        let (is_down, is_forgetful, refused, segment_reads, read_bytes, segments_put) =
+        let (is_down, is_forgetful, refused, read_ms, segment_reads, read_bytes, segments_put) =
             Default::default();
         Arc::new(Self {
             inner,
             is_down,
             is_forgetful,
             refused,
+            read_ms,
             segment_reads,
             read_bytes,
             segments_put,
@@ -81,7 +84,11 @@ impl Store for Watched {
         let count = move |read: &Result<Option<Bytes>, _>| {
             read.iter().flatten().for_each(|it| _ = total.fetch_add(it.len() as u64, Relaxed));
         };
-        self.unless_down(self.inner.get_range(name, range).inspect(count).boxed())
+        let read = self.inner.get_range(name, range).inspect(count);
+        self.unless_down(match self.read_ms.load(Relaxed) {
+            0 => read.boxed(),
+            read_ms => tokio::time::sleep(Duration::from_millis(read_ms)).then(|()| read).boxed(),
+        })
     }
 
     fn put(&self, name: &str, bytes: Bytes) -> Reply<()> {
