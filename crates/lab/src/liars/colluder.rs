@@ -4,8 +4,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_protocol::{
-    Header, REPLICAS, ReplicaId, RequestKey, ShardId, SignedRequest, Vote, VoteKind, leaders,
-    wire::ToClient,
+    FAULTS, Header, REPLICAS, ReplicaId, RequestKey, ShardId, SignedRequest, Vote, VoteKind,
+    leaders, wire::ToClient,
 };
 use tallyport_replica::{
     Plan,
@@ -35,10 +35,22 @@ pub(super) struct Memory {
     usurped: BTreeMap<u64, ()>,
     /// The latest view in which the replica has voted.
     voted_in: u64,
+    stall: Stall,
     /// When each peer gets the last of the certificates that wait for it.
     last_drop: [Duration; REPLICAS],
     /// When each may next be given a final block.
     next_lesson: [Duration; REPLICAS],
+}
+
+/// What it takes to draw views out.
+#[derive(Default)]
+struct Stall {
+    /// The latest view that each correct peer has given up on.
+    quit: [u64; REPLICAS],
+    /// The latest view that the shell gave up on after them, when, and how long after the one before.
+    ended: (u64, Duration, Duration),
+    /// The latest view in which the replica's vote to finalize was let out.
+    finalized_in: u64,
 }
 
 /// What becomes of a message that the replica sends.
@@ -64,6 +76,10 @@ impl Liar {
                 self.endorse_if_ahead(header);
                 return !self.is_usurped(header.view);
             }
+            PeerMessage::Engine(..) if self.script.follows(Strategy::Stall) => {
+                let vote = self.vote_in(message).filter(|vote| vote.kind == VoteKind::Nullify);
+                vote.into_iter().for_each(|vote| self.quit_after(from.index, vote.view));
+            }
             PeerMessage::Slice(slice) => return !self.chokes(slice.delivery.source),
             _ => {}
         }
@@ -73,7 +89,7 @@ impl Liar {
     /// Sends an accomplice all that the replica has for it, but for votes that the shell has cast
     /// otherwise.
     pub(super) fn confide(&mut self, to: ReplicaId, message: &PeerMessage) {
-        if !self.own_vote(message).is_some_and(|vote| self.is_usurped(vote.view)) {
+        if !self.vote_in(message).is_some_and(|vote| self.withholds(&vote)) {
             self.send(to, message);
         }
     }
@@ -81,15 +97,25 @@ impl Liar {
     /// Decides on a message to a replica that is no accomplice, and may change it.
     pub(super) fn intercept(&mut self, to: ReplicaId, message: &mut PeerMessage) -> Fate {
         let (slack, heartbeat) = (self.slack(), self.heartbeat());
-        if let Some(Vote { view, kind, .. }) = self.own_vote(message) {
+        if let Some(vote @ Vote { view, kind, .. }) = self.vote_in(message) {
             self.colluder.voted_in = self.colluder.voted_in.max(view);
             return match kind {
-                _ if self.is_usurped(view) => Fate::Dropped,
-                VoteKind::Finalize { .. } => self.trickle(to),
+                _ if self.withholds(&vote) => Fate::Dropped,
+                VoteKind::Finalize { .. } => {
+                    self.colluder.stall.finalized_in = view;
+                    self.trickle(to)
+                }
                 _ => Fate::Sent,
             };
         }
         match message {
+            PeerMessage::Engine(..) if self.plays(Strategy::Stall) => Fate::Dropped,
+            PeerMessage::Proposal(_) if self.plays(Strategy::Stall) => {
+                // The two that get nothing give up early, and that is one too few to end the view.
+                let peers = self.me.shard.replicas().filter(|&id| id != self.me);
+                let mut shown = peers.filter(|&id| !self.is_accomplice(id)).take(FAULTS + 1);
+                if shown.any(|id| id == to) { Fate::Sent } else { Fate::Dropped }
+            }
             PeerMessage::Engine(..) if self.script.follows(Strategy::Trickle) => self.trickle(to),
             PeerMessage::Engine(..) => self.dawdle(slack * 2 / 5),
             PeerMessage::Tags(..) if self.plays(Strategy::Trickle) => Fate::Dropped,
@@ -137,7 +163,12 @@ impl Liar {
     }
 
     /// How long it waits before it proposes.
-    pub(super) fn procrastinate(&mut self) -> Duration {
+    pub(super) fn procrastinate(&mut self, view: u64) -> Duration {
+        let (ended, _, length) = self.colluder.stall.ended;
+        if ended + 1 == view && self.plays(Strategy::Stall) {
+            // A view that is drawn out lasts up to three times a leader's allowance.
+            return length / 4;
+        }
         let interval = Duration::from_millis(self.network.timing().block_interval_ms.into());
         if self.plays(Strategy::Dawdle) { interval + self.slack() * 3 / 5 } else { Duration::ZERO }
     }
@@ -165,6 +196,8 @@ impl Liar {
             || inputs.deliveries.iter().any(|delivery| self.chokes(delivery.source));
         if is_unwanted {
             self.usurp(*view, &[VoteKind::Nullify]);
+        } else if self.plays(Strategy::Stall) {
+            self.usurp(*view, &[]);
         }
         self.is_usurped(*view)
     }
@@ -186,18 +219,42 @@ impl Liar {
     fn usurp(&mut self, view: u64, kinds: &[VoteKind]) {
         if view > self.colluder.voted_in && !self.is_usurped(view) {
             remember(&mut self.colluder.usurped, view, (), USURPED);
-            for &kind in kinds {
-                let vote = Vote { shard: self.me.shard, epoch: 0, view, kind };
-                self.send_to_shard(&self.signed(&vote));
-            }
+            kinds.iter().for_each(|&kind| self.cast(view, kind));
         }
+    }
+
+    /// Helps to nullify a view once so many correct peers have given it up that it is lost anyway.
+    fn quit_after(&mut self, peer: u8, view: u64) {
+        let now = self.clock.elapsed();
+        let Stall { quit, ended, finalized_in } = &mut self.colluder.stall;
+        quit[usize::from(peer)] = view;
+        let is_lost = quit.iter().filter(|&&quit| quit == view).count() > FAULTS;
+        if is_lost && view > *finalized_in {
+            if view > ended.0 {
+                *ended =
+                    (view, now, if view == ended.0 + 1 { now - ended.1 } else { Duration::ZERO });
+            }
+            remember(&mut self.colluder.usurped, view, (), USURPED);
+            self.cast(view, VoteKind::Nullify);
+        }
+    }
+
+    fn cast(&mut self, view: u64, kind: VoteKind) {
+        self.send_to_shard(&self.signed(&Vote { shard: self.me.shard, epoch: 0, view, kind }));
+    }
+
+    /// Whether nobody gets this vote of the replica's. A leader's vote is what names its proposal.
+    fn withholds(&mut self, &Vote { shard, view, kind, .. }: &Vote) -> bool {
+        let names_proposal = matches!(kind, VoteKind::Notarize { .. })
+            && leaders::leader(shard, view) == self.me.index;
+        self.is_usurped(view) || (!names_proposal && self.plays(Strategy::Stall))
     }
 
     fn is_usurped(&self, view: u64) -> bool {
         self.colluder.usurped.contains_key(&view)
     }
 
-    fn own_vote(&self, message: &PeerMessage) -> Option<Vote> {
+    fn vote_in(&self, message: &PeerMessage) -> Option<Vote> {
         let PeerMessage::Engine(Channel::Votes, bytes) = message else { return None };
         read_vote(self.me.shard, bytes).map(|(_, vote, _)| vote)
     }

@@ -85,7 +85,7 @@ impl Proposer for LyingProposer {
         if liar.turn(view).lie == Some(Lie::Dawdle) {
             timeout * 4 / 5
         } else {
-            liar.procrastinate()
+            liar.procrastinate(view)
         }
     }
 

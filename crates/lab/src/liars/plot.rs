@@ -3,9 +3,9 @@
 //! They share a seed and a clock. Time is cut into *acts*, and the seed gives each act a strategy and
 //! its victims, the same on every shard. On top of that they answer what they see:
 //!
-//! | They see | They add, until a second after they last saw it |
+//! | They see | They add, until 2 s after they last saw it |
 //! |---|---|
-//! | A correct peer has restarted | Some of `Filibuster`, `Trickle` and `Mislead`, drawn from its nonce |
+//! | A correct peer has restarted | `Filibuster` or `Stall`, and maybe `Trickle` and `Mislead`, as its nonce decides |
 //! | A correct peer is catching up | `Mislead` |
 //! | A stream has fallen behind | `Choke`, of that stream |
 //!
@@ -24,7 +24,7 @@ use tallyport_protocol::{CooperativeId, Network, Nonce, RequestKey, ShardId, enc
 use super::Strategy;
 
 /// For how long an answer outlasts the last sight of its cause.
-const LINGER: Duration = Duration::from_secs(1);
+const LINGER: Duration = Duration::from_secs(2);
 
 /// One request in this many is kept back: few enough to pass for luck, and enough to own the tail.
 const KEPT_BACK: u8 = 8;
@@ -99,13 +99,10 @@ impl Script {
             Cue::Restart(nonce) => {
                 let salt = encode(&nonce).iter().fold(0, |salt, &byte| salt << 8 | u64::from(byte));
                 let mut rng = self.rng(salt);
-                let odds = [
-                    (Strategy::Filibuster, 0.8),
-                    (Strategy::Trickle, 0.4),
-                    (Strategy::Mislead, 0.4),
-                ];
-                let drawn = odds.into_iter().filter(|&(_, odds)| rng.random_bool(odds));
-                drawn.map(|(strategy, _)| strategy).collect()
+                let first =
+                    if rng.random_ratio(3, 4) { Strategy::Filibuster } else { Strategy::Stall };
+                let others = [Strategy::Trickle, Strategy::Mislead];
+                others.into_iter().filter(|_| rng.random_ratio(1, 3)).chain([first]).collect()
             }
             Cue::CatchUp => vec![Strategy::Mislead],
             Cue::Backlog(shard) => {

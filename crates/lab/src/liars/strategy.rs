@@ -21,6 +21,9 @@ pub enum Strategy {
     /// Vote against every block of a correct leader, and for each other's empty blocks. The shard
     /// is busy, and with one correct replica missing it decides nothing.
     Filibuster,
+    /// Draw every view out, so that correct replicas grow ever more patient. Vote only to nullify,
+    /// after they have. Lead at the last moment, with a block that too few are shown.
+    Stall,
     /// Collect certificates and share them only with each other. Let one out now and then.
     Trickle,
     /// Date blocks ahead, report a clock that is far ahead, and vote for blocks from the future.

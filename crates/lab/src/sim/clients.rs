@@ -218,7 +218,10 @@ impl<'a> Cooperative<'a> {
                 None => return Err(Error::Unknown { key: signed.request.key, too_old: false }),
                 Some(Err(Error::Refused)) if is_first_try => return Err(Error::Refused),
                 Some(Err(Error::Refused | Error::Unknown { too_old: false, .. })) => {}
-                Some(answer) => return answer,
+                Some(answer) => {
+                    findings.answered(deadline);
+                    return answer;
+                }
             }
             if self.is_present() && time.now() >= deadline {
                 return Err(Error::Unknown { key: signed.request.key, too_old: false });

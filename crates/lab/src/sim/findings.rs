@@ -1,11 +1,11 @@
 //! What a run finds: broken promises, and the rare paths that it reached.
 
-use std::{collections::BTreeMap, fmt, sync::Arc};
+use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use super::time::Time;
+use super::{PROMISE, time::Time};
 
 /// How many of a run's violations are kept. The first is nearly always the cause of the rest.
 const VIOLATIONS: usize = 5;
@@ -107,6 +107,7 @@ pub struct Findings {
 pub struct Found {
     pub violations: Vec<String>,
     pub paths: BTreeMap<RarePath, u64>,
+    pub longest_wait: Duration,
 }
 
 impl Findings {
@@ -125,6 +126,14 @@ impl Findings {
     pub fn reached(&self, path: RarePath) {
         tracing::debug!(%path, "reached");
         *self.found.lock().paths.entry(path).or_default() += 1;
+    }
+
+    /// Notes that a request whose 10 s end at `deadline` has been answered.
+    pub fn answered(&self, deadline: Duration) {
+        let wait = (self.time.now() + PROMISE).saturating_sub(deadline);
+        tracing::debug!(?wait, "answered");
+        let longest = &mut self.found.lock().longest_wait;
+        *longest = wait.max(*longest);
     }
 
     pub fn take(&self) -> Found {

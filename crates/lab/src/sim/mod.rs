@@ -84,6 +84,8 @@ pub struct Report {
     pub violations: Vec<String>,
     /// How often each rare path was reached, if at all.
     pub paths: BTreeMap<RarePath, u64>,
+    /// The most of its 10 s that any request took.
+    pub longest_wait: Duration,
     /// The digest of every frame sent, with its time, sender and recipient.
     pub digest: Digest,
     /// How much time passed in the simulation.
@@ -110,11 +112,12 @@ pub fn simulate(seed: u64, doors: Doors, trace: Option<EnvFilter>) -> Report {
 
         let world = World::new(scenario, quorums, weather, time, rng);
         Director::new(&world, doors).run(&episodes).await;
-        let Found { violations, paths } = world.findings.take();
+        let Found { violations, paths, longest_wait } = world.findings.take();
         let blocks = world.watch.lock().chains.heights().iter().map(|(_, height)| height).sum();
         Report {
             violations,
             paths,
+            longest_wait,
             digest: world.wire.digest(),
             simulated: world.time.now(),
             blocks,

@@ -119,6 +119,11 @@ impl<'a> Replica<'a> {
             *disk = if fault == Fault::Kill { disk.crash() } else { disk.lose_power(&mut rng) };
         }
         match fault {
+            Fault::Kill => {
+                let Machine { id, .. } = self.machine;
+                let peers = self.world.scenario.hosts(|it| it.id.shard == id.shard && it.id != id);
+                self.world.wire.hang_up(self.host, id, peers);
+            }
             Fault::Wipe => self.replace_disk(MemoryDisk::new(), Memory::Blank),
             Fault::Corruption => {
                 let (disk, count) = (self.disk(), rng.random_range(1..=4));

@@ -98,7 +98,8 @@ pub struct Scenario {
 impl Scenario {
     pub fn draw(rng: &mut ChaCha8Rng) -> Self {
         let (is_large, has_payrolls) = (rng.random_ratio(1, 12), rng.random_ratio(1, 6));
-        let shards = if is_large { 2 } else { pick(rng, [2, 2, 2, 3, 3, 4]) };
+        let is_long = !is_large && rng.random_ratio(1, 12);
+        let shards = if is_large || is_long { 2 } else { pick(rng, [2, 2, 2, 3, 3, 4]) };
         let members = pick(rng, [2, 5, 20]);
         let accounts_per_cooperative = match (is_large, has_payrolls) {
             (true, _) => MANY_ACCOUNTS,
@@ -124,12 +125,12 @@ impl Scenario {
         let (manifest, keys) =
             Manifest::generate(shards, size.cooperatives, opening, rules, 1, rng);
         let network = Network::new(Manifest { timing: timing(rng), ..manifest });
-        let calm = if rng.random_ratio(1, 8) {
-            millis(rng, 15_000..18_000)
-        } else {
-            millis(rng, 5_000..12_000)
+        let calm = match (is_long, rng.random_ratio(1, 10)) {
+            (true, _) => millis(rng, 30_000..60_000),
+            (_, true) => millis(rng, 15_000..18_000),
+            _ => millis(rng, 5_000..12_000),
         };
-        let plot = rng.random_ratio(2, 5).then(|| plot(rng));
+        let plot = (is_long || rng.random_ratio(2, 5)).then(|| plot(rng));
         let mut machines = machines(shards, plot.is_some(), is_large, rng);
         for Machine { limits, .. } in &mut machines {
             // The open segment is on the disk whatever the limit.
@@ -279,7 +280,7 @@ fn proposal_weight(rng: &ChaCha8Rng) -> u32 {
 /// Some colluders keep to one strategy throughout, since a halt must last to be seen.
 fn plot(rng: &mut ChaCha8Rng) -> Plot {
     let count = pick(rng, [1, 2, 3, usize::MAX, usize::MAX]).min(Strategy::all().len());
-    let act_ms = NonZero::new(pick(rng, [700, 3_000, u64::MAX])).expect("it is not zero");
+    let act_ms = NonZero::new(pick(rng, [700, 3_000, 20_000, u64::MAX])).expect("it is not zero");
     Plot { strategies: Strategy::all().into_iter().sample(rng, count), act_ms, ..Plot::default() }
 }
 

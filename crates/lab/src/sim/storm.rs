@@ -192,8 +192,10 @@ impl Forecast<'_> {
 
     /// Part of one shard is out for most of a long storm, and all else must be served meanwhile.
     fn siege(&mut self) {
-        let (during, hosts) =
-            (millis(self.rng, 1_000..3_000)..self.scenario.calm, self.part_of_shard());
+        let during = millis(self.rng, 1_000..3_000)..self.scenario.calm;
+        // With one sound replica out, two liars decide whether their shard's views go anywhere.
+        let choices = [self.part_of_shard(), self.sound_replica()];
+        let hosts = pick(self.rng, choices);
         match self.rng.random_range(0..4) {
             0 => self.cut_off(during, hosts),
             1 => self.add(during, hosts, Fault::Pause),
@@ -207,12 +209,11 @@ impl Forecast<'_> {
 
     /// A sound replica restarts when all else is well, and the liars have nothing else to watch.
     fn aftershock(&mut self) {
-        let sound = self.scenario.hosts(|machine| machine.role == Role::Sound);
-        let host = sound.iter().choose(self.rng).expect("most are sound");
+        let host = self.sound_replica();
         let start = self.scenario.calm + self.rng.random_range(AFTERMATH / 6..AFTERMATH * 2 / 3);
         let during = start..start + millis(self.rng, 0..300);
         let fault = pick(self.rng, [Fault::Kill, Fault::PowerCut]);
-        self.add(during, Hosts::one(host), fault);
+        self.add(during, host, fault);
     }
 
     fn client_crash(&mut self) {
@@ -257,6 +258,11 @@ impl Forecast<'_> {
         let length = millis(self.rng, 50..longest_ms);
         let start = self.rng.random_range(Duration::from_secs(1)..self.scenario.calm);
         start..self.scenario.calm.min(start + length)
+    }
+
+    fn sound_replica(&mut self) -> Hosts {
+        let sound = self.scenario.hosts(|machine| machine.role == Role::Sound);
+        Hosts::one(sound.iter().choose(self.rng).expect("most are sound"))
     }
 
     fn client(&mut self) -> Hosts {

@@ -29,6 +29,8 @@ pub struct Summary {
     pub failures: BTreeMap<u64, Vec<String>>,
     /// Every rare path, reached or not.
     pub paths: BTreeMap<RarePath, Reach>,
+    /// The most of its 10 s that any request took, and in which seed.
+    pub longest_wait_ms: (u64, u64),
     /// How much time passed in the simulations.
     pub simulated_ms: u64,
     /// How many blocks became final.
@@ -66,13 +68,24 @@ impl Summary {
         let paths = RarePath::value_variants().iter().filter(is_possible);
         let paths = paths.map(|&path| (path, Reach::default()));
         let (paths, failures) = (paths.collect(), BTreeMap::new());
-        Self { doors, seeds: 0, failures, paths, simulated_ms: 0, blocks: 0, digest: Digest::ZERO }
+        Self {
+            doors,
+            seeds: 0,
+            failures,
+            paths,
+            longest_wait_ms: (0, 0),
+            simulated_ms: 0,
+            blocks: 0,
+            digest: Digest::ZERO,
+        }
     }
 
     /// Takes in one seed's report.
     pub fn add(&mut self, seed: u64, report: Report) {
         self.seeds += 1;
         self.simulated_ms += report.simulated.as_millis() as u64;
+        self.longest_wait_ms =
+            self.longest_wait_ms.max((report.longest_wait.as_millis() as u64, seed));
         self.blocks += report.blocks;
         self.digest.0.iter_mut().zip(report.digest.0).for_each(|(all, one)| *all ^= one);
         for (path, times) in report.paths {
@@ -87,7 +100,8 @@ impl Summary {
 
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { doors, seeds, failures, paths, simulated_ms, blocks, digest } = self;
+        let Self { doors, seeds, failures, paths, simulated_ms, blocks, digest, .. } = self;
+        let (wait_ms, slowest) = self.longest_wait_ms;
         writeln!(f, "{:<22}{:>8}{:>10}", "rare path", "seeds", "times")?;
         for (path, Reach { seeds, times }) in paths {
             writeln!(f, "{:<22}{seeds:>8}{times:>10}", path.to_string())?;
@@ -101,6 +115,7 @@ impl fmt::Display for Summary {
             violations.iter().try_for_each(|violation| writeln!(f, "  {violation}"))?;
         }
         writeln!(f, "\n{} simulated seconds, {blocks} blocks", simulated_ms / 1_000)?;
+        writeln!(f, "longest wait with quorums {wait_ms} ms, in seed {slowest}")?;
         writeln!(f, "traffic digest {digest}")?;
         write!(f, "{} of {seeds} seeds passed", seeds - failures.len() as u64)
     }

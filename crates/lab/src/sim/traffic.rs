@@ -32,6 +32,8 @@ pub struct Custom {
 pub fn draw(size: Size, custom: &Custom, end: Duration, rng: &mut ChaCha8Rng) -> Trace {
     let mut trace = Trace::new(size).expect("the size is sound");
     let (gap_ms, most) = (pick(rng, [80, 150, 400]), pick(rng, [20, 300]));
+    // A long run has no more operations than a short one.
+    let gap_ms = gap_ms * (end.as_secs() / 12).max(1);
     let first =
         |members| Vec::from_iter(Size { accounts_per_cooperative: members, ..size }.accounts());
     let (mut accounts, mut staff) = (first(custom.members), first(STAFF));

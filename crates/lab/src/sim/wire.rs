@@ -65,6 +65,8 @@ struct Shared {
 struct State {
     rng: ChaCha8Rng,
     latency: Range<Duration>,
+    /// The hosts whose links always have the least latency.
+    swift: Hosts,
     weather: Vec<Weather>,
     plugs: BTreeMap<Host, Plug>,
     /// Numbers processes and flights.
@@ -98,12 +100,14 @@ impl Wire {
     pub fn start(
         time: &Time,
         latency: Range<Duration>,
+        swift: Hosts,
         weather: Vec<Weather>,
         rng: ChaCha8Rng,
         tap: impl Fn(Host, Peer, &Bytes) + Send + 'static,
     ) -> Self {
         let (plugs, flights, arrivals, digest) = Default::default();
-        let state = State { rng, latency, weather, plugs, serial: 0, flights, arrivals, digest };
+        let state =
+            State { rng, latency, swift, weather, plugs, serial: 0, flights, arrivals, digest };
         let shared = Shared { time: time.clone(), state: Mutex::new(state), bell: Notify::new() };
         let wire = Self(Arc::new(shared));
         time.spawn(wire.clone().carry(tap));
@@ -130,6 +134,18 @@ impl Wire {
             let sessions = state.plugs.get(&host).map(|plug| plug.sessions.clone());
             sessions.into_iter().flatten().for_each(|other| state.close(now, host, other));
             state.plugs.remove(&host);
+        });
+    }
+
+    /// Tells these hosts that a replica's links to them have closed, as its kernel does when only its
+    /// process has died.
+    pub fn hang_up(&self, host: Host, id: ReplicaId, peers: Hosts) {
+        self.change(|state, now| {
+            for peer in peers.iter() {
+                if let (1.., released) = state.expose(now, host, peer) {
+                    state.launch(released, (host, peer), Event::Left(Peer::Replica(id)));
+                }
+            }
         });
     }
 
@@ -243,7 +259,11 @@ impl State {
     fn launch(&mut self, released: Duration, link: (Host, Host), event: Event) {
         let Some(plug) = self.plugs.get(&link.1) else { return };
         let arrival = self.arrivals.entry(link).or_default();
-        *arrival = (released + self.rng.random_range(self.latency.clone())).max(*arrival);
+        let latency = match self.swift.contains(link.0) || self.swift.contains(link.1) {
+            true => self.latency.start,
+            false => self.rng.random_range(self.latency.clone()),
+        };
+        *arrival = (released + latency).max(*arrival);
         self.serial += 1;
         let flight = Flight { link, events: plug.events.clone(), event };
         self.flights.insert((*arrival, self.serial), flight);

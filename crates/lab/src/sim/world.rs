@@ -54,8 +54,11 @@ impl World {
         let watch = Arc::new(Mutex::new(Watch::new(&scenario, findings.clone(), time.clone())));
         let watcher = watch.clone();
         let tap = move |host, from, frame: &_| watcher.lock().delivered(host, from, frame);
+        // Colluders hear first, and are heard first.
+        let swift =
+            (0..scenario.machines.len()).filter(|&it| scenario.plot(it).is_some()).collect();
         Self {
-            wire: Wire::start(&time, scenario.latency.clone(), weather, wire_rng, tap),
+            wire: Wire::start(&time, scenario.latency.clone(), swift, weather, wire_rng, tap),
             watch,
             junk: Valve::default(),
             shared_store: MemoryStore::default(),
