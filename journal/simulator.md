@@ -110,9 +110,5 @@ The [rare paths](../crates/lab/src/sim/findings.rs) of the run at `7482b4a`:
 
 ## What it does not reach
 
-- The TCP links and the file system, which it replaces.
-- Anything large: payrolls, full blocks, a snapshot of more than one chunk. Nor account changes.
-- The 10 s during a storm. They are counted from when the faults have healed, with up to two
-  replicas of each shard still dead, twinned or lying.
-- More than two dates of one shard that run ahead. A quorum of those stops the shard until the true
-  date has caught up with block time.
+This simulator missed two ways to halt a shard. [An adversary that aims](an-adversary-that-aims.md) says why, what
+changed, and what is still left out.

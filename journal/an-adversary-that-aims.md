@@ -1,0 +1,77 @@
+# An adversary that aims
+
+**Decision.** Liars collude by a shared seed and clock, and answer what they see. The simulator works out from
+the storm alone when the 10 s are due, and asks no replica whether it feels well.
+
+**The problem.** Ten thousand seeds and every fault schedule passed on code with two ways to halt a shard for good.
+
+| Why the halts were missed | Now |
+|---|---|
+| Each liar drew its own lies, and the first halt needs two that act alike | [Strategies](../docs/attacks.md#liars-that-collude) that all follow together |
+| The checker counted a killed replica as out until it voted again, so a replica that was locked out excused its shard | It is back when its process starts. In `colluders-and-restarts` it is never out |
+| At most two clocks of a shard ran ahead, because more were known to stop it | Any machines share an error of 0.5 s to 500 years, either way |
+| The 10 s began when the whole storm had ended, and no storm was longer than 14 s | They run whenever the shards involved have quorums. Some storms last a minute |
+
+## How colluders agree
+
+| Option | For | Against |
+|---|---|---|
+| One shared mind in memory | They could aim perfectly | Works only in the simulator |
+| A side channel between liars | Works on real processes | Eighty more processes to connect, and a protocol to debug |
+| **A seed, the date, and what both can see** | The same code everywhere | They can answer only what reaches both: nonces and plans |
+
+No strategy votes twice. The engine ignores a replica that it has caught at that, so one such act would disarm a
+liar for the rest of a run.
+
+## What it found
+
+On the code of `937e385`, which has both halts, the first version of this simulator found them in 30 of seeds 0 to 199.
+Their traces show a date that stayed ahead in 23, and a replica that was kept out in 9; two have both.
+On real processes, `tallyport-lab run --workload clearing --rate 1000 --seconds 40 --faults colluders-and-restarts` had 2,085
+late transfers of 39,829. Both halts are now [planted bugs](../docs/planted-bugs.md).
+
+With those fixed, 500 seeds passed. The next bug came from asking what liars can *teach* correct replicas while their shard
+needs them: that waits are too short. It took the strategy `stall`, and outages of a minute. With every seed
+given both, 10 of 30 failed. [The list of bugs](bugs.md) has the fix. The summary of a sweep now names its longest wait, so that a
+near miss shows.
+
+The simulator was itself wrong twice. It demanded a last commit under a vote deadline of 700 ms, which liars can use up by
+moving block time. And it timed a replica's wait to rejoin by true time, although its timers may run 3% fast.
+
+## What is excused
+
+Removed: the four above, and these.
+
+| Was left out | Now |
+|---|---|
+| A network that aborts or refuses everything keeps every promise | After the storm each cooperative must commit a payment to all the others |
+| Restarts once the storm is over | Up to three, with the liars at work |
+| Reads had no deadline | The same 10 s |
+| Payrolls | Up to 1,000 legs, in a sixth of seeds |
+| Account changes | Opened, frozen, thawed and closed while other shards pay them, in every seed |
+| Snapshots of several chunks | 50,000 accounts a cooperative, in a twelfth of seeds |
+| A killed replica's peers never saw its links close | They do |
+| Liars had the same links as everyone | Colluders have the shortest |
+
+What remains, in the simulator (S) and the checker (C). The brief promises an outcome within 10 s "once every involved shard
+has 2f+1 correct, connected replicas", and says that before that a transfer "may be delayed or refused".
+
+| | Excused | Why |
+|---|---|---|
+| S, C | The 10 s begin again when a quorum comes back | The promise counts from then. `colluders-and-restarts` does not use this |
+| S | A link that loses or delays frames, and a disk that is slow or failing, count against a quorum | Such a replica is not connected. No protocol can bound its time without a bound on theirs |
+| S | So does a replica or client while its clock is wrong | It is not correct. Safety is checked throughout, and the 10 s hold from the moment that it is right |
+| S, C | A replica that lost its disk counts as faulty: for good (S), or until it votes (C) | It has forgotten what it promised. It must still vote again, in 10 s (S) or 30 s (C) |
+| S | One whose disk was rolled back may contradict its old votes | It is one of the shard's two faults. No fork is excused |
+| S | A request that a wrong clock dated ahead has its 10 s from 10 s before that date. One that is further off is left unknown | Its client is not correct, and a shard cannot remember ids from any future. It must still be applied wholly or not at all |
+| S | "Never decided, and never will be" in place of an abort, for an id that was born old, or with `outage_grace_ms` at 0 | A quorum says so, and the simulator checks that it is true. Memory for ids is bounded |
+| S, C | A client may refuse a request that it has never sent | It was not submitted. A run reports it as failed |
+| S, C | `expired` and `shard_unavailable` are never called false | The promise is of a commit *or* an abort. A run reports them as failed |
+| S | The last payment stays at home under a vote deadline below the usual 5 s | Liars may move block time by 2.5 s |
+| S | Junk notices stop for a moment, to see streams empty | All real messages must first get through in spite of them |
+| C | A cooperative that floods has no deadline during its flood | The promise would otherwise need unbounded memory. Every other cooperative keeps it |
+| C | A read has no deadline | The brief gives it none |
+| C | A search among unknown outcomes gives up after 20 million steps | It is subset sum. With quorums, an unknown outcome is a violation already |
+
+The simulator still replaces TCP and the file system, has no gateways, and charges nothing for CPU time. So it has no floods or
+full blocks, and its blocks come every 100 to 180 ms. The lab's runs on real processes cover those.
