@@ -32,7 +32,7 @@ late transfers of 39,829. Both halts are now [planted bugs](../docs/planted-bugs
 
 With those fixed, 500 seeds passed. The next bug came from asking what liars can *teach* correct replicas while their shard
 needs them: that waits are too short. It took the strategy `stall`, and outages of a minute. With every seed
-given both, 10 of 30 failed. [The list of bugs](bugs.md) has the fix. The summary of a sweep now names its longest wait, so that a
+given both, 10 of 30 failed. With [waits bounded](waits-that-liars-cannot-grow.md), 1 of 70 still did, by a second way to grow them, and then none. The summary of a sweep now names its longest wait, so that a
 near miss shows.
 
 The simulator was itself wrong twice. It demanded a last commit under a vote deadline of 700 ms, which liars can use up by

@@ -88,3 +88,5 @@
 | A forged slice whose first batch fitted no block was chosen, cut to nothing and never checked, and so hid the true ones. Only about 250 bytes kept it from being small enough to be kept unchecked. | The same | A slice ranks by its batches only if the first of them fits. |
 | 32 cooperatives could take all of a replica's seats with idle connections, and shut every other out. | The same | Whoever has the most seats gives one up. |
 | Two clock errors, of 200 s in all, made home refuse a cooperative's ids for seven hours. The second date judged the gap that the first had left to be worthless. | The same | [The latest gaps are spared](dates-that-step-back.md#ids). |
+| A request that was heavier than `queue_weight`, such as a closing, was answered "busy" for ever. | The simulator, once it changed accounts | A queue that is not full takes any one request. |
+| Liars that voted late to finalize, while their shard needed them, made the waits of its next views seconds long. | The simulator, with `trickle` and then `stall` | [The bound on waits](waits-that-liars-cannot-grow.md) covers measured latency too. |

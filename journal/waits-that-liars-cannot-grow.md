@@ -28,9 +28,20 @@ Only the last was built.
 | Bound it by a measured round trip to the fourth-fastest peer. | It needs new messages, and must also measure slow disks. Liars can answer pings and withhold votes. |
 | **Bound it by the promise.** | Chosen. |
 
-Two liars in a row can waste six waits, so 750 ms leaves over half of the 10 s. The price is the textbook's guarantee of progress on a network
-of any fixed slowness: a shard whose views always need more than about 1.5 s now makes no blocks. It could not have kept the promise either way.
-The wait is never less than the manifest's, plus the latency that the shard has measured.
+Two liars in a row can waste six waits, so 750 ms leaves over half of the 10 s. The wait is never less than the manifest's.
+
+At first the latency that the shard had measured was added beyond that bound. Liars can grow that too, by voting late to finalize: in the
+simulator one view then took 7.8 s. The bound now covers it.
+
+A flat bound stopped a shard for as long as its links, or one voter that it needed, took 2 s. So the bound has two exceptions, each with a test
+in `crates/replica/tests/shard/waits.rs`.
+
+| Exception | What liars gain |
+|---|---|
+| When the proposals of three leaders in a row come late, the bound is twice the least of their delays | Nothing, since one of the three is correct |
+| Once the bound is reached, every eighth view waits 3 s for votes, not 1.5 s | 1.5 s, once |
+
+A shard that needs a voter which is slower than 3 s still makes no blocks. It could not have kept the promise either way.
 
 ## One sample for each leader
 

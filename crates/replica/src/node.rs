@@ -349,6 +349,7 @@ impl Node {
                     && signer == peer
                 {
                     self.timeouts.heard(peer, &vote, self.consensus.view);
+                    self.time_leader(peer, &vote);
                     self.help_straggler(peer, &vote);
                     self.watch_vote(peer, SignedVote { vote, signature });
                 }

@@ -9,6 +9,7 @@
 //! | Blocks are slow to become final | The network or the disks are slow | Longer waits, and smaller blocks |
 //! | Blocks are slow to execute | This replica gets little of a core | Smaller blocks, or they would be given up on |
 //! | Views pass with no final block | The waits are still too short | More of both, as far as the promised 10 s allow |
+//! | The proposals of f + 1 leaders in a row come late, which liars cannot fake | The shard is too slow for that promise | Waits that are longer still |
 //!
 //! Each replica has evidence of its own. So that none is given up on for going by it, the beat slows
 //! only a step at a time from what the last header shows, and that is what followers wait for.
@@ -18,7 +19,7 @@
 
 use std::time::Duration;
 
-use tallyport_protocol::{FAULTS, Network, ShardId};
+use tallyport_protocol::{FAULTS, Network, REPLICAS, ShardId};
 
 use crate::{
     chain::Sighting,
@@ -36,12 +37,17 @@ const LIGHT: u32 = 2_000;
 /// in no time, so a count of views is no evidence that waits are too short.
 const EARNED_SHARE: f32 = 1.0 / 4.0;
 
-/// Waits stretch no further than this. A lying leader wastes three whole waits, and two may lead in
-/// a row just as a quorum comes back. That must leave half of the promised 10 s for the transfer.
+/// No wait is longer than this unless leaders are late, since liars can slow both views and blocks.
+/// A lying leader wastes three whole waits, and two may lead in a row just as a quorum comes back.
+/// That must leave half of the promised 10 s for the transfer.
 const LONGEST_PATIENCE: Duration = Duration::from_millis(750);
 
 /// While nothing becomes final, blocks only pile up, and whoever comes back must fetch them all.
 const PILED_INTERVAL: Duration = Duration::from_millis(1_500);
+
+/// One slow voter that the shard needs looks like a liar. So that it does not stop the shard, votes
+/// may take twice as long in one view of so many. Each leader gets that view in turn.
+const LONG_VIEW_PERIOD: u64 = REPLICAS as u64 + 1;
 
 #[derive(Debug)]
 pub(crate) struct Pace {
@@ -55,6 +61,8 @@ pub(crate) struct Pace {
     crossing: Duration,
     /// From a block's arrival to its being final.
     latency: Typical,
+    /// How long after it was due a leader's proposal came.
+    lateness: Typical,
     pub pressure: Pressure,
     stretch: f32,
     /// Fading sums of the weight that has been executed, and of the time that it took by the clock.
@@ -72,6 +80,7 @@ impl Pace {
             slack: ms(timing.leader_timeout_ms - timing.heartbeat_ms),
             crossing: Duration::from_millis(timing.crossing_ms()),
             latency: Typical::default(),
+            lateness: Typical::default(),
             pressure: Pressure::new(timing),
             stretch: 1.0,
             executed: (0.0, Duration::ZERO),
@@ -130,21 +139,33 @@ impl Pace {
     }
 
     fn furthest_stretch(&self) -> f32 {
-        LONGEST_PATIENCE.div_duration_f32(self.usual_patience()).max(1.0)
+        self.longest_patience().div_duration_f32(self.usual_patience())
+    }
+
+    fn longest_patience(&self) -> Duration {
+        LONGEST_PATIENCE.max(self.slack).max(self.lateness.latest() * 2)
     }
 
     fn usual_patience(&self) -> Duration {
-        self.slack + self.latency.value + self.pressure.wish() / 2
+        (self.slack + self.delay()).min(self.longest_patience())
+    }
+
+    /// What the pace of recent blocks adds to every wait.
+    fn delay(&self) -> Duration {
+        self.latency.value + self.pressure.wish() / 2
     }
 
     /// How long a leader has to turn a vote into a certificate.
     pub fn collection_time(&self) -> Duration {
-        self.slack / 2 + self.latency.value + self.pressure.wish() / 2
+        (self.slack / 2 + self.delay()).min(self.longest_patience())
     }
 
     /// How long a proposal has to be notarized, even if its leader fails to collect the votes.
-    pub fn voting_time(&self) -> Duration {
-        self.patience() * 2 + self.collection_time()
+    pub fn voting_time(&self, view: u64) -> Duration {
+        let (wanted, most) =
+            (self.patience() * 2 + self.collection_time(), self.longest_patience() * 2);
+        let is_long = wanted >= most && view.is_multiple_of(LONG_VIEW_PERIOD);
+        if is_long { most * 2 } else { wanted.min(most) }
     }
 
     /// The part of a full block that fits the present timeouts.
@@ -165,6 +186,12 @@ impl Pace {
 
     pub fn vote_came_back(&mut self, leader: u8, round_trip: Duration) {
         self.pressure.vote_came_back(leader, round_trip, self.slack);
+    }
+
+    /// Notes how long after its view began a leader's vote for its own block came.
+    pub fn leader_took(&mut self, leader: u8, parent: &Sighting, took: Duration) {
+        let lateness = took.saturating_sub(self.interval_after(parent).max(self.heartbeat));
+        self.lateness.add(leader, lateness, LONGEST_PATIENCE);
     }
 
     pub fn finalized(&mut self, leader: u8, latency: Duration) {

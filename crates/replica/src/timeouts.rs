@@ -22,6 +22,8 @@ pub(crate) struct Timeouts {
     pub entered: Duration,
     /// The latest view given up on, and when.
     abandoned: (u64, Duration),
+    /// The latest view whose leader has been timed.
+    timed: u64,
     /// The latest view in which each peer was heard to vote, in that view or the one before.
     heard_in: [u64; REPLICAS],
     /// Whether each peer's link has closed since.
@@ -48,6 +50,17 @@ impl Timeouts {
 }
 
 impl Node {
+    /// Times the present view's leader by the vote that names its proposal, however late that is.
+    pub(crate) fn time_leader(&mut self, peer: u8, &Vote { view, kind, .. }: &Vote) {
+        let names_proposal = matches!(kind, VoteKind::Notarize { .. })
+            && leaders::leader(self.me.shard, view) == peer;
+        if names_proposal && view == self.consensus.view && self.timeouts.timed < view {
+            self.timeouts.timed = view;
+            let took = self.clock.elapsed().saturating_sub(self.timeouts.entered);
+            self.pace.leader_took(peer, &self.chain.newest_before(view), took);
+        }
+    }
+
     /// Gives up on the present view if it is time to, or else returns when it will be.
     pub(crate) fn watch_view(&mut self, now: Duration) -> Option<Duration> {
         let (engine, view) = (self.consensus.engine.as_ref()?, self.consensus.view);
@@ -86,7 +99,7 @@ impl Node {
             return entered;
         }
         if let Some((arrived, is_invalid)) = self.chain.proposal(view) {
-            let wait = if is_invalid { Duration::ZERO } else { self.pace.voting_time() };
+            let wait = if is_invalid { Duration::ZERO } else { self.pace.voting_time(view) };
             return entered.max(arrived) + wait;
         }
         let parent = self.chain.newest_before(view);

@@ -7,4 +7,5 @@ mod leapfrog;
 mod restarts;
 mod shard;
 mod streams;
+mod waits;
 mod wires;

@@ -1,0 +1,105 @@
+//! How long a leader is waited for, after a spell in which blocks were slow or did not come.
+
+use std::time::Duration;
+
+use tallyport_protocol::{Outcome::Committed, REPLICAS, VoteKind, leaders};
+use tallyport_replica::messages::PeerMessage;
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    shard::{ALL, Shard},
+    wires::{SHARD, vote_in},
+};
+
+const LIARS: [u8; 2] = [0, 1];
+const VICTIM: u8 = 5;
+
+/// The liars vote only to give up a view, after replica 2 has. They show their own blocks to three.
+fn draw_views_out(shard: &Shard) {
+    shard.wires.tap(|wires, from, to, message| match (vote_in(message), message) {
+        (Some((vote, _)), _) if (from, vote.kind) == (2, VoteKind::Nullify) => {
+            for liar in LIARS.into_iter().filter(|&liar| liar == to) {
+                let vote = wires.nullify_vote(liar, vote.view);
+                ALL.for_each(|peer| wires.say(liar, peer, &vote, Duration::from_millis(2)));
+            }
+            true
+        }
+        _ if !LIARS.contains(&from) => true,
+        (Some((vote, _)), _) => {
+            matches!(vote.kind, VoteKind::Notarize { .. })
+                && leaders::leader(SHARD, vote.view) == from
+        }
+        (_, PeerMessage::Engine(..)) => false,
+        (_, PeerMessage::Plan(_) | PeerMessage::Proposal(_)) => to < VICTIM,
+        _ => true,
+    });
+}
+
+/// The liars' votes to finalize come this late, and they share no certificate.
+fn finalize_late(shard: &Shard, delay: Duration) {
+    shard.wires.tap(move |wires, from, _, message| match vote_in(message) {
+        _ if !LIARS.contains(&from) => true,
+        Some((vote, _)) if matches!(vote.kind, VoteKind::Finalize { .. }) => {
+            ALL.for_each(|peer| wires.say(from, peer, message, delay));
+            false
+        }
+        Some(_) => true,
+        None => !matches!(message, PeerMessage::Engine(..)),
+    });
+}
+
+/// The victim comes back as the first liar's turn begins, and they use up whatever patience the
+/// others have learnt without it.
+async fn assert_recovers(shard: &mut Shard) {
+    draw_views_out(shard);
+    let turn = (shard.status(2).await.view + 1).next_multiple_of(REPLICAS as u64);
+    let waiting = async { while shard.status(2).await.view < turn {} };
+    timeout(Duration::from_secs(120), waiting).await.expect("views pass");
+    shard.start(VICTIM);
+    assert_eq!(shard.pay().await, Some(Committed));
+}
+
+#[tokio::test(start_paused = true)]
+async fn views_that_liars_draw_out_leave_no_long_waits() {
+    let mut shard = Shard::new(0).await;
+    shard.kill(VICTIM);
+    draw_views_out(&shard);
+    sleep(Duration::from_secs(60)).await;
+    assert_recovers(&mut shard).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_do_blocks_that_liars_are_slow_to_finalize() {
+    let mut shard = Shard::new(0).await;
+    shard.kill(VICTIM);
+    finalize_late(&shard, Duration::from_secs(3));
+    sleep(Duration::from_secs(60)).await;
+    assert_recovers(&mut shard).await;
+}
+
+/// All that these replicas send takes 2 s from now on.
+async fn assert_goes_on_with(shard: &Shard, slow: Vec<u8>) {
+    shard.wires.tap(move |wires, from, to, message| {
+        if slow.contains(&from) {
+            wires.say(from, to, message, Duration::from_secs(2));
+        }
+        !slow.contains(&from)
+    });
+    let height = async || shard.status(2).await.tip.unwrap().header.height;
+    sleep(Duration::from_secs(60)).await;
+    let before = height().await;
+    sleep(Duration::from_secs(60)).await;
+    assert!(height().await >= before + 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_whose_links_all_turn_very_slow_goes_on() {
+    assert_goes_on_with(&Shard::new(0).await, ALL.collect()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_one_that_needs_the_vote_of_one_very_slow_replica() {
+    let mut shard = Shard::new(0).await;
+    [0, 3].into_iter().for_each(|index| shard.kill(index));
+    assert_goes_on_with(&shard, vec![VICTIM]).await;
+}
