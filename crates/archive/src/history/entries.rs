@@ -27,6 +27,10 @@ const ANSWER_SEGMENTS: usize = 16;
 /// after the reader had given up on it, every time.
 const ANSWER_TIME: Duration = Duration::from_millis(500);
 
+/// It also ends with the extract whose proof brings it to this many headers, about 1 MB. A block
+/// that became final with a far later one is proved by all those between, in each of its extracts.
+const ANSWER_ANCESTORS: usize = 4_096;
+
 /// What came of asking for entries.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Entries {
@@ -57,9 +61,9 @@ impl History {
             let summary = match walk.next(self, has_some).await {
                 Some(Step::Segment(summary, reach)) => {
                     let room = MAX_EXTRACTS - proofs.len();
-                    let more = self.extracts(&summary, cooperative, &wanted, room, reach).await;
-                    wanted.start = more.last().map_or(wanted.start, end);
-                    proofs.extend(more);
+                    proofs.extend(self.extracts(&summary, cooperative, &wanted, room, reach).await);
+                    shorten(&mut proofs);
+                    wanted.start = proofs.last().map_or(wanted.start, end);
                     summary
                 }
                 Some(Step::Blocked(summary)) => summary,
@@ -104,13 +108,14 @@ impl History {
             return proofs;
         }
         let parse = |[blocks, own]: [Bytes; 2], source| {
-            let proofs = segment::extracts(
+            let mut proofs = segment::extracts(
                 self.network(),
                 cooperative,
                 wanted.clone(),
                 room,
                 [&blocks, &own],
             )?;
+            shorten(&mut proofs);
             if source == Reach::Store {
                 self.check_extracts(&proofs, wanted.start)?;
             }
@@ -176,6 +181,16 @@ impl History {
             _ => Entries::Unavailable,
         }
     }
+}
+
+/// Keeps the first extract, and as many more as [`ANSWER_ANCESTORS`] allows.
+fn shorten(proofs: &mut Vec<ExtractProof>) {
+    let mut ancestors = 0;
+    proofs.retain(|proof| {
+        let fits = ancestors < ANSWER_ANCESTORS;
+        ancestors += proof.finality.ancestors.len();
+        fits
+    });
 }
 
 /// One past the number of its last entry.

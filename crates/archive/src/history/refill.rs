@@ -8,8 +8,9 @@ use std::{convert::Infallible, ops::Range, sync::Arc, time::Duration};
 
 use futures::channel::{mpsc, oneshot};
 use rangemap::RangeSet;
+use tallyport_net::MAX_FRAME_BYTES;
 use tallyport_protocol::{
-    BlockDecisions, Digest, REPLICAS, SignatureBatch,
+    BlockDecisions, Digest, Header, REPLICAS, SignatureBatch,
     catalog::{Catalog, Closing, Index, Summary},
 };
 
@@ -25,8 +26,11 @@ use crate::{ArchiveError, Flaw};
 const ANSWER_BYTES: usize = 256 << 10;
 
 /// Twice the headers that fit an answer. A liar could pad true proofs with ever later ones, and so
-/// fill the history.
-const MAX_ANCESTORS: usize = 2_048;
+/// fill the history. So a longer answer is taken only if no peer has a shorter one.
+const USUAL_ANCESTORS: usize = 2_048;
+
+/// Half of a frame, so that no padding can make a proof too long to send to a client.
+const MAX_ANCESTORS: usize = MAX_FRAME_BYTES / 2 / size_of::<Header>();
 
 /// How long a peer has to answer.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -171,10 +175,7 @@ impl History {
             let Some(gap) = self.holdings().gap(number, next..summary.decisions.end) else {
                 break Some(());
             };
-            let check = |offer| self.check_blocks(offer, &gap);
-            let Some(blocks) = self.ask(Want::Blocks(gap.clone()), asking, check).await else {
-                break None;
-            };
+            let Some(blocks) = self.ask_for_blocks(&gap, asking).await else { break None };
             next = blocks.last().map_or(gap.end, |last| last.numbers().end);
             fetched.extend(blocks.into_iter().map(Block::new));
         };
@@ -182,10 +183,27 @@ impl History {
         result
     }
 
+    /// The first blocks of a gap, from the first peer whose proofs are short, or else the shortest.
+    async fn ask_for_blocks(
+        &self,
+        gap: &Range<u64>,
+        asking: &mut Asking,
+    ) -> Option<Vec<BlockDecisions>> {
+        let mut shortest = None;
+        let take = |offer| {
+            let blocks = self.check_blocks(offer, gap)?;
+            if ancestors(&blocks) <= USUAL_ANCESTORS {
+                return Some(blocks);
+            }
+            shortest = shortest.take().into_iter().chain([blocks]).min_by_key(|it| ancestors(it));
+            None
+        };
+        self.ask(Want::Blocks(gap.clone()), asking, take).await.or(shortest)
+    }
+
     /// The blocks of an offer, if they are true, and the first of those in the gap.
     fn check_blocks(&self, offer: Offer, gap: &Range<u64>) -> Option<Vec<BlockDecisions>> {
         let Offer::Blocks(blocks) = offer else { return None };
-        let ancestors: usize = blocks.iter().map(|block| block.finality.ancestors.len()).sum();
         let (mut batch, mut next) = (SignatureBatch::default(), gap.start);
         let is_next = |block: &BlockDecisions| {
             let numbers = block.numbers();
@@ -194,7 +212,7 @@ impl History {
             follows && block.check(self.network(), self.shard(), &mut batch).is_ok()
         };
         let are_true = !blocks.is_empty()
-            && ancestors <= MAX_ANCESTORS
+            && ancestors(&blocks) <= MAX_ANCESTORS
             && blocks.iter().all(is_next)
             && batch.verify(&mut self.rng());
         are_true.then_some(blocks)
@@ -205,7 +223,7 @@ impl History {
         &self,
         want: Want,
         asking: &mut Asking,
-        take: impl Fn(Offer) -> Option<T>,
+        mut take: impl FnMut(Offer) -> Option<T>,
     ) -> Option<T> {
         for _ in 0..REPLICAS {
             if asking.peer != self.0.setup.index {
@@ -217,7 +235,7 @@ impl History {
                     offer = answer => offer.ok(),
                     () = self.sleep(asking.patience) => None,
                 };
-                if let Some(taken) = offer.and_then(&take) {
+                if let Some(taken) = offer.and_then(&mut take) {
                     // A liar could give one true block at a time, each as late as it dares.
                     asking.peer = (asking.peer + u8::from(self.now() - began > PATIENCE / 4))
                         % REPLICAS as u8;
@@ -267,4 +285,9 @@ impl History {
             summary = index.0.iter().find(has_it)?.clone();
         }
     }
+}
+
+/// How many headers their proofs have, besides those that are certified.
+fn ancestors(blocks: &[BlockDecisions]) -> usize {
+    blocks.iter().map(|block| block.finality.ancestors.len()).sum()
 }

@@ -77,6 +77,21 @@ impl Books {
         }
     }
 
+    /// Adds so many blocks without requests. The last of them is the only one so far with a certificate.
+    pub fn pile_up(&mut self, blocks: usize) {
+        (0..blocks).for_each(|_| self.step(0));
+        let mut headers =
+            Vec::from_iter(self.blocks.iter().map(|it| it.1.finality.header().clone()));
+        let certified = self.blocks.last().unwrap().1.finality.certified.clone();
+        headers.pop();
+        for (at, (_, block)) in self.blocks.iter_mut().enumerate() {
+            if !block.decisions.is_empty() {
+                let (ancestors, certified) = (headers[at..].to_vec(), certified.clone());
+                block.finality = Finality { ancestors, certified };
+            }
+        }
+    }
+
     /// The votes of the quorum that begins with replica `first`.
     pub fn certify(&self, header: &Header, first: usize) -> Certificate {
         let digest = header.finalize_vote().digest(&self.network);

@@ -2,6 +2,7 @@
 
 mod books;
 mod keeping;
+mod piles;
 mod reading;
 mod repairing;
 mod rig;
