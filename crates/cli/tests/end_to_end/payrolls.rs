@@ -264,6 +264,30 @@ fn two_machines_that_pay_one_payroll_at_once_pay_each_line_once() {
     assert_eq!(scratch.balance("1:1"), (OPENING + 2_000, 0));
 }
 
+#[test]
+fn a_decline_on_one_machine_is_not_reported_once_another_has_paid() {
+    let scratch = Scratch::new();
+    let mut dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let there = other_machine(&scratch);
+    let runs = [(AS_ONE, "1:98"), (BY_LINE, "1:99")];
+    for (pay, payee) in runs.map(|(pay, payee)| (format!("{pay} --name to-{payee}"), payee)) {
+        write(&scratch, &format!("0:1,1:1,100\n0:1,{payee},20\n"));
+        scratch.json(&pay, 1);
+        scratch.json(&format!("account open {payee}"), 0);
+        scratch.run(&format!("{pay} {there}"));
+        let paid = scratch.json(&format!("{pay} {there} --retry-declined"), 0);
+        let again = scratch.json(&pay, 0);
+        assert_eq!((&again["id"], &again["lines"]), (&paid["id"], &paid["lines"]));
+    }
+    assert_eq!(scratch.balance("0:1"), (OPENING - 240, 0));
+
+    // Only the ledger can say that a decline still stands.
+    write(&scratch, "0:1,1:97,20\n");
+    scratch.json(AS_ONE, 1);
+    dev.end(Signal::TERM);
+    scratch.json(&format!("{AS_ONE} --timeout 1"), 3);
+}
+
 /// Every clock is put forward three days, which is the same as waiting for them.
 #[test]
 fn a_payroll_that_was_killed_is_finished_days_later_on_another_machine() {

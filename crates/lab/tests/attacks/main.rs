@@ -7,6 +7,7 @@ mod disks;
 mod drudgery;
 mod floods;
 mod liars;
+mod payrolls;
 mod reads;
 mod schedules;
 mod tags;

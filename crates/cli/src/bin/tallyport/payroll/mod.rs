@@ -94,6 +94,12 @@ pub async fn run(
         );
     }
     let mut record = Record::open(&payrolls, name, may_repeat, &transfers, &sheet)?;
+    // Another machine may since have tried again what this one saw aborted.
+    if record.payments.iter().any(Payment::is_aborted)
+        && let Err(error) = trail.catch_up().await
+    {
+        return session.unanswered(error.downcast::<client::Error>()?);
+    }
     let is_paid =
         |(number, payment): &(u16, &Payment)| payment.is_paid() || trail.paid(*number).is_some();
     let paid_before = (0..).zip(&record.payments).filter(is_paid).count();

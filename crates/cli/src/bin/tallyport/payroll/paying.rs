@@ -50,6 +50,10 @@ impl Payer<'_> {
         let style = ProgressStyle::with_template("{bar:28.green} {pos}/{len} transfers")?;
         let bar = ProgressBar::new(record.payments.len() as u64).with_style(style);
         let bar = bar.with_finish(ProgressFinish::AndClear);
+        // From here on, no abort is reported of a transfer that the trail shows to have been paid.
+        for (number, payment) in (0..).zip(&mut record.payments).filter(|(_, it)| it.is_aborted()) {
+            self.sign(number, false, payment, &trail)?;
+        }
         for wave in record.waves() {
             let (mut tries, mut declined_too) = (0, self.retry_declined);
             loop {

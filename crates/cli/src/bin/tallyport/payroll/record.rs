@@ -82,6 +82,10 @@ impl Payment {
     pub fn is_paid(&self) -> bool {
         self.progress.outcome() == Some(Outcome::Committed)
     }
+
+    pub fn is_aborted(&self) -> bool {
+        matches!(self.progress.outcome(), Some(Outcome::Aborted { .. }))
+    }
 }
 
 /// A payroll's record, locked for this call.

@@ -8,7 +8,7 @@ use tallyport_protocol::{Amount, Outcome};
 
 use super::{
     paying::Stop,
-    record::{Progress, Record},
+    record::{Payment, Progress, Record},
     sheet::{Line, Sheet},
 };
 use crate::{
@@ -96,7 +96,7 @@ impl Run<'_> {
             answer =
                 answer.paragraph(format!("Paid by an earlier run of {name}, not again: {paid}."));
         }
-        if self.record.payments.iter().any(|payment| result(&payment.progress) == "aborted") {
+        if self.record.payments.iter().any(Payment::is_aborted) {
             answer = answer.paragraph("To try again what was aborted, add --retry-declined.");
         }
         answer.field("name", name).field("paid_before", self.paid_before)

@@ -13,8 +13,9 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use tallyport_client::{Client, Selection, unix_ms};
-use tallyport_protocol::{AccountId, CooperativeId, Entry, RequestId, Transfer};
+use futures::future::join_all;
+use tallyport_client::{Client, Selection, health::survey_shard, unix_ms};
+use tallyport_protocol::{AccountId, CooperativeId, Entry, RequestId, ShardId, Transfer};
 
 use super::attempts::{Attempt, Name, Place};
 use crate::answer::warn;
@@ -57,7 +58,12 @@ impl<'a> Trail<'a> {
     /// Reads on to the present. Fails if the payroll's name has paid for other transfers.
     pub async fn catch_up(&mut self) -> Result<()> {
         let submitters = self.transfers.iter().map(|it| it.debits[0].account.cooperative);
-        for submitter in BTreeSet::from_iter(submitters) {
+        let submitters = BTreeSet::from_iter(submitters);
+        if self.submitters.is_empty() {
+            let homes = submitters.iter().filter_map(|&it| self.client.network().shard_of(it));
+            join_all(BTreeSet::from_iter(homes).into_iter().map(|it| self.find_present(it))).await;
+        }
+        for submitter in submitters {
             let reading = self.read(submitter).await?;
             self.submitters.insert(submitter, reading);
         }
@@ -77,6 +83,14 @@ impl<'a> Trail<'a> {
     /// Whether these payments seem to have been begun under another name, and not under this one.
     pub fn is_a_copy(&self) -> bool {
         self.paid.is_empty() && self.others.values().any(|&is_alike| is_alike)
+    }
+
+    /// Sees to it that no later read is of an old block, which would hide what has been paid since.
+    /// A shard that has halted has no pulse, and then the latest block of any replica must do.
+    async fn find_present(&self, home: ShardId) {
+        if self.client.pulse(home).await.is_err() {
+            survey_shard(self.client, home).await;
+        }
     }
 
     async fn read(&mut self, submitter: CooperativeId) -> Result<Reading> {
