@@ -273,8 +273,13 @@ impl Desk {
             let premature = (ahead_ms > KEY_LEAD_MS).then_some(Refusal::KeyPremature { ahead_ms });
             if let Some(refusal) = now.wrong.map(Refusal::WrongClock).or(premature) {
                 // The key may have been used at another gateway, or when the clocks were different.
-                let decided = self.case_of(key.id()).await.ok().flatten();
-                return Ok((decided.ok_or(refusal)?, false));
+                return match self.case_of(key.id()).await {
+                    Ok(Some(decided)) => Ok((decided, false)),
+                    _ if now.wrong.is_some() => Err(refusal),
+                    // A caller who is told that its key is at fault makes another.
+                    Ok(None) if !now.is_guess => Err(refusal),
+                    _ => Err(client::Error::Unavailable(self.shard).into()),
+                };
             }
             if self.is_full.load(SeqCst) {
                 return Err(Refusal::Full);

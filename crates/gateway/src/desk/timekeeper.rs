@@ -32,8 +32,8 @@ pub struct Timekeeper {
 struct Comparison {
     /// The [`setting`] of the clock that was compared.
     setting_ms: i64,
-    /// By how much the shard's date is ahead of it. Zero if the shard did not answer.
-    ahead_ms: i64,
+    /// By how much the shard's date is ahead of it, if the shard answered.
+    ahead_ms: Option<i64>,
     /// Whether this attempt or an earlier one found a pulse.
     has_pulsed: bool,
 }
@@ -43,6 +43,8 @@ struct Comparison {
 pub struct Now {
     pub local_ms: u64,
     pub shard_ms: u64,
+    /// Whether the shard has no pulse, so that its date is only taken to be the local one.
+    pub is_guess: bool,
     pub wrong: Option<WrongClock>,
 }
 
@@ -52,11 +54,11 @@ impl Timekeeper {
         loop {
             let setting_ms = setting(clock);
             let pulse = client.pulse(shard).await.ok();
-            let ahead_ms = pulse.map_or(0, |pulse| pulse.ahead_ms);
+            let ahead_ms = pulse.map(|pulse| pulse.ahead_ms);
             has_pulsed |= pulse.is_some();
             self.latest.update(|it| *it = Some(Comparison { setting_ms, ahead_ms, has_pulsed }));
 
-            let is_well = pulse.is_some() && ahead_ms.unsigned_abs() < STEP_MS;
+            let is_well = ahead_ms.is_some_and(|ahead_ms| ahead_ms.unsigned_abs() < STEP_MS);
             let pause = if is_well { USUAL_PAUSE } else { SHORT_PAUSE };
             tokio::select! {
                 biased;
@@ -76,10 +78,11 @@ impl Timekeeper {
             }
             !has_stepped
         };
-        let ahead_ms = self.latest.once(is_current).await.map_or(0, |latest| latest.ahead_ms);
+        let ahead_ms = self.latest.once(is_current).await.and_then(|latest| latest.ahead_ms);
+        let (is_guess, ahead_ms) = (ahead_ms.is_none(), ahead_ms.unwrap_or(0));
         let local_ms = clock.unix_ms();
         let shard_ms = local_ms.saturating_add_signed(ahead_ms);
-        Now { local_ms, shard_ms, wrong: WrongClock::by(ahead_ms) }
+        Now { local_ms, shard_ms, is_guess, wrong: WrongClock::by(ahead_ms) }
     }
 
     /// Resolves once the client has seen a block that was made since the gateway started.

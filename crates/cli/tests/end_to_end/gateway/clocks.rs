@@ -48,6 +48,25 @@ fn a_shard_that_has_halted_is_not_a_wrong_clock() {
     silent.iter().for_each(|&id| replicas.resume(id).unwrap());
 }
 
+/// A 400 says that the key is at fault, and its caller would make another. Both would pay.
+#[test]
+fn a_slow_clock_does_not_blame_a_key_that_is_pending_elsewhere_while_the_shard_is_halted() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let replicas = scratch.replicas();
+    let silent = Vec::from_iter(replicas.folder().replicas().take(3));
+    silent.iter().for_each(|&id| replicas.pause(id).unwrap());
+    new_folder(&scratch, "slow");
+    let _gateway = Process::start_with_clock(&scratch, "--as 1 --dir slow", "-180");
+
+    let (rent, body) = (uuid(0), payment("1:1", "2:1", 1));
+    Caller::spending(&scratch, 1).post("/v1/transfers?wait=0", &rent, &body).is(202);
+    let repeat =
+        Caller::with(&scratch, "slow", 1, "spend.token").post("/v1/transfers", &rent, &body);
+    silent.iter().for_each(|&id| replicas.resume(id).unwrap());
+    assert_eq!(repeat.is_problem(503, "unavailable")["retry"], "same_key");
+}
+
 #[test]
 fn a_block_dated_over_a_month_ahead_makes_no_key_forgotten() {
     let scratch = Scratch::new();
