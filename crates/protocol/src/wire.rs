@@ -110,8 +110,9 @@ pub enum ToClient {
     /// This shard is the home of these ids, never decided them, and never will. The replica has
     /// searched all the history that could hold them, and its ledger will never admit them.
     Never(Vec<RequestKey>),
-    /// No final block here has used the id that was [asked about](ToReplica::IsUnused), and one could.
-    Unused(Serial),
+    /// No block up to this height has used the id that was [asked about](ToReplica::IsUnused), and a
+    /// later one could.
+    Unused(Serial, u64),
 }
 
 /// Which entries are wanted.

@@ -108,7 +108,7 @@ impl Node {
                         Some(Admission::Fresh | Admission::Premature)
                     ) =>
             {
-                self.post.to_client(client, &ToClient::Unused(serial));
+                self.post.to_client(client, &ToClient::Unused(serial, self.chain.tip().height));
             }
             ToReplica::Block(serial, height)
                 if session.rights.auditor && session.lookups < LOOKUPS =>

@@ -108,7 +108,7 @@ impl Core {
             ToClient::Requests(requests) => {
                 self.waits.bodies(now, from, &requests, &mut self.routes, &mut self.rng);
             }
-            ToClient::Unused(serial) => self.on_unused(from, serial),
+            ToClient::Unused(serial, height) => self.on_unused(from, serial, height),
             ToClient::Busy(keys) => self.waits.busy(now, from, &keys),
             ToClient::Unavailable(serial) => {
                 self.questions.declined(now, from, serial, &mut self.routes)
@@ -221,11 +221,11 @@ impl Core {
         }
     }
 
-    fn on_unused(&mut self, from: ReplicaId, serial: Serial) {
+    fn on_unused(&mut self, from: ReplicaId, serial: Serial, height: u64) {
         if let Some(Question::IsUnused { .. }) = self.questions.awaiting(serial, from)
             && let Some(Question::IsUnused { reply, .. }) = self.questions.close(serial)
         {
-            let _ = reply.send(());
+            let _ = reply.send(height);
         }
     }
 

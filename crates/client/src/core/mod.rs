@@ -177,8 +177,8 @@ impl Core {
         answer
     }
 
-    /// Asks one replica whether an id is unused. Only a yes is an answer.
-    pub fn is_unused(&mut self, now: Moment, replica: ReplicaId, key: RequestKey) -> Answer<()> {
+    /// Asks one replica whether an id is unused. Only a yes is an answer, and gives its height.
+    pub fn is_unused(&mut self, now: Moment, replica: ReplicaId, key: RequestKey) -> Answer<u64> {
         let (reply, answer) = oneshot::channel();
         self.ask(
             now,

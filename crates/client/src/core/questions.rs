@@ -40,7 +40,7 @@ pub enum Question {
     Entries { replica: ReplicaId, request: EntriesRequest, reply: Sender<Reading> },
     Block { replica: ReplicaId, height: u64, reply: Sender<Arc<Block>> },
     Lead { replica: ReplicaId, seen_height: u64, reply: Sender<Header> },
-    IsUnused { replica: ReplicaId, key: RequestKey, reply: Sender<()> },
+    IsUnused { replica: ReplicaId, key: RequestKey, reply: Sender<u64> },
 }
 
 #[derive(Default)]

@@ -47,7 +47,7 @@ impl Liar {
             }
             ToReplica::Entries(serial, request) => self.hear_reader(client, serial, request),
             ToReplica::IsUnused(serial, _) if self.tells(Lie::FalseTooOld) => {
-                self.answer(client, &ToClient::Unused(serial));
+                self.answer(client, &ToClient::Unused(serial, u64::MAX));
                 false
             }
             ToReplica::Follow(_)
