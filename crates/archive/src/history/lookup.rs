@@ -3,6 +3,10 @@
 //! Nothing is indexed for each decision. An id begins with its time, and the catalog has the span of
 //! each segment's ids, which usually leads to one segment or two. An id is decided soon after its
 //! time, unless it came late, so the oldest of those is read first.
+//!
+//! Ids that came late make spans wide, so a segment may be read in vain: it has none of the ids, and
+//! rules none out. Such segments have an allowance of their own. Otherwise every lookup would spend
+//! itself on the same ones, and asking again would settle only one more id.
 
 use std::collections::BTreeSet;
 
@@ -17,11 +21,14 @@ use super::{
     walk::{Step, Walk},
 };
 
-/// The most segments that one lookup reads for all of its ids.
+/// The most segments that one lookup reads for all of its ids, beside those that it reads in vain.
 pub const MAX_SEGMENTS_PER_LOOKUP: usize = 16;
 
 /// The most that it reads for its oldest id. So asking again for the rest makes progress.
 const MAX_SEGMENTS_PER_ID: usize = 1_024;
+
+/// How many it may read in vain. Any more count like the others.
+const MAX_SEGMENTS_IN_VAIN: usize = 1_024;
 
 /// What came of a lookup. Each id is in one of these.
 #[derive(Debug, Default)]
@@ -48,6 +55,7 @@ impl History {
         let may_hold = |summary: &Summary, key| summary.may_hold(self.network(), self.shard(), key);
         let mut walk = Walk::oldest_first(catalog, reach, |it| wanted.any(|key| may_hold(it, key)));
         let (oldest, mut skipped, mut read) = (wanted.0.first().copied(), Vec::new(), 0);
+        let mut in_vain = 0;
         while let Some(step) = walk.next(self, |it| wanted.any(|key| may_hold(it, key))).await {
             let (summary, reach) = match step {
                 Step::Segment(summary, reach) => (summary, reach),
@@ -57,7 +65,18 @@ impl History {
                 }
             };
             let selection = self.select(&summary, reach, |_, ids| wanted.any_within(ids)).await;
+            let found = lookup.found.len();
             selection.blocks.iter().for_each(|block| lookup.search(block, &mut wanted));
+            let is_ahead = |key| walk.rest().iter().rev().any(|it| may_hold(it, key));
+            if selection.is_complete
+                && read < MAX_SEGMENTS_PER_LOOKUP
+                && in_vain < MAX_SEGMENTS_IN_VAIN
+                && lookup.found.len() == found
+                && !wanted.any(|key| may_hold(&summary, key) && !is_ahead(key))
+            {
+                in_vain += 1;
+                continue;
+            }
             skipped.extend((!selection.is_complete).then_some(summary));
             read += 1;
             if read == MAX_SEGMENTS_PER_LOOKUP {

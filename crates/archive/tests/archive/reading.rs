@@ -76,6 +76,35 @@ async fn ids_that_come_late_are_found_and_do_not_slow_the_lookups_of_others() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn segments_that_could_hold_ids_but_do_not_leave_a_lookup_room_for_those_that_do() {
+    let (mut books, payer) = (Books::new(1), AccountId::new(0, 1));
+    let (mut keys, late_ms) = (Vec::new(), START_MS - DAY_MS);
+    for count in 0..4 * MAX_SEGMENTS_PER_LOOKUP as u64 {
+        books.now_ms += 1_000;
+        let requests = [late_ms + count, late_ms - 60_000, late_ms + 60_000]
+            .map(|id_ms| books.transfer(id_ms, payer, &[AccountId::new(2, 1)]));
+        keys.push(requests[0].request.key);
+        books.block(0, requests.into());
+    }
+    let rig = Rig::of(books).run(0..1).await;
+    let newer = keys.split_off(2 * MAX_SEGMENTS_PER_LOOKUP);
+    let lookup = rig.history(0).look_up(rig.catalog(), newer, Reach::Store).await;
+    assert_eq!([lookup.found.len(), lookup.unsearched.len()], [MAX_SEGMENTS_PER_LOOKUP; 2]);
+
+    let unused = Vec::from_iter(keys.into_iter().map(neighbour));
+    let lookup = rig.history(0).look_up(rig.catalog(), unused.clone(), Reach::Store).await;
+    assert_eq!(lookup.absent, unused);
+}
+
+#[tokio::test(start_paused = true)]
+async fn segments_that_rule_ids_out_count_toward_a_lookups_bound() {
+    let rig = Rig::new(3 * MAX_SEGMENTS_PER_LOOKUP as u64).run(0..1).await;
+    let unused = (0..rig.catalog().open_segment()).map(|it| neighbour(rig.key_in(it))).collect();
+    let lookup = rig.history(0).look_up(rig.catalog(), unused, Reach::Store).await;
+    assert!(!lookup.absent.is_empty() && lookup.absent.len() <= MAX_SEGMENTS_PER_LOOKUP);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cooperatives_entries_are_read_without_the_others() {
     let mut books = Books::new(256 << 10);
     books.fill(4, 60);
