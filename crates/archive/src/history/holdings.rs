@@ -74,7 +74,9 @@ pub struct Holdings {
     files_bytes: u64,
     serials: u64,
     /// The size of the file that has `loose`.
-    pub loose_bytes: u64,
+    loose_bytes: u64,
+    /// The segments of which that file has blocks.
+    saved: Vec<u64>,
     /// What the disk had free when a file was last written.
     pub free_bytes: Option<u64>,
     /// The segments that are believed to be in the store. It directs work, and proves nothing.
@@ -129,6 +131,16 @@ impl Holdings {
         let held = self.recent.remove(&number);
         self.loose.extend(held.map(|held| (number, held)));
         blocks.into_iter().for_each(|block| self.loose.entry(number).or_default().insert(block));
+    }
+
+    /// Notes what the file of loose blocks has.
+    pub fn save(&mut self, loose: &BTreeMap<u64, Loose>, bytes: u64) {
+        (self.saved, self.loose_bytes) = (loose.keys().copied().collect(), bytes);
+    }
+
+    /// Whether that file alone is beyond the limit, and has blocks that are loose no more.
+    pub fn is_saved_surplus(&self, limit_bytes: u64) -> bool {
+        self.loose_bytes > limit_bytes && self.saved.iter().any(|it| !self.loose.contains_key(it))
     }
 
     pub fn file(&self, number: u64) -> Option<File> {

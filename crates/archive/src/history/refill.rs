@@ -126,6 +126,7 @@ impl History {
         match self.fetch(&summary).await {
             Ok((_, carried)) if carried == indexes => {
                 self.holdings().verified(number, false);
+                self.0.writing.notify_one();
                 return Some(());
             }
             Ok(_) => self.lose(number, &ArchiveError::Spoiled(number, Flaw::Incomplete)),

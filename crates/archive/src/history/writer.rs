@@ -7,6 +7,9 @@
 //!
 //! The log is pruned only behind a sync. So whatever a power cut tears here is in the log, and its
 //! replay writes that segment again. Other damage shows when a file is read, and is then repaired.
+//!
+//! An idle shard may ask for no sync for a long time. So the writer makes one of its own when
+//! `history-loose` alone is over the limit, and some of it has since been filed or archived.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -43,7 +46,8 @@ pub async fn recover(disk: &dyn Disk) -> Result<Holdings, StoreError> {
             tracing::warn!("the newest history is damaged; it will be fetched from peers");
             Saved::default()
         });
-        (holdings.loose, holdings.loose_bytes) = (loose, bytes.len() as u64);
+        holdings.save(&loose, bytes.len() as u64);
+        holdings.loose = loose;
         holdings.presume(archived_below);
     }
     Ok(holdings)
@@ -78,14 +82,15 @@ impl History {
             self.holdings().free_bytes = free_bytes;
             self.holdings().add_file(number, bytes.len() as u64, self.now());
         }
-        if !syncs.is_empty() {
+        if !syncs.is_empty() || self.holdings().is_saved_surplus(self.0.setup.history_bytes) {
             // Only this task turns loose blocks into files, so each block is in one or the other.
             for number in mem::take(unsynced) {
                 disk.sync(&file_name(number)).await?;
             }
             let archived_below = self.holdings().archived_below();
-            let bytes = checksum::encode::<Saved>(&(archived_below, self.loose(|_| true)));
-            self.holdings().loose_bytes = bytes.len() as u64;
+            let saved: Saved = (archived_below, self.loose(|_| true));
+            let bytes = checksum::encode(&saved);
+            self.holdings().save(&saved.1, bytes.len() as u64);
             disk.replace(LOOSE, bytes.into()).await?;
             syncs.into_iter().for_each(|synced| _ = synced.send(()));
         }

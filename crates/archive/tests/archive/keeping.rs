@@ -28,6 +28,36 @@ async fn the_disk_keeps_the_newest_that_fit_and_everything_is_still_found() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn saved_fragments_leave_the_disk_once_they_are_safe_although_no_sync_is_asked_for() {
+    for (shares_a_store, restarts) in [(false, false), (true, false), (false, true)] {
+        let mut rig = Rig::new(20).keeping(8 << 10);
+        if shares_a_store {
+            rig.stores[0] = rig.stores[1].clone();
+        }
+        let used_bytes = |rig: &Rig| rig.disks[0].files().iter().map(|(_, it)| it).sum::<u64>();
+        rig.start(0).await;
+        let blocks = &rig.books.blocks;
+        let inner = (0..blocks.len()).filter(|&at| blocks[at].0.closing.is_none());
+        inner.for_each(|at| rig.record(0, at..at + 1));
+        rig.history(0).sync().await;
+        pass(10).await;
+        assert!(used_bytes(&rig) > 2 * rig.history_bytes, "nobody else has the fragments");
+        if restarts {
+            rig.start(0).await;
+            rig.record(0, 0..0);
+        }
+
+        let mut rig = rig.run(1..2).await;
+        pass(100).await;
+        assert!(used_bytes(&rig) <= rig.history_bytes, "{:?}", rig.disks[0].files());
+        rig.disks[0] = rig.disks[0].lose_power(&mut ChaCha8Rng::seed_from_u64(0));
+        rig.start(0).await;
+        rig.record(0, 0..0);
+        rig.assert_whole(0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn replicas_that_share_a_store_write_each_segment_once() {
     let (mut rig, shared) = (Rig::new(20), Watched::in_memory());
     rig.stores.fill(shared.clone());
