@@ -195,7 +195,9 @@ impl From<Refusal> for Problem {
             Refusal::FalseSignature(_) | Refusal::Unreached(..) => Kind::InvalidRequest,
             Refusal::Overloaded => Kind::Overloaded,
             Refusal::Client(error) if error.is_bad_input() => Kind::InvalidRequest,
-            Refusal::Full | Refusal::Client(_) | Refusal::Store(_) => Kind::Unavailable,
+            Refusal::KeyContested(_) | Refusal::Full | Refusal::Client(_) | Refusal::Store(_) => {
+                Kind::Unavailable
+            }
         };
         kind.because(refusal)
     }

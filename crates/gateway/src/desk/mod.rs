@@ -123,6 +123,10 @@ pub struct Accepted {
 pub enum Refusal {
     #[error("this idempotency key belongs to request {0}, which asks for something else")]
     KeyReused(RequestId),
+    #[error(
+        "another body is open under this key, and the network has yet to say which one has {0}"
+    )]
+    KeyContested(RequestId),
     #[error("the idempotency key is dated {} s ahead of the network", .ahead_ms / 1_000)]
     KeyPremature { ahead_ms: u64 },
     #[error("the gateway's {0}")]
@@ -189,7 +193,13 @@ impl Desk {
             Some(case) => (case, false),
             None => self.admit(&key, &request).await?,
         };
-        let mut record = self.show(&case, wait).await?;
+        let mut record = if case.record.get().request.action == request.action {
+            self.show(&case, wait).await?
+        } else {
+            // This body may have been decided through another gateway, so only the ledger can refuse it.
+            let ended = self.within(wait, case.record.once(|record| !record.is_open())).await;
+            ended.ok_or(Refusal::KeyContested(key.id()))?
+        };
         match record.stage {
             // The id was never used, or nobody can say by which body.
             Stage::TooLate | Stage::Forgotten => Arc::make_mut(&mut record).request = request,

@@ -5,7 +5,11 @@ use std::{
     time::Duration,
 };
 
-use tallyport_client::{self as client, Patience};
+use futures::{
+    FutureExt,
+    future::{Fuse, FusedFuture, OptionFuture},
+};
+use tallyport_client::{self as client, Found, Patience};
 use tallyport_protocol::Receipt;
 
 use super::{Desk, Record, Stage, cases::Case};
@@ -18,16 +22,29 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(2);
 
 impl Desk {
     pub(super) async fn pursue(self: Arc<Self>, case: Arc<Case>) {
+        let (mut lookup, mut pause) = (Fuse::terminated(), None);
         let ended = loop {
-            let answer = self.attempt(&case).await;
+            let attempt = async {
+                OptionFuture::from(pause.map(|pause| self.sleep(pause))).await;
+                self.attempt(&case).await
+            };
+            let answer = tokio::select! {
+                biased;
+                found = &mut lookup => Result::map(found, |found: Found| found.receipt()),
+                answer = attempt => answer,
+            };
             let record = case.record.get();
             let stage = match answer {
                 Ok(receipt) => break Record::decided(record.key.clone(), receipt),
                 Err(client::Error::NeverDecided(_)) => Stage::TooLate,
                 Err(client::Error::Unknown { too_old: true, .. }) => Stage::Forgotten,
                 // Even a refusal ends nothing: another gateway may have sent the request.
-                Err(_) => {
-                    self.sleep(RESEND_PAUSE).await;
+                Err(error) => {
+                    // An id that has been decided needs no room, and must not wait behind those that do.
+                    if matches!(error, client::Error::Refused) && lookup.is_terminated() {
+                        lookup = self.client.lookup(record.request.key).boxed().fuse();
+                    }
+                    pause = Some(RESEND_PAUSE);
                     continue;
                 }
             };

@@ -189,3 +189,46 @@ fn a_gateway_with_a_new_disk_serves_no_balance_until_its_shard_has_made_a_block(
     silent.iter().for_each(|&id| replicas.resume(id).unwrap());
     eventually("it serves balances", || caller.get("/v1/accounts/1:1").status == 200);
 }
+
+/// A gateway that has yet to hear the ledger cannot know which of two bodies has the key.
+#[test]
+fn the_body_that_paid_is_not_refused_while_another_is_open_under_its_key() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let (key, paid_body, other_body) =
+        (uuid(0), payment("1:1", "2:1", 100), payment("1:1", "2:1", 101));
+    let paid = Caller::spending(&scratch, 1).post("/v1/transfers", &key, &paid_body).is(200);
+
+    let (_new, caller) = new_gateway(&scratch, "new");
+    assert_eq!(caller.balance("1:1"), OPENING - 100);
+    let (replicas, all) = (scratch.replicas(), (0..7).map(|index| replica(&format!("0-{index}"))));
+    all.clone().for_each(|id| replicas.pause(id).unwrap());
+    caller.post("/v1/transfers?wait=0", &key, &other_body).is(202);
+    let early = caller.post("/v1/transfers?wait=0", &key, &paid_body);
+    all.for_each(|id| replicas.resume(id).unwrap());
+    assert_eq!(early.is_problem(503, "unavailable")["retry"], "same_key");
+
+    assert_eq!(caller.post("/v1/transfers?wait=60", &key, &paid_body).is(200), paid);
+    caller.post("/v1/transfers", &key, &other_body).is_problem(409, "idempotency_key_reused");
+}
+
+/// Four replicas can decide nothing, and can still prove what was decided.
+#[test]
+fn a_repeat_of_a_decided_key_does_not_wait_for_room_behind_undecided_ones() {
+    let scratch = Scratch::new();
+    scratch.create_with_rules(|rules| rules.remembered_ids = 4);
+    let _dev = scratch.dev("--gateways 1");
+    let (key, body) = (uuid(-61), payment("1:1", "2:1", 100));
+    let expired = Caller::spending(&scratch, 1).post("/v1/transfers", &key, &body).is(402);
+
+    let (_new, caller) = new_gateway(&scratch, "new");
+    assert_eq!(caller.balance("1:1"), OPENING);
+    let (replicas, silent) = (scratch.replicas(), ["0-0", "0-1", "0-2"].map(replica));
+    silent.iter().for_each(|&id| replicas.pause(id).unwrap());
+    eventually("it has no room", || {
+        caller.post("/v1/transfers?wait=0", &uuid(0), &body).status == 429
+    });
+    let repeated = caller.post("/v1/transfers?wait=10", &key, &body);
+    silent.iter().for_each(|&id| replicas.resume(id).unwrap());
+    assert_eq!(repeated.is(402), expired);
+}
