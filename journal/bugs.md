@@ -92,3 +92,5 @@
 | Liars that voted late to finalize, while their shard needed them, made the waits of its next views seconds long. | The simulator, with `trickle` and then `stall` | [The bound on waits](waits-that-liars-cannot-grow.md) covers measured latency too. |
 | Among keys that came late, a lookup settled one id however many it was asked for, and a replica seemed to have lost the rest. Late ids make spans wide, so it spent its 16 segments on the same useless ones each time. | The simulator with gateways, in 3 seeds | Segments that settle no id have an allowance of their own. Those seeds' roll calls take 3 to 7 rounds, where 40 were too few. |
 | An idle replica kept more history on its disk than its limit. Its file of loose blocks was written only with a snapshot, so it kept fragments that had long been archived. | The simulator, in 7 of 20,000 seeds | The file is also written again when it is over the limit and out of date. |
+| The body that had paid got a 409 while another body of its key was open at that gateway. | Four seeds of the simulator's gateways, and a check from outside | Only the ledger's decision refuses a body. Until then the answer is a 503. |
+| Repeats of old keys at a new gateway went at 20 a second, and some waited for over 30 s. | A check from outside | [Rosters, lookups that wait their turn, and a way round the window](repeats-of-old-keys.md). |

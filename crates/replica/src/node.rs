@@ -440,6 +440,7 @@ impl Node {
         self.retell_clock(now);
         self.answer_waiting_reads();
         self.answer_waiting_readers();
+        self.resume_lookups();
         self.answer_probes();
         self.tend_download(now);
         self.exports.expire(now);

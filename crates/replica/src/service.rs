@@ -16,7 +16,7 @@ use tallyport_protocol::{
 };
 
 pub(crate) use self::lookups::Search;
-use self::lookups::{Bodies, LOOKUPS};
+use self::lookups::{Bodies, LOOKUPS, Waiting};
 pub(crate) use self::pulse::Pulse;
 use crate::{
     chain::{Chain, Finalized},
@@ -48,6 +48,7 @@ pub(crate) struct Session {
     pub rights: Rights,
     follows: bool,
     lookups: usize,
+    waiting: Waiting,
     reads: Vec<Read>,
     pub readers: Readers,
 }
@@ -61,7 +62,8 @@ struct Read {
 
 impl Session {
     pub fn new(rights: Rights) -> Self {
-        Self { rights, follows: false, lookups: 0, reads: Vec::new(), readers: Readers::default() }
+        let (waiting, reads, readers) = Default::default();
+        Self { rights, follows: false, lookups: 0, waiting, reads, readers }
     }
 }
 

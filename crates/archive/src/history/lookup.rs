@@ -7,8 +7,11 @@
 //! Ids that came late make spans wide, so a segment may be read in vain: it has none of the ids, and
 //! rules none out. Such segments have an allowance of their own. Otherwise every lookup would spend
 //! itself on the same ones, and asking again would settle only one more id.
+//!
+//! A segment that was read lately has a [roster](super::roster), and is read again only for a block
+//! that has one of the ids.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use tallyport_protocol::{
     DecisionProof, Finality, RequestKey, SignedRequest,
@@ -18,6 +21,7 @@ use tallyport_protocol::{
 use super::{
     History, Reach,
     loose::Block,
+    roster::Roster,
     walk::{Step, Walk},
 };
 
@@ -64,7 +68,16 @@ impl History {
                     continue;
                 }
             };
-            let selection = self.select(&summary, reach, |_, ids| wanted.any_within(ids)).await;
+            let roster = self.roster(&summary).filter(|_| reach > Reach::Memory);
+            let listed = roster.map(|roster| wanted.listed_in(&roster));
+            if listed.as_ref().is_some_and(BTreeSet::is_empty) {
+                continue;
+            }
+            let is_wanted = |numbers, ids| match &listed {
+                Some(listed) => listed.range::<u64, Range<u64>>(numbers).next().is_some(),
+                None => wanted.any_within(ids),
+            };
+            let selection = self.select(&summary, reach, is_wanted).await;
             let found = lookup.found.len();
             selection.blocks.iter().for_each(|block| lookup.search(block, &mut wanted));
             let is_ahead = |key| walk.rest().iter().rev().any(|it| may_hold(it, key));
@@ -134,6 +147,11 @@ impl Wanted {
     fn any_within(&self, ids: Span) -> bool {
         let first = self.0.partition_point(|key| key.id.time_ms() < ids.earliest_ms);
         self.0.get(first).is_some_and(|key| ids.contains(key.id.time_ms()))
+    }
+
+    /// The numbers of a segment's decisions that could be on any of them.
+    fn listed_in(&self, roster: &Roster) -> BTreeSet<u64> {
+        self.0.iter().flat_map(|&key| roster.candidates(key)).collect()
     }
 
     fn remove(&mut self, key: RequestKey) -> bool {

@@ -14,6 +14,7 @@
 //! | [`refill`] | Getting what is nowhere from peers |
 //! | [`scrub`] | Reading the whole archive, slowly |
 //! | [`sources`], [`walk`] | Finding a segment by the catalog, and reading it from the nearest place |
+//! | [`roster`] | Not reading or proving one segment again and again |
 //! | [`lookup`], [`entries`] | Answering clients |
 //!
 //! **Kept.** A block that was recorded before a [sync](History::sync) is durable on this disk until
@@ -28,6 +29,7 @@ mod holdings;
 mod lookup;
 mod loose;
 mod refill;
+mod roster;
 mod scrub;
 mod sources;
 mod upload;

@@ -12,7 +12,13 @@ use tallyport_protocol::{
     decode,
 };
 
-use super::{History, holdings::File, loose::Block, writer::file_name};
+use super::{
+    History,
+    holdings::File,
+    loose::Block,
+    roster::{Roster, Rosters},
+    writer::file_name,
+};
 use crate::{
     ArchiveError, Flaw, Segment,
     segment::{Head, Part},
@@ -47,6 +53,7 @@ impl Reach {
 pub struct Caches {
     segments: VecDeque<(u64, Segment)>,
     indexes: VecDeque<(Digest, Arc<Index>)>,
+    rosters: Rosters,
 }
 
 fn recall<K: PartialEq, V: Clone>(cache: &mut VecDeque<(K, V)>, key: K) -> Option<V> {
@@ -166,8 +173,38 @@ impl History {
         &self,
         summary: &Summary,
     ) -> Result<(Segment, Vec<Index>), ArchiveError> {
+        self.prove(summary, self.archive().get(summary.last_segment()).await?)
+    }
+
+    /// The same without the indexes, which needs no proof if these bytes have had one.
+    async fn fetch_again(&self, summary: &Summary) -> Result<Segment, ArchiveError> {
+        let segment = self.archive().get(summary.last_segment()).await?;
+        if self.roster(summary).is_some_and(|roster| roster.is_of(&segment)) {
+            return Ok(segment);
+        }
+        let (segment, _) = self.prove(summary, segment)?;
+        self.enrol(&segment);
+        Ok(segment)
+    }
+
+    /// The roster of one segment, if that has been read lately.
+    pub(super) fn roster(&self, summary: &Summary) -> Option<Arc<Roster>> {
+        self.0.caches.lock().rosters.get(summary.last_segment())
+    }
+
+    /// Makes the roster of a segment that is known to be true.
+    fn enrol(&self, segment: &Segment) {
+        if let Some(roster) = Roster::of(self.network(), segment) {
+            self.0.caches.lock().rosters.insert(segment.head().number, roster);
+        }
+    }
+
+    fn prove(
+        &self,
+        summary: &Summary,
+        segment: Segment,
+    ) -> Result<(Segment, Vec<Index>), ArchiveError> {
         let number = summary.last_segment();
-        let segment = self.archive().get(number).await?;
         match segment.prove(self.network(), &mut self.rng()) {
             Ok(proved) if proved.summary == *summary => Ok((segment, proved.indexes)),
             Ok(_) => Err(ArchiveError::Spoiled(number, Flaw::Incomplete)),
@@ -187,11 +224,14 @@ impl History {
         let file = self.holdings().file(number);
         let segment = match async { self.read_file(file?).await }.await {
             None if reach == Reach::Store => {
-                let fetched = self.fetch(summary).await;
-                fetched.inspect_err(|error| self.lose_if_archived(number, error)).ok()?.0
+                let fetched = self.fetch_again(summary).await;
+                fetched.inspect_err(|error| self.lose_if_archived(number, error)).ok()?
             }
             local => local?,
         };
+        if self.roster(summary).is_none() {
+            self.enrol(&segment);
+        }
         remember(&mut self.0.caches.lock().segments, CACHED_SEGMENTS, number, segment.clone());
         Some(segment)
     }

@@ -105,6 +105,27 @@ async fn segments_that_rule_ids_out_count_toward_a_lookups_bound() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn segments_whose_spans_overlap_are_not_read_again_for_ids_that_they_lack() {
+    let (mut books, payer) = (Books::new(1), AccountId::new(0, 1));
+    for count in 0..60 {
+        books.now_ms += 1_000;
+        let late = [START_MS - DAY_MS + count, START_MS - 2 * DAY_MS + count]
+            .map(|id_ms| books.transfer(id_ms, payer, &[AccountId::new(2, 1)]));
+        books.block(0, late.into());
+    }
+    let rig = Rig::of(books).run(0..1).await;
+    let unused = neighbour(rig.key_in(0));
+    assert_eq!(rig.look_up(0, unused).await.absent, [unused]);
+
+    let decided = [20, 30, 40].map(|segment| rig.key_in(segment));
+    let keys = [decided, decided.map(neighbour)].concat();
+    rig.stores[0].segment_reads.store(0, Relaxed);
+    let lookup = rig.history(0).look_up(rig.catalog(), keys, Reach::Store).await;
+    assert_eq!([lookup.found.len(), lookup.absent.len()], [3, 3]);
+    assert_eq!(rig.stores[0].segment_reads.load(Relaxed), 3);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cooperatives_entries_are_read_without_the_others() {
     let mut books = Books::new(256 << 10);
     books.fill(4, 60);

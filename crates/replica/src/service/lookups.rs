@@ -3,6 +3,9 @@
 //! A search goes to memory at once, then to the disk, and then to the archive, each time for only
 //! the ids that are left. So a store that is slow or down delays no answer that the replica has itself.
 //!
+//! Ids for which there is no room, or no time, [wait](Waiting) and then go on together. So the more a
+//! client asks, the more of its ids share each read, and none has to be asked for twice.
+//!
 //! | The replica says | When |
 //! |---|---|
 //! | The decision, and at home its request | It has found it |
@@ -10,7 +13,11 @@
 //! | Too old | Only pruned segments could have it |
 //! | Nothing | The id may yet be decided, or a segment that could have it is out of reach |
 
-use std::{cell::LazyCell, collections::BTreeSet};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
 use futures::FutureExt;
 use tallyport_archive::history::{Lookup, Reach};
@@ -27,17 +34,44 @@ use crate::{
     node::{Done, Node},
 };
 
-/// How many of one client's lookups may be with the disk at once. More are dropped.
+/// How many of one client's lookups may be with the disk at once.
 pub(super) const LOOKUPS: usize = 8;
 
 /// So many requests fit a frame, however large they are.
 const REQUESTS_PER_FRAME: usize = MAX_ITEMS / 16;
 
 /// Whether a client asks for requests too. One that submits has them.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Bodies {
     Wanted,
     Known,
+}
+
+/// One client's ids that wait for their turn, each with how far its search must go next. Any beyond
+/// [`MAX_ITEMS`] are dropped.
+#[derive(Default)]
+pub(super) struct Waiting(BTreeMap<RequestKey, (Reach, Bodies)>);
+
+impl Waiting {
+    fn add(&mut self, keys: Vec<RequestKey>, reach: Reach, bodies: Bodies) {
+        for key in keys {
+            if let Some(earlier) = self.0.get_mut(&key) {
+                *earlier = (earlier.0.min(reach), earlier.1.min(bodies));
+            } else if self.0.len() < MAX_ITEMS {
+                self.0.insert(key, (reach, bodies));
+            }
+        }
+    }
+
+    fn first(&self, reach: Reach) -> Option<RequestKey> {
+        self.0.iter().find(|(_, (its, _))| *its == reach).map(|(&key, _)| key)
+    }
+
+    fn take(&mut self, reach: Reach) -> (Vec<RequestKey>, Bodies) {
+        let taken = self.0.extract_if(.., |_, (its, _)| *its == reach);
+        let (keys, bodies): (_, Vec<_>) = taken.map(|(key, (_, bodies))| (key, bodies)).unzip();
+        (keys, bodies.into_iter().min().unwrap_or(Bodies::Known))
+    }
 }
 
 /// A lookup under way.
@@ -57,10 +91,47 @@ impl Node {
         let Some(session) = self.sessions.get_mut(&client) else { return };
         let (is_able, now) = (self.consensus.is_voting(), self.clock.elapsed());
         keys.retain(|key| is_able && self.quotas.allow(&session.rights, key.submitter, now));
-        if let Some(first) = keys.first() {
+        let Some(first) = keys.first() else { return };
+        let (asker, mut unheard) = (Asker::client(&session.rights, first.submitter), keys);
+        self.metered(asker, |node| {
+            node.begin_search(client, asker, mem::take(&mut unheard), bodies, Reach::Memory);
+        });
+        self.put_off(client, unheard, Reach::Memory, bodies);
+    }
+
+    /// Goes on with all the waiting ids for which there is now room, and time.
+    pub(crate) fn resume_lookups(&mut self) {
+        let waiting = self.sessions.iter().filter(|(_, session)| !session.waiting.0.is_empty());
+        Vec::from_iter(waiting.map(|(&client, _)| client))
+            .into_iter()
+            .for_each(|client| self.resume_lookups_of(client));
+    }
+
+    fn resume_lookups_of(&mut self, client: ClientId) {
+        for reach in [Reach::Store, Reach::Disk, Reach::Memory] {
+            let Some(session) = self.sessions.get(&client) else { return };
+            let Some(first) = session.waiting.first(reach) else { continue };
             let asker = Asker::client(&session.rights, first.submitter);
-            self.metered(asker, |node| node.begin_search(client, asker, keys, bodies));
+            if self.consensus.is_voting() && self.has_room(client, asker, reach) {
+                self.metered(asker, |node| {
+                    let Some(session) = node.sessions.get_mut(&client) else { return };
+                    let (keys, bodies) = session.waiting.take(reach);
+                    node.begin_search(client, asker, keys, bodies, reach);
+                });
+            }
         }
+    }
+
+    fn put_off(&mut self, client: ClientId, keys: Vec<RequestKey>, reach: Reach, bodies: Bodies) {
+        self.sessions.entry(client).and_modify(|session| session.waiting.add(keys, reach, bodies));
+    }
+
+    fn has_room(&self, client: ClientId, asker: Option<Asker>, reach: Reach) -> bool {
+        self.sessions.get(&client).is_some_and(|session| match reach {
+            Reach::Memory => true,
+            Reach::Disk => session.lookups < LOOKUPS,
+            Reach::Store => self.meters.may_go_to_the_store(asker),
+        })
     }
 
     fn begin_search(
@@ -69,6 +140,7 @@ impl Node {
         asker: Option<Asker>,
         mut keys: Vec<RequestKey>,
         bodies: Bodies,
+        reach: Reach,
     ) {
         let (ledger, mut closed) = (self.chain.ledger(), BTreeSet::new());
         let undecided = LazyCell::new(|| BTreeSet::from_iter(ledger.settled().undecided()));
@@ -77,16 +149,44 @@ impl Node {
             Some(Admission::Forgotten) => !undecided.contains(&key) && closed.insert(key),
             Some(Admission::Used) | None => true,
         });
-        let (catalog, reach) = (ledger.catalog().clone(), Reach::Memory);
-        let lookup = self.history.look_up(&catalog, keys, reach).now_or_never();
-        let search = Search { client, asker, bodies, reach, catalog, closed };
-        self.searched(search, lookup.expect("a read of memory never waits"));
+        let catalog = ledger.catalog().clone();
+        self.search(Search { client, asker, bodies, reach, catalog, closed }, keys);
+    }
+
+    /// Looks for these ids as far as the search reaches, now or when there is room.
+    fn search(&mut self, search: Search, keys: Vec<RequestKey>) {
+        let Search { client, asker, bodies, reach, .. } = search;
+        if keys.is_empty() || !self.has_room(client, asker, reach) {
+            return self.put_off(client, keys, reach, bodies);
+        }
+        if reach == Reach::Memory {
+            let lookup = self.history.look_up(&search.catalog, keys, reach).now_or_never();
+            return self.report_search(search, lookup.expect("a read of memory never waits"));
+        }
+        self.sessions
+            .entry(client)
+            .and_modify(|it| it.lookups += usize::from(reach == Reach::Disk));
+        let history = self.history.clone();
+        self.read_history(asker, reach, async move {
+            let lookup = history.look_up(&search.catalog, keys, reach).await;
+            Done::Searched(Box::new((search, lookup)))
+        });
+    }
+
+    /// Deals with a search that is back from the disk or the store, and gives its room to the next.
+    pub(crate) fn searched(&mut self, search: Search, lookup: Lookup) {
+        let client = search.client;
+        if search.reach == Reach::Disk {
+            self.lookup_done(client);
+        }
+        self.report_search(search, lookup);
+        self.resume_lookups_of(client);
     }
 
     /// Says what a search has found, and goes further for the rest.
-    pub(crate) fn searched(&mut self, search: Search, lookup: Lookup) {
-        let Search { client, asker, .. } = search;
+    fn report_search(&mut self, search: Search, lookup: Lookup) {
         let Lookup { found, requests, mut absent, mut pruned, unsearched } = lookup;
+        let (client, is_gaining) = (search.client, found.len() + absent.len() + pruned.len() > 0);
         let mut answers = Vec::from_iter(
             found.into_iter().map(|(finality, proofs)| ToClient::Decisions { finality, proofs }),
         );
@@ -103,23 +203,12 @@ impl Node {
         answers.extend((!pruned.is_empty()).then_some(ToClient::TooOld(pruned)));
         answers.iter().for_each(|answer| self.post.to_client(client, answer));
 
-        let Some(session) = self.sessions.get_mut(&client) else { return };
-        session.lookups -= usize::from(search.reach == Reach::Disk);
-        let has_room = |&reach: &Reach| match reach {
-            Reach::Store => self.meters.may_go_to_the_store(asker),
-            _ => session.lookups < LOOKUPS,
-        };
-        let Some(reach) =
-            search.reach.further().filter(|_| !unsearched.is_empty()).filter(has_room)
-        else {
-            return;
-        };
-        session.lookups += usize::from(reach == Reach::Disk);
-        let (history, search) = (self.history.clone(), Search { reach, ..search });
-        self.read_history(asker, reach, async move {
-            let lookup = history.look_up(&search.catalog, unsearched, reach).await;
-            Done::Searched(Box::new((search, lookup)))
-        });
+        match search.reach.further() {
+            Some(reach) => self.search(Search { reach, ..search }, unsearched),
+            // One lookup reads only so many segments. One that ended no id has met a failing store.
+            None if is_gaining => self.put_off(client, unsearched, search.reach, search.bodies),
+            None => {}
+        }
     }
 
     pub(crate) fn lookup_done(&mut self, client: ClientId) {

@@ -92,9 +92,18 @@ async fn an_id_is_not_undecided_just_because_one_lookup_did_not_reach_its_segmen
 
     let [proved, never] = look_up(&mut stage, [&keys[..], &[unused, fresh]].concat()).await;
     assert_eq!(never, [unused].into());
-    keys.retain(|key| !proved.contains(key));
-    assert!(!keys.is_empty(), "one lookup reached them all");
-    assert_eq!(look_up(&mut stage, keys.clone()).await, [BTreeSet::from_iter(keys), [].into()]);
+    assert!(keys.len() > MAX_SEGMENTS_PER_LOOKUP * SEGMENT_BLOCKS, "one lookup reaches them all");
+    assert_eq!(proved, BTreeSet::from_iter(keys));
+}
+
+#[tokio::test(start_paused = true)]
+async fn lookups_that_come_faster_than_the_disk_answers_wait_their_turn() {
+    let (mut stage, rng) = (forgetful().await, &mut StdRng::seed_from_u64(0));
+    let keys = catch_up(&mut stage, SEGMENT_BLOCKS + REMEMBERED_BLOCKS, rng).await;
+    let unused = || RequestKey { id: RequestId::new(keys[0].id.time_ms(), rng), ..keys[0] };
+    let unused = BTreeSet::from_iter(repeat_with(unused).take(100));
+    unused.iter().for_each(|&key| stage.ask(&ToReplica::Lookup(vec![key])));
+    assert_eq!(look_up(&mut stage, vec![keys[0]]).await, [[keys[0]].into(), unused]);
 }
 
 #[tokio::test(start_paused = true)]
