@@ -35,11 +35,15 @@ pub struct Books {
 
 impl Books {
     pub fn new(segment_bytes: u32) -> Self {
+        Self::among(COOPERATIVES, segment_bytes)
+    }
+
+    pub fn among(cooperatives: u32, segment_bytes: u32) -> Self {
         let opening =
             Opening::Generated { accounts_per_cooperative: MEMBERS, balance: Amount(1_000_000) };
         let rules = Rules { segment_bytes, ..Rules::new(2, MEMBERS) };
         let (manifest, keys) =
-            Manifest::generate(2, COOPERATIVES, opening, rules, 20_000, &mut rng());
+            Manifest::generate(2, cooperatives, opening, rules, 20_000, &mut rng());
         let network = Arc::new(Network::new(manifest).unwrap());
         let ledgers = [0, 1].map(|it| Ledger::genesis(network.clone(), ShardId(it), None).unwrap());
         Self { network, ledgers, now_ms: START_MS, blocks: Vec::new(), keys, rng: rng() }

@@ -137,11 +137,23 @@ async fn recording_again_what_was_not_synced_mends_any_power_cut() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_full_disk_lets_no_sync_resolve() {
+async fn a_full_disk_stops_the_writer_and_lets_no_sync_resolve() {
     let rig = Rig::new(2);
     rig.disks[0].set_capacity(Some(1_000));
     let rig = rig.run(0..1).await;
     assert!(timeout(Duration::from_secs(60), rig.history(0).sync()).await.is_err());
+    assert!(rig.has_stopped(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn blocks_that_are_recorded_again_take_no_more_room() {
+    let rig = Rig::new(8).keeping(1 << 20).run(0..1).await;
+    rig.history(0).sync().await;
+    let before = rig.disks[0].files();
+    rig.record(0, 0..rig.books.blocks.len());
+    pass(10).await;
+    rig.history(0).sync().await;
+    assert_eq!(rig.disks[0].files(), before);
 }
 
 #[tokio::test(start_paused = true)]

@@ -6,7 +6,7 @@ use tallyport_archive::{
     Segment,
     history::{Entries, MAX_SEGMENTS_PER_LOOKUP, Reach},
     open_store,
-    segment::Part,
+    segment::{Head, Part},
 };
 use tallyport_protocol::{
     AccountId, CooperativeId, Receipt, RequestId, RequestKey, ShardProof,
@@ -147,6 +147,25 @@ async fn a_slow_store_makes_answers_shorter_and_not_too_late() {
     let asked = tokio::time::Instant::now();
     assert!(matches!(rig.entries(0, whose, 1..1_000).await, Entries::Proved(_)));
     assert!(asked.elapsed().as_secs() < 10, "{:?}", asked.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_with_the_entries_of_very_many_cooperatives_is_read_from_disk_and_store() {
+    for history_bytes in [1 << 30, 0] {
+        let mut books = Books::among(2_000, 1);
+        let payees = Vec::from_iter((1..1_000).map(|it| AccountId::new(2 * it, 1)));
+        for _ in 0..4 {
+            books.now_ms += 1_000;
+            let payroll = books.transfer(books.now_ms, AccountId::new(0, 1), &payees);
+            books.block(0, vec![payroll]);
+        }
+        assert!(Head::needed_bytes(books.segment(0).bytes()).unwrap() > Head::USUAL_BYTES);
+        let mut rig = Rig::of(books).keeping(history_bytes).run(0..1).await;
+        rig.stores[0].is_down.store(history_bytes > 0, Relaxed);
+        rig.start(0).await;
+        rig.record(0, 0..0);
+        rig.assert_whole(0).await;
+    }
 }
 
 /// Only the first segment and the indexes above it are real. The others would never be read.

@@ -2,13 +2,18 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
 use tallyport_archive::{
     Segment,
-    history::{Entries, Offer},
+    history::{Entries, Offer, Want},
 };
-use tallyport_protocol::{CooperativeId, REPLICAS, catalog::Summary};
+use tallyport_protocol::{CooperativeId, REPLICAS, catalog::Summary, encode};
 
-use crate::rig::{Rig, pass};
+use crate::{
+    books::Books,
+    rig::{Rig, Watched, pass},
+};
 
 /// The segment that carries the first index.
 const CARRIER: u64 = 15;
@@ -149,4 +154,62 @@ async fn a_damaged_or_lost_disk_is_refilled_even_while_every_store_is_down() {
     assert_eq!(rig.entries(0, CooperativeId(0), 1..2).await, Entries::Unavailable);
     pass(5).await;
     rig.assert_whole(0).await;
+}
+
+/// The store is down, so what the disk has lost can come only from peers.
+#[tokio::test(start_paused = true)]
+async fn a_corrupt_byte_in_any_file_costs_a_refill_and_never_a_wrong_answer() {
+    let mut rig = Rig::new(4).run(1..3).await;
+    for seed in 0..64 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        (rig.disks[0], rig.stores[0]) = (Default::default(), Watched::in_memory());
+        rig.stores[0].is_down.store(true, Relaxed);
+        rig = rig.run(0..1).await;
+        rig.history(0).sync().await;
+        for _ in 0..rng.random_range(1..4) {
+            let (name, bytes) = rig.disks[0].files().choose(rng).unwrap().clone();
+            assert!(rig.disks[0].corrupt(&name, rng.random_range(0..bytes)));
+        }
+        rig.start(0).await;
+        rig.record(0, 0..0);
+        for decision in rig.books.blocks.iter().flat_map(|(_, block)| &block.decisions) {
+            let lookup = rig.look_up(0, decision.key).await;
+            let mut proofs = lookup.found.iter().flat_map(|(_, proofs)| proofs);
+            assert!(proofs.all(|proof| proof.decision == *decision), "seed {seed}");
+            assert!(lookup.absent.is_empty() && lookup.pruned.is_empty(), "seed {seed}");
+        }
+        pass(30).await;
+        rig.assert_whole(0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refill_ends_within_the_limit_and_with_the_newest_on_the_disk() {
+    let mut rig = Rig::new(40).keeping(32 << 10).run(1..REPLICAS).await;
+    rig.start(0).await;
+    rig.record(0, 0..10);
+    pass(30).await;
+    assert_eq!(rig.disks[0].files(), rig.disks[1].files());
+    rig.assert_archived(0).await;
+    rig.assert_whole(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_is_offered_the_first_blocks_that_it_wants_and_only_so_many_bytes() {
+    const ANSWER_BYTES: usize = 256 << 10;
+    let mut books = Books::new(1 << 20);
+    books.fill(1, 50);
+    let rig = Rig::of(books).run(0..1).await;
+    let blocks = rig.books.blocks_of(0);
+    let offered =
+        async |numbers| match rig.history(0).offer(rig.catalog(), Want::Blocks(numbers)).await {
+            Offer::Blocks(blocks) => blocks,
+            other => panic!("{other:?}"),
+        };
+    let start = blocks[3].numbers().start;
+    assert!(offered(start..blocks[5].numbers().end).await == blocks[3..6]);
+    let most = offered(start..u64::MAX).await;
+    let bytes = |count| most[..count].iter().map(|block| encode(block).len()).sum::<usize>();
+    assert!(blocks[3..].starts_with(&most));
+    assert!(bytes(most.len() - 1) < ANSWER_BYTES && ANSWER_BYTES <= bytes(most.len()));
 }

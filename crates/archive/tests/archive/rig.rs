@@ -212,6 +212,11 @@ impl Rig {
         self.wires.lock().catalog = self.catalog().clone();
     }
 
+    /// Whether a replica's history has given up, which it does only for its disk.
+    pub fn has_stopped(&self, index: usize) -> bool {
+        self.tasks[index].iter().any(AbortHandle::is_finished)
+    }
+
     pub fn catalog(&self) -> &Catalog {
         self.books.ledgers[0].catalog()
     }
