@@ -3,7 +3,7 @@
 //! Each test finds the lists in a true encoding by trial, and pads one at a time with the shortest
 //! items that it will take. So a list that is added to a format is tried without being named here.
 //!
-//! The bound is twice the room, since a list that grows is in memory twice while it is copied.
+//! A list that grows is counted twice while it is copied, so a peak may be nearly twice the room.
 
 use std::sync::Arc;
 
@@ -91,21 +91,21 @@ fn worst_frame<T: BorshSerialize + BorshDeserializeBounded>(message: T, bytes: u
 }
 
 #[test]
-fn a_false_snapshot_takes_under_twice_its_room() {
+fn a_false_snapshot_takes_under_280_mib_for_60() {
     let (network, block, ledger) = busy_shard();
     let read = |snapshot: &[u8]| {
         let restored = Ledger::restore(network.clone(), block.header.clone(), snapshot);
         !matches!(restored, Err(SnapshotError::Decode(_)))
     };
-    assert!(worst_bytes(&ledger.snapshot(), 60 * MIB, read) < 2 * (2 * 60 + 32) * MIB);
+    assert!(worst_bytes(&ledger.snapshot(), 60 * MIB, read) < 280 * MIB);
 }
 
 #[test]
-fn a_replicas_frame_takes_under_twice_its_room() {
+fn a_replicas_frame_takes_under_five_times_its_size() {
     let (_, block, _) = busy_shard();
     let to_client = worst_frame(ToClient::Block(0, block.clone()), MAX_FRAME_BYTES);
     let to_peer = worst_frame(PeerMessage::Chain(vec![(block, None)]), MAX_FRAME_BYTES);
-    assert!(to_client.max(to_peer) < 2 * (2 * MAX_FRAME_BYTES + 32 * MIB));
+    assert!(to_client.max(to_peer) < 5 * MAX_FRAME_BYTES);
 }
 
 #[test]
@@ -116,11 +116,8 @@ fn a_clients_frame_takes_under_twice_its_smaller_room() {
 }
 
 #[test]
-fn a_false_receipt_takes_under_twice_its_room() {
+fn a_false_receipt_takes_under_three_times_its_size() {
     let request = busy_shard().1.inputs.requests[0].request.clone();
     let file = Receipt { request, proofs: Vec::new() }.to_file();
-    assert!(
-        worst_bytes(&file, 17 * MIB, |file| Receipt::from_file(file).is_ok())
-            < 2 * (2 * 17 + 32) * MIB
-    );
+    assert!(worst_bytes(&file, 17 * MIB, |file| Receipt::from_file(file).is_ok()) < 3 * 17 * MIB);
 }
