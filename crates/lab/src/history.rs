@@ -12,7 +12,10 @@
 //!
 //! A transfer that is `refused` as `expired` has its gateway's word that it never paid, and never will.
 
-use std::{fmt, ops::Not};
+use std::{
+    fmt,
+    ops::{Not, Range},
+};
 
 use serde::{Deserialize, Serialize};
 use serde_with::{Map, serde_as};
@@ -113,9 +116,9 @@ pub struct Record {
     /// The held amount read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub held: Option<u64>,
-    /// If its gateway was stopped before it answered: when another was started.
+    /// If its gateway was stopped before it answered: from then until another was started.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub resumed_us: Option<u64>,
+    pub away_us: Option<Range<u64>>,
     /// Whether it was part of a flood, and so went round its cooperative's client.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub flood: bool,
@@ -125,20 +128,13 @@ impl Record {
     /// A record with nothing but its times and outcome.
     pub fn new(op: Op, sent_us: u64, done_us: u64, outcome: Outcome) -> Self {
         let heights = Vec::new();
-        let (reason, leg, balance, held, resumed_us, flood) = (None, None, None, None, None, false);
-        Self {
-            op,
-            sent_us,
-            done_us,
-            outcome,
-            reason,
-            leg,
-            heights,
-            balance,
-            held,
-            resumed_us,
-            flood,
-        }
+        let (reason, leg, balance, held, away_us, flood) = (None, None, None, None, None, false);
+        Self { op, sent_us, done_us, outcome, reason, leg, heights, balance, held, away_us, flood }
+    }
+
+    /// Whether it has a gateway's word that the transfer never paid, and never will.
+    pub fn is_void(&self) -> bool {
+        (self.outcome, self.reason) == (Outcome::Refused, Some(Reason::Expired))
     }
 
     /// The height that it gives for a shard.

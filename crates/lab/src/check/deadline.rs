@@ -3,8 +3,13 @@
 //! The 10 s start when it is sent, and start again whenever one of those quorums comes back, or its
 //! gateway does. A replica that was killed is back as soon as it is started with its disk intact. A
 //! cooperative that floods forfeits the promise where those 10 s overlap its flood or the draining.
+//!
+//! "Never paid" is not a certified outcome. It has the same 10 s, and is allowed only for a key that
+//! was made about a lifetime earlier.
 
 use std::ops::Range;
+
+use tallyport_protocol::MAX_LIFETIME_MS;
 
 use super::{Kind, Verdict, fates::Case};
 use crate::{
@@ -12,6 +17,9 @@ use crate::{
     faults::{Absence, outages},
     history::Outcome,
 };
+
+/// No younger key can have been forgotten, however liars move block time.
+const LEAST_VOID_AGE_US: u64 = MAX_LIFETIME_MS * 1_000 - PROMISE_US;
 
 /// When each shard had no quorum.
 pub struct Quorums {
@@ -39,16 +47,29 @@ pub fn check(case: &Case, quorums: &Quorums, verdict: &mut Verdict) {
     for record in case.records() {
         let waited_us = record.done_us.saturating_sub(record.sent_us);
         let unknown = record.outcome == Outcome::Unknown;
-        if (unknown || record.is_decision() && waited_us > PROMISE_US)
+        if record.is_void()
+            && let Some((first, _)) = case.trace.transfer(record.op)
+            && record.done_us < case.trace.operations()[first as usize].at_us + LEAST_VOID_AGE_US
+        {
+            let detail = format!("op {} was called never paid while its key was new", record.op);
+            verdict.add(Kind::Late, detail);
+        } else if (unknown || (record.is_decision() || record.is_void()) && waited_us > PROMISE_US)
             && let Some((_, transfer)) = case.trace.transfer(record.op)
         {
-            let from_us = record.resumed_us.unwrap_or(record.sent_us);
-            let deadline_us = quorums.deadline_us(&transfer.shards(case.size), from_us);
+            let from = |from_us| quorums.deadline_us(&transfer.shards(case.size), from_us);
+            let deadline_us = match &record.away_us {
+                Some(away_us) if away_us.start < from(record.sent_us) => from(away_us.end),
+                _ => from(record.sent_us),
+            };
             let is_flooded = case.flood_by(record.op).is_some_and(|flood| {
                 record.sent_us < flood.drained_us() && flood.from_us < deadline_us
             });
             if !is_flooded && deadline_us < if unknown { u64::MAX } else { record.done_us } {
-                let how = if unknown { "was still unknown" } else { "was certified only" };
+                let how = match record.outcome {
+                    Outcome::Unknown => "was still unknown",
+                    Outcome::Refused => "was called never paid",
+                    _ => "was certified only",
+                };
                 let (op, sent_ms, waited_ms) = (record.op, record.sent_us / 1000, waited_us / 1000);
                 let detail = format!("op {op}, sent at {sent_ms} ms, {how} {waited_ms} ms later");
                 verdict.add(Kind::Late, detail);

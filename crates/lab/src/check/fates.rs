@@ -58,9 +58,8 @@ impl<'a> Case<'a> {
             }
             case.add_attempt(op, verdict);
         }
-        let is_void =
-            |r: &&Record| (r.outcome, r.reason) == (Outcome::Refused, Some(Reason::Expired));
-        evidence.history.iter().filter(is_void).for_each(|record| case.void(record.op, verdict));
+        let voids = evidence.history.iter().filter(|record| record.is_void());
+        voids.for_each(|record| case.void(record.op, verdict));
         case
     }
 

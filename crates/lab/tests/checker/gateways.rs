@@ -1,6 +1,9 @@
 //! What only a gateway's caller can record: a transfer that never paid, and a gateway that was away.
 
-use tallyport_lab::{check::Kind::*, history::Reason::*};
+use tallyport_lab::{
+    check::Kind::*,
+    history::{Outcome, Reason::*},
+};
 
 use crate::story::{SECOND_US, Story};
 
@@ -10,11 +13,10 @@ const PAYMENT: &str = "0:0=30 > 1:0=30";
 fn voided(first: impl FnOnce(&mut Story) -> u32) -> Story {
     let mut story = Story::new();
     let first = first(&mut story);
+    story.wait(60 * SECOND_US);
     let repeat = story.retry(first);
-    let void = story.refuse(PAYMENT, Expired);
-    let word = story.line(void).clone();
     let line = story.line(repeat);
-    (line.outcome, line.reason, line.heights) = (word.outcome, word.reason, word.heights);
+    (line.outcome, line.reason, line.heights) = (Outcome::Refused, Some(Expired), Vec::new());
     story
 }
 
@@ -36,8 +38,22 @@ fn the_ten_seconds_start_again_with_a_new_gateway() {
     let mut story = Story::new();
     let op = story.commit(PAYMENT, &[(0, 5), (1, 6)]);
     story.line(op).done_us = 100 * SECOND_US;
-    story.line(op).resumed_us = Some(91 * SECOND_US);
+    story.line(op).away_us = Some(9 * SECOND_US..91 * SECOND_US);
     story.assert_finds(&[]);
-    story.line(op).resumed_us = Some(89 * SECOND_US);
+    story.line(op).away_us = Some(9 * SECOND_US..89 * SECOND_US);
     story.assert_finds(&[Late]);
+    // They had run out before the old one was stopped.
+    story.line(op).away_us = Some(11 * SECOND_US..91 * SECOND_US);
+    story.assert_finds(&[Late]);
+}
+
+#[test]
+fn never_paid_is_no_way_out_of_the_ten_seconds() {
+    let mut story = Story::new();
+    let op = story.refuse(PAYMENT, Expired);
+    story.assert_finds(&[Late]);
+    story.line(op).done_us = 70 * SECOND_US;
+    story.assert_finds(&[Late]);
+    story.line(op).away_us = Some(SECOND_US..69 * SECOND_US);
+    story.assert_finds(&[]);
 }

@@ -31,7 +31,8 @@ pub async fn run(drilling: &Drilling<'_>, clock: RunClock, progress: impl Fn(&st
         let manner = Manner { deadline, ..Manner::USUAL };
         let operations = part.operations.iter().take_while(|it| it.at_us < stop_us);
         let cues = operations.map(|it| script.add(it.at_us, it.action.clone()));
-        let keep = |record| script.keep(Record { resumed_us: resumed_us.get(), ..record });
+        let away_us = || resumed_us.get().map(|resumed_us| stop_us..resumed_us);
+        let keep = |record| script.keep(Record { away_us: away_us(), ..record });
         cues::play(clock, cues, |cue| caller.perform_as(manner, cue, clock), keep).await;
     };
     let away = async {
