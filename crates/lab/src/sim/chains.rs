@@ -7,6 +7,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use tallyport_client::Heights;
@@ -21,6 +22,7 @@ use tallyport_protocol::{
 
 use super::{
     findings::{Findings, RarePath},
+    hosts::Host,
     junk::is_junk,
     scenario::{AMPLE, Scenario},
     time::Time,
@@ -29,8 +31,9 @@ use super::{
 pub struct Chains {
     network: Arc<Network>,
     findings: Findings,
-    /// The true date.
-    date_ms: Box<dyn Fn() -> u64 + Send>,
+    time: Time,
+    /// The host that has the true date.
+    auditor: Host,
     /// Every block that was ever sent.
     blocks: BTreeMap<Digest, Arc<Block>>,
     /// The first of them in each view.
@@ -41,8 +44,8 @@ pub struct Chains {
     positions: Vec<Position>,
     /// The view of the first final block that has each.
     nonces: BTreeMap<Nonce, u64>,
-    /// The first decision on each id, by any shard.
-    decisions: BTreeMap<RequestKey, Decision>,
+    /// The first decision on each id, by any shard, and when it became final.
+    decisions: BTreeMap<RequestKey, (Decision, Duration)>,
 }
 
 struct Chain {
@@ -57,7 +60,6 @@ struct Chain {
 
 impl Chains {
     pub fn new(scenario: &Scenario, time: &Time, findings: Findings) -> Self {
-        let (time, auditor) = (time.clone(), scenario.auditor_host());
         let network = scenario.network.clone();
         let shards = Vec::from_iter(network.shards().map(|shard| {
             let ledger = Ledger::genesis(network.clone(), shard, None).expect("it is generated");
@@ -72,7 +74,8 @@ impl Chains {
         Self {
             network,
             findings,
-            date_ms: Box::new(move || time.date_ms(auditor)),
+            time: time.clone(),
+            auditor: scenario.auditor_host(),
             blocks,
             proposals,
             finalizers,
@@ -124,7 +127,7 @@ impl Chains {
         let Chain { ledger, finals, .. } = &mut self.shards[shard.index()];
         let &Header { height, view, time_ms, .. } = header;
         tracing::debug!(%shard, height, view, time_ms, requests = inputs.requests.len(), "final");
-        if time_ms > (self.date_ms)() + MAX_LIFETIME_MS {
+        if time_ms > self.time.date_ms(self.auditor) + MAX_LIFETIME_MS {
             self.findings.reached(RarePath::MisdatedBlock);
         }
         let draft = ledger.settled().execute(view, time_ms, Verified::vouched_by_quorum(inputs));
@@ -149,7 +152,7 @@ impl Chains {
         if !self.shards[shard.index()].decided.insert(decision.key) {
             return Err(format!("shard {shard} decided {id} twice"));
         }
-        if *self.decisions.entry(decision.key).or_insert(decision) != decision {
+        if self.decisions.entry(decision.key).or_insert((decision, self.time.now())).0 != decision {
             return Err(format!("{id} has another outcome on shard {shard}"));
         }
         let Outcome::Aborted { reason, .. } = decision.outcome else { return Ok(()) };
@@ -232,7 +235,12 @@ impl Chains {
     }
 
     pub fn decision(&self, key: RequestKey) -> Option<Decision> {
-        self.decisions.get(&key).copied()
+        self.decisions.get(&key).map(|&(decision, _)| decision)
+    }
+
+    /// Whether an id had been decided by then, or never will be.
+    pub fn was_settled_by(&self, key: RequestKey, then: Duration) -> bool {
+        self.decisions.get(&key).map_or_else(|| self.is_forgotten(key), |&(_, at)| at < then)
     }
 
     pub fn entry_count(&self, cooperative: CooperativeId) -> u64 {

@@ -5,6 +5,7 @@
 use std::{
     cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
+    pin::pin,
     time::Duration,
 };
 
@@ -18,6 +19,7 @@ use super::{
     PROMISE,
     findings::RarePath,
     hosts::Host,
+    quorums::Age,
     readers::reference,
     scenario::Scenario,
     time::SKEW_MS,
@@ -127,7 +129,7 @@ impl<'a> Cooperative<'a> {
             watch.lock().chains.confirm(&balance.proof.certified.header);
         }
         let shard = scenario.network.shard_of(id.cooperative);
-        if time.now() > quorums.deadline(self.host, shard.as_slice(), sent) {
+        if time.now() > quorums.deadline(self.host, shard.as_slice(), Age::New, sent) {
             findings.violation(format_args!("a read of {id}, sent at {sent:.3?}, was late"));
         }
         with_balance(self.record(op, sent.as_micros() as u64), answer)
@@ -205,17 +207,26 @@ impl<'a> Cooperative<'a> {
     /// Sends a request until it is answered, or until the network has had its ten seconds with
     /// quorums and a client to answer.
     async fn pursue(&self, signed: &SignedRequest, sent: Duration) -> Result<Decided, Error> {
-        let World { time, scenario, quorums, findings, .. } = self.world;
-        let shards = signed.request.shards(&scenario.network);
+        let World { time, scenario, quorums, watch, findings, .. } = self.world;
+        let (key, shards) = (signed.request.key, signed.request.shards(&scenario.network));
         let mut is_first_try = true;
         loop {
             let client = self.next_client().await;
-            let deadline = quorums.deadline(self.host, &shards, sent.max(self.started.get()));
+            let from = sent.max(self.started.get());
+            let [deadline, if_old] =
+                [Age::New, Age::Old].map(|age| quorums.deadline(self.host, &shards, age, from));
             if deadline < scenario.calm {
                 findings.reached(RarePath::DeadlineInStorm);
             }
-            match time.by(deadline, client.submit(signed.clone())).await {
-                None => return Err(Error::Unknown { key: signed.request.key, too_old: false }),
+            let is_old = || watch.lock().chains.was_settled_by(key, deadline - PROMISE);
+            let mut submitting = pin!(client.submit(signed.clone()));
+            let mut answer = time.by(deadline, submitting.as_mut()).await;
+            let deadline = if is_old() { if_old } else { deadline };
+            if answer.is_none() {
+                answer = time.by(deadline, submitting).await;
+            }
+            match answer {
+                None => return Err(Error::Unknown { key, too_old: false }),
                 Some(Err(Error::Refused)) if is_first_try => return Err(Error::Refused),
                 Some(Err(Error::Refused | Error::Unknown { too_old: false, .. })) => {}
                 Some(answer) => {

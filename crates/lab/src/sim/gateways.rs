@@ -70,6 +70,7 @@ struct Payment {
     action: Action,
     /// The host of the gateway that is given the co-payers' signatures.
     collector: Option<Host>,
+    is_born_old: bool,
 }
 
 /// What a gateway says of a key in the end.
@@ -137,6 +138,9 @@ impl<'a> Gateways<'a> {
             }
             End::TooLate => {
                 findings.reached(RarePath::KeyTooLate);
+                if !payment.is_born_old && scenario.network.rules().outage_grace_ms > 0 {
+                    findings.violation(format_args!("key {id} was new, and is too late"));
+                }
                 self.too_late.borrow_mut().push(id);
                 Record { outcome: Outcome::Refused, reason: Some(Reason::Expired), ..record }
             }
@@ -197,7 +201,7 @@ impl<'a> Gateways<'a> {
         self.payments
             .borrow_mut()
             .entry(first)
-            .or_insert(Payment { key, action, collector })
+            .or_insert(Payment { key, action, collector, is_born_old: age_ms > 0 })
             .clone()
     }
 
@@ -328,7 +332,7 @@ impl<'a> Gateway<'a> {
     }
 
     async fn attempt(&self, desk: &Desk, payment: &Payment) -> Result<Arc<desk::Record>, Refusal> {
-        let (scenario, Payment { key, action, collector }) = (&self.world.scenario, payment);
+        let (scenario, Payment { key, action, collector, .. }) = (&self.world.scenario, payment);
         let wait = pick(&mut self.world.rng(), [Duration::ZERO, PAUSE, PROMISE]);
         let record = desk.submit(key.clone(), action.clone(), wait).await?.record;
         let payer = record.missing(&scenario.network).next();

@@ -7,7 +7,7 @@
 //! | A machine is not well | Because the promise is for |
 //! |---|---|
 //! | While it is down or paused, or its disk is slow, full or failing | Replicas that are connected |
-//! | While its store fails, if its history is short | Replicas that are connected. A repeat's outcome may be only there |
+//! | While its store fails, if history is short and the answer is [old](Age) | Replicas that are connected. The answer may be only there |
 //! | While its clock is wrong | Correct ones. A wrong clock may cost time while it is wrong |
 //! | From when it loses any of its disk, for good | Correct ones. It is one of its shard's two faults |
 
@@ -23,43 +23,60 @@ use super::{
     wire::{Effect, Weather},
 };
 
+/// Whether an answer was settled before the 10 s began.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Age {
+    New,
+    Old,
+}
+
 pub struct Quorums {
     /// Each shard's correct replicas.
     correct: Vec<Hosts>,
     /// For a while, any one of these sets must be done without.
     troubles: Vec<(Range<Duration>, Vec<Hosts>)>,
+    /// The same for old answers alone.
+    store_troubles: Vec<(Range<Duration>, Vec<Hosts>)>,
     /// The instants at which any trouble begins or ends, ascending.
     changes: Vec<Duration>,
 }
 
 impl Quorums {
     pub fn new(scenario: &Scenario, Storm { weather, episodes }: &Storm) -> Self {
-        let matters =
-            |it: &&Episode| scenario.has_short_history() || !matches!(it.fault, Fault::Store(_));
-        let ailing = episodes.iter().filter(matters).map(|Episode { during, hosts, fault }| {
+        let is_of_store = |it: &&Episode| matches!(it.fault, Fault::Store(_));
+        let trouble = |Episode { during, hosts, fault }: &Episode| {
             let is_for_good =
                 matches!(fault, Fault::Death | Fault::Wipe | Fault::Rollback | Fault::Corruption);
             (during.start..if is_for_good { Duration::MAX } else { during.end }, vec![*hosts])
-        });
+        };
+        let ailing = episodes.iter().filter(|it| !is_of_store(it)).map(trouble);
+        let stores = episodes.iter().filter(|it| is_of_store(it) && scenario.has_short_history());
+        let store_troubles = Vec::from_iter(stores.map(trouble));
         let harmful = weather.iter().filter(|it| !matches!(it.effect, Effect::Duplication(_)));
         let cuts =
             harmful.map(|Weather { during, from, to, .. }| (during.clone(), vec![*from, *to]));
         let troubles = Vec::from_iter(ailing.chain(cuts));
-        let mut changes = Vec::from_iter(troubles.iter().flat_map(|(it, _)| [it.start, it.end]));
+        let all = troubles.iter().chain(&store_troubles);
+        let mut changes = Vec::from_iter(all.flat_map(|(it, _)| [it.start, it.end]));
         changes.sort_unstable();
         changes.dedup();
         let correct = |shard| scenario.hosts(|it| it.id.shard == shard && it.role.is_correct());
-        Self { correct: scenario.network.shards().map(correct).collect(), troubles, changes }
+        Self {
+            correct: scenario.network.shards().map(correct).collect(),
+            troubles,
+            store_troubles,
+            changes,
+        }
     }
 
     /// The end of the first 10 s after `from` throughout which the promise is in force.
-    pub fn deadline(&self, client: Host, shards: &[ShardId], from: Duration) -> Duration {
+    pub fn deadline(&self, client: Host, shards: &[ShardId], age: Age, from: Duration) -> Duration {
         let (mut start, mut at) = (from, from);
         for &next in self.changes.iter().filter(|&&change| change > from) {
             if at >= start + PROMISE {
                 break;
             }
-            if !self.is_in_force(client, shards, at) {
+            if !self.is_in_force(client, shards, age, at) {
                 assert!(next < Duration::MAX, "a storm leaves every shard a quorum");
                 start = next;
             }
@@ -68,13 +85,14 @@ impl Quorums {
         start + PROMISE
     }
 
-    fn is_in_force(&self, client: Host, shards: &[ShardId], at: Duration) -> bool {
+    fn is_in_force(&self, client: Host, shards: &[ShardId], age: Age, at: Duration) -> bool {
         let suffices = |well: &Hosts| {
             let has_quorum =
                 |shard: &ShardId| (*well & self.correct[shard.index()]).len() >= QUORUM;
             well.contains(client) && shards.iter().all(has_quorum)
         };
-        let present = self.troubles.iter().filter(|(during, _)| during.contains(&at));
+        let stores = self.store_troubles.iter().filter(|_| age == Age::Old);
+        let present = self.troubles.iter().chain(stores).filter(|(during, _)| during.contains(&at));
         let ways = present.fold(vec![Hosts::ALL], |ways, (_, choices)| {
             let narrowed =
                 ways.iter().flat_map(|&well| choices.iter().map(move |&ill| well & !ill));

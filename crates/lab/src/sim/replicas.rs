@@ -72,7 +72,10 @@ impl<'a> Replica<'a> {
     pub async fn suffer(&self, fault: Fault, end: Duration) {
         let spell = self.world.time.sleep_until(end);
         match fault {
-            Fault::Pause => self.state.borrow().process.iter().for_each(|p| p.pause_until(end)),
+            Fault::Pause => {
+                self.world.watch.lock().paused(self.host, end);
+                self.state.borrow().process.iter().for_each(|p| p.pause_until(end));
+            }
             Fault::Death => self.stop(Fault::Kill),
             Fault::SlowDisk => {
                 self.ailments.slowing.fetch_add(1, Relaxed);

@@ -10,7 +10,7 @@
 //! log which was rolled back may contradict the votes that it cast before. No replica trusts its
 //! log without [`Witnesses`].
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use memchr::memmem;
@@ -128,7 +128,7 @@ impl Watch {
         let Subject { machine, memory, votes, starts, life } = &mut self.subjects[host];
         // A nonce can be final before its replica knows. One that knows starts above that view.
         let is_by_nonce = life.nonce_view(&self.chains).is_some_and(|view| view < first_view);
-        if !is_by_nonce && !life.witnesses.suffice_for(first_view, &self.timing, self.time.now()) {
+        if !is_by_nonce && !life.witnesses.suffice_for(first_view, &self.timing) {
             let what = format!("{} voted with neither its nonce final nor witnesses", machine.id);
             return self.findings.violation(what);
         }
@@ -146,6 +146,10 @@ impl Watch {
                 return self.findings.violation(what);
             }
         });
+    }
+
+    pub fn paused(&mut self, host: Host, until: Duration) {
+        self.subjects[host].life.witnesses.pause_until(until);
     }
 
     /// Notes a frame that has reached a host's process.

@@ -1,8 +1,8 @@
 //! Whether a replica has been told enough to trust its log.
 //!
 //! Each of four peers must have twice named its latest final block, or said that it has nothing
-//! newer, the first time at least two leader timeouts before the replica's first vote. That vote
-//! must be beyond the blocks that they named.
+//! newer, at least two leader timeouts apart. The replica's first vote must come after that, and
+//! be beyond the blocks that they named.
 
 use std::time::Duration;
 
@@ -13,7 +13,11 @@ use super::time::DRIFT_PERCENT;
 const TIMEOUTS: u32 = 2;
 
 #[derive(Default)]
-pub struct Witnesses([Vec<Answer>; REPLICAS]);
+pub struct Witnesses {
+    answers: [Vec<Answer>; REPLICAS],
+    /// What comes during a pause arrives when that ends.
+    paused_until: Duration,
+}
 
 struct Answer {
     arrived: Duration,
@@ -23,17 +27,21 @@ struct Answer {
 
 impl Witnesses {
     pub fn heard(&mut self, peer: u8, view: u64, now: Duration) {
-        self.0[usize::from(peer)].push(Answer { arrived: now, view });
+        self.answers[usize::from(peer)].push(Answer { arrived: now.max(self.paused_until), view });
     }
 
-    pub fn suffice_for(&self, first_view: u64, timing: &Timing, now: Duration) -> bool {
+    pub fn pause_until(&mut self, end: Duration) {
+        self.paused_until = self.paused_until.max(end);
+    }
+
+    pub fn suffice_for(&self, first_view: u64, timing: &Timing) -> bool {
         let wait = Duration::from_millis(timing.leader_timeout_ms.into()) * TIMEOUTS;
-        // The replica goes by its own timers, which may be fast.
-        let wait = wait * 100 / (100 + DRIFT_PERCENT);
+        // The replica goes by its own timers, which may be fast, and reads a frame just after it came.
+        let wait = wait * 100 / (100 + DRIFT_PERCENT) - Duration::from_millis(1);
         let is_witness = |answers: &&Vec<Answer>| {
             let mut taken = answers.iter().filter(|answer| answer.view < first_view);
-            taken.next().is_some_and(|first| first.arrived + wait <= now) && taken.next().is_some()
+            taken.next().is_some_and(|first| taken.any(|it| first.arrived + wait <= it.arrived))
         };
-        self.0.iter().filter(is_witness).count() >= QUORUM - 1
+        self.answers.iter().filter(is_witness).count() >= QUORUM - 1
     }
 }
