@@ -60,6 +60,7 @@ has 2f+1 correct, connected replicas", and says that before that a transfer "may
 |---|---|---|
 | S, C | The 10 s begin again when a quorum comes back | The promise counts from then. `colluders-and-restarts` does not use this |
 | S | A link that loses or delays frames, and a disk that is slow or failing, count against a quorum | Such a replica is not connected. No protocol can bound its time without a bound on theirs |
+| S | So does a failing store, where history is short, for a request that was settled before its 10 s began | It has had its outcome, and the proof may be only there |
 | S | So does a replica or client while its clock is wrong | It is not correct. Safety is checked throughout, and the 10 s hold from the moment that it is right |
 | S, C | A replica that lost its disk counts as faulty: for good (S), or until it votes (C) | It has forgotten what it promised. It must still vote again, in 10 s (S) or 30 s (C) |
 | S | One whose disk was rolled back may contradict its old votes | It is one of the shard's two faults. No fork is excused |
@@ -70,8 +71,10 @@ has 2f+1 correct, connected replicas", and says that before that a transfer "may
 | S | The last payment stays at home under a vote deadline below the usual 5 s | Liars may move block time by 2.5 s |
 | S | Junk notices stop for a moment, to see streams empty | All real messages must first get through in spite of them |
 | C | A cooperative that floods has no deadline during its flood | The promise would otherwise need unbounded memory. Every other cooperative keeps it |
+| C | The 10 s begin again with a new gateway, if the only one was stopped within them | The cooperative had no client |
+| C | "Never paid" in place of an abort, within the same 10 s, for a key that is over 50 s old | Memory for ids is bounded. It must have no other outcome, and move nothing |
 | C | A read has no deadline | The brief gives it none |
 | C | A search among unknown outcomes gives up after 20 million steps | It is subset sum. With quorums, an unknown outcome is a violation already |
 
-The simulator still replaces TCP and the file system, has no gateways, and charges nothing for CPU time. So it has no floods or
+The simulator still replaces TCP and the file system, and charges nothing for CPU time. So it has no floods or
 full blocks, and its blocks come every 100 to 180 ms. The lab's runs on real processes cover those.
