@@ -94,3 +94,4 @@
 | An idle replica kept more history on its disk than its limit. Its file of loose blocks was written only with a snapshot, so it kept fragments that had long been archived. | The simulator, in 7 of 20,000 seeds | The file is also written again when it is over the limit and out of date. |
 | The body that had paid got a 409 while another body of its key was open at that gateway. | Four seeds of the simulator's gateways, and a check from outside | Only the ledger's decision refuses a body. Until then the answer is a 503. |
 | Repeats of old keys at a new gateway went at 20 a second, and some waited for over 30 s. | A check from outside | [Rosters, lookups that wait their turn, and a way round the window](repeats-of-old-keys.md). |
+| Requests that a client's wrong clock had dated ahead kept its window full for 15 s after the clock was put right. | Simulator seed 111552, at `514f0b0` | A full window gives them up as unknown. |

@@ -2,7 +2,7 @@
 
 use futures::FutureExt;
 use tallyport_client::{Config, Error, Patience};
-use tallyport_protocol::{Outcome, ShardId, SignedRequest, wire::ToClient};
+use tallyport_protocol::{Outcome, Request, RequestId, ShardId, SignedRequest, wire::ToClient};
 
 use crate::stage::{HOME, Stage, pass, payment};
 
@@ -179,4 +179,17 @@ async fn the_window_shrinks_only_when_more_than_f_replicas_of_home_are_busy_and_
     decide(&stage, 3, &[halved, regrown].concat()).await;
     pass(5_000).await;
     assert_eq!(fill(&stage).len(), 60, "it grows no further than the whole");
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_that_a_wrong_clock_dated_ahead_do_not_keep_the_window_full() {
+    let stage = stage_with_window(10);
+    for _ in 0..10 {
+        let mut misdated = stage.transfer(&[0]);
+        let Request { key, expires_ms, .. } = &mut misdated.request;
+        key.id = RequestId::new(key.id.time_ms() + 3_600_000, &mut rand::rng());
+        *expires_ms += 3_600_000;
+        assert!(stage.client.submit(misdated).now_or_never().is_none());
+    }
+    assert!(!is_refused(&stage, &stage.transfer(&[0])));
 }

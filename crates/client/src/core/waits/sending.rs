@@ -6,7 +6,7 @@
 //! A request that is refused must never apply. So a request is deferred only while nothing suggests that it
 //! has been sent: a second call for its id sends it, and so does any shard's decision on that id.
 
-use tallyport_protocol::CooperativeId;
+use tallyport_protocol::{CooperativeId, RequestId, RequestKey};
 use tokio::sync::oneshot;
 
 use super::{
@@ -52,6 +52,9 @@ impl Waits {
         {
             self.send_out_of_turn(now, deferred, routes);
         }
+        if self.window(key.submitter).share(now).is_none() {
+            self.give_up_premature(key.submitter, now_ms);
+        }
         let window = self.window(key.submitter);
         let sent_before = window.may_have_sent(key.id);
         if sent_before && !window.has_room_for_a_repeat() {
@@ -79,6 +82,19 @@ impl Waits {
             self.send(now, id, wait, routes);
         }
         Ok(answer)
+    }
+
+    /// Ends the waits for requests that a wrong clock dated too far ahead for home to admit. They
+    /// would otherwise keep the window full until their deadlines, after the clock was put right.
+    fn give_up_premature(&mut self, submitter: CooperativeId, now_ms: u64) {
+        let latest_ms = now_ms.saturating_add(self.network.rules().id_lead_ms.into());
+        let last = (RequestKey { submitter, id: RequestId([u8::MAX; 16]) }, u64::MAX);
+        while let Some((&id, _)) = self.waits.range(..=last).next_back()
+            && id.0.submitter == submitter
+            && id.0.id.time_ms() > latest_ms
+        {
+            self.end(id, None).give_up();
+        }
     }
 
     /// Sends the deferred requests for which there is now room.
