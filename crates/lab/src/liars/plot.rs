@@ -110,7 +110,12 @@ impl Script {
                 vec![Strategy::Choke]
             }
         };
-        let known = answers.into_iter().filter(|strategy| self.plot.strategies.contains(strategy));
+        // Whatever else they do, colluders filibuster against a replica that has restarted.
+        let strategies = &self.plot.strategies;
+        let known = answers.into_iter().filter(|&strategy| {
+            strategies.contains(&strategy)
+                || (strategy == Strategy::Filibuster && !strategies.is_empty())
+        });
         self.answers.extend(known.map(|strategy| (strategy, now + LINGER)));
     }
 
