@@ -29,6 +29,7 @@ On the code of `937e385`, which has both halts, the first version of this simula
 Their traces show a date that stayed ahead in 23, and a replica that was kept out in 9; two have both.
 On real processes, `tallyport-lab run --workload clearing --rate 1000 --seconds 40 --faults colluders-and-restarts` had 2,085
 late transfers of 39,829. Both halts are now [planted bugs](../docs/planted-bugs.md).
+The first survived the 64 fixed seeds while only some colluders answered a restart with `filibuster`. Now all do.
 
 With those fixed, 500 seeds passed. The next bug came from asking what liars can *teach* correct replicas while their shard
 needs them: that waits are too short. It took the strategy `stall`, and outages of a minute. With every seed
