@@ -31,4 +31,9 @@ machine. They were not timed apart.
 
 The first guess was that ids from months ago were to blame. The check was as slow without any.
 
+## Ids one after another
+
+The lost-gateway drill asks for transfers in their order, 64 at a time. For each one a replica decoded a whole block,
+hashed all its requests and built its tree. So a replica now keeps the blocks that it searched last.
+
 A replica's first lookup still reads every segment that could hold the id. [Limits](../docs/limits.md) has the bounds.

@@ -11,7 +11,7 @@
 //! A segment that was read lately has a [roster](super::roster), and is read again only for a block
 //! that has one of the ids.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::collections::BTreeSet;
 
 use tallyport_protocol::{
     DecisionProof, Finality, RequestKey, SignedRequest,
@@ -69,15 +69,11 @@ impl History {
                 }
             };
             let roster = self.roster(&summary).filter(|_| reach > Reach::Memory);
-            let listed = roster.map(|roster| wanted.listed_in(&roster));
-            if listed.as_ref().is_some_and(BTreeSet::is_empty) {
-                continue;
-            }
-            let is_wanted = |numbers, ids| match &listed {
-                Some(listed) => listed.range::<u64, Range<u64>>(numbers).next().is_some(),
-                None => wanted.any_within(ids),
+            let selection = match roster.map(|roster| wanted.listed_in(&roster)) {
+                Some(listed) if listed.is_empty() => continue,
+                Some(listed) => self.select_numbered(&summary, reach, listed).await,
+                None => self.select(&summary, reach, |_, ids| wanted.any_within(ids)).await,
             };
-            let selection = self.select(&summary, reach, is_wanted).await;
             let found = lookup.found.len();
             selection.blocks.iter().for_each(|block| lookup.search(block, &mut wanted));
             let is_ahead = |key| walk.rest().iter().rev().any(|it| may_hold(it, key));

@@ -33,6 +33,12 @@ impl Block {
         Arc::new(Self { contents, ids, tree: OnceLock::new() })
     }
 
+    /// How many decisions and entries it has.
+    pub fn weight(&self) -> usize {
+        let BlockDecisions { decisions, entries, .. } = &self.contents;
+        decisions.len() + entries.extracts.iter().map(|it| it.movements.len()).sum::<usize>()
+    }
+
     pub fn tree(&self) -> &Tree {
         self.tree.get_or_init(|| Decision::tree(&self.contents.decisions))
     }

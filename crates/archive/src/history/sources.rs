@@ -2,7 +2,11 @@
 //!
 //! Whatever is found damaged on the way is noted for repair.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    ops::Range,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -26,6 +30,9 @@ use crate::{
 
 /// How many segments that have been read stay in memory.
 const CACHED_SEGMENTS: usize = 8;
+
+/// How many searched blocks do, and how many decisions and entries they may have together.
+const CACHED_BLOCKS: (usize, usize) = (256, 16_384);
 
 /// How many indexes do. Ten years are six deep.
 const CACHED_INDEXES: usize = 64;
@@ -54,6 +61,28 @@ pub struct Caches {
     segments: VecDeque<(u64, Segment)>,
     indexes: VecDeque<(Digest, Arc<Index>)>,
     rosters: Rosters,
+    /// Putting a block together costs hundreds of times as much as one more proof from it.
+    blocks: VecDeque<Arc<Block>>,
+}
+
+impl Caches {
+    /// The blocks with any of these decisions, which are then wanted no more.
+    fn recall_blocks(&self, numbers: &mut BTreeSet<u64>) -> Vec<Arc<Block>> {
+        let mut takes_any =
+            |block: &Block| numbers.extract_if(block.contents.numbers(), |_| true).count() > 0;
+        self.blocks.iter().filter(|block| takes_any(block)).cloned().collect()
+    }
+
+    /// The newest stays, however large it is.
+    fn remember_blocks(&mut self, blocks: &[Arc<Block>]) {
+        blocks.iter().for_each(|block| self.blocks.push_front(block.clone()));
+        let mut weight = 0;
+        let fitting = self.blocks.iter().take(CACHED_BLOCKS.0).take_while(|block| {
+            weight += block.weight();
+            weight <= CACHED_BLOCKS.1
+        });
+        self.blocks.truncate(fitting.count().max(1));
+    }
 }
 
 fn recall<K: PartialEq, V: Clone>(cache: &mut VecDeque<(K, V)>, key: K) -> Option<V> {
@@ -88,6 +117,26 @@ impl History {
         let Some(segment) = self.segment(summary, reach).await else { return held };
         let Ok(blocks) = segment.blocks(self.network(), is_wanted) else { return held };
         Selection { blocks: blocks.into_iter().map(Block::new).collect(), is_complete: true }
+    }
+
+    /// The blocks of one segment that have the decisions with these numbers.
+    pub(super) async fn select_numbered(
+        &self,
+        summary: &Summary,
+        reach: Reach,
+        mut numbers: BTreeSet<u64>,
+    ) -> Selection {
+        let mut blocks = self.0.caches.lock().recall_blocks(&mut numbers);
+        let mut is_complete = true;
+        if !numbers.is_empty() {
+            let is_wanted = |its: Range<u64>, _| numbers.range(its).next().is_some();
+            let read = self.select(summary, reach, is_wanted).await;
+            self.0.caches.lock().remember_blocks(&read.blocks);
+            blocks.extend(read.blocks);
+            is_complete = read.is_complete;
+        }
+        blocks.sort_by_key(|block| block.contents.numbers().start);
+        Selection { blocks, is_complete }
     }
 
     pub(super) fn select_in_memory(

@@ -126,6 +126,18 @@ async fn segments_whose_spans_overlap_are_not_read_again_for_ids_that_they_lack(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_block_that_was_just_searched_is_not_put_together_again_for_its_next_id() {
+    let rig = Rig::new(20).run(0..1).await;
+    for segment in [0, 0].into_iter().chain(1..20) {
+        assert_eq!(rig.look_up(0, rig.key_in(segment)).await.found.len(), 1);
+    }
+    rig.stores[0].segment_reads.store(0, Relaxed);
+    let next = rig.books.blocks_of(0)[0].decisions[1];
+    assert_eq!(rig.look_up(0, next.key).await.found[0].1[0].decision, next);
+    assert_eq!(rig.stores[0].segment_reads.load(Relaxed), 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cooperatives_entries_are_read_without_the_others() {
     let mut books = Books::new(256 << 10);
     books.fill(4, 60);
