@@ -95,3 +95,4 @@
 | The body that had paid got a 409 while another body of its key was open at that gateway. | Four seeds of the simulator's gateways, and a check from outside | Only the ledger's decision refuses a body. Until then the answer is a 503. |
 | Repeats of old keys at a new gateway went at 20 a second, and some waited for over 30 s. | A check from outside | [Rosters, lookups that wait their turn, and a way round the window](repeats-of-old-keys.md). |
 | Requests that a client's wrong clock had dated ahead kept its window full for 15 s after the clock was put right. | Simulator seed 111552, at `514f0b0` | A full window gives them up as unknown. |
+| A gateway whose clock had been wrong for a moment held a new key for 15 s, and then refused it for that clock. It waited for replicas that had missed its one question about the id. | A review of the simulator, which gave gateways 20 s | They are asked again, and the clocks are judged again meanwhile. The simulator allows 10 s. |

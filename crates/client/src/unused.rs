@@ -14,6 +14,9 @@ use crate::{Client, Error, Found};
 /// The pause before a replica that is behind is asked again.
 const LAG_PAUSE: Duration = Duration::from_millis(100);
 
+/// How often one that has not said yes is asked. It may have been away, or not yet voting.
+const ROUND: Duration = Duration::from_secs(2);
+
 impl Client {
     /// The decision on an id, or `None` if a quorum of its home has not seen the id used.
     pub async fn find(&self, key: RequestKey) -> Result<Option<Found>, Error> {
@@ -32,11 +35,14 @@ impl Client {
         let deadline = clock.elapsed().saturating_add(self.deadline);
         let ask = |replica| async move {
             while clock.elapsed() < deadline {
-                match self.start(|core, now| core.is_unused(now, replica, key)).await {
-                    Ok(height) if height < seen => {}
-                    answer => return answer.is_ok(),
-                }
-                clock.sleep_until(clock.elapsed() + LAG_PAUSE).await;
+                let asked = clock.elapsed();
+                let again =
+                    match self.start(|core, now| core.is_unused(now, replica, key, ROUND)).await {
+                        Ok(height) if height >= seen => return true,
+                        Ok(_) => clock.elapsed() + LAG_PAUSE,
+                        Err(_) => asked + ROUND,
+                    };
+                clock.sleep_until(again).await;
             }
             false
         };

@@ -178,13 +178,15 @@ impl Core {
     }
 
     /// Asks one replica whether an id is unused. Only a yes is an answer, and gives its height.
-    pub fn is_unused(&mut self, now: Moment, replica: ReplicaId, key: RequestKey) -> Answer<u64> {
+    pub fn is_unused(
+        &mut self,
+        now: Moment,
+        replica: ReplicaId,
+        key: RequestKey,
+        patience: Duration,
+    ) -> Answer<u64> {
         let (reply, answer) = oneshot::channel();
-        self.ask(
-            now,
-            Question::IsUnused { replica, key, reply },
-            now.saturating_add(self.deadline),
-        );
+        self.ask(now, Question::IsUnused { replica, key, reply }, now + patience);
         answer
     }
 

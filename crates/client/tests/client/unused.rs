@@ -48,3 +48,18 @@ async fn an_id_is_not_unused_as_of_an_older_block_than_the_client_has_seen() {
     let other = RequestKey { id: RequestId::default(), ..request.request.key };
     assert!(stage.client.is_unused(other).await, "those who lag are asked until they catch up");
 }
+
+#[tokio::test(start_paused = true)]
+async fn replicas_that_missed_or_declined_the_question_are_asked_again() {
+    let stage = Stage::new();
+    let well_from = tokio::time::Instant::now() + std::time::Duration::from_secs(3);
+    stage.script(move |ReplicaId { index, .. }, message| {
+        let ToReplica::IsUnused(serial, _) = *message else { return None };
+        if tokio::time::Instant::now() < well_from {
+            return (index < 3).then_some(ToClient::Unavailable(serial));
+        }
+        Some(ToClient::Unused(serial, 0))
+    });
+    let key = RequestKey { submitter: CooperativeId(0), id: RequestId::default() };
+    assert!(matches!(stage.client.find(key).await, Ok(None)));
+}

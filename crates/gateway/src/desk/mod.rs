@@ -28,6 +28,7 @@ mod watched;
 
 use std::{
     convert::Infallible,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
@@ -61,6 +62,9 @@ const KEY_LEAD_MS: u64 = 60_000;
 
 /// How long a transfer with co-payers may wait to learn that another gateway has completed it.
 const COMPLETION_PATIENCE: Duration = Duration::from_secs(3);
+
+/// How often a key that the clocks forbid is judged again, while the ledger is asked about it.
+const CLOCK_PATIENCE: Duration = Duration::from_millis(500);
 
 /// How long a read waits for the shard's first pulse.
 const PULSE_PATIENCE: Duration = Duration::from_secs(10);
@@ -276,21 +280,23 @@ impl Desk {
         key: &IdempotencyKey,
         request: &Request,
     ) -> Result<(Arc<Case>, bool), Refusal> {
-        let (now, made_ms) = (self.now().await, key.id().time_ms());
-        // An expired request pays nobody, so sending it is only a question, and is always allowed.
-        if !request.has_expired(now.local_ms.min(now.shard_ms)) {
-            let ahead_ms = made_ms.saturating_sub(now.shard_ms);
-            let premature = (ahead_ms > KEY_LEAD_MS).then_some(Refusal::KeyPremature { ahead_ms });
-            if let Some(refusal) = now.wrong.map(Refusal::WrongClock).or(premature) {
-                // The key may have been used at another gateway, or when the clocks were different.
-                return match self.case_of(key.id()).await {
-                    Ok(Some(decided)) => Ok((decided, false)),
-                    _ if now.wrong.is_some() => Err(refusal),
+        let (mut now, made_ms) = (self.now().await, key.id().time_ms());
+        if Self::untimely(request, now).is_some() {
+            // The key may have been used at another gateway, or when the clocks were different. Finding
+            // out can take long, and clocks can be put right meanwhile.
+            let mut search = pin!(self.case_of(key.id()));
+            while let Some(refusal) = Self::untimely(request, now) {
+                match self.within(CLOCK_PATIENCE, &mut search).await {
+                    None => now = self.now().await,
+                    Some(Ok(Some(decided))) => return Ok((decided, false)),
+                    Some(_) if now.wrong.is_some() => return Err(refusal),
                     // A caller who is told that its key is at fault makes another.
-                    Ok(None) if !now.is_guess => Err(refusal),
-                    _ => Err(client::Error::Unavailable(self.shard).into()),
-                };
+                    Some(Ok(None)) if !now.is_guess => return Err(refusal),
+                    Some(_) => return Err(client::Error::Unavailable(self.shard).into()),
+                }
             }
+        }
+        if !Self::is_question(request, now) {
             if self.is_full.load(SeqCst) {
                 return Err(Refusal::Full);
             }
@@ -317,6 +323,19 @@ impl Desk {
             self.within(age.min(COMPLETION_PATIENCE), known).await;
         }
         Ok((case, is_new))
+    }
+
+    /// An expired request pays nobody, so sending it is only a question, and is always allowed.
+    fn is_question(request: &Request, now: Now) -> bool {
+        request.has_expired(now.local_ms.min(now.shard_ms))
+    }
+
+    /// Why the clocks forbid sending a request, if they do.
+    fn untimely(request: &Request, now: Now) -> Option<Refusal> {
+        let ahead_ms = request.key.id.time_ms().saturating_sub(now.shard_ms);
+        let premature = (ahead_ms > KEY_LEAD_MS).then_some(Refusal::KeyPremature { ahead_ms });
+        let refusal = now.wrong.map(Refusal::WrongClock).or(premature);
+        refusal.filter(|_| !Self::is_question(request, now))
     }
 
     /// Sees to it that an id is being pursued. Returns its case, and whether that is new.

@@ -120,8 +120,11 @@ impl<'a> Gateways<'a> {
         let payment = self.payment(first, transfer);
         let (id, sent) = (payment.key.id(), time.now());
         let both = join(self.pair[0].insist(&payment), self.pair[1].insist(&payment));
-        // Beyond the promise, a key may have to expire, and a clock to be compared again.
-        let ended = time.by(sent.max(scenario.calm + AFTERMATH) + 2 * PROMISE, both).await;
+        // A transfer that nobody co-signs is sent only once its key has expired.
+        let unsent_ms =
+            payment.collector.map_or(IdempotencyKey::LIFETIME_MS - NEARLY_EXPIRED_MS, |_| 0);
+        let due = (sent + Duration::from_millis(unsent_ms)).max(scenario.calm + AFTERMATH);
+        let ended = time.by(due + PROMISE, both).await;
         let record = Record::new(op, sent.as_micros() as u64, time.now_us(), Outcome::Unknown);
         let Some((one, other)) = ended else {
             findings.violation(format_args!("key {id}, sent at {sent:.3?}, has no outcome"));
