@@ -34,6 +34,7 @@ The first guess was that ids from months ago were to blame. The check was as slo
 ## Ids one after another
 
 The lost-gateway drill asks for transfers in their order, 64 at a time. For each one a replica decoded a whole block,
-hashed all its requests and built its tree. So a replica now keeps the blocks that it searched last.
+hashed all its requests and built its tree. So a replica now keeps the blocks that it searched last. Side by side on
+one saturated machine, in development builds, 11,294 transfers took 38.4 s before all of this and 17.3 s after.
 
 A replica's first lookup still reads every segment that could hold the id. [Limits](../docs/limits.md) has the bounds.
