@@ -85,6 +85,7 @@ An entry says what was true when it was written.
 - [The simulator](simulator.md)
 - [A lost gateway is a drill inside an ordinary run](losing-gateways.md)
 - [Repeats of old keys](repeats-of-old-keys.md)
+- [Ids that are bound to an era](ids-bound-to-an-era.md)
 - [An adversary that aims](an-adversary-that-aims.md)
 - [The workload generator keeps its own books](workload-amounts.md)
 - [Bugs found in the first review of the ledger](ledger-bugs.md)

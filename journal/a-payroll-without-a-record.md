@@ -30,6 +30,5 @@ chain for each line, and two runs at once send the same requests.
   its record look alike.
 - A payroll needs its shard to answer a read before it sends anything.
 - An attempt is up to 65 s old when it is sent. One run in twelve begins with a round that has expired.
-- A minute is over when both the shard's date and the machine's have passed it. A run with a record also gets
-  home's word on each attempt that it sent. A run without one cannot, so it assumes that the shard's date does
-  not return to that minute while a lying replica holds the attempt back.
+- A minute is over when both the shard's date and the machine's have passed it. This design first assumed
+  that the date never returns to such a minute, and could pay twice. [Eras](ids-bound-to-an-era.md) ended that.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyport_protocol::{
-    Account, BalanceProof, Decision, DecisionProof, Entry, Few, Finality, Outcome, Receipt,
+    Account, BalanceProof, Decision, DecisionProof, Entry, Era, Few, Finality, Outcome, Receipt,
     Request, ShardId, ShardProof, Signature, SignedRequest,
 };
 
@@ -122,4 +122,9 @@ pub struct Statement {
     pub latest: u64,
     /// The block as of which that was the latest.
     pub height: u64,
+    /// The date of the block that proved this answer. In a feed's first statement, that is the block
+    /// at `height`. In a later one it may be older.
+    pub time_ms: u64,
+    /// The era of the block that proved this answer.
+    pub era: Era,
 }

@@ -5,8 +5,8 @@
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    AccountId, BookRoots, Digest, Domain, Network, Notice, Posting, ShardId, StreamHead, Ticket,
-    catalog::Catalog, merkle::Tree,
+    AccountId, BookRoots, Digest, Domain, Era, Network, Notice, Posting, ShardId, StreamHead,
+    Ticket, catalog::Catalog, merkle::Tree,
 };
 
 use crate::{
@@ -36,6 +36,8 @@ pub(crate) struct Books {
     pub entry_counts: Vec<u64>,
     /// How many it had had when block time last stepped back.
     pub eras: Vec<u64>,
+    /// How often block time has stepped back.
+    pub era: Era,
     /// The root over the latest block's entries, which the state does not keep.
     pub extracts: Digest,
     /// The digest of the signatures that the latest block left to history.
@@ -55,6 +57,7 @@ impl Books {
             timers: Timers::default(),
             entry_counts: vec![0; network.residents(shard).len()],
             eras: vec![0; network.residents(shard).len()],
+            era: Era::default(),
             extracts: Digest::ZERO,
             signatures: Digest::ZERO,
             catalog: Catalog::default(),
@@ -75,6 +78,7 @@ impl Books {
     /// Notes that block time has stepped back, so that later entries are dated before earlier ones.
     pub fn begin_era(&mut self) {
         self.eras.clone_from(&self.entry_counts);
+        self.era = self.era.next();
     }
 
     /// Every leg on this shard that has been voted for and is not decided.
@@ -101,7 +105,7 @@ impl Books {
 
     /// The tree under [`BookRoots::counts`].
     pub fn counts(&self) -> Tree {
-        BookRoots::tree_of_counts(&self.entry_counts)
+        BookRoots::tree_of_counts(&self.entry_counts, self.era)
     }
 
     /// What is under [`tallyport_protocol::Header::books`].
@@ -114,7 +118,7 @@ impl Books {
     /// The digest of all that the commit protocol goes by.
     pub fn working_digest(&self) -> Digest {
         let streams = Vec::from_iter(self.streams.iter().map(Stream::summary));
-        let Self { tickets_issued, undecided, promises, ids, timers, eras, .. } = self;
-        BOOKS.hash(&(tickets_issued, undecided, promises, streams, ids, timers, eras))
+        let Self { tickets_issued, undecided, promises, ids, timers, eras, era, .. } = self;
+        BOOKS.hash(&(tickets_issued, undecided, promises, streams, ids, timers, eras, era))
     }
 }

@@ -100,9 +100,6 @@ impl<'a> Branch<'a> {
             daybook: Daybook::new(ledger.network.residents(parent.shard)),
             shares: None,
         };
-        if time_ms < parent.time_ms {
-            execution.books.begin_era();
-        }
         execution.run(parent.time_ms, &inputs);
 
         let Execution { accounts, ids, mut books, decisions, requests, daybook, .. } = execution;

@@ -178,7 +178,8 @@ impl Ledger {
     ) -> Option<CountProof> {
         let slot = self.network.slot(self.header.shard, cooperative)?;
         let (count, path) = (self.books.entry_counts[slot], self.books.counts().path(slot));
-        Some(CountProof { certified: self.certified(certificate), roots: self.roots, count, path })
+        let (roots, era) = (self.roots, self.books.era);
+        Some(CountProof { certified: self.certified(certificate), roots, count, era, path })
     }
 
     /// What is under [`Header::books`], but for how history was filed. Two states that differ only

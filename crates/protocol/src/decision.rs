@@ -32,7 +32,7 @@ pub enum Reason {
     AccountExists,
     /// The account to be closed has a balance, a hold or a pending credit.
     AccountInUse,
-    /// The request reached its home after its expiry.
+    /// The request reached its home after its expiry, or its id's [era](crate::Era) ended first.
     Expired,
     /// Another shard did not vote in time, or is too far behind to be asked.
     ShardUnavailable,

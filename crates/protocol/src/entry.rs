@@ -16,8 +16,8 @@ use std::{collections::BTreeMap, ops::Range};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
-    AccountId, Amount, Certified, CooperativeId, Decision, Digest, Domain, EntryLink, Finality,
-    Header, MAX_REFERENCE_BYTES, Network, ProofError, RequestKey, Side,
+    AccountId, Amount, Certified, CooperativeId, Decision, Digest, Domain, EntryLink, Era,
+    Finality, Header, MAX_REFERENCE_BYTES, Network, ProofError, RequestKey, Side,
     merkle::{Path, Tree},
 };
 
@@ -64,7 +64,7 @@ pub struct BookRoots {
     /// The digest of the undecided transfers, the remembered ids, the streams' counters and the
     /// catalog.
     pub working: Digest,
-    /// The root over how many entries each of the shard's residents has had.
+    /// The root over how many entries each of the shard's residents has had, each with the era.
     pub counts: Digest,
     /// The root over this block's extracts.
     pub extracts: Digest,
@@ -80,8 +80,8 @@ impl BookRoots {
     }
 
     /// The tree under [`Self::counts`].
-    pub fn tree_of_counts(counts: &[u64]) -> Tree {
-        Tree::new(COUNT.hash_each(counts))
+    pub fn tree_of_counts(counts: &[u64], era: Era) -> Tree {
+        Tree::new(COUNT.hash_each(counts.iter().map(|&count| (count, era))))
     }
 }
 
@@ -94,7 +94,9 @@ pub struct CountProof {
     pub roots: BookRoots,
     /// The number of the latest entry, or 0.
     pub count: u64,
-    /// Its path to [`BookRoots::counts`].
+    /// The block's era.
+    pub era: Era,
+    /// The path of those two to [`BookRoots::counts`].
     pub path: Path,
 }
 
@@ -103,7 +105,7 @@ impl CountProof {
     pub fn check(&self, network: &Network, cooperative: CooperativeId) -> Result<(), ProofError> {
         let header = &self.certified.header;
         let slot = network.slot(header.shard, cooperative).ok_or(ProofError::Shard)?;
-        let root = self.path.root(COUNT.hash(&self.count), slot as u64);
+        let root = self.path.root(COUNT.hash(&(self.count, self.era)), slot as u64);
         let leads = root == Some(self.roots.counts) && self.roots.digest() == header.books;
         if leads { Ok(()) } else { Err(ProofError::Path) }
     }

@@ -129,7 +129,10 @@ fn pair<A: FromStr, B: FromStr>(text: &str, separator: char) -> Option<(A, B)> {
     Some((first.parse().ok()?, second.parse().ok()?))
 }
 
-/// A UUIDv7, so ids sort by the time at which they were made.
+/// A UUID that begins with the time at which it was made, so ids sort by that time.
+///
+/// Most are UUIDv7. A UUIDv8 is **bound to an era**, which is the blocks of its home between two
+/// steps back of block time. It commits in that era or never, so once it has expired it stays so.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 #[derive(BorshSerialize, BorshDeserializeBounded, SerializeDisplay, DeserializeFromStr)]
 pub struct RequestId(pub [u8; 16]);
@@ -159,6 +162,12 @@ impl RequestId {
     pub fn time_ms(self) -> u64 {
         (u128::from_be_bytes(self.0) >> 80) as u64
     }
+
+    /// The era that the id is bound to, if it is a UUIDv8. That is the 12 bits after the version.
+    pub fn era(self) -> Option<Era> {
+        let bits = u16::from_be_bytes([self.0[6], self.0[7]]);
+        (bits >> 12 == 8).then_some(Era(bits % Era::CYCLE))
+    }
 }
 
 impl fmt::Display for RequestId {
@@ -179,6 +188,27 @@ impl FromStr for RequestId {
     fn from_str(text: &str) -> Result<Self, ParseError> {
         let uuid = Uuid::try_parse(text).map_err(|_| ParseError::new(text, "a UUID"))?;
         Ok(Self(uuid.into_bytes()))
+    }
+}
+
+/// How often a shard's block time has stepped back, as far as an id has room to say.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct Era(u16);
+
+impl Era {
+    /// The count starts again after this many steps, each of which takes a quorum's clocks.
+    const CYCLE: u16 = 1 << 12;
+
+    /// The era that the next step back begins.
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self(self.0.wrapping_add(1) % Self::CYCLE)
+    }
+
+    /// The same id as a UUIDv8 that is bound to this era.
+    pub fn bind(self, mut id: RequestId) -> RequestId {
+        id.0[6..8].copy_from_slice(&((8 << 12) | (self.0 % Self::CYCLE)).to_be_bytes());
+        id
     }
 }
 

@@ -50,7 +50,9 @@ pub use equivocation::{Equivocation, EquivocationError, SignedVote};
 pub use few::Few;
 pub use hash::{Digest, Domain};
 pub use header::{Certificate, Certified, Finality, Header, ProofError, Vote, VoteKind};
-pub use ids::{AccountId, CooperativeId, ParseError, ReplicaId, RequestId, RequestKey, ShardId};
+pub use ids::{
+    AccountId, CooperativeId, Era, ParseError, ReplicaId, RequestId, RequestKey, ShardId,
+};
 pub use keys::{PublicKey, SecretKey, Signature, SignatureBatch};
 pub use manifest::{Cooperative, Keyring, Manifest, Replica, Rules, Timing};
 pub use message::{Message, Posting, Refusal, Side, Ticket};

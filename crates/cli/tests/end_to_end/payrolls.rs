@@ -9,7 +9,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tallyport::local::LocalNetwork;
 use tallyport_client::unix_ms;
-use tallyport_protocol::RequestId;
+use tallyport_protocol::{Digest, RequestId, SignedRequest, decode, encode};
 
 use crate::{
     bad_input::assert_refused,
@@ -379,4 +379,68 @@ fn one_bad_line_refuses_the_whole_file() {
     }
     fs::write(scratch.path("pay.csv"), "0:1,1:1,5\n").unwrap();
     assert_refused(&scratch, &[(AS_ONE, "its first line must be")]);
+}
+
+/// Begins a payroll with every clock wrong by `error`, and stops the network before it has decided.
+/// Returns the attempt's id. The signed request is put where `retry` finds it, as a liar would keep it.
+fn leave_an_attempt_in_doubt(scratch: &Scratch, error: &str) -> RequestId {
+    let mut dev = scratch.dev_with_clock(&format!("{ONE_SHARD} --no-gateways"), error);
+    write(scratch, "0:1,1:1,100\n");
+    let stall = Stall::begin(scratch);
+    let first = scratch.command_with_clock(&format!("{AS_ONE} --timeout 3 --json"), error);
+    let id = Ran::of(first).exits(3).json()["id"].as_str().unwrap().parse().unwrap();
+    let replicas = scratch.replicas();
+    replicas.folder().replicas().for_each(|id| replicas.kill(id).unwrap());
+    std::mem::forget(stall);
+    dev.end(Signal::TERM);
+
+    let wave = fs::read(scratch.path("tallyport-dev/client/payrolls/pay.csv/waves/0")).unwrap();
+    let (_, progress): (Digest, Vec<(u8, SignedRequest)>) = decode(&wave).unwrap();
+    fs::create_dir_all(scratch.path("tallyport-dev/client/sent")).unwrap();
+    let kept = scratch.path(&format!("tallyport-dev/client/sent/{id}"));
+    fs::write(kept, encode(&progress[0].1)).unwrap();
+    id
+}
+
+/// A payroll is left in doubt while the clocks are wrong by `first`, and paid from another machine
+/// while they are wrong by `second`. Then the first attempt is sent, at its very date.
+fn assert_a_kept_attempt_does_not_pay_again(first: &str, second: &str) {
+    let scratch = Scratch::new();
+    let kept = leave_an_attempt_in_doubt(&scratch, first);
+
+    let dev = scratch.dev_with_clock("--no-gateways", second);
+    let pay = format!("{AS_ONE} {} --json", other_machine(&scratch));
+    let paid = Ran::of(scratch.command_with_clock(&pay, second)).exits(0).json();
+    assert_ne!(paid["id"], json!(kept));
+    drop(dev);
+
+    let error = format!("{:+}", kept.time_ms().checked_signed_diff(unix_ms()).unwrap() / 1_000);
+    let _dev = scratch.dev_with_clock("--no-gateways", &error);
+    let replay = Ran::of(scratch.command_with_clock(&format!("retry {kept} --json"), &error));
+    assert_eq!(scratch.balance("1:1"), (OPENING + 100, 0));
+    assert_eq!(replay.exits(1).json()["reason"], "expired");
+}
+
+#[test]
+fn an_attempt_made_while_every_clock_was_ahead_does_not_pay_again_when_its_date_comes() {
+    assert_a_kept_attempt_does_not_pay_again("+3d", "+0");
+}
+
+#[test]
+fn an_attempt_that_expired_unseen_does_not_pay_again_when_the_clocks_go_back_to_its_date() {
+    assert_a_kept_attempt_does_not_pay_again("+0", "+3d");
+}
+
+#[test]
+fn an_attempt_on_record_from_a_wrong_future_is_replaced_without_waiting_for_its_date() {
+    let scratch = Scratch::new();
+    let kept = leave_an_attempt_in_doubt(&scratch, "+3d");
+    let _dev = scratch.dev("--no-gateways");
+    let paid = scratch.json(AS_ONE, 0);
+    assert_ne!(paid["id"], json!(kept));
+
+    // What was paid in a later era is found like anything else.
+    lose_records(&scratch);
+    assert_eq!(scratch.json(AS_ONE, 0)["id"], paid["id"]);
+    assert_eq!(scratch.balance("1:1"), (OPENING + 100, 0));
 }

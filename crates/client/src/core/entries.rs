@@ -1,7 +1,7 @@
 //! Checking what one replica says of a cooperative's entries.
 
 use tallyport_protocol::{
-    ReplicaId,
+    Header, ReplicaId,
     wire::{EntriesRequest, Excerpt, Serial},
 };
 use tokio::sync::oneshot;
@@ -79,6 +79,7 @@ impl Core {
         if entries.is_empty() && latest.count > after {
             return Err(Lie::Gap);
         }
-        Ok(Statement { entries, latest: latest.count, height: latest.certified.header.height })
+        let Header { height, time_ms, .. } = latest.certified.header;
+        Ok(Statement { entries, latest: latest.count, height, time_ms, era: latest.era })
     }
 }

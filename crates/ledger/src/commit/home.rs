@@ -154,6 +154,14 @@ impl Execution<'_> {
         }
     }
 
+    /// Gives up on the transfers whose ids are bound to the era that has just ended.
+    pub(super) fn abort_era_bound(&mut self) {
+        let bound = self.books.undecided.iter().filter(|(_, u)| u.key.id.era().is_some());
+        for ticket in Vec::from_iter(bound.map(|(&ticket, _)| ticket)) {
+            self.decide(ticket, Err(Refusal { reason: Reason::Expired, leg: 0 }));
+        }
+    }
+
     /// The one step that fixes a cross-shard transfer's outcome.
     fn decide(&mut self, ticket: Ticket, verdict: Result<(), Refusal>) {
         let undecided = self.books.undecided.remove(&ticket).expect("a ticket is decided once");

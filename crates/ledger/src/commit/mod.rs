@@ -33,6 +33,7 @@
 //! # Invariants
 //!
 //! - **One outcome.** An id starts at most once, and a started id is decided exactly once.
+//! - **One era.** An id that is bound to an era commits in that era or never.
 //! - **Backed.** An account's `held` is the sum of its undecided debits, and at most its balance.
 //! - **Able.** A yes vote can always be applied: its debits are held, and an account that is owed a
 //!   credit cannot close.
@@ -88,6 +89,10 @@ impl Execution<'_> {
         let rules = self.network.rules();
         let step_ms = self.books.timers.step(parent_ms, self.now_ms, rules);
         self.books.streams.iter_mut().for_each(|stream| stream.wait(step_ms));
+        if self.now_ms < parent_ms {
+            self.books.begin_era();
+            self.abort_era_bound();
+        }
 
         // Deliveries come first, so that a vote which has arrived is not called late, and money
         // which has been released is there for the block's requests.
@@ -146,8 +151,9 @@ impl Execution<'_> {
         }
         self.ids.remember(slot, tally, key.id);
 
+        let is_of_another_era = key.id.era().is_some_and(|era| era != self.books.era);
         let verdict = match action {
-            _ if signed.request.has_expired(self.now_ms) => {
+            _ if signed.request.has_expired(self.now_ms) || is_of_another_era => {
                 Err(Refusal { reason: Reason::Expired, leg: 0 })
             }
             Action::Account(account, change) => {

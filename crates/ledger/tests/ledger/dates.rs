@@ -2,6 +2,7 @@
 
 use proptest::prelude::*;
 use tallyport_ledger::{Admission, Ledger};
+use tallyport_protocol::{CooperativeId, Era};
 
 use crate::{
     harness::{World, play},
@@ -117,6 +118,78 @@ fn a_vote_is_late_after_its_usual_time_even_if_the_date_has_stepped_back() {
         expect a shard_unavailable at leg 1
         "
     ));
+}
+
+#[test]
+fn an_id_that_is_bound_to_an_era_does_not_pay_when_its_date_comes_again() {
+    play(&format!(
+        "
+        wait {MONTH_MS}
+        block 0
+        sign bound 0:0=1 -> 0:1=1
+        bind bound 0
+        sign free 0:0=1 -> 0:1=1
+        rewind {MONTH_MS}
+        block 0
+        restart 0
+        wait {MONTH_MS}
+        submit bound free
+        expect bound expired at leg 0
+        expect free committed
+        "
+    ));
+}
+
+#[test]
+fn nor_does_it_pay_in_the_block_that_steps_back_to_its_date() {
+    play(&format!(
+        "
+        sign old 0:0=1 -> 0:1=1
+        bind old 0
+        sign new 0:0=1 -> 0:1=1
+        bind new 1
+        wait {MONTH_MS}
+        block 0
+        rewind {MONTH_MS}
+        submit old new
+        expect old expired at leg 0
+        expect new committed
+        "
+    ));
+}
+
+#[test]
+fn a_step_back_aborts_the_undecided_transfers_that_are_bound_to_an_era_and_no_others() {
+    play(&format!(
+        "
+        wait {MONTH_MS}
+        sign bound 0:0=10 -> 1:0=10
+        bind bound 0
+        sign free 0:0=10 -> 1:0=10
+        submit bound free
+        deliver 0>1
+        expect bound undecided
+        rewind {MONTH_MS}
+        deliver 1>0
+        expect bound expired at leg 0
+        expect free committed
+        "
+    ));
+}
+
+#[test]
+fn the_era_is_proved_and_only_a_step_back_ends_it() {
+    let (mut world, cooperative) = (World::new(), CooperativeId(0));
+    // The date stands still for a small error.
+    world.play(&format!("wait {MONTH_MS} \n block 0 \n rewind 5000 \n block 0"));
+    assert_eq!(world.entry_count(cooperative).era, Era::default());
+    let mut proof = world.play("rewind 1 \n block 0").entry_count(cooperative);
+    assert_eq!(
+        (proof.era, proof.check(&world.network, cooperative)),
+        (Era::default().next(), Ok(()))
+    );
+    proof.era = Era::default();
+    assert!(proof.check(&world.network, cooperative).is_err());
 }
 
 proptest! {

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `sign a 0:0=30 -> 1:0=10 2:0=20` | Signs a transfer, and names it `a`. |
 //! | `sign b freeze 1:0` | The same for `open`, `freeze`, `unfreeze` and `close`. |
+//! | `bind a 2` | Signs `a` again, with an id that is bound to the era after two steps back. |
 //! | `submit a b` | One block at their home takes these requests. |
 //! | `send a ...` | `sign`, then `submit`. |
 //! | `notify a` | Each shard that `a` only credits takes its notice in a block. |
@@ -19,8 +20,8 @@
 //! | `expect 0:0 has 70` | The balance, then any `held 30`, `frozen`, `closed` or `unknown`. |
 
 use tallyport_protocol::{
-    Account, AccountChange, AccountId, AccountStatus, Action, Amount, Few, Leg, Network, Notice,
-    Outcome, Request, ShardId, Transfer,
+    Account, AccountChange, AccountId, AccountStatus, Action, Amount, Era, Few, Leg, Network,
+    Notice, Outcome, Request, ShardId, Transfer,
 };
 
 use super::World;
@@ -50,6 +51,13 @@ impl World {
                 if verb == "send" {
                     self.step(&["submit", name]);
                 }
+            }
+            ["bind", name, steps] => {
+                let era =
+                    (0..steps.parse().unwrap()).fold(Era::default(), |era, _: u32| era.next());
+                let mut request = self.named[name].request.clone();
+                request.key.id = era.bind(request.key.id);
+                self.named.insert(name.to_owned(), self.sign(request));
             }
             ["submit", ref names @ ..] => {
                 self.submit(&Vec::from_iter(names.iter().map(|name| self.named[*name].clone())));

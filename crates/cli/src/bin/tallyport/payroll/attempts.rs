@@ -4,29 +4,34 @@
 //! begun. So each transfer has one chain of attempts, and an attempt's id spells out where it belongs:
 //!
 //! ```text
-//! | a whole minute, 48 bits | 7 | attempt, 12 | 0b10 | hash of the name, 46 | transfer, 16 |
+//! | a minute + attempt ms, 48 bits | 8 | era, 12 | 0b10 | hash of the name, 46 | transfer, 16 |
 //! ```
 //!
 //! A run sends an attempt only if it knows that no earlier one paid. It knows that from home's abort,
 //! whose reason says which attempt is [next](Attempt::after), or from the [trail](super::trail). Two
 //! runs at once therefore send the same requests, and the ledger decides each only once.
+//!
+//! A chain is in order of [`Era`], then of minute, then of number. Block time never goes back within
+//! an era, and home commits no attempt outside its own. So one that is over stays over, whatever
+//! the clocks do.
 
 use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_client::IdempotencyKey;
-use tallyport_protocol::{Action, Domain, Reason, Request, RequestId, Rules, Transfer};
+use tallyport_protocol::{Action, Domain, Era, Reason, Request, RequestId, Rules, Transfer};
 
 const NAME: Domain = Domain::new("tallyport payroll name");
 
 /// When one minute's attempts expire, the next minute's can run.
 const MINUTE_MS: u64 = IdempotencyKey::LIFETIME_MS;
 
-const LAST_NUMBER: u16 = 0xfff;
+/// An attempt's number is the milliseconds of its id's time.
+const LAST_NUMBER: u16 = 999;
 const NAME_MASK: u64 = (1 << 46) - 1;
 
-/// What makes an id a UUIDv7.
-const MARKS: u128 = (0x7 << 76) | (0b10 << 62);
+/// What makes an id a UUID.
+const VARIANT: u128 = 0b10 << 62;
 
 /// A payroll's name, as its ids have it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,39 +44,43 @@ impl Name {
     }
 }
 
-/// A link of a transfer's chain. Later links are greater.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-#[derive(BorshSerialize, BorshDeserializeBounded)]
+/// A link of a transfer's chain.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserializeBounded)]
 pub struct Attempt {
+    pub era: Era,
     minute: u64,
     number: u16,
 }
 
 impl Attempt {
     pub fn of(id: RequestId) -> Self {
-        let number = (u128::from_be_bytes(id.0) >> 64) as u16 & LAST_NUMBER;
-        Self { minute: id.time_ms() / MINUTE_MS, number }
+        let (minute, number) = (id.time_ms() / MINUTE_MS, (id.time_ms() % MINUTE_MS) as u16);
+        Self { era: id.era().unwrap_or_default(), minute, number: number.min(LAST_NUMBER) }
     }
 
     /// The link that follows one which was aborted for this reason.
     pub fn after(self, reason: Reason) -> Self {
         match reason {
-            _ if self.number == LAST_NUMBER => Self { minute: self.minute + 1, number: 0 },
-            Reason::Expired => Self { minute: self.minute + 1, number: 0 },
+            _ if self.number == LAST_NUMBER => Self { minute: self.minute + 1, number: 0, ..self },
+            Reason::Expired => Self { minute: self.minute + 1, number: 0, ..self },
             _ => Self { number: self.number + 1, ..self },
         }
     }
 
-    /// The first link that no block before this date could admit.
-    pub fn first_from(time_ms: u64, rules: &Rules) -> Self {
-        Self { minute: (time_ms + u64::from(rules.id_lead_ms)).div_ceil(MINUTE_MS), number: 0 }
+    /// This link, unless it is before `open` or of another era.
+    pub fn at_least(self, open: Self) -> Self {
+        if self.era == open.era && self.minute >= open.minute { self } else { open }
     }
 
-    /// The first link that could commit after a block of this date. Every earlier one has expired,
-    /// and its votes are overdue.
-    pub fn first_open(time_ms: u64, rules: &Rules) -> Self {
+    /// The first link that could commit after a block of this era and date. Every earlier one is of
+    /// an era that has ended, or has expired and its votes are overdue.
+    ///
+    /// It is also late enough that no block dated before `since_ms` could admit it.
+    pub fn first_open(era: Era, time_ms: u64, since_ms: u64, rules: &Rules) -> Self {
         let longest_ms = IdempotencyKey::LIFETIME_MS + u64::from(rules.vote_deadline_ms);
-        Self { minute: time_ms.saturating_sub(longest_ms).div_ceil(MINUTE_MS), number: 0 }
+        let from_ms =
+            time_ms.saturating_sub(longest_ms).max(since_ms + u64::from(rules.id_lead_ms));
+        Self { era, minute: from_ms.div_ceil(MINUTE_MS), number: 0 }
     }
 }
 
@@ -95,13 +104,15 @@ impl Place {
 
     pub fn request(self, transfer: &Transfer) -> Request {
         let submitter = transfer.debits[0].account.cooperative;
-        IdempotencyKey::from(self.id()).request(submitter, Action::Transfer(transfer.clone()))
+        // All of a minute's attempts expire together.
+        let lifetime_ms = MINUTE_MS - u64::from(self.attempt.number);
+        Request::new(submitter, self.id(), lifetime_ms, Action::Transfer(transfer.clone()))
     }
 
     fn id(self) -> RequestId {
-        let Self { name, transfer, attempt: Attempt { minute, number } } = self;
+        let Self { name, transfer, attempt: Attempt { era, minute, number } } = self;
         let [time_ms, number, name] = [minute * MINUTE_MS, number.into(), name.0].map(u128::from);
-        let bits = (time_ms << 80) | (number << 64) | (name << 16) | u128::from(transfer);
-        RequestId((bits | MARKS).to_be_bytes())
+        let bits = ((time_ms + number) << 80) | VARIANT | (name << 16) | u128::from(transfer);
+        era.bind(RequestId(bits.to_be_bytes()))
     }
 }

@@ -90,10 +90,15 @@ impl Payer<'_> {
         Payment { transfer, progress }: &mut Payment,
         trail: &Trail,
     ) -> Result<(), Error> {
+        let has_outlived = |attempt| trail.has_outlived(attempt, transfer);
         let attempt = match (trail.paid(number), progress.next_attempt()) {
             _ if progress.outcome() == Some(Outcome::Committed) => return Ok(()),
             (Some(paid), _) => paid,
-            (None, Some(next)) if is_owed => next.max(trail.first_open(transfer)),
+            (None, Some(next)) if is_owed => next.at_least(trail.first_open(transfer)),
+            // Home would not even abort an attempt that a wrong clock dated, until its date came.
+            (None, None) if progress.id().map(Attempt::of).is_some_and(has_outlived) => {
+                trail.first_open(transfer)
+            }
             (None, _) => return Ok(()),
         };
         let request = Place { name: trail.name, transfer: number, attempt }.request(transfer);

@@ -2,7 +2,7 @@
 //!
 //! Every commit leaves a debit in its submitter's feed, which has no gaps, and the debit has the
 //! [id](super::attempts). So the feed up to a block names every attempt that has paid. Of the others,
-//! those that expired well before that block's date never will.
+//! those of earlier eras never will, nor will those that expired well before that block's date.
 //!
 //! That date counts only as far as this machine's clock has come too, so a shard whose clocks jump
 //! ahead closes no attempt that another run could still send.
@@ -15,7 +15,7 @@ use std::{
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use tallyport_client::{Client, Selection, health::survey_shard, unix_ms};
-use tallyport_protocol::{AccountId, CooperativeId, Entry, RequestId, ShardId, Transfer};
+use tallyport_protocol::{CooperativeId, Entry, RequestId, ShardId, Transfer};
 
 use super::attempts::{Attempt, Name, Place};
 use crate::answer::warn;
@@ -36,6 +36,8 @@ pub struct Trail<'a> {
     paid: BTreeMap<u16, Attempt>,
     /// The other payrolls in the feeds, and whether all that each has paid is in this one too.
     others: BTreeMap<Name, bool>,
+    /// The shards that are known to have been read as of a block from after this run began.
+    present: BTreeSet<ShardId>,
 }
 
 #[derive(Clone, Copy)]
@@ -51,8 +53,8 @@ impl<'a> Trail<'a> {
         transfers: &'a [Transfer],
         since_ms: Option<u64>,
     ) -> Self {
-        let (submitters, paid, others) = Default::default();
-        Self { client, name, transfers, since_ms, submitters, paid, others }
+        let (submitters, paid, others, present) = Default::default();
+        Self { client, name, transfers, since_ms, submitters, paid, others, present }
     }
 
     /// Reads on to the present. Fails if the payroll's name has paid for other transfers.
@@ -61,7 +63,8 @@ impl<'a> Trail<'a> {
         let submitters = BTreeSet::from_iter(submitters);
         if self.submitters.is_empty() {
             let homes = submitters.iter().filter_map(|&it| self.client.network().shard_of(it));
-            join_all(BTreeSet::from_iter(homes).into_iter().map(|it| self.find_present(it))).await;
+            let found = BTreeSet::from_iter(homes).into_iter().map(|it| self.find_present(it));
+            self.present = join_all(found).await.into_iter().flatten().collect();
         }
         for submitter in submitters {
             let reading = self.read(submitter).await?;
@@ -80,6 +83,14 @@ impl<'a> Trail<'a> {
         self.submitters[&transfer.debits[0].account.cooperative].first_open
     }
 
+    /// Whether an attempt from an earlier run is of an era that has ended. An old block's era would
+    /// differ from it too, and so does not count.
+    pub fn has_outlived(&self, attempt: Attempt, transfer: &Transfer) -> bool {
+        let home = self.client.network().shard_of(transfer.debits[0].account.cooperative);
+        home.is_some_and(|home| self.present.contains(&home))
+            && attempt.era != self.first_open(transfer).era
+    }
+
     /// Whether these payments seem to have been begun under another name, and not under this one.
     pub fn is_a_copy(&self) -> bool {
         self.paid.is_empty() && self.others.values().any(|&is_alike| is_alike)
@@ -87,24 +98,26 @@ impl<'a> Trail<'a> {
 
     /// Sees to it that no later read is of an old block, which would hide what has been paid since.
     /// A shard that has halted has no pulse, and then the latest block of any replica must do.
-    async fn find_present(&self, home: ShardId) {
-        if self.client.pulse(home).await.is_err() {
-            survey_shard(self.client, home).await;
+    /// Returns the shard if it has a pulse.
+    async fn find_present(&self, home: ShardId) -> Option<ShardId> {
+        if self.client.pulse(home).await.is_ok() {
+            return Some(home);
         }
+        survey_shard(self.client, home).await;
+        None
     }
 
     async fn read(&mut self, submitter: CooperativeId) -> Result<Reading> {
         let (client, rules) = (self.client, self.client.network().rules());
         // The entries are read afterwards, and so reach at least this block.
-        let read = client.balance(AccountId { cooperative: submitter, member: 0 }).await?;
-        let time_ms = read.proof.certified.header.time_ms.min(unix_ms());
-        let first_open = Attempt::first_open(time_ms, rules);
+        let block = client.statement(submitter, u64::MAX).await?;
         // No run makes an attempt that could pay in a block dated before the search begins.
-        let first_open = first_open.max(Attempt::first_from(self.since_ms.unwrap_or(0), rules));
+        let (time_ms, since_ms) = (block.time_ms.min(unix_ms()), self.since_ms.unwrap_or(0));
+        let first_open = Attempt::first_open(block.era, time_ms, since_ms, rules);
 
         let statements = client.statements(submitter, ())?;
         let after = self.submitters.get(&submitter).map_or(0, |reading| reading.cursor);
-        let dates_ms = self.since_ms.unwrap_or(0)..u64::MAX;
+        let dates_ms = since_ms..u64::MAX;
         let mut selection = Selection { member: None, after, dates_ms };
         let mut page = statements.page(&selection, PAGE_ENTRIES).await?;
         let latest = page.latest;

@@ -1,0 +1,34 @@
+# Ids that are bound to an era
+
+**The ledger counts the steps back of block time. A payroll's ids carry that count, and home commits them only while
+it is the present one.**
+
+## The problem
+
+A [payroll without its record](a-payroll-without-a-record.md) took an attempt to be over once the date had passed it.
+But [dates step back](dates-that-step-back.md). We knew that an expired attempt could come alive, and thought it remote,
+since the clocks had to be set back to its very minute. An audit found the mirror, which needs only one error:
+
+1. Every clock is ahead. A run sends an attempt of that future, and ends with an unknown outcome.
+2. The clocks are put right. Another machine, which cannot know of that attempt, pays the payroll.
+3. A liar sends the first attempt when its date comes. On a real network the payee got 200 for a payroll of 100.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Tell people to finish a payroll where its record is | It loses the promise that any machine will do. |
+| Abort every request that was made before a step back | A key's id says only its date, and must be the same at every gateway. |
+| A count in each request | It changes the formats of requests and receipts, and both verifiers. |
+| **A count in the id, for those who ask** | Only the proof of a count of entries changes, by two bytes. Keys work as before. |
+
+## Details
+
+- The count is in the leaf of that proof, and not beside the roots, which history keeps for every block. One proof gives a
+  run the era, the date and how far to read the feed.
+- The id had no bits to spare, and a shorter hash of the name would collide sooner. So the era has the 12 bits that the
+  attempt's number had, and the number became the milliseconds of the id's time. A minute now has 1,000 attempts, not 4,096.
+- The block that steps back aborts the bound transfers that are undecided. Otherwise one could commit after a run of the
+  new era had read the feed.
+- A run replaces an attempt on its record whose era has ended. Before, one from a wrong future held the payroll up until its date.
+- The count wraps at 4,096, so eras are compared only for equality. A run that reads an old era sends an attempt that is dead, which is harmless.
