@@ -18,7 +18,7 @@ use crate::desk::{Record, Stage};
 #[schema(value_type = String, pattern = "^[0-9]{1,10}:[0-9]{1,10}$", examples("1:7"))]
 pub struct AccountNumber(pub AccountId);
 
-/// A request's id: a UUIDv7.
+/// A request's id: a UUID that begins with its time.
 #[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
 #[schema(value_type = String, format = "uuid")]
 pub struct Id(pub RequestId);
