@@ -97,3 +97,4 @@
 | Requests that a client's wrong clock had dated ahead kept its window full for 15 s after the clock was put right. | Simulator seed 111552, at `514f0b0` | A full window gives them up as unknown. |
 | A gateway whose clock had been wrong for a moment held a new key for 15 s, and then refused it for that clock. It waited for replicas that had missed its one question about the id. | A review of the simulator, which gave gateways 20 s | They are asked again, and the clocks are judged again meanwhile. The simulator allows 10 s. |
 | A payroll without its record paid twice if block time stepped back, and a liar sent an earlier attempt when that attempt's date came. | An audit, with a test on a real network | [A payroll's ids are bound to an era](ids-bound-to-an-era.md). |
+| A copy of a payroll under another name could be begun while its shard was halted, on the word of replicas that were behind, and paid again afterwards. | An audit | Without `--name` or `--key`, a payroll begins only after a pulse. |

@@ -19,6 +19,9 @@ use crate::{
 const AS_ONE: &str = "transfer --csv pay.csv";
 const BY_LINE: &str = "transfer --csv pay.csv --line-by-line";
 
+/// The name that it has anyway. Only a payroll whose name is given can be begun in a [`Stall`].
+const NAMED: &str = "--name pay.csv";
+
 fn write(scratch: &Scratch, lines: &str) {
     fs::write(scratch.path("pay.csv"), format!("from,to,amount\n{lines}")).unwrap();
 }
@@ -137,7 +140,7 @@ fn what_was_paid_behind_a_killed_commands_back_is_not_paid_again() {
         write(&scratch, "0:1,2:1,100\n0:1,2:2,20\n");
         // A copy of the record from before the outcome is what a kill at that moment leaves.
         let stall = Stall::begin(&scratch);
-        let mut run = start(&scratch, pay);
+        let mut run = start(&scratch, &format!("{pay} {NAMED}"));
         wait_for_wave(&scratch, 0);
         scratch.shell("cp -r tallyport-dev/client/payrolls in-doubt").exits(0);
         drop(stall);
@@ -155,7 +158,7 @@ fn an_interrupted_payroll_says_what_is_unknown_and_finishes_later() {
     let _dev = scratch.dev(ONE_SHARD);
     let stall = Stall::begin(&scratch);
     write(&scratch, &"0:1,1:1,1\n".repeat(300));
-    let run = start(&scratch, BY_LINE);
+    let run = start(&scratch, &format!("{BY_LINE} {NAMED}"));
     wait_for_wave(&scratch, 0);
     scratch.run(BY_LINE).exits(2).says("another process is paying");
     kill_process(Pid::from_child(&run), Signal::INT).unwrap();
@@ -176,7 +179,7 @@ fn a_request_that_expired_while_nobody_ran_it_is_replaced() {
     write(&scratch, "0:1,1:1,100\n");
     // The replicas that are given the request lose it when they stop.
     let stall = Stall::begin(&scratch);
-    let unknown = scratch.json(&format!("{AS_ONE} --timeout 3"), 3);
+    let unknown = scratch.json(&format!("{AS_ONE} {NAMED} --timeout 3"), 3);
     let replicas = scratch.replicas();
     replicas.folder().replicas().for_each(|id| replicas.kill(id).unwrap());
     std::mem::forget(stall);
@@ -198,7 +201,7 @@ fn an_edit_a_copy_and_a_damaged_record_are_noticed() {
     let mut dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
     write(&scratch, "0:1,1:1,100\n0:1,1:2,20\n");
     let stall = Stall::begin(&scratch);
-    scratch.json(&format!("{BY_LINE} --timeout 3"), 3);
+    scratch.json(&format!("{BY_LINE} {NAMED} --timeout 3"), 3);
     drop(stall);
     dev.end(Signal::TERM);
     fs::rename(scratch.path("pay.csv"), scratch.path("copy.csv")).unwrap();
@@ -246,6 +249,23 @@ fn a_payroll_whose_record_is_lost_pays_nobody_again() {
         assert_ne!(again["paid_before"], 0);
         assert_eq!(scratch.balance("0:1"), (OPENING - 120, 0));
     }
+}
+
+/// The replicas within reach may all be behind, so their feed cannot show that it is no copy.
+#[test]
+fn a_payroll_that_could_be_a_copy_is_not_begun_until_its_shard_has_a_pulse() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let there = other_machine(&scratch);
+    write(&scratch, "0:1,1:1,100\n");
+    fs::copy(scratch.path("pay.csv"), scratch.path("copy.csv")).unwrap();
+    let stall = Stall::begin(&scratch);
+    scratch.json("transfer --csv copy.csv --timeout 3", 3);
+    drop(stall);
+
+    scratch.json(&format!("{AS_ONE} {there}"), 0);
+    scratch.run("transfer --csv copy.csv").exits(2).says("under another name");
+    assert_eq!(scratch.balance("1:1"), (OPENING + 100, 0));
 }
 
 #[test]
@@ -387,7 +407,7 @@ fn leave_an_attempt_in_doubt(scratch: &Scratch, error: &str) -> RequestId {
     let mut dev = scratch.dev_with_clock(&format!("{ONE_SHARD} --no-gateways"), error);
     write(scratch, "0:1,1:1,100\n");
     let stall = Stall::begin(scratch);
-    let first = scratch.command_with_clock(&format!("{AS_ONE} --timeout 3 --json"), error);
+    let first = scratch.command_with_clock(&format!("{AS_ONE} {NAMED} --timeout 3 --json"), error);
     let id = Ran::of(first).exits(3).json()["id"].as_str().unwrap().parse().unwrap();
     let replicas = scratch.replicas();
     replicas.folder().replicas().for_each(|id| replicas.kill(id).unwrap());

@@ -84,6 +84,10 @@ pub async fn run(
     let since_ms = made_ms.map(|made_ms| made_ms.saturating_sub(KEY_MARGIN_MS));
     let mut trail = Trail::new(&client, Name::of(name), &transfers, since_ms);
     if Record::is_new(&payrolls, name, may_repeat, &transfers)? {
+        // Ids keep a payroll from paying twice under one name. Only a fresh feed shows another name.
+        if !may_repeat && let Err(error) = trail.await_present(session.timeout).await {
+            return session.unanswered(error);
+        }
         if let Err(error) = trail.catch_up().await {
             return session.unanswered(error.downcast::<client::Error>()?);
         }

@@ -10,12 +10,14 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
+    time::Duration,
 };
 
 use anyhow::{Result, ensure};
-use futures::future::join_all;
-use tallyport_client::{Client, Selection, health::survey_shard, unix_ms};
+use futures::future::{join_all, try_join_all};
+use tallyport_client::{Client, Error, Selection, health::survey_shard, unix_ms};
 use tallyport_protocol::{CooperativeId, Entry, RequestId, ShardId, Transfer};
+use tokio::time::{sleep, timeout};
 
 use super::attempts::{Attempt, Name, Place};
 use crate::answer::warn;
@@ -24,6 +26,9 @@ use crate::answer::warn;
 const MANY_ENTRIES: u64 = 500_000;
 
 const PAGE_ENTRIES: usize = 16_384;
+
+/// How long after a pulse has failed the next is asked for.
+const PULSE_PAUSE: Duration = Duration::from_millis(200);
 
 pub struct Trail<'a> {
     client: &'a Client,
@@ -57,16 +62,28 @@ impl<'a> Trail<'a> {
         Self { client, name, transfers, since_ms, submitters, paid, others, present }
     }
 
+    /// Waits for a pulse of each home, after which no read can miss what was paid before this call.
+    pub async fn await_present(&mut self, patience: Duration) -> Result<(), Error> {
+        let client = self.client;
+        let pulses = self.homes().into_iter().map(async |home| {
+            let pulse = async {
+                while client.pulse(home).await.is_err() {
+                    sleep(PULSE_PAUSE).await;
+                }
+            };
+            timeout(patience, pulse).await.map(|()| home).map_err(|_| Error::Unavailable(home))
+        });
+        self.present.extend(try_join_all(pulses).await?);
+        Ok(())
+    }
+
     /// Reads on to the present. Fails if the payroll's name has paid for other transfers.
     pub async fn catch_up(&mut self) -> Result<()> {
-        let submitters = self.transfers.iter().map(|it| it.debits[0].account.cooperative);
-        let submitters = BTreeSet::from_iter(submitters);
-        if self.submitters.is_empty() {
-            let homes = submitters.iter().filter_map(|&it| self.client.network().shard_of(it));
-            let found = BTreeSet::from_iter(homes).into_iter().map(|it| self.find_present(it));
+        if self.submitters.is_empty() && self.present.is_empty() {
+            let found = self.homes().into_iter().map(|it| self.find_present(it));
             self.present = join_all(found).await.into_iter().flatten().collect();
         }
-        for submitter in submitters {
+        for submitter in self.cooperatives() {
             let reading = self.read(submitter).await?;
             self.submitters.insert(submitter, reading);
         }
@@ -94,6 +111,18 @@ impl<'a> Trail<'a> {
     /// Whether these payments seem to have been begun under another name, and not under this one.
     pub fn is_a_copy(&self) -> bool {
         self.paid.is_empty() && self.others.values().any(|&is_alike| is_alike)
+    }
+
+    /// Those that submit its transfers.
+    fn cooperatives(&self) -> BTreeSet<CooperativeId> {
+        self.transfers.iter().map(|it| it.debits[0].account.cooperative).collect()
+    }
+
+    fn homes(&self) -> BTreeSet<ShardId> {
+        self.cooperatives()
+            .into_iter()
+            .filter_map(|it| self.client.network().shard_of(it))
+            .collect()
     }
 
     /// Sees to it that no later read is of an old block, which would hide what has been paid since.
