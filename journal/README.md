@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each design decision: the problem, the options with their numbers, and the wrong guesses.
-An entry says what was true when it was written.
+An entry says what was true when it was written. One that a later decision replaced says so at its top.
 
 ## Where it stands
 
@@ -71,6 +71,8 @@ An entry says what was true when it was written.
 - [What a gateway keeps, and what that costs](the-gateway.md)
 - [The caller's key is the id, and a gateway is a cache](the-key-is-the-id.md)
 - [A payroll finds its earlier runs in the ledger](a-payroll-without-a-record.md)
+- [Ids that are bound to an era](ids-bound-to-an-era.md)
+- [Repeats of old keys](repeats-of-old-keys.md)
 - [One verdict in two languages](one-verdict-in-two-languages.md)
 - [A verifier from the document](a-verifier-from-the-document.md)
 - [The console believes no replica](the-console.md)
@@ -84,8 +86,6 @@ An entry says what was true when it was written.
 - [The checker rebuilds each account from heights, and searches for no order](checker.md)
 - [The simulator](simulator.md)
 - [A lost gateway is a drill inside an ordinary run](losing-gateways.md)
-- [Repeats of old keys](repeats-of-old-keys.md)
-- [Ids that are bound to an era](ids-bound-to-an-era.md)
 - [An adversary that aims](an-adversary-that-aims.md)
 - [The workload generator keeps its own books](workload-amounts.md)
 - [Bugs found in the first review of the ledger](ledger-bugs.md)

@@ -1,5 +1,7 @@
 # A command that may die at any moment
 
+**Partly superseded.** An id alone now gets a receipt from [the archive](a-catalog-in-the-ledger.md), and [a key](the-key-is-the-id.md) makes a repeat safe.
+
 A `tallyport transfer` can time out, be interrupted or be killed after its request has left. Whoever
 then runs it again makes a new id, and pays twice. This is reasoned from the promises; nothing here
 was measured.

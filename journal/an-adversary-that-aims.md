@@ -54,8 +54,8 @@ Removed: the four above, and these.
 | A killed replica's peers never saw its links close | They do |
 | Liars had the same links as everyone | Colluders have the shortest |
 
-What remains, in the simulator (S) and the checker (C). The brief promises an outcome within 10 s "once every involved shard
-has 2f+1 correct, connected replicas", and says that before that a transfer "may be delayed or refused".
+What remains, in the simulator (S) and the checker (C). The promise is an outcome within 10 s once every involved shard
+has five correct, connected replicas. Before that, a transfer may be delayed or refused.
 
 | | Excused | Why |
 |---|---|---|
@@ -74,7 +74,7 @@ has 2f+1 correct, connected replicas", and says that before that a transfer "may
 | C | A cooperative that floods has no deadline during its flood | The promise would otherwise need unbounded memory. Every other cooperative keeps it |
 | C | The 10 s begin again with a new gateway, if the only one was stopped within them | The cooperative had no client |
 | C | "Never paid" in place of an abort, within the same 10 s, for a key that is over 50 s old | Memory for ids is bounded. It must have no other outcome, and move nothing |
-| C | A read has no deadline | The brief gives it none |
+| C | A read has no deadline | None is promised |
 | C | A search among unknown outcomes gives up after 20 million steps | It is subset sum. With quorums, an unknown outcome is a violation already |
 
 The simulator still replaces TCP and the file system, and charges nothing for CPU time. So it has no floods or

@@ -1,5 +1,7 @@
 # Entries are kept beside their block's decisions
 
+**Partly superseded.** Entries no longer share a cap with outcomes: both are [archived](a-catalog-in-the-ledger.md).
+
 ## The problem
 
 A cooperative must learn of every debit and credit, certified, and be able to tell when a replica

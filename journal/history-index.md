@@ -1,5 +1,7 @@
 # History needs no index per decision
 
+**Superseded.** History is no longer a capped set of pages. It is [segments with a catalog](a-catalog-in-the-ledger.md), kept in an archive.
+
 ## The problem
 
 A replica must find any recent outcome by its id. It records 2,000 to 6,000 decisions a second, and up

@@ -1,8 +1,9 @@
 # A payroll that can be run again
 
+**Partly superseded.** The ids are [now derived](a-payroll-without-a-record.md), and the record is only a cache.
+
 Whoever sees a payroll die halfway runs it again, perhaps after editing or renaming the file. This is
-reasoned from the promises; nothing here was measured. The ids have [since been derived](a-payroll-without-a-record.md)
-after all.
+reasoned from the promises; nothing here was measured.
 
 **Requests are recorded, not derived.** Ids derived from the file would need no record, but an id
 carries its time and a request expires within a minute of it. A run an hour later needs new ids for

@@ -33,7 +33,7 @@ Only the chosen one was built. The others fell to an attack on paper.
 | **A wait that nothing restarts.** | Nothing: four correct peers end it. |
 
 We made the same mistake once more. The first version counted a peer when its answer with blocks was short, and so had to be all
-that it had. A reviewer's liars padded their blocks to 520 KiB, and released one just before each question. Now a peer names
+that it had. In a review, liars padded their blocks to 520 KiB, and released one just before each question. Now a peer names
 its latest block, and R keeps that one target until it has reached it.
 
 ## How long a restart stalls a shard

@@ -1,5 +1,7 @@
 # A replica rejoins when its nonce is in a final block
 
+**Partly superseded.** The nonce stands. The rule for a shard that cannot finalize it [was replaced](rejoining-among-liars.md).
+
 **The problem.** A disk that was rolled back looks like a good one, and the engine does not guard
 against it: in the trials before the first commit, a wiped replica voted again within a second. A
 second vote in one view makes it a third liar.
@@ -22,4 +24,4 @@ ordinary way. It costs one block of delay. It would need another look if leaders
 since a replica could then have voted ahead of the view that it was in.
 
 A shard that needs the replica cannot finalize its nonce. The first rule for that case let two liars halt
-a shard. [rejoining-among-liars.md](rejoining-among-liars.md) has the rule that replaced it.
+a shard.

@@ -20,7 +20,7 @@ waited for over 10 s, with no fault at all. A `GET` of one of those ids took 0.1
 
 | Option | Why not, or why |
 |---|---|
-| A larger cache of segments | A minute of one shard at the brief's load is about 14 MB, in each replica. |
+| A larger cache of segments | A minute of one shard at the usual load is about 14 MB, in each replica. |
 | A filter of ids in the catalog | It would be exact from the first lookup, but it would be state, in every snapshot and for every decision. |
 | A roster in memory: 8 bytes for each id, and the digest of the bytes that were proved | Chosen. No format changes, and a replica that is asked nothing pays nothing. |
 | Quicker retries by the client | Each would repeat the work that used the time up. |

@@ -1,5 +1,8 @@
 # What a gateway keeps, and what that costs
 
+**Superseded**, but for the status codes and what co-payers sign. A gateway now [stores no keys or outcomes](the-key-is-the-id.md), and its
+entries are [only a cache](statements-by-links.md). The figures are of the old design.
+
 A gateway must pay once for a key whatever crashes, carry 10,000 transfers/s, and add at most 20 ms
 at p99 to the Rust client. **It carries the rate. It met the 20 ms in two of the three quietest
 runs, so that target is not yet shown.**

@@ -1,5 +1,7 @@
 # How long to wait for a leader, and how fast to cut blocks
 
+**Partly superseded.** Waits [now have a bound](waits-that-liars-cannot-grow.md), and a peer that only seems gone no longer counts as leaving a view.
+
 **The problem.** Under `leader-churn` some shard is always waiting for a leader, so p99 includes that
 wait. The engine's timeouts are fixed and count from the start of a view, so they must cover an idle
 shard's heartbeat: 220 ms or more. And it skips a silent leader by watching everyone's votes, which
