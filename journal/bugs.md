@@ -98,3 +98,4 @@
 | A gateway whose clock had been wrong for a moment held a new key for 15 s, and then refused it for that clock. It waited for replicas that had missed its one question about the id. | A review of the simulator, which gave gateways 20 s | They are asked again, and the clocks are judged again meanwhile. The simulator allows 10 s. |
 | A payroll without its record paid twice if block time stepped back, and a liar sent an earlier attempt when that attempt's date came. | An audit, with a test on a real network | [A payroll's ids are bound to an era](ids-bound-to-an-era.md). |
 | A copy of a payroll under another name could be begun while its shard was halted, on the word of replicas that were behind, and paid again afterwards. | An audit | Without `--name` or `--key`, a payroll begins only after a pulse. |
+| A gateway that had just restarted asked for signatures on a transfer that another gateway had completed. | `only_the_ledger_calls_a_transfer_unsigned`, on a busy machine | A repeat waits for the ledger's word, as a first call does. |

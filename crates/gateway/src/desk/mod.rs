@@ -197,6 +197,7 @@ impl Desk {
             Some(case) => (case, false),
             None => self.admit(&key, &request).await?,
         };
+        self.await_completion(&case).await;
         let mut record = if case.record.get().request.action == request.action {
             self.show(&case, wait).await?
         } else {
@@ -280,7 +281,7 @@ impl Desk {
         key: &IdempotencyKey,
         request: &Request,
     ) -> Result<(Arc<Case>, bool), Refusal> {
-        let (mut now, made_ms) = (self.now().await, key.id().time_ms());
+        let mut now = self.now().await;
         if Self::untimely(request, now).is_some() {
             // The key may have been used at another gateway, or when the clocks were different. Finding
             // out can take long, and clocks can be put right meanwhile.
@@ -307,22 +308,25 @@ impl Desk {
             return Err(Refusal::Overloaded);
         }
         let record = Record::new(self.network(), key.clone(), request.clone(), Consents::new());
-        let is_collecting = record.is_collecting();
-        let (case, is_new) = self.take_up(record);
-        if is_collecting {
-            // It may have been completed elsewhere. A key that was only just made has had no time for
-            // that, and is not kept waiting.
-            let age = Duration::from_millis(now.shard_ms.saturating_sub(made_ms));
-            let known = async {
-                tokio::select! {
-                    biased;
-                    _ = case.record.once(|record| !record.is_collecting()) => {}
-                    true = self.client.is_unused(request.key) => {}
-                }
-            };
-            self.within(age.min(COMPLETION_PATIENCE), known).await;
+        Ok(self.take_up(record))
+    }
+
+    /// Gives a request that lacks signatures here a moment to turn out completed elsewhere. A key
+    /// that was only just made has had no time for that, and is not kept waiting.
+    async fn await_completion(&self, case: &Case) {
+        let record = case.record.get();
+        if !record.is_collecting() {
+            return;
         }
-        Ok((case, is_new))
+        let age_ms = self.now().await.shard_ms.saturating_sub(record.id().time_ms());
+        let known = async {
+            tokio::select! {
+                biased;
+                _ = case.record.once(|record| !record.is_collecting()) => {}
+                true = self.client.is_unused(record.request.key) => {}
+            }
+        };
+        self.within(Duration::from_millis(age_ms).min(COMPLETION_PATIENCE), known).await;
     }
 
     /// An expired request pays nobody, so sending it is only a question, and is always allowed.
