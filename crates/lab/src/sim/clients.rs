@@ -12,7 +12,8 @@ use std::{
 use rand::RngExt;
 use tallyport_client::{Client, Config, Credentials, Decided, Error, Heights};
 use tallyport_protocol::{
-    Action, CooperativeId, Outcome as Verdict, Request, RequestId, SignedRequest, Tagger, Tags,
+    Action, CooperativeId, MAX_LIFETIME_MS, Outcome as Verdict, Request, RequestId, SignedRequest,
+    Tagger, Tags,
 };
 
 use super::{
@@ -68,12 +69,15 @@ pub struct Cooperative<'a> {
     misdated: RefCell<BTreeSet<RequestId>>,
     /// Whether it has stopped waiting for one of those.
     has_abandoned: Cell<bool>,
+    /// The ids that a client has taken, and not refused, before home had rightly forgotten them.
+    timely: RefCell<BTreeSet<RequestId>>,
 }
 
 impl<'a> Cooperative<'a> {
     pub fn new(world: &'a World, number: u32) -> Self {
         let (id, host) = (CooperativeId(number), world.scenario.client_host(number));
-        let (client, heights, started, signed, misdated, has_abandoned) = Default::default();
+        let (client, heights, started, signed, misdated, has_abandoned, timely) =
+            Default::default();
         let cooperative = Self {
             world,
             id,
@@ -85,6 +89,7 @@ impl<'a> Cooperative<'a> {
             signed,
             misdated,
             has_abandoned,
+            timely,
         };
         cooperative.resume();
         cooperative
@@ -163,7 +168,11 @@ impl<'a> Cooperative<'a> {
             return self.abandon(signed).await;
         }
 
+        let is_timely = !is_forgotten || self.must_be_kept(key.id);
         let answer = self.pursue(signed, sent + wait).await;
+        if is_timely && !matches!(answer, Err(Error::Refused)) {
+            self.timely.borrow_mut().insert(key.id);
+        }
         match &answer {
             Ok(decided) => {
                 self.verify(decided);
@@ -242,15 +251,23 @@ impl<'a> Cooperative<'a> {
         }
     }
 
+    /// Whether an id is under a lifetime old by any date that a correct replica would vote for.
+    fn must_be_kept(&self, id: RequestId) -> bool {
+        let World { scenario, time, .. } = self.world;
+        let lead_ms = u64::from(scenario.network.timing().clock_tolerance_ms) + 2 * SKEW_MS as u64;
+        time.date_ms(scenario.auditor_host()) + lead_ms <= id.time_ms() + MAX_LIFETIME_MS
+    }
+
     /// Whether home forgot the id without deciding it. It may do that if it allows no time after an
-    /// outage, or the id was born old.
+    /// outage, or the id was born old, or it was rightly forgotten before it was first sent.
     fn may_be_forgotten_unseen(&self, signed: &SignedRequest) -> bool {
         let World { scenario, watch, .. } = self.world;
         let (chains, key) = (&watch.lock().chains, signed.request.key);
         let is_rash = scenario.network.rules().outage_grace_ms == 0;
+        let is_belated = !self.timely.borrow().contains(&key.id);
         chains.outcome(key).is_none()
             && chains.is_forgotten(key)
-            && (is_rash || self.misdated.borrow().contains(&key.id))
+            && (is_rash || is_belated || self.misdated.borrow().contains(&key.id))
     }
 
     /// Checks a receipt as a stranger would, and against what the shards did.
