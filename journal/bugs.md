@@ -99,3 +99,4 @@
 | A payroll without its record paid twice if block time stepped back, and a liar sent an earlier attempt when that attempt's date came. | An audit, with a test on a real network | [A payroll's ids are bound to an era](ids-bound-to-an-era.md). |
 | A copy of a payroll under another name could be begun while its shard was halted, on the word of replicas that were behind, and paid again afterwards. | An audit | Without `--name` or `--key`, a payroll begins only after a pulse. |
 | A gateway that had just restarted asked for signatures on a transfer that another gateway had completed. | `only_the_ledger_calls_a_transfer_unsigned`, on a busy machine | A repeat waits for the ledger's word, as a first call does. |
+| A slice that a liar swallowed was repeated only after 2 s, and transfers ran out their vote's deadline again and again. Pressure had tripled the interval by which a repeat was timed, although blocks came as fast as ever. | Simulator seed 203543 with gateways, at `ee78c8a` | An idle stream is also repeated after four blocks, if four usual intervals have passed. |

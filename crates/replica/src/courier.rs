@@ -39,6 +39,9 @@ const LIGHT_SLICE: u32 = 256;
 /// A slice that repeats this many batches is acknowledged even if it has news.
 const STALE_BATCHES: u64 = WINDOW / 2;
 
+/// How many blocks an acknowledgement is given. It takes one there and one here.
+const ACKNOWLEDGING_BLOCKS: u32 = 4;
+
 /// The longest frame that a slice of that weight can need.
 pub(crate) const SLICE_BYTES: usize = 2 << 20;
 
@@ -59,6 +62,8 @@ struct Route {
     heard: Option<Header>,
     /// How many batches have been sent, and when the last of them was first sent.
     sent: (u64, Duration),
+    /// How many blocks have become final since then.
+    idle_blocks: u32,
     /// How many have been acknowledged, and by how many that last rose.
     acknowledged: (u64, u64),
     /// When that last rose, or a batch was sent while none was owed.
@@ -85,7 +90,15 @@ impl Route {
     /// `patience` is how long an acknowledgement takes. A stream that has fallen idle is repeated
     /// after that. A busy one is repeated by its new slices, and is overdue only after twice that.
     /// A shard that is merely behind still acknowledges, and so is never sent two copies.
-    fn urgency(&mut self, owed: Range<u64>, now: Duration, patience: Duration) -> Option<Urgency> {
+    ///
+    /// Pressure lengthens `patience` beyond the `usual` even if blocks do not slow down. Then an idle
+    /// stream goes by the blocks, or two lost slices could use up a vote's deadline.
+    fn urgency(
+        &mut self,
+        owed: Range<u64>,
+        now: Duration,
+        [usual, patience]: [Duration; 2],
+    ) -> Option<Urgency> {
         if owed.start > self.acknowledged.0 || owed.start >= self.sent.0 {
             self.moved = now;
         }
@@ -99,11 +112,13 @@ impl Route {
         if is_new {
             self.sent = (owed.end, now);
         }
+        self.idle_blocks = if is_new { 0 } else { self.idle_blocks.saturating_add(1) };
+        let rest = if self.idle_blocks >= ACKNOWLEDGING_BLOCKS { usual } else { patience };
         if owed.is_empty() {
             None
         } else if self.moved + 2 * patience <= now {
             Some(Urgency::Stuck)
-        } else if self.awaited.1 + 2 * patience <= now || self.sent.1 + patience <= now {
+        } else if self.awaited.1 + 2 * patience <= now || self.sent.1 + rest <= now {
             Some(Urgency::Overdue)
         } else {
             is_new.then_some(Urgency::New)
@@ -170,8 +185,9 @@ impl Node {
         let is_sender =
             leaders::upcoming(shard, view, absent).take(senders).any(|i| i == self.me.index);
         let (now, now_ms) = (self.clock.elapsed(), self.date_ms());
-        // An acknowledgement takes a block there and a block here.
-        let patience = (self.pace.interval() * 4).max(self.pace.heartbeat());
+        let intervals =
+            [Duration::from_millis(timing.block_interval_ms.into()), self.pace.interval()];
+        let patience = intervals.map(|it| (it * ACKNOWLEDGING_BLOCKS).max(self.pace.heartbeat()));
 
         for receiver in self.network.shards() {
             let route = &mut self.courier.routes[receiver.index()];
@@ -247,4 +263,23 @@ fn wants_acknowledgement(delivery: &Delivery, settled: Branch<'_>) -> bool {
     let is_repeat = taken > 0 && taken == delivery.batches.len() as u64;
     let is_one_way = !settled.awaits_acknowledgement(delivery.source);
     is_repeat || (is_one_way && taken >= STALE_BATCHES)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// When a lone batch is first repeated, if blocks come at this beat.
+    fn first_repeat_ms(beat_ms: u64) -> Option<u64> {
+        let (mut route, patience) = (Route::default(), [400, 2_000].map(Duration::from_millis));
+        let mut urgency = |at_ms| route.urgency(0..1, Duration::from_millis(at_ms), patience);
+        assert_eq!(urgency(0), Some(Urgency::New));
+        (1..100).map(|block| block * beat_ms).find(|&at_ms| urgency(at_ms).is_some())
+    }
+
+    #[test]
+    fn pressure_puts_off_a_repeat_only_as_far_as_it_has_slowed_the_blocks() {
+        let repeats = [50, 100, 200, 500, 1_000].map(first_repeat_ms);
+        assert_eq!(repeats, [400, 400, 800, 2_000, 2_000].map(Some));
+    }
 }
