@@ -66,7 +66,7 @@ has five correct, connected replicas. Before that, a transfer may be delayed or 
 | S, C | A replica that lost its disk counts as faulty: for good (S), or until it votes (C) | It has forgotten what it promised. It must still vote again, in 10 s (S) or 30 s (C) |
 | S | One whose disk was rolled back may contradict its old votes | It is one of the shard's two faults. No fork is excused |
 | S | A request that a wrong clock dated ahead has its 10 s from 10 s before that date. One that is further off is left unknown | Its client is not correct, and a shard cannot remember ids from any future. It must still be applied wholly or not at all |
-| S | "Never decided, and never will be" in place of an abort, for an id that was born old, or with `outage_grace_ms` at 0 | A quorum says so, and the simulator checks that it is true. Memory for ids is bounded |
+| S | "Never decided, and never will be" in place of an abort, for an id that was born old or was rightly forgotten before it was first sent, or with `outage_grace_ms` at 0 | A quorum says so, and the simulator checks that it is true. Memory for ids is bounded |
 | S, C | A client may refuse a request that it has never sent | It was not submitted. A run reports it as failed |
 | S, C | `expired` and `shard_unavailable` are never called false | The promise is of a commit *or* an abort. A run reports them as failed |
 | S | The last payment stays at home under a vote deadline below the usual 5 s | Liars may move block time by 2.5 s |
