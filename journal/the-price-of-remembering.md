@@ -1,0 +1,65 @@
+# The price of the archive, and the runs with colluders at full size
+
+**Result.** With the archive, replicas spend 2% more CPU than `1a76bef`, which meets the aim of 5%. Their p99 is 16% longer,
+which misses the same aim. The cause is not known yet.
+
+Every run has 40 x 7 replicas, 20 million accounts and `clearing` at 50,000 a second, from six pooled clients, all on one 32-core AMD EPYC. That
+load keeps 25 of its cores busy, so these times are longer than the README's. The command is in [docs/measuring.md](../docs/measuring.md).
+
+## In turn with `1a76bef`
+
+Each run lasted 30 s, and none had a violation. *Waited* is how long the machine's cores waited for their host, in seconds.
+
+| Commit | Seed | Replica µs, old and new | p99 ms, old and new | Blocks a second, old and new | Waited, old and new |
+|---|---|---|---|---|---|
+| `a60439a` | 721 | 394, 432 | 663, **1,423** | 9.4, 9.8 | 68, 16 |
+| `a60439a` | 722 | 423, 434 | 662, 625 | 12.5, 12.1 | 3, 1 |
+| `a60439a` | 723 | 422, 430 | 537, 584 | 13.3, 12.3 | 1, 1 |
+| `a4fc11a` | 631 | 417, 420 | 460, 592 | 12.1, 10.5 | 18, 29 |
+| `a4fc11a` | 632 | 421, 428 | 484, 544 | 12.4, 11.4 | 6, 13 |
+| `a4fc11a` | 633 | 423, 433 | 524, 580 | 13.2, 11.5 | 1, 1 |
+| `a4fc11a` | 634 | 423, 434 | 639, 673 | 12.2, 11.0 | 2, 1 |
+
+The result above compares the medians of the last four. The first new run also had five transfers refused.
+
+**The 2% flatters us.** On a full machine the pace slows until the work fits, so added work shows as fewer blocks and a longer wait, and hardly as CPU.
+The new code made a tenth fewer blocks, and wrote 248 MB a second against 207. The comparison also includes every other change since `1a76bef`: links between
+entries, backups, and new rules for pace and streams. They were not measured apart. That, and a machine with cores to spare, are the next things to try.
+
+One copy of the archive takes 197 to 211 bytes a transfer, or about 330 TB a year at this load. Backups took 0.5 GB more in 30 s.
+
+## A lost gateway, and twin gateways
+
+`--drill lost-gateway --history-mib 1 --segment-kib 256` stops one cooperative's gateway until every replica of its shard has turned its history over
+ten times, and deletes its disk. No run had a violation.
+
+| Faults | Commit | The new gateway's first payment | Past entries | Old keys repeated | Failed, of all transfers |
+|---|---|---|---|---|---|
+| `liars`, 150 s | `da80705` | 0.8 s | 118,410 in 9.8 s | 28,152 in 100 s | 0.16% |
+| `amnesia`, 110 s | `a4fc11a` | 1.2 s | 98,205 in 7.1 s | 20,744 in 42 s | 10.1% |
+
+The second run lost 1,100 disks, and filled the machine. Nearly all of its failures were refusals. `--drill twin-gateways --faults liars` at `da80705`
+sent 56,672 keys to two gateways that were killed 14 times and wiped 10 times. Each key had one outcome, and 0.76% of all transfers were refused.
+
+## `colluders-and-restarts`
+
+Each run lasted 40 s, and restarted 200 correct replicas.
+
+| Commit | What it had | Over 10 s | Longest wait | Failed |
+|---|---|---|---|---|
+| `fcf5852` | The [first fix for rejoining](rejoining-among-liars.md) | 271, 251 | 15.1, 13.1 s | 22%, 21% |
+| `ef90d05` | A shorter stall after a restart | None | 9.6, 9.4, 8.3 s | 11%, 8.0%, 6.8% |
+| `da80705`, `a4fc11a` | [Bounded waits](waits-that-liars-cannot-grow.md), and [streams that go round liars](streams-among-liars.md) | None | 6.5, 6.6 s | 3.5%, 2.1% |
+
+Nearly every failure is a transfer that its client refused unsent, while its shard had five correct replicas. The client's limit takes a short stall for overload.
+
+## The simulator
+
+| Commit | `sim --seed 100000 --seeds 20000` | `sim --gateways --seed 200000` |
+|---|---|---|
+| `514f0b0` | 8 failed | 7 of 2,000 failed |
+| `ee78c8a` | None failed | 2 of 4,000 failed |
+| `73dbb20` | None failed | None of 4,000 failed |
+
+One failure was the check's own mistake, and [bugs.md](bugs.md) has the causes of the rest. The last to be fixed, gateway seed 203543, passes partly
+because the fix changed its traffic. Under liars and pressure together, a vote can still be late often enough to abort several transfers in a row.
