@@ -50,6 +50,9 @@ Each run lasted 40 s, and restarted 200 correct replicas.
 | `fcf5852` | The [first fix for rejoining](rejoining-among-liars.md) | 271, 251 | 15.1, 13.1 s | 22%, 21% |
 | `ef90d05` | A shorter stall after a restart | None | 9.6, 9.4, 8.3 s | 11%, 8.0%, 6.8% |
 | `da80705`, `a4fc11a` | [Bounded waits](waits-that-liars-cannot-grow.md), and [streams that go round liars](streams-among-liars.md) | None | 6.5, 6.6 s | 3.5%, 2.1% |
+| `34e4666` | An idle stream repeated sooner | None | 8.1, 6.5, 7.3 s | 6.1%, 2.7%, 3.3% |
+
+The last row is worse than the one before. Its seeds differ, and its cores waited 6 to 27 s for their host against 1 to 14, so we cannot say why.
 
 Nearly every failure is a transfer that its client refused unsent, while its shard had five correct replicas. The client's limit takes a short stall for overload.
 
