@@ -100,3 +100,4 @@
 | A copy of a payroll under another name could be begun while its shard was halted, on the word of replicas that were behind, and paid again afterwards. | An audit | Without `--name` or `--key`, a payroll begins only after a pulse. |
 | A gateway that had just restarted asked for signatures on a transfer that another gateway had completed. | `only_the_ledger_calls_a_transfer_unsigned`, on a busy machine | A repeat waits for the ledger's word, as a first call does. |
 | A slice that a liar swallowed was repeated only after 2 s, and transfers ran out their vote's deadline again and again. Pressure had tripled the interval by which a repeat was timed, although blocks came as fast as ever. | Simulator seed 203543 with gateways, at `ee78c8a` | An idle stream is also repeated after four blocks, if four usual intervals have passed. |
+| A liar that only repeated a vote for a view long past counted as present, so its turns were waited for. | `attack_26_a_liar_floods_its_peer_with_forged_votes`, at 76 blocks against 86, after the changes to pace | Only a recent vote shows that a leader is back. |
