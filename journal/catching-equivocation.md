@@ -14,7 +14,7 @@ The options:
    voter then holds both. An honest view costs no message and no signature check, only a map of the
    latest votes. If one of the blocks becomes final, whoever was shown the other tells everyone.
 
-The third is in `crates/replica/src/equivocation.rs`. It looks at votes before the engine does, so it also
+The third is in `crates/replica/src/consensus/equivocation.rs`. It looks at votes before the engine does, so it also
 catches all that the engine would, and the engine's reports are not used.
 
 Notarizing one block and finalizing another is not a conflict: a correct replica does that when an

@@ -5,7 +5,7 @@ storage takes 19 fsyncs a block and manages 3 blocks a second; its runtime calls
 its timeouts never back off; and each replica sends each peer four packets a block.
 
 **What was tried on paper, and chosen.** The engine is generic over its runtime, signatures and
-links, so each is ours (`replica/src/engine/`):
+links, so each is ours (`replica/src/consensus/engine/`):
 
 | Part | Stock | Ours | Why |
 |---|---|---|---|

@@ -15,9 +15,9 @@
 //! |---|---|
 //! | `node`, `parts`, `process`, `messages` | The one loop, what it is given, and what replicas say |
 //! | `pool`, `notices`, `inbox` | Inputs that wait for a block |
-//! | `proposing`, `rehearsal`, `chain`, `unvouched` | Making, executing and keeping blocks |
-//! | `consensus`, `engine`, `ballots`, `equivocation` | Voting on them |
-//! | `pace`, `pressure`, `timeouts`, `leader_bench`, `clocks` | When to propose, and when to give up |
+//! | `rehearsal`, `chain`, `unvouched` | Executing and keeping blocks |
+//! | `consensus` | Proposing them, and voting on them |
+//! | `pacemaker` | When to propose, and when to give up |
 //! | `courier`, `service`, `statements` | Telling other shards and clients |
 //! | `recovery`, `checkpoint`, `storage`, `sync` | The disk, the backup, and catching up |
 //! | `quotas`, `meters`, `admission` | Sharing the replica's time and disk |
@@ -26,30 +26,23 @@
 #![warn(clippy::disallowed_methods)]
 
 mod admission;
-mod ballots;
 mod chain;
 mod checkpoint;
-mod clocks;
 mod consensus;
 mod courier;
-mod engine;
-mod equivocation;
 mod inbox;
 mod inspection;
-mod leader_bench;
 pub mod messages;
 mod meters;
 #[expect(clippy::disallowed_methods, reason = "only a real process has a monitor")]
 mod monitor;
 mod node;
 mod notices;
-mod pace;
+mod pacemaker;
 mod parts;
 mod pool;
-mod pressure;
 #[expect(clippy::disallowed_methods, reason = "this plugs the real world in")]
 mod process;
-mod proposing;
 mod quotas;
 mod recovery;
 mod rehearsal;
@@ -57,8 +50,6 @@ mod service;
 mod statements;
 mod storage;
 mod sync;
-mod timeouts;
-mod typical;
 mod unvouched;
 
 pub use inspection::Probes;

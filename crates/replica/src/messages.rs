@@ -15,7 +15,7 @@ use tallyport_protocol::{
 };
 
 use crate::Plan;
-pub use crate::engine::{read_vote, write_vote};
+pub use crate::consensus::engine::{read_vote, write_vote};
 
 /// One of the consensus engine's three conversations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]

@@ -23,20 +23,18 @@ use tokio::runtime::Handle;
 
 use crate::{
     Error, Limits, Parts, Probes, Proposer, Signer,
-    ballots::Ballots,
     chain::{Chain, Finalized},
     checkpoint::Checkpoints,
-    clocks::Clocks,
-    consensus::Consensus,
+    consensus::{
+        Ballots, Consensus, Watch,
+        engine::{self, Call, Engine, Journal},
+    },
     courier::Courier,
-    engine::{self, Call, Engine, Journal},
-    equivocation::Watch,
     inbox::Inbox,
-    leader_bench::Bench,
     messages::{Channel, PeerMessage, Post, read_vote},
     meters::{Asker, Metered, Meters},
     notices::Notices,
-    pace::Pace,
+    pacemaker::{Bench, Clocks, Pace, Timeouts},
     pool::Pool,
     quotas::Quotas,
     recovery::{self, Recovered},
@@ -45,7 +43,6 @@ use crate::{
     statements::Reading,
     storage::backup::{Shipper, Step},
     sync::{Downloads, Exports, Fetcher, Refill, Rejoin},
-    timeouts::Timeouts,
 };
 
 /// How often the slow timers are looked at.

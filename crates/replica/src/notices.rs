@@ -12,7 +12,7 @@ use std::{
 use tallyport_ledger::Branch;
 use tallyport_protocol::{CooperativeId, Network, Notice};
 
-use crate::pace::Pace;
+use crate::pacemaker::Pace;
 
 /// How many full lanes it takes to use up a stream's room for early votes.
 const LANES_PER_STREAM: u32 = 8;

@@ -28,7 +28,7 @@ use tallyport_store::{Disk, Log, LogConfig, Position, StoreError, Writer};
 use crate::{
     Error, Limits,
     chain::{Chain, Finalized},
-    engine::{Journal, Sections},
+    consensus::engine::{Journal, Sections},
 };
 
 /// What this replica once held in memory is never too large to load. Whoever else can write to its

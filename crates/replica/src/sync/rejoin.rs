@@ -31,7 +31,7 @@ use rand::{Rng, RngExt};
 use tallyport_protocol::{Block, Certificate, Nonce, QUORUM, REPLICAS, Timing};
 
 use crate::{
-    engine::MAX_MESSAGE_BYTES,
+    consensus::engine::MAX_MESSAGE_BYTES,
     messages::{Channel, PeerMessage},
     node::{Done, Node},
     recovery::AMNESIA,

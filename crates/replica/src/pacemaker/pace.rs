@@ -5,7 +5,7 @@
 //!
 //! | Evidence | Means | So |
 //! |---|---|---|
-//! | Votes take longer to come back than they used to | The machines are short of CPU | [Fewer, larger blocks](crate::pressure), which cost less |
+//! | Votes take longer to come back than they used to | The machines are short of CPU | [Fewer, larger blocks](super::pressure), which cost less |
 //! | Blocks are slow to become final | The network or the disks are slow | Longer waits, and smaller blocks |
 //! | Blocks are slow to execute | This replica gets little of a core | Smaller blocks, or they would be given up on |
 //! | Views pass with no final block | The waits are still too short | More of both, as far as the promised 10 s allow |
@@ -21,11 +21,11 @@ use std::time::Duration;
 
 use tallyport_protocol::{FAULTS, Network, REPLICAS, ShardId};
 
-use crate::{
-    chain::Sighting,
+use super::{
     pressure::{MAX_PRESSURE, Pressure},
     typical::Typical,
 };
+use crate::chain::Sighting;
 
 /// Blocks shrink when they take longer than this to become final.
 const SLOW_BLOCK: Duration = Duration::from_millis(150);

@@ -12,7 +12,8 @@ use tallyport_protocol::{
     Certified, Equivocation, Header, Network, ReplicaId, SignedVote, VoteKind, leaders,
 };
 
-use crate::{engine::Phase, messages::PeerMessage, node::Node};
+use super::engine::Phase;
+use crate::{messages::PeerMessage, node::Node};
 
 /// Votes are kept for this many views either side of the present one.
 const VIEWS: u64 = 16;

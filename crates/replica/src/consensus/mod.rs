@@ -4,16 +4,21 @@
 //! give it meaning: this replica notarizes only a block that it has checked, executed and logged,
 //! and finalizes only one that it has executed and logged.
 
+mod ballots;
+pub(crate) mod engine;
+mod equivocation;
+mod proposing;
+
 use std::{mem, time::Duration};
 
 use tallyport_protocol::{Digest, leaders};
 
-use crate::{
-    chain::Gap,
+pub(crate) use self::{ballots::Ballots, equivocation::Watch};
+use self::{
     engine::{Call, Engine},
-    node::Node,
     proposing::{Built, Turn},
 };
+use crate::{chain::Gap, node::Node};
 
 /// This replica's part in consensus.
 #[derive(Default)]

@@ -1,5 +1,5 @@
 //! The engine's ends of our links. Where its votes and certificates go is for
-//! [`ballots`](crate::ballots) to say.
+//! [`ballots`](crate::consensus::ballots) to say.
 
 use std::{
     convert::Infallible,

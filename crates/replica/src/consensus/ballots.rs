@@ -12,8 +12,8 @@ use std::{collections::VecDeque, time::Duration};
 
 use tallyport_protocol::{Vote, VoteKind, leaders};
 
+use super::engine::Phase;
 use crate::{
-    engine::Phase,
     messages::{Channel, PeerMessage},
     node::Node,
 };

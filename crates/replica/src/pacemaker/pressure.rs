@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use tallyport_protocol::{REPLICAS, Timing};
 
-use crate::typical::Typical;
+use super::typical::Typical;
 
 /// A round trip may be this much longer than the best seen, and a quarter of that more, without
 /// meaning anything. Over a distance it may also double: fewer blocks would not shorten the queues

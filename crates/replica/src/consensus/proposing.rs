@@ -5,11 +5,11 @@ use std::{sync::Arc, time::Duration};
 use tallyport_ledger::{Branch, Draft};
 use tallyport_protocol::{Block, Digest, Inputs, MAX_LEGS, leaders};
 
+use super::engine::Reply;
 use crate::{
     Plan,
     admission::Allowance,
     chain::{Sighting, WORKING_DEPTH},
-    engine::Reply,
     messages::PeerMessage,
     node::{Node, yield_now},
 };

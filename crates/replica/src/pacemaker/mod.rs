@@ -1,0 +1,19 @@
+//! When to propose, and when to give up on a leader. None of it decides what is safe.
+//!
+//! | File | Is about |
+//! |---|---|
+//! | `pace` | The block interval, and how long each wait is |
+//! | `pressure` | What a shortage of CPU adds to the interval |
+//! | `timeouts` | Which wait applies to the present view |
+//! | `leader_bench` | Leaders that keep wasting their views |
+//! | `clocks` | The date, when a clock may be wrong |
+//! | `typical` | Measurements that f liars cannot move |
+
+mod clocks;
+mod leader_bench;
+mod pace;
+mod pressure;
+mod timeouts;
+mod typical;
+
+pub(crate) use self::{clocks::Clocks, leader_bench::Bench, pace::Pace, timeouts::Timeouts};
