@@ -3,6 +3,11 @@
 //! The lead passes on with every view. Work is sent straight to the next two replicas that are
 //! likely to propose, so it is already in place when the first of them fails. A wrong guess costs
 //! one more hop: whoever gets the work passes it on.
+//!
+//! A shard with work keeps to a **timetable**: one block in each interval since the Unix epoch, at
+//! a slot of its own. A leader that is skipped takes no slot, and the blocks after a late one catch
+//! up. So one header tells a sender who proposes when, and shards that share machines do not all
+//! want them at once.
 
 use crate::{Header, REPLICAS, ShardId, Timing};
 
@@ -21,10 +26,14 @@ pub fn absent(parent: &Header, view: u64) -> u8 {
 
 /// The leaders from `view` on, without the absent, round and round.
 pub fn upcoming(shard: ShardId, view: u64, absent: u8) -> impl Iterator<Item = u8> {
-    // A mask that leaves fewer than two replicas says nothing useful.
-    let absent = if absent.count_ones() as usize + 2 > REPLICAS { 0 } else { absent };
-    let first = usize::from(leader(shard, view));
+    let (first, absent) = (usize::from(leader(shard, view)), useful(absent));
     (0..REPLICAS as u8).cycle().skip(first).filter(move |index| absent & (1 << index) == 0)
+}
+
+/// A mask that leaves fewer than two replicas says nothing useful.
+fn useful(absent: u8) -> u8 {
+    let absent = absent % (1 << REPLICAS);
+    if absent.count_ones() as usize + 2 > REPLICAS { 0 } else { absent }
 }
 
 /// [`Header::beat_ms`] for a child of `parent` in `view`. A wait for a failed leader does not count.
@@ -33,14 +42,64 @@ pub fn beat_ms(parent: &Header, view: u64, time_ms: u64) -> u16 {
     if view == parent.view + 1 { step_ms } else { step_ms.min(parent.beat_ms) }
 }
 
+/// By the timetable, how long after a block of this time the `count`th block after it is due.
+pub fn wait_ms(shard: ShardId, time_ms: u64, count: u64, timing: &Timing) -> u64 {
+    let (interval_ms, late_ms) =
+        (u64::from(timing.block_interval_ms), late_ms(shard, time_ms, timing));
+    let step_ms = interval_ms / 4;
+    if late_ms + step_ms <= interval_ms {
+        count * interval_ms - late_ms.min(count * step_ms)
+    } else {
+        count * interval_ms + interval_ms - late_ms
+    }
+}
+
+/// How long after the shard's latest slot this time is.
+fn late_ms(shard: ShardId, time_ms: u64, timing: &Timing) -> u64 {
+    // Steps of 2¹⁶ divided by the golden ratio spread any number of shards evenly.
+    let (interval_ms, place) = (u64::from(timing.block_interval_ms), shard.0.wrapping_mul(40_503));
+    let slot_ms = (interval_ms * u64::from(place)) >> u16::BITS;
+    (time_ms % interval_ms + interval_ms - slot_ms) % interval_ms
+}
+
+/// A proposal that is to come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Turn {
+    /// The index of its proposer.
+    pub leader: u8,
+    /// When its inputs are chosen, in milliseconds since the Unix epoch.
+    pub due_ms: u64,
+}
+
+/// The proposals that a message can still reach if it gets to the header's shard at `arrival_ms`,
+/// in order and without end. A shard that is idle or short of CPU has left the timetable, and is
+/// expected to go on at the beat of this header.
+pub fn turns<'a>(
+    header: &Header,
+    timing: &'a Timing,
+    arrival_ms: u64,
+) -> impl Iterator<Item = Turn> + use<'a> {
+    let Header { shard, view, time_ms, absent, .. } = *header;
+    let (interval_ms, beat_ms) = (u64::from(timing.block_interval_ms), u64::from(header.beat_ms));
+    let was_punctual = late_ms(shard, time_ms.saturating_sub(beat_ms), timing) <= interval_ms / 16;
+    let keeps_time = beat_ms <= interval_ms * 5 / 4 || (was_punctual && beat_ms < 2 * interval_ms);
+    let wait_ms = move |count| {
+        if keeps_time { wait_ms(shard, time_ms, count, timing) } else { count * beat_ms }
+    };
+    let age_ms = arrival_ms.saturating_sub(time_ms).min(u32::MAX.into());
+    let nearly = (age_ms / if keeps_time { interval_ms } else { beat_ms }).saturating_sub(1);
+    let missed = (nearly..).find(|&count| wait_ms(count + 1) > age_ms).unwrap_or(nearly);
+    let present = REPLICAS as u64 - u64::from(useful(absent).count_ones());
+    let leaders = upcoming(shard, view.wrapping_add(1), absent).skip((missed % present) as usize);
+    let turn =
+        move |(leader, count)| Turn { leader, due_ms: time_ms.saturating_add(wait_ms(count)) };
+    leaders.zip(missed + 1..).map(turn)
+}
+
 /// The next two likely proposers of a shard when a message that leaves now gets there, judging by a
 /// header of it that is `age_ms` old.
 pub fn expected(header: &Header, age_ms: u64, timing: &Timing) -> [u8; 2] {
-    let present = REPLICAS.saturating_sub(header.absent.count_ones() as usize).max(2);
-    let beat_ms = timing.block_interval_ms.max(header.beat_ms.into());
-    let blocks_since =
-        age_ms.saturating_add(timing.crossing_ms()) / u64::from(beat_ms) % present as u64;
-    let mut leaders = upcoming(header.shard, header.view.wrapping_add(1), header.absent)
-        .skip(blocks_since as usize);
-    [(); 2].map(|()| leaders.next().expect("the rotation has no end"))
+    let arrival_ms = header.time_ms.saturating_add(age_ms).saturating_add(timing.crossing_ms());
+    let mut turns = turns(header, timing, arrival_ms);
+    [(); 2].map(|()| turns.next().expect("the rotation has no end").leader)
 }

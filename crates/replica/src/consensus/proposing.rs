@@ -43,7 +43,8 @@ impl Node {
     /// regular, so that others can foresee it, but its leader's clock may be wrong either way.
     fn birth(&self, block: &Sighting) -> Duration {
         let age = Duration::from_millis(self.date_ms().saturating_sub(block.time_ms));
-        let earliest = block.arrived.saturating_sub(self.pace.interval() / 2);
+        let earliest =
+            block.arrived.saturating_sub(self.pace.interval() / 2 + self.pace.crossing());
         self.clock.elapsed().saturating_sub(age).clamp(earliest, block.arrived)
     }
 

@@ -14,12 +14,11 @@
 //! Each replica has evidence of its own. So that none is given up on for going by it, the beat slows
 //! only a step at a time from what the last header shows, and that is what followers wait for.
 //!
-//! At the shortest interval shards keep to a timetable, each with a slot of its own. So a block that
-//! is late does not delay the next, and shards that share machines do not all want them at once.
+//! At the shortest interval a shard keeps to its [timetable](leaders).
 
 use std::time::Duration;
 
-use tallyport_protocol::{FAULTS, Network, REPLICAS, ShardId};
+use tallyport_protocol::{FAULTS, Network, REPLICAS, ShardId, Timing, leaders};
 
 use super::{
     pressure::{MAX_PRESSURE, Pressure},
@@ -51,9 +50,9 @@ const LONG_VIEW_PERIOD: u64 = REPLICAS as u64 + 1;
 
 #[derive(Debug)]
 pub(crate) struct Pace {
+    shard: ShardId,
+    timing: Timing,
     interval: Duration,
-    /// Where in each interval since the Unix epoch this shard's blocks are due.
-    slot_ms: u64,
     heartbeat: Duration,
     /// How late the manifest lets a leader be.
     slack: Duration,
@@ -71,11 +70,12 @@ pub(crate) struct Pace {
 
 impl Pace {
     pub fn new(network: &Network, shard: ShardId) -> Self {
-        let (timing, shards) = (network.timing(), network.shards().len() as u64);
+        let timing = network.timing();
         let ms = |count: u32| Duration::from_millis(count.into());
         Self {
+            shard,
+            timing: timing.clone(),
             interval: ms(timing.block_interval_ms),
-            slot_ms: u64::from(timing.block_interval_ms) * u64::from(shard.0) / shards,
             heartbeat: ms(timing.heartbeat_ms),
             slack: ms(timing.leader_timeout_ms - timing.heartbeat_ms),
             crossing: Duration::from_millis(timing.crossing_ms()),
@@ -98,23 +98,11 @@ impl Pace {
             return PILED_INTERVAL;
         }
         let interval = if self.pressure.agreed().is_zero() {
-            self.to_slot(parent.time_ms)
+            Duration::from_millis(leaders::wait_ms(self.shard, parent.time_ms, 1, &self.timing))
         } else {
             self.interval()
         };
         interval.min(self.expected_after(parent) + self.slack / 3)
-    }
-
-    /// About one interval, but ending nearer to the shard's slot.
-    fn to_slot(&self, time_ms: u64) -> Duration {
-        let interval_ms = self.interval.as_millis() as u64;
-        let late_ms = (time_ms % interval_ms + interval_ms - self.slot_ms) % interval_ms;
-        let (step, late) = (self.interval / 4, Duration::from_millis(late_ms));
-        if late <= self.interval * 3 / 4 {
-            self.interval - late.min(step)
-        } else {
-            self.interval + (self.interval - late)
-        }
     }
 
     /// How long another leader is expected to.
