@@ -23,6 +23,7 @@ mod lines;
 pub mod puppet;
 pub mod run;
 pub mod service;
+pub mod settings;
 pub mod sim;
 pub mod size;
 pub mod trace;

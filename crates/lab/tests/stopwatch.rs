@@ -1,21 +1,27 @@
 //! Latency in the simulator, and where it goes.
 
 use tallyport_lab::{
-    sim::stopwatch::{Geography, Path, Stage, Timed, time},
+    sim::stopwatch::{
+        Conditions, Geography, LinkClass, Mishap, Path, Stage, Timed, Trouble, time_under,
+    },
     size::Size,
     workload::Workload,
 };
 
 fn timed(round_trip_ms: u16) -> Timed {
+    timed_under(Trouble::default(), round_trip_ms, 2.0)
+}
+
+fn timed_under(trouble: Trouble, round_trip_ms: u16, seconds: f64) -> Timed {
     let size = Size {
         shards: 2,
         cooperatives: 8,
         accounts_per_cooperative: 50,
         opening_balance: 1_000_000,
     };
-    let trace = Workload::Clearing.generate(size, 150.0, 2.0, 1).unwrap();
+    let trace = Workload::Clearing.generate(size, 150.0, seconds, 1).unwrap();
     let geography = Geography { round_trip_ms, sites: 4, fsync_us: 1_000, block_interval_ms: None };
-    time(geography, &trace, 1).unwrap()
+    time_under(Conditions { trouble, ..Conditions::default() }, geography, &trace, 1).unwrap()
 }
 
 #[test]
@@ -40,5 +46,17 @@ fn every_millisecond_is_accounted_for_and_a_seed_gives_the_same_ones() {
             assert!(blocks.len() >= least_blocks, "{timed}");
             assert!(blocks.iter().all(|step| step.us >= round_trip_us), "{timed}");
         }
+    }
+}
+
+#[test]
+fn each_mishap_takes_replicas_out_of_the_counts_and_fails_no_transfer() {
+    let calm = timed_under(Trouble::default(), 20, 3.0);
+    assert_eq!(calm.costs.connections[&LinkClass::InShard], 2 * 21);
+    for mishap in [Mishap::PowerCut, Mishap::Pause, Mishap::SiteCut] {
+        let trouble = Trouble { faults: None, mishaps: vec![mishap], mishap_ms: 2_000 };
+        let troubled = timed_under(trouble, 20, 3.0);
+        assert_eq!(troubled.latency_ms.failed, 0, "{troubled}");
+        assert!(troubled.costs.fsyncs < calm.costs.fsyncs * 49 / 50, "{calm}\n{troubled}");
     }
 }

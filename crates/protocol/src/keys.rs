@@ -1,6 +1,6 @@
 //! Ed25519 keys and signatures. A signature has the same verdict alone and in any batch (ZIP-215).
 
-use std::{fmt, str::FromStr, sync::LazyLock};
+use std::{cell::Cell, fmt, str::FromStr, sync::LazyLock};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use commonware_codec::{DecodeExt, Encode};
@@ -25,6 +25,15 @@ const THREADS: usize = 4;
 /// Started by the first such batch. Threads that lived for one batch spent most of it on page faults.
 static POOL: LazyLock<Option<ThreadPool>> =
     LazyLock::new(|| ThreadPoolBuilder::new().num_threads(THREADS).build().ok());
+
+thread_local! {
+    static CHECKED: Cell<u64> = const { Cell::new(0) };
+}
+
+/// How many signatures this thread has asked to have checked. The simulator reports that as a cost.
+pub fn signatures_checked() -> u64 {
+    CHECKED.get()
+}
 
 /// A replica's, a cooperative's or an auditor's secret.
 #[derive(Clone)]
@@ -95,6 +104,7 @@ impl PublicKey {
     /// Whether this key signed `digest`. Prefer a [`SignatureBatch`] for more than one.
     #[must_use]
     pub fn signed(&self, digest: &Digest, signature: &Signature) -> bool {
+        CHECKED.set(CHECKED.get() + 1);
         self.verifying_key().verify(NAMESPACE, &digest.0, &from_bytes(&signature.0))
     }
 
@@ -155,6 +165,7 @@ impl SignatureBatch {
     /// Whether every claim is true. Whoever made the signatures must not be able to predict `rng`.
     #[must_use]
     pub fn verify(self, rng: &mut impl CryptoRng) -> bool {
+        CHECKED.set(CHECKED.get() + self.0.len() as u64);
         let Some(threads) = (self.0.len() >= MANY).then(|| POOL.as_ref()).flatten() else {
             return self.0.is_empty() || all_true(&self.0, rng);
         };

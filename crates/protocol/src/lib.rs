@@ -53,7 +53,7 @@ pub use header::{Certificate, Certified, Finality, Header, ProofError, Vote, Vot
 pub use ids::{
     AccountId, CooperativeId, Era, ParseError, ReplicaId, RequestId, RequestKey, ShardId,
 };
-pub use keys::{PublicKey, SecretKey, Signature, SignatureBatch};
+pub use keys::{PublicKey, SecretKey, Signature, SignatureBatch, signatures_checked};
 pub use manifest::{Cooperative, Keyring, Manifest, Replica, Rules, Timing};
 pub use message::{Message, Posting, Refusal, Side, Ticket};
 pub use money::{Amount, MAX_EXACT};

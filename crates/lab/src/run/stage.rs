@@ -38,15 +38,18 @@ impl Stage {
         size: &Size,
         troupe: Troupe,
     ) -> Result<Self> {
-        let (pace, retention, keep) = match *venue {
+        let (pace, retention, settings, keep) = match *venue {
             Venue::Running(ref path) => return Self::attach(binary, path, size, troupe),
-            Venue::Fresh { pace, retention, keep } => (pace, retention, keep),
+            Venue::Fresh { pace, retention, ref settings, keep } => {
+                (pace, retention, settings, keep)
+            }
         };
         let size = folder::Size::from(*size);
         let ports = Ports::reserve(size.replicas())?;
         let genesis = Genesis::new(Terms::generate(&size)?, ports.first())?;
-        let timing = pace.applied_to(genesis.network().timing());
-        let rules = retention.applied_to(genesis.network().rules());
+        let mut timing = pace.applied_to(genesis.network().timing());
+        let mut rules = retention.applied_to(genesis.network().rules());
+        settings.apply(&mut rules, &mut timing);
         let genesis = genesis.with_timing(timing)?.with_rules(rules)?;
         let path = out.join("network");
         clear_earlier(&path)?;

@@ -9,6 +9,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use tallyport_protocol::{Rules, Timing};
 
+use crate::settings::Settings;
+
 const MIB: f64 = 1_048_576.0;
 
 /// Where a run takes place.
@@ -20,6 +22,8 @@ pub enum Venue {
         pace: Pace,
         /// How much its replicas keep.
         retention: Retention,
+        /// Any other changes to its manifest.
+        settings: Settings,
         /// Whether its keys and data stay afterwards. Its logs always do.
         keep: bool,
     },

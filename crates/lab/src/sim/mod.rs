@@ -52,6 +52,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use tallyport_protocol::Digest;
+use tracing::subscriber::DefaultGuard;
 use tracing_subscriber::EnvFilter;
 
 use self::{
@@ -62,6 +63,7 @@ pub use self::{
     findings::RarePath,
     sweep::{Reach, Summary, sweep},
 };
+use crate::settings::Settings;
 
 /// How long a network with quorums may take.
 const PROMISE: Duration = Duration::from_micros(crate::PROMISE_US);
@@ -75,6 +77,21 @@ pub enum Doors {
     Clients,
     /// The first has two gateways instead, and sends every key to both.
     Gateways,
+}
+
+/// What the seeds of a sweep have in common.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Setup {
+    /// How the cooperatives reach the network.
+    pub doors: Doors,
+    /// Changes to the manifest that each seed draws.
+    pub settings: Settings,
+}
+
+impl From<Doors> for Setup {
+    fn from(doors: Doors) -> Self {
+        Self { doors, ..Self::default() }
+    }
 }
 
 /// What one seed came to.
@@ -95,15 +112,12 @@ pub struct Report {
 }
 
 /// Runs one seed. What `trace` lets through of its events goes to standard error.
-pub fn simulate(seed: u64, doors: Doors, trace: Option<EnvFilter>) -> Report {
+pub fn simulate(seed: u64, setup: impl Into<Setup>, trace: Option<EnvFilter>) -> Report {
+    let Setup { doors, settings } = setup.into();
     Time::run(seed, async |time| {
-        let _tracing = trace.map(|filter| {
-            let format = tracing_subscriber::fmt().with_ansi(false).with_timer(time.clone());
-            let printer = format.with_env_filter(filter).with_writer(io::stderr);
-            tracing::subscriber::set_default(printer.finish())
-        });
+        let _printing = trace.map(|filter| print_events(filter, &time));
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let scenario = Scenario::draw(&mut rng);
+        let scenario = Scenario::draw(&settings, &mut rng);
         let storm = Storm::draw(&scenario, &mut rng);
         let quorums = Quorums::new(&scenario, &storm);
         let Storm { weather, episodes } = storm;
@@ -123,4 +137,12 @@ pub fn simulate(seed: u64, doors: Doors, trace: Option<EnvFilter>) -> Report {
             blocks,
         }
     })
+}
+
+/// Sends what `filter` lets through of this thread's events to standard error.
+fn print_events(filter: EnvFilter, time: &Time) -> DefaultGuard {
+    let format = tracing_subscriber::fmt().with_ansi(false).with_timer(time.clone());
+    tracing::subscriber::set_default(
+        format.with_env_filter(filter).with_writer(io::stderr).finish(),
+    )
 }

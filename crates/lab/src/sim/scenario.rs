@@ -23,6 +23,7 @@ use super::{
 };
 use crate::{
     liars::{Lie, Lies, Plot, Strategy},
+    settings::Settings,
     size::Size,
     trace::Trace,
 };
@@ -96,7 +97,7 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub fn draw(rng: &mut ChaCha8Rng) -> Self {
+    pub fn draw(settings: &Settings, rng: &mut ChaCha8Rng) -> Self {
         let (is_large, has_payrolls) = (rng.random_ratio(1, 12), rng.random_ratio(1, 6));
         let is_long = !is_large && rng.random_ratio(1, 12);
         let shards = if is_large || is_long { 2 } else { pick(rng, [2, 2, 2, 3, 3, 4]) };
@@ -122,9 +123,11 @@ impl Scenario {
         let segment_bytes =
             pick(&mut archive_rng, [1, 2 << 10, 2 << 10, 4 << 10, 4 << 10, 1 << 20]);
         let rules = Rules { member_limit, segment_bytes, ..rules(rng) };
-        let (manifest, keys) =
+        let (mut manifest, keys) =
             Manifest::generate(shards, size.cooperatives, opening, rules, 1, rng);
-        let network = Network::new(Manifest { timing: timing(rng), ..manifest });
+        manifest.timing = timing(rng);
+        settings.apply(&mut manifest.rules, &mut manifest.timing);
+        let network = Network::new(manifest);
         let calm = match (is_long, rng.random_ratio(1, 10)) {
             (true, _) => millis(rng, 30_000..60_000),
             (_, true) => millis(rng, 15_000..18_000),

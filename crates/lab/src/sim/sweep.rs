@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tallyport_protocol::Digest;
 
-use super::{Doors, RarePath, Report, simulate};
+use super::{Doors, RarePath, Report, Setup, simulate};
 
 /// How often a rare path was reached.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -21,8 +21,9 @@ pub struct Reach {
 /// What some seeds came to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Summary {
-    /// How their cooperatives reached the network.
-    pub doors: Doors,
+    /// What they had in common.
+    #[serde(flatten)]
+    pub setup: Setup,
     /// How many were run.
     pub seeds: u64,
     /// The violations of each seed that had any.
@@ -44,15 +45,16 @@ pub struct Summary {
 /// They are not rayon's threads, which would start a second seed while one waits for the checker.
 pub fn sweep(
     seeds: Range<u64>,
-    doors: Doors,
+    setup: impl Into<Setup>,
     jobs: NonZero<usize>,
     progress: impl Fn(u64, &Report) + Sync,
 ) -> Summary {
-    let (seeds, summary) = (Mutex::new(seeds), Mutex::new(Summary::new(doors)));
+    let setup = setup.into();
+    let (seeds, summary) = (Mutex::new(seeds), Mutex::new(Summary::new(setup.clone())));
     let next = || seeds.lock().next();
     let work = || {
         while let Some(seed) = next() {
-            let report = simulate(seed, doors, None);
+            let report = simulate(seed, setup.clone(), None);
             progress(seed, &report);
             summary.lock().add(seed, report);
         }
@@ -63,13 +65,14 @@ pub fn sweep(
 
 impl Summary {
     /// That of no seeds.
-    pub fn new(doors: Doors) -> Self {
-        let is_possible = |path: &&RarePath| doors == Doors::Gateways || !path.needs_gateways();
+    pub fn new(setup: Setup) -> Self {
+        let is_possible =
+            |path: &&RarePath| setup.doors == Doors::Gateways || !path.needs_gateways();
         let paths = RarePath::value_variants().iter().filter(is_possible);
         let paths = paths.map(|&path| (path, Reach::default()));
         let (paths, failures) = (paths.collect(), BTreeMap::new());
         Self {
-            doors,
+            setup,
             seeds: 0,
             failures,
             paths,
@@ -100,17 +103,19 @@ impl Summary {
 
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { doors, seeds, failures, paths, simulated_ms, blocks, digest, .. } = self;
+        let Self { setup, seeds, failures, paths, simulated_ms, blocks, digest, .. } = self;
         let (wait_ms, slowest) = self.longest_wait_ms;
         writeln!(f, "{:<22}{:>8}{:>10}", "rare path", "seeds", "times")?;
         for (path, Reach { seeds, times }) in paths {
             writeln!(f, "{:<22}{seeds:>8}{times:>10}", path.to_string())?;
         }
-        let flag = if *doors == Doors::Gateways { " --gateways" } else { "" };
+        let gateways = (setup.doors == Doors::Gateways).then(|| " --gateways".to_owned());
+        let settings = setup.settings.set.iter().map(|setting| format!(" --set {setting}"));
+        let flags = String::from_iter(gateways.into_iter().chain(settings));
         for (seed, violations) in failures {
             writeln!(
                 f,
-                "\nseed {seed} FAILED; replay: tallyport-lab sim{flag} --seed {seed} --trace"
+                "\nseed {seed} FAILED; replay: tallyport-lab sim{flags} --seed {seed} --trace"
             )?;
             violations.iter().try_for_each(|violation| writeln!(f, "  {violation}"))?;
         }

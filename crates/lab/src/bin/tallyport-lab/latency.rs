@@ -1,9 +1,10 @@
 //! `tallyport-lab latency`: a workload in the simulator, at a distance.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Args;
 use tallyport_lab::{
-    sim::stopwatch::{self, Geography, Timed},
+    settings::Settings,
+    sim::stopwatch::{self, Conditions, Geography, Timed, Trouble},
     workload::Workload,
 };
 
@@ -19,6 +20,9 @@ pub struct LatencyArgs {
     /// Transfers a second
     #[arg(long, value_name = "R", default_value_t = 1_000.0)]
     rate: f64,
+    /// Multiply the rate by this for the middle half of the run
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
+    surge: f64,
     /// For how many simulated seconds
     #[arg(long, value_name = "T", default_value_t = 10.0)]
     seconds: f64,
@@ -27,15 +31,21 @@ pub struct LatencyArgs {
     seed: u64,
     #[command(flatten)]
     size: SizeArgs,
+    #[command(flatten)]
+    trouble: Trouble,
+    #[command(flatten)]
+    settings: Settings,
+    /// Print what happens; the load begins at 3 s, and `tallyport=trace` adds every message
+    #[arg(long, value_name = "FILTER", num_args = 0..=1, default_missing_value = "tallyport=debug")]
+    trace: Option<String>,
 }
 
 impl LatencyArgs {
     pub fn time(self) -> Result<Timed> {
-        let Self { geography, workload, rate, seconds, seed, size } = self;
-        stopwatch::time(
-            geography,
-            &workload.generate(size.resolve(None), rate, seconds, seed)?,
-            seed,
-        )
+        let Self { geography, workload, rate, surge, seconds, seed, trouble, settings, .. } = self;
+        let events = self.trace.map(|filter| filter.parse()).transpose().context("--trace")?;
+        let trace =
+            workload.generate_with_surge(self.size.resolve(None), rate, surge, seconds, seed)?;
+        stopwatch::time_under(Conditions { settings, trouble, events }, geography, &trace, seed)
     }
 }

@@ -8,6 +8,7 @@ use futures::FutureExt;
 use tallyport_lab::{
     faults::{Faults, Flood},
     run::{Build, Drill, OtherRun, Pace, Plan, Report, Retention, Run, Sampling, Subject, Venue},
+    settings::Settings,
     trace::Trace,
     workload::Workload,
 };
@@ -62,7 +63,7 @@ pub struct RunArgs {
     #[arg(long, value_name = "NAME")]
     faults: Option<Faults>,
     /// Use the running network in this folder, and not a fresh one
-    #[arg(long)]
+    #[arg(long, conflicts_with = "Settings")]
     dir: Option<PathBuf>,
     /// Keep the fresh network's keys and data in OUT/network
     #[arg(long, conflicts_with = "dir")]
@@ -71,6 +72,8 @@ pub struct RunArgs {
     pace: Pace,
     #[command(flatten)]
     retention: Retention,
+    #[command(flatten)]
+    settings: Settings,
     /// How many clients share the load [default: to suit the rate and the cores]
     #[arg(long, value_name = "N")]
     clients: Option<NonZero<usize>>,
@@ -81,7 +84,7 @@ pub struct RunArgs {
     receipts: Sampling,
     /// Test the `tallyport` and `tallyport-lab` in this folder, which may be of another version
     #[arg(long, value_name = "DIR", requires = "gateways")]
-    #[arg(conflicts_with_all = ["faults", "follow_feeds", "Pace", "Retention"])]
+    #[arg(conflicts_with_all = ["faults", "follow_feeds", "Pace", "Settings", "Retention"])]
     build: Option<PathBuf>,
     /// Give the busiest cooperative gateways of its own, and do this to them
     #[arg(long, value_name = "NAME", requires = "workload")]
@@ -112,7 +115,9 @@ impl RunArgs {
             _ => Trace::read(&self.trace.context("a run needs --trace or --workload")?)?,
         };
         let duration_us = self.seconds.map_or(trace.last_us(), |seconds| (seconds * 1e6) as u64);
-        let venue = self.dir.map_or(Venue::Fresh { pace, retention, keep }, Venue::Running);
+        let settings = self.settings;
+        let venue =
+            self.dir.map_or(Venue::Fresh { pace, retention, settings, keep }, Venue::Running);
         let flood =
             self.flood.map(|per_s| Flood::against(&trace, duration_us, per_s)).transpose()?;
         let surges = self.surge > 1.0;

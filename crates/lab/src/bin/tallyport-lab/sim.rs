@@ -4,7 +4,7 @@ use std::{num::NonZero, thread};
 
 use anyhow::Context;
 use clap::Args;
-use tallyport_lab::sim;
+use tallyport_lab::{settings::Settings, sim};
 
 use crate::{
     exit::{Exit, Failure, OrExit},
@@ -25,6 +25,8 @@ pub struct SimArgs {
     /// Give cooperative 0 two gateways, which are killed and wiped, and send every key to both
     #[arg(long)]
     gateways: bool,
+    #[command(flatten)]
+    settings: Settings,
     /// Print what happens in one seed; `tallyport=trace` adds every message
     #[arg(long, value_name = "FILTER", num_args = 0..=1, conflicts_with = "seeds")]
     #[arg(default_missing_value = "tallyport=debug")]
@@ -32,17 +34,18 @@ pub struct SimArgs {
 }
 
 pub fn simulate(
-    SimArgs { seed, seeds, jobs, gateways, trace }: SimArgs,
+    SimArgs { seed, seeds, jobs, gateways, settings, trace }: SimArgs,
     json: bool,
 ) -> Result<Exit, Failure> {
     let doors = if gateways { sim::Doors::Gateways } else { sim::Doors::Clients };
-    let mut summary = sim::Summary::new(doors);
+    let setup = sim::Setup { doors, settings };
+    let mut summary = sim::Summary::new(setup.clone());
     if let Some(filter) = trace {
         let filter = filter.parse().context("--trace").or_exit(Exit::BadInput)?;
-        summary.add(seed, sim::simulate(seed, doors, Some(filter)));
+        summary.add(seed, sim::simulate(seed, setup, Some(filter)));
     } else {
         let jobs = jobs.or(thread::available_parallelism().ok()).unwrap_or(NonZero::<usize>::MIN);
-        summary = sim::sweep(seed..seed.saturating_add(seeds), doors, jobs, |seed, report| {
+        summary = sim::sweep(seed..seed.saturating_add(seeds), setup, jobs, |seed, report| {
             report.violations.iter().take(1).for_each(|first| eprintln!("seed {seed}: {first}"));
         });
     }

@@ -1,7 +1,7 @@
 //! Latency for a given round trip, and where it goes, with no noise: a seed gives the same figures.
 //!
-//! Real replicas, and a real client for each cooperative, play a workload in simulated time with no
-//! faults. So two designs can be compared before they go on real machines.
+//! Real replicas, and a real client for each cooperative, play a workload in simulated time, with or
+//! without faults. So two designs can be compared before they go on real machines.
 //!
 //! Only distance, timers and disks take time here. Computing takes none and links have no limit, so the
 //! figures are those of idle machines, whatever the rate. Co-payers sign at once, and there is no HTTP.
@@ -9,35 +9,55 @@
 //! | File | Is about |
 //! |---|---|
 //! | `sites` | The network: a few sites, all equally far apart |
+//! | `connections` | What faults do to TCP |
+//! | `trouble` | Which faults there are |
+//! | `fleet` | The replicas that suffer them |
+//! | `costs` | Counts of frames, fsyncs, wake-ups and signatures |
 //! | `sightings` | When each transfer was seen in frames and blocks |
 //! | `path` | The chain of steps that one transfer waited for |
 
+mod connections;
+mod costs;
+mod fleet;
 mod path;
 mod sightings;
 mod sites;
+mod trouble;
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fmt, mem, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use rand::{RngExt, SeedableRng};
+use futures::{
+    StreamExt,
+    future::{Either, join, join_all, pending, select},
+    stream::FuturesUnordered,
+};
+use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use tallyport_client::{Client, Config, Credentials};
+use tallyport_net::{ClientId, Peer};
 use tallyport_protocol::{
-    Amount, CooperativeId, Digest, Keyring, Manifest, Network, Opening, REPLICAS, Request,
-    RequestId, Rules, TagKeys, Timing,
+    Amount, CooperativeId, Digest, Keyring, Manifest, Network, Opening, Request, RequestId, Rules,
+    Timing,
 };
-use tallyport_replica::{Honest, Limits, Parts, format, serve};
-use tallyport_store::MemoryDisk;
+use tracing_subscriber::EnvFilter;
 
-pub use self::path::{Path, Stage, Step};
-use self::sites::Sites;
-use super::time::Time;
+pub use self::{
+    costs::{Costs, Effort, Frames, LinkClass},
+    path::{Path, Stage, Step},
+    trouble::{Mishap, Trouble},
+};
+use self::{
+    fleet::{Fleet, metered},
+    sites::Sites,
+};
+use super::{print_events, time::Time};
 use crate::{
-    history::{Outcome, Record},
+    history::{Outcome, Reason, Record},
     latency::{Latency, Milliseconds},
-    service::Service,
+    service::{Second, Service},
+    settings::Settings,
     size::Size,
     trace::{Action, Op, Trace, Transfer},
     translate::{action, with_decision},
@@ -75,6 +95,16 @@ pub struct Timed {
     pub size: Size,
     /// Its timing.
     pub timing: Timing,
+    /// What went wrong.
+    pub trouble: Trouble,
+    /// The share of transfers that failed. They count in percentiles as never answered.
+    pub failed_share: f64,
+    /// How many were aborted or refused for each reason.
+    pub reasons: BTreeMap<Reason, usize>,
+    /// The run, second by second.
+    pub per_second: Vec<Second>,
+    /// What it cost.
+    pub costs: Costs,
     /// The latency of all transfers.
     pub latency_ms: Latency,
     /// That of those which touch more than one shard.
@@ -87,24 +117,57 @@ pub struct Timed {
     pub cross_shard_median: Option<Path>,
     /// The path of the transfer at the 99th percentile.
     pub p99: Option<Path>,
+    /// The path of the transfer at the 99.9th.
+    pub p999: Option<Path>,
+}
+
+/// What a run has beyond its geography and its traffic. The default is nothing.
+#[derive(Default)]
+pub struct Conditions {
+    /// Changes to the manifest.
+    pub settings: Settings,
+    /// The faults.
+    pub trouble: Trouble,
+    /// Which events go to standard error.
+    pub events: Option<EnvFilter>,
+}
+
+/// Plays a trace's transfers, with no faults.
+pub fn time(geography: Geography, trace: &Trace, seed: u64) -> Result<Timed> {
+    time_under(Conditions::default(), geography, trace, seed)
 }
 
 /// Plays a trace's transfers.
-pub fn time(geography: Geography, trace: &Trace, seed: u64) -> Result<Timed> {
+pub fn time_under(
+    Conditions { settings, trouble, events }: Conditions,
+    geography: Geography,
+    trace: &Trace,
+    seed: u64,
+) -> Result<Timed> {
     ensure!(geography.sites > 0, "a network needs a site");
     let (size, mut rng) = (*trace.size(), ChaCha8Rng::seed_from_u64(seed));
-    let (network, keys) = found(geography, size, &mut rng)?;
+    let (network, keys) = found(geography, size, &settings, &mut rng)?;
     let timing = network.timing().clone();
-    let (played, sightings) = Time::run(seed, async |time| {
+    let blows = trouble.blows(&network, geography.sites.into(), trace.last_us(), seed, &mut rng)?;
+    let liars = trouble.faults.map(|it| it.liars(size.shards, seed)).unwrap_or_default();
+    let (played, costs, sightings) = Time::run(seed, async |time| {
+        let _printing = events.map(|filter| print_events(filter, &time));
         let sites = Sites::start(&time, geography, network.clone());
-        let mut scene = Scene { time, sites, network, keys, rng };
-        scene.start_replicas(Duration::from_micros(geography.fsync_us.into()));
+        let fsync = Duration::from_micros(geography.fsync_us.into());
+        let fleet = Fleet::start(sites.clone(), network.clone(), &keys, liars, fsync, &mut rng);
+        let mut scene = Scene { time, sites: sites.clone(), network, keys: &keys, rng };
         let clients = Vec::from_iter((0..size.cooperatives).map(|number| scene.connect(number)));
-        (scene.play(trace, &clients).await, scene.sites.take_sightings())
+        let suffering = join(join_all(blows.iter().map(|&it| fleet.suffer(it))), pending::<()>());
+        let playing = join(scene.play(trace, &clients), count(&sites, &fleet, trace));
+        let Either::Left(((played, costs), _)) = select(pin!(playing), pin!(suffering)).await
+        else {
+            unreachable!("the suffering has no end")
+        };
+        (played, costs, sites.state.lock().wires.sightings.take())
     });
 
     let history = Vec::from_iter(played.iter().map(|(record, _)| record.clone()));
-    let Service { latency_ms, cross_shard_latency_ms, .. } =
+    let Service { latency_ms, cross_shard_latency_ms, failed_share, reasons, per_second, .. } =
         Service::measure(trace, &history, trace.last_us());
     let paths = played.iter().filter(|(record, _)| record.is_decision()).map(|(record, digest)| {
         let [due, done] = [trace.due_us(record.op), record.done_us].map(Duration::from_micros);
@@ -114,9 +177,9 @@ pub fn time(geography: Geography, trace: &Trace, seed: u64) -> Result<Timed> {
     });
     let mut paths = Vec::from_iter(paths);
     paths.sort_by_key(|(_, steps)| steps.iter().map(|step| step.us).sum::<u64>());
-    let at = |percent, least_shards| {
+    let at = |per_mille, least_shards| {
         let paths = paths.iter().filter(|(shards, _)| *shards >= least_shards);
-        Path::at(percent, &Vec::from_iter(paths.map(|(_, steps)| &steps[..])))
+        Path::at(per_mille, &Vec::from_iter(paths.map(|(_, steps)| &steps[..])))
     };
     let round_trip_ms = Some(f64::from(geography.round_trip_ms)).filter(|&ms| ms > 0.0);
     Ok(Timed {
@@ -127,71 +190,60 @@ pub fn time(geography: Geography, trace: &Trace, seed: u64) -> Result<Timed> {
             .map(|(median_ms, round_trip_ms)| median_ms / round_trip_ms),
         latency_ms,
         cross_shard_latency_ms,
-        median: at(50, 1),
-        cross_shard_median: at(50, 2),
-        p99: at(99, 1),
+        trouble,
+        failed_share,
+        reasons,
+        per_second,
+        costs: Costs { transfers: played.len(), ..costs },
+        median: at(500, 1),
+        cross_shard_median: at(500, 2),
+        p99: at(990, 1),
+        p999: at(999, 1),
     })
+}
+
+/// Counts what is done while the load is offered.
+async fn count(sites: &Sites, fleet: &Fleet<'_>, trace: &Trace) -> Costs {
+    let length = Duration::from_micros(trace.last_us());
+    sites.time.sleep_until(WARMING).await;
+    sites.state.lock().wires.meter = Default::default();
+    let earlier_fsyncs = fleet.fsyncs();
+    sites.time.sleep(length).await;
+    let state = &mut *sites.state.lock();
+    Costs {
+        seconds: length.as_secs_f64(),
+        connections: state.connections.count(),
+        fsyncs: fleet.fsyncs() - earlier_fsyncs,
+        ..mem::take(&mut state.wires.meter).into_costs()
+    }
 }
 
 /// The network that a deployment at this distance would have.
 fn found(
     geography: Geography,
     size: Size,
+    settings: &Settings,
     rng: &mut ChaCha8Rng,
 ) -> Result<(Arc<Network>, Keyring)> {
     let Size { shards, cooperatives, accounts_per_cooperative, opening_balance } = size;
     let opening = Opening::Generated { accounts_per_cooperative, balance: Amount(opening_balance) };
     let rules = Rules::new(shards, accounts_per_cooperative);
-    let (manifest, keys) = Manifest::generate(shards, cooperatives, opening, rules, 1, rng);
+    let (mut manifest, keys) = Manifest::generate(shards, cooperatives, opening, rules, 1, rng);
     let mut timing = Timing::for_round_trip(shards, geography.round_trip_ms);
     timing.block_interval_ms = geography.block_interval_ms.unwrap_or(timing.block_interval_ms);
+    settings.apply(&mut manifest.rules, &mut timing);
     Ok((Arc::new(Network::new(Manifest { timing, ..manifest })?), keys))
 }
 
-struct Scene {
+struct Scene<'a> {
     time: Time,
     sites: Sites,
     network: Arc<Network>,
-    keys: Keyring,
+    keys: &'a Keyring,
     rng: ChaCha8Rng,
 }
 
-impl Scene {
-    /// Shards start at different moments, or their blocks would keep step as no real ones do.
-    fn start_replicas(&mut self, fsync: Duration) {
-        let Self { time, sites, network, keys, rng } = self;
-        for (shard, keys) in network.shards().zip(keys.replicas.chunks(REPLICAS)) {
-            let start = Duration::from_micros(rng.random_range(0..500_000));
-            for (id, key) in shard.replicas().zip(keys) {
-                let (disk, limits) = (MemoryDisk::new(), Limits::default());
-                let formatted = format(Arc::new(disk.clone()), &limits).now_or_never();
-                formatted.and_then(Result::ok).expect("a new disk neither waits nor fails");
-                let timer = time.clone();
-                disk.set_delay(move || timer.sleep(fsync / 2));
-                let (links, events) = sites.plug_replica(id);
-                let parts = Parts {
-                    network: network.clone(),
-                    id,
-                    opening: None,
-                    limits,
-                    signer: Arc::new(key.clone()),
-                    tag_keys: TagKeys::new(network.clone(), id, key.clone()),
-                    proposer: Box::new(Honest),
-                    links,
-                    events,
-                    probes: Default::default(),
-                    disk: Arc::new(disk),
-                    store: Arc::new(tallyport_archive::MemoryStore::default()),
-                    background: None,
-                    clock: Arc::new(time.clock(0, 100)),
-                    seed: rng.random(),
-                };
-                let serving = time.sleep_until(start).then(|()| serve(parts));
-                time.spawn(serving.map(move |error| panic!("replica {id} stopped: {error}")));
-            }
-        }
-    }
-
+impl Scene<'_> {
     fn connect(&mut self, number: u32) -> Client {
         let key = self.keys.cooperatives[number as usize].clone();
         let credentials =
@@ -201,7 +253,7 @@ impl Scene {
         let rng = ChaCha8Rng::from_rng(&mut self.rng);
         let (client, driver) =
             Client::over(network, credentials, Config::default(), links, events, clock, rng);
-        self.time.spawn(driver);
+        self.time.spawn(metered(&self.sites, Peer::Client(ClientId(number.into())), driver));
         client
     }
 
@@ -246,26 +298,37 @@ impl Scene {
 impl fmt::Display for Timed {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Geography { round_trip_ms, sites, .. } = self.geography;
-        let Latency { count, failed, p50, p99, .. } = self.latency_ms;
+        let Latency { count, failed, p50, p99, p999, max } = self.latency_ms;
         writeln!(
             f,
             "{count} transfers, {failed} failed, on {} shards in {sites} sites {round_trip_ms} ms \
              apart, with a block every {} ms",
             self.size.shards, self.timing.block_interval_ms
         )?;
-        write!(f, "p50 {}, p99 {}", Milliseconds(p50), Milliseconds(p99))?;
+        let [p50, p99, p999, max] = [p50, p99, p999, max].map(Milliseconds);
+        write!(f, "p50 {p50}, p99 {p99}, p99.9 {p999}, longest {max}")?;
         if let Some((median_ms, round_trips)) =
             self.cross_shard_latency_ms.p50.zip(self.cross_shard_round_trips)
         {
             write!(f, "; cross-shard p50 {median_ms:.1} ms, or {round_trips:.1} round trips")?;
         }
+        if failed > 0 {
+            write!(f, "\n{:.4}% failed; refused or aborted:", 100.0 * self.failed_share)?;
+            let mut reasons = self.reasons.iter().filter(|(_, count)| **count > 0);
+            reasons.try_for_each(|(reason, count)| write!(f, " {reason:?} {count}"))?;
+        }
+        f.write_str("\np99 of each second:")?;
+        for second in self.per_second.iter().filter(|second| second.offered > 0) {
+            write!(f, " {}", second.p99_ms.map_or("never".to_owned(), |ms| format!("{ms:.0}")))?;
+        }
         for (name, path) in [
             ("The median transfer", &self.median),
             ("The median cross-shard transfer", &self.cross_shard_median),
             ("The transfer at p99", &self.p99),
+            ("The transfer at p99.9", &self.p999),
         ] {
             path.iter().try_for_each(|path| write!(f, "\n\n{name}: {path}"))?;
         }
-        Ok(())
+        write!(f, "\n\n{}", self.costs)
     }
 }

@@ -39,7 +39,8 @@ pub struct Path {
     pub total_ms: f64,
     /// Its steps, in order. They add up to that.
     pub steps: Vec<Step>,
-    /// The mean of each stage over its neighbours: those within half a percentile of it.
+    /// The mean of each stage over its neighbours: those within half a percentile of it, and at most
+    /// half of the way to the slowest.
     pub typical_ms: BTreeMap<Stage, f64>,
     /// The mean number of blocks that they waited for, one after another.
     pub typical_blocks: f64,
@@ -47,8 +48,9 @@ pub struct Path {
 
 impl Path {
     /// From the steps of every transfer, quickest first.
-    pub(super) fn at(percent: usize, all: &[&[Step]]) -> Option<Self> {
-        let (rank, reach) = ((all.len() * percent).div_ceil(100).checked_sub(1)?, all.len() / 200);
+    pub(super) fn at(per_mille: usize, all: &[&[Step]]) -> Option<Self> {
+        let rank = (all.len() * per_mille).div_ceil(1_000).checked_sub(1)?;
+        let reach = (all.len() / 200).min((all.len() - rank) / 2);
         let neighbours = &all[rank.saturating_sub(reach)..all.len().min(rank + reach + 1)];
         let (mut typical_ms, mut typical_blocks) = (BTreeMap::new(), 0.0);
         let share = 1.0 / neighbours.len() as f64;

@@ -32,6 +32,7 @@ pub struct Passage {
     pub from: Peer,
     pub to: Peer,
     pub sent: Duration,
+    /// [`Duration::MAX`] for a frame that is lost, or held up for now.
     pub arrived: Duration,
 }
 
@@ -58,6 +59,7 @@ struct Journey {
 
 struct Proposal {
     proposer: ReplicaId,
+    view: u64,
     at: Duration,
     parcels: Vec<Parcel>,
 }
@@ -84,7 +86,7 @@ pub struct Sightings {
     tickets: HashMap<(ShardId, ShardId, Ticket), Digest>,
     /// Each replica's latest plan, until its header tells the height.
     plans: HashMap<ReplicaId, Proposal>,
-    /// By shard and height. Without faults, the last proposal at a height is the final one.
+    /// By shard and height. The proposal of the latest view is taken for the final one.
     blocks: BTreeMap<(ShardId, u64), Proposal>,
     proofs: HashMap<Digest, BTreeMap<ShardId, Proof>>,
     /// Filled by [`Self::take`].
@@ -131,15 +133,25 @@ impl Sightings {
                 // A plan goes to six peers, and is noted once.
                 Ok(PeerMessage::Plan(plan)) if to.index == u8::from(from.index == 0) => {
                     let parcels = self.parcels_in(&plan.inputs);
-                    self.plans.insert(from, Proposal { proposer: from, at: passage.sent, parcels });
+                    self.plans.insert(
+                        from,
+                        Proposal { proposer: from, view: plan.view, at: passage.sent, parcels },
+                    );
                 }
                 Ok(PeerMessage::Proposal(header)) => {
-                    let proposal = self.plans.remove(&from);
-                    self.blocks.extend(proposal.map(|it| ((from.shard, header.height), it)));
+                    let place = (from.shard, header.height);
+                    let earlier = self.blocks.get(&place).map(|it| it.view);
+                    let proposal = self.plans.remove(&from).filter(|it| Some(it.view) > earlier);
+                    self.blocks.extend(proposal.map(|it| (place, it)));
                 }
                 _ => {}
             },
         }
+    }
+
+    /// The view of a shard's highest proposal.
+    pub fn latest_view(&self, shard: ShardId) -> u64 {
+        self.blocks.range((shard, 0)..=(shard, u64::MAX)).next_back().map_or(0, |(_, it)| it.view)
     }
 
     /// Takes out all that has been noted, ready to be traced.

@@ -1,13 +1,10 @@
-//! A network of sites that are all equally far apart, on which nothing is lost.
+//! A network of sites that are all equally far apart.
 //!
 //! A shard's replicas are dealt round the sites, and so are its cooperatives. There are only two
-//! distances, so two queues in order of sending are also in order of arrival.
+//! distances, so two queues in order of sending are also in order of arrival. A frame is held up or
+//! lost only by a fault, in the ways that [`connections`](super::connections) describes.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -17,6 +14,8 @@ use tokio::sync::mpsc;
 
 use super::{
     Geography,
+    connections::Connections,
+    costs::Meter,
     sightings::{Passage, Sightings},
 };
 use crate::sim::time::Time;
@@ -28,23 +27,51 @@ const NEAR: Duration = Duration::from_micros(100);
 const QUEUE: usize = 1 << 20;
 
 #[derive(Clone)]
-pub struct Sites(Arc<Shared>);
-
-struct Shared {
-    time: Time,
+pub struct Sites {
+    pub time: Time,
     count: usize,
     shards: usize,
-    near: Lane,
-    far: Lane,
-    state: Mutex<State>,
+    pub state: Arc<Mutex<State>>,
 }
 
-struct State {
-    /// Each process's site, and its events.
-    plugs: BTreeMap<Peer, (usize, mpsc::Sender<Event>)>,
-    /// The clients and replicas that have been introduced.
-    sessions: BTreeSet<(Peer, Peer)>,
-    sightings: Sightings,
+pub struct State {
+    pub wires: Wires,
+    pub connections: Connections,
+}
+
+/// What carries frames once a connection has taken them.
+pub struct Wires {
+    time: Time,
+    near: Lane,
+    far: Lane,
+    pub plugs: BTreeMap<Peer, Plug>,
+    pub sightings: Sightings,
+    pub meter: Meter,
+}
+
+/// A process's place on the network.
+pub struct Plug {
+    site: usize,
+    events: mpsc::Sender<Event>,
+    /// A client's.
+    pub rights: Option<Rights>,
+    pub health: Health,
+    /// Whether it is the first process of that name.
+    pub is_original: bool,
+}
+
+/// What a fault has done to a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Health {
+    Sound,
+    /// Its kernel still takes frames.
+    Paused,
+    /// Its kernel refuses connections.
+    Killed,
+    /// Nothing answers.
+    Unpowered,
+    /// It reaches only those that are cut off with it.
+    CutOff,
 }
 
 /// Carries events that all take as long.
@@ -70,36 +97,63 @@ impl Lane {
 impl Sites {
     pub fn start(time: &Time, geography: Geography, network: Arc<Network>) -> Self {
         let crossing = Duration::from_millis(geography.round_trip_ms.into()) / 2;
-        let (plugs, sessions) = Default::default();
-        Self(Arc::new(Shared {
+        let shards = network.shards().len();
+        let wires = Wires {
             time: time.clone(),
-            count: geography.sites.into(),
-            shards: network.shards().len(),
             near: Lane::start(time, NEAR),
             far: Lane::start(time, crossing.max(NEAR)),
-            state: Mutex::new(State { plugs, sessions, sightings: Sightings::new(network) }),
-        }))
+            plugs: BTreeMap::new(),
+            sightings: Sightings::new(network),
+            meter: Meter::default(),
+        };
+        let state = Arc::new(Mutex::new(State { wires, connections: Connections::default() }));
+        Self { time: time.clone(), count: geography.sites.into(), shards, state }
     }
 
     pub fn plug_replica(&self, id: ReplicaId) -> (Socket, Events) {
-        self.plug(Peer::Replica(id), id.shard.index() * REPLICAS + usize::from(id.index), None)
+        self.plug(Peer::Replica(id), place(id), None)
     }
 
     pub fn plug_client(&self, cooperative: u32, rights: Rights) -> (Socket, Events) {
-        let (number, shards) = (cooperative as usize, self.0.shards);
+        let number = cooperative as usize;
         let name = Peer::Client(ClientId(cooperative.into()));
-        self.plug(name, number / shards + number % shards, Some(rights))
-    }
-
-    /// Takes out all that has been seen.
-    pub fn take_sightings(&self) -> Sightings {
-        self.0.state.lock().sightings.take()
+        self.plug(name, number / self.shards + number % self.shards, Some(rights))
     }
 
     fn plug(&self, name: Peer, place: usize, rights: Option<Rights>) -> (Socket, Events) {
         let (events, received) = mpsc::channel(QUEUE);
-        self.0.state.lock().plugs.insert(name, (place % self.0.count, events));
-        (Socket { sites: self.clone(), name, rights }, received)
+        let plugs = &mut self.state.lock().wires.plugs;
+        let (site, is_original) = (place % self.count, !plugs.contains_key(&name));
+        plugs.insert(name, Plug { site, events, rights, health: Health::Sound, is_original });
+        (Socket { sites: self.clone(), name }, received)
+    }
+}
+
+/// A replica's number in the deal, round the sites or round the machines.
+pub fn place(id: ReplicaId) -> usize {
+    id.shard.index() * REPLICAS + usize::from(id.index)
+}
+
+impl Wires {
+    pub fn crossing(&self, from: Peer, to: Peer) -> Duration {
+        self.lane(from, to).delay
+    }
+
+    /// Carries a frame that was handed over at `sent`.
+    pub fn carry(&mut self, from: Peer, to: Peer, sent: Duration, frame: Bytes) {
+        let arrived = self.time.now() + self.crossing(from, to);
+        self.sightings.note(Passage { from, to, sent, arrived }, &frame);
+        self.tell(from, to, Event::Frame(from, frame));
+    }
+
+    /// Gives `to` an event once a packet from `from` could have reached it.
+    pub fn tell(&self, from: Peer, to: Peer, event: Event) {
+        let Lane { delay, flights } = self.lane(from, to);
+        _ = flights.send((self.time.now() + *delay, self.plugs[&to].events.clone(), event));
+    }
+
+    fn lane(&self, from: Peer, to: Peer) -> &Lane {
+        if self.plugs[&from].site == self.plugs[&to].site { &self.near } else { &self.far }
     }
 }
 
@@ -108,29 +162,18 @@ impl Sites {
 pub struct Socket {
     sites: Sites,
     name: Peer,
-    /// A client's.
-    rights: Option<Rights>,
 }
 
 impl Links for Socket {
     fn send(&self, to: Peer, frame: Bytes) {
-        let Shared { time, near, far, state, .. } = &*self.sites.0;
-        let State { plugs, sessions, sightings } = &mut *state.lock();
-        let (from, (site, events)) = (self.name, &plugs[&to]);
-        let lane = if plugs[&from].0 == *site { near } else { far };
-        let (sent, arrived) = (time.now(), time.now() + lane.delay);
-        sightings.note(Passage { from, to, sent, arrived }, &frame);
-        if let (Peer::Client(id), Some(rights)) = (from, &self.rights)
-            && sessions.insert((from, to))
-        {
-            _ = lane.flights.send((arrived, events.clone(), Event::Joined(id, rights.clone())));
-        }
-        _ = lane.flights.send((arrived, events.clone(), Event::Frame(from, frame)));
+        self.sites.send(self.name, to, Some(frame));
     }
 
-    /// There is no handshake to get ahead of.
-    fn connect(&self, _: ReplicaId) {}
+    fn connect(&self, to: ReplicaId) {
+        self.sites.send(self.name, Peer::Replica(to), None);
+    }
 
-    /// Only a faulty peer is ever dropped, and there is none.
-    fn disconnect(&self, _: Peer) {}
+    fn disconnect(&self, peer: Peer) {
+        self.sites.state.lock().hang_up(self.name, peer);
+    }
 }

@@ -1,0 +1,95 @@
+//! The faults of a run: a named [schedule](Faults), and mishaps that befall whole machines or sites.
+
+use anyhow::{Result, ensure};
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use serde::Serialize;
+use tallyport_protocol::Network;
+
+use super::sites::{Health, place};
+use crate::faults::{Faults, Harm, REPLICAS, Target};
+
+/// Replicas are dealt round the machines, so with two sites or more none has two of one shard.
+const MACHINES_PER_SITE: usize = 4;
+
+/// What goes wrong.
+#[derive(Clone, Debug, Default, Serialize, clap::Args)]
+pub struct Trouble {
+    /// What to do to single replicas; any but `amnesia` and `mayhem`, and a liar has no twin
+    #[arg(long, value_name = "NAME")]
+    pub faults: Option<Faults>,
+    /// What to do to machines, of which a site has four. Each gets an equal part of the run, in turn
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    pub mishaps: Vec<Mishap>,
+    /// How long each of those lasts
+    #[arg(long, value_name = "MS", default_value_t = 4_000)]
+    pub mishap_ms: u32,
+}
+
+/// Something that befalls many replicas at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Mishap {
+    /// A machine falls silent, loses its unsynced writes, and starts again.
+    PowerCut,
+    /// A machine's processes stand still.
+    Pause,
+    /// The replicas of one site reach only each other.
+    SiteCut,
+}
+
+/// One replica's part in the trouble. The fields are those of a [`Strike`](crate::faults::Strike).
+#[derive(Clone, Copy)]
+pub(super) struct Blow {
+    pub at_us: u64,
+    pub shard: u16,
+    pub target: Target,
+    pub health: Health,
+    pub back_after_us: Option<u64>,
+    pub most_out: usize,
+}
+
+impl Trouble {
+    pub(super) fn blows(
+        &self,
+        network: &Network,
+        sites: usize,
+        duration_us: u64,
+        seed: u64,
+        rng: &mut ChaCha8Rng,
+    ) -> Result<Vec<Blow>> {
+        let (shards, mut blows) = (network.shards().len() as u16, Vec::new());
+        for strike in self.faults.iter().flat_map(|it| it.schedule(shards, duration_us, seed)) {
+            let is_known = matches!(strike.harm, Harm::Pause | Harm::Kill | Harm::Restart);
+            ensure!(is_known, "only `run` can play that schedule");
+            blows.push(Blow {
+                at_us: strike.at_us,
+                shard: strike.shard,
+                target: strike.target,
+                health: if strike.harm == Harm::Pause { Health::Paused } else { Health::Killed },
+                back_after_us: strike.back_after_us,
+                most_out: strike.most_out,
+            });
+        }
+        let part_us = duration_us / self.mishaps.len().max(1) as u64;
+        for (turn, mishap) in (0..).zip(&self.mishaps) {
+            let (health, groups) = match mishap {
+                Mishap::PowerCut => (Health::Unpowered, sites * MACHINES_PER_SITE),
+                Mishap::Pause => (Health::Paused, sites * MACHINES_PER_SITE),
+                Mishap::SiteCut => (Health::CutOff, sites),
+            };
+            let group =
+                rng.random_range(0..groups.min(usize::from(shards) * usize::from(REPLICAS)));
+            let replicas = network.shards().flat_map(|shard| shard.replicas());
+            blows.extend(replicas.filter(|&id| place(id) % groups == group).map(|id| Blow {
+                at_us: turn * part_us + part_us / 8,
+                shard: id.shard.0,
+                target: Target::Replica(id.index),
+                health,
+                back_after_us: Some(u64::from(self.mishap_ms) * 1_000),
+                most_out: REPLICAS.into(),
+            }));
+        }
+        Ok(blows)
+    }
+}
