@@ -20,8 +20,8 @@ pub struct Notice {
 }
 
 impl Notice {
-    /// The notice for each shard on which a well-formed request, whose digest this is, only credits.
-    pub fn all(network: &Network, request: &Request, digest: Digest) -> Vec<(ShardId, Self)> {
+    /// The notice for each shard on which a well-formed request only credits.
+    pub fn all(network: &Network, request: &Request) -> Vec<(ShardId, Self)> {
         let Some(transfer) = request.transfer() else { return Vec::new() };
         let shard_of = |account: AccountId| network.shard_of(account.cooperative);
         let pays = |shard| transfer.debits.iter().any(|leg| shard_of(leg.account) == Some(shard));
@@ -31,7 +31,10 @@ impl Notice {
                 payees.entry(shard).or_default().push(leg.account);
             }
         }
-        let submitter = request.key.submitter;
+        if payees.is_empty() {
+            return Vec::new();
+        }
+        let (submitter, digest) = (request.key.submitter, request.digest(network));
         let notice = |accounts| Self { submitter, request: digest, accounts };
         payees.into_iter().map(|(shard, accounts)| (shard, notice(accounts))).collect()
     }

@@ -8,11 +8,11 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
     AccountId, BalanceProof, Block, Certified, CooperativeId, CountProof, DecisionProof,
-    DecodeError, Equivocation, ExtractProof, Finality, Network, Notice, ProofError, RequestKey,
+    DecodeError, Equivocation, ExtractProof, Finality, Network, ProofError, RequestKey,
     SignedRequest, StreamHead, Work, decode_within, merkle::Tree,
 };
 
-/// The most requests, notices or keys in one message.
+/// The most requests or keys in one message.
 pub const MAX_ITEMS: usize = 1_024;
 
 /// The most bytes in one chunk of a snapshot.
@@ -54,9 +54,6 @@ pub enum ToReplica {
     Status(Serial),
     /// Asks for part of the shard's whole state. Only the auditor may.
     Snapshot(Serial, ChunkRequest),
-    /// Word of transfers that this client's cooperatives are submitting to other shards. There is
-    /// no answer.
-    Notify(Vec<Notice>),
     /// Asks for a cooperative's entries.
     Entries(Serial, EntriesRequest),
     /// Asks for the final block at this height. Only the auditor may.

@@ -146,6 +146,14 @@ impl Courier {
         found.collect()
     }
 
+    /// The two replicas of another shard that are likely to propose next. Any will do for a shard
+    /// that has not been heard from.
+    pub fn likely_proposers(&self, shard: ShardId, now_ms: u64, network: &Network) -> [u8; 2] {
+        self.routes[shard.index()].heard.as_ref().map_or([0, 1], |heard| {
+            leaders::expected(heard, now_ms.saturating_sub(heard.time_ms), network.timing())
+        })
+    }
+
     /// Notes where other shards are in their rotations, from proofs that have been verified.
     pub fn overhear(&mut self, proofs: &[SliceProof]) {
         for SliceProof { certified, .. } in proofs {

@@ -1,4 +1,4 @@
-//! What replicas say to each other. Only [`PeerMessage::Slice`] may come from another shard.
+//! What replicas say to each other. Only slices and notices may come from another shard.
 
 use std::{sync::Arc, time::Duration};
 
@@ -7,8 +7,8 @@ use bytes::Bytes;
 use tallyport_archive::history::Custody;
 use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::{
-    Block, BlockDecisions, Certificate, Digest, Header, Nonce, REPLICAS, ReplicaId, ShardId,
-    SignedRequest, SignedVote, Slice, SliceProof, Tags,
+    Block, BlockDecisions, Certificate, Digest, Header, Nonce, Notice, REPLICAS, ReplicaId,
+    ShardId, SignedRequest, SignedVote, Slice, SliceProof, Tags,
     catalog::Index,
     encode,
     wire::{Chunk, ChunkRequest, ToClient},
@@ -77,9 +77,16 @@ pub enum PeerMessage {
     Clock(u64),
     /// How many milliseconds the sender would add to the interval between blocks.
     Pressure(u16),
+    /// Word of new transfers, from their home or passed on within the receiving shard.
+    Notices(Vec<Notice>),
 }
 
 impl PeerMessage {
+    /// Whether a frame is of the kind that has notices. Its first byte tells.
+    pub(crate) fn has_notices(frame: &[u8]) -> bool {
+        frame.first() == encode(&Self::Notices(Vec::new())).first()
+    }
+
     /// The two messages that propose a block, for whoever has the whole of it at once.
     pub fn proposal(Block { header, inputs }: Block, proofs: Vec<SliceProof>) -> [Self; 2] {
         let Header { view, parent, time_ms, .. } = header;

@@ -33,7 +33,7 @@ use crate::{
     inbox::Inbox,
     messages::{Channel, PeerMessage, Post, read_vote},
     meters::{Asker, Metered, Meters},
-    notices::Notices,
+    notices,
     pacemaker::{Bench, Clocks, Pace, Timeouts},
     pool::Pool,
     quotas::Quotas,
@@ -94,7 +94,8 @@ pub(crate) struct Node {
     pub timeouts: Timeouts,
     pub watch: Watch,
     pub pool: Pool,
-    pub notices: Notices,
+    pub notices: notices::Incoming,
+    pub outgoing_notices: notices::Outgoing,
     pub inbox: Inbox,
     /// The nonce of each peer that waits to rejoin.
     pub nonces: [Option<Nonce>; REPLICAS],
@@ -178,7 +179,8 @@ impl Node {
             timeouts: Timeouts::default(),
             watch: Watch::default(),
             pool: Pool::new(limits.queue_weight),
-            notices: Notices::new(&network),
+            notices: Default::default(),
+            outgoing_notices: Default::default(),
             inbox: Inbox::default(),
             nonces: [None; REPLICAS],
             courier: Courier::new(&network),
@@ -317,10 +319,15 @@ impl Node {
             Event::Left(Peer::Replica(_)) => {}
             Event::Frame(Peer::Client(client), frame) => self.on_client(client, &frame),
             Event::Frame(Peer::Replica(sender), frame) if sender.shard != self.me.shard => {
-                if self.quotas.allow_outsider(sender, self.network.timing(), self.clock.elapsed())
-                    && let Some(PeerMessage::Slice(slice)) = self.decode_from(sender, &frame)
-                {
-                    self.on_slice(sender, slice, frame.len());
+                let (timing, now) = (self.network.timing(), self.clock.elapsed());
+                if self.quotas.allow_outsider(sender, &frame, timing, now) {
+                    match self.decode_from(sender, &frame) {
+                        Some(PeerMessage::Slice(slice)) => {
+                            self.on_slice(sender, slice, frame.len())
+                        }
+                        Some(PeerMessage::Notices(notices)) => self.on_notices(sender, notices),
+                        _ => {}
+                    }
                 }
             }
             Event::Frame(Peer::Replica(sender), frame) => {
@@ -394,6 +401,7 @@ impl Node {
             }
             PeerMessage::Pressure(wish_ms) => self.pace.pressure.heard(peer, wish_ms),
             PeerMessage::Clock(unix_ms) => self.clocks.heard(peer, unix_ms, now),
+            PeerMessage::Notices(notices) => self.on_notices(self.me.shard.replica(peer), notices),
             PeerMessage::Slice(slice) => {
                 self.on_slice(self.me.shard.replica(peer), slice, frame_bytes)
             }
@@ -417,6 +425,7 @@ impl Node {
             self.fetch(missing),
             self.chase_certificates(now),
             self.watch_view(now),
+            self.send_notices(now),
         ];
         // Blocks wake a replica that votes often enough, and each wake-up costs more than a tick.
         let tick =
@@ -441,6 +450,7 @@ impl Node {
         self.answer_probes();
         self.tend_download(now);
         self.exports.expire(now);
+        self.notices.expire(now);
         self.checkpoint_if_due();
         let work = self.shipper.tick(now);
         self.back_up(work);

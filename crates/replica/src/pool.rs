@@ -98,6 +98,11 @@ impl Pool {
         self.lanes.get(&(submitter, None)).is_some_and(|lane| lane.weight > BACKLOG)
     }
 
+    /// Whether a client has left this request here.
+    pub fn has(&self, RequestKey { submitter, id }: RequestKey) -> bool {
+        self.lanes.get(&(submitter, None)).is_some_and(|lane| lane.requests.contains_key(&id))
+    }
+
     /// Drops every copy of a request.
     pub fn remove(&mut self, RequestKey { submitter, id }: RequestKey) {
         let lanes = self.lanes.range_mut((submitter, None)..=(submitter, Some(REPLICAS as u8)));

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tallyport_net::Rights;
 use tallyport_protocol::{CooperativeId, REPLICAS, ReplicaId, Request, Timing};
 
-use crate::messages::PeerMessage;
+use crate::{messages::PeerMessage, notices};
 
 /// What a client's question about one account or id uses up: 4,000 a second, at each replica.
 const CLIENT_QUESTION: Duration = Duration::from_micros(250);
@@ -41,7 +41,8 @@ pub(crate) struct Quotas {
     frames: BTreeMap<CooperativeId, Quota>,
     repeats: BTreeMap<CooperativeId, Quota>,
     peers: [Quota; REPLICAS],
-    outsiders: BTreeMap<ReplicaId, Quota>,
+    /// For slices and for notices apart.
+    outsiders: BTreeMap<(ReplicaId, bool), Quota>,
 }
 
 impl Quotas {
@@ -82,9 +83,21 @@ impl Quotas {
 
     /// Whether to read a frame from another shard's replica. There are many liars among those, and
     /// a correct one sends us a slice for only a few of its blocks, so each may send one a block.
-    pub fn allow_outsider(&mut self, sender: ReplicaId, timing: &Timing, now: Duration) -> bool {
-        let cost = Duration::from_millis(timing.block_interval_ms.into());
-        self.outsiders.entry(sender).or_default().spend(cost, BURST, now)
+    /// Notices are counted apart, so that they never crowd a slice out.
+    pub fn allow_outsider(
+        &mut self,
+        sender: ReplicaId,
+        frame: &[u8],
+        timing: &Timing,
+        now: Duration,
+    ) -> bool {
+        let has_notices = PeerMessage::has_notices(frame);
+        let cost = if has_notices {
+            notices::SPACING * frame.len().div_ceil(FREE_FRAME_BYTES) as u32
+        } else {
+            Duration::from_millis(timing.block_interval_ms.into())
+        };
+        self.outsiders.entry((sender, has_notices)).or_default().spend(cost, BURST, now)
     }
 }
 

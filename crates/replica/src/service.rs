@@ -83,13 +83,6 @@ impl Node {
                 requests.retain(|signed| own.contains(&signed.request.key.submitter));
                 self.submit(client, requests);
             }
-            ToReplica::Notify(notices) => {
-                let own = &session.rights.cooperatives;
-                let notices = notices.into_iter().take(MAX_ITEMS);
-                for notice in notices.filter(|notice| own.contains(&notice.submitter)) {
-                    self.notices.insert(notice, now, &self.pace);
-                }
-            }
             ToReplica::Lookup(mut keys) => {
                 keys.truncate(MAX_ITEMS);
                 self.look_up(client, keys, Bodies::Wanted);
@@ -165,7 +158,7 @@ impl Node {
         let (proposers, now) = (self.better_proposers(), self.clock.elapsed());
         let now_ms = self.clock.unix_ms();
         let (mut passed_on, mut old, mut busy) = (Vec::new(), Vec::new(), Vec::new());
-        let mut wasted = requests.len();
+        let (mut wasted, is_second) = (requests.len(), self.next_proposers()[1] == self.me.index);
         for signed in requests {
             let key = signed.request.key;
             // What must queue gains nothing by being with the next proposer too, unless it is older
@@ -174,7 +167,7 @@ impl Node {
                 key.id.time_ms() + OVERDUE_MS < now_ms || !self.pool.has_backlog(key.submitter);
             let copy = (proposers.is_some() && is_urgent).then(|| signed.clone());
             match self.admission(&signed) {
-                Some(Admission::Fresh) => match self.pool.insert(None, signed, now) {
+                Some(Admission::Fresh) => match self.enqueue(signed, is_second, now) {
                     Arrival::New => {
                         wasted -= 1;
                         passed_on.extend(copy);
@@ -199,6 +192,15 @@ impl Node {
         }
         self.charge_for_waste(client, wasted);
         self.look_up(client, old, Bodies::Known);
+    }
+
+    /// Puts a client's request in the pool. The other shards hear of it if it is new and need not queue.
+    fn enqueue(&mut self, signed: SignedRequest, is_second: bool, now: Duration) -> Arrival {
+        let key = signed.request.key;
+        if !self.pool.has(key) && !self.pool.has_backlog(key.submitter) {
+            self.give_notice(&signed, is_second);
+        }
+        self.pool.insert(None, signed, now)
     }
 
     /// Takes requests that a peer has passed on.

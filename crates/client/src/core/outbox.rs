@@ -1,8 +1,7 @@
-//! Gathers requests, lookups and notices into frames.
+//! Gathers requests and lookups into frames.
 //!
 //! A packet costs more than the requests in it, so a replica is sent its batch at most once per
-//! [`SPACING`]. A link that has been quiet for that long adds no delay. Notices ride along with
-//! requests, and wait up to [`NOTICE_LINGER`] for some.
+//! [`SPACING`]. A link that has been quiet for that long adds no delay.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,15 +13,13 @@ use borsh::BorshSerialize;
 use bytes::Bytes;
 use tallyport_net::MAX_CLIENT_FRAME_BYTES;
 use tallyport_protocol::{
-    Notice, ReplicaId, RequestKey, SignedRequest, encode,
+    ReplicaId, RequestKey, SignedRequest, encode,
     wire::{MAX_ITEMS, ToReplica},
 };
 
 use crate::clock::Moment;
 
 const SPACING: Duration = Duration::from_millis(3);
-
-const NOTICE_LINGER: Duration = Duration::from_millis(5);
 
 /// The room in a frame, after the message's kind and count.
 const ROOM_BYTES: usize = MAX_CLIENT_FRAME_BYTES - 5;
@@ -45,7 +42,6 @@ pub struct Outbox {
 struct Batch {
     requests: Vec<SignedRequest>,
     keys: Vec<RequestKey>,
-    notices: Vec<Notice>,
     not_before: Moment,
     /// Its place in the schedule.
     due: Option<Moment>,
@@ -70,10 +66,6 @@ impl Outbox {
         self.batch(to, Moment::ZERO).keys.push(key);
     }
 
-    pub fn notify(&mut self, to: ReplicaId, notice: &Notice, due: Moment) {
-        self.batch(to, due + NOTICE_LINGER).notices.push(notice.clone());
-    }
-
     pub fn next_due(&self) -> Option<Moment> {
         self.schedule.first().map(|&(due, _)| due)
     }
@@ -86,7 +78,6 @@ impl Outbox {
             let next = Batch { not_before: now + SPACING, ..Batch::default() };
             let batch = self.batches.insert(to, next).unwrap_or_default();
             self.send_all(to, batch.requests, ToReplica::Submit);
-            self.send_all(to, batch.notices, ToReplica::Notify);
             self.send_all(to, batch.keys, ToReplica::Lookup);
         }
         mem::take(&mut self.ready)

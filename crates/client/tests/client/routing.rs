@@ -5,8 +5,7 @@ use std::{collections::BTreeSet, sync::mpsc};
 use futures::future::try_join_all;
 use tallyport_client::Config;
 use tallyport_protocol::{
-    AccountId, CooperativeId, Notice, Outcome, REPLICAS, ReplicaId, ShardId, SignedRequest,
-    leaders,
+    Outcome, REPLICAS, ReplicaId, ShardId, leaders,
     wire::{MAX_ITEMS, ToReplica},
 };
 use tokio::time::Instant;
@@ -132,28 +131,6 @@ async fn a_steady_flow_of_requests_shares_frames() {
     }));
     assert_eq!((sizes[0], sizes.iter().sum()), (1, 30), "the first goes alone, at once");
     assert!(sizes.len() <= 11, "{sizes:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn each_shard_that_is_only_credited_gets_one_notice_and_notices_share_frames() {
-    let stage = Stage::new();
-    let requests = [stage.transfer(&[1, 3, 4]), stage.transfer(&[1])];
-    for request in &requests {
-        drop(stage.client.submit(request.clone()));
-        pass(1).await;
-    }
-    let notice = |signed: &SignedRequest, accounts: &[AccountId]| {
-        let request = signed.request.digest(&stage.shards.network);
-        Notice { submitter: CooperativeId(0), request, accounts: accounts.to_vec().into() }
-    };
-    let payees = [AccountId::new(1, 1), AccountId::new(4, 3)];
-    let both = vec![notice(&requests[0], &payees), notice(&requests[1], &payees[..1])];
-
-    // Retries fall due meanwhile, and carry none.
-    let heard = stage.heard_after(2_000).await;
-    let told = heard.by(|message| matches!(message, ToReplica::Notify(_)));
-    assert_eq!(sorted(told.clone()), sorted(heard.followed(ShardId(1))));
-    assert_eq!(told, heard.by(|message| *message == ToReplica::Notify(both.clone())));
 }
 
 #[tokio::test(start_paused = true)]

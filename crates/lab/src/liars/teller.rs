@@ -53,7 +53,6 @@ impl Liar {
             ToReplica::Follow(_)
             | ToReplica::IsUnused(..)
             | ToReplica::Status(_)
-            | ToReplica::Notify(_)
             | ToReplica::Lead(_)
             | ToReplica::Block(..) => true,
         }

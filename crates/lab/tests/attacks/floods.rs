@@ -12,8 +12,8 @@ use rand::{Rng, RngExt};
 use tallyport_client::{Client, Config};
 use tallyport_net::{Credentials, Event, Links, Peer, tcp};
 use tallyport_protocol::{
-    AccountId, Action, CooperativeId, Digest, Network, Notice, Outcome, Request, RequestId,
-    SecretKey, ShardId, Signature, SignedRequest, decode, encode,
+    AccountId, Action, CooperativeId, Network, Outcome, Request, RequestId, SecretKey, Signature,
+    SignedRequest, decode, encode,
     wire::{MAX_ITEMS, ToClient, ToReplica},
 };
 use tokio::{
@@ -28,7 +28,7 @@ use crate::arena::{Arena, HOME, Setup, payment, until};
 /// It shares its shard with cooperative 2, and the others are on the other shard.
 const FLOODER: CooperativeId = CooperativeId(0);
 
-/// How often the flooder sends a volley to every replica of its shard, or with notices, of the other.
+/// How often the flooder sends a volley to every replica of its shard.
 const VOLLEY_PERIOD: Duration = Duration::from_millis(25);
 
 /// The silence after which a flooder has heard all that it will.
@@ -82,12 +82,14 @@ impl Flood {
                 };
                 transfers(now_ms).into_iter().map(spoil).collect()
             }
+            // Home gives notice of a request before it has checked the signature.
             Self::Notices => {
                 let junk = |_| {
-                    let (request, payee) = (Digest(rand::random()), AccountId::new(3, member()));
-                    Notice { submitter: FLOODER, request, accounts: vec![payee].into() }
+                    let payee = AccountId::new(3, member());
+                    let signed = sign(now_ms, payment(AccountId::new(0, member()), [payee]));
+                    SignedRequest { signatures: vec![Signature([1; 64])].into(), ..signed }
                 };
-                return vec![ToReplica::Notify((0..MAX_ITEMS).map(junk).collect())];
+                (0..MAX_ITEMS).map(junk).collect()
             }
             Self::Reads => {
                 let read = |serial| {
@@ -105,10 +107,9 @@ impl Flood {
     /// Floods until `stop` resolves.
     async fn pour(self, network: &Arc<Network>, keys: &Credentials, stop: impl Future) -> Toll {
         let (links, mut events) = tcp::client(network.clone(), keys);
-        let target = if matches!(self, Self::Notices) { ShardId(1) } else { HOME };
         let send = |message: &ToReplica| {
             let frame = Bytes::from(encode(message));
-            target.replicas().for_each(|replica| links.send(Peer::Replica(replica), frame.clone()));
+            HOME.replicas().for_each(|replica| links.send(Peer::Replica(replica), frame.clone()));
         };
         send(&ToReplica::Follow(true));
         let key = &keys.cooperatives[&FLOODER];

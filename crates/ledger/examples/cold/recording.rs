@@ -110,7 +110,7 @@ fn submit(
     let mut inputs = vec![Inputs::default(); network.shards().len()];
     for request in requests {
         let (home, digest) = (request.check(network).unwrap(), request.digest(network));
-        for (shard, notice) in Notice::all(network, &request, digest) {
+        for (shard, notice) in Notice::all(network, &request) {
             inputs[shard.index()].notices.push(notice);
         }
         let tags = Some(taggers[request.key.submitter.0 as usize].tag(&digest));

@@ -171,7 +171,7 @@ impl Node {
                 pool.blame(&mut selection, network, now, rng);
             }
             plan.inputs.requests = selection.into_iter().map(|(_, signed)| signed).collect();
-            plan.inputs.notices = notices.select(parent, now, view);
+            plan.inputs.notices = notices.select(network, parent, now, view);
         })?;
         self.pulse.planning(view);
         self.proposer.amend(&mut plan);

@@ -6,6 +6,7 @@ mod downloads;
 mod lookups;
 mod lost_history;
 mod lost_snapshot;
+mod notices;
 mod pace;
 mod proposals;
 mod pruning;

@@ -188,6 +188,17 @@ impl Stage {
         }
     }
 
+    /// Lets time pass, and returns what was sent to replicas of any shard.
+    pub async fn sent_to_replicas(&mut self, duration: Duration) -> Vec<(ReplicaId, PeerMessage)> {
+        let (end, mut messages) = (Instant::now() + duration, Vec::new());
+        while let Ok(sent) = timeout_at(end, self.sent.recv()).await {
+            if let (Peer::Replica(to), frame) = sent.expect("the replica has stopped") {
+                messages.push((to, decode(&frame).unwrap()));
+            }
+        }
+        messages
+    }
+
     /// Lets time pass, in which each peer answers by `script`. Returns what the auditor was sent.
     pub async fn play(
         &mut self,

@@ -171,8 +171,9 @@ impl Links for End {
         let Self { wires, index } = self;
         match to {
             Peer::Replica(to) if to.shard != SHARD => {
-                let PeerMessage::Slice(slice) = decode(&frame).unwrap() else { unreachable!() };
-                wires.state().slices.push((to.index, *slice));
+                if let PeerMessage::Slice(slice) = decode(&frame).unwrap() {
+                    wires.state().slices.push((to.index, *slice));
+                }
             }
             Peer::Replica(_) if wires.lies(*index) && wires.helps_the_shard(&frame) => {}
             Peer::Replica(to) => wires.post(*index, to.index, frame),

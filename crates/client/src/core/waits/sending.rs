@@ -1,7 +1,6 @@
 //! A request's way out of the client: at once, after a wait in [line](crate::core::backlogs), or never.
 //!
-//! It goes to two likely proposers of its home, and a notice of it, once, to those of each shard that
-//! it only credits.
+//! It goes to two likely proposers of its home, which tell the other shards.
 //!
 //! A request that is refused must never apply. So a request is deferred only while nothing suggests that it
 //! has been sent: a second call for its id sends it, and so does any shard's decision on that id.
@@ -45,7 +44,7 @@ impl Waits {
         routes: &mut Routes,
     ) -> Result<Answer<Result<Decided, Error>>, Error> {
         let key = submission.key();
-        let Submission { signed, path, digest, notices, patience } = submission;
+        let Submission { signed, path, digest, patience } = submission;
         if self.backlogs.has_deferred()
             && let Some((&deferred, _)) =
                 self.waits.range(all_on(key)).find(|(_, it)| it.unsent.is_some())
@@ -73,7 +72,7 @@ impl Waits {
         let (reply, answer) = oneshot::channel();
         let (id, mut wait) = self.wait(now, Call::Submit { signed, digest, reply }, key, path);
         wait.repeat = sent_before || key.id.time_ms() + FRESH_FOR_MS < now_ms;
-        wait.unsent = Some(Unsent { notices, submitted_ms: now_ms, patience });
+        wait.unsent = Some(Unsent { submitted_ms: now_ms, patience });
         if !sent_before && self.backlogs.defer(now, id, &wait.path) {
             wait.due = now.saturating_add(patience.duration()).min(wait.deadline);
             self.file(id, wait);
@@ -132,11 +131,6 @@ impl Waits {
         let proposers = routes.proposers(now, now_ms, wait.path.home);
         for (replica, due) in proposers.into_iter().flatten() {
             routes.outbox.submit(replica, signed, due);
-        }
-        for (shard, notice) in &unsent.notices {
-            for (replica, due) in routes.proposers(now, now_ms, *shard).into_iter().flatten() {
-                routes.outbox.notify(replica, notice, due);
-            }
         }
         wait.begin(now, self.block_time, proposers.map(|proposer| Some(proposer?.0)));
         self.file(id, wait);

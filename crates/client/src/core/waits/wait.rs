@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::CryptoRng;
 use tallyport_protocol::{
-    Decision, Digest, FAULTS, Few, Malformed, Network, Notice, Outcome, QUORUM, ReplicaId, Request,
+    Decision, Digest, FAULTS, Few, Malformed, Network, Outcome, QUORUM, ReplicaId, Request,
     RequestKey, ShardId, Signature, SignatureBatch, SignedRequest,
 };
 use tokio::sync::oneshot::Sender;
@@ -25,7 +25,6 @@ pub struct Submission {
     pub(super) signed: SignedRequest,
     pub(super) path: Path,
     pub(super) digest: Digest,
-    pub(super) notices: Vec<(ShardId, Notice)>,
     pub(super) patience: Patience,
 }
 
@@ -43,7 +42,7 @@ impl Submission {
         }
         let (shards, digest) = (request.shards(network), request.digest(network));
         let path = Path { submitter: request.key.submitter, home, shards };
-        Ok(Self { path, digest, notices: Notice::all(network, request, digest), signed, patience })
+        Ok(Self { path, digest, signed, patience })
     }
 
     pub fn key(&self) -> RequestKey {
@@ -85,7 +84,6 @@ pub struct Wait {
 }
 
 pub struct Unsent {
-    pub notices: Vec<(ShardId, Notice)>,
     /// The date at which it was submitted.
     pub submitted_ms: u64,
     pub patience: Patience,

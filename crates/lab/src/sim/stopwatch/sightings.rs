@@ -82,6 +82,8 @@ pub struct Sightings {
     network: Arc<Network>,
     /// By the shard that each is for.
     journeys: HashMap<(ShardId, Parcel), Journey>,
+    /// When each request was first sent.
+    submitted: HashMap<Digest, Duration>,
     /// By home and participant.
     tickets: HashMap<(ShardId, ShardId, Ticket), Digest>,
     /// Each replica's latest plan, until its header tells the height.
@@ -95,21 +97,18 @@ pub struct Sightings {
 
 impl Sightings {
     pub fn new(network: Arc<Network>) -> Self {
-        let (journeys, tickets, plans, blocks, proofs, visits) = Default::default();
-        Self { network, journeys, tickets, plans, blocks, proofs, visits }
+        let (journeys, submitted, tickets, plans, blocks, proofs, visits) = Default::default();
+        Self { network, journeys, submitted, tickets, plans, blocks, proofs, visits }
     }
 
     /// Notes a frame as it is sent.
     pub fn note(&mut self, passage: Passage, frame: &Bytes) {
         match (passage.from, passage.to) {
-            (Peer::Client(_), _) => match decode(frame) {
-                Ok(ToReplica::Submit(requests)) => self.note_requests(passage, &requests),
-                Ok(ToReplica::Notify(notices)) => notices.iter().for_each(|notice| {
-                    let contents = |_: &mut _| vec![(notice.request, "notice")];
-                    self.note_parcel(passage, Parcel::Notice(notice.request), None, contents);
-                }),
-                _ => {}
-            },
+            (Peer::Client(_), _) => {
+                if let Ok(ToReplica::Submit(requests)) = decode(frame) {
+                    self.note_requests(passage, &requests);
+                }
+            }
             (_, Peer::Client(_)) => {
                 let Ok(ToClient::Decisions { finality, proofs }) = decode(frame) else { return };
                 let (shard, height) = (finality.header().shard, finality.header().height);
@@ -122,6 +121,10 @@ impl Sightings {
             }
             (Peer::Replica(from), Peer::Replica(to)) => match decode(frame) {
                 Ok(PeerMessage::Requests(requests)) => self.note_requests(passage, &requests),
+                Ok(PeerMessage::Notices(notices)) => notices.iter().for_each(|notice| {
+                    let contents = |_: &mut _| vec![(notice.request, "notice")];
+                    self.note_parcel(passage, Parcel::Notice(notice.request), None, contents);
+                }),
                 Ok(PeerMessage::Slice(slice)) => {
                     let source = slice.delivery.source;
                     let origin = Some((source, slice.proof.certified.header.height));
@@ -202,6 +205,11 @@ impl Sightings {
             back_to(proposed, Stage::Consensus, format!("{block} becomes final, and says so"));
             back_to(arrived, Stage::Turn, format!("the {what} waits for {block}"));
             back_to(journey.sent, Stage::Travel, format!("the {what} goes to its proposer"));
+            if let Parcel::Notice(_) = parcel
+                && let Some(sent) = self.submitted.get(&transfer)
+            {
+                back_to(*sent, Stage::Travel, "the request goes to home".to_owned());
+            }
             origin = journey.origin;
             if origin.is_none() {
                 first = (Stage::Client, "it waits to be sent");
@@ -229,6 +237,7 @@ impl Sightings {
     fn note_requests(&mut self, passage: Passage, requests: &[SignedRequest]) {
         for signed in requests {
             let digest = signed.request.digest(&self.network);
+            self.submitted.entry(digest).or_insert(passage.sent);
             self.note_parcel(passage, Parcel::Request(digest), None, |_| vec![(digest, "request")]);
         }
     }

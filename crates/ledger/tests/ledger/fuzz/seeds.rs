@@ -61,7 +61,6 @@ fn questions() -> Vec<Fields> {
         ToReplica::Lookup(signed.iter().map(|signed| signed.request.key).collect()),
         ToReplica::Submit(vec![WORLD.named["unsent"].clone()]),
         ToReplica::Submit(signed),
-        ToReplica::Notify(notices()),
         ToReplica::Follow(true),
         ToReplica::Read { serial: 1, account: AccountId::new(0, 0), min_height: 2 },
         ToReplica::Entries(

@@ -186,9 +186,9 @@ impl World {
         self.block(self.home(requests[0].request.key), requests, &[]);
     }
 
-    /// The notices that a client would send with a request.
+    /// The notices that home would send for a request.
     pub fn notices(&self, request: &Request) -> Vec<(ShardId, Notice)> {
-        Notice::all(&self.network, request, request.digest(&self.network))
+        Notice::all(&self.network, request)
     }
 
     /// Adds a block of notices.

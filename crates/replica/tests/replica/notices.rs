@@ -1,0 +1,76 @@
+//! How word of a transfer gets from its home to the proposers of another shard.
+
+use std::time::Duration;
+
+use tallyport_net::{ClientId, Event, Peer, Rights};
+use tallyport_protocol::{
+    AccountId, Action, Amount, CooperativeId, Digest, Leg, Notice, Request, RequestId, ShardId,
+    SignedRequest, Transfer, encode, wire::ToReplica,
+};
+use tallyport_replica::messages::PeerMessage;
+
+use crate::stage::{ME, START_MS, Stage};
+
+const CLIENT: ClientId = ClientId(1);
+const OTHER: ShardId = ShardId(1);
+
+/// A payment from cooperative 0 to this account.
+fn payment(stage: &Stage, payee: AccountId) -> SignedRequest {
+    let leg = |account| vec![Leg { account, amount: Amount(1) }].into();
+    let (debits, credits) = (leg(AccountId::new(0, 0)), leg(payee));
+    let action = Action::Transfer(Transfer { debits, credits, reference: String::new() });
+    let id = RequestId((u128::from(START_MS) << 80 | u128::from(payee.member)).to_be_bytes());
+    let request = Request::new(CooperativeId(0), id, 60_000, action);
+    request.sign(&stage.network, |_| stage.keyring.cooperatives.first()).unwrap()
+}
+
+/// The frames of notices that the replica sends in this time, each with the shard of its receiver.
+async fn told(stage: &mut Stage, ms: u64) -> Vec<(ShardId, Vec<Notice>)> {
+    let sent = stage.sent_to_replicas(Duration::from_millis(ms)).await.into_iter();
+    Vec::from_iter(sent.filter_map(|(to, message)| match message {
+        PeerMessage::Notices(notices) => Some((to.shard, notices)),
+        _ => None,
+    }))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_is_announced_at_once_and_once_and_later_notices_share_a_frame() {
+    let mut stage = Stage::new().await;
+    let rights = Rights { cooperatives: [CooperativeId(0)].into(), ..Rights::default() };
+    stage.events.try_send(Event::Joined(CLIENT, rights)).unwrap();
+    let payees = [(1, 1), (1, 2), (1, 3), (0, 4)].map(|(of, member)| AccountId::new(of, member));
+    let requests = payees.map(|payee| payment(&stage, payee));
+    let notices = [0, 1, 2].map(|at| Notice {
+        submitter: CooperativeId(0),
+        request: requests[at].request.digest(&stage.network),
+        accounts: vec![payees[at]].into(),
+    });
+    let mut frames = Vec::new();
+    for at in [0, 1, 2, 0, 3] {
+        stage.deliver(Peer::Client(CLIENT), encode(&ToReplica::Submit(vec![requests[at].clone()])));
+        frames.push(told(&mut stage, 1).await);
+    }
+    assert_eq!(frames[0], vec![(OTHER, notices[..1].to_vec()); 2]);
+    frames.push(told(&mut stage, 2_000).await);
+    assert_eq!(frames[1..].concat(), vec![(OTHER, notices[1..].to_vec()); 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stray_notice_is_passed_on_only_if_its_home_sent_it_and_only_so_often() {
+    let mut stage = Stage::new().await;
+    let word_of = |submitter| {
+        let accounts = vec![AccountId::new(0, 0)].into();
+        let notice =
+            Notice { submitter: CooperativeId(submitter), request: Digest::ZERO, accounts };
+        encode(&PeerMessage::Notices(vec![notice]))
+    };
+    for (sender, submitter, copies, passed_on) in [
+        (OTHER.replica(2), 1, 1, 2),
+        (OTHER.replica(2), 0, 1, 0),
+        (ME.shard.replica(2), 1, 1, 0),
+        (OTHER.replica(3), 1, 1_000, 2 * 250),
+    ] {
+        (0..copies).for_each(|_| stage.deliver(Peer::Replica(sender), word_of(submitter)));
+        assert_eq!(told(&mut stage, 1).await.len(), passed_on, "from {sender}");
+    }
+}
