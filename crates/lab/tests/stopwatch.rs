@@ -54,7 +54,7 @@ fn each_mishap_takes_replicas_out_of_the_counts_and_fails_no_transfer() {
     let calm = timed_under(Trouble::default(), 20, 3.0);
     assert_eq!(calm.costs.connections[&LinkClass::InShard], 2 * 21);
     for mishap in [Mishap::PowerCut, Mishap::Pause, Mishap::SiteCut] {
-        let trouble = Trouble { faults: None, mishaps: vec![mishap], mishap_ms: 2_000 };
+        let trouble = Trouble { mishaps: vec![mishap], mishap_ms: 2_000, ..Trouble::default() };
         let troubled = timed_under(trouble, 20, 3.0);
         assert_eq!(troubled.latency_ms.failed, 0, "{troubled}");
         assert!(troubled.costs.fsyncs < calm.costs.fsyncs * 49 / 50, "{calm}\n{troubled}");

@@ -164,7 +164,7 @@ impl<'a> Fleet<'a> {
             disk: Arc::new(machine.disk.clone()),
             store: machine.store.clone(),
             background: None,
-            clock: Arc::new(self.sites.time.clock(0, 100)),
+            clock: Arc::new(self.sites.clock(Peer::Replica(id))),
             seed: machine.rng.random(),
         };
         let Some(role) = self.liars.get(&(id.shard.0, id.index)) else {

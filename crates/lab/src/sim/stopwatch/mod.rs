@@ -52,7 +52,7 @@ use self::{
     fleet::{Fleet, metered},
     sites::Sites,
 };
-use super::{print_events, time::Time};
+use super::{print_events, scenario::aside, time::Time};
 use crate::{
     history::{Outcome, Reason, Record},
     latency::{Latency, Milliseconds},
@@ -152,6 +152,7 @@ pub fn time_under(
     let liars = trouble.faults.map(|it| it.liars(size.shards, seed)).unwrap_or_default();
     let (played, costs, sightings) = Time::run(seed, async |time| {
         let _printing = events.map(|filter| print_events(filter, &time));
+        trouble.misset_clocks(&time, &mut aside(&rng, 1));
         let sites = Sites::start(&time, geography, network.clone());
         let fsync = Duration::from_micros(geography.fsync_us.into());
         let fleet = Fleet::start(sites.clone(), network.clone(), &keys, liars, fsync, &mut rng);
@@ -249,11 +250,12 @@ impl Scene<'_> {
         let credentials =
             Credentials { cooperatives: [(CooperativeId(number), key)].into(), auditor: None };
         let (links, events) = self.sites.plug_client(number, credentials.rights());
-        let (network, clock) = (self.network.clone(), self.time.clock(0, 100));
+        let name = Peer::Client(ClientId(number.into()));
+        let (network, clock) = (self.network.clone(), self.sites.clock(name));
         let rng = ChaCha8Rng::from_rng(&mut self.rng);
         let (client, driver) =
             Client::over(network, credentials, Config::default(), links, events, clock, rng);
-        self.time.spawn(metered(&self.sites, Peer::Client(ClientId(number.into())), driver));
+        self.time.spawn(metered(&self.sites, name, driver));
         client
     }
 

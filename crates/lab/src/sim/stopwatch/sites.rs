@@ -17,8 +17,12 @@ use super::{
     connections::Connections,
     costs::Meter,
     sightings::{Passage, Sightings},
+    trouble::MACHINES_PER_SITE,
 };
-use crate::sim::time::Time;
+use crate::sim::{
+    hosts::Hosts,
+    time::{HostClock, Time},
+};
 
 /// How long a frame takes within a site.
 const NEAR: Duration = Duration::from_micros(100);
@@ -118,6 +122,16 @@ impl Sites {
         let number = cooperative as usize;
         let name = Peer::Client(ClientId(cooperative.into()));
         self.plug(name, number / self.shards + number % self.shards, Some(rights))
+    }
+
+    /// The clock of a process that starts now. Clients have machines of their own.
+    pub fn clock(&self, process: Peer) -> HostClock {
+        let half = Hosts::LIMIT / 2;
+        let host = match process {
+            Peer::Replica(id) => place(id) % (self.count * MACHINES_PER_SITE) % half,
+            Peer::Client(id) => half + id.0 as usize % half,
+        };
+        self.time.clock(host, 100)
     }
 
     fn plug(&self, name: Peer, place: usize, rights: Option<Rights>) -> (Socket, Events) {

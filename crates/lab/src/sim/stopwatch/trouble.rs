@@ -7,10 +7,13 @@ use serde::Serialize;
 use tallyport_protocol::Network;
 
 use super::sites::{Health, place};
-use crate::faults::{Faults, Harm, REPLICAS, Target};
+use crate::{
+    faults::{Faults, Harm, REPLICAS, Target},
+    sim::{hosts::Hosts, time::Time},
+};
 
 /// Replicas are dealt round the machines, so with two sites or more none has two of one shard.
-const MACHINES_PER_SITE: usize = 4;
+pub const MACHINES_PER_SITE: usize = 4;
 
 /// What goes wrong.
 #[derive(Clone, Debug, Default, Serialize, clap::Args)]
@@ -24,6 +27,9 @@ pub struct Trouble {
     /// How long each of those lasts
     #[arg(long, value_name = "MS", default_value_t = 4_000)]
     pub mishap_ms: u32,
+    /// How far apart the machines' clocks may be
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    pub clock_error_ms: u16,
 }
 
 /// Something that befalls many replicas at once.
@@ -50,6 +56,13 @@ pub(super) struct Blow {
 }
 
 impl Trouble {
+    /// Gives every machine's clock its error.
+    pub(super) fn misset_clocks(&self, time: &Time, rng: &mut ChaCha8Rng) {
+        for host in Hosts::ALL.iter() {
+            time.shift_dates(Hosts::one(host), rng.random_range(0..=self.clock_error_ms).into());
+        }
+    }
+
     pub(super) fn blows(
         &self,
         network: &Network,
