@@ -58,7 +58,7 @@ pub fn wait_ms(shard: ShardId, time_ms: u64, count: u64, timing: &Timing) -> u64
 fn late_ms(shard: ShardId, time_ms: u64, timing: &Timing) -> u64 {
     // Steps of 2¹⁶ divided by the golden ratio spread any number of shards evenly.
     let (interval_ms, place) = (u64::from(timing.block_interval_ms), shard.0.wrapping_mul(40_503));
-    let slot_ms = (interval_ms * u64::from(place)) >> u16::BITS;
+    let slot_ms = if timing.in_step { 0 } else { (interval_ms * u64::from(place)) >> u16::BITS };
     (time_ms % interval_ms + interval_ms - slot_ms) % interval_ms
 }
 

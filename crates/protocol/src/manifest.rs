@@ -127,13 +127,45 @@ pub struct Timing {
     /// How far ahead of its own clock a replica lets block time go.
     pub clock_tolerance_ms: u32,
     /// The longest usual round trip between two machines. Senders aim this much ahead.
-    #[serde(default, skip_serializing_if = "is_zero")]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub round_trip_ms: u32,
+    /// Where votes to notarize a block go, and when its child may be proposed.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub voting: Voting,
+    /// Whether all shards propose at the same moments, and not each at a slot of its own.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub in_step: bool,
 }
 
-fn is_zero(number: &u32) -> bool {
-    *number == 0
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
+
+/// How a shard's replicas learn that a block is notarized. Fewer crossings cost more packets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Voting {
+    /// The leader collects the votes, and sends back their certificate.
+    #[default]
+    ThroughLeader,
+    /// Everyone sends its vote to everyone, which saves a crossing.
+    Direct,
+    /// The same, and a leader may propose before the votes on its block's parent are in.
+    Pipelined,
+}
+
+impl Voting {
+    /// Whether everyone hears every vote to notarize.
+    pub fn is_direct(self) -> bool {
+        self != Self::ThroughLeader
+    }
+}
+
+/// From this round trip on, a crossing saved is worth the packets of [`Voting::Direct`].
+const DISTANT_MS: u32 = 8;
+
+/// What a block is allowed for execution and for its writes to disk.
+const WORK_MS: u32 = 10;
 
 impl Timing {
     /// Timing for `shards` shards that share one machine. A block's fixed cost grows with the
@@ -145,22 +177,32 @@ impl Timing {
             leader_timeout_ms: 250,
             clock_tolerance_ms: 2_500,
             round_trip_ms: 0,
+            voting: Voting::ThroughLeader,
+            in_step: false,
         }
     }
 
-    /// Timing for replicas that are up to `round_trip_ms` apart. From one proposal to the next a
-    /// message crosses three times: the block, the votes, and their certificate. A follower may
-    /// hear of the first at once and of the next only after all that, so it waits as much longer.
+    /// Timing for replicas that are up to `round_trip_ms` apart.
+    ///
+    /// An interval has room for three crossings: a block, its votes, and the votes to skip a leader
+    /// that is gone. Distant replicas do not all share one machine, so they can afford more blocks.
+    /// A follower may hear of one block at once and of the next only after a crossing, and its
+    /// leader may have needed one more, so it waits a round trip longer.
     pub fn for_round_trip(shards: u16, round_trip_ms: u16) -> Self {
         let (local, round_trip_ms) = (Self::local(shards), u32::from(round_trip_ms));
-        let block_interval_ms = local.block_interval_ms.max(2 * round_trip_ms);
+        let (voting, affordable_ms) = match round_trip_ms {
+            ..DISTANT_MS => (Voting::ThroughLeader, local.block_interval_ms),
+            _ => (Voting::Direct, local.block_interval_ms * 2 / 3),
+        };
+        let block_interval_ms = affordable_ms.max(round_trip_ms * 3 / 2 + WORK_MS);
         let heartbeat_ms = local.heartbeat_ms.max(block_interval_ms);
-        let slack_ms = local.leader_timeout_ms - local.heartbeat_ms + 2 * round_trip_ms;
+        let slack_ms = local.leader_timeout_ms - local.heartbeat_ms + round_trip_ms;
         Self {
             block_interval_ms,
             heartbeat_ms,
             leader_timeout_ms: heartbeat_ms + slack_ms,
             round_trip_ms,
+            voting,
             ..local
         }
     }
@@ -171,9 +213,9 @@ impl Timing {
     }
 
     /// How much of its age a block has gained on the way when a client hears of it. The block, two
-    /// rounds of votes, their certificates and the news have each crossed once.
+    /// rounds of votes, the certificates that are sent and the news have each crossed once.
     pub fn news_delay_ms(&self) -> u64 {
-        6 * self.crossing_ms()
+        self.crossing_ms() * if self.voting.is_direct() { 5 } else { 6 }
     }
 }
 

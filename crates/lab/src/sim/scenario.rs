@@ -12,7 +12,7 @@ use rand::{
 use rand_chacha::ChaCha8Rng;
 use tallyport_protocol::{
     Amount, FAULTS, Keyring, Manifest, Network, Opening, REPLICAS, ReplicaId, Rules, SecretKey,
-    ShardId, Timing,
+    ShardId, Timing, Voting,
 };
 use tallyport_replica::Limits;
 
@@ -235,6 +235,10 @@ fn timing(rng: &mut ChaCha8Rng) -> Timing {
         block_interval_ms: pick(rng, [100, 150, 180]),
         heartbeat_ms: 180,
         leader_timeout_ms: pick(rng, [220, 300]),
+        voting: pick(
+            &mut aside(rng, 7),
+            [Voting::ThroughLeader, Voting::Direct, Voting::Pipelined],
+        ),
         ..Timing::local(4)
     }
 }

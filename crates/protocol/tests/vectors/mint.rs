@@ -43,7 +43,7 @@ impl Mint {
             heartbeat_ms: 200,
             leader_timeout_ms: 250,
             clock_tolerance_ms: 2_500,
-            round_trip_ms: 0,
+            ..Timing::local(3)
         };
         Self { network: Network::new(manifest).unwrap(), keyring }
     }

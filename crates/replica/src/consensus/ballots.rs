@@ -2,15 +2,19 @@
 //!
 //! The engine would send each to everyone: 168 packets a block. Instead votes go to the view's
 //! leader, which has just shown that it is alive, and only the leader sends the certificates that it
-//! makes of them: 24 packets.
+//! makes of them: 30 packets. A light block travels with its leader's vote, and adds none.
 //!
-//! Nothing depends on the leader doing so. A replica whose vote brings no certificate in good time
+//! Over a distance that detour costs more than packets do. So with [direct](tallyport_protocol::Voting) voting,
+//! votes to notarize go to everyone, and each replica makes their certificate for itself: 54 packets.
+//! Votes to finalize still go to the leader, which is the one that tells other shards.
+//!
+//! Nothing depends on the leader. A replica whose vote brings no certificate in good time
 //! sends it to everyone, along with the certificates that it holds, and so does one that gives up on
 //! a view. In trouble, then, everyone hears everything, as the engine expects.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, mem, time::Duration};
 
-use tallyport_protocol::{Vote, VoteKind, leaders};
+use tallyport_protocol::{REPLICAS, Vote, VoteKind, leaders};
 
 use super::engine::Phase;
 use crate::{
@@ -21,18 +25,25 @@ use crate::{
 /// How many certificates are kept for peers that may lack them.
 const HELD_CERTIFICATES: usize = 4;
 
+/// A view, and which of its votes.
+type Stage = (u64, Phase);
+
 #[derive(Default)]
 pub(crate) struct Ballots {
     /// Votes that only their view's leader has been sent.
     entrusted: Vec<Entrusted>,
     /// The latest certificates that we have sent to nobody.
-    held: VecDeque<PeerMessage>,
+    held: VecDeque<(Stage, PeerMessage)>,
     /// The latest view whose leader did not make its certificates in time.
     let_down: u64,
+    /// The latest view in which each replica has voted to notarize.
+    notarized: [u64; REPLICAS],
+    /// A view of ours, and those parts of its proposal that leave with our vote for it.
+    riders: (u64, Vec<PeerMessage>),
 }
 
 struct Entrusted {
-    stage: (u64, Phase),
+    stage: Stage,
     message: PeerMessage,
     sent: Duration,
     deadline: Duration,
@@ -41,6 +52,17 @@ struct Entrusted {
 impl Ballots {
     pub fn was_let_down_in(&self, view: u64) -> bool {
         self.let_down == view
+    }
+
+    /// Keeps these messages until our vote for our own block in `view` leaves.
+    pub fn send_with_vote(&mut self, view: u64, messages: Vec<PeerMessage>) {
+        self.riders = (view, messages);
+    }
+
+    /// Notes a vote to notarize, and returns whether its sender has been heard in that view before.
+    fn is_repeat(&mut self, sender: u8, view: u64) -> bool {
+        let latest = &mut self.notarized[usize::from(sender)];
+        mem::replace(latest, view.max(*latest)) == view
     }
 }
 
@@ -57,13 +79,15 @@ impl Node {
                 Phase::Finalize
             }
         };
-        // The leader's vote is what names its proposal. A replica that has missed its turn must be
-        // heard by all, or it will be skipped again.
-        let names_proposal = leader == self.me.index && phase == Phase::Notarize;
-        let is_thought_absent = self.chain.tip().absent & (1 << self.me.index) != 0;
+        if phase == Phase::Notarize {
+            self.ballots.notarized[usize::from(self.me.index)] = vote.view;
+            if leader == self.me.index {
+                self.send_riders(vote.view);
+            }
+        }
         if self.ballots.was_let_down_in(vote.view) {
             self.tell_everyone(&message);
-        } else if names_proposal || is_thought_absent {
+        } else if self.concerns_everyone(vote.view, phase) {
             self.post.to_shard(&message);
         } else {
             self.post.to_peers([leader], &message);
@@ -78,11 +102,30 @@ impl Node {
         });
     }
 
+    /// The leader's vote is what names its proposal. And a replica that may be taken for gone must
+    /// be heard by all, or its turn will be skipped.
+    fn concerns_everyone(&self, view: u64, phase: Phase) -> bool {
+        let (me, is_direct) = (self.me.index, self.network.timing().voting.is_direct());
+        let is_thought_absent = self.chain.tip().absent & (1 << me) != 0;
+        match phase {
+            Phase::Notarize if is_direct || leaders::leader(self.me.shard, view) == me => true,
+            Phase::Finalize if is_direct => self.ballots.notarized[usize::from(me)] < view,
+            _ => is_thought_absent,
+        }
+    }
+
+    fn send_riders(&mut self, view: u64) {
+        let (planned, riders) = mem::take(&mut self.ballots.riders);
+        riders.iter().filter(|_| planned == view).for_each(|rider| self.post.to_shard(rider));
+        self.tell_clock();
+        self.post.to_shard(&PeerMessage::Pressure(self.pace.pressure.wish_ms()));
+    }
+
     /// Sends, or holds, a certificate that the engine has made or been given.
     pub(crate) fn send_certificate(&mut self, view: u64, phase: Phase, bytes: Vec<u8>) {
         let message = PeerMessage::Engine(Channel::Certificates, bytes);
         let leader = leaders::leader(self.me.shard, view);
-        let Ballots { entrusted, held, .. } = &mut self.ballots;
+        let entrusted = &mut self.ballots.entrusted;
         let own = entrusted.iter().find(|vote| vote.stage == (view, phase));
         if let Some(vote) = own.filter(|_| phase == Phase::Finalize) {
             self.pace.vote_came_back(leader, self.clock.elapsed() - vote.sent);
@@ -92,13 +135,24 @@ impl Node {
             Phase::Nullify => vote.stage.0 != view,
             Phase::Finalize => vote.stage.0 > view,
         });
-        if phase != Phase::Nullify && leader == self.me.index {
+        if self.is_collector(view, phase) {
             self.post.to_shard(&message);
         }
-        held.push_back(message);
+        let held = &mut self.ballots.held;
+        held.push_back(((view, phase), message));
         if held.len() > HELD_CERTIFICATES {
             held.pop_front();
         }
+    }
+
+    /// Whether the others leave it to us to make this certificate.
+    fn is_collector(&self, view: u64, phase: Phase) -> bool {
+        let is_collected = match phase {
+            Phase::Notarize => !self.network.timing().voting.is_direct(),
+            Phase::Nullify => false,
+            Phase::Finalize => true,
+        };
+        is_collected && leaders::leader(self.me.shard, view) == self.me.index
     }
 
     /// Goes round leaders that are late with a certificate. Returns when to look again.
@@ -115,22 +169,28 @@ impl Node {
         self.ballots.entrusted.iter().map(|vote| vote.deadline).min()
     }
 
-    /// Answers a vote that its leader should have answered. A liar could otherwise keep the next
-    /// leader from learning that its turn has come.
-    pub(crate) fn help_straggler(&self, peer: u8, vote: &Vote) {
-        if vote.view < self.consensus.view
-            && vote.kind != VoteKind::Nullify
-            && leaders::leader(self.me.shard, vote.view) != self.me.index
+    /// Answers a vote that has brought its sender no certificate. A liar could otherwise keep the
+    /// next leader from learning that its turn has come.
+    pub(crate) fn help_straggler(&mut self, peer: u8, &Vote { view, kind, .. }: &Vote) {
+        let phase = match kind {
+            VoteKind::Notarize { .. } => Phase::Notarize,
+            VoteKind::Nullify => return,
+            VoteKind::Finalize { .. } => Phase::Finalize,
+        };
+        let is_unanswered = if phase == Phase::Notarize && self.network.timing().voting.is_direct()
         {
-            self.ballots
-                .held
-                .iter()
-                .for_each(|certificate| self.post.to_peers([peer], certificate));
+            self.ballots.is_repeat(peer, view)
+        } else {
+            leaders::leader(self.me.shard, view) != self.me.index
+        };
+        if is_unanswered && view < self.consensus.view {
+            let wanted = self.ballots.held.iter().filter(|(stage, _)| *stage >= (view, phase));
+            wanted.for_each(|(_, certificate)| self.post.to_peers([peer], certificate));
         }
     }
 
     fn tell_everyone(&mut self, vote: &PeerMessage) {
-        self.ballots.held.drain(..).for_each(|certificate| self.post.to_shard(&certificate));
+        self.ballots.held.drain(..).for_each(|(_, certificate)| self.post.to_shard(&certificate));
         self.post.to_shard(vote);
     }
 }

@@ -22,8 +22,17 @@ pub(crate) struct Turn {
     pub reply: Option<Reply<Digest>>,
 }
 
-/// A block of ours whose plan has been sent, and whose header has not.
-pub(crate) type Built = (Arc<Block>, Draft);
+/// A block of ours whose header has not been sent.
+pub(crate) struct Built {
+    block: Arc<Block>,
+    draft: Draft,
+    /// Its plan, if that has not been sent either.
+    unsent: Option<Arc<Plan>>,
+}
+
+/// A block of up to this weight executes in about a millisecond. Sending its plan and its header
+/// ahead of the leader's vote would gain no more than that, and wake every follower three times.
+const LIGHT: u32 = 512;
 
 impl Node {
     /// The two replicas that are likely to propose next.
@@ -104,18 +113,22 @@ impl Node {
 
     /// Builds a block, unless that was done ahead. If the engine has asked, proposes it.
     pub(crate) async fn take_turn(&mut self, Turn { view, parent, reply }: Turn) {
-        let fits = |(block, _): &Built| (block.header.view, block.header.parent) == (view, parent);
+        let fits = |Built { block, .. }: &Built| {
+            (block.header.view, block.header.parent) == (view, parent)
+        };
         let built = match self.consensus.ahead.1.take().filter(fits) {
             None => self.build(view, parent).await,
             built => built,
         };
         match (reply, built) {
             (None, built) => self.consensus.ahead = (view, built),
-            (Some(reply), Some((block, draft))) => {
+            (Some(reply), Some(Built { block, draft, unsent })) => {
                 tracing::debug!(view, beat_ms = block.header.beat_ms, pace = ?self.pace, "proposing");
-                self.post.to_shard(&PeerMessage::Proposal(Box::new(block.header.clone())));
-                self.tell_clock();
-                self.post.to_shard(&PeerMessage::Pressure(self.pace.pressure.wish_ms()));
+                let header = PeerMessage::Proposal(Box::new(block.header.clone()));
+                match unsent.map(PeerMessage::Plan) {
+                    Some(plan) => self.ballots.send_with_vote(view, vec![plan, header]),
+                    None => self.post.to_shard(&header),
+                }
                 reply.send(self.chain.add_own(block, draft, &self.log, self.clock.elapsed()));
             }
             // Without an answer the engine gives the view up at once.
@@ -127,9 +140,12 @@ impl Node {
         // The first try trusts what is waiting. The second checks each source by itself.
         for is_wary in [false, true] {
             let plan = Arc::new(self.plan(view, parent, is_wary)?);
-            // The plan leaves first, so that the others work on it while we do.
-            self.post.to_shard(&PeerMessage::Plan(plan.clone()));
-            yield_now().await;
+            let unsent = (plan.inputs.weight() <= LIGHT).then(|| plan.clone());
+            if unsent.is_none() {
+                // The plan leaves first, so that the others work on it while we do.
+                self.post.to_shard(&PeerMessage::Plan(plan.clone()));
+                yield_now().await;
+            }
             let Self { network, me, rng, .. } = self;
             let Ok(inputs) = plan.inputs.verify(network, me.shard, &plan.proofs, rng) else {
                 continue;
@@ -138,7 +154,7 @@ impl Node {
             let draft = self.chain.on_branch_or(parent, self.rehearsals.draft(parent), execute)?;
             self.courier.overhear(&plan.proofs);
             let (header, inputs) = (draft.header().clone(), Arc::unwrap_or_clone(plan).inputs);
-            return Some((Arc::new(Block { header, inputs }), draft));
+            return Some(Built { block: Arc::new(Block { header, inputs }), draft, unsent });
         }
         None
     }

@@ -3,14 +3,25 @@
 //! The engine's own timeouts are fixed and count from the start of a view. These know when the
 //! next block is due, and skip at once a leader that is known to be gone. Giving up too early can
 //! waste a view, and never more.
+//!
+//! | The leader | Is waited for |
+//! |---|---|
+//! | Has closed its link, or is on the [bench](super::leader_bench) | Not at all |
+//! | Missed its last turn, and has been silent for two views | Not at all |
+//! | Is two views behind a quorum with its votes | Not at all |
+//! | Is one view behind | Until its block is a little late |
+//! | Any other | For all of the [patience](super::Pace::patience) |
+//!
+//! Only direct voting shows who is behind. With it, a replica that loses power costs a whole wait
+//! only if it does so between its last vote and its own proposal.
 
 use std::time::Duration;
 
-use tallyport_protocol::{FAULTS, REPLICAS, Vote, VoteKind, leaders};
+use tallyport_protocol::{FAULTS, QUORUM, REPLICAS, Vote, VoteKind, leaders};
 
 use crate::node::Node;
 
-/// A replica that missed its last turn gets its next only if it was heard within this many views.
+/// A replica that is not heard for this many views may be gone.
 const SILENT_VIEWS: u64 = 2;
 
 /// How long before its proposal is due a proposer stops dozing and reads what has come.
@@ -107,7 +118,23 @@ impl Node {
         let wait = if parent.is_busy { expected } else { expected.max(self.pace.heartbeat()) };
         // A leader that has sent its plan is alive, and executing what took us until then.
         let planned = self.rehearsals.valid(view).map_or(Duration::ZERO, |plan| plan.ready);
-        entered.max(parent.arrived + wait).max(planned) + self.pace.patience()
+        let patience = match self.views_behind(leaders::leader(self.me.shard, view)) {
+            0 => self.pace.patience(),
+            _ => self.pace.patience() / 4 + self.pace.crossing(),
+        };
+        entered.max(parent.arrived + wait).max(planned) + patience
+    }
+
+    /// By how many views the votes of a quorum are newer than this peer's, as far as we can tell. A
+    /// replica that has itself been away has heard nobody, and so finds nobody behind.
+    fn views_behind(&self, peer: u8) -> u64 {
+        if peer == self.me.index || !self.network.timing().voting.is_direct() {
+            return 0;
+        }
+        let mut heard_in = self.timeouts.heard_in;
+        heard_in[usize::from(self.me.index)] = self.consensus.view;
+        let quorum = *heard_in.select_nth_unstable(REPLICAS - QUORUM).1;
+        quorum.saturating_sub(self.timeouts.heard_in[usize::from(peer)])
     }
 
     fn is_benched(&self, leader: u8, view: u64) -> bool {
@@ -121,7 +148,9 @@ impl Node {
         let Timeouts { heard_in, hung_up, .. } = &self.timeouts;
         let is_absent = self.chain.tip().absent & (1 << peer) != 0;
         let is_silent = heard_in[usize::from(peer)] + SILENT_VIEWS < self.consensus.view;
-        peer != self.me.index && (hung_up[usize::from(peer)] || (is_absent && is_silent))
+        let is_behind = self.views_behind(peer) >= SILENT_VIEWS;
+        peer != self.me.index
+            && (hung_up[usize::from(peer)] || (is_absent && is_silent) || is_behind)
     }
 
     /// Until when frames from outside the shard can wait: if we are one of the next two proposers,

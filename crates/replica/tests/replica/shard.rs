@@ -1,14 +1,14 @@
 //! The replica's six peers, played as a shard that has work for every block.
 //!
-//! Only four of them vote, so no block is final without the replica.
+//! Only four of them vote to finalize or to nullify, so no block is final without the replica.
 
 use std::{sync::Arc, time::Duration};
 
 use tallyport_ledger::{Draft, Ledger};
 use tallyport_net::{Clock, Event, Peer};
 use tallyport_protocol::{
-    AccountId, Block, CooperativeId, Digest, Header, Inputs, Notice, QUORUM, Verified, Vote,
-    VoteKind, encode, leaders,
+    AccountId, Block, CooperativeId, Digest, Header, Inputs, Notice, QUORUM, REPLICAS, Verified,
+    Vote, VoteKind, encode, leaders,
 };
 use tallyport_replica::messages::{Channel, PeerMessage, read_vote, write_vote};
 use tokio::time::sleep;
@@ -99,9 +99,11 @@ impl Shard {
         self.stage.hear(pick).await
     }
 
-    /// Has four peers cast the same vote as the replica.
+    /// Has four peers cast the same vote as the replica. All six vote to notarize, since a peer that
+    /// is never heard would lose its turn.
     fn second(&self, vote: Vote, delay: Duration) {
-        let frames = Vec::from_iter((1..QUORUM as u8).map(|peer| {
+        let voters = if matches!(vote.kind, VoteKind::Notarize { .. }) { REPLICAS } else { QUORUM };
+        let frames = Vec::from_iter((1..voters as u8).map(|peer| {
             let from = Peer::Replica(ME.shard.replica(peer));
             Event::Frame(from, encode(&self.signed(peer, vote)).into())
         }));
