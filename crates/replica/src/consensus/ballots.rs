@@ -59,10 +59,10 @@ impl Ballots {
         self.riders = (view, messages);
     }
 
-    /// Notes a vote to notarize, and returns whether its sender has been heard in that view before.
+    /// Notes a vote to notarize, and returns whether its sender had already got so far.
     fn is_repeat(&mut self, sender: u8, view: u64) -> bool {
         let latest = &mut self.notarized[usize::from(sender)];
-        mem::replace(latest, view.max(*latest)) == view
+        mem::replace(latest, view.max(*latest)) >= view
     }
 }
 
