@@ -87,7 +87,8 @@ impl Client {
         mut rng: R,
     ) -> (Self, impl Future<Output = ()> + Send + 'static + use<L, C, R>) {
         let (deadline, lifetime) = (config.deadline, config.lifetime);
-        let core = Core::new(network.clone(), config, StdRng::from_rng(&mut rng));
+        let only_home = credentials.rights().only_home(&network);
+        let core = Core::new(network.clone(), only_home, config, StdRng::from_rng(&mut rng));
         let shared = Shared::new(core, clock);
         let (bell, rung) = mpsc::channel(1);
         let driver = Driver { shared: shared.clone(), links, events, bell: rung };
@@ -121,7 +122,8 @@ impl Client {
         self.shared.with_core(|core, _| core.heights().get(shard))
     }
 
-    /// Dials every replica and follows every shard, so that no request waits for a handshake.
+    /// Dials and follows the shards that it talks to, so that no request waits for a handshake. If its
+    /// cooperatives share a home, that is the only one.
     pub fn warm_up(&self) {
         self.start(|core, now| core.warm_up(now));
     }
@@ -224,7 +226,9 @@ impl Client {
         key: RequestKey,
     ) -> impl Future<Output = Result<Found, Error>> + Send + 'static + use<> {
         let home = self.readable(key.submitter);
-        let started = home.and_then(|home| self.start(|core, now| core.lookup(now, home, key)));
+        let now_ms = self.shared.clock.unix_ms();
+        let started =
+            home.and_then(|home| self.start(|core, now| core.lookup(now, now_ms, home, key)));
         async move { started?.await.unwrap_or(Err(Error::Unknown { key, too_old: false })) }
     }
 

@@ -73,7 +73,8 @@ impl<L: Links> Driver<L> {
             let events = first.into_iter().chain(more).take(TURN_EVENTS);
             let (outputs, due) = self.shared.with_core(|core, now| {
                 let outputs = core.turn(now, events);
-                (outputs, core.next_due())
+                let idle = core.next_idle().filter(|_| has_handles);
+                (outputs, core.next_due().into_iter().chain(idle).min())
             });
             outputs.into_iter().for_each(|output| self.carry_out(output));
             match due {
@@ -92,6 +93,7 @@ impl<L: Links> Driver<L> {
         match output {
             Output::Send(replica, frame) => self.links.send(Peer::Replica(replica), frame),
             Output::Connect(replica) => self.links.connect(replica),
+            Output::Disconnect(replica) => self.links.disconnect(Peer::Replica(replica)),
         }
     }
 }

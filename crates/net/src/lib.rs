@@ -11,7 +11,7 @@ pub mod tcp;
 use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
-use tallyport_protocol::{CooperativeId, ReplicaId};
+use tallyport_protocol::{CooperativeId, Network, ReplicaId, ShardId};
 
 pub use clock::{Clock, TokioClock, unix_ms};
 pub use credentials::{Credentials, CredentialsError};
@@ -51,6 +51,15 @@ impl Rights {
     /// Whether the client may see this cooperative's accounts and decisions.
     pub fn may_read(&self, cooperative: CooperativeId) -> bool {
         self.auditor || self.cooperatives.contains(&cooperative)
+    }
+
+    /// The one shard that the client talks to, if its cooperatives share a home. That shard passes on
+    /// the others' proofs. The auditor, and a client of several homes, follow each shard themselves.
+    pub fn only_home(&self, network: &Network) -> Option<ShardId> {
+        let mut homes = self.cooperatives.iter().map(|&each| network.shard_of(each));
+        let first = homes.next()?;
+        let is_shared = homes.all(|home| home == first);
+        first.filter(|_| is_shared && !self.auditor && !network.timing().follow_every_shard)
     }
 }
 

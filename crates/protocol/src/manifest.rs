@@ -135,6 +135,10 @@ pub struct Timing {
     /// Whether all shards propose at the same moments, and not each at a slot of its own.
     #[serde(default, skip_serializing_if = "is_default")]
     pub in_step: bool,
+    /// Whether a client of one shard's cooperatives follows every shard that it pays, as other clients
+    /// do. Otherwise it talks only to its home, which relays the other shards' proofs.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub follow_every_shard: bool,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -179,6 +183,7 @@ impl Timing {
             round_trip_ms: 0,
             voting: Voting::ThroughLeader,
             in_step: false,
+            follow_every_shard: false,
         }
     }
 
@@ -216,6 +221,12 @@ impl Timing {
     /// rounds of votes, the certificates that are sent and the news have each crossed once.
     pub fn news_delay_ms(&self) -> u64 {
         self.crossing_ms() * if self.voting.is_direct() { 5 } else { 6 }
+    }
+
+    /// How long after home's commit another shard's proof of it is late. The commit may miss one
+    /// block there, and the next has to be executed and become final.
+    pub fn proof_delay_ms(&self) -> u64 {
+        2 * u64::from(self.block_interval_ms) + self.news_delay_ms() + 30
     }
 }
 

@@ -27,6 +27,9 @@ pub const MAX_EXTRACTS: usize = 128;
 /// For how long a replica holds a question about entries that have yet to be made.
 pub const ENTRIES_WAIT: Duration = Duration::from_secs(2);
 
+/// For how long a relay checks certificates once it is [told of a false one](ToReplica::Distrust).
+pub const WARY_FOR: Duration = Duration::from_secs(60);
+
 /// A client's serial number for a question, repeated in the answer.
 pub type Serial = u64;
 
@@ -62,6 +65,14 @@ pub enum ToReplica {
     Lead(Serial),
     /// Asks whether an id whose home is this shard is still unused. A lookup of one gets no answer.
     IsUnused(Serial, RequestKey),
+    /// Starts or stops the passing on of other shards' proofs of the commits that this shard makes
+    /// for this client's cooperatives. A client that talks only to its home also gets those of any
+    /// recent commit that it looks up.
+    Relay(bool),
+    /// Says that a certificate which this replica passed on was false.
+    Distrust,
+    /// Asks for an answer at once, to learn how near the replica is.
+    Ping(Serial),
 }
 
 impl ToReplica {
@@ -75,7 +86,7 @@ impl ToReplica {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 #[expect(clippy::large_enum_variant, reason = "the large variant is the common one")]
 pub enum ToClient {
-    /// Some of one block's decisions.
+    /// Some of one block's decisions. A [relay](ToReplica::Relay) also sends those of other shards.
     Decisions {
         /// Proof that the block is final.
         finality: Finality,
@@ -110,6 +121,8 @@ pub enum ToClient {
     /// No block up to this height has used the id that was [asked about](ToReplica::IsUnused), and a
     /// later one could.
     Unused(Serial, u64),
+    /// The answer to a ping.
+    Pong(Serial),
 }
 
 /// Which entries are wanted.

@@ -18,7 +18,7 @@
 //! | `rehearsal`, `chain`, `unvouched` | Executing and keeping blocks |
 //! | `consensus` | Proposing them, and voting on them |
 //! | `pacemaker` | When to propose, and when to give up |
-//! | `courier`, `service`, `statements` | Telling other shards and clients |
+//! | `courier`, `relay`, `service`, `statements` | Telling other shards and clients |
 //! | `recovery`, `checkpoint`, `storage`, `sync` | The disk, the backup, and catching up |
 //! | `quotas`, `meters`, `admission` | Sharing the replica's time and disk |
 //! | `inspection`, `monitor` | What it says about itself |
@@ -46,6 +46,7 @@ mod process;
 mod quotas;
 mod recovery;
 mod rehearsal;
+mod relay;
 mod service;
 mod statements;
 mod storage;

@@ -1,4 +1,4 @@
-//! What replicas say to each other. Only slices and notices may come from another shard.
+//! What replicas say to each other. Only slices, notices and relayed proofs may come from another shard.
 
 use std::{sync::Arc, time::Duration};
 
@@ -7,8 +7,9 @@ use bytes::Bytes;
 use tallyport_archive::history::Custody;
 use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::{
-    Block, BlockDecisions, Certificate, Digest, Header, Nonce, Notice, REPLICAS, ReplicaId,
-    ShardId, SignedRequest, SignedVote, Slice, SliceProof, Tags,
+    Block, BlockDecisions, Certificate, CooperativeId, DecisionProof, Digest, Finality, Header,
+    Nonce, Notice, REPLICAS, ReplicaId, RequestKey, ShardId, SignedRequest, SignedVote, Slice,
+    SliceProof, Tags,
     catalog::Index,
     encode,
     wire::{Chunk, ChunkRequest, ToClient},
@@ -79,14 +80,56 @@ pub enum PeerMessage {
     Pressure(u16),
     /// Word of new transfers, from their home or passed on within the receiving shard.
     Notices(Vec<Notice>),
+    /// From a relay in another shard: the proofs that it wants, in place of what it wanted before.
+    Subscribe(Subscription),
+    /// Some of those proofs.
+    Proofs(Vec<Proofs>),
+}
+
+/// Which of a shard's proofs a relay wants.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct Subscription {
+    /// Those of all commits to come that these cooperatives submitted, ascending.
+    pub cooperatives: Vec<CooperativeId>,
+    /// Those of these commits of theirs, which may have been applied already.
+    pub keys: Vec<RequestKey>,
+}
+
+/// Some of one block's decisions.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct Proofs {
+    /// Proof that the block is final.
+    pub finality: Finality,
+    /// The decisions.
+    pub proofs: Vec<DecisionProof>,
+}
+
+/// What a frame from another shard is for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Errand {
+    Slice,
+    Notices,
+    /// A subscription to proofs, or some of them.
+    Proofs,
+}
+
+impl Errand {
+    /// A frame's first byte tells. Whatever is of no other kind counts as a slice.
+    pub fn of(frame: &[u8]) -> Self {
+        let is_like = |message: PeerMessage| frame.first() == encode(&message).first();
+        if is_like(PeerMessage::Notices(Vec::new())) {
+            Self::Notices
+        } else if is_like(PeerMessage::Proofs(Vec::new()))
+            || is_like(PeerMessage::Subscribe(Subscription::default()))
+        {
+            Self::Proofs
+        } else {
+            Self::Slice
+        }
+    }
 }
 
 impl PeerMessage {
-    /// Whether a frame is of the kind that has notices. Its first byte tells.
-    pub(crate) fn has_notices(frame: &[u8]) -> bool {
-        frame.first() == encode(&Self::Notices(Vec::new())).first()
-    }
-
     /// The two messages that propose a block, for whoever has the whole of it at once.
     pub fn proposal(Block { header, inputs }: Block, proofs: Vec<SliceProof>) -> [Self; 2] {
         let Header { view, parent, time_ms, .. } = header;

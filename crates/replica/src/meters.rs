@@ -48,6 +48,9 @@ const DECODING_PARTS: u32 = 15;
 /// Those of other shards' liars may take one part in this many, all together.
 const OUTSIDE_PARTS: u32 = 5;
 
+/// The most that a relay is charged for one search of memory, since the process may have paused.
+const SLOWEST_SEARCH: Duration = Duration::from_millis(1);
+
 /// Whom work is charged to.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Asker {
@@ -59,6 +62,8 @@ pub(crate) enum Asker {
     Peer(u8),
     /// A replica of any shard, for decoding what it sends.
     Sender(ReplicaId),
+    /// A relay in another shard, for the proofs that it asks for.
+    Relay(ReplicaId),
 }
 
 impl Asker {
@@ -171,6 +176,17 @@ impl Node {
         let now = self.clock.elapsed();
         asker.inspect(|&asker| self.meters.charge(asker, now - began, now));
         true
+    }
+
+    /// Does `work` for a relay in another shard, unless it has had its part of what all of those may have.
+    pub(crate) fn metered_relay(&mut self, relay: ReplicaId, work: impl FnOnce(&mut Self)) {
+        let (asker, began) = (Asker::Relay(relay), self.clock.elapsed());
+        if self.meters.has_time_for(asker, began) {
+            work(self);
+            let (now, liars) = (self.clock.elapsed(), FAULTS * self.network.shards().len());
+            let took = (now - began).min(SLOWEST_SEARCH);
+            self.meters.defer(asker, took * OUTSIDE_PARTS * liars as u32, now);
+        }
     }
 
     /// Starts an answer that needs the log. Its asker pays for the work, and not for the waiting.

@@ -39,6 +39,7 @@ use crate::{
     quotas::Quotas,
     recovery::{self, Recovered},
     rehearsal::Rehearsals,
+    relay::proofs::{Collector, Subscribers},
     service::{Pulse, Search, Session, Sessions},
     statements::Reading,
     storage::backup::{Shipper, Step},
@@ -100,6 +101,8 @@ pub(crate) struct Node {
     /// The nonce of each peer that waits to rejoin.
     pub nonces: [Option<Nonce>; REPLICAS],
     pub courier: Courier,
+    pub collector: Collector,
+    pub subscribers: Subscribers,
     pub sessions: Sessions,
     pub pulse: Pulse,
     pub quotas: Quotas,
@@ -184,6 +187,8 @@ impl Node {
             inbox: Inbox::default(),
             nonces: [None; REPLICAS],
             courier: Courier::new(&network),
+            collector: Collector::new(&network, me),
+            subscribers: Subscribers::default(),
             sessions: Sessions::new(),
             pulse: Pulse::new(me.index),
             probes: parts.probes,
@@ -233,7 +238,8 @@ impl Node {
                 alarm = (wake, self.clock.sleep_until(wake));
             }
             let now = self.clock.elapsed();
-            self.post.doze(self.doze_time().unwrap_or_default().min(wake).saturating_sub(now));
+            let doze = self.doze_time().unwrap_or_default().min(wake).saturating_sub(now);
+            self.post.doze(doze.min(self.longest_doze()));
             tokio::select! {
                 biased;
                 Some(call) = calls.next() => self.on_call(call),
@@ -312,22 +318,22 @@ impl Node {
             Event::Left(Peer::Client(client)) => {
                 self.sessions.remove(&client);
                 self.pulse.left(client);
+                self.collector.client_left(client);
             }
             Event::Left(Peer::Replica(peer)) if peer.shard == self.me.shard => {
                 self.timeouts.hung_up(peer.index);
             }
-            Event::Left(Peer::Replica(_)) => {}
+            Event::Left(Peer::Replica(outsider)) => {
+                self.subscribers.left(outsider);
+                self.collector.source_left(outsider, self.clock.elapsed());
+            }
             Event::Frame(Peer::Client(client), frame) => self.on_client(client, &frame),
             Event::Frame(Peer::Replica(sender), frame) if sender.shard != self.me.shard => {
                 let (timing, now) = (self.network.timing(), self.clock.elapsed());
-                if self.quotas.allow_outsider(sender, &frame, timing, now) {
-                    match self.decode_from(sender, &frame) {
-                        Some(PeerMessage::Slice(slice)) => {
-                            self.on_slice(sender, slice, frame.len())
-                        }
-                        Some(PeerMessage::Notices(notices)) => self.on_notices(sender, notices),
-                        _ => {}
-                    }
+                if self.quotas.allow_outsider(sender, &frame, timing, now)
+                    && let Some(message) = self.decode_from(sender, &frame)
+                {
+                    self.on_outsider(sender, message, frame.len());
                 }
             }
             Event::Frame(Peer::Replica(sender), frame) => {
@@ -338,6 +344,18 @@ impl Node {
                     self.metered(asker, |node| node.on_peer(sender.index, message, frame.len()));
                 }
             }
+        }
+    }
+
+    fn on_outsider(&mut self, sender: ReplicaId, message: PeerMessage, frame_bytes: usize) {
+        match message {
+            PeerMessage::Slice(slice) => self.on_slice(sender, slice, frame_bytes),
+            PeerMessage::Notices(notices) => self.on_notices(sender, notices),
+            PeerMessage::Subscribe(subscription) => self.on_subscription(sender, subscription),
+            PeerMessage::Proofs(blocks) => {
+                self.collector.received(sender, blocks, self.clock.elapsed(), &mut self.rng);
+            }
+            _ => {}
         }
     }
 
@@ -405,6 +423,7 @@ impl Node {
             PeerMessage::Slice(slice) => {
                 self.on_slice(self.me.shard.replica(peer), slice, frame_bytes)
             }
+            PeerMessage::Subscribe(_) | PeerMessage::Proofs(_) => {}
         }
     }
 
@@ -426,6 +445,7 @@ impl Node {
             self.chase_certificates(now),
             self.watch_view(now),
             self.send_notices(now),
+            self.collect_proofs(now),
         ];
         // Blocks wake a replica that votes often enough, and each wake-up costs more than a tick.
         let tick =
@@ -500,6 +520,7 @@ impl Node {
             Some(rejoin) => rejoin.saw_final(&finalized.block),
             None => {
                 self.announce(&finalized);
+                self.relay_proofs(&finalized);
                 self.count_work(&finalized);
                 self.bench.score(&finalized.block.header);
             }

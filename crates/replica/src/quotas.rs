@@ -9,7 +9,10 @@ use std::{collections::BTreeMap, time::Duration};
 use tallyport_net::Rights;
 use tallyport_protocol::{CooperativeId, REPLICAS, ReplicaId, Request, Timing};
 
-use crate::{messages::PeerMessage, notices};
+use crate::{
+    messages::{Errand, PeerMessage},
+    notices,
+};
 
 /// What a client's question about one account or id uses up: 4,000 a second, at each replica.
 const CLIENT_QUESTION: Duration = Duration::from_micros(250);
@@ -32,6 +35,10 @@ const LARGE_ANSWER: Duration = Duration::from_millis(25);
 /// What an answer that is usually small does.
 const SMALL_ANSWER: Duration = Duration::from_millis(8);
 
+/// How many frames about proofs a replica of another shard may send for each block: that block's
+/// proofs and those that were asked for, a subscription, and the end of one.
+const PROOF_FRAMES: u32 = 4;
+
 /// How much of any other quota can be saved up.
 const BURST: Duration = Duration::from_secs(1);
 
@@ -41,8 +48,7 @@ pub(crate) struct Quotas {
     frames: BTreeMap<CooperativeId, Quota>,
     repeats: BTreeMap<CooperativeId, Quota>,
     peers: [Quota; REPLICAS],
-    /// For slices and for notices apart.
-    outsiders: BTreeMap<(ReplicaId, bool), Quota>,
+    outsiders: BTreeMap<(ReplicaId, Errand), Quota>,
 }
 
 impl Quotas {
@@ -83,7 +89,7 @@ impl Quotas {
 
     /// Whether to read a frame from another shard's replica. There are many liars among those, and
     /// a correct one sends us a slice for only a few of its blocks, so each may send one a block.
-    /// Notices are counted apart, so that they never crowd a slice out.
+    /// Notices and proofs are counted apart, so that they never crowd a slice out.
     pub fn allow_outsider(
         &mut self,
         sender: ReplicaId,
@@ -91,13 +97,14 @@ impl Quotas {
         timing: &Timing,
         now: Duration,
     ) -> bool {
-        let has_notices = PeerMessage::has_notices(frame);
-        let cost = if has_notices {
-            notices::SPACING * frame.len().div_ceil(FREE_FRAME_BYTES) as u32
-        } else {
-            Duration::from_millis(timing.block_interval_ms.into())
+        let (errand, interval) =
+            (Errand::of(frame), Duration::from_millis(timing.block_interval_ms.into()));
+        let cost = match errand {
+            Errand::Slice => interval,
+            Errand::Notices => notices::SPACING * frame.len().div_ceil(FREE_FRAME_BYTES) as u32,
+            Errand::Proofs => interval / PROOF_FRAMES,
         };
-        self.outsiders.entry((sender, has_notices)).or_default().spend(cost, BURST, now)
+        self.outsiders.entry((sender, errand)).or_default().spend(cost, BURST, now)
     }
 }
 

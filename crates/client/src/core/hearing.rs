@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use tallyport_net::{Event, Peer};
 use tallyport_protocol::{
-    BalanceProof, Block, Certified, DecisionProof, Finality, ProofError, ReplicaId, ShardId,
-    decode, leaders,
+    BalanceProof, Block, Certified, DecisionProof, Finality, Header, ProofError, ReplicaId,
+    ShardId, decode, leaders,
     wire::{Chunk, MAX_EXTRACTS, MAX_ITEMS, Serial, Status, ToClient},
 };
 
@@ -38,7 +38,9 @@ impl Core {
             let is_awaited = |serial: &Serial| self.questions.awaiting(*serial, *from).is_some();
             match message {
                 ToClient::Decisions { finality, proofs }
-                    if proofs.iter().any(|proof| self.waits.wants(from.shard, &proof.decision)) =>
+                    if self.routes.may_speak_for(*from, finality.header().shard)
+                        && (proofs.iter())
+                            .any(|it| self.waits.wants(finality.header().shard, &it.decision)) =>
                 {
                     needed.push(&finality.certified);
                 }
@@ -109,6 +111,7 @@ impl Core {
                 self.waits.bodies(now, from, &requests, &mut self.routes, &mut self.rng);
             }
             ToClient::Unused(serial, height) => self.on_unused(from, serial, height),
+            ToClient::Pong(serial) => self.routes.pong(now, from, serial),
             ToClient::Busy(keys) => self.waits.busy(now, from, &keys),
             ToClient::Unavailable(serial) => {
                 self.questions.declined(now, from, serial, &mut self.routes)
@@ -124,23 +127,36 @@ impl Core {
         mut finality: Finality,
         mut proofs: Vec<DecisionProof>,
     ) -> Result<(), Lie> {
-        let height = finality.header().height;
-        self.routes.delivered(from, height);
-        proofs.retain(|proof| self.waits.wants(from.shard, &proof.decision));
+        let Header { shard, height, .. } = *finality.header();
+        if !self.routes.may_speak_for(from, shard) {
+            return Err(ProofError::Shard.into());
+        }
+        let is_relayed = shard != from.shard;
+        if !is_relayed {
+            self.routes.delivered(from, height);
+        }
+        proofs.retain(|proof| self.waits.wants(shard, &proof.decision));
         if proofs.is_empty() {
             return Ok(());
         }
         finality.check_chain()?;
-        self.accept(now, from.shard, &mut finality.certified)?;
+        match self.accept(now, shard, &mut finality.certified) {
+            Err(_) if is_relayed && self.routes.excuses_false_proof(now, from) => return Ok(()),
+            accepted => accepted?,
+        }
+        if is_relayed && proofs.iter().any(|proof| self.waits.is_overdue(proof.decision.key)) {
+            self.routes.relayed_first(now, from);
+        }
         let finality = Arc::new(finality);
         let mut news = None;
         for proof in proofs {
             proof.check(finality.header())?;
             let evidence = Evidence { finality: finality.clone(), proof };
-            news = self.waits.record(now, from.shard, evidence, &mut self.routes).or(news);
+            news = self.waits.record(now, shard, evidence, &mut self.routes).or(news);
         }
-        self.routes.progressed(now, from.shard);
-        if let Some(awaited) = news {
+        self.routes.progressed(now, shard);
+        self.routes.visits.answered(from);
+        if let Some(awaited) = news.filter(|_| !is_relayed && !self.routes.is_abroad(shard)) {
             self.routes.delivered_first(now, from, height, awaited);
         }
         Ok(())

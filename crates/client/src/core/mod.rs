@@ -9,6 +9,8 @@
 //! | [`hearing`] | What to make of each thing that a replica says |
 //! | [`entries`] | Whether an answer has a cooperative's next entries |
 //! | [`routes`] | Which replicas to follow, ask and avoid |
+//! | [`relay`] | Which replica of home passes on the other shards' proofs |
+//! | [`visits`] | Which replicas of other shards it has dialled all the same |
 //! | [`outbox`] | When to cut a frame |
 //! | [`verifier`] | Which headers are final |
 
@@ -19,9 +21,11 @@ mod hearing;
 mod outbox;
 mod questions;
 mod rate;
+mod relay;
 mod replica_set;
 mod routes;
 mod verifier;
+mod visits;
 mod waits;
 mod window;
 
@@ -66,11 +70,16 @@ pub(crate) struct Core {
 }
 
 impl Core {
-    pub fn new(network: Arc<Network>, config: Config, mut rng: StdRng) -> Self {
+    pub fn new(
+        network: Arc<Network>,
+        only_home: Option<ShardId>,
+        config: Config,
+        mut rng: StdRng,
+    ) -> Self {
         Self {
             deadline: config.deadline,
             verifier: Verifier::new(network.clone()),
-            routes: Routes::new(&network, &mut rng),
+            routes: Routes::new(&network, only_home, &mut rng),
             waits: Waits::new(&network, &config),
             heights: config.heights,
             questions: Questions::default(),
@@ -89,7 +98,8 @@ impl Core {
     }
 
     pub fn warm_up(&mut self, now: Moment) {
-        for shard in self.network.shards() {
+        for shard in Vec::from_iter(self.network.shards().filter(|&it| !self.routes.is_abroad(it)))
+        {
             shard.replicas().for_each(|replica| self.routes.outbox.connect(replica));
             self.routes.follow(now, shard);
         }
@@ -121,11 +131,12 @@ impl Core {
     pub fn lookup(
         &mut self,
         now: Moment,
+        now_ms: u64,
         home: ShardId,
         key: RequestKey,
     ) -> Result<Answer<Result<Found, Error>>, Error> {
         self.check_running(key)?;
-        self.waits.lookup(now, home, key, &mut self.routes)
+        self.waits.lookup(now, now_ms, home, key, &mut self.routes)
     }
 
     pub fn read(&mut self, now: Moment, shard: ShardId, account: AccountId) -> Answer<Balance> {
@@ -212,7 +223,12 @@ impl Core {
     /// When the next turn is needed if nothing happens, unless nothing is outstanding.
     pub fn next_due(&self) -> Option<Moment> {
         let due = [self.waits.next_due(), self.questions.next_due(), self.routes.outbox.next_due()];
-        due.into_iter().flatten().min()
+        due.into_iter().chain([self.waits.next_visit(&self.routes)]).flatten().min()
+    }
+
+    /// When a link to another shard will have been idle for long enough to be closed.
+    pub fn next_idle(&self) -> Option<Moment> {
+        self.routes.visits.next_idle()
     }
 
     /// Ends every wait, now and from now on.

@@ -28,6 +28,7 @@ const ROOM_BYTES: usize = MAX_CLIENT_FRAME_BYTES - 5;
 pub enum Output {
     Send(ReplicaId, Bytes),
     Connect(ReplicaId),
+    Disconnect(ReplicaId),
 }
 
 #[derive(Default)]
@@ -50,6 +51,14 @@ struct Batch {
 impl Outbox {
     pub fn connect(&mut self, to: ReplicaId) {
         self.ready.push(Output::Connect(to));
+    }
+
+    /// Closes a link, and drops the batch that would open it again.
+    pub fn disconnect(&mut self, from: ReplicaId) {
+        if let Some(due) = self.batches.remove(&from).and_then(|batch| batch.due) {
+            self.schedule.remove(&(due, from));
+        }
+        self.ready.push(Output::Disconnect(from));
     }
 
     /// Sends a message without delay, ahead of any batch.

@@ -4,6 +4,11 @@
 //! has failed. Each is the other's watchdog: when any replica is first with a decision, the
 //! followed ones owe its block or a later one, and one whose debt grows old is replaced. Two liars can
 //! pay with blocks that have nothing of use, so both are also replaced when only others are ever first.
+//!
+//! A client whose cooperatives share a home follows no other shard. One of the two is then its
+//! [relay](super::relay), and gives way to the other much sooner.
+
+mod relaying;
 
 use std::{array, collections::BTreeMap, mem, time::Duration};
 
@@ -12,7 +17,7 @@ use tallyport_protocol::{
     Header, Network, REPLICAS, ReplicaId, ShardId, Timing, leaders, wire::ToReplica,
 };
 
-use super::{ReplicaSet, outbox::Outbox};
+use super::{ReplicaSet, outbox::Outbox, relay::Relay, visits::Visits};
 use crate::clock::Moment;
 
 /// How many replicas of a shard are followed, and how many get a new request.
@@ -48,6 +53,9 @@ const STRIDE: usize = 3;
 
 pub struct Routes {
     pub outbox: Outbox,
+    pub visits: Visits,
+    /// Present if the client talks only to its home.
+    relay: Option<Relay>,
     timing: Timing,
     shards: Vec<Route>,
     /// Replicas that were followed in another's place since this was last taken.
@@ -57,6 +65,8 @@ pub struct Routes {
 struct Route {
     /// This client's order of preference, from a random start so that clients spread evenly.
     order: [ReplicaId; REPLICAS],
+    /// The replicas that share a site with each.
+    neighbours: [ReplicaSet; REPLICAS],
     standing: [Standing; REPLICAS],
     followed: Vec<Followed>,
     /// Since when no followed replica has been first with a decision, though others have.
@@ -85,10 +95,13 @@ struct Followed {
 }
 
 impl Routes {
-    pub fn new(network: &Network, rng: &mut impl Rng) -> Self {
-        let shards = network.shards().map(|shard| Route::new(shard, rng.random_range(0..REPLICAS)));
+    pub fn new(network: &Network, only_home: Option<ShardId>, rng: &mut impl Rng) -> Self {
+        let shards =
+            network.shards().map(|shard| Route::new(network, shard, rng.random_range(0..REPLICAS)));
         Self {
             outbox: Outbox::default(),
+            visits: Visits::default(),
+            relay: only_home.map(|home| Relay::new(home, network.timing())),
             timing: network.timing().clone(),
             shards: shards.collect(),
             replacements: BTreeMap::new(),
@@ -97,6 +110,9 @@ impl Routes {
 
     /// Follows two replicas of a shard, or as many as are not being avoided.
     pub fn follow(&mut self, now: Moment, shard: ShardId) {
+        if self.is_abroad(shard) {
+            return;
+        }
         let route = &mut self.shards[shard.index()];
         while route.followed.len() < REDUNDANCY
             && let Some(replica) = route.next_to_follow(now)
@@ -108,7 +124,8 @@ impl Routes {
                 self.replacements.entry(shard).or_default().push(replica);
             }
         }
-        route.in_use = true;
+        self.keep_relay(now);
+        self.shards[shard.index()].in_use = true;
     }
 
     /// The replicas that were followed late, and must be asked for what they would have sent.
@@ -237,11 +254,17 @@ impl Routes {
                 silent.push(followed.replica);
             }
         }
+        self.watch_relay(now, from, awaited);
         silent.into_iter().for_each(|replica| self.dismiss(now, replica, DOWN_FOR));
     }
 
     /// Notes that a replica's link has closed, which ends any following.
     pub fn left(&mut self, now: Moment, replica: ReplicaId) {
+        self.visits.left(replica);
+        if let Some(relay) = self.relay.as_mut().filter(|relay| relay.home == replica.shard) {
+            relay.left(replica);
+            relay.lost(replica);
+        }
         if self.shards[replica.shard.index()].avoid(replica, now + DOWN_FOR) {
             self.follow(now, replica.shard);
         }
@@ -259,15 +282,21 @@ impl Routes {
 
     fn dismiss(&mut self, now: Moment, replica: ReplicaId, period: Duration) {
         if self.shards[replica.shard.index()].avoid(replica, now + period) {
-            self.outbox.send(replica, &ToReplica::Follow(false));
+            self.unfollow(replica);
             self.follow(now, replica.shard);
         }
     }
 }
 
 impl Route {
-    fn new(shard: ShardId, start: usize) -> Self {
+    fn new(network: &Network, shard: ShardId, start: usize) -> Self {
+        let site = |replica| network.replica(replica).map(|entry| &entry.site);
+        let neighbours = |index: usize| {
+            let near = shard.replicas().filter(|&it| site(it) == site(shard.replica(index as u8)));
+            ReplicaSet(near.map(|it| 1 << it.index).sum())
+        };
         Self {
+            neighbours: array::from_fn(neighbours),
             order: array::from_fn(|step| shard.replica(((start + step * STRIDE) % REPLICAS) as u8)),
             standing: Default::default(),
             followed: Vec::new(),
@@ -292,12 +321,21 @@ impl Route {
         self.followed.iter().any(|followed| followed.replica == replica)
     }
 
-    /// Prefers a replica that took its last turn to lead, then the one that failed longest ago.
+    fn share_a_site(&self, one: ReplicaId, other: ReplicaId) -> bool {
+        self.neighbours[usize::from(one.index)].contains(other)
+    }
+
+    /// Prefers a replica that took its last turn to lead, then one that would not be lost with the
+    /// other's site, then the one that failed longest ago.
     fn next_to_follow(&self, now: Moment) -> Option<ReplicaId> {
         let absent = ReplicaSet(self.tip.as_ref().map_or(0, |(tip, _)| tip.absent));
         (self.order.into_iter())
             .filter(|&replica| self.is_usable(now, replica) && !self.follows(replica))
-            .min_by_key(|&replica| (absent.contains(replica), self.standing(replica).avoided_until))
+            .min_by_key(|&replica| {
+                let is_beside =
+                    self.followed.iter().any(|it| self.share_a_site(it.replica, replica));
+                (absent.contains(replica), is_beside, self.standing(replica).avoided_until)
+            })
     }
 
     /// Returns whether the replica was being followed.

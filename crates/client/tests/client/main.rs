@@ -10,6 +10,7 @@ mod inspection;
 mod keys;
 mod pulse;
 mod reads;
+mod relays;
 mod routing;
 mod shards;
 mod signing;

@@ -1,6 +1,7 @@
 //! A client, and the replicas' end of its links.
 
 use std::{
+    collections::BTreeSet,
     mem,
     sync::{Arc, Mutex},
     time::Duration,
@@ -29,6 +30,8 @@ struct Replicas {
     heard: Vec<(ReplicaId, ToReplica)>,
     script: Option<Script>,
     killed: Vec<ReplicaId>,
+    /// Whom the client has sent to and not hung up on, and the most that there have been.
+    links: (BTreeSet<ReplicaId>, usize),
 }
 
 #[derive(Clone)]
@@ -49,11 +52,16 @@ impl Links for Wires {
             self.events.try_send(Event::Frame(to, encode(&answer).into())).unwrap();
         }
         replicas.heard.push((replica, message));
+        replicas.links.0.insert(replica);
+        replicas.links.1 = replicas.links.1.max(replicas.links.0.len());
     }
 
     fn connect(&self, _: ReplicaId) {}
 
-    fn disconnect(&self, _: Peer) {}
+    fn disconnect(&self, peer: Peer) {
+        self.replicas.lock().unwrap().links.0.retain(|&replica| Peer::Replica(replica) != peer);
+        self.events.try_send(Event::Left(peer)).unwrap();
+    }
 }
 
 /// Replicas say nothing unless they are told to or given a script.
@@ -119,6 +127,14 @@ impl Stage {
     pub fn kill(&self, replica: ReplicaId) {
         self.wires.replicas.lock().unwrap().killed.push(replica);
         self.wires.events.try_send(Event::Left(Peer::Replica(replica))).unwrap();
+    }
+
+    pub fn links(&self) -> BTreeSet<ReplicaId> {
+        self.wires.replicas.lock().unwrap().links.0.clone()
+    }
+
+    pub fn most_links(&self) -> usize {
+        self.wires.replicas.lock().unwrap().links.1
     }
 
     pub fn revive_all(&self) {

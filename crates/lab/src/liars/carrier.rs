@@ -1,10 +1,11 @@
-//! The lies of a replica that carries slices and requests for others.
+//! The lies of a replica that carries slices, requests and proofs for others.
 
 use std::sync::Arc;
 
 use rand::RngExt;
 use tallyport_protocol::{
-    Batch, Digest, Message, ReplicaId, Signature, SignedRequest, Slice, StreamHead, Ticket,
+    Batch, DecisionProof, Digest, Finality, Message, ReplicaId, Signature, SignedRequest, Slice,
+    StreamHead, Ticket,
 };
 use tallyport_replica::messages::PeerMessage;
 
@@ -58,6 +59,24 @@ impl Liar {
         if !self.lies.contains(&Lie::SpoilRequests) {
             self.send(to, &PeerMessage::Requests(requests));
         }
+    }
+
+    /// Does what it likes with proofs on their way to a relay, or from one. Returns whether any are left.
+    pub(super) fn mishandle(
+        &mut self,
+        finality: &mut Finality,
+        proofs: &mut Vec<DecisionProof>,
+    ) -> bool {
+        match self.pick(&[Lie::WithholdProofs, Lie::SpoilProofs]) {
+            Some(Lie::WithholdProofs) => proofs.retain(|_| self.rng.random()),
+            // Only a false certificate gets past a relay that has no reason to be wary.
+            Some(_) if self.rng.random_ratio(3, 4) => {
+                finality.certified.certificate.signatures[0] = SPOILED;
+            }
+            Some(_) => proofs.iter_mut().for_each(|proof| proof.position ^= 1),
+            None => {}
+        }
+        !proofs.is_empty()
     }
 
     /// Returns whether the replica may have them.

@@ -133,6 +133,12 @@ impl Liar {
                 self.leave_out(requests);
                 self.dawdle(heartbeat)
             }
+            PeerMessage::Proofs(blocks) => {
+                for block in blocks {
+                    block.proofs.retain(|proof| !self.spites(proof.decision.key));
+                }
+                if self.chokes(to.shard) { Fate::Dropped } else { self.dawdle(heartbeat) }
+            }
             PeerMessage::Pressure(wish_ms) if self.plays(Strategy::Dawdle) => {
                 *wish_ms = u16::MAX;
                 Fate::Sent

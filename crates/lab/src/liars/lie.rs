@@ -70,6 +70,10 @@ pub enum Lie {
     SwallowRequests,
     /// Hands all its peers copies of requests with their signatures spoiled.
     SpoilRequests,
+    /// Sends other shards' relays only some of their proofs, and as a relay passes on only some.
+    WithholdProofs,
+    /// Spoils the certificates and the paths of proofs that it sends to relays, or passes on as one.
+    SpoilProofs,
 
     /// Tells clients of no decision.
     SwallowReceipts,

@@ -15,7 +15,7 @@
 //! |---|---|
 //! | `leader`, `planner` | In its blocks, and in the plans that go ahead of them |
 //! | `voter` | In consensus votes |
-//! | `carrier` | In the slices and requests that it passes on |
+//! | `carrier` | In the slices, requests and proofs that it passes on |
 //! | `tagger` | In tags |
 //! | `teller` | To clients, about outcomes and balances |
 //! | `clerk` | To clients, about entries |
@@ -282,6 +282,10 @@ impl Liar {
             }
             PeerMessage::Slice(slice) => self.send_slice(to, slice),
             PeerMessage::Requests(requests) => self.pass_on(to, requests),
+            PeerMessage::Proofs(mut blocks) => {
+                blocks.retain_mut(|block| self.mishandle(&mut block.finality, &mut block.proofs));
+                self.send(to, &PeerMessage::Proofs(blocks));
+            }
             message => self.send_lesson(to, message),
         }
     }

@@ -48,9 +48,14 @@ impl Strategy {
     pub(super) fn lies(self) -> &'static [Lie] {
         use Lie::*;
         match self {
-            Self::Swallow => {
-                &[SwallowRequests, SwallowSlices, SwallowReceipts, StallFeeds, EmptyBlocks]
-            }
+            Self::Swallow => &[
+                SwallowRequests,
+                SwallowSlices,
+                SwallowReceipts,
+                WithholdProofs,
+                StallFeeds,
+                EmptyBlocks,
+            ],
             Self::PushTime => &[TimeForward],
             Self::HoldTime => &[TimeBack],
             Self::Mislead => &[FalseSnapshot, EndlessSnapshot, ReversedHistory, AlteredHistory],

@@ -51,6 +51,9 @@ impl Liar {
                 false
             }
             ToReplica::Follow(_)
+            | ToReplica::Relay(_)
+            | ToReplica::Distrust
+            | ToReplica::Ping(_)
             | ToReplica::IsUnused(..)
             | ToReplica::Status(_)
             | ToReplica::Lead(_)
@@ -61,7 +64,11 @@ impl Liar {
     pub(super) fn speak_to_client(&mut self, client: ClientId, mut message: ToClient) {
         match &mut message {
             ToClient::Decisions { finality, proofs } => {
-                self.teller.finality = Some(finality.clone());
+                if finality.header().shard == self.me.shard {
+                    self.teller.finality = Some(finality.clone());
+                } else if !self.mishandle(finality, proofs) {
+                    return;
+                }
                 match self.pick(&[Lie::SwallowReceipts, Lie::FalseReceipts]) {
                     Some(Lie::SwallowReceipts) => return,
                     Some(_) => proofs.iter_mut().for_each(|proof| reverse(&mut proof.decision)),

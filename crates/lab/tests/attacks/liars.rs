@@ -3,6 +3,7 @@
 use std::{fs, time::SystemTime};
 
 use serde_json::Value;
+use tallyport_client::{Client, Config};
 use tallyport_lab::{liars::Lie, puppet::Role};
 use tallyport_net::{Event, Links, Peer, tcp};
 use tallyport_protocol::{
@@ -25,6 +26,27 @@ pub async fn withstand(lies: &[Lie]) -> Arena {
     })
     .await;
     arena
+}
+
+#[tokio::test]
+async fn liars_withhold_and_spoil_the_proofs_that_are_relayed_through_home() {
+    let lies = [Lie::WithholdProofs, Lie::SpoilProofs];
+    let arena = Arena::with_lies(&lies).await;
+    // A client chooses its relay, and the relay its source, so new ones pay until some meet a liar.
+    until("every lie was told", async || {
+        let mut credentials = arena.folder().credentials().unwrap();
+        credentials.cooperatives.retain(|&id, _| id == PAYER.cooperative);
+        let network = arena.folder().network();
+        let client = Client::connect(network.clone(), credentials, Config::default()).unwrap();
+        for _ in 0..8 {
+            let decided = client.submit(client.sign(payment(PAYER, [PAYEE])).unwrap()).await;
+            let proved = decided.unwrap().receipt().verify(network, &mut rand::rng());
+            assert_eq!(proved.unwrap(), Outcome::Committed);
+        }
+        arena.has_told(&lies)
+    })
+    .await;
+    arena.assert_unharmed().await;
 }
 
 /// A client chooses whom to listen to, so new ones pay and read until some have chosen a liar.

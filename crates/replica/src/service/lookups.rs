@@ -187,6 +187,18 @@ impl Node {
     fn report_search(&mut self, search: Search, lookup: Lookup) {
         let Lookup { found, requests, mut absent, mut pruned, unsearched } = lookup;
         let (client, is_gaining) = (search.client, found.len() + absent.len() + pruned.len() > 0);
+        if search.reach == Reach::Memory
+            && self
+                .sessions
+                .get(&client)
+                .is_some_and(|session| session.rights.only_home(&self.network).is_some())
+        {
+            let bodies =
+                BTreeMap::from_iter(requests.iter().map(|it| (it.request.key, &it.request)));
+            let decisions = found.iter().flat_map(|(_, proofs)| proofs).map(|it| &it.decision);
+            let own = decisions.filter_map(|it| Some((it, *bodies.get(&it.key)?)));
+            self.collector.looked_up(client, own, self.clock.elapsed());
+        }
         let mut answers = Vec::from_iter(
             found.into_iter().map(|(finality, proofs)| ToClient::Decisions { finality, proofs }),
         );

@@ -1,10 +1,12 @@
 //! The decisions that are awaited.
 //!
-//! Once a request is [sent](sending), its decision comes from the followed replicas of each shard involved.
+//! Once a request is [sent](sending), its decision comes from the followed replicas of each shard involved,
+//! or is [relayed] by home.
 //! When that is overdue, one more replica is asked, then another, at growing intervals, until the
 //! deadline. A request is not overdue while others like it take as long: it is in a queue, and asking
 //! again would lengthen that. Each call has a wait of its own, so repeats need no special care.
 
+mod relayed;
 mod sending;
 mod wait;
 
@@ -53,6 +55,7 @@ pub type WaitId = (RequestKey, u64);
 pub struct Waits {
     waits: BTreeMap<WaitId, Box<Wait>>,
     schedule: BTreeSet<(Moment, WaitId)>,
+    queue: relayed::Queue,
     calls: u64,
     lookups: usize,
     windows: BTreeMap<CooperativeId, Window>,
@@ -72,6 +75,7 @@ impl Waits {
         Self {
             waits: BTreeMap::new(),
             schedule: BTreeSet::new(),
+            queue: Vec::new(),
             calls: 0,
             lookups: 0,
             windows: BTreeMap::new(),
@@ -86,6 +90,7 @@ impl Waits {
     pub fn lookup(
         &mut self,
         now: Moment,
+        now_ms: u64,
         home: ShardId,
         key: RequestKey,
         routes: &mut Routes,
@@ -101,6 +106,7 @@ impl Waits {
         let (reply, answer) = oneshot::channel();
         let (id, mut wait) = self.wait(
             now,
+            now_ms,
             Call::Lookup { body: Body::default(), reply },
             key,
             Path { submitter: key.submitter, home, shards: vec![home] },
@@ -115,6 +121,11 @@ impl Waits {
         self.waits.range(all_on(decision.key)).any(|(_, wait)| wait.wants(shard, decision))
     }
 
+    /// Whether a wait for this id has had to ask again for relayed proofs.
+    pub fn is_overdue(&self, key: RequestKey) -> bool {
+        self.waits.range(all_on(key)).any(|(_, wait)| wait.dials_from.is_some() && wait.retries > 0)
+    }
+
     /// Gives a verified decision of `shard` to every wait that needs it. If it is one that the
     /// followed replicas should send unasked, returns how long it was awaited.
     pub fn record(
@@ -126,6 +137,7 @@ impl Waits {
     ) -> Option<Duration> {
         let decision = evidence.proof.decision;
         let (mut deferred, mut settled, mut news) = (Vec::new(), Vec::new(), None);
+        let mut committed = Vec::new();
         for (&id, wait) in self.waits.range_mut(all_on(decision.key)) {
             if wait.wants(shard, &decision)
                 && let Some(part) = wait.missing(shard)
@@ -135,6 +147,8 @@ impl Waits {
                 news = news.or((!wait.repeat).then(|| now - wait.began));
                 if wait.is_settled() {
                     settled.push(id);
+                } else if routes.stays_home() {
+                    committed.extend((shard == wait.path.home && !wait.is_lookup()).then_some(id));
                 } else if shard == wait.path.home
                     && (wait.repeat || wait.retries > 0)
                     && !wait.is_lookup()
@@ -144,6 +158,7 @@ impl Waits {
             }
         }
         deferred.into_iter().for_each(|id| self.send_out_of_turn(now, id, routes));
+        committed.into_iter().for_each(|id| self.await_relay(now, id, routes));
         settled.into_iter().for_each(|id| self.end(id, Some(now)).conclude());
         news
     }
@@ -157,16 +172,18 @@ impl Waits {
         routes: &mut Routes,
         rng: &mut impl CryptoRng,
     ) {
-        let mut settled = Vec::new();
+        let (mut settled, mut committed) = (BTreeSet::new(), Vec::new());
         for signed in requests {
             for (&id, wait) in self.waits.range_mut(all_on(signed.request.key)) {
                 match wait.take_body(&self.network, from, signed, rng) {
-                    true if wait.is_settled() => settled.push(id),
+                    true if wait.is_settled() => _ = settled.insert(id),
+                    true if routes.stays_home() && !wait.lacks_body() => committed.push(id),
                     true => wait.chase(now, routes),
                     false => {}
                 }
             }
         }
+        committed.into_iter().for_each(|id| self.await_relay(now, id, routes));
         settled.into_iter().for_each(|id| self.end(id, Some(now)).conclude());
     }
 
@@ -218,7 +235,7 @@ impl Waits {
                     if part.said_too_old.len() <= FAULTS
                         && let Some(next) = routes.rotate(now, from.shard, &mut part.asked)
                     {
-                        routes.outbox.lookup(next, key);
+                        routes.look_up(now, next, key);
                     }
                     hopeless.extend(wait.is_hopeless().then_some(id));
                 }
@@ -258,10 +275,15 @@ impl Waits {
             }
             let usual = if wait.repeat { Duration::ZERO } else { self.backlogs.delay(&wait.path) };
             let overdue = wait.began + (usual * 2).min(LONGEST_QUEUE);
+            if overdue <= now && wait.dials_from.is_some() {
+                self.chase_abroad(now, id, routes);
+            } else if overdue <= now {
+                wait.chase(now, routes);
+            }
+            let wait = self.waits.get_mut(&id).expect("chasing ends no wait");
             let next = if now < overdue {
                 overdue.min(now + LONGEST_INTERVAL)
             } else {
-                wait.chase(now, routes);
                 wait.retries += 1;
                 now + (INTERVAL_STEP * wait.retries).min(LONGEST_INTERVAL)
             };
@@ -272,6 +294,7 @@ impl Waits {
         // What was given up on has made room too.
         self.release(now, routes);
         self.ask_replacements(routes);
+        self.pay_visits(now, routes);
     }
 
     pub fn next_due(&self) -> Option<Moment> {
@@ -282,15 +305,15 @@ impl Waits {
     pub fn abandon(&mut self) {
         self.waits.clear();
         self.schedule.clear();
+        self.queue.clear();
     }
 
     /// Asks newly followed replicas for what their predecessors may have failed to send. This is
     /// the only scan of all waits, and there is one per failed replica.
     fn ask_replacements(&self, routes: &mut Routes) {
         for (shard, replicas) in routes.take_replacements() {
-            for wait in
-                self.waits.values().filter(|wait| wait.unsent.is_none() && wait.lacks(shard))
-            {
+            let (sent, is_relay) = (|wait: &Wait| wait.unsent.is_none(), routes.stays_home());
+            for wait in self.waits.values().filter(|it| sent(it) && (is_relay || it.lacks(shard))) {
                 replicas.iter().for_each(|&replica| routes.outbox.lookup(replica, wait.key));
             }
         }
@@ -300,6 +323,7 @@ impl Waits {
     fn wait(
         &mut self,
         now: Moment,
+        date_ms: u64,
         call: Call,
         key: RequestKey,
         path: Path,
@@ -308,7 +332,22 @@ impl Waits {
         let deadline = now.saturating_add(self.deadline);
         let parts = path.shards.iter().copied().map(Part::new).collect();
         let (unsent, repeat, retries, began, due) = (None, true, 0, now, deadline);
-        let wait = Wait { call, key, path, parts, unsent, repeat, retries, began, due, deadline };
+        let (dials_from, is_old) = (None, false);
+        let wait = Wait {
+            call,
+            key,
+            path,
+            parts,
+            unsent,
+            repeat,
+            retries,
+            date_ms,
+            dials_from,
+            is_old,
+            began,
+            due,
+            deadline,
+        };
         ((key, self.calls), Box::new(wait))
     }
 

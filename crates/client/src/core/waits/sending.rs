@@ -70,7 +70,8 @@ impl Waits {
         self.window(key.submitter).enter();
 
         let (reply, answer) = oneshot::channel();
-        let (id, mut wait) = self.wait(now, Call::Submit { signed, digest, reply }, key, path);
+        let (id, mut wait) =
+            self.wait(now, now_ms, Call::Submit { signed, digest, reply }, key, path);
         wait.repeat = sent_before || key.id.time_ms() + FRESH_FOR_MS < now_ms;
         wait.unsent = Some(Unsent { submitted_ms: now_ms, patience });
         if !sent_before && self.backlogs.defer(now, id, &wait.path) {

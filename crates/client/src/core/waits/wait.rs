@@ -77,6 +77,12 @@ pub struct Wait {
     pub repeat: bool,
     /// How often it has been overdue.
     pub retries: u32,
+    /// The date at which the call was made.
+    pub date_ms: u64,
+    /// Once it awaits [relayed](super::relayed) proofs: from when it may dial their shards.
+    pub dials_from: Option<Moment>,
+    /// Whether their commit is too old to be relayed.
+    pub is_old: bool,
     /// When the request was sent or, until then, submitted.
     pub began: Moment,
     pub due: Moment,
@@ -191,7 +197,7 @@ impl Wait {
         matches!(self.call, Call::Lookup { .. })
     }
 
-    fn lacks_body(&self) -> bool {
+    pub fn lacks_body(&self) -> bool {
         matches!(self.call, Call::Lookup { body: Body { known: None, .. }, .. })
     }
 

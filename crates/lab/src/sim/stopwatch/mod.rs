@@ -50,7 +50,7 @@ pub use self::{
 };
 use self::{
     fleet::{Fleet, metered},
-    sites::Sites,
+    sites::{Sites, place},
 };
 use super::{print_events, scenario::aside, time::Time};
 use crate::{
@@ -232,6 +232,9 @@ fn found(
     let (mut manifest, keys) = Manifest::generate(shards, cooperatives, opening, rules, 1, rng);
     let mut timing = Timing::for_round_trip(shards, geography.round_trip_ms);
     timing.block_interval_ms = geography.block_interval_ms.unwrap_or(timing.block_interval_ms);
+    for replica in &mut manifest.replicas {
+        replica.site = format!("site-{}", place(replica.id) % usize::from(geography.sites));
+    }
     settings.apply(&mut manifest.rules, &mut timing);
     Ok((Arc::new(Network::new(Manifest { timing, ..manifest })?), keys))
 }

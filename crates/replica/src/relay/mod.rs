@@ -1,0 +1,3 @@
+//! What a replica carries between shards.
+
+pub(crate) mod proofs;

@@ -1,0 +1,334 @@
+//! The proofs that a relay owes its clients.
+//!
+//! Home's commit says which other shards will record it. So the relay knows what is missing without
+//! being told, and takes from a source only proofs of those very decisions.
+//!
+//! A client can do nothing with half a receipt, so it is not woken for one. Its proofs are held until
+//! some transfer has all of them, or a block of home wakes it anyway, or a proof is overdue.
+//!
+//! A certificate costs more to check than to carry, and the client checks it in any case. So the
+//! relay checks only the paths, until a client says that it got a false proof.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
+
+use rand::CryptoRng;
+use tallyport_net::ClientId;
+use tallyport_protocol::{
+    CooperativeId, Decision, DecisionProof, Network, ProofError, ReplicaId, Request, RequestKey,
+    ShardId,
+    wire::{MAX_ITEMS, WARY_FOR},
+};
+
+use super::source::Source;
+use crate::messages::{Proofs, Subscription};
+
+/// The most commits whose proofs are awaited. A client asks again for any beyond that.
+const MAX_COMMITS: usize = 65_536;
+
+/// For how long they are awaited.
+const LIFETIME: Duration = Duration::from_secs(10);
+
+/// How often those that have been awaited for so long are dropped.
+const SWEEP_PERIOD: Duration = Duration::from_secs(1);
+
+/// How many headers and proofs of one shard are kept in case this replica has yet to apply their commits.
+const EARLY_ITEMS: usize = 256;
+
+#[expect(clippy::large_enum_variant, reason = "the large variant is the common one")]
+pub(crate) enum Effect {
+    Subscribe(ReplicaId, Subscription),
+    PassOn(ClientId, Proofs),
+}
+
+pub(crate) struct Collector {
+    network: Arc<Network>,
+    home: ShardId,
+    /// By shard.
+    sources: Vec<Source>,
+    early: Vec<VecDeque<(ReplicaId, Proofs)>>,
+    /// Whose commits each client that has made this replica its relay submits.
+    relayed: BTreeMap<ClientId, BTreeSet<CooperativeId>>,
+    /// Until when certificates are checked, for each client that has had a false proof.
+    wary: BTreeMap<ClientId, Duration>,
+    commits: BTreeMap<RequestKey, Commit>,
+    held: BTreeMap<ClientId, Vec<Proofs>>,
+    effects: Vec<Effect>,
+    /// No source has anything to do before this.
+    due: Option<Duration>,
+    next_sweep: Duration,
+}
+
+/// A commit of home, and who waits for which shards' proofs of it.
+struct Commit {
+    decision: Decision,
+    lacking: Vec<ShardId>,
+    clients: Vec<ClientId>,
+    since: Duration,
+}
+
+impl Collector {
+    pub fn new(network: &Arc<Network>, me: ReplicaId) -> Self {
+        Self {
+            network: network.clone(),
+            home: me.shard,
+            sources: network.shards().map(|shard| Source::new(network, me, shard)).collect(),
+            early: vec![VecDeque::new(); network.shards().len()],
+            relayed: BTreeMap::new(),
+            wary: BTreeMap::new(),
+            commits: BTreeMap::new(),
+            held: BTreeMap::new(),
+            effects: Vec::new(),
+            due: None,
+            next_sweep: Duration::ZERO,
+        }
+    }
+
+    /// Becomes the relay of a client that acts for these cooperatives.
+    pub fn serve(&mut self, client: ClientId, cooperatives: &BTreeSet<CooperativeId>) {
+        self.relayed.insert(client, cooperatives.clone());
+    }
+
+    /// Awaits no further commit's proofs for a client.
+    pub fn release(&mut self, client: ClientId) {
+        self.relayed.remove(&client);
+    }
+
+    /// Checks certificates for a while, and drops the client's proofs that are unchecked.
+    pub fn distrust(&mut self, client: ClientId, now: Duration) {
+        self.wary.insert(client, now + WARY_FOR);
+        self.held.remove(&client);
+    }
+
+    pub fn client_left(&mut self, client: ClientId) {
+        self.release(client);
+        self.wary.remove(&client);
+        self.held.remove(&client);
+    }
+
+    pub fn source_left(&mut self, replica: ReplicaId, now: Duration) {
+        self.sources[replica.shard.index()].left(replica, now);
+        self.reschedule();
+    }
+
+    /// Awaits the proofs of a final block's commits, for the clients whose relay this is.
+    pub fn decided<'a>(
+        &mut self,
+        own: impl Iterator<Item = (&'a Decision, &'a Request)>,
+        now: Duration,
+        rng: &mut impl CryptoRng,
+    ) {
+        if self.relayed.is_empty() {
+            return;
+        }
+        let mut woken = BTreeSet::new();
+        for (decision, request) in own {
+            let relayed =
+                self.relayed.iter().filter(|(_, it)| it.contains(&decision.key.submitter));
+            for client in Vec::from_iter(relayed.map(|(&client, _)| client)) {
+                woken.insert(client);
+                self.owe(client, decision, request, false, now);
+            }
+        }
+        for shard in 0..self.early.len() {
+            for (from, block) in mem::take(&mut self.early[shard]) {
+                self.take(from, block, now, rng);
+            }
+        }
+        woken.into_iter().for_each(|client| self.pass_on(client));
+        self.reschedule();
+    }
+
+    /// Fetches the proofs of those commits that a client has looked up.
+    pub fn looked_up<'a>(
+        &mut self,
+        client: ClientId,
+        found: impl Iterator<Item = (&'a Decision, &'a Request)>,
+        now: Duration,
+    ) {
+        found.for_each(|(decision, request)| self.owe(client, decision, request, true, now));
+        self.reschedule();
+    }
+
+    /// Takes what a replica of another shard has sent.
+    pub fn received(
+        &mut self,
+        from: ReplicaId,
+        blocks: Vec<Proofs>,
+        now: Duration,
+        rng: &mut impl CryptoRng,
+    ) {
+        if !self.sources[from.shard.index()].is_subscribed_to(from) {
+            return self.effects.push(Effect::Subscribe(from, Subscription::default()));
+        }
+        blocks.into_iter().take(MAX_ITEMS).for_each(|block| self.take(from, block, now, rng));
+        self.reschedule();
+    }
+
+    pub fn owes_anything(&self) -> bool {
+        !self.commits.is_empty()
+    }
+
+    pub fn next_due(&self) -> Option<Duration> {
+        self.due
+    }
+
+    /// Takes out all that there is to do now.
+    pub fn poll(&mut self, now: Duration) -> Vec<Effect> {
+        if self.due.is_some_and(|due| due <= now) {
+            self.sweep(now);
+            let subscriptions = self.sources.iter_mut().flat_map(|source| source.poll(now));
+            self.effects.extend(subscriptions.map(|(to, it)| Effect::Subscribe(to, it)));
+            if self.sources.iter().any(|source| source.is_overdue(now)) {
+                Vec::from_iter(self.held.keys().copied())
+                    .into_iter()
+                    .for_each(|it| self.pass_on(it));
+            }
+            self.reschedule();
+        }
+        mem::take(&mut self.effects)
+    }
+
+    fn owe(
+        &mut self,
+        client: ClientId,
+        &decision: &Decision,
+        request: &Request,
+        may_exist: bool,
+        now: Duration,
+    ) {
+        if decision.shards == 1 || self.commits.len() == MAX_COMMITS {
+            return;
+        }
+        let mut others = request.shards(&self.network);
+        others.retain(|&shard| shard != self.home);
+        others.iter().for_each(|it| self.sources[it.index()].owe(decision.key, may_exist, now));
+        let commit = self.commits.entry(decision.key).or_insert_with(|| Commit {
+            decision,
+            lacking: Vec::new(),
+            clients: Vec::new(),
+            since: now,
+        });
+        commit.lacking = others;
+        if !commit.clients.contains(&client) {
+            commit.clients.push(client);
+        }
+    }
+
+    fn take(&mut self, from: ReplicaId, block: Proofs, now: Duration, rng: &mut impl CryptoRng) {
+        let (Proofs { finality, proofs }, shard) = (block, from.shard);
+        let source = &self.sources[shard.index()];
+        if !source.is_subscribed_to(from) {
+            return;
+        }
+        let proofs = proofs.into_iter().take(MAX_ITEMS);
+        let (owed, others): (Vec<_>, _) = proofs.partition(|it| source.owes(&it.decision.key));
+        if !others.is_empty() {
+            self.keep(from, Proofs { finality: finality.clone(), proofs: others });
+        }
+        let block = Proofs { finality, proofs: owed };
+        if block.proofs.is_empty() {
+            return;
+        }
+        if let Err(error) = self.check(shard, &block, now, rng) {
+            tracing::warn!(replica = %from, "shunning a source of proofs: {error}");
+            return self.sources[shard.index()].shun(from, now);
+        }
+        let keys = Vec::from_iter(block.proofs.iter().map(|proof| proof.decision.key));
+        self.sources[shard.index()].delivered(from, &keys, now);
+        self.hold(shard, block);
+    }
+
+    /// Keeps proofs that may be early, and stops those that nobody here wants.
+    fn keep(&mut self, from: ReplicaId, mut block: Proofs) {
+        let is_relayed = |it: &CooperativeId| self.relayed.values().any(|all| all.contains(it));
+        let submitters =
+            BTreeSet::from_iter(block.proofs.iter().map(|it| it.decision.key.submitter));
+        let source = &mut self.sources[from.shard.index()];
+        submitters.into_iter().filter(|it| !is_relayed(it)).for_each(|it| source.unsubscribe(it));
+        block.proofs.retain(|it| is_relayed(&it.decision.key.submitter));
+        block.proofs.retain(|it| it.check(block.finality.header()).is_ok());
+        block.proofs.shrink_to_fit();
+
+        let early = &mut self.early[from.shard.index()];
+        early.extend((!block.proofs.is_empty()).then_some((from, block)));
+        let items = |(_, it): &(_, Proofs)| 1 + it.finality.ancestors.len() + it.proofs.len();
+        while early.iter().map(items).sum::<usize>() > EARLY_ITEMS {
+            early.pop_front();
+        }
+    }
+
+    fn check(
+        &self,
+        shard: ShardId,
+        Proofs { finality, proofs }: &Proofs,
+        now: Duration,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(), ProofError> {
+        let commit = |proof: &DecisionProof| &self.commits[&proof.decision.key];
+        if finality.header().shard != shard || finality.certified.header.shard != shard {
+            return Err(ProofError::Shard);
+        }
+        if proofs.iter().any(|proof| proof.decision != commit(proof).decision) {
+            return Err(ProofError::Path);
+        }
+        finality.check_chain()?;
+        proofs.iter().try_for_each(|proof| proof.check(finality.header()))?;
+        let is_wary = |client| self.wary.get(client).is_some_and(|&until| now < until);
+        if proofs.iter().flat_map(|proof| &commit(proof).clients).any(is_wary) {
+            finality.certified.verify(&self.network, shard, rng)?;
+        }
+        Ok(())
+    }
+
+    /// Sorts a block's proofs by client, and passes on to those for whom a transfer is now whole.
+    fn hold(&mut self, shard: ShardId, Proofs { finality, proofs }: Proofs) {
+        let (mut by_client, mut woken) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+        for proof in proofs {
+            let key = proof.decision.key;
+            let Some(commit) = self.commits.get_mut(&key) else { continue };
+            let Some(place) = commit.lacking.iter().position(|&it| it == shard) else { continue };
+            commit.lacking.swap_remove(place);
+            commit
+                .clients
+                .iter()
+                .for_each(|&it| by_client.entry(it).or_default().push(proof.clone()));
+            if commit.lacking.is_empty() {
+                woken.extend(self.commits.remove(&key).into_iter().flat_map(|it| it.clients));
+            }
+        }
+        for (client, proofs) in by_client {
+            self.held
+                .entry(client)
+                .or_default()
+                .push(Proofs { finality: finality.clone(), proofs });
+        }
+        woken.into_iter().for_each(|client| self.pass_on(client));
+    }
+
+    fn pass_on(&mut self, client: ClientId) {
+        let held = self.held.remove(&client).into_iter().flatten();
+        self.effects.extend(held.map(|block| Effect::PassOn(client, block)));
+    }
+
+    fn sweep(&mut self, now: Duration) {
+        if now < self.next_sweep {
+            return;
+        }
+        self.next_sweep = now + SWEEP_PERIOD;
+        let old = self.commits.extract_if(.., |_, commit| commit.since + LIFETIME <= now);
+        let keys = Vec::from_iter(old.map(|(key, _)| key));
+        if !keys.is_empty() {
+            self.sources.iter_mut().for_each(|source| _ = source.forget(&keys));
+            Vec::from_iter(self.held.keys().copied()).into_iter().for_each(|it| self.pass_on(it));
+        }
+    }
+
+    fn reschedule(&mut self) {
+        self.due = self.sources.iter().filter_map(Source::next_due).min();
+    }
+}
