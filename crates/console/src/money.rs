@@ -62,8 +62,12 @@ pub async fn sign(
     Json(Form { debits, credits, reference }): Json<Form>,
 ) -> Answer<Signed> {
     caller.needs(Scope::Spend)?;
-    let transfer =
-        Transfer { debits: legs(&debits)?.into(), credits: legs(&credits)?.into(), reference };
+    let transfer = Transfer {
+        debits: legs(&debits)?.into(),
+        credits: legs(&credits)?.into(),
+        reference,
+        full_vote: false,
+    };
     let signed = console.client.sign(Action::Transfer(transfer))?;
     let RequestKey { submitter, id } = signed.request.key;
     Ok(Json(Signed { submitter, id, request: encode(&signed) }))

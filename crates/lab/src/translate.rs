@@ -46,6 +46,7 @@ pub fn action(transfer: &Transfer) -> protocol::Action {
         debits: transfer.debits.iter().map(leg).collect(),
         credits: transfer.credits.iter().map(leg).collect(),
         reference: String::new(),
+        full_vote: false,
     })
 }
 

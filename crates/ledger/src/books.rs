@@ -10,7 +10,8 @@ use tallyport_protocol::{
 };
 
 use crate::{
-    commit::{Promise, Undecided},
+    accounts::Table,
+    commit::{Closing, Promise, Standing, Undecided},
     ids::Tally,
     roster::Roster,
     stream::Stream,
@@ -27,6 +28,10 @@ pub(crate) struct Books {
     pub undecided: Roster<Ticket, Undecided>,
     /// Yes votes given to other homes.
     pub promises: Roster<(ShardId, Ticket), Promise>,
+    /// Standing votes, given and held.
+    pub standing: Standing,
+    /// Closes that wait for standing votes to be withdrawn, oldest first.
+    pub closings: Vec<Closing>,
     /// By shard. This shard's own is never used.
     pub streams: Vec<Stream>,
     /// By the cooperative's slot.
@@ -47,11 +52,13 @@ pub(crate) struct Books {
 }
 
 impl Books {
-    pub fn new(network: &Network, shard: ShardId) -> Self {
+    pub fn new(network: &Network, shard: ShardId, accounts: &Table) -> Self {
         Self {
             tickets_issued: 0,
             undecided: Roster::new(),
             promises: Roster::new(),
+            standing: Standing::new(network, shard, accounts),
+            closings: Vec::new(),
             streams: vec![Stream::default(); network.shards().len()],
             ids: vec![Tally::default(); network.residents(shard).len()],
             timers: Timers::default(),
@@ -119,6 +126,17 @@ impl Books {
     pub fn working_digest(&self) -> Digest {
         let streams = Vec::from_iter(self.streams.iter().map(Stream::summary));
         let Self { tickets_issued, undecided, promises, ids, timers, eras, era, .. } = self;
-        BOOKS.hash(&(tickets_issued, undecided, promises, streams, ids, timers, eras, era))
+        let standing = (self.standing.summary(), &self.closings);
+        BOOKS.hash(&(
+            tickets_issued,
+            undecided,
+            promises,
+            standing,
+            streams,
+            ids,
+            timers,
+            eras,
+            era,
+        ))
     }
 }

@@ -1,14 +1,15 @@
 //! The state after blocks that are not final yet, and executing one more on top of them.
 
 use tallyport_protocol::{
-    Decision, Digest, Header, Inputs, RequestKey, ShardId, SignedRequest, Verified, leaders,
+    Decision, Digest, Header, Inputs, Request, RequestKey, ShardId, SignedRequest, Verified,
+    leaders,
 };
 
 use crate::{
     Admission, Decisions, Draft, Ledger,
     accounts::Workspace,
     books::Books,
-    commit::Execution,
+    commit::{Closing, Execution},
     entries::Daybook,
     ids::{self, Ids},
 };
@@ -46,9 +47,15 @@ impl<'a> Branch<'a> {
         Some(ids.admission(&self.books.ids[slot], key.id, time_ms, network.rules()))
     }
 
+    /// Whether a block at `time_ms` would leave a fresh request to wait for room at another shard.
+    pub fn defers(&self, request: &Request, time_ms: u64) -> bool {
+        self.books.defers(&self.ledger.network, request, time_ms)
+    }
+
     /// The ids that this shard has voted for, and whose decision it has yet to record.
     pub fn undecided(&self) -> impl Iterator<Item = RequestKey> + use<'a> {
         let own = self.books.undecided.values().map(|undecided| undecided.key);
+        let own = own.chain(self.books.closings.iter().map(Closing::key));
         own.chain(self.books.promises.values().map(|promise| promise.key))
     }
 

@@ -104,7 +104,7 @@ impl Ledger {
         imported: Option<&OpeningBalances>,
     ) -> Result<Self, GenesisError> {
         let accounts = Table::genesis(&network, shard, imported)?;
-        let books = Books::new(&network, shard);
+        let books = Books::new(&network, shard, &accounts);
         let (roots, heads) = (books.roots(), books.heads());
         let header = Header {
             shard,

@@ -58,6 +58,7 @@ impl Ledger {
         let residents = network.residents(header.shard).len();
         if [registers.len(), ids.len(), books.ids.len(), books.entry_counts.len()] != [residents; 4]
             || books.streams.len() != network.shards().len()
+            || !books.standing.fits(network.shards().len())
             || registers.iter().any(|pages| pages.len() > page_limit || is_padded(pages))
         {
             return Err(SnapshotError::Mismatch);

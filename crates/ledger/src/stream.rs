@@ -3,7 +3,7 @@
 //! Incoming batches are taken in order and once. Outgoing batches are kept until the other shard
 //! has certified that it took them.
 //!
-//! Only prepares are ever turned away, and that bounds the rest: each prepare causes one vote and
+//! Only new transfers are ever turned away, and that bounds the rest: each prepare causes one vote and
 //! one decision. If those could be turned away too, two full streams would wait for each other.
 //! Early votes, which anyone can provoke, have a small room of their own and never use the prepares'.
 
@@ -15,7 +15,7 @@ use tallyport_protocol::{
     merkle::Path,
 };
 
-use crate::batch_queue::BatchQueue;
+use crate::{batch_queue::BatchQueue, commit::Outstanding};
 
 /// The most that one block adds to another shard's silence. A longer gap between our own blocks is
 /// our outage, or a leader's jump in time, and says nothing about the other shard.
@@ -28,6 +28,8 @@ pub(crate) struct Stream {
     /// Early votes that are acknowledged and still bind. Between blocks there are none, unless the
     /// acknowledgement has overtaken batches.
     heard: Vec<Notice>,
+    /// The credits among the unacknowledged batches and the one being filled.
+    outstanding: Outstanding,
     /// The batch being filled, and its weight. Empty between blocks.
     #[borsh(skip)]
     open: (Vec<Message>, u32),
@@ -87,6 +89,7 @@ impl Stream {
                 self.counts.bound_until = self.counts.bound_until.max(delivery.sent);
             }
             self.counts.load -= u64::from(weight);
+            link.batch.credits().for_each(|credit| self.outstanding.remove(credit));
         }
         let seen = self.counts.received.checked_sub(delivery.first);
         let fresh = seen.and_then(|seen| delivery.batches.get(seen as usize..)).unwrap_or_default();
@@ -135,9 +138,21 @@ impl Stream {
             Message::EarlyVote(_) => self.counts.early_load += weight,
             _ => self.counts.load += u64::from(weight),
         }
+        if let Message::Credit(credit) = &message {
+            self.outstanding.add(credit);
+        }
         self.open.0.push(message);
         self.open.1 += weight;
         self.counts.paid += net;
+    }
+
+    /// Whether this block has sent anything.
+    pub fn is_being_written(&self) -> bool {
+        !self.open.0.is_empty()
+    }
+
+    pub fn outstanding(&self) -> &Outstanding {
+        &self.outstanding
     }
 
     /// Ends a block by closing every batch that is being filled. They are hashed together.
@@ -191,7 +206,7 @@ impl Stream {
         first..first.saturating_add(self.unacknowledged.batches().len() as u64)
     }
 
-    pub fn batches(&self) -> impl Iterator<Item = &Arc<Batch>> {
+    pub fn batches(&self) -> impl ExactSizeIterator<Item = &Arc<Batch>> {
         self.unacknowledged.batches()
     }
 
@@ -225,6 +240,7 @@ impl Stream {
 
     /// Commits to all of it.
     pub fn summary(&self) -> impl BorshSerialize {
-        (self.counts, &self.heard, self.unacknowledged.base(), self.unacknowledged.head())
+        let chain = (self.unacknowledged.base(), self.unacknowledged.head());
+        (self.counts, &self.heard, &self.outstanding, chain)
     }
 }

@@ -34,7 +34,7 @@ pub enum Reason {
     AccountInUse,
     /// The request reached its home after its expiry, or its id's [era](crate::Era) ended first.
     Expired,
-    /// Another shard did not vote in time, or is too far behind to be asked.
+    /// Another shard did not answer in time, or is too far behind to be asked.
     ShardUnavailable,
 }
 
@@ -54,7 +54,8 @@ pub enum Outcome {
     Aborted {
         /// Why.
         reason: Reason,
-        /// The number of a leg at fault. An expiry and an account change name leg 0.
+        /// The number of a leg at fault. An expiry and an account change name leg 0, but a close
+        /// that waited in vain for another shard has the number of that shard here.
         leg: u16,
     },
 }

@@ -30,6 +30,7 @@ mod notice;
 mod opening;
 mod receipt;
 mod request;
+mod standing;
 mod stream;
 mod tags;
 pub mod wire;
@@ -65,6 +66,7 @@ pub use request::{
     AccountChange, Action, Leg, MAX_LEGS, MAX_LIFETIME_MS, MAX_REFERENCE_BYTES, Malformed, Request,
     SignedRequest, Transfer,
 };
+pub use standing::{Cover, Credit, StandingVote};
 pub use stream::{Batch, Delivery, Slice, SliceProof, StreamHead};
 pub use tags::{TagKeys, Tagger, Tags};
 pub use work::Work;

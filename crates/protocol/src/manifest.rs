@@ -87,6 +87,9 @@ pub struct Rules {
     pub segment_bytes: u32,
     /// History is kept for at least this long. Only an operator's command deletes any.
     pub retention_days: u32,
+    /// Home commits on a shard's standing vote while that shard has acknowledged something sent
+    /// less than this long ago. With 0 there are no standing votes.
+    pub standing_vote_ms: u32,
 }
 
 impl Rules {
@@ -104,6 +107,7 @@ impl Rules {
             id_lead_ms: 10_000,
             segment_bytes: 1 << 20,
             retention_days: 3_653,
+            standing_vote_ms: 1_500,
         }
     }
 

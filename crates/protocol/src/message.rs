@@ -4,7 +4,7 @@
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
-use crate::{AccountId, Amount, Digest, Few, Notice, Reason, RequestKey};
+use crate::{AccountId, Amount, Credit, Digest, Few, Notice, Reason, RequestKey, StandingVote};
 
 /// Home's number for one attempt to commit across shards. It is never used twice, and it ties a
 /// vote or a decision to the prepare that it answers.
@@ -74,6 +74,14 @@ pub enum Message {
     Abort(Ticket),
     /// A shard votes yes on a notice, before home has asked.
     EarlyVote(Notice),
+    /// A shard votes yes on all credits to some of its accounts, until further notice.
+    Standing(StandingVote),
+    /// Home has taken the standing vote with this number, and relies on no earlier one.
+    Heeded(u64),
+    /// Home has committed a transfer on a standing vote.
+    Credit(Credit),
+    /// Nothing. Its acknowledgement shows home that the giver of a standing vote is up.
+    Heartbeat,
 }
 
 impl Message {
@@ -83,6 +91,9 @@ impl Message {
             Self::Prepare { postings, .. } => 1 + postings.len() as u32,
             Self::Vote { .. } | Self::Commit(_) | Self::Abort(_) => 1,
             Self::EarlyVote(notice) => notice.weight(),
+            Self::Standing(vote) => 1 + vote.cover.weight(),
+            Self::Credit(credit) => 1 + credit.postings.len() as u32,
+            Self::Heeded(_) | Self::Heartbeat => 1,
         }
     }
 }

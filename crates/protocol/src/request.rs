@@ -38,6 +38,9 @@ pub struct Transfer {
     pub credits: Few<Leg>,
     /// What the payment is for.
     pub reference: String,
+    /// Whether every shard must be asked first, even one that has given a standing vote. That takes
+    /// longer, and leaves less time in which a shard's outage can catch the money in flight.
+    pub full_vote: bool,
 }
 
 impl Transfer {
@@ -79,11 +82,13 @@ impl Transfer {
 pub enum AccountChange {
     /// Creates it, empty. A member number is never used twice.
     Open,
-    /// Refuses its new debits and credits. Votes already given stand.
+    /// Refuses its new debits at once. Votes already given stand, so another shard may credit it
+    /// until that shard has heard of the freeze.
     Freeze,
     /// Ends a freeze.
     Unfreeze,
-    /// Ends it for good. It must have no balance, no hold and no pending credit.
+    /// Ends it for good. It must have no balance, no hold and no pending credit, and it waits until
+    /// every shard that could credit it on a standing vote has heard.
     Close,
 }
 
@@ -226,6 +231,15 @@ impl Request {
         match &self.action {
             Action::Transfer(transfer) => transfer.legs().nth(leg.into()).map(|leg| leg.account),
             Action::Account(account, _) => Some(*account),
+        }
+    }
+
+    /// The shard that an abort for [`ShardUnavailable`](crate::Reason::ShardUnavailable) means by
+    /// this number: that of a transfer's leg, or the one that a close waited for.
+    pub fn unavailable_shard(&self, network: &Network, leg: u16) -> Option<ShardId> {
+        match self.action {
+            Action::Transfer(_) => network.shard_of(self.account_of(leg)?.cooperative),
+            Action::Account(..) => Some(ShardId(leg)),
         }
     }
 

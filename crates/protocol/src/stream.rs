@@ -11,8 +11,8 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
 
 use crate::{
-    Certified, Digest, Domain, Header, Message, Network, Notice, ProofError, QUORUM, REPLICAS,
-    ShardId, SignatureBatch, TagKeys, Tags, Vote,
+    Certified, Credit, Digest, Domain, Header, Message, Network, Notice, ProofError, QUORUM,
+    REPLICAS, ShardId, SignatureBatch, TagKeys, Tags, Vote,
     merkle::{self, Path},
 };
 
@@ -48,6 +48,14 @@ impl Batch {
     pub fn early_votes(&self) -> impl Iterator<Item = &Notice> {
         self.messages.iter().filter_map(|message| match message {
             Message::EarlyVote(vote) => Some(vote),
+            _ => None,
+        })
+    }
+
+    /// The commits on standing votes among its messages.
+    pub fn credits(&self) -> impl Iterator<Item = &Credit> {
+        self.messages.iter().filter_map(|message| match message {
+            Message::Credit(credit) => Some(credit),
             _ => None,
         })
     }

@@ -14,6 +14,7 @@ use tallyport_archive::{
     Archive,
     history::{Entries, History, Lookup, Offer, Want, Wants},
 };
+use tallyport_ledger::Admission;
 use tallyport_net::{ClientId, Clock, Event, Events, Links, Peer};
 use tallyport_protocol::{
     Digest, Network, Nonce, REPLICAS, ReplicaId, ShardId, SignedVote, TagKeys, Work,
@@ -525,7 +526,11 @@ impl Node {
                 self.bench.score(&finalized.block.header);
             }
         }
-        inputs.requests.iter().for_each(|signed| self.pool.remove(signed.request.key));
+        // A request that the block deferred is still fresh, and waits for another.
+        let (settled, time_ms) = (self.chain.ledger().settled(), self.chain.tip().time_ms);
+        let keys = inputs.requests.iter().map(|signed| signed.request.key);
+        let taken = keys.filter(|&key| settled.admission(key, time_ms) != Some(Admission::Fresh));
+        taken.for_each(|key| self.pool.remove(key));
         self.nonces.iter_mut().for_each(|nonce| _ = nonce.take_if(|n| inputs.nonces.contains(n)));
         recovery::record(&self.history, finalized);
     }

@@ -140,6 +140,7 @@ impl Pool {
     ) -> Selection {
         let is_fresh = |signed: &&SignedRequest| {
             parent.admission(signed.request.key, time_ms) == Some(Admission::Fresh)
+                && !parent.defers(&signed.request, time_ms)
         };
         let waiting = self.lanes.iter().filter(|(_, lane)| !lane.requests.is_empty());
         let mut lanes = Vec::from_iter(waiting.map(|(&id, lane)| {

@@ -43,6 +43,7 @@ class TransferAction:
     debits: list[Leg]
     credits: list[Leg]
     reference: str
+    full_vote: bool
 
 
 @dataclass(frozen=True)
@@ -177,7 +178,7 @@ def _request(cursor: _Cursor) -> Request:
 def _action(cursor: _Cursor) -> TransferAction | AccountAction:
     if cursor.case(["transfer", "account"]) == "account":
         return AccountAction(_account(cursor), cursor.case(_CHANGES))
-    return TransferAction(_legs(cursor), _legs(cursor), cursor.text())
+    return TransferAction(_legs(cursor), _legs(cursor), cursor.text(), cursor.case([False, True]))
 
 
 def _legs(cursor: _Cursor) -> list[Leg]:

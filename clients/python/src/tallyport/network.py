@@ -104,6 +104,7 @@ class _Rules(_Table):
     id_lead_ms: _U32
     segment_bytes: _U32
     retention_days: _U32
+    standing_vote_ms: _U32
 
     def encode(self) -> bytes:
         return b"".join(_uint(32, value) for value in self.model_dump().values())

@@ -109,7 +109,7 @@ fn write_request(out: &mut Writer, SignedRequest { request, signatures, .. }: &S
     out.number(request.expires_ms.wrapping_sub(request.key.id.time_ms()));
     out.value(&request.transfer().is_some());
     match &request.action {
-        Action::Transfer(Transfer { debits, credits, reference }) => {
+        Action::Transfer(Transfer { debits, credits, reference, full_vote }) => {
             for legs in [debits, credits] {
                 out.count(legs.len());
                 for Leg { account, amount } in legs {
@@ -118,6 +118,7 @@ fn write_request(out: &mut Writer, SignedRequest { request, signatures, .. }: &S
                 }
             }
             out.bytes(reference.as_bytes());
+            out.value(full_vote);
         }
         Action::Account(account, change) => {
             write_account(out, *account);
@@ -135,7 +136,7 @@ fn read_request(key: RequestKey, from: &mut Reader<'_>) -> Result<SignedRequest,
     };
     let action = if from.value()? {
         let (debits, credits, reference) = (from.list(leg)?, from.list(leg)?, from.reference()?);
-        Action::Transfer(Transfer { debits, credits, reference })
+        Action::Transfer(Transfer { debits, credits, reference, full_vote: from.value()? })
     } else {
         Action::Account(read_account(from)?, from.value()?)
     };

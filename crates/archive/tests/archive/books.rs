@@ -119,7 +119,8 @@ impl Books {
             payees.iter().map(|&account| Leg { account, amount: Amount(amount) }).collect();
         let reference =
             if self.rng.random_ratio(1, 4) { format!("№ {amount}") } else { String::new() };
-        let transfer = Transfer { debits: vec![debit].into(), credits, reference };
+        let transfer =
+            Transfer { debits: vec![debit].into(), credits, reference, full_vote: false };
         self.sign(id_ms, payer, Action::Transfer(transfer))
     }
 

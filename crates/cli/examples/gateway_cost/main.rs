@@ -157,6 +157,7 @@ async fn pay(client: Client, Payment { number, from, to, amount, .. }: Payment) 
         debits: debits.into(),
         credits: credits.into(),
         reference: format!("invoice {number}"),
+        full_vote: false,
     };
     let signed = client.sign(Action::Transfer(transfer))?;
     let outcome = loop {

@@ -17,6 +17,7 @@ fn transfer(payers: &[u32], credited: u64) -> Action {
         debits: payers.iter().map(|&payer| leg(payer, 1)).collect(),
         credits: vec![leg(5, credited)].into(),
         reference: String::new(),
+        full_vote: false,
     })
 }
 

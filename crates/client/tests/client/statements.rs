@@ -72,7 +72,12 @@ impl Books {
             let leg = |member| vec![Leg { account: AccountId::new(0, member), amount: Amount(1) }];
             let [debits, credits] = if height % 2 == 0 { [BUSY, other] } else { [other, BUSY] }
                 .map(|member| leg(member).into());
-            let action = Action::Transfer(Transfer { debits, credits, reference: String::new() });
+            let action = Action::Transfer(Transfer {
+                debits,
+                credits,
+                reference: String::new(),
+                full_vote: false,
+            });
             let request = Request::new(OWN, RequestId::new(date(height), rng), 1_000, action);
             let signed = SignedRequest { request, signatures: Default::default(), tags: None };
             let inputs = Inputs { requests: vec![signed], ..Inputs::default() };

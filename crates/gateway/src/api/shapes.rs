@@ -58,6 +58,10 @@ pub struct NewTransfer {
     #[serde(default)]
     #[schema(max_length = 140)]
     pub reference: String,
+    /// Whether to ask every shard before committing. That is slower. Without it, a transfer that is
+    /// sent in the first 1.5 s of the outage of a payee's shard stays in flight until that ends.
+    #[serde(default)]
+    pub full_vote: bool,
 }
 
 /// All that a co-payer signs.
@@ -69,6 +73,9 @@ pub struct Proposal {
     pub debits: Vec<Leg>,
     pub credits: Vec<Leg>,
     pub reference: String,
+    /// Present only if it is true.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub full_vote: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
@@ -242,6 +249,7 @@ impl Proposal {
             debits: shown(&transfer.debits),
             credits: shown(&transfer.credits),
             reference: transfer.reference.clone(),
+            full_vote: transfer.full_vote,
         })
     }
 }
@@ -256,11 +264,11 @@ impl TryFrom<NewTransfer> for protocol::Transfer {
     type Error = protocol::Malformed;
 
     fn try_from(
-        NewTransfer { debits, credits, reference }: NewTransfer,
+        NewTransfer { debits, credits, reference, full_vote }: NewTransfer,
     ) -> Result<Self, Self::Error> {
         let take = |leg: Leg| protocol::Leg { account: leg.account.0, amount: Amount(leg.amount) };
         let [debits, credits] = [debits, credits].map(|legs| legs.into_iter().map(take).collect());
-        let transfer = Self { debits, credits, reference };
+        let transfer = Self { debits, credits, reference, full_vote };
         transfer.check().map(|()| transfer)
     }
 }

@@ -42,8 +42,8 @@ pub async fn sign_proposal(
     gateway: Shared,
     Body(proposal): Body<Proposal>,
 ) -> Answer<Json<Consent>> {
-    let Proposal { id: Id(id), expires_ms, debits, credits, reference } = proposal;
-    let transfer = Transfer::try_from(NewTransfer { debits, credits, reference })?;
+    let Proposal { id: Id(id), expires_ms, debits, credits, reference, full_vote } = proposal;
+    let transfer = Transfer::try_from(NewTransfer { debits, credits, reference, full_vote })?;
     let (desk, submitter) = (&gateway.desk, transfer.debits[0].account.cooperative);
     let request = Request::new(submitter, id, 0, Action::Transfer(transfer));
     let request = Request { expires_ms, ..request };

@@ -112,5 +112,9 @@ fn reverse(message: &mut Message) {
         Message::Commit(ticket) => *message = Message::Abort(*ticket),
         Message::Abort(ticket) => *message = Message::Commit(*ticket),
         Message::EarlyVote(notice) => notice.request = Digest::ZERO,
+        Message::Standing(vote) => vote.window = u32::MAX,
+        Message::Heeded(number) => *number += 1,
+        Message::Credit(credit) => credit.postings.iter_mut().for_each(|p| p.amount.0 ^= 1),
+        Message::Heartbeat => *message = Message::Heeded(1),
     }
 }

@@ -218,10 +218,13 @@ impl Chains {
         self.is_quiet_but_for_junk(&self.stream_ends())
     }
 
-    /// The same, except for votes on junk that were sent after the streams had these
+    /// The same, except for heartbeats and votes on junk that were sent after the streams had these
     /// [`ends`](Self::stream_ends).
     pub fn is_quiet_but_for_junk(&self, ends: &[u64]) -> bool {
-        let is_junk = |m: &Message| matches!(m, Message::EarlyVote(vote) if is_junk(vote));
+        let is_junk = |m: &Message| match m {
+            Message::EarlyVote(vote) => is_junk(vote),
+            other => *other == Message::Heartbeat,
+        };
         let is_drained = |((ledger, receiver), &end): ((&Ledger, ShardId), &u64)| {
             ledger.unacknowledged(receiver).start >= end
                 && ledger.unacknowledged_messages(receiver).all(is_junk)

@@ -162,5 +162,5 @@ fn payment(payer: AccountId, payees: impl IntoIterator<Item = AccountId>) -> Act
     let credits = Vec::from_iter(credits);
     let debits = vec![Leg { account: payer, amount: Amount(credits.len() as u64) }];
     let (debits, credits) = (debits.into(), credits.into());
-    Action::Transfer(Transfer { debits, credits, reference: String::new() })
+    Action::Transfer(Transfer { debits, credits, reference: String::new(), full_vote: false })
 }

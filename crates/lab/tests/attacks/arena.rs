@@ -243,5 +243,6 @@ pub fn payment(payer: AccountId, payees: impl IntoIterator<Item = AccountId>) ->
         debits: debits.into(),
         credits: credits.into(),
         reference: String::new(),
+        full_vote: false,
     })
 }

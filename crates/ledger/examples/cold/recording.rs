@@ -95,6 +95,7 @@ fn transfer(network: &Network, time_ms: u64, rng: &mut ChaCha8Rng) -> Request {
         debits: vec![debit].into(),
         credits: vec![credit].into(),
         reference: String::new(),
+        full_vote: false,
     };
     let id = RequestId::new(time_ms - ID_AGE_MS - rng.random_range(0..BLOCK_MS), rng);
     let submitter = debit.account.cooperative;

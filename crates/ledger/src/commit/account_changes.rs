@@ -1,30 +1,119 @@
 //! Opening, freezing and closing, none of which may take back a yes vote.
+//!
+//! A freeze is decided at once. From then on the account is not debited and gets no new yes, but
+//! each home may credit it until that home has heeded the withdrawal of its standing vote.
+//!
+//! A close withdraws those votes too, and *waits* until every home has heeded that. If one has not
+//! by the vote deadline, the close is aborted, and names that shard.
 
-use tallyport_protocol::{AccountChange, AccountId, AccountStatus, Amount, Reason};
+use std::{mem, sync::Arc};
 
-use super::Execution;
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_protocol::{
+    AccountChange, AccountId, AccountStatus, Amount, Decision, Digest, Reason, Refusal, RequestKey,
+    ShardId, SignedRequest,
+};
+
+use super::{Execution, Started, outcome_of};
+
+/// A close that waits for standing votes to be withdrawn.
+#[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
+pub(crate) struct Closing {
+    account: AccountId,
+    /// The first home that may still credit the account.
+    awaited: ShardId,
+    deadline_ms: u64,
+    request: Digest,
+    signed: Arc<SignedRequest>,
+}
+
+impl Closing {
+    pub fn key(&self) -> RequestKey {
+        self.signed.request.key
+    }
+}
 
 impl Execution<'_> {
-    pub(super) fn change(&mut self, id: AccountId, change: AccountChange) -> Result<(), Reason> {
+    pub(super) fn change(
+        &mut self,
+        signed: &SignedRequest,
+        request: Digest,
+        account: AccountId,
+        change: AccountChange,
+    ) -> Result<Started, Refusal> {
+        let status = self.status_after(account, change)?;
+        if status != AccountStatus::Open {
+            self.books.standing.withdraw(account);
+        }
+        if status == AccountStatus::Closed
+            && let Some(awaited) = self.books.standing.bound_to(account, ShardId(0))
+        {
+            let deadline_ms = self.deadline_ms(signed.request.key);
+            let signed = Arc::new(signed.without_tags());
+            self.books.closings.push(Closing { account, awaited, deadline_ms, request, signed });
+            return Ok(Started::Waiting);
+        }
+        self.accounts.edit(account).status = status;
+        self.offer_if_open(account);
+        Ok(Started::Committed { shards: 1 })
+    }
+
+    /// Decides each close whose account is free of standing votes, or whose time is up.
+    pub(super) fn resume_closings(&mut self) {
+        let mut reprieved = Vec::new();
+        for closing in mem::take(&mut self.books.closings) {
+            let Closing { account, awaited, deadline_ms, request, .. } = closing;
+            let key = closing.key();
+            let verdict = match self.books.standing.bound_to(account, awaited) {
+                _ if self.is_of_another_era(key) => Err(refusal(Reason::Expired)),
+                None => self.status_after(account, AccountChange::Close),
+                Some(awaited) if self.books.timers.elapsed_ms() < deadline_ms => {
+                    self.books.closings.push(Closing { awaited, ..closing });
+                    continue;
+                }
+                Some(silent) => Err(Refusal { reason: Reason::ShardUnavailable, leg: silent.0 }),
+            };
+            match verdict {
+                Ok(status) => self.accounts.edit(account).status = status,
+                Err(_) => reprieved.push(account),
+            }
+            let outcome = outcome_of(verdict.map(drop));
+            self.decisions.push(Decision { key, request, outcome, shards: 1 });
+            self.requests.push(Arc::unwrap_or_clone(closing.signed));
+        }
+        reprieved.into_iter().for_each(|account| self.offer_if_open(account));
+    }
+
+    fn status_after(&self, id: AccountId, change: AccountChange) -> Result<AccountStatus, Refusal> {
         let account = self.accounts.get(id);
         let possible = id.member < self.network.rules().member_limit;
-        let status = match (account.status, change) {
-            (AccountStatus::Unknown, AccountChange::Open) if possible => AccountStatus::Open,
-            (AccountStatus::Unknown, _) => return Err(Reason::UnknownAccount),
-            (AccountStatus::Closed, _) => return Err(Reason::AccountClosed),
-            (_, AccountChange::Open) => return Err(Reason::AccountExists),
-            (_, AccountChange::Freeze) => AccountStatus::Frozen,
-            (_, AccountChange::Unfreeze) => AccountStatus::Open,
+        match (account.status, change) {
+            (AccountStatus::Unknown, AccountChange::Open) if possible => Ok(AccountStatus::Open),
+            (AccountStatus::Unknown, _) => Err(refusal(Reason::UnknownAccount)),
+            (AccountStatus::Closed, _) => Err(refusal(Reason::AccountClosed)),
+            (_, AccountChange::Open) => Err(refusal(Reason::AccountExists)),
+            (_, AccountChange::Freeze) => Ok(AccountStatus::Frozen),
+            (_, AccountChange::Unfreeze) => Ok(AccountStatus::Open),
             (_, AccountChange::Close) => {
                 // Pending credits are looked for here, not counted on each account, because
                 // closing is rare and a count would cost every credit a second write.
                 if account.balance != Amount::ZERO || self.books.has_voted_for(id) {
-                    return Err(Reason::AccountInUse);
+                    return Err(refusal(Reason::AccountInUse));
                 }
-                AccountStatus::Closed
+                Ok(AccountStatus::Closed)
             }
-        };
-        self.accounts.edit(id).status = status;
-        Ok(())
+        }
     }
+
+    /// An account gets no new standing vote while a close waits for the old ones to end.
+    fn offer_if_open(&mut self, id: AccountId) {
+        let is_closing = self.books.closings.iter().any(|closing| closing.account == id);
+        if self.accounts.get(id).status == AccountStatus::Open && !is_closing {
+            self.books.standing.offer(id);
+        }
+    }
+}
+
+fn refusal(reason: Reason) -> Refusal {
+    Refusal { reason, leg: 0 }
 }

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    AccountId, Decision, Digest, Few, Message, Posting, Reason, Refusal, RequestKey, ShardId, Side,
-    SignedRequest, Ticket, Transfer,
+    AccountId, Credit, Decision, Digest, Few, Message, Posting, Reason, Refusal, RequestKey,
+    ShardId, Side, SignedRequest, Ticket, Transfer,
 };
 
 use super::{
@@ -49,14 +49,14 @@ impl Undecided {
     }
 }
 
-/// How far a transfer got in its first block.
+/// How far a request got in its first block.
 pub(super) enum Started {
-    Committed,
+    Committed { shards: u16 },
     Waiting,
 }
 
 impl Execution<'_> {
-    /// Casts home's own vote and, unless that settles it, asks the other shards for theirs.
+    /// Casts home's own vote and, unless that and standing votes settle it, asks the other shards for theirs.
     pub(super) fn start(
         &mut self,
         signed: &SignedRequest,
@@ -72,12 +72,18 @@ impl Execution<'_> {
             }
         }
         self.accounts.hold(&postings);
-        if elsewhere.is_empty() {
+        let shards = 1 + elsewhere.len() as u16;
+        elsewhere.keys().for_each(|&shard| self.keep_warm(shard));
+        if elsewhere.iter().all(|(&it, legs)| !transfer.full_vote && self.can_rely_on(it, legs)) {
             self.post(&postings, &transfer.reference);
-            return Ok(Started::Committed);
+            for (shard, postings) in elsewhere {
+                let reference = transfer.reference.clone();
+                self.credit(shard, Credit { key, request, shards, postings, reference });
+            }
+            return Ok(Started::Committed { shards });
         }
 
-        let (ticket, shards) = (self.books.next_ticket(), 1 + elsewhere.len() as u16);
+        let ticket = self.books.next_ticket();
         let ask = |(shard, postings): (ShardId, Few<Posting>)| {
             let (first_leg, net) = (postings[0].leg, postings.iter().map(net).sum());
             let payees = early::payees(&postings);
@@ -100,7 +106,7 @@ impl Execution<'_> {
     ///
     /// A commit must still reach its participants, and all within the 10 s that are promised. So
     /// the time since the id was made comes off the wait, though never more than half of it.
-    fn deadline_ms(&self, key: RequestKey) -> u64 {
+    pub(super) fn deadline_ms(&self, key: RequestKey) -> u64 {
         let wait_ms = u64::from(self.network.rules().vote_deadline_ms);
         let age_ms = self.now_ms.saturating_sub(key.id.time_ms());
         self.books.timers.elapsed_ms() + wait_ms - age_ms.min(wait_ms / 2)

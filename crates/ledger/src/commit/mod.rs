@@ -11,7 +11,7 @@
 //! *Home* is the shard of the first debit, and every other shard involved is a *participant*. Home
 //! commits on all yes, and aborts on any no or when a vote is late. It is the only shard that ever
 //! decides or times out: a participant that has voted yes waits. A transfer with no participant
-//! commits in its first step.
+//! commits in its first step. So does one whose participants have all said yes in advance, as most have.
 //!
 //! Nothing is locked. A yes vote reserves amounts, so transfers never wait for each other. Each
 //! [`Message`] arrives exactly once and in order (`../stream.rs`), and names a [`Ticket`] that home
@@ -25,6 +25,7 @@
 //! | `holds.rs` | What checking, holding, applying and releasing do to accounts |
 //! | `home.rs` | Starting a transfer, counting its votes, and deciding |
 //! | `participant.rs` | Voting, and obeying the decision |
+//! | `standing/` | The usual way: a shard votes in advance on credits, and home only tells it |
 //! | `account_changes.rs` | Why no freeze or close can take back a yes |
 //! | `early.rs` | A short cut: a participant that is only credited may vote before it is asked |
 //!
@@ -38,6 +39,8 @@
 //! - **Able.** A yes vote can always be applied: its debits are held, and an account that is owed a
 //!   credit cannot close.
 //! - **Bound.** If home counts an early vote, its prepare will find that vote, and become a promise.
+//! - **Covered.** Home commits on a standing vote only while that vote binds its giver, and an
+//!   account that a vote binds cannot close.
 //! - **Obedient.** A promise ends only by home's decision on its ticket.
 
 mod account_changes;
@@ -47,17 +50,23 @@ mod home;
 mod participant;
 mod prefetch;
 mod room;
+mod standing;
 
 use tallyport_protocol::{
     Action, Decision, Delivery, Digest, Inputs, Message, Network, Notice, Outcome, Posting, Reason,
-    Refusal, Request, ShardId, SignedRequest, Ticket,
+    Refusal, Request, RequestKey, ShardId, SignedRequest, Ticket,
 };
 
+pub(crate) use self::{
+    account_changes::Closing,
+    home::Undecided,
+    participant::Promise,
+    standing::{Outstanding, Standing},
+};
 use self::{
     early::{Given, Taken},
     home::Started,
 };
-pub(crate) use self::{home::Undecided, participant::Promise};
 use crate::{Admission, accounts::Workspace, books::Books, entries::Daybook, ids, stream::Stream};
 
 /// One block being executed.
@@ -101,6 +110,7 @@ impl Execution<'_> {
         let early = Taken::new(early);
         self.count_early(&early, Ticket::default());
         self.abort_overdue();
+        self.resume_closings();
 
         // An early vote also counts for a transfer that starts in this same block.
         let first_new = self.books.unused_ticket();
@@ -112,6 +122,10 @@ impl Execution<'_> {
         // Notices come last, so that every early vote is in a closed batch by the time that a
         // prepare or a close looks for it.
         inputs.notices.iter().for_each(|notice| self.vote_early(notice));
+        if rules.standing_vote_ms > 0 {
+            self.give_standing_votes();
+            self.tend_leases();
+        }
         Stream::flush(&mut self.books.streams);
 
         if self.books.timers.is_steady() {
@@ -124,7 +138,11 @@ impl Execution<'_> {
         let source = delivery.source;
         let batches = self.books.streams[source.index()].receive(delivery);
         let given = Given::on(&self.books.streams[source.index()]);
+        self.renew_lease(source);
         for message in batches.iter().flat_map(|batch| &batch.messages) {
+            if matches!(message, Message::Prepare { .. } | Message::Credit(_)) {
+                self.books.standing.invite(source);
+            }
             match *message {
                 Message::Prepare { ticket, key, request, shards, ref postings, ref reference } => {
                     let (postings, reference) = (postings.clone(), reference.clone());
@@ -135,6 +153,10 @@ impl Execution<'_> {
                 Message::Commit(ticket) => self.obey_commit(source, ticket),
                 Message::Abort(ticket) => self.obey_abort(source, ticket),
                 Message::EarlyVote(ref vote) => early.push((source, vote)),
+                Message::Standing(ref vote) => self.heed(source, vote),
+                Message::Heeded(number) => self.books.standing.heeded(source, number),
+                Message::Credit(ref credit) => self.obey_credit(source, credit),
+                Message::Heartbeat => {}
             }
         }
         self.books.streams[source.index()].unbind();
@@ -144,6 +166,9 @@ impl Execution<'_> {
     /// it may have committed long ago, and only history can say.
     fn admit(&mut self, signed: &SignedRequest, digest: Digest) {
         let Request { key, action, .. } = &signed.request;
+        if self.books.defers(self.network, &signed.request, self.now_ms) {
+            return;
+        }
         let slot = self.network.slot(self.shard, key.submitter).expect("inputs are verified");
         let (tally, rules) = (&mut self.books.ids[slot], self.network.rules());
         if self.ids.of(slot).admission(tally, key.id, self.now_ms, rules) != Admission::Fresh {
@@ -151,23 +176,24 @@ impl Execution<'_> {
         }
         self.ids.remember(slot, tally, key.id);
 
-        let is_of_another_era = key.id.era().is_some_and(|era| era != self.books.era);
-        let verdict = match action {
-            _ if signed.request.has_expired(self.now_ms) || is_of_another_era => {
+        let started = match action {
+            _ if signed.request.has_expired(self.now_ms) || self.is_of_another_era(*key) => {
                 Err(Refusal { reason: Reason::Expired, leg: 0 })
             }
-            Action::Account(account, change) => {
-                self.change(*account, *change).map_err(|reason| Refusal { reason, leg: 0 })
-            }
-            Action::Transfer(transfer) => match self.start(signed, digest, transfer) {
-                Ok(Started::Waiting) => return,
-                Ok(Started::Committed) => Ok(()),
-                Err(refusal) => Err(refusal),
-            },
+            Action::Account(account, change) => self.change(signed, digest, *account, *change),
+            Action::Transfer(transfer) => self.start(signed, digest, transfer),
         };
-        let outcome = outcome_of(verdict);
-        self.decisions.push(Decision { key: *key, request: digest, outcome, shards: 1 });
+        let (outcome, shards) = match started {
+            Ok(Started::Waiting) => return,
+            Ok(Started::Committed { shards }) => (Outcome::Committed, shards),
+            Err(refusal) => (outcome_of(Err(refusal)), 1),
+        };
+        self.decisions.push(Decision { key: *key, request: digest, outcome, shards });
         self.requests.push(signed.without_tags());
+    }
+
+    fn is_of_another_era(&self, key: RequestKey) -> bool {
+        key.id.era().is_some_and(|era| era != self.books.era)
     }
 
     /// Applies this shard's legs of a transfer, and makes an entry of each. The transfer's decision

@@ -24,6 +24,7 @@ impl Execution<'_> {
             Message::Prepare { ref postings, .. } => postings,
             Message::Vote { ticket, .. } => &self.books.undecided.get(&ticket)?.postings,
             Message::Commit(ticket) => &self.books.promises.get(&(source, ticket))?.postings,
+            Message::Credit(ref credit) => &credit.postings,
             _ => return None,
         })
     }

@@ -17,13 +17,14 @@ pub(crate) type Shares = BTreeMap<(CooperativeId, ShardId), u64>;
 
 impl Execution<'_> {
     pub(super) fn has_room(&mut self, submitter: CooperativeId, shard: ShardId) -> bool {
+        let has_window = self.books.has_window(submitter, shard);
         let (stream, rules) = (&self.books.streams[shard.index()], self.network.rules());
         let mut is_modest = || {
             let shares = self.shares.get_or_insert_with(|| shares(self.books.undecided.values()));
             let share = shares.get(&(submitter, shard)).copied().unwrap_or(0);
             share < u64::from(rules.stream_weight / 8).max(2 * MAX_LEGS as u64)
         };
-        stream.is_available(rules) && (!stream.is_crowded(rules) || is_modest())
+        has_window && stream.is_available(rules) && (!stream.is_crowded(rules) || is_modest())
     }
 
     /// Counts a prepare against its stream, and against its submitter's share.

@@ -13,6 +13,7 @@ mod ids;
 mod model;
 mod reference;
 mod snapshots;
+mod standing_votes;
 mod streams;
 mod transfers;
 

@@ -34,6 +34,7 @@ impl Mint {
             id_lead_ms: 10_000,
             segment_bytes: 1_048_576,
             retention_days: 3_653,
+            standing_vote_ms: 1_500,
         };
         let opening = Opening::Generated { accounts_per_cooperative: 1_000, balance: Amount(900) };
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
@@ -157,7 +158,12 @@ pub fn transfer(debits: &str, credits: &str, reference: &str) -> Request {
         Leg { account: account.parse().unwrap(), amount: Amount(amount.parse().unwrap()) }
     };
     let [debits, credits] = [debits, credits].map(|all| all.split_whitespace().map(leg).collect());
-    request(Action::Transfer(Transfer { debits, credits, reference: reference.to_owned() }))
+    request(Action::Transfer(Transfer {
+        debits,
+        credits,
+        reference: reference.to_owned(),
+        full_vote: false,
+    }))
 }
 
 /// A transfer on shard 1 alone.

@@ -41,7 +41,7 @@ fn submission(stage: &Stage) -> ToReplica {
         OWN,
         id,
         5_000,
-        Action::Transfer(Transfer { debits, credits, reference: String::new() }),
+        Action::Transfer(Transfer { debits, credits, reference: String::new(), full_vote: false }),
     );
     let signed = request.sign(&stage.network, |_| stage.keyring.cooperatives.first()).unwrap();
     ToReplica::Submit(vec![signed])

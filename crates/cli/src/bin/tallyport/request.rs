@@ -29,6 +29,10 @@ pub struct TransferArgs {
     /// What the payment is for
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
+    /// Ask every shard before committing, even one that has said yes in advance. It is slower, and
+    /// less likely to be left in flight by a shard's outage
+    #[arg(long, conflicts_with = "payroll")]
+    full_vote: bool,
     /// A UUIDv7, as `tallyport key` prints, or TIME/NAME. With the same key the command has the same
     /// outcome, on any machine and at any later time
     #[arg(long, value_name = "KEY")]
@@ -81,7 +85,12 @@ pub async fn transfer(args: TransferArgs) -> Result<Answer> {
     if let Some(payroll) = args.payroll {
         return payroll::run(payroll, args.key, &reference, Ending::prepare(args.ending)?).await;
     }
-    let transfer = Transfer { debits: args.from.into(), credits: args.to.into(), reference };
+    let transfer = Transfer {
+        debits: args.from.into(),
+        credits: args.to.into(),
+        reference,
+        full_vote: args.full_vote,
+    };
     transfer.check()?;
     let payers = Vec::from_iter(transfer.debits.iter().map(|leg| leg.account));
     send_new(&Ending::prepare(args.ending)?, args.key, Action::Transfer(transfer), &payers).await

@@ -284,6 +284,8 @@ impl Sightings {
             &Message::Commit(ticket) => Some((*self.tickets.get(&(from, to, ticket))?, "commit")),
             &Message::Abort(ticket) => Some((*self.tickets.get(&(from, to, ticket))?, "abort")),
             Message::EarlyVote(notice) => Some((notice.request, "early vote")),
+            Message::Credit(credit) => Some((credit.request, "credit")),
+            Message::Standing(_) | Message::Heeded(_) | Message::Heartbeat => None,
         };
         batch.messages.iter().filter_map(transfer).collect()
     }

@@ -39,6 +39,8 @@ pub fn manifest(shards: u16) -> (Manifest, Keyring) {
         Opening::Generated { accounts_per_cooperative: 10, balance: Amount(OPENING_BALANCE) };
     // Scripts pass time in single leaps, which are not meant as outages.
     let rules = Rules { member_limit: 64, outage_grace_ms: 0, ..Rules::new(shards, 10) };
+    // Most tests are about the full vote.
+    let rules = Rules { standing_vote_ms: 0, ..rules };
     Manifest::generate(shards, 2 * u32::from(shards), opening, rules, 20_000, &mut rng())
 }
 

@@ -5,6 +5,7 @@
 //! | `sign a 0:0=30 -> 1:0=10 2:0=20` | Signs a transfer, and names it `a`. |
 //! | `sign b freeze 1:0` | The same for `open`, `freeze`, `unfreeze` and `close`. |
 //! | `bind a 2` | Signs `a` again, with an id that is bound to the era after two steps back. |
+//! | `insist a` | Signs `a` again, asking for the full vote. |
 //! | `submit a b` | One block at their home takes these requests. |
 //! | `send a ...` | `sign`, then `submit`. |
 //! | `notify a` | Each shard that `a` only credits takes its notice in a block. |
@@ -59,6 +60,12 @@ impl World {
                 request.key.id = era.bind(request.key.id);
                 self.named.insert(name.to_owned(), self.sign(request));
             }
+            ["insist", name] => {
+                let mut request = self.named[name].request.clone();
+                let Action::Transfer(transfer) = &mut request.action else { panic!("no transfer") };
+                transfer.full_vote = true;
+                self.named.insert(name.to_owned(), self.sign(request));
+            }
             ["submit", ref names @ ..] => {
                 self.submit(&Vec::from_iter(names.iter().map(|name| self.named[*name].clone())));
             }
@@ -111,6 +118,7 @@ pub fn action(text: &str) -> Action {
             debits: legs(debits).into(),
             credits: legs(credits).into(),
             reference,
+            full_vote: false,
         });
     }
     let (change, account) = text.split_once(' ').unwrap();

@@ -61,8 +61,12 @@ impl Sheet {
     /// All the lines together, with one leg for each account, in the order of their first lines.
     pub fn as_one_transfer(&self) -> Result<Transfer> {
         let reference = self.lines[0].reference.clone();
-        let mut transfer =
-            Transfer { debits: Vec::new().into(), credits: Vec::new().into(), reference };
+        let mut transfer = Transfer {
+            debits: Vec::new().into(),
+            credits: Vec::new().into(),
+            reference,
+            full_vote: false,
+        };
         for Line { number, from, to, amount, reference } in &self.lines {
             ensure!(*reference == transfer.reference, "line {number} has another reference");
             add(&mut transfer.debits, *from, *amount)?;
@@ -95,7 +99,12 @@ impl Line {
     pub fn transfer(&self) -> Transfer {
         let side = |account| vec![Leg { account, amount: self.amount }];
         let reference = self.reference.clone();
-        Transfer { debits: side(self.from).into(), credits: side(self.to).into(), reference }
+        Transfer {
+            debits: side(self.from).into(),
+            credits: side(self.to).into(),
+            reference,
+            full_vote: false,
+        }
     }
 }
 

@@ -1,0 +1,116 @@
+//! The giver's part: vote, stand by the vote until home has heeded the next, and apply credits.
+//!
+//! There is no clock here. Home's answer follows, in its stream, every credit that it made under
+//! the earlier vote, and nothing else shows that there will be no more.
+//!
+//! A home is told nothing new until it has answered. So however many accounts change while it is
+//! away, the giver keeps two sets of accounts for it, and their stream does not grow.
+
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_protocol::{
+    AccountId, Credit, Decision, Message, Network, Outcome, Posting, ShardId, Side, StandingVote,
+};
+
+use super::{Covers, Standing};
+use crate::commit::Execution;
+
+/// The windows that a shard gives add up to as many legs as this many blocks have weight. A shard
+/// that comes back to full windows applies them well within the promised 10 s.
+const WINDOW_BLOCKS: u32 = 4;
+
+/// What this shard has told one home.
+#[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
+pub(super) struct Given {
+    /// The number of the latest vote.
+    number: u64,
+    /// What the votes that home has answered cover.
+    heeded: Covers,
+    /// What the votes cover with those that it has not answered, if there are any.
+    unheeded: Option<Covers>,
+    /// Whether home is to be told of any change in the offer.
+    is_due: bool,
+}
+
+impl Given {
+    fn latest(&self) -> &Covers {
+        self.unheeded.as_ref().unwrap_or(&self.heeded)
+    }
+
+    /// Whether a credit to this account may yet come from home.
+    fn binds(&self, id: AccountId) -> bool {
+        self.heeded.contains(id) || self.unheeded.as_ref().is_some_and(|it| it.contains(id))
+    }
+
+    pub fn summary(&self) -> impl BorshSerialize {
+        (self.number, self.heeded.digest(), self.unheeded.as_ref().map(Covers::digest), self.is_due)
+    }
+}
+
+impl Standing {
+    /// Puts an open account on offer. Each home is told when it next pays this shard.
+    pub fn offer(&mut self, id: AccountId) {
+        self.offer.edit(id.cooperative).insert(id.member);
+    }
+
+    /// Takes an account off the offer, and has every home told that holds a vote for it.
+    pub fn withdraw(&mut self, id: AccountId) {
+        self.offer.edit(id.cooperative).remove(id.member);
+        self.given.iter_mut().for_each(|given| given.is_due |= given.latest().contains(id));
+    }
+
+    /// The first home, from `first` on, whose credit to this account may yet come.
+    pub fn bound_to(&self, id: AccountId, first: ShardId) -> Option<ShardId> {
+        let mut homes = (first.0..).map(ShardId).zip(&self.given[first.index()..]);
+        homes.find(|(_, given)| given.binds(id)).map(|(home, _)| home)
+    }
+
+    /// Notes that a home pays this shard's accounts, and so has a use for its vote.
+    pub fn invite(&mut self, home: ShardId) {
+        self.given[home.index()].is_due = true;
+    }
+
+    /// Takes home's answer. The one to the latest vote ends the handshake.
+    pub fn heeded(&mut self, home: ShardId, number: u64) {
+        let given = &mut self.given[home.index()];
+        if let Some(covers) = given.unheeded.take_if(|_| number == given.number) {
+            given.heeded = covers;
+        }
+    }
+}
+
+impl Execution<'_> {
+    /// Votes on each cooperative whose offer has changed, for each home that is due to be told.
+    pub(in crate::commit) fn give_standing_votes(&mut self) {
+        let Standing { offer, given, .. } = &mut self.books.standing;
+        for (given, stream) in given.iter_mut().zip(&mut self.books.streams) {
+            if !given.is_due || given.unheeded.is_some() {
+                continue;
+            }
+            given.is_due = false;
+            for cover in offer.beyond(&given.heeded).cloned() {
+                given.number += 1;
+                given.unheeded = Some(offer.clone());
+                let (number, window) = (given.number, window(self.network));
+                stream.send(Message::Standing(StandingVote { number, window, cover }), 0);
+            }
+        }
+    }
+
+    /// Applies a transfer that home has committed, and records that for the receipt.
+    ///
+    /// On the final chain a vote always covers it. Only a block that will never be final, or a
+    /// shard with more than f liars, can bring another, and neither may stop the replica.
+    pub(in crate::commit) fn obey_credit(&mut self, home: ShardId, credit: &Credit) {
+        let &Credit { key, request, shards, ref postings, ref reference } = credit;
+        let given = &self.books.standing.given[home.index()];
+        if postings.iter().all(|it: &Posting| it.side == Side::Credit && given.binds(it.account)) {
+            self.post(postings, reference);
+            self.decisions.push(Decision { key, request, outcome: Outcome::Committed, shards });
+        }
+    }
+}
+
+/// An equal share for each home, of a network that has more than one shard.
+fn window(network: &Network) -> u32 {
+    WINDOW_BLOCKS * network.rules().block_weight / (network.shards().len() as u32 - 1)
+}

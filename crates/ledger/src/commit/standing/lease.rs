@@ -1,0 +1,77 @@
+//! Whether the giver of a standing vote is known to be up.
+//!
+//! A giver that acknowledges a batch made a final block after home sent that batch. So its vote is
+//! **fresh** for `standing_vote_ms` from the *sending* of the latest batch that it has acknowledged.
+//! No two shards' clocks are compared, and a certificate that a liar kept back renews nothing.
+//! A lapse only sends transfers to the full vote. It never frees the giver.
+//!
+//! Traffic renews the lease by itself. Where there is a pause, home sends a heartbeat, but only
+//! while the pair is **warm**. Each transfer keeps it warm for one more lease, up to a limit. So a
+//! transfer causes at most four heartbeats, and an idle network sends none.
+
+use std::collections::VecDeque;
+
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+
+use crate::stream::Stream;
+
+/// Heartbeats in one lease. What is left of it after one pause and one round trip outlasts a view
+/// change on each side.
+const HEARTBEATS: u64 = 4;
+
+/// A pair is warm for at most this many leases after its last transfer.
+const WARM_LEASES: u64 = 4;
+
+/// Home's evidence on one giver. Its times are the books' timers'.
+#[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
+pub(super) struct Lease {
+    ends_ms: u64,
+    /// What an acknowledgement could yet renew it by, oldest first: so many batches had been sent
+    /// by a block at that time.
+    marks: VecDeque<(u64, u64)>,
+    /// The same for the latest batch.
+    sent: (u64, u64),
+    warm_until_ms: u64,
+}
+
+impl Lease {
+    pub fn is_fresh(&self, now_ms: u64) -> bool {
+        now_ms < self.ends_ms
+    }
+
+    /// Notes a transfer to the giver.
+    pub fn warm(&mut self, now_ms: u64, lease_ms: u64) {
+        let until_ms = self.warm_until_ms.max(now_ms) + lease_ms;
+        self.warm_until_ms = until_ms.min(now_ms + WARM_LEASES * lease_ms);
+    }
+
+    /// Takes the giver's acknowledgement of so many batches.
+    pub fn renew(&mut self, acknowledged: u64, lease_ms: u64) {
+        while let Some(&(sent, at_ms)) = self.marks.front()
+            && sent <= acknowledged
+        {
+            self.ends_ms = at_ms + lease_ms;
+            self.marks.pop_front();
+        }
+    }
+
+    /// Whether the block that is ending should send a heartbeat. A giver that owes several
+    /// acknowledgements is not asked for more.
+    pub fn wants_heartbeat(&self, stream: &Stream, now_ms: u64, lease_ms: u64) -> bool {
+        now_ms < self.warm_until_ms
+            && self.sent.1 + lease_ms / HEARTBEATS <= now_ms
+            && !stream.is_being_written()
+            && (stream.batches().len() as u64) < HEARTBEATS
+    }
+
+    /// Notes how many batches have been sent by the end of a block.
+    pub fn mark(&mut self, sent: u64, now_ms: u64, lease_ms: u64) {
+        if sent > self.sent.0 {
+            self.sent = (sent, now_ms);
+            self.marks.retain(|&(_, at_ms)| now_ms < at_ms + lease_ms);
+            if self.marks.back().is_none_or(|&(_, at_ms)| at_ms < now_ms) {
+                self.marks.push_back(self.sent);
+            }
+        }
+    }
+}

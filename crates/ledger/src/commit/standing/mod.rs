@@ -1,0 +1,71 @@
+//! Standing votes, with which a commit takes two blocks and holds nothing.
+//!
+//! ```text
+//!        home                              a giver, which is only credited
+//!   keep the vote          ◀── Standing ──  "these accounts can be paid"
+//!                          ─── Heeded ───▶
+//!   start: apply own legs  ─── Credit ───▶  apply
+//! ```
+//!
+//! The only reason to refuse a credit is its account's status, so a shard can say yes in advance.
+//! If standing votes cover all of a transfer's legs on other shards, home commits it in its first
+//! block. Any other transfer takes the full vote. So home never aborts for want of a standing vote,
+//! and a giver can be lazy: it votes only for homes that ask it something.
+//!
+//! | Rule | Why | In |
+//! |---|---|---|
+//! | A vote counts only in the block that decides | It may be withdrawn in the next | `relying.rs` |
+//! | It binds its giver until home has heeded the next | Credits may be on their way | `giving.rs` |
+//! | It counts only while its giver is known to be up | A commit cannot be taken back | `lease.rs` |
+//! | It has a window | Nor can a giver turn credits away | `relying.rs` |
+//!
+//! The first two keep the invariant *Covered*. The others only limit how long money is in flight.
+
+mod covers;
+mod giving;
+mod lease;
+mod relying;
+
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_protocol::{AccountId, AccountStatus, Cover, Network, ShardId};
+
+pub(crate) use self::relying::Outstanding;
+use self::{covers::Covers, giving::Given, relying::Held};
+use crate::accounts::Table;
+
+/// The standing votes between this shard and all others.
+#[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
+pub(crate) struct Standing {
+    /// The accounts that this shard would vote for now. All are open.
+    offer: Covers,
+    /// By home.
+    given: Vec<Given>,
+    /// By giver.
+    held: Vec<Held>,
+}
+
+impl Standing {
+    /// The state at genesis, when every account is on offer and no vote has been given.
+    pub fn new(network: &Network, shard: ShardId, accounts: &Table) -> Self {
+        let (residents, shards) = (network.residents(shard), network.shards().len());
+        let open = accounts.iter(residents).filter(|(_, it)| it.status == AccountStatus::Open);
+        let (mut open, mut offer) = (open.map(|(id, _)| id).peekable(), Covers::default());
+        for &cooperative in residents {
+            let is_member = |id: &AccountId| id.cooperative == cooperative;
+            let members = std::iter::from_fn(|| Some(open.next_if(is_member)?.member));
+            offer.replace(Cover::new(cooperative, members).into());
+        }
+        Self { offer, given: vec![Given::default(); shards], held: vec![Held::default(); shards] }
+    }
+
+    /// Whether it is for a network of this many shards.
+    pub fn fits(&self, shards: usize) -> bool {
+        [self.given.len(), self.held.len()] == [shards; 2]
+    }
+
+    /// Commits to all of it.
+    pub fn summary(&self) -> impl BorshSerialize {
+        let given = Vec::from_iter(self.given.iter().map(Given::summary));
+        (self.offer.digest(), given, Vec::from_iter(self.held.iter().map(Held::summary)))
+    }
+}

@@ -1,0 +1,135 @@
+//! Home's part: keep the votes, and commit on them.
+//!
+//! A giver cannot turn a credit away, so it gives each home a **window**: the legs that may be
+//! committed and unacknowledged. Beyond it a transfer is put off, and then refused. It is not sent to
+//! the full vote, which would triple the load on a shard that is behind. As with a stream's room,
+//! the second half of a window is only for cooperatives that have little in it.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_protocol::{
+    CooperativeId, Credit, Message, Network, Posting, Request, ShardId, Side, StandingVote,
+    Transfer,
+};
+
+use super::{Covers, lease::Lease};
+use crate::{books::Books, commit::Execution};
+
+/// What one giver has told this shard.
+#[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
+pub(super) struct Held {
+    covers: Covers,
+    window: u32,
+    lease: Lease,
+}
+
+impl Held {
+    pub fn summary(&self) -> impl BorshSerialize {
+        (self.covers.digest(), self.window, &self.lease)
+    }
+}
+
+/// The legs of the credits that one giver has not acknowledged.
+#[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
+pub(crate) struct Outstanding {
+    legs: u32,
+    by_submitter: BTreeMap<CooperativeId, u32>,
+}
+
+impl Outstanding {
+    pub fn add(&mut self, credit: &Credit) {
+        self.legs += credit.postings.len() as u32;
+        *self.by_submitter.entry(credit.key.submitter).or_default() += credit.postings.len() as u32;
+    }
+
+    pub fn remove(&mut self, credit: &Credit) {
+        let (submitter, legs) = (credit.key.submitter, credit.postings.len() as u32);
+        self.legs -= legs;
+        if let Some(left) = self.by_submitter.remove(&submitter).filter(|&own| own > legs) {
+            self.by_submitter.insert(submitter, left - legs);
+        }
+    }
+
+    /// The last transfer may overfill the window, or a payroll would never find room in a small one.
+    fn has_room(&self, submitter: CooperativeId, window: u32) -> bool {
+        let is_modest = || self.by_submitter.get(&submitter).is_none_or(|&own| own < window / 8);
+        self.legs <= window / 2 || (self.legs < window && is_modest())
+    }
+}
+
+impl Books {
+    /// Whether a shard's window has room for another of this cooperative's transfers.
+    pub fn has_window(&self, submitter: CooperativeId, shard: ShardId) -> bool {
+        let window = self.standing.held[shard.index()].window;
+        self.streams[shard.index()].outstanding().has_room(submitter, window)
+    }
+
+    /// Whether a block at this date leaves a request's id unused, to wait for room in the window of
+    /// a shard that is up. The wait ends in time for an outcome within the promised 10 s.
+    pub fn defers(&self, network: &Network, request: &Request, date_ms: u64) -> bool {
+        let is_busy =
+            |shard: ShardId| !self.has_window(request.key.submitter, shard) && self.is_fresh(shard);
+        let legs = request.transfer().into_iter().flat_map(Transfer::legs);
+        date_ms.abs_diff(request.key.id.time_ms()) < u64::from(network.rules().vote_deadline_ms / 2)
+            && legs.filter_map(|leg| network.shard_of(leg.account.cooperative)).any(is_busy)
+    }
+
+    fn is_fresh(&self, shard: ShardId) -> bool {
+        self.standing.held[shard.index()].lease.is_fresh(self.timers.elapsed_ms())
+    }
+}
+
+impl Execution<'_> {
+    /// Takes a vote in place of the last, and says so after every credit made under that one.
+    pub(in crate::commit) fn heed(&mut self, giver: ShardId, vote: &StandingVote) {
+        let held = &mut self.books.standing.held[giver.index()];
+        held.covers.replace(vote.cover.clone());
+        held.window = vote.window;
+        self.send(giver, Message::Heeded(vote.number));
+    }
+
+    /// Whether a standing vote says yes to these legs. The answer holds for this block only.
+    pub(in crate::commit) fn can_rely_on(&self, giver: ShardId, postings: &[Posting]) -> bool {
+        let Held { covers, window, .. } = &self.books.standing.held[giver.index()];
+        self.books.is_fresh(giver)
+            && self.books.streams[giver.index()].outstanding().legs < *window
+            && postings.iter().all(|it| it.side == Side::Credit && covers.contains(it.account))
+    }
+
+    /// Tells a giver of a commit that [relied](Self::can_rely_on) on it.
+    pub(in crate::commit) fn credit(&mut self, giver: ShardId, credit: Credit) {
+        let net = credit.postings.iter().map(|posting| i128::from(posting.amount.0)).sum();
+        self.books.streams[giver.index()].send(Message::Credit(credit), net);
+    }
+
+    /// Notes a transfer that could use this shard's vote.
+    pub(in crate::commit) fn keep_warm(&mut self, giver: ShardId) {
+        let (now_ms, lease_ms) = self.lease_times();
+        self.books.standing.held[giver.index()].lease.warm(now_ms, lease_ms);
+    }
+
+    /// Renews a giver's lease by what it has just acknowledged.
+    pub(in crate::commit) fn renew_lease(&mut self, giver: ShardId) {
+        let acknowledged = self.books.streams[giver.index()].unacknowledged().start;
+        let (_, lease_ms) = self.lease_times();
+        self.books.standing.held[giver.index()].lease.renew(acknowledged, lease_ms);
+    }
+
+    /// Sends the heartbeats that are due. It comes after all else that a block sends.
+    pub(in crate::commit) fn tend_leases(&mut self) {
+        let (now_ms, lease_ms) = self.lease_times();
+        for (held, stream) in self.books.standing.held.iter_mut().zip(&mut self.books.streams) {
+            if held.lease.wants_heartbeat(stream, now_ms, lease_ms) {
+                stream.send(Message::Heartbeat, 0);
+            }
+            let sent = stream.unacknowledged().end + u64::from(stream.is_being_written());
+            held.lease.mark(sent, now_ms, lease_ms);
+        }
+    }
+
+    /// The time now, and the length of a lease.
+    fn lease_times(&self) -> (u64, u64) {
+        (self.books.timers.elapsed_ms(), self.network.rules().standing_vote_ms.into())
+    }
+}
