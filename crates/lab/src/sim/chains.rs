@@ -233,6 +233,14 @@ impl Chains {
             && self.streams().zip(ends).all(is_drained)
     }
 
+    /// Whether a standing vote from the payee's shard to the payer's, or its answer, is under way.
+    pub fn is_in_handshake(&self, payee: CooperativeId, payer: CooperativeId) -> bool {
+        let [giver, home] = [payee, payer].map(|it| self.network.shard_of(it).expect("it exists"));
+        let sent = |from: ShardId, to| self.shards[from.index()].ledger.unacknowledged_messages(to);
+        sent(giver, home).any(|message| matches!(message, Message::Standing(_)))
+            || sent(home, giver).any(|message| matches!(message, Message::Heeded(_)))
+    }
+
     pub fn outcome(&self, key: RequestKey) -> Option<Outcome> {
         self.decision(key).map(|decision| decision.outcome)
     }

@@ -18,7 +18,8 @@ const OTHER: ShardId = ShardId(1);
 fn payment(stage: &Stage, payee: AccountId) -> SignedRequest {
     let leg = |account| vec![Leg { account, amount: Amount(1) }].into();
     let (debits, credits) = (leg(AccountId::new(0, 0)), leg(payee));
-    let action = Action::Transfer(Transfer { debits, credits, reference: String::new() });
+    let action =
+        Action::Transfer(Transfer { debits, credits, reference: String::new(), full_vote: false });
     let id = RequestId((u128::from(START_MS) << 80 | u128::from(payee.member)).to_be_bytes());
     let request = Request::new(CooperativeId(0), id, 60_000, action);
     request.sign(&stage.network, |_| stage.keyring.cooperatives.first()).unwrap()
