@@ -116,8 +116,9 @@ impl Node {
 
     fn send_riders(&mut self, view: u64) {
         let (planned, riders) = mem::take(&mut self.ballots.riders);
-        riders.iter().filter(|_| planned == view).for_each(|rider| self.post.to_shard(rider));
+        // The reading goes first, or it would wait for the block to be executed.
         self.tell_clock();
+        riders.iter().filter(|_| planned == view).for_each(|rider| self.post.to_shard(rider));
         self.post.to_shard(&PeerMessage::Pressure(self.pace.pressure.wish_ms()));
     }
 

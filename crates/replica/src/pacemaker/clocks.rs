@@ -5,6 +5,10 @@
 //! replicas' readings. Only uncorrected readings are told. Each is late by its way here, and
 //! corrected ones would drag one another back for ever.
 //!
+//! Over a distance every replica goes by the median, with a crossing added to each peer's reading.
+//! A sender that is wrong about the timetable by a few milliseconds misses a whole block there, and
+//! the medians of two shards differ by much less than two machines' clocks do.
+//!
 //! **Voting.** A replica judges a block's date by its own clock alone, so a wrong date needs three
 //! wrong clocks. It accepts a date that:
 //!
@@ -64,9 +68,10 @@ fn disagree(one_ms: u64, other_ms: u64, timing: &Timing) -> bool {
 impl Node {
     /// The time by which we date blocks and judge their age.
     pub(crate) fn date_ms(&self) -> u64 {
-        let own_ms = self.clock.unix_ms();
-        let median_ms = self.clocks.median_ms(own_ms, self.clock.elapsed());
-        if disagree(own_ms, median_ms, self.network.timing()) { median_ms } else { own_ms }
+        let (own_ms, timing) = (self.clock.unix_ms(), self.network.timing());
+        let median_ms = self.clocks.median_ms(own_ms, self.clock.elapsed() + self.pace.crossing());
+        let is_distant = timing.crossing_ms() > 0;
+        if is_distant || disagree(own_ms, median_ms, timing) { median_ms } else { own_ms }
     }
 
     pub(crate) fn tell_clock(&mut self) {

@@ -134,8 +134,10 @@ impl Pace {
         LONGEST_PATIENCE.max(self.slack).max(self.lateness.latest() * 2)
     }
 
+    /// The slack already allows for distance, so the three crossings of a block's latency add nothing.
     fn usual_patience(&self) -> Duration {
-        (self.slack + self.delay()).min(self.longest_patience())
+        let travel = self.latency.value.min(self.crossing * 3);
+        (self.slack + self.delay() - travel).min(self.longest_patience())
     }
 
     /// What the pace of recent blocks adds to every wait.

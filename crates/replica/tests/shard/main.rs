@@ -3,6 +3,7 @@
 mod archiving;
 mod clocks;
 mod comebacks;
+mod distance;
 mod leapfrog;
 mod restarts;
 mod shard;

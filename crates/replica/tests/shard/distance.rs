@@ -1,0 +1,123 @@
+//! The pace of a busy shard whose replicas are 20 ms apart.
+
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use tallyport_protocol::{VoteKind, leaders, wire::ToReplica};
+use tallyport_replica::messages::{Channel, PeerMessage};
+use tokio::time::sleep;
+
+use crate::{
+    shard::Shard,
+    wires::{SHARD, vote_in},
+};
+
+const ROUND_TRIP_MS: u16 = 20;
+const CROSSING_MS: u64 = 10;
+const INTERVAL_MS: u64 = 40;
+
+/// The replica whose incoming messages are watched.
+const WATCHED: u8 = 6;
+
+/// What the others have sent it, with the true date and the sender.
+type Heard = Arc<Mutex<Vec<(u64, u8, PeerMessage)>>>;
+
+/// Gives the shard work for every block, for this long.
+async fn keep_busy(shard: &mut Shard, duration_ms: u64) {
+    for _ in 0..duration_ms / CROSSING_MS {
+        let signed = shard.transfer(shard.wires.true_date_ms(), 1);
+        shard.ask_all(&ToReplica::Submit(vec![signed]));
+        sleep(Duration::from_millis(CROSSING_MS)).await;
+    }
+}
+
+/// Lets the shard find its pace, and then starts to listen.
+async fn listen(shard: &mut Shard) -> Heard {
+    keep_busy(shard, 1_000).await;
+    let heard = Heard::default();
+    let notes = heard.clone();
+    shard.wires.tap(move |wires, from, to, message| {
+        // Its own proposals go to everyone, so one peer's copy stands for them.
+        if to == WATCHED || (from, to) == (WATCHED, 0) {
+            notes.lock().unwrap().push((wires.true_date_ms(), from, message.clone()));
+        }
+        true
+    });
+    heard
+}
+
+/// When each message that `pick` accepts was sent, and by whom.
+fn sent(heard: &Heard, pick: impl Fn(u8, &PeerMessage) -> bool) -> Vec<(u64, u8)> {
+    let heard = heard.lock().unwrap();
+    let picked = heard.iter().filter(|(_, from, message)| pick(*from, message));
+    picked.map(|&(sent_ms, from, _)| (sent_ms, from)).collect()
+}
+
+fn proposals(heard: &Heard) -> Vec<(u64, u8)> {
+    sent(heard, |_, message| matches!(message, PeerMessage::Plan(_)))
+}
+
+fn gaps_ms(heard: &Heard) -> Vec<u64> {
+    proposals(heard).windows(2).map(|pair| pair[1].0 - pair[0].0).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_has_its_certificate_after_three_crossings_and_sends_no_other() {
+    let mut shard = Shard::new(ROUND_TRIP_MS).await;
+    let heard = listen(&mut shard).await;
+    keep_busy(&mut shard, 1_000).await;
+    let certificates =
+        sent(&heard, |_, message| matches!(message, PeerMessage::Engine(Channel::Certificates, _)));
+    let proposals = proposals(&heard);
+    for &(proposed_ms, leader) in &proposals[..proposals.len() - 1] {
+        assert!(certificates.contains(&(proposed_ms + 3 * CROSSING_MS, leader)));
+    }
+    assert!((20..=proposals.len() + 1).contains(&certificates.len()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_light_block_leaves_with_its_leaders_vote() {
+    let mut shard = Shard::new(ROUND_TRIP_MS).await;
+    for disk in &shard.disks {
+        disk.set_delay(|| Box::pin(sleep(Duration::from_millis(1))));
+    }
+    let heard = listen(&mut shard).await;
+    keep_busy(&mut shard, 1_000).await;
+    let votes = sent(&heard, |from, message| {
+        vote_in(message).is_some_and(|(vote, _)| {
+            matches!(vote.kind, VoteKind::Notarize { .. })
+                && leaders::leader(SHARD, vote.view) == from
+        })
+    });
+    assert!(votes.len() >= 20);
+    assert_eq!(proposals(&heard), votes);
+}
+
+/// Each of seven shards loses the same replica at another point of the rotation, and no link closes.
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_falls_silent_well_before_its_turn_delays_no_block() {
+    let mut longest_ms = Vec::new();
+    for blocks in 0..7 {
+        let mut shard = Shard::new(ROUND_TRIP_MS).await;
+        let heard = listen(&mut shard).await;
+        keep_busy(&mut shard, (2 + blocks) * INTERVAL_MS).await;
+        shard.wires.state().cut_off = vec![3];
+        keep_busy(&mut shard, 1_000).await;
+        longest_ms.push(gaps_ms(&heard).into_iter().max().unwrap());
+    }
+    longest_ms.sort_unstable();
+    assert!(longest_ms[4] <= INTERVAL_MS && longest_ms[6] <= 4 * INTERVAL_MS, "{longest_ms:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaders_whose_clocks_differ_keep_one_timetable() {
+    let mut shard = Shard::new(ROUND_TRIP_MS).await;
+    shard.wires.state().skews_ms = [7, -8, 3, -2, 8, -6, 0];
+    let heard = listen(&mut shard).await;
+    keep_busy(&mut shard, 1_000).await;
+    let gaps_ms = gaps_ms(&heard);
+    assert!(gaps_ms.len() >= 20, "{gaps_ms:?}");
+    assert!(gaps_ms.iter().all(|gap_ms| gap_ms.abs_diff(INTERVAL_MS) <= 1), "{gaps_ms:?}");
+}
