@@ -27,6 +27,7 @@ mod register;
 mod server;
 mod store;
 mod tokens;
+mod workers;
 
 // Open to the cache's tests.
 #[doc(hidden)]

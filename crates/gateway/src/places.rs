@@ -2,6 +2,8 @@
 //!
 //! A connection is a stranger's until it has shown a token. When every place is taken and strangers
 //! have many of them, the oldest stranger makes room for the newest connection.
+//!
+//! The first places are on the gateway's own thread, and the rest with its [`Workers`].
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -9,10 +11,15 @@ use futures::future::{AbortHandle, Abortable};
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use rustix::process::{Resource, getrlimit};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::{runtime::Handle, sync::{OwnedSemaphorePermit, Semaphore}};
+
+use crate::workers::Workers;
 
 /// One for each request that can be outstanding.
 const MAX_PLACES: u64 = 16_384;
+
+/// A transfer holds its connection until it is answered, so this many carry some thousands a second.
+const OWN_THREAD_PLACES: usize = 256;
 
 /// Files that are kept for the stores and the links. A store that cannot open one stops the gateway.
 const KEPT_FILES: u64 = 3_072;
@@ -26,6 +33,8 @@ pub struct Places {
     strangers: Strangers,
     arrivals: u64,
     taken: Gauge,
+    on_own_thread: Arc<Semaphore>,
+    workers: Workers,
 }
 
 /// One connection's place, until it is dropped.
@@ -34,6 +43,7 @@ pub struct Place {
     strangers: Strangers,
     taken: Gauge,
     _permit: OwnedSemaphorePermit,
+    on_own_thread: Option<OwnedSemaphorePermit>,
 }
 
 impl Places {
@@ -41,8 +51,9 @@ impl Places {
     pub fn new(taken: Gauge) -> Self {
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let count = files.saturating_sub(KEPT_FILES).max(files / 4).min(MAX_PLACES) as usize;
-        let free = Arc::new(Semaphore::new(count));
-        Self { count, free, strangers: Strangers::default(), arrivals: 0, taken }
+        let [free, on_own_thread] = [count, OWN_THREAD_PLACES].map(Semaphore::new).map(Arc::new);
+        let (strangers, workers) = Default::default();
+        Self { count, free, strangers, arrivals: 0, taken, on_own_thread, workers }
     }
 
     /// Waits for a place, and starts a stranger's conversation in it.
@@ -59,8 +70,11 @@ impl Places {
         // It is listed before it starts, since it may leave the list at once.
         let (handle, registration) = AbortHandle::new_pair();
         self.strangers.lock().insert(number, handle);
-        let place = Place { number, strangers, taken, _permit };
-        tokio::spawn(Abortable::new(converse(place), registration));
+        let on_own_thread = self.on_own_thread.clone().try_acquire_owned().ok();
+        let place = Place { number, strangers, taken, _permit, on_own_thread };
+        let threads =
+            if place.on_own_thread.is_some() { Handle::current() } else { self.workers.handle() };
+        threads.spawn(Abortable::new(converse(place), registration));
     }
 
     /// A few strangers may well be callers who have only just come, and those are left alone.

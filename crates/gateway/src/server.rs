@@ -1,6 +1,6 @@
 //! HTTP/1.1, with or without TLS, and the bounds on connections.
 
-use std::{convert::Infallible, io, path::Path, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, net, path::Path, sync::Arc, time::Duration};
 
 use axum::Router;
 use hyper::{
@@ -17,6 +17,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
+    task::coop::unconstrained,
     time::{sleep, timeout},
 };
 use tokio_rustls::{
@@ -78,8 +79,11 @@ pub async fn serve(
 ) -> Infallible {
     let (mut places, server) = (Places::new(connections), Arc::new(Server { tls, router, tokens }));
     loop {
-        match listener.accept().await {
-            Ok((stream, _)) => places.seat(|place| server.clone().attend(stream, place)).await,
+        // A connection must not wait in the kernel, where nobody can see for how long.
+        match unconstrained(listener.accept()).await.and_then(|(stream, _)| stream.into_std()) {
+            Ok(stream) => {
+                unconstrained(places.seat(|place| server.clone().attend(stream, place))).await;
+            }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 sleep(ACCEPT_PAUSE).await;
@@ -95,13 +99,15 @@ struct Server {
 }
 
 impl Server {
-    async fn attend(self: Arc<Self>, stream: TcpStream, place: Place) {
+    async fn attend(self: Arc<Self>, stream: net::TcpStream, place: Place) {
         if let Err(error) = self.open(stream, &place).await {
             tracing::debug!(%error, "a connection ended");
         }
     }
 
-    async fn open(&self, stream: TcpStream, place: &Place) -> io::Result<()> {
+    async fn open(&self, stream: net::TcpStream, place: &Place) -> io::Result<()> {
+        // From here on it wakes whichever threads it has been given to.
+        let stream = TcpStream::from_std(stream)?;
         stream.set_nodelay(true)?;
         match &self.tls {
             Some(Tls(tls)) => {

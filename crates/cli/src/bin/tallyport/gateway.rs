@@ -4,7 +4,6 @@ use std::{
     convert::Infallible,
     io,
     net::{Ipv4Addr, SocketAddr},
-    num::NonZero,
     path::PathBuf,
     thread,
 };
@@ -16,7 +15,8 @@ use tallyport::{durable, folder::NetworkFolder};
 use tallyport_gateway::{Error, Gateway, Limits, Scope, Settings, Tls};
 use tallyport_protocol::CooperativeId;
 use tokio::{
-    runtime::{self, Runtime},
+    runtime::{self, Handle},
+    sync::oneshot,
     task::JoinHandle,
 };
 
@@ -30,9 +30,6 @@ use crate::{
 
 /// Cooperative C's gateway listens on this port plus C, unless told otherwise.
 const BASE_PORT: u32 = 8400;
-
-/// One thread carries a few thousand transfers a second, and a shard limits what more could.
-const MAX_THREADS: usize = 4;
 
 /// About 1.5 GB.
 const CACHED_ENTRIES: u64 = 20_000_000;
@@ -80,8 +77,8 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
     let address = args.listen.unwrap_or(usual_address(id));
     let tls = args.encryption.for_address(address)?;
 
-    let threads = Threads::start()?;
-    let (Door { url, .. }, serving) = threads.open(settings, address, None, tls).await?;
+    let thread = Thread::start()?;
+    let (Door { url, .. }, serving) = thread.open(settings, address, None, tls).await?;
     let text = format!(
         "The gateway of cooperative {id} is {} at {url}. Its tokens are in {}.",
         keyword(Verdict::Success, "ready"),
@@ -99,7 +96,7 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
 /// The gateways that `dev` runs, for as long as this lives.
 pub struct Gateways {
     doors: Vec<Door>,
-    _threads: Threads,
+    _thread: Thread,
 }
 
 impl Gateways {
@@ -108,12 +105,12 @@ impl Gateways {
     pub async fn start(folder: &NetworkFolder, args: &DevArgs, is_usual: bool) -> Result<Self> {
         let exists = |&number: &u32| folder.network().cooperative(CooperativeId(number)).is_some();
         let usual = DEV_GATEWAYS.into_iter().filter(exists).filter(|_| !args.no_gateways);
-        let (threads, mut doors) = (Threads::start()?, Vec::new());
+        let (thread, mut doors) = (Thread::start()?, Vec::new());
         for id in args.gateways.clone().unwrap_or(usual.collect()).into_iter().map(CooperativeId) {
             let settings = settings(folder, id, CACHED_ENTRIES, DISK_GIB)?;
             let any = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
             let address = if is_usual { usual_address(id) } else { any };
-            let (door, serving) = threads.open(settings, address, Some(any), None).await?;
+            let (door, serving) = thread.open(settings, address, Some(any), None).await?;
             doors.push(door);
             tokio::spawn(async move {
                 if let Ok(Err(error)) = serving.await {
@@ -121,7 +118,7 @@ impl Gateways {
                 }
             });
         }
-        Ok(Self { doors, _threads: threads })
+        Ok(Self { doors, _thread: thread })
     }
 
     /// Adds their addresses and their tokens to an answer.
@@ -147,15 +144,24 @@ struct Door {
 
 type Serving = JoinHandle<Result<Infallible, Error>>;
 
-/// Where gateways run. Dropping it stops them, which for a gateway is the same as a crash.
-struct Threads(Option<Runtime>);
+/// The thread on which gateways run. Dropping it stops them, which for a gateway is the same as a crash.
+///
+/// There is only one, because waking a second costs more than a step of a transfer does. A gateway
+/// with many callers starts more threads by itself.
+struct Thread {
+    runtime: Handle,
+    _alive: oneshot::Sender<()>,
+}
 
-impl Threads {
+impl Thread {
     fn start() -> io::Result<Self> {
-        let count = thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS);
-        let runtime =
-            runtime::Builder::new_multi_thread().worker_threads(count).enable_all().build();
-        Ok(Self(Some(runtime?)))
+        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+        let (handle, (_alive, dropped)) = (runtime.handle().clone(), oneshot::channel());
+        thread::Builder::new().name("gateway".to_owned()).spawn(move || {
+            let _ = runtime.block_on(dropped);
+            runtime.shutdown_background();
+        })?;
+        Ok(Self { runtime: handle, _alive })
     }
 
     /// Starts a gateway at `address`, or failing that at `fallback`, and puts its URL on file.
@@ -178,15 +184,7 @@ impl Threads {
             let door = Door { cooperative, url, spend_token, read_token };
             Ok((door, tokio::spawn(gateway.serve(listener, tls))))
         };
-        self.0.as_ref().expect("it is there until the drop").spawn(open).await?
-    }
-}
-
-impl Drop for Threads {
-    fn drop(&mut self) {
-        if let Some(runtime) = self.0.take() {
-            runtime.shutdown_background();
-        }
+        self.runtime.spawn(open).await?
     }
 }
 
