@@ -25,6 +25,7 @@ pub struct Metrics {
     answer_seconds: Family<Labels<1>, Histogram, fn() -> Histogram>,
     outcomes: Family<Labels<1>, Counter>,
     commit_seconds: Family<Labels<1>, Histogram, fn() -> Histogram>,
+    pub(crate) refused_for_cpu: Counter,
     pub(crate) pursued: Gauge,
     pub(crate) connections: Gauge,
     pub(crate) disk_bytes: Gauge,
@@ -42,6 +43,12 @@ impl Default for Metrics {
             answer_seconds: add(to, "answer_seconds", "Time to answer, by route", timings()),
             outcomes: add(to, "outcomes", "Requests that ended, by outcome", Family::default()),
             commit_seconds: add(to, "commit_seconds", "Time to make writes durable", timings()),
+            refused_for_cpu: add(
+                to,
+                "refused_for_cpu",
+                "Calls refused for want of CPU",
+                Counter::default(),
+            ),
             pursued: add(to, "open_requests", "Requests that await an outcome", Gauge::default()),
             connections: add(to, "connections", "Open connections", Gauge::default()),
             disk_bytes: add(

@@ -5,13 +5,22 @@
 //!
 //! The first places are on the gateway's own thread, and the rest with its [`Workers`].
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use futures::future::{AbortHandle, Abortable};
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use rustix::process::{Resource, getrlimit};
-use tokio::{runtime::Handle, sync::{OwnedSemaphorePermit, Semaphore}};
+use tokio::{
+    runtime::Handle,
+    sync::{OwnedSemaphorePermit, Semaphore},
+};
 
 use crate::workers::Workers;
 
@@ -40,6 +49,7 @@ pub struct Places {
 /// One connection's place, until it is dropped.
 pub struct Place {
     number: u64,
+    is_kept: AtomicBool,
     strangers: Strangers,
     taken: Gauge,
     _permit: OwnedSemaphorePermit,
@@ -71,7 +81,8 @@ impl Places {
         let (handle, registration) = AbortHandle::new_pair();
         self.strangers.lock().insert(number, handle);
         let on_own_thread = self.on_own_thread.clone().try_acquire_owned().ok();
-        let place = Place { number, strangers, taken, _permit, on_own_thread };
+        let place =
+            Place { number, is_kept: false.into(), strangers, taken, _permit, on_own_thread };
         let threads =
             if place.on_own_thread.is_some() { Handle::current() } else { self.workers.handle() };
         threads.spawn(Abortable::new(converse(place), registration));
@@ -93,6 +104,11 @@ impl Place {
     /// Notes that the connection has shown a token.
     pub fn keep(&self) {
         self.strangers.lock().remove(&self.number);
+        self.is_kept.store(true, Relaxed);
+    }
+
+    pub fn is_kept(&self) -> bool {
+        self.is_kept.load(Relaxed)
     }
 }
 

@@ -12,7 +12,7 @@ use tallyport_protocol::{Digest, Network, Request, RequestId};
 use crate::{
     Error,
     desk::{Consents, Record, Register},
-    store::{Store, Table, Transaction},
+    store::{Keeping, Store, Table, Transaction},
 };
 
 pub struct DiskRegister {
@@ -42,7 +42,7 @@ impl DiskRegister {
             owners.put(transaction, "owner", &first);
             Ok(first)
         };
-        if store.write(claim).await? != owner {
+        if store.write(Keeping::Durable, claim).await? != owner {
             return Err(Error::Foreign(path.to_owned()));
         }
         Ok(Self { open: store.table("unsettled")?.into(), store })
@@ -71,7 +71,7 @@ impl Register for DiskRegister {
             open.put(transaction, id.0, &Filed { key: key.to_string(), request, consents });
             Ok(())
         };
-        self.store.write(file).boxed()
+        self.store.write(Keeping::Durable, file).boxed()
     }
 
     fn remove(&self, id: RequestId) -> BoxFuture<'_, ()> {
@@ -80,6 +80,6 @@ impl Register for DiskRegister {
             open.remove(transaction, id.0);
             Ok(())
         };
-        self.store.write(remove).map(drop).boxed()
+        self.store.write(Keeping::Unsynced, remove).map(drop).boxed()
     }
 }

@@ -124,13 +124,16 @@ impl Server {
     ) -> io::Result<()> {
         let router = TowerToHyperService::new(self.router.clone());
         let service = service_fn(|request: Request<Incoming>| {
-            if bearer(request.headers()).and_then(|token| self.tokens.scope_of(token)).is_some() {
+            let scope = || self.tokens.scope_of(bearer(request.headers())?);
+            if !place.is_kept() && scope().is_some() {
                 place.keep();
             }
             router.call(request)
         });
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(HEAD_BYTES);
+        // An answer is short, so copying it into one buffer costs less than a vectored write.
+        http.writev(false);
         http.serve_connection(TokioIo::new(stream), service).await.map_err(io::Error::other)
     }
 }

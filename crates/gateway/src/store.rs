@@ -1,8 +1,8 @@
 //! Ordered tables on disk, with one writer that commits in groups.
 //!
 //! A write is a function. The writer's thread runs those that are waiting one after another in one
-//! transaction, syncs it, and only then answers them. So each is atomic and sees all before it, and
-//! one sync serves however many arrived during the last. A reader sees only what is durable.
+//! transaction, syncs it if any of them must be [durable](Keeping::Durable), and only then answers them.
+//! So each is atomic and sees all before it, and one sync serves however many arrived during the last.
 //!
 //! The first failure stops the writer for good: after a failed sync, nobody knows what is on disk.
 
@@ -30,13 +30,22 @@ const JOURNAL_BYTES: u64 = 256 << 20;
 
 pub type Transaction<'a> = fjall::SingleWriterWriteTx<'a>;
 
-/// Makes its changes, and returns what to do once they are durable.
+/// What a write must outlast.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Keeping {
+    /// A power cut.
+    Durable,
+    /// Only the process. It costs no sync.
+    Unsynced,
+}
+
+/// Makes its changes, and returns what to do once they are kept.
 type Write = Box<dyn FnOnce(&mut Transaction) -> Result<Reply, Error> + Send>;
 type Reply = Box<dyn FnOnce()>;
 
 pub struct Store {
     database: SingleWriterTxDatabase,
-    writes: mpsc::Sender<Write>,
+    writes: mpsc::Sender<(Keeping, Write)>,
     _writer: Writer,
 }
 
@@ -81,9 +90,10 @@ impl Store {
         Ok(Table(self.database.keyspace(name, options)?, PhantomData))
     }
 
-    /// Runs `change`, and returns its result once that is durable.
+    /// Runs `change`, and returns its result once that is kept.
     pub async fn write<T: Send + 'static>(
         &self,
+        keeping: Keeping,
         change: impl FnOnce(&mut Transaction) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let (reply, answer) = oneshot::channel();
@@ -91,7 +101,7 @@ impl Store {
             let result = change(transaction)?;
             Ok(Box::new(move || drop(reply.send(result))))
         });
-        self.writes.send(write).await.map_err(|_| Error::Stopped)?;
+        self.writes.send((keeping, write)).await.map_err(|_| Error::Stopped)?;
         answer.await.map_err(|_| Error::Stopped)
     }
 
@@ -117,14 +127,17 @@ impl Store {
 
 fn commit_groups(
     database: &SingleWriterTxDatabase,
-    queue: &mut mpsc::Receiver<Write>,
+    queue: &mut mpsc::Receiver<(Keeping, Write)>,
     commit_seconds: &Histogram,
 ) -> Result<(), Error> {
     while let Some(first) = queue.blocking_recv() {
         let began = Instant::now();
-        let mut transaction = database.write_tx().durability(Some(PersistMode::SyncData));
         let group = iter::once(first).chain(iter::from_fn(|| queue.try_recv().ok()));
-        let replies = group.take(QUEUED_WRITES).map(|write| write(&mut transaction));
+        let group = Vec::from_iter(group.take(QUEUED_WRITES));
+        let is_synced = group.iter().any(|(keeping, _)| *keeping == Keeping::Durable);
+        let mode = if is_synced { PersistMode::SyncData } else { PersistMode::Buffer };
+        let mut transaction = database.write_tx().durability(Some(mode));
+        let replies = group.into_iter().map(|(_, write)| write(&mut transaction));
         let replies: Vec<Reply> = replies.collect::<Result<_, _>>()?;
         transaction.commit()?;
         commit_seconds.observe(began.elapsed().as_secs_f64());

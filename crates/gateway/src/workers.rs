@@ -17,7 +17,10 @@ pub struct Workers(OnceLock<Option<Runtime>>);
 impl Workers {
     /// Starts them if need be. Without a core to spare, or if they cannot start, it is this thread.
     pub fn handle(&self) -> Handle {
-        self.0.get_or_init(start).as_ref().map_or_else(Handle::current, |workers| workers.handle().clone())
+        self.0
+            .get_or_init(start)
+            .as_ref()
+            .map_or_else(Handle::current, |workers| workers.handle().clone())
     }
 }
 

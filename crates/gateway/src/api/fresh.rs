@@ -5,18 +5,10 @@
 
 use std::sync::Arc;
 
-use axum::{
-    extract::{FromRequestParts, Request},
-    http::request::Parts,
-    middleware::Next,
-    response::Response,
-};
+use axum::{extract::FromRequestParts, http::request::Parts, response::Response};
 use utoipa::IntoParams;
 
-use super::{
-    Shared,
-    problem::{Answer, Kind, Problem},
-};
+use super::problem::{Answer, Kind, Problem};
 use crate::Gateway;
 
 const SEEN: &str = "tallyport-seen";
@@ -46,8 +38,7 @@ impl FromRequestParts<Arc<Gateway>> for Fresh {
     }
 }
 
-pub async fn stamp(gateway: Shared, request: Request, next: Next) -> Response {
-    let mut response = next.run(request).await;
+pub fn stamp(gateway: &Gateway, mut response: Response) -> Response {
     let seen = gateway.desk.seen();
     gateway.floor.raise(seen);
     response.headers_mut().insert(SEEN, seen.into());

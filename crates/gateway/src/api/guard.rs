@@ -1,15 +1,12 @@
 //! Who may ask for what. Any token may `GET`, and only a spending token may do anything else.
 
-use axum::{extract::Request, middleware::Next, response::Response};
+use axum::extract::Request;
 use tallyport_protocol::AccountId;
 
-use super::{
-    Shared,
-    problem::{Answer, Kind},
-};
+use super::problem::{Answer, Kind};
 use crate::{Gateway, Scope, tokens::bearer};
 
-pub async fn check_token(gateway: Shared, request: Request, next: Next) -> Answer<Response> {
+pub fn check_token(gateway: &Gateway, request: &Request) -> Answer<()> {
     let Some(token) = bearer(request.headers()) else {
         return Err(Kind::Unauthorized.because("the request has no bearer token"));
     };
@@ -18,7 +15,7 @@ pub async fn check_token(gateway: Shared, request: Request, next: Next) -> Answe
         Some(Scope::Read) if !request.method().is_safe() => {
             Err(Kind::ReadOnlyToken.because("this token may only read"))
         }
-        Some(_) => Ok(next.run(request).await),
+        Some(_) => Ok(()),
     }
 }
 

@@ -34,10 +34,10 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Body<T> {
             let bound = format!("a body has {MAX_BODY_BYTES} bytes and {BODY_TIMEOUT:?} at most");
             return Err(Kind::InvalidRequest.because(bound));
         };
-        match axum::Json::from_bytes(&bytes) {
-            Ok(axum::Json(body)) => Ok(Self(body)),
-            Err(rejection) => Err(Kind::InvalidRequest.because(rejection.body_text())),
-        }
+        // Axum's reader names the field at fault, and pays for that on every field of every body.
+        let explain = |_| axum::Json::from_bytes(&bytes).map(|axum::Json(body)| body);
+        let body = serde_json::from_slice(&bytes).or_else(explain);
+        body.map(Self).map_err(|rejection| Kind::InvalidRequest.because(rejection.body_text()))
     }
 }
 

@@ -21,7 +21,7 @@ use axum::{
     extract::{MatchedPath, Request, State},
     http::header::CONTENT_TYPE,
     middleware::{Next, from_fn_with_state},
-    response::Response,
+    response::{IntoResponse, Response},
     routing::get,
 };
 use utoipa::{
@@ -70,24 +70,27 @@ pub fn router(gateway: &Arc<Gateway>) -> Router {
         .routes(routes!(statements::export_cooperative_statement))
         .routes(routes!(feed::follow_feed))
         .routes(routes!(feed::get_progress))
-        .routes(routes!(operations::get_network))
-        .route_layer(from_fn_with_state(gateway.clone(), fresh::stamp))
-        .route_layer(from_fn_with_state(gateway.clone(), guard::check_token));
+        .routes(routes!(operations::get_network));
     describe_guard(guarded.get_openapi_mut());
-    let (router, document) = OpenApiRouter::with_openapi(Preamble::openapi())
-        .merge(guarded)
+    let (guarded, guarded_document) = guarded.split_for_parts();
+    let (open, mut document) = OpenApiRouter::with_openapi(Preamble::openapi())
         .routes(routes!(operations::get_health))
         .routes(routes!(operations::get_readiness))
         .routes(routes!(operations::get_metrics))
         .split_for_parts();
+    document.merge(guarded_document);
     let document = Bytes::from(document.to_pretty_json().expect("it has only what JSON can carry"));
-    router
-        .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], document)))
-        .method_not_allowed_fallback(async || {
-            Kind::MethodNotAllowed.because("this route does not take this method")
-        })
+    let wrong_method =
+        async || Kind::MethodNotAllowed.because("this route does not take this method");
+    // Each route has one layer, since every layer is copied for every call.
+    let guarded = guarded
+        .method_not_allowed_fallback(wrong_method)
+        .route_layer(from_fn_with_state(gateway.clone(), attend_guarded));
+    open.route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], document)))
+        .method_not_allowed_fallback(wrong_method)
         .fallback(async || Kind::NotFound.because("there is no such route"))
-        .layer(from_fn_with_state(gateway.clone(), measure))
+        .layer(from_fn_with_state(gateway.clone(), attend_open))
+        .merge(guarded)
         .with_state(gateway.clone())
 }
 
@@ -109,10 +112,33 @@ fn describe_guard(document: &mut openapi::OpenApi) {
     }
 }
 
-async fn measure(gateway: Shared, request: Request, next: Next) -> Response {
-    let (began, route) = (Instant::now(), request.extensions().get::<MatchedPath>().cloned());
-    let response = next.run(request).await;
-    let route = route.as_ref().map_or("other", MatchedPath::as_str);
-    gateway.metrics.count_answer(route, response.status().as_u16(), began.elapsed());
-    response
+async fn attend_guarded(gateway: Shared, request: Request, next: Next) -> Response {
+    let call = Call::begin(&request);
+    let response = match guard::check_token(&gateway, &request) {
+        Ok(()) => fresh::stamp(&gateway, next.run(request).await),
+        Err(problem) => problem.into_response(),
+    };
+    call.end(&gateway, response)
+}
+
+async fn attend_open(gateway: Shared, request: Request, next: Next) -> Response {
+    Call::begin(&request).end(&gateway, next.run(request).await)
+}
+
+/// A call that is being timed.
+struct Call {
+    began: Instant,
+    route: Option<MatchedPath>,
+}
+
+impl Call {
+    fn begin(request: &Request) -> Self {
+        Self { began: Instant::now(), route: request.extensions().get().cloned() }
+    }
+
+    fn end(self, gateway: &Gateway, response: Response) -> Response {
+        let route = self.route.as_ref().map_or("other", MatchedPath::as_str);
+        gateway.metrics.count_answer(route, response.status().as_u16(), self.began.elapsed());
+        response
+    }
 }

@@ -13,6 +13,7 @@
 //! | File | Knows |
 //! |---|---|
 //! | This one | Which requests are taken, and what is answered |
+//! | `line.rs` | Whether the gateway has the CPU for another |
 //! | `record.rs` | The stages of a request |
 //! | `pursuit.rs` | How a request gets from one stage to the next |
 //! | `cases.rs` | Which requests are in memory |
@@ -21,6 +22,8 @@
 #![warn(clippy::disallowed_methods)]
 
 mod cases;
+#[doc(hidden)]
+pub mod line;
 mod pursuit;
 mod record;
 mod timekeeper;
@@ -39,7 +42,7 @@ use std::{
 use futures::{
     FutureExt, StreamExt,
     channel::mpsc,
-    future::{BoxFuture, join},
+    future::{BoxFuture, join3},
 };
 use parking_lot::Mutex;
 use tallyport_client::{self as client, Client, Clock, IdempotencyKey, Patience, WrongClock};
@@ -50,6 +53,7 @@ use tallyport_protocol::{
 pub use self::record::{Consents, Record, Stage};
 use self::{
     cases::{Case, Cases},
+    line::{Behind, Line},
     timekeeper::{Now, Timekeeper},
 };
 use crate::{Error, Metrics};
@@ -108,6 +112,7 @@ pub struct Desk {
     register: Arc<dyn Register>,
     metrics: Arc<Metrics>,
     timekeeper: Timekeeper,
+    line: Line,
     cases: Mutex<Cases>,
     /// Bounded by [`MAX_OPEN`].
     to_pursue: mpsc::UnboundedSender<Arc<Case>>,
@@ -141,6 +146,8 @@ pub enum Refusal {
     Unreached(ShardId, u64),
     #[error("too many requests are outstanding")]
     Overloaded,
+    #[error("the gateway is short of CPU")]
+    Behind,
     #[error("the gateway has used all the disk that it may")]
     Full,
     #[error(transparent)]
@@ -157,6 +164,7 @@ impl Desk {
         let Parts { cooperative, client, clock, register, unsettled, metrics } = parts;
         let shard = client.network().shard_of(cooperative);
         let (to_pursue, cases) = mpsc::unbounded();
+        let (line, moving) = Line::open();
         let desk = Arc::new(Self {
             cooperative,
             shard: shard.ok_or(client::Error::NoSuchCooperative(cooperative))?,
@@ -166,6 +174,7 @@ impl Desk {
             register,
             metrics,
             timekeeper: Timekeeper::default(),
+            line,
             cases: Mutex::default(),
             to_pursue,
         });
@@ -175,7 +184,7 @@ impl Desk {
         let pursuits = cases.for_each_concurrent(None, move |case| pursuer.clone().pursue(case));
         let time =
             async move { timer.timekeeper.run(&timer.client, &*timer.clock, timer.shard).await };
-        Ok((desk, join(pursuits, time).map(|((), never)| never)))
+        Ok((desk, join3(pursuits, moving, time).map(|((), (), never)| never)))
     }
 
     /// The network that it belongs to.
@@ -257,6 +266,7 @@ impl Desk {
     /// Sees to it that no later read is older than any answer of this gateway, even one from before
     /// it lost its disk, or than `seen`, which the caller has from any gateway.
     pub async fn catch_up(&self, seen: u64) -> Result<(), Refusal> {
+        self.take_turn().await?;
         let pulse = self.within(PULSE_PATIENCE, self.timekeeper.first_pulse()).await;
         pulse.ok_or(client::Error::Unavailable(self.shard))?;
         // Any replica can usually prove that block at once. A pulse takes longer, and is certain.
@@ -275,12 +285,21 @@ impl Desk {
         wrong.map_or(Ok(shard_ms), |wrong| Err(Refusal::WrongClock(wrong)))
     }
 
+    /// Waits in the line, as every new request and every read must.
+    async fn take_turn(&self) -> Result<(), Refusal> {
+        self.line.pass(&*self.clock).await.map_err(|Behind| {
+            self.metrics.refused_for_cpu.inc();
+            Refusal::Behind
+        })
+    }
+
     /// Finds or opens the case of an id that was not in memory. Returns whether it is new too.
     async fn admit(
         &self,
         key: &IdempotencyKey,
         request: &Request,
     ) -> Result<(Arc<Case>, bool), Refusal> {
+        self.take_turn().await?;
         let mut now = self.now().await;
         if Self::untimely(request, now).is_some() {
             // The key may have been used at another gateway, or when the clocks were different. Finding

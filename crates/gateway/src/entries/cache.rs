@@ -1,27 +1,28 @@
 //! The gateway's copies of entries: the latest in memory, and many more on disk.
 //!
-//! Nothing here is ever the only copy. A store that cannot be opened, or is another's, is deleted,
-//! and an entry that cannot be read counts as not kept.
+//! Nothing here is ever the only copy, so no write is synced. A store that cannot be opened, or is
+//! another's, is deleted, and an entry that cannot be read counts as not kept.
 
-use std::{fs, ops::Range, path::Path, sync::Arc};
+use std::{collections::VecDeque, fs, ops::Range, path::Path, sync::Arc};
 
 use fjall::Snapshot;
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 use rangemap::RangeSet;
-use tallyport_client::{Copies, Shelf};
+use tallyport_client::Copies;
 use tallyport_protocol::{CooperativeId, Digest, Entry};
 
 use crate::{
     Error,
-    store::{Store, Table, Transaction},
+    store::{Keeping, Store, Table, Transaction},
 };
 
 /// How many of the follower's entries stay in memory. They take about 2 MB.
 pub const RECENT_ENTRIES: usize = 8_192;
 
-/// The most entries forgotten in one write.
-const FORGOTTEN_AT_ONCE: u64 = 4_096;
+/// The most entries saved or forgotten in one write. Each takes about 1 KB of memory meanwhile, and
+/// a large write spent most of its time on page faults.
+const WRITE_ENTRIES: usize = 256;
 
 /// The network and the cooperative whose entries these are.
 type Owner = (Digest, CooperativeId);
@@ -31,7 +32,11 @@ const CONTENTS: &str = "contents";
 
 /// Clones share it. Only one task may save and forget.
 #[derive(Clone)]
-pub struct Cache(Arc<Disk>, Arc<Mutex<Shelf>>);
+pub struct Cache(Arc<Disk>, Arc<Mutex<Recent>>);
+
+/// The follower's latest entries, which are consecutive.
+#[derive(Default)]
+struct Recent(VecDeque<Entry>);
 
 struct Disk {
     store: Store,
@@ -56,7 +61,7 @@ impl Cache {
             }
             opened => opened?,
         };
-        Ok(Self(disk, Arc::new(Mutex::new(Shelf::new(RECENT_ENTRIES)))))
+        Ok(Self(disk, Arc::default()))
     }
 
     /// Keeps new entries in memory.
@@ -72,6 +77,14 @@ impl Cache {
 
     /// Puts consecutive entries on disk.
     pub async fn save(&self, entries: Vec<Entry>) -> Result<(), Error> {
+        let mut entries = entries.into_iter();
+        while entries.len() > 0 {
+            self.save_some(entries.by_ref().take(WRITE_ENTRIES).collect()).await?;
+        }
+        Ok(())
+    }
+
+    async fn save_some(&self, entries: Vec<Entry>) -> Result<(), Error> {
         let Some((first, last)) = entries.first().zip(entries.last()) else { return Ok(()) };
         let mut held = self.0.held.lock().clone();
         held.insert(first.number - 1..last.number);
@@ -94,7 +107,7 @@ impl Cache {
             else {
                 return Ok(());
             };
-            let end = until.min(after + FORGOTTEN_AT_ONCE);
+            let end = until.min(after + WRITE_ENTRIES as u64);
             held.remove(after..end);
             let remove = move |disk: &Disk, transaction: &mut Transaction| {
                 let entries = disk.entries.range(transaction, numbers(after, end));
@@ -119,7 +132,7 @@ impl Cache {
             disk.contents.put(transaction, CONTENTS, &(disk.owner, list));
             change(&disk, transaction)
         };
-        self.0.store.write(write).await?;
+        self.0.store.write(Keeping::Unsynced, write).await?;
         *self.0.held.lock() = held;
         Ok(())
     }
@@ -163,6 +176,29 @@ impl Copies for Cache {
     }
 }
 
+impl Recent {
+    /// An entry that is not the next begins a new run.
+    fn put(&mut self, entry: Entry) {
+        if self.0.back().is_some_and(|last| last.number + 1 != entry.number) {
+            self.0.clear();
+        } else if self.0.len() == RECENT_ENTRIES {
+            self.0.pop_front();
+        }
+        self.0.push_back(entry);
+    }
+
+    fn consecutive(&self, after: u64, until: u64) -> Vec<Entry> {
+        let skipped = self.0.front().and_then(|first| (after + 1).checked_sub(first.number));
+        let rest = self.0.iter().skip(skipped.map_or(usize::MAX, |count| count as usize));
+        rest.take(until.saturating_sub(after) as usize).cloned().collect()
+    }
+
+    fn of_member(&self, member: u32, after: u64, limit: usize) -> Vec<Entry> {
+        let is_wanted = |entry: &&Entry| entry.account.member == member && entry.number > after;
+        self.0.iter().filter(is_wanted).take(limit).cloned().collect()
+    }
+}
+
 impl Disk {
     async fn open(path: &Path, owner: Owner, timer: Histogram) -> Result<Arc<Self>, Error> {
         let store = Store::open(path, timer)?;
@@ -190,6 +226,9 @@ fn numbers(after: u64, until: u64) -> Range<[u8; 8]> {
     (after + 1).to_be_bytes()..(until + 1).to_be_bytes()
 }
 
-fn place(member: u32, number: u64) -> Vec<u8> {
-    [&member.to_be_bytes()[..], &number.to_be_bytes()].concat()
+fn place(member: u32, number: u64) -> [u8; 12] {
+    let mut key = [0; 12];
+    key[..4].copy_from_slice(&member.to_be_bytes());
+    key[4..].copy_from_slice(&number.to_be_bytes());
+    key
 }

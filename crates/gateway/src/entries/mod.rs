@@ -37,8 +37,8 @@ const MAX_LAG: u64 = 65_536;
 /// How often the copier writes what is new, unless that would overflow the memory first.
 const COPY_INTERVAL: Duration = Duration::from_secs(5);
 
-/// The most entries in one write.
-const WRITE_ENTRIES: u64 = RECENT_ENTRIES as u64 / 2;
+/// The most entries that are copied at once.
+const COPY_ENTRIES: u64 = RECENT_ENTRIES as u64 / 2;
 
 /// The copier rests this many times as long as a read took. A replica gives a cooperative a fifth of
 /// its time, and the cooperative's payments need some of that.
@@ -161,7 +161,7 @@ impl Entries {
                 Err(Error::Client(error)) => tracing::debug!(%error, "cannot copy entries for now"),
                 Err(error) => return tracing::error!(%error, "no more entries will be cached"),
             }
-            let _ = timeout_at(until, self.reaches(latest + WRITE_ENTRIES)).await;
+            let _ = timeout_at(until, self.reaches(latest + COPY_ENTRIES)).await;
         }
     }
 
@@ -171,7 +171,7 @@ impl Entries {
             && Instant::now() < until
         {
             let (mut cursor, mut entries) =
-                (gap.start.max(gap.end.saturating_sub(WRITE_ENTRIES)), Vec::new());
+                (gap.start.max(gap.end.saturating_sub(COPY_ENTRIES)), Vec::new());
             let read = async {
                 while cursor < gap.end {
                     let began = Instant::now();

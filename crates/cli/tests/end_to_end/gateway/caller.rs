@@ -9,6 +9,7 @@ use std::{
     sync::Mutex,
 };
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tallyport::ports::Ports;
 use tallyport_client::{IdempotencyKey, unix_ms};
@@ -175,6 +176,10 @@ impl Process {
         command.args(["-c", &format!("ulimit -n {files} && exec \"$0\" {gateway}"), BINARY]);
         command.current_dir(scratch.path("."));
         Self { child: spawn(&mut command), command, _port: port }
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
     }
 
     /// Sends it SIGKILL.

@@ -6,6 +6,7 @@ mod catching_up;
 mod clocks;
 mod contract;
 mod crashes;
+mod crowds;
 mod entries;
 mod keys;
 mod transfers;

@@ -1,0 +1,74 @@
+//! The line refuses what has waited for the CPU, and nothing else.
+
+use std::{pin::pin, time::Duration};
+
+use futures::{future::join_all, poll};
+use tallyport_client::TokioClock;
+use tallyport_gateway::desk::line::{Behind, Line};
+use tokio::time::advance;
+
+const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_is_served_whole_if_the_thread_keeps_up() {
+    let ((line, moving), clock) = (Line::open(), TokioClock::default());
+    tokio::spawn(moving);
+    let verdicts = join_all((0..10_000).map(|_| line.pass(&clock))).await;
+    assert!(verdicts.iter().all(Result::is_ok));
+}
+
+#[tokio::test(start_paused = true)]
+async fn while_a_call_has_waited_long_new_ones_are_refused_at_once_and_afterwards_they_are_not() {
+    let ((line, moving), clock) = (Line::open(), TokioClock::default());
+    let [mut first, mut second, mut third] = [(); 3].map(|()| Box::pin(line.pass(&clock)));
+    assert!(poll!(&mut first).is_pending());
+    advance(millis(200)).await;
+    assert!(poll!(&mut second).is_pending());
+    advance(millis(100)).await;
+    assert_eq!(poll!(&mut third), Err(Behind).into());
+
+    tokio::spawn(moving);
+    assert_eq!([first.await, second.await, line.pass(&clock).await], [Ok(()), Ok(()), Ok(())]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_whose_turn_comes_too_late_is_refused() {
+    let ((line, moving), clock) = (Line::open(), TokioClock::default());
+    let mut call = pin!(line.pass(&clock));
+    assert!(poll!(&mut call).is_pending());
+    advance(millis(1_000)).await;
+    tokio::spawn(moving);
+    assert_eq!(call.await, Err(Behind));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_that_has_left_holds_nobody_up() {
+    let ((line, moving), clock) = (Line::open(), TokioClock::default());
+    assert!(poll!(Box::pin(line.pass(&clock))).is_pending());
+    advance(millis(1_000)).await;
+    tokio::spawn(moving);
+    assert_eq!(line.pass(&clock).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_round_of_the_thread_takes_only_so_much_new_work() {
+    let ((line, moving), clock) = (Line::open(), TokioClock::default());
+    let mut calls = Vec::from_iter((0..100).map(|_| Box::pin(line.pass(&clock))));
+    let mut round = async || {
+        let mut passed = 0;
+        for mut call in std::mem::take(&mut calls) {
+            match poll!(&mut call).is_ready() {
+                true => passed += 1,
+                false => calls.push(call),
+            }
+        }
+        passed
+    };
+    let mut moving = pin!(moving);
+    for due in [0, 64, 36] {
+        assert_eq!(round().await, due);
+        assert!(poll!(&mut moving).is_pending());
+    }
+}
