@@ -143,6 +143,10 @@ pub struct Timing {
     /// do. Otherwise it talks only to its home, which relays the other shards' proofs.
     #[serde(default, skip_serializing_if = "is_default")]
     pub follow_every_shard: bool,
+    /// How long before a proposal a gateway's one frame for it should arrive. With 0, every request
+    /// leaves at once.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub send_ahead_ms: u32,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -188,6 +192,7 @@ impl Timing {
             voting: Voting::ThroughLeader,
             in_step: false,
             follow_every_shard: false,
+            send_ahead_ms: 5,
         }
     }
 

@@ -121,8 +121,8 @@ pub enum ToClient {
     /// No block up to this height has used the id that was [asked about](ToReplica::IsUnused), and a
     /// later one could.
     Unused(Serial, u64),
-    /// The answer to a ping.
-    Pong(Serial),
+    /// The answer to a ping, with the date by which this replica would time a block.
+    Pong(Serial, u64),
 }
 
 /// Which entries are wanted.

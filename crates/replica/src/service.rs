@@ -80,7 +80,9 @@ impl Node {
             ToReplica::Relay(true) => self.collector.serve(client, &session.rights.cooperatives),
             ToReplica::Relay(false) => self.collector.release(client),
             ToReplica::Distrust => self.collector.distrust(client, now),
-            ToReplica::Ping(serial) => self.post.to_client(client, &ToClient::Pong(serial)),
+            ToReplica::Ping(serial) => {
+                self.post.to_client(client, &ToClient::Pong(serial, self.date_ms()))
+            }
             ToReplica::Submit(mut requests) => {
                 requests.truncate(MAX_ITEMS);
                 let own = &session.rights.cooperatives;

@@ -111,7 +111,7 @@ impl Core {
                 self.waits.bodies(now, from, &requests, &mut self.routes, &mut self.rng);
             }
             ToClient::Unused(serial, height) => self.on_unused(from, serial, height),
-            ToClient::Pong(serial) => self.routes.pong(now, from, serial),
+            ToClient::Pong(serial, date_ms) => self.routes.pong(now, from, serial, date_ms),
             ToClient::Busy(keys) => self.waits.busy(now, from, &keys),
             ToClient::Unavailable(serial) => {
                 self.questions.declined(now, from, serial, &mut self.routes)

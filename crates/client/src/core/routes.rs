@@ -9,6 +9,7 @@
 //! [relay](super::relay), and gives way to the other much sooner.
 
 mod relaying;
+mod soundings;
 
 use std::{array, collections::BTreeMap, mem, time::Duration};
 
@@ -17,6 +18,8 @@ use tallyport_protocol::{
     Header, Network, REPLICAS, ReplicaId, ShardId, Timing, leaders, wire::ToReplica,
 };
 
+pub use self::soundings::Departure;
+use self::soundings::Soundings;
 use super::{ReplicaSet, outbox::Outbox, relay::Relay, visits::Visits};
 use crate::clock::Moment;
 
@@ -76,6 +79,7 @@ struct Route {
     favourite: Option<ReplicaId>,
     /// The newest verified header, and when it arrived.
     tip: Option<(Header, Moment)>,
+    soundings: Soundings,
     /// When the shard counts as stalled, unless it delivers before.
     stalled_from: Moment,
     /// The probes left, and until when.
@@ -304,6 +308,7 @@ impl Route {
             in_use: false,
             favourite: None,
             tip: None,
+            soundings: Soundings::default(),
             stalled_from: Moment::ZERO,
             probes: (0, Moment::ZERO),
         }

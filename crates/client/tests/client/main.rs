@@ -13,6 +13,7 @@ mod reads;
 mod relays;
 mod routing;
 mod shards;
+mod shuttle;
 mod signing;
 mod stage;
 mod statements;

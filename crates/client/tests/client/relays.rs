@@ -126,9 +126,9 @@ async fn the_nearest_replica_becomes_the_relay_unless_it_has_just_been_outdone()
     let (stage, relay, standby) = gateway(Shards::new(16).apart(20)).await;
     let near = HOME.replicas().find(|it| ![relay, standby].contains(it)).unwrap();
     let survey = async |serial, lead_ms| {
-        stage.say(near, ToClient::Pong(serial));
+        stage.say(near, ToClient::Pong(serial, 0));
         pass(lead_ms).await;
-        [relay, standby].into_iter().for_each(|far| stage.say(far, ToClient::Pong(serial)));
+        [relay, standby].into_iter().for_each(|far| stage.say(far, ToClient::Pong(serial, 0)));
         appointed(&stage.heard_after(1).await)
     };
     assert_eq!(survey(1, 5).await, []);

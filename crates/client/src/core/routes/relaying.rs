@@ -52,7 +52,10 @@ impl Routes {
         }
     }
 
-    pub fn pong(&mut self, now: Moment, from: ReplicaId, serial: Serial) {
+    pub fn pong(&mut self, now: Moment, from: ReplicaId, serial: Serial, date_ms: u64) {
+        if !self.is_abroad(from.shard) {
+            self.shards[from.shard.index()].soundings.answered(from, serial, date_ms);
+        }
         let nearer = self.relay.as_mut().and_then(|relay| relay.pong(now, from, serial));
         if let Some(nearer) = nearer.filter(|it| self.shards[it.shard.index()].is_usable(now, *it))
         {
@@ -76,8 +79,9 @@ impl Routes {
     /// Makes a followed replica the relay if there is none, and looks for a nearer one now and then.
     pub(super) fn keep_relay(&mut self, now: Moment) {
         let Some(relay) = &mut self.relay else { return };
-        let (route, is_vacant) = (&self.shards[relay.home.index()], relay.holder().is_none());
+        let (route, is_vacant) = (&mut self.shards[relay.home.index()], relay.holder().is_none());
         if let Some(serial) = relay.survey(now) {
+            route.soundings.pinged(now, serial);
             for replica in relay.home.replicas().filter(|&it| route.is_usable(now, it)) {
                 self.outbox.send(replica, &ToReplica::Ping(serial));
             }

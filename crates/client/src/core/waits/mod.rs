@@ -8,6 +8,7 @@
 
 mod relayed;
 mod sending;
+mod shuttle;
 mod wait;
 
 use std::{
@@ -56,6 +57,7 @@ pub struct Waits {
     waits: BTreeMap<WaitId, Box<Wait>>,
     schedule: BTreeSet<(Moment, WaitId)>,
     queue: relayed::Queue,
+    shuttle: shuttle::Shuttle,
     calls: u64,
     lookups: usize,
     windows: BTreeMap<CooperativeId, Window>,
@@ -76,6 +78,7 @@ impl Waits {
             waits: BTreeMap::new(),
             schedule: BTreeSet::new(),
             queue: Vec::new(),
+            shuttle: Default::default(),
             calls: 0,
             lookups: 0,
             windows: BTreeMap::new(),
@@ -293,12 +296,14 @@ impl Waits {
         }
         // What was given up on has made room too.
         self.release(now, routes);
+        self.run_shuttle(now, routes);
         self.ask_replacements(routes);
         self.pay_visits(now, routes);
     }
 
     pub fn next_due(&self) -> Option<Moment> {
-        self.schedule.first().map(|&(due, _)| due)
+        let retry = self.schedule.first()?.0;
+        Some(self.shuttle.due().map_or(retry, |departure| departure.min(retry)))
     }
 
     /// Drops every wait.

@@ -73,7 +73,7 @@ impl Waits {
         let (id, mut wait) =
             self.wait(now, now_ms, Call::Submit { signed, digest, reply }, key, path);
         wait.repeat = sent_before || key.id.time_ms() + FRESH_FOR_MS < now_ms;
-        wait.unsent = Some(Unsent { submitted_ms: now_ms, patience });
+        wait.unsent = Some(Unsent { patience });
         if !sent_before && self.backlogs.defer(now, id, &wait.path) {
             wait.due = now.saturating_add(patience.duration()).min(wait.deadline);
             self.file(id, wait);
@@ -123,18 +123,13 @@ impl Waits {
 
     /// Sends a request that has entered its backlogs, and files its wait.
     fn send(&mut self, now: Moment, id: WaitId, mut wait: Box<Wait>, routes: &mut Routes) {
-        let (Call::Submit { signed, .. }, Some(unsent)) = (&wait.call, wait.unsent.take()) else {
-            unreachable!("a submission is sent once")
-        };
-        let now_ms = unsent.submitted_ms + (now - wait.began).as_millis() as u64;
+        wait.unsent.take().expect("a submission is sent once");
+        wait.date_ms += (now - wait.began).as_millis() as u64;
         self.window(wait.key.submitter).note_sent(wait.key.id);
         wait.path.shards.iter().for_each(|&shard| routes.follow(now, shard));
-        let proposers = routes.proposers(now, now_ms, wait.path.home);
-        for (replica, due) in proposers.into_iter().flatten() {
-            routes.outbox.submit(replica, signed, due);
-        }
-        wait.begin(now, self.block_time, proposers.map(|proposer| Some(proposer?.0)));
+        wait.begin(now, self.block_time, [None; 2]);
         self.file(id, wait);
+        self.dispatch(now, id, routes);
     }
 
     fn window(&mut self, submitter: CooperativeId) -> &mut Window {

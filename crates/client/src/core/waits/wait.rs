@@ -77,7 +77,7 @@ pub struct Wait {
     pub repeat: bool,
     /// How often it has been overdue.
     pub retries: u32,
-    /// The date at which the call was made.
+    /// The date when it [began](Self::began).
     pub date_ms: u64,
     /// Once it awaits [relayed](super::relayed) proofs: from when it may dial their shards.
     pub dials_from: Option<Moment>,
@@ -90,8 +90,6 @@ pub struct Wait {
 }
 
 pub struct Unsent {
-    /// The date at which it was submitted.
-    pub submitted_ms: u64,
     pub patience: Patience,
 }
 

@@ -1,0 +1,147 @@
+//! One frame for each block of home, which [leaves](crate::core::routes::Departure) just in time for it.
+//!
+//! A packet costs more than the requests in it, and a request that reaches a proposer early only waits
+//! there. So requests wait here instead. Each rides in the frames of up to f + 1 proposers, of which one
+//! is correct, and gets off once home has decided it.
+//!
+//! | A request that | Goes |
+//! |---|---|
+//! | Is the only one aboard, or has other payers | At once |
+//! | Has not been sent | In the next frame |
+//! | Has been sent, and could not have been decided yet | In any frame that goes anyway |
+//! | Should have been decided | In the next frame |
+//!
+//! Without a forecast, or with no seat left, a request goes straight to two likely proposers.
+
+use std::mem;
+
+use tallyport_protocol::{FAULTS, ReplicaId, ShardId, SignedRequest};
+
+use super::{
+    WaitId, Waits,
+    wait::{Call, Wait},
+};
+use crate::{
+    clock::Moment,
+    core::routes::{Departure, Routes},
+};
+
+/// So many requests share the cost of any packet. More would mean a queue, which copies only lengthen.
+const SEATS: usize = 512;
+
+/// Two forecasts that are this close are of one block.
+const SAME_SLOT_MS: u64 = 10;
+
+/// The requests on their way to home. Only a client that has one home takes soundings.
+#[derive(Default)]
+pub(super) struct Shuttle {
+    /// Each with the moment from which it is worth a frame of its own.
+    riders: Vec<(WaitId, Moment)>,
+    /// The slot of the last block whose frame has left.
+    served_ms: u64,
+    /// When the next frame leaves.
+    due: Option<Moment>,
+}
+
+impl Shuttle {
+    pub fn due(&self) -> Option<Moment> {
+        self.due
+    }
+
+    /// Those of the blocks after the last that has had its frame.
+    fn departures<'a>(
+        &self,
+        now: Moment,
+        home: ShardId,
+        routes: &'a Routes,
+    ) -> impl Iterator<Item = Departure> + use<'a> {
+        let served_ms = self.served_ms;
+        routes.departures(now, home).filter(move |it| it.due_ms.abs_diff(served_ms) > SAME_SLOT_MS)
+    }
+}
+
+impl Waits {
+    /// Starts a request that has been filed on its way to home.
+    pub(super) fn dispatch(&mut self, now: Moment, id: WaitId, routes: &mut Routes) {
+        self.run_shuttle(now, routes);
+        let Self { waits, shuttle, .. } = self;
+        let wait = waits.get_mut(&id).expect("it has been filed");
+        let next = shuttle.departures(now, wait.path.home, routes).next();
+        let Some(next) = next.filter(|_| shuttle.riders.len() < SEATS) else {
+            return wait.send_to_two(now, routes);
+        };
+        // Home tells the other payers' shards as soon as it has the request, and they too need blocks.
+        let has_other_payers = wait.signed().is_some_and(|it| it.signatures.len() > 1);
+        let mut wanted = Moment::ZERO;
+        if shuttle.riders.is_empty() || has_other_payers {
+            wanted = next.decided_by;
+            wait.send_to(now, next.to, routes);
+        }
+        shuttle.riders.push((id, wanted));
+        let due = next.at.max(wanted);
+        shuttle.due = Some(shuttle.due.map_or(due, |old| old.min(due)));
+    }
+
+    /// Sends the frame that is due, if one is, and sets the time of the next.
+    pub(super) fn run_shuttle(&mut self, now: Moment, routes: &mut Routes) {
+        let Self { waits, shuttle, .. } = self;
+        while shuttle.due.take_if(|due| *due <= now).is_some() {
+            shuttle
+                .riders
+                .retain(|(id, _)| waits.get_mut(id).is_some_and(|it| it.needs_a_proposer()));
+            let Some(home) = shuttle.riders.first().map(|(id, _)| waits[id].path.home) else {
+                return;
+            };
+            let is_wanted = |Departure { to, at, .. }: &Departure| {
+                shuttle.riders.iter().any(|(id, from)| from <= at && !waits[id].was_sent_to(*to))
+            };
+            let Some(next) = shuttle.departures(now, home, routes).find(is_wanted) else {
+                for (id, _) in mem::take(&mut shuttle.riders) {
+                    waits.entry(id).and_modify(|wait| wait.send_to_two(now, routes));
+                }
+                return;
+            };
+            shuttle.due = Some(next.at);
+            if next.at <= now {
+                shuttle.served_ms = next.due_ms;
+                for (id, wanted) in &mut shuttle.riders {
+                    waits.entry(*id).and_modify(|wait| wait.send_to(now, next.to, routes));
+                    *wanted = if *wanted <= next.at { next.decided_by } else { *wanted };
+                }
+            }
+        }
+    }
+}
+
+impl Wait {
+    fn signed(&self) -> Option<&SignedRequest> {
+        match &self.call {
+            Call::Submit { signed, .. } => Some(signed),
+            Call::Lookup { .. } => None,
+        }
+    }
+
+    fn needs_a_proposer(&mut self) -> bool {
+        self.missing(self.path.home).is_some_and(|home| home.asked.len() <= FAULTS)
+    }
+
+    fn was_sent_to(&self, replica: ReplicaId) -> bool {
+        self.parts.iter().any(|part| part.shard == replica.shard && part.asked.contains(replica))
+    }
+
+    /// Has the request go to a replica of home by `due`, unless it has been there.
+    fn send_to(&mut self, due: Moment, replica: ReplicaId, routes: &mut Routes) {
+        if self.missing(replica.shard).is_some_and(|home| home.asked.insert(replica))
+            && let Some(signed) = self.signed()
+        {
+            routes.outbox.submit(replica, signed, due);
+        }
+    }
+
+    fn send_to_two(&mut self, now: Moment, routes: &mut Routes) {
+        let now_ms = self.date_ms + (now - self.began).as_millis() as u64;
+        for (replica, due) in routes.proposers(now, now_ms, self.path.home).into_iter().flatten() {
+            self.send_to(due, replica, routes);
+        }
+    }
+}

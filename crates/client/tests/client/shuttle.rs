@@ -1,0 +1,147 @@
+//! A gateway sends one frame for each block of home, just in time by its leader's clock.
+
+use std::{
+    collections::BTreeSet,
+    sync::mpsc::{self, Receiver},
+};
+
+use tallyport_client::{Config, Credentials};
+use tallyport_protocol::{
+    CooperativeId, FAULTS, REPLICAS, SignedRequest, leaders,
+    wire::{ToClient, ToReplica},
+};
+use tokio::time::Instant;
+
+use crate::{
+    shards::Shards,
+    stage::{HOME, Stage, pass},
+};
+
+const INTERVAL_MS: u64 = 40;
+
+/// The slot of block 10, which is at the start. The client's own date is years from it.
+const START_MS: u64 = 1_000_000 * INTERVAL_MS;
+
+/// How far ahead each replica's clock is.
+const SKEWS_MS: [u64; REPLICAS] = [0, 9, 3, 0, 12, 6, 1];
+
+/// A frame of requests, with its receiver's index and what that replica's clock showed.
+struct Frame {
+    to: u8,
+    date_ms: u64,
+    requests: Vec<SignedRequest>,
+}
+
+/// A gateway that has sounded its home, and seen block 10 with this beat.
+async fn gateway(skews_ms: [u64; REPLICAS], beat_ms: u16) -> (Stage, Receiver<Frame>) {
+    let shards = Shards::new(16).apart(20);
+    assert_eq!(u64::from(shards.network.timing().block_interval_ms), INTERVAL_MS);
+    let cooperatives = [(CooperativeId(0), shards.keyring.cooperatives[0].clone())].into();
+    let credentials = Credentials { cooperatives, auditor: None };
+    let stage = Stage::acting_for(credentials, shards, Config::default(), 0);
+    let (start, (frames, received)) = (Instant::now(), mpsc::channel());
+    stage.script(move |replica, message| {
+        let (to, elapsed_ms) = (replica.index, start.elapsed().as_millis() as u64);
+        let date_ms = START_MS + elapsed_ms + skews_ms[usize::from(to)];
+        match message.clone() {
+            ToReplica::Ping(serial) => return Some(ToClient::Pong(serial, date_ms)),
+            ToReplica::Submit(requests) => frames.send(Frame { to, date_ms, requests }).unwrap(),
+            _ => {}
+        }
+        None
+    });
+    let request = stage.transfer(&[0]);
+    let call = stage.client.submit(request.clone());
+    pass(50).await;
+    decide(&stage, &request, beat_ms);
+    call.await.unwrap();
+    received.try_iter().for_each(drop);
+    (stage, received)
+}
+
+fn decide(stage: &Stage, request: &SignedRequest, beat_ms: u16) {
+    let mut block = stage.shards.commit(HOME, 10, request);
+    let mut header = block.finality.certified.header;
+    (header.time_ms, header.beat_ms) = (START_MS, beat_ms);
+    block.finality.certified = stage.shards.certify(header);
+    stage.say(HOME.replica(0), block);
+}
+
+/// Submits a request every 2 ms for 400 ms.
+async fn flow(stage: &Stage) -> Vec<SignedRequest> {
+    let requests = Vec::from_iter((0..200).map(|_| stage.transfer(&[0])));
+    for request in &requests {
+        drop(stage.client.submit(request.clone()));
+        pass(2).await;
+    }
+    requests
+}
+
+/// The view of the block that a frame is in time for, and how early it is.
+fn target(frame: &Frame) -> (u64, u64) {
+    let slot_ms = frame.date_ms.next_multiple_of(INTERVAL_MS);
+    (10 + (slot_ms - START_MS) / INTERVAL_MS, slot_ms - frame.date_ms)
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_leader_gets_one_frame_just_before_its_slot_by_its_own_clock() {
+    let (stage, frames) = gateway(SKEWS_MS, INTERVAL_MS as u16).await;
+    flow(&stage).await;
+    let frames = Vec::from_iter(frames.try_iter());
+    assert_eq!((frames[0].requests.len(), frames.len()), (1, 11), "the first goes alone");
+    let ahead_ms = u64::from(stage.shards.network.timing().send_ahead_ms);
+    for (frame, view) in frames[1..].iter().zip(12..) {
+        assert_eq!((frame.to, target(frame)), (leaders::leader(HOME, view), (view, ahead_ms)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_request_soon_reaches_more_proposers_than_can_lie() {
+    let (stage, frames) = gateway(SKEWS_MS, INTERVAL_MS as u16).await;
+    let requests = flow(&stage).await;
+    pass(5 * INTERVAL_MS).await;
+    let frames = Vec::from_iter(frames.try_iter());
+    for request in &requests {
+        let trips = Vec::from_iter(frames.iter().filter(|it| it.requests.contains(request)));
+        let soon = trips.iter().filter(|it| target(it).0 <= target(trips[0]).0 + 4);
+        assert_eq!(BTreeSet::from_iter(soon.map(|it| it.to)).len(), FAULTS + 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_request_that_is_decided_in_good_time_costs_one_frame() {
+    let (stage, frames) = gateway(SKEWS_MS, INTERVAL_MS as u16).await;
+    for _ in 0..2 {
+        let request = stage.transfer(&[0]);
+        drop(stage.client.submit(request.clone()));
+        pass(1).await;
+        assert_eq!(frames.try_iter().count(), 1, "it does not wait");
+        pass(70).await;
+        decide(&stage, &request, INTERVAL_MS as u16);
+        pass(8 * INTERVAL_MS - 71).await;
+        assert_eq!(frames.try_iter().count(), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn liars_false_clocks_move_no_frame_but_their_own() {
+    let (stage, frames) = gateway([0, 9, 3, 1 << 62, 12, 60_000, 1], INTERVAL_MS as u16).await;
+    flow(&stage).await;
+    let correct = frames.try_iter().skip(1).filter(|frame| ![3, 5].contains(&frame.to));
+    let views = (12..22).filter(|&view| ![3, 5].contains(&leaders::leader(HOME, view)));
+    assert_eq!(
+        Vec::from_iter(correct.map(|it| target(&it))),
+        Vec::from_iter(views.map(|it| (it, 5)))
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_held_back_from_an_idle_shard_which_proposes_as_soon_as_it_has_work() {
+    let (stage, frames) = gateway(SKEWS_MS, 200).await;
+    for _ in 0..10 {
+        let request = stage.transfer(&[0]);
+        drop(stage.client.submit(request.clone()));
+        pass(4).await;
+        assert!(frames.try_iter().any(|frame| frame.requests.contains(&request)));
+    }
+}
