@@ -26,6 +26,9 @@ pub struct LatencyArgs {
     /// For how many simulated seconds
     #[arg(long, value_name = "T", default_value_t = 10.0)]
     seconds: f64,
+    /// How many of those to leave out of the figures, while streams between shards are still cold
+    #[arg(long, value_name = "T", default_value_t = 0)]
+    run_up: u16,
     /// What the workload and the network are drawn from
     #[arg(long, value_name = "N", default_value_t = 0)]
     seed: u64,
@@ -43,9 +46,15 @@ pub struct LatencyArgs {
 impl LatencyArgs {
     pub fn time(self) -> Result<Timed> {
         let Self { geography, workload, rate, surge, seconds, seed, trouble, settings, .. } = self;
+        let run_up_us = u64::from(self.run_up) * 1_000_000;
         let events = self.trace.map(|filter| filter.parse()).transpose().context("--trace")?;
         let trace =
             workload.generate_with_surge(self.size.resolve(None), rate, surge, seconds, seed)?;
-        stopwatch::time_under(Conditions { settings, trouble, events }, geography, &trace, seed)
+        stopwatch::time_under(
+            Conditions { settings, trouble, run_up_us, events },
+            geography,
+            &trace,
+            seed,
+        )
     }
 }

@@ -24,7 +24,7 @@ mod sightings;
 mod sites;
 mod trouble;
 
-use std::{collections::BTreeMap, fmt, mem, pin::pin, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fmt, mem, ops::Range, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures::{
@@ -128,6 +128,8 @@ pub struct Conditions {
     pub settings: Settings,
     /// The faults.
     pub trouble: Trouble,
+    /// Transfers that are due before this are played, and left out of every figure.
+    pub run_up_us: u64,
     /// Which events go to standard error.
     pub events: Option<EnvFilter>,
 }
@@ -139,18 +141,20 @@ pub fn time(geography: Geography, trace: &Trace, seed: u64) -> Result<Timed> {
 
 /// Plays a trace's transfers.
 pub fn time_under(
-    Conditions { settings, trouble, events }: Conditions,
+    Conditions { settings, trouble, run_up_us, events }: Conditions,
     geography: Geography,
     trace: &Trace,
     seed: u64,
 ) -> Result<Timed> {
     ensure!(geography.sites > 0, "a network needs a site");
+    let measured = run_up_us..trace.last_us();
     let (size, mut rng) = (*trace.size(), ChaCha8Rng::seed_from_u64(seed));
     let (network, keys) = found(geography, size, &settings, &mut rng)?;
     let timing = network.timing().clone();
-    let blows = trouble.blows(&network, geography.sites.into(), trace.last_us(), seed, &mut rng)?;
+    let blows =
+        trouble.blows(&network, geography.sites.into(), measured.clone(), seed, &mut rng)?;
     let liars = trouble.faults.map(|it| it.liars(size.shards, seed)).unwrap_or_default();
-    let (played, costs, sightings) = Time::run(seed, async |time| {
+    let (mut played, costs, sightings) = Time::run(seed, async |time| {
         let _printing = events.map(|filter| print_events(filter, &time));
         trouble.misset_clocks(&time, &mut aside(&rng, 1));
         let sites = Sites::start(&time, geography, network.clone());
@@ -159,7 +163,7 @@ pub fn time_under(
         let mut scene = Scene { time, sites: sites.clone(), network, keys: &keys, rng };
         let clients = Vec::from_iter((0..size.cooperatives).map(|number| scene.connect(number)));
         let suffering = join(join_all(blows.iter().map(|&it| fleet.suffer(it))), pending::<()>());
-        let playing = join(scene.play(trace, &clients), count(&sites, &fleet, trace));
+        let playing = join(scene.play(trace, &clients), count(&sites, &fleet, measured));
         let Either::Left(((played, costs), _)) = select(pin!(playing), pin!(suffering)).await
         else {
             unreachable!("the suffering has no end")
@@ -167,6 +171,7 @@ pub fn time_under(
         (played, costs, sites.state.lock().wires.sightings.take())
     });
 
+    played.retain(|(record, _)| trace.due_us(record.op) >= run_up_us);
     let history = Vec::from_iter(played.iter().map(|(record, _)| record.clone()));
     let Service { latency_ms, cross_shard_latency_ms, failed_share, reasons, per_second, .. } =
         Service::measure(trace, &history, trace.last_us());
@@ -203,10 +208,10 @@ pub fn time_under(
     })
 }
 
-/// Counts what is done while the load is offered.
-async fn count(sites: &Sites, fleet: &Fleet<'_>, trace: &Trace) -> Costs {
-    let length = Duration::from_micros(trace.last_us());
-    sites.time.sleep_until(WARMING).await;
+/// Counts what is done in this part of the load.
+async fn count(sites: &Sites, fleet: &Fleet<'_>, measured_us: Range<u64>) -> Costs {
+    let length = Duration::from_micros(measured_us.end.saturating_sub(measured_us.start));
+    sites.time.sleep_until(WARMING + Duration::from_micros(measured_us.start)).await;
     sites.state.lock().wires.meter = Default::default();
     let earlier_fsyncs = fleet.fsyncs();
     sites.time.sleep(length).await;

@@ -1,5 +1,7 @@
 //! The faults of a run: a named [schedule](Faults), and mishaps that befall whole machines or sites.
 
+use std::ops::Range;
+
 use anyhow::{Result, ensure};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -67,12 +69,12 @@ impl Trouble {
         &self,
         network: &Network,
         sites: usize,
-        duration_us: u64,
+        measured_us: Range<u64>,
         seed: u64,
         rng: &mut ChaCha8Rng,
     ) -> Result<Vec<Blow>> {
         let (shards, mut blows) = (network.shards().len() as u16, Vec::new());
-        for strike in self.faults.iter().flat_map(|it| it.schedule(shards, duration_us, seed)) {
+        for strike in self.faults.iter().flat_map(|it| it.schedule(shards, measured_us.end, seed)) {
             let is_known = matches!(strike.harm, Harm::Pause | Harm::Kill | Harm::Restart);
             ensure!(is_known, "only `run` can play that schedule");
             blows.push(Blow {
@@ -84,7 +86,8 @@ impl Trouble {
                 most_out: strike.most_out,
             });
         }
-        let part_us = duration_us / self.mishaps.len().max(1) as u64;
+        let part_us =
+            measured_us.end.saturating_sub(measured_us.start) / self.mishaps.len().max(1) as u64;
         for (turn, mishap) in (0..).zip(&self.mishaps) {
             let (health, groups) = match mishap {
                 Mishap::PowerCut => (Health::Unpowered, sites * MACHINES_PER_SITE),
@@ -95,7 +98,7 @@ impl Trouble {
                 rng.random_range(0..groups.min(usize::from(shards) * usize::from(REPLICAS)));
             let replicas = network.shards().flat_map(|shard| shard.replicas());
             blows.extend(replicas.filter(|&id| place(id) % groups == group).map(|id| Blow {
-                at_us: turn * part_us + part_us / 8,
+                at_us: measured_us.start + turn * part_us + part_us / 8,
                 shard: id.shard.0,
                 target: Target::Replica(id.index),
                 health,
