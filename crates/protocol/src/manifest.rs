@@ -145,7 +145,7 @@ pub struct Timing {
     pub follow_every_shard: bool,
     /// How long before a proposal a gateway's one frame for it should arrive. With 0, every request
     /// leaves at once.
-    #[serde(default, skip_serializing_if = "is_zero")]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub send_ahead_ms: u32,
 }
 
@@ -176,6 +176,9 @@ impl Voting {
 /// From this round trip on, a crossing saved is worth the packets of [`Voting::Direct`].
 const DISTANT_MS: u32 = 8;
 
+/// What a frame is allowed for timers that ring late, and for the way through two kernels.
+const SEND_AHEAD_MS: u32 = 5;
+
 /// What a block is allowed for execution and for its writes to disk.
 const WORK_MS: u32 = 10;
 
@@ -192,7 +195,7 @@ impl Timing {
             voting: Voting::ThroughLeader,
             in_step: false,
             follow_every_shard: false,
-            send_ahead_ms: 5,
+            send_ahead_ms: 0,
         }
     }
 
@@ -217,6 +220,7 @@ impl Timing {
             leader_timeout_ms: heartbeat_ms + slack_ms,
             round_trip_ms,
             voting,
+            send_ahead_ms: if round_trip_ms < DISTANT_MS { 0 } else { SEND_AHEAD_MS },
             ..local
         }
     }

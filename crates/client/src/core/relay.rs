@@ -37,7 +37,8 @@ pub struct Relay {
     holder: Option<(ReplicaId, Moment)>,
     /// How much sooner than the relay a replica must answer to be nearer. Zero in a network of one site.
     margin: Duration,
-    survey: Survey,
+    /// Absent if neither the choice of a relay nor the timing of frames needs one.
+    survey: Option<Survey>,
     records: [Record; REPLICAS],
 }
 
@@ -70,7 +71,8 @@ pub enum Verdict {
 impl Relay {
     pub fn new(home: ShardId, timing: &Timing) -> Self {
         let margin = Duration::from_millis(timing.crossing_ms());
-        Self { home, holder: None, margin, survey: Survey::default(), records: Default::default() }
+        let survey = (!margin.is_zero() || timing.send_ahead_ms > 0).then(Survey::default);
+        Self { home, holder: None, margin, survey, records: Default::default() }
     }
 
     pub fn holder(&self) -> Option<ReplicaId> {
@@ -106,25 +108,24 @@ impl Relay {
 
     /// Begins a survey if one is due, and returns the serial of its pings.
     pub fn survey(&mut self, now: Moment) -> Option<Serial> {
-        if self.margin.is_zero() || now < self.survey.next {
-            return None;
-        }
-        let period = if self.survey.serial == 0 { FIRST_PERIOD } else { SURVEY_PERIOD };
-        self.survey = Survey { serial: self.survey.serial + 1, next: now + period, first: None };
-        Some(self.survey.serial)
+        let survey = self.survey.as_mut().filter(|survey| survey.next <= now)?;
+        let period = if survey.serial == 0 { FIRST_PERIOD } else { SURVEY_PERIOD };
+        *survey = Survey { serial: survey.serial + 1, next: now + period, first: None };
+        Some(survey.serial)
     }
 
     /// Takes the answer to a ping. Returns a replica that has proved to be nearer than the relay.
     pub fn pong(&mut self, now: Moment, from: ReplicaId, serial: Serial) -> Option<ReplicaId> {
-        if from.shard != self.home || serial != self.survey.serial {
+        let (holder, survey) = (self.holder(), self.survey.as_mut()?);
+        if from.shard != self.home || serial != survey.serial || self.margin.is_zero() {
             return None;
         }
-        if self.holder() == Some(from) {
-            let (first, at) = self.survey.first.replace((from, now))?;
+        if holder == Some(from) {
+            let (first, at) = survey.first.replace((from, now))?;
             return (first != from && at + self.margin <= now).then_some(first);
         }
         if self.records[usize::from(from.index)].barred_until <= now {
-            self.survey.first.get_or_insert((from, now));
+            survey.first.get_or_insert((from, now));
         }
         None
     }

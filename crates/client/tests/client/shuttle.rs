@@ -64,17 +64,17 @@ fn decide(stage: &Stage, request: &SignedRequest, beat_ms: u16) {
     let mut header = block.finality.certified.header;
     (header.time_ms, header.beat_ms) = (START_MS, beat_ms);
     block.finality.certified = stage.shards.certify(header);
-    stage.say(HOME.replica(0), block);
+    HOME.replicas().for_each(|replica| stage.say(replica, block.clone()));
 }
 
-/// Submits a request every 2 ms for 400 ms.
-async fn flow(stage: &Stage) -> Vec<SignedRequest> {
-    let requests = Vec::from_iter((0..200).map(|_| stage.transfer(&[0])));
-    for request in &requests {
+/// Submits a request every 4 ms for 400 ms. Each is decided 80 ms later.
+async fn flow(stage: &Stage) {
+    let requests = Vec::from_iter((0..100).map(|_| stage.transfer(&[0])));
+    for (number, request) in requests.iter().enumerate() {
         drop(stage.client.submit(request.clone()));
-        pass(2).await;
+        number.checked_sub(20).inspect(|&old| decide(stage, &requests[old], INTERVAL_MS as u16));
+        pass(4).await;
     }
-    requests
 }
 
 /// The view of the block that a frame is in time for, and how early it is.
@@ -98,7 +98,11 @@ async fn each_leader_gets_one_frame_just_before_its_slot_by_its_own_clock() {
 #[tokio::test(start_paused = true)]
 async fn every_request_soon_reaches_more_proposers_than_can_lie() {
     let (stage, frames) = gateway(SKEWS_MS, INTERVAL_MS as u16).await;
-    let requests = flow(&stage).await;
+    let requests = Vec::from_iter((0..6).map(|_| stage.transfer(&[0])));
+    for request in &requests {
+        drop(stage.client.submit(request.clone()));
+        pass(17).await;
+    }
     pass(5 * INTERVAL_MS).await;
     let frames = Vec::from_iter(frames.try_iter());
     for request in &requests {

@@ -131,7 +131,7 @@ impl Wait {
 
     /// Has the request go to a replica of home by `due`, unless it has been there.
     fn send_to(&mut self, due: Moment, replica: ReplicaId, routes: &mut Routes) {
-        if self.missing(replica.shard).is_some_and(|home| home.asked.insert(replica))
+        if self.missing(replica.shard).is_none_or(|home| home.asked.insert(replica))
             && let Some(signed) = self.signed()
         {
             routes.outbox.submit(replica, signed, due);
