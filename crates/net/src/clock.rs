@@ -15,6 +15,10 @@ pub trait Clock: Send + Sync + 'static {
 
     /// Resolves once [`Self::elapsed`] has reached `elapsed`.
     fn sleep_until(&self, elapsed: Duration) -> BoxFuture<'static, ()>;
+
+    /// Says that the caller has just executed this many legs, and checked this many signatures. Real
+    /// time has passed by itself, and a simulated clock can make it.
+    fn worked(&self, _legs: u32, _signatures: usize) {}
 }
 
 /// The system's time since the Unix epoch. Whatever runs in the simulator asks its [`Clock`] instead.

@@ -78,6 +78,7 @@ impl Node {
             let (parent, began) = (self.rehearsals.draft(plan.parent), self.clock.elapsed());
             let draft = self.chain.rehearse(&plan, parent, &self.tag_keys, &mut self.rng, overhear);
             if let Some(draft) = draft {
+                self.clock.worked(plan.inputs.weight(), 0);
                 let (weight, ready) = (plan.inputs.weight(), self.clock.elapsed());
                 self.pace.executed(weight, ready - began);
                 done = Some(Rehearsed { digest: draft.header().digest(), draft, weight, ready });

@@ -30,6 +30,7 @@ mod gateways;
 mod hosts;
 mod inquest;
 mod junk;
+pub mod overload;
 mod quorums;
 mod readers;
 mod replicas;

@@ -1,6 +1,6 @@
 //! Traffic, generated from a seed.
 //!
-//! Arrivals are Poisson. 70% of transfers are on one shard, and 10% each on two, three and four.
+//! Arrivals are Poisson. Usually 70% of transfers are on one shard, and 10% each on two, three and four.
 //! A network with fewer shards, or too few accounts for a payroll, gets as many as it has.
 
 mod population;
@@ -25,6 +25,7 @@ use crate::{
 
 /// How many shards a transfer is on: each entry is as likely.
 const SPANS: [usize; 10] = [1, 1, 1, 1, 1, 1, 1, 2, 3, 4];
+const LOPSIDED_SPANS: [usize; 10] = [1, 1, 2, 2, 2, 2, 2, 3, 3, 4];
 const READS_PER_TRANSFER: f64 = 0.05;
 const PAYROLL_LEGS: usize = 100;
 const MAX_TRANSFERS: f64 = 1e9;
@@ -39,6 +40,17 @@ const UNKNOWN_PAYEES: f64 = 0.002;
 const HOT: f64 = 0.05;
 const REFUNDS: f64 = 0.001;
 
+/// A few cooperatives are one in so many, and at least two.
+const FEW_IN: u32 = 50;
+
+/// The share of `lopsided` that the same few pay, besides their part of the rest.
+const LOPSIDED: f64 = 0.6;
+
+/// When in each period a sale is on, and how long it takes to double the load.
+const SALE_PERIOD_S: f64 = 8.0;
+const SALE_S: Range<f64> = 3.0..6.0;
+const SALE_CLIMB_S: f64 = 0.5;
+
 /// A kind of traffic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -51,6 +63,12 @@ pub enum Workload {
     HotPayer,
     /// Even traffic with one leg per shard (two if single-shard), no declines and no reads.
     Uniform,
+    /// `clearing`, and for 3 s in every 8 as much again, all paid by a few cooperatives.
+    Sale,
+    /// `clearing`, with 80% of transfers across shards, and 60% paid by a few cooperatives.
+    Lopsided,
+    /// Every transfer pays one account.
+    OneMerchant,
 }
 
 impl Workload {
@@ -94,6 +112,7 @@ impl Workload {
         Ok(iter::from_fn(move || {
             let is_surging = (0.25..0.75).contains(&(now_s / seconds));
             let rate = if is_surging { rate * surge } else { rate };
+            let rate = rate * generator.move_to(now_s);
             now_s += generator.rng.sample::<f64, _>(Exp1) / (rate * (1.0 + reads));
             if now_s >= seconds {
                 return None;
@@ -110,12 +129,20 @@ pub fn middle_half(duration_us: u64) -> Range<u64> {
     duration_us / 4..duration_us / 4 * 3
 }
 
-/// The hot account's part in a transfer.
+/// The part that a chosen account has in a transfer.
 #[derive(Clone, Copy, PartialEq)]
 enum Role {
     None,
     Payer,
     Payee,
+}
+
+/// A few cooperatives that pay a share of the transfers.
+#[derive(Default)]
+struct Few {
+    /// Each with its shard.
+    cooperatives: Vec<(Rank, u32)>,
+    share: f64,
 }
 
 /// The shards of a transfer's legs.
@@ -133,6 +160,7 @@ struct Generator {
     purses: Purses,
     /// It is on the shard of rank 0.
     hot: Account,
+    few: Few,
 }
 
 impl Generator {
@@ -140,7 +168,43 @@ impl Generator {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let population = Population::new(&size, workload != Workload::Uniform, &mut rng);
         let hot = population.quiet_member_of_busiest();
-        Self { workload, size, rng, population, purses: Purses::new(size), hot }
+        Self {
+            workload,
+            size,
+            rng,
+            population,
+            purses: Purses::new(size),
+            hot,
+            few: Few::default(),
+        }
+    }
+
+    /// Returns how many times the usual load there is at this time.
+    fn move_to(&mut self, now_s: f64) -> f64 {
+        let phase_s = now_s % SALE_PERIOD_S;
+        let (share, load) = match self.workload {
+            Workload::Lopsided => (LOPSIDED, 1.0),
+            Workload::Sale if SALE_S.contains(&phase_s) => {
+                let extra = ((phase_s - SALE_S.start) / SALE_CLIMB_S).min(1.0);
+                (extra / (1.0 + extra), 1.0 + extra)
+            }
+            _ => (0.0, 1.0),
+        };
+        if self.few.share == 0.0 && share > 0.0 {
+            let count = (self.size.cooperatives / FEW_IN).max(2);
+            self.few.cooperatives = self.population.any_cooperatives(count, &mut self.rng);
+        }
+        self.few.share = share;
+        load
+    }
+
+    /// Draws a payer among the few, if it is their turn.
+    fn payer_of_the_few(&mut self) -> Option<(Rank, Account)> {
+        let Self { few: Few { cooperatives, share }, rng, .. } = self;
+        (*share > 0.0 && rng.random_bool(*share)).then(|| {
+            let (shard, cooperative) = cooperatives[rng.random_range(0..cooperatives.len())];
+            (shard, self.population.member_of(cooperative, rng))
+        })
     }
 
     fn read(&mut self) -> Action {
@@ -150,10 +214,13 @@ impl Generator {
     }
 
     fn transfer(&mut self) -> Action {
-        let role = self.role();
-        let shards = self.shards(role);
+        let (role, (shard, account)) = match self.payer_of_the_few() {
+            Some(payer) => (Role::Payer, payer),
+            None => (self.role(), (0, self.hot)),
+        };
+        let shards = self.shards(role, shard);
         let shape = self.shape(shards);
-        let accounts = self.accounts(&shape, role);
+        let accounts = self.accounts(&shape, role, account);
         let (payers, payees) = accounts.split_at(shape.payers);
         let mut transfer = self.price(payers, payees);
         self.spoil(&mut transfer);
@@ -164,6 +231,7 @@ impl Generator {
     fn role(&mut self) -> Role {
         let draw: f64 = self.rng.random();
         match self.workload {
+            Workload::OneMerchant => Role::Payee,
             Workload::HotMerchant if draw < HOT => Role::Payee,
             Workload::HotMerchant if draw < HOT + REFUNDS => Role::Payer,
             Workload::HotPayer if draw < HOT => Role::Payer,
@@ -173,12 +241,17 @@ impl Generator {
         }
     }
 
-    /// Distinct shards, home first. A hot payee's is last.
-    fn shards(&mut self, role: Role) -> Vec<Rank> {
+    /// Distinct shards, home first. A chosen payee's is last.
+    fn shards(&mut self, role: Role, chosen: Rank) -> Vec<Rank> {
         let population = &self.population;
-        let first = if role == Role::None { population.shard(&[], &mut self.rng) } else { 0 };
+        let first = if role == Role::None { population.shard(&[], &mut self.rng) } else { chosen };
         let least = if population.capacity(first) < 2 { 2 } else { 1 };
-        let span = SPANS[self.rng.random_range(0..SPANS.len())].max(least);
+        let spans = match self.workload {
+            Workload::Lopsided => LOPSIDED_SPANS,
+            Workload::OneMerchant => [2; _],
+            _ => SPANS,
+        };
+        let span = spans[self.rng.random_range(0..spans.len())].max(least);
         let mut shards = vec![first];
         while shards.len() < span.min(population.shard_count()) {
             shards.push(population.shard(&shards, &mut self.rng));
@@ -219,11 +292,11 @@ impl Generator {
     }
 
     /// A different account for each leg.
-    fn accounts(&mut self, shape: &Shape, role: Role) -> Vec<Account> {
+    fn accounts(&mut self, shape: &Shape, role: Role, chosen: Account) -> Vec<Account> {
         let (mut accounts, others) = match role {
             Role::None => (Vec::new(), &shape.legs[..]),
-            Role::Payer => (vec![self.hot], &shape.legs[1..]),
-            Role::Payee => (vec![self.hot], &shape.legs[..shape.legs.len() - 1]),
+            Role::Payer => (vec![chosen], &shape.legs[1..]),
+            Role::Payee => (vec![chosen], &shape.legs[..shape.legs.len() - 1]),
         };
         for &shard in others {
             let account = self.population.account(shard, &accounts, &mut self.rng);

@@ -99,6 +99,21 @@ impl Population {
         drawn.chain(all).find(|account| !taken.contains(account))
     }
 
+    /// Draws cooperatives evenly, so that most are quiet ones. Each comes with its shard.
+    pub fn any_cooperatives(&self, count: u32, rng: &mut impl Rng) -> Vec<(Rank, u32)> {
+        let shards = self.shards.iter().enumerate();
+        let all = shards.flat_map(|(rank, it)| it.cooperatives.iter().map(move |&c| (rank, c)));
+        let mut all = Vec::from_iter(all);
+        all.shuffle(rng);
+        all.truncate(count as usize);
+        all
+    }
+
+    /// Draws an account of a cooperative.
+    pub fn member_of(&self, cooperative: u32, rng: &mut impl Rng) -> Account {
+        self.member(cooperative, rng.sample(self.member_ranks) as u32 - 1)
+    }
+
     fn member(&self, cooperative: u32, rank: u32) -> Account {
         let member = (u64::from(rank) * SCATTER + u64::from(cooperative)) % u64::from(self.members);
         Account { cooperative, member: member as u32 }

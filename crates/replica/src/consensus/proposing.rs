@@ -152,6 +152,7 @@ impl Node {
             };
             let execute = |parent: Branch<'_>| parent.execute(view, plan.time_ms, inputs);
             let draft = self.chain.on_branch_or(parent, self.rehearsals.draft(parent), execute)?;
+            self.clock.worked(plan.inputs.weight(), plan.inputs.requests.len());
             self.courier.overhear(&plan.proofs);
             let (header, inputs) = (draft.header().clone(), Arc::unwrap_or_clone(plan).inputs);
             return Some(Built { block: Arc::new(Block { header, inputs }), draft, unsent });

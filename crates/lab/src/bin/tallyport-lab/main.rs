@@ -5,6 +5,7 @@
 
 mod exit;
 mod latency;
+mod overload;
 mod run;
 mod shares;
 mod sim;
@@ -26,6 +27,7 @@ use tallyport_lab::{check::check, evidence::Evidence, puppet::Puppet, run::Tethe
 use crate::{
     exit::{Exit, Failure, OrExit},
     latency::LatencyArgs,
+    overload::OverloadArgs,
     run::RunArgs,
     sim::SimArgs,
     trace::TraceArgs,
@@ -68,6 +70,8 @@ enum Command {
     Sim(SimArgs),
     /// Report latency at a distance in the simulator, and where each millisecond of it goes
     Latency(LatencyArgs),
+    /// Offer more than replicas of a given speed can take, in the simulator, and report each second
+    Overload(OverloadArgs),
 }
 
 fn main() -> ExitCode {
@@ -78,6 +82,10 @@ fn main() -> ExitCode {
         Command::Latency(arguments) => {
             let timed = arguments.time().or_exit(Exit::BadInput);
             timed.map(|timed| print(&timed, json)).map(|()| Exit::Clean)
+        }
+        Command::Overload(arguments) => {
+            let report = arguments.play().or_exit(Exit::BadInput);
+            report.map(|report| print(&report, json)).map(|()| Exit::Clean)
         }
         Command::Trace(arguments) => {
             arguments.write().map(|()| Exit::Clean).or_exit(Exit::BadInput)
