@@ -15,9 +15,9 @@ use tallyport_protocol::{
 use tokio::{runtime::Handle, sync::mpsc};
 
 use crate::{
-    Balance, Clock, Config, Decided, Error, Found, Heights, Patience, TokioClock,
+    Balance, Clock, Config, Decided, Error, Found, Heights, Holdback, Patience, TokioClock,
     clock::Moment,
-    core::{Answer, Core, Submission},
+    core::{Answer, Core, Path, Submission},
     driver::{Driver, Shared},
 };
 
@@ -130,18 +130,40 @@ impl Client {
 
     /// Fails with [`Error::Refused`] if a request for this would be refused at once. Asking first spares
     /// an overloaded client the signing.
-    pub fn check_room(&self, action: &Action, patience: Patience) -> Result<(), Error> {
+    pub fn check_room(&self, action: &Action) -> Result<(), Error> {
+        let (path, now_ms) = (self.path(action)?, self.shared.clock.unix_ms());
+        self.shared.with_core(|core, now| core.check_room(now, now_ms, &path))
+    }
+
+    /// Waits until a request is within its cooperative's allowance, and keeps that room for a moment.
+    /// If it is submitted meanwhile, it is sent at once. After [`PATIENCE`](crate::PATIENCE) this fails
+    /// with [`Error::Refused`].
+    pub async fn reserve(&self, request: &Request) -> Result<(), Error> {
+        let (path, now_ms) = (self.path(&request.action)?, self.shared.clock.unix_ms());
+        let reserved =
+            self.shared.with_core(|core, now| core.reserve(now, now_ms, request.key, path));
+        let Some(granted) = reserved? else { return Ok(()) };
+        self.start(|_, _| ());
+        granted.await.map_err(|_| Error::Refused)
+    }
+
+    /// How many requests this client has deferred or refused, for each reason.
+    pub fn holdbacks(&self) -> BTreeMap<Holdback, u64> {
+        self.shared.with_core(|core, _| core.holdbacks())
+    }
+
+    fn path(&self, action: &Action) -> Result<Path, Malformed> {
         let submitter = first_account(action)?.cooperative;
+        let home =
+            self.network.shard_of(submitter).ok_or(Malformed::UnknownSubmitter(submitter))?;
         let legs = match action {
             Action::Transfer(transfer) => Some(transfer.legs()),
             Action::Account(..) => None,
         };
         let involved = legs.into_iter().flatten().map(|leg| leg.account.cooperative);
-        let shards = involved.chain([submitter]).filter_map(|each| self.network.shard_of(each));
+        let shards = involved.filter_map(|each| self.network.shard_of(each)).chain([home]);
         let shards = Vec::from_iter(BTreeSet::from_iter(shards));
-        let has_room =
-            self.shared.with_core(|core, now| core.check_room(now, submitter, shards, patience));
-        if has_room { Ok(()) } else { Err(Error::Refused) }
+        Ok(Path { submitter, home, shards, weight: action.weight() })
     }
 
     /// Makes a request with a fresh id, checks it, and signs it for every payer. Sends nothing.
@@ -176,7 +198,7 @@ impl Client {
 
     /// Sends a request, and waits for its certified outcome.
     ///
-    /// While a shard that it needs has enough to do it is deferred, and after [`PATIENCE`](crate::PATIENCE) refused.
+    /// While its cooperative has its whole allowance outstanding it is deferred, and after [`PATIENCE`](crate::PATIENCE) refused.
     ///
     /// The same request may be submitted again at any time, even while it is outstanding, and has
     /// the same outcome. One that this client has sent before is never [`Error::Refused`].

@@ -12,8 +12,8 @@ pub struct Config {
     /// How long after it is signed home may still start on a request. At most
     /// [`MAX_LIFETIME_MS`](tallyport_protocol::MAX_LIFETIME_MS).
     pub lifetime: Duration,
-    /// The most requests that one cooperative has outstanding; further ones are refused, and so are
-    /// fewer while their shards are overloaded. It is capped at three quarters of the network's
+    /// The most requests that one cooperative has sent or deferred; further ones are refused. It bounds
+    /// memory, and is usually far above the cooperative's allowance. It is capped at three quarters of the network's
     /// `remembered_ids`.
     pub window: usize,
     /// What an earlier client had seen: its [`Client::heights`](crate::Client::heights).

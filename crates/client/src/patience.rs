@@ -1,9 +1,8 @@
-//! What becomes of a request while a shard that it needs has enough to do.
+//! What becomes of a request that is beyond its cooperative's allowance.
 
 use std::time::Duration;
 
-/// How long a request may usually wait in the client before it is sent.
-pub const PATIENCE: Duration = Duration::from_secs(2);
+use tallyport_protocol::allowance::PATIENCE;
 
 /// How long a request is deferred at most, and what happens then.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -11,7 +10,7 @@ pub enum Patience {
     /// After this long it is refused.
     Limited(Duration),
     /// Somebody has been promised its outcome, so after [`PATIENCE`] it is sent all the same. Such a promise
-    /// should be made only after [`check_room`](crate::Client::check_room), which is then stricter.
+    /// should be made only after [`reserve`](crate::Client::reserve), and then there is no wait.
     Promised,
 }
 
@@ -27,5 +26,38 @@ impl Patience {
 impl Default for Patience {
     fn default() -> Self {
         Self::Limited(PATIENCE)
+    }
+}
+
+/// Why a client did not send a request when it was asked to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Holdback {
+    /// Deferred, since the cooperative has its whole allowance outstanding.
+    HomeBusy,
+    /// Deferred, since it has its whole allowance for another shard outstanding.
+    ShardBusy,
+    /// Refused, having been deferred for all of its patience.
+    OutOfPatience,
+    /// Refused at once, since others have run out of patience and an allowance's worth still wait.
+    LineFull,
+    /// Refused at once, since [`Config::window`](crate::Config::window) is full.
+    WindowFull,
+}
+
+impl Holdback {
+    /// Whether the request was refused, and not just deferred.
+    pub fn is_refusal(self) -> bool {
+        !matches!(self, Self::HomeBusy | Self::ShardBusy)
+    }
+
+    /// Its name in metrics.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::HomeBusy => "home_busy",
+            Self::ShardBusy => "shard_busy",
+            Self::OutOfPatience => "out_of_patience",
+            Self::LineFull => "line_full",
+            Self::WindowFull => "window_full",
+        }
     }
 }

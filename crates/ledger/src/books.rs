@@ -5,8 +5,8 @@
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    AccountId, BookRoots, Digest, Domain, Era, Network, Notice, Posting, ShardId, StreamHead,
-    Ticket, catalog::Catalog, merkle::Tree,
+    AccountId, BookRoots, Digest, Domain, Era, Network, Notice, Posting, REPLICAS, Rules, ShardId,
+    StreamHead, Ticket, allowance::Grant, catalog::Catalog, merkle::Tree,
 };
 
 use crate::{
@@ -37,6 +37,8 @@ pub(crate) struct Books {
     /// By the cooperative's slot.
     pub ids: Vec<Tally>,
     pub timers: Timers,
+    /// How full each replica found the last block that it led.
+    pub fullness_percent: [u8; REPLICAS],
     /// How many entries each cooperative has had, by its slot.
     pub entry_counts: Vec<u64>,
     /// How many it had had when block time last stepped back.
@@ -62,6 +64,7 @@ impl Books {
             streams: vec![Stream::default(); network.shards().len()],
             ids: vec![Tally::default(); network.residents(shard).len()],
             timers: Timers::default(),
+            fullness_percent: [0; REPLICAS],
             entry_counts: vec![0; network.residents(shard).len()],
             eras: vec![0; network.residents(shard).len()],
             era: Era::default(),
@@ -105,6 +108,14 @@ impl Books {
             || self.early_votes().any(|vote| vote.accounts.contains(&id))
     }
 
+    /// [`tallyport_protocol::Header::grant`].
+    pub fn grant(&self, rules: &Rules) -> Grant {
+        let shards = (0..).map(ShardId).zip(&self.streams);
+        let behind = shards
+            .filter(|&(shard, stream)| stream.is_behind(rules) || self.is_short_of_window(shard));
+        Grant::new(self.fullness_percent, behind.map(|(shard, _)| shard))
+    }
+
     /// The tree under [`tallyport_protocol::Header::streams`].
     pub fn heads(&self) -> Tree {
         Tree::new(StreamHead::leaves(self.streams.iter().map(Stream::head)))
@@ -117,7 +128,8 @@ impl Books {
 
     /// What is under [`tallyport_protocol::Header::books`].
     pub fn roots(&self) -> BookRoots {
-        let working = WORKING.hash(&(self.working_digest(), self.catalog.digest()));
+        let working =
+            WORKING.hash(&(self.working_digest(), self.catalog.digest(), self.fullness_percent));
         let counts = self.counts().root();
         BookRoots { working, counts, extracts: self.extracts, signatures: self.signatures }
     }

@@ -110,6 +110,8 @@ impl<'a> Branch<'a> {
         execution.run(parent.time_ms, &inputs);
 
         let Execution { accounts, ids, mut books, decisions, requests, daybook, .. } = execution;
+        books.fullness_percent[usize::from(leaders::leader(parent.shard, view))] =
+            inputs.fullness_percent;
         let (accounts, ids, heads) = (accounts.seal(), ids.seal(), books.heads());
         let mut entries = daybook.close(&mut books, &decisions);
         books.signatures = SignedRequest::digest_of_signatures(&requests);
@@ -128,6 +130,7 @@ impl<'a> Branch<'a> {
             absent: leaders::absent(parent, view),
             beat_ms: leaders::beat_ms(parent, view, time_ms),
             decided: parent.decided + decisions.list.len() as u64,
+            grant: books.grant(network.rules()),
             parent: parent.digest(),
             inputs: inputs.digest(),
             accounts: accounts.root(),

@@ -116,6 +116,7 @@ impl Ledger {
             absent: 0,
             beat_ms: 0,
             decided: 0,
+            grant: books.grant(network.rules()),
             parent: network.id(),
             inputs: Digest::ZERO,
             accounts: accounts.root(),

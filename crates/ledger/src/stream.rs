@@ -188,6 +188,12 @@ impl Stream {
         self.counts.load >= (rules.stream_weight / 2).into() || self.is_quiet(rules)
     }
 
+    /// Whether clients should send it no more than it is taking, so that it stays available.
+    pub fn is_behind(&self, rules: &Rules) -> bool {
+        self.counts.load >= (rules.stream_weight / 2).into()
+            || self.counts.silence_ms >= (rules.silence_limit_ms / 3).into()
+    }
+
     fn is_quiet(&self, rules: &Rules) -> bool {
         self.counts.silence_ms >= (rules.silence_limit_ms / 2).into()
     }

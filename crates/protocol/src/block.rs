@@ -27,6 +27,9 @@ pub struct Inputs {
     pub notices: Vec<Notice>,
     /// The nonces of replicas that wait to rejoin. The state machine ignores them.
     pub nonces: Vec<Nonce>,
+    /// How full the leader finds this block, by its own measure of what it could execute in time. Any
+    /// figure will do: see [`Grant::new`](crate::allowance::Grant::new).
+    pub fullness_percent: u8,
 }
 
 /// A block as it is kept. The proofs of its deliveries travel with the proposal and are then
@@ -116,7 +119,7 @@ impl Inputs {
         keys: Option<&TagKeys>,
         rng: &mut impl CryptoRng,
     ) -> Result<Verified<&Self>, InvalidInputs> {
-        let Self { deliveries, requests, notices, nonces } = self;
+        let Self { deliveries, requests, notices, nonces, .. } = self;
         let limit = network.rules().block_weight;
         if self.request_weight() > limit
             || self.delivery_weight() > limit

@@ -3,7 +3,9 @@
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
 
-use crate::{Digest, Domain, Network, QUORUM, ShardId, Signature, SignatureBatch};
+use crate::{
+    Digest, Domain, Network, QUORUM, ShardId, Signature, SignatureBatch, allowance::Grant,
+};
 
 const HEADER: Domain = Domain::new("tallyport header");
 const VOTE: Domain = Domain::new("tallyport vote");
@@ -31,6 +33,8 @@ pub struct Header {
     pub beat_ms: u16,
     /// Decisions recorded in this block and all before it, so that a gap in history shows.
     pub decided: u64,
+    /// How much the shard allows its cooperatives to have outstanding.
+    pub grant: Grant,
     /// The parent's digest. Genesis has the network id here.
     pub parent: Digest,
     /// The digest of the block's [`crate::Inputs`].

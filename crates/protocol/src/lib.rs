@@ -9,6 +9,7 @@
 #![warn(clippy::disallowed_methods)]
 
 mod account;
+pub mod allowance;
 mod block;
 pub mod catalog;
 mod decision;

@@ -130,6 +130,10 @@ pub struct Timing {
     pub leader_timeout_ms: u32,
     /// How far ahead of its own clock a replica lets block time go.
     pub clock_tolerance_ms: u32,
+    /// The least that a shard is assumed to do, in legs of requests, while all the others are busy too. It
+    /// sets the burst that [allowances](crate::allowance) start from.
+    #[serde(default = "usual_least_legs_per_s")]
+    pub least_legs_per_s: u32,
     /// The longest usual round trip between two machines. Senders aim this much ahead.
     #[serde(default, skip_serializing_if = "is_default")]
     pub round_trip_ms: u32,
@@ -147,6 +151,10 @@ pub struct Timing {
     /// leaves at once.
     #[serde(default, skip_serializing_if = "is_default")]
     pub send_ahead_ms: u32,
+}
+
+fn usual_least_legs_per_s() -> u32 {
+    8_000
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -191,6 +199,7 @@ impl Timing {
             heartbeat_ms: 200,
             leader_timeout_ms: 250,
             clock_tolerance_ms: 2_500,
+            least_legs_per_s: usual_least_legs_per_s(),
             round_trip_ms: 0,
             voting: Voting::ThroughLeader,
             in_step: false,

@@ -144,6 +144,18 @@ pub enum Malformed {
     Signatures,
 }
 
+impl Action {
+    /// The [weight](Request::weight) of a request for it.
+    pub fn weight(&self) -> u32 {
+        match self {
+            Self::Transfer(transfer) => (transfer.debits.len() + transfer.credits.len()) as u32,
+            // Closing searches the undecided transfers for a pending credit.
+            Self::Account(_, AccountChange::Close) => 256,
+            Self::Account(..) => 2,
+        }
+    }
+}
+
 impl Request {
     /// A request in the current format, which expires `lifetime_ms` after its id's time.
     pub fn new(submitter: CooperativeId, id: RequestId, lifetime_ms: u64, action: Action) -> Self {
@@ -245,12 +257,7 @@ impl Request {
 
     /// What it costs a shard, in legs.
     pub fn weight(&self) -> u32 {
-        match &self.action {
-            Action::Transfer(transfer) => (transfer.debits.len() + transfer.credits.len()) as u32,
-            // Closing searches the undecided transfers for a pending credit.
-            Action::Account(_, AccountChange::Close) => 256,
-            Action::Account(..) => 2,
-        }
+        self.action.weight()
     }
 
     /// Signs with every payer's key. Fails with the first cooperative whose key is not at hand.

@@ -182,7 +182,7 @@ impl Node {
             clocks: Clocks::default(),
             timeouts: Timeouts::default(),
             watch: Watch::default(),
-            pool: Pool::new(limits.queue_weight),
+            pool: Pool::new(network.clone(), me.shard, limits.queue_weight),
             notices: Default::default(),
             outgoing_notices: Default::default(),
             inbox: Inbox::default(),
@@ -528,9 +528,11 @@ impl Node {
         }
         // A request that the block deferred is still fresh, and waits for another.
         let (settled, time_ms) = (self.chain.ledger().settled(), self.chain.tip().time_ms);
-        let keys = inputs.requests.iter().map(|signed| signed.request.key);
-        let taken = keys.filter(|&key| settled.admission(key, time_ms) != Some(Admission::Fresh));
-        taken.for_each(|key| self.pool.remove(key));
+        let requests = inputs.requests.iter().map(|signed| &signed.request);
+        let taken =
+            requests.filter(|it| settled.admission(it.key, time_ms) != Some(Admission::Fresh));
+        let now = self.clock.elapsed();
+        taken.for_each(|request| self.pool.remove(request, now));
         self.nonces.iter_mut().for_each(|nonce| _ = nonce.take_if(|n| inputs.nonces.contains(n)));
         recovery::record(&self.history, finalized);
     }

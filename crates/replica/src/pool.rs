@@ -4,17 +4,22 @@
 //! *lanes*, one for each cooperative and each way that its requests can come. Lanes take turns, are
 //! bounded apart, and answer for their own bad signatures: neither a flooding cooperative nor a
 //! lying peer can crowd out or spoil anyone else's.
+//!
+//! A lane holds the most that its cooperative's [allowance](tallyport_protocol::allowance) could be. So a
+//! client that ignores its allowance is told that the replica is busy, and leaves no long queue behind.
 
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    sync::Arc,
     time::Duration,
 };
 
 use rand::CryptoRng;
 use tallyport_ledger::{Admission, Branch};
 use tallyport_protocol::{
-    CooperativeId, MAX_LEGS, Network, REPLICAS, RequestId, RequestKey, SignatureBatch,
-    SignedRequest,
+    CooperativeId, MAX_LEGS, Network, REPLICAS, Request, RequestId, RequestKey, ShardId,
+    SignatureBatch, SignedRequest,
+    allowance::{Earned, Grant},
 };
 
 /// How many requests a lane gives before the next has its turn.
@@ -23,6 +28,10 @@ const TURN: usize = 16;
 /// The most that one cooperative's requests may [`cost`] in a block. Without it one flood would fill
 /// every block, and a shard that is short of CPU would take seconds over each for everyone.
 const SHARE: u32 = 16 * MAX_LEGS as u32;
+
+/// Any lane holds a share's weight of simple transfers. After a restart nothing is known to have been
+/// earned, and clients send again all that they had outstanding.
+const LEAST_LANE: u32 = SHARE / 4;
 
 /// The weight of 500 simple transfers.
 const BACKLOG: u32 = 1_000;
@@ -41,8 +50,12 @@ const CLOSURE: Duration = Duration::from_secs(60);
 type LaneId = (CooperativeId, Option<u8>);
 
 pub(crate) struct Pool {
+    network: Arc<Network>,
+    shard: ShardId,
     lanes: BTreeMap<LaneId, Lane>,
+    /// The operator's bound on a lane, whatever the allowance.
     lane_weight: u32,
+    earned: BTreeMap<CooperativeId, Earned>,
 }
 
 #[derive(Default)]
@@ -64,13 +77,22 @@ pub(crate) enum Arrival {
 pub(crate) type Selection = Vec<(LaneId, SignedRequest)>;
 
 impl Pool {
-    pub fn new(lane_weight: u32) -> Self {
-        Self { lanes: BTreeMap::new(), lane_weight }
+    pub fn new(network: Arc<Network>, shard: ShardId, lane_weight: u32) -> Self {
+        Self { network, shard, lanes: BTreeMap::new(), lane_weight, earned: BTreeMap::new() }
+    }
+
+    /// The weight at which a lane of this cooperative is full.
+    fn bound(&self, submitter: CooperativeId, now: Duration) -> u32 {
+        let earned = self.earned.get(&submitter).map_or(0, |earned| earned.at(now));
+        let most_allowed =
+            Grant::default().allowance(&self.network, self.shard, self.shard, earned);
+        most_allowed.max(LEAST_LANE).min(self.lane_weight)
     }
 
     /// Adds a well-formed request whose home is this shard, unless its lane is full or closed.
     pub fn insert(&mut self, via: Option<u8>, signed: SignedRequest, now: Duration) -> Arrival {
         let (RequestKey { submitter, id }, weight) = (signed.request.key, signed.request.weight());
+        let bound = self.bound(submitter, now);
         let lane = self.lanes.entry((submitter, via)).or_default();
         if via.is_some() && now < lane.suspect_until {
             return Arrival::Refused;
@@ -78,7 +100,7 @@ impl Pool {
         match lane.requests.entry(id) {
             // The last request may overfill it. A heavy one would otherwise never find room in a
             // lane that is small, or that light ones keep nearly full.
-            Entry::Vacant(place) if lane.weight < self.lane_weight => {
+            Entry::Vacant(place) if lane.weight < bound => {
                 lane.weight += weight;
                 place.insert(Box::new(signed));
                 Arrival::New
@@ -103,8 +125,10 @@ impl Pool {
         self.lanes.get(&(submitter, None)).is_some_and(|lane| lane.requests.contains_key(&id))
     }
 
-    /// Drops every copy of a request.
-    pub fn remove(&mut self, RequestKey { submitter, id }: RequestKey) {
+    /// Drops every copy of a request that is in a final block, and counts what it has earned.
+    pub fn remove(&mut self, request: &Request, now: Duration) {
+        let RequestKey { submitter, id } = request.key;
+        self.earned.entry(submitter).or_default().add(now, request.weight());
         let lanes = self.lanes.range_mut((submitter, None)..=(submitter, Some(REPLICAS as u8)));
         lanes.for_each(|(_, lane)| lane.remove(&id));
     }

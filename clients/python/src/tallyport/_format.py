@@ -213,6 +213,7 @@ def _header(cursor: _Cursor) -> Header:
     start = cursor.offset
     shard, epoch, height, view, parent_view = map(cursor.uint, (16, 32, 64, 64, 64))
     _time_ms, _absent, _beat_ms, _decided = map(cursor.uint, (64, 8, 16, 64))
+    _spare_percent, _behind = map(cursor.uint, (8, 64))
     parent, _inputs, _accounts, _books, decisions, _streams = (cursor.digest() for _ in range(6))
     return Header(shard, epoch, height, view, parent_view, parent, decisions, cursor.since(start))
 

@@ -112,7 +112,8 @@ impl Core {
             }
             ToClient::Unused(serial, height) => self.on_unused(from, serial, height),
             ToClient::Pong(serial, date_ms) => self.routes.pong(now, from, serial, date_ms),
-            ToClient::Busy(keys) => self.waits.busy(now, from, &keys),
+            // The requests stay outstanding, and are sent again when they are overdue.
+            ToClient::Busy(_) => {}
             ToClient::Unavailable(serial) => {
                 self.questions.declined(now, from, serial, &mut self.routes)
             }
@@ -280,6 +281,7 @@ impl Core {
         self.verifier.verify(shard, certified, &mut self.rng)?;
         self.heights.raise(shard, certified.header.height);
         self.routes.saw(now, &certified.header);
+        self.waits.grant(&certified.header);
         Ok(())
     }
 }

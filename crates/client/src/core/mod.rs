@@ -4,7 +4,7 @@
 //! |---|---|
 //! | [`waits`] | Which decisions are awaited, and when to ask again |
 //! | [`window`] | Whether a cooperative may have another request |
-//! | [`backlogs`], [`backlog`], [`rate`] | Whether it is sent, deferred or refused |
+//! | [`allowances`] | Whether it is sent, deferred or refused |
 //! | [`questions`] | Which reads, status questions and chunks are unanswered |
 //! | [`hearing`] | What to make of each thing that a replica says |
 //! | [`entries`] | Whether an answer has a cooperative's next entries |
@@ -14,13 +14,11 @@
 //! | [`outbox`] | When to cut a frame |
 //! | [`verifier`] | Which headers are final |
 
-mod backlog;
-mod backlogs;
+mod allowances;
 mod entries;
 mod hearing;
 mod outbox;
 mod questions;
-mod rate;
 mod relay;
 mod replica_set;
 mod routes;
@@ -29,27 +27,25 @@ mod visits;
 mod waits;
 mod window;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::rngs::StdRng;
 use tallyport_net::Event;
 use tallyport_protocol::{
-    AccountId, Block, CooperativeId, Header, Network, REPLICAS, ReplicaId, RequestId, RequestKey,
-    ShardId,
+    AccountId, Block, Header, Network, REPLICAS, ReplicaId, RequestId, RequestKey, ShardId,
     wire::{Chunk, ChunkRequest, Status},
 };
 use tokio::sync::oneshot;
 
+pub(crate) use self::{allowances::Path, entries::Reading, outbox::Output, waits::Submission};
 use self::{
-    backlogs::Path,
     questions::{Question, Questions},
     replica_set::ReplicaSet,
     routes::Routes,
     verifier::Verifier,
     waits::Waits,
 };
-pub(crate) use self::{entries::Reading, outbox::Output, waits::Submission};
-use crate::{Balance, Config, Decided, Error, Found, Heights, Patience, clock::Moment};
+use crate::{Balance, Config, Decided, Error, Found, Heights, Holdback, clock::Moment};
 
 /// The longest wait for a replica's status.
 const STATUS_PATIENCE: Duration = Duration::from_secs(2);
@@ -105,17 +101,23 @@ impl Core {
         }
     }
 
-    pub fn check_room(
+    pub fn check_room(&mut self, now: Moment, now_ms: u64, path: &Path) -> Result<(), Error> {
+        self.waits.check_room(now, now_ms, path).map(drop)
+    }
+
+    pub fn reserve(
         &mut self,
         now: Moment,
-        submitter: CooperativeId,
-        shards: Vec<ShardId>,
-        patience: Patience,
-    ) -> bool {
-        let home = self.network.shard_of(submitter);
-        home.is_none_or(|home| {
-            self.waits.check_room(now, &Path { submitter, home, shards }, patience)
-        })
+        now_ms: u64,
+        key: RequestKey,
+        path: Path,
+    ) -> Result<Option<Answer<()>>, Error> {
+        self.check_running(key)?;
+        self.waits.reserve(now, now_ms, key, path)
+    }
+
+    pub fn holdbacks(&self) -> BTreeMap<Holdback, u64> {
+        self.waits.holdbacks().clone()
     }
 
     pub fn submit(

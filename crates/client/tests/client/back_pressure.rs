@@ -1,10 +1,17 @@
 //! Only the client refuses, and only what it has never sent.
 
+use std::time::Duration;
+
 use futures::FutureExt;
 use tallyport_client::{Config, Error, Patience};
-use tallyport_protocol::{Outcome, Request, RequestId, ShardId, SignedRequest, wire::ToClient};
+use tallyport_protocol::{
+    Outcome, Request, RequestId, SignedRequest, allowance::Grant, wire::ToClient,
+};
 
-use crate::stage::{HOME, Stage, pass, payment};
+use crate::{
+    shards::{Block, Shards},
+    stage::{HOME, Stage, pass, payment},
+};
 
 fn stage_with_window(window: usize) -> Stage {
     Stage::with(Config { window, ..Config::default() })
@@ -38,58 +45,6 @@ async fn a_request_beyond_the_window_is_refused_and_never_sent() {
     assert!(!is_refused(&stage, &excess));
 }
 
-/// Home decides 20 requests in each tenth of a second, oldest first.
-#[tokio::test(start_paused = true)]
-async fn under_overload_the_excess_is_refused_and_home_is_neither_swamped_nor_idle() {
-    let stage = Stage::new();
-    let (mut queue, mut accepted) = (Vec::new(), 0);
-    for tenth in 1..=300 {
-        let offered = if tenth <= 200 { 40 } else { 10 };
-        let fresh = (0..offered).map(|_| stage.transfer(&[0]));
-        let sent = Vec::from_iter(fresh.filter(|request| !is_refused(&stage, request)));
-        assert!(tenth <= 240 || sent.len() == offered, "the surge is over");
-        accepted += sent.len();
-        queue.extend(sent);
-        assert!(queue.len() <= 20 * 40, "the last would wait over four seconds");
-        assert!(tenth > 200 || queue.len() >= 20, "home has too little to do");
-        pass(99).await;
-        decide(&stage, tenth, &Vec::from_iter(queue.drain(..queue.len().min(20)))).await;
-    }
-    let copies: usize = stage.heard_after(1).await.batch_sizes().iter().sum();
-    assert!(copies < accepted * 5 / 2, "{copies} copies of {accepted} requests were sent");
-}
-
-/// Home decides all that it has in each tenth of a second, and then stops.
-#[tokio::test(start_paused = true)]
-async fn a_shard_that_stops_is_sent_its_usual_load_for_two_seconds_and_not_for_three() {
-    let stage = Stage::new();
-    for tenth in 1..=100 {
-        let offered = Vec::from_iter((0..20).map(|_| stage.transfer(&[0])));
-        let refused = offered.iter().filter(|request| is_refused(&stage, request)).count();
-        pass(99).await;
-        match tenth {
-            ..=60 => decide(&stage, tenth, &offered).await,
-            _ => pass(1).await,
-        }
-        assert!(tenth > 80 || refused == 0, "{refused} were refused in tenth {tenth}");
-        assert!(tenth < 90 || refused == offered.len());
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn what_is_sent_to_a_shard_that_falls_to_a_fifth_of_its_speed_is_still_decided_in_time() {
-    let (stage, mut queue) = (Stage::new(), Vec::new());
-    for tenth in 1..=250 {
-        let offered = (0..100).map(|_| stage.transfer(&[0]));
-        queue.extend(offered.filter(|it| !is_refused(&stage, it)).map(|it| (tenth, it)));
-        pass(99).await;
-        let speed = queue.len().min(if tenth <= 80 { 100 } else { 20 });
-        let (sent, decided): (Vec<_>, Vec<_>) = queue.drain(..speed).unzip();
-        assert!(tenth - sent[0] < 90, "one waited for {} tenths", tenth - sent[0]);
-        decide(&stage, tenth, &decided).await;
-    }
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_burst_is_not_refused_even_behind_a_straggler() {
     let stage = Stage::new();
@@ -105,12 +60,9 @@ async fn requests_that_wait_for_a_stalled_shard_hold_up_none_that_avoid_it() {
         while !is_refused(&stage, &stage.transfer(payees)) {}
     }
     pass(3_000).await;
-    assert!(matches!(
-        stage.client.check_room(&payment(0, &[1]), Patience::default()),
-        Err(Error::Refused)
-    ));
+    assert!(matches!(stage.client.check_room(&payment(0, &[1])), Err(Error::Refused)));
     for payees in [[0], [2]] {
-        stage.client.check_room(&payment(0, &payees), Patience::default()).unwrap();
+        stage.client.check_room(&payment(0, &payees)).unwrap();
         assert!(!is_refused(&stage, &stage.transfer(&payees)));
     }
 }
@@ -154,36 +106,53 @@ async fn a_request_that_every_replica_calls_busy_can_still_commit() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_window_shrinks_only_when_more_than_f_replicas_of_home_are_busy_and_grows_back() {
-    // So small that no backlog in it is ever full.
-    let stage = stage_with_window(60);
-    let busy = |from, requests: &[SignedRequest]| {
-        stage.say(from, ToClient::Busy(requests.iter().map(|it| it.request.key).collect()));
+async fn only_the_newest_certified_grant_sets_the_allowance_and_it_grows_back() {
+    let stage = Stage::on(Shards::new(16).assumed_to_do(256), Config::default(), 0);
+    // How much of a burst is sent at once, when nothing is outstanding or has been earned lately.
+    let allowed = async |grant, height, spoil: fn(&mut Block)| {
+        pass(20_000).await;
+        let requests = Vec::from_iter((0..100).map(|_| stage.transfer(&[0])));
+        let hasty = Patience::Limited(Duration::from_millis(1));
+        requests.iter().for_each(|it| drop(stage.client.submit_with_patience(it.clone(), hasty)));
+        let heard = stage.heard_after(50).await;
+        let sent = requests.iter().filter(|it| !heard.submitted(it).is_empty());
+        let sent = Vec::from_iter(sent.map(|it| stage.shards.decision(it, Outcome::Committed)));
+        let keys = Vec::from_iter(sent.iter().map(|decision| decision.key));
+        HOME.replicas().for_each(|from| stage.say(from, ToClient::Busy(keys.clone())));
+        let mut block = stage.shards.granting(grant, HOME, height, &sent);
+        spoil(&mut block);
+        stage.say(HOME.replica(6), block);
+        sent.len()
     };
-    let sent = fill(&stage);
-    for from in [HOME.replica(0), HOME.replica(1), HOME.replica(1), ShardId(1).replica(2)] {
-        busy(from, &sent);
-    }
-    decide(&stage, 1, &sent).await;
-    let sent = fill(&stage);
-    assert_eq!(sent.len(), 60);
-
-    busy(HOME.replica(2), &sent);
-    decide(&stage, 2, &sent).await;
-    let halved = fill(&stage);
-    assert_eq!(halved.len(), 30);
-    pass(1_000).await;
-    let regrown = fill(&stage);
-    assert_eq!(regrown.len(), 30);
-
-    decide(&stage, 3, &[halved, regrown].concat()).await;
-    pass(5_000).await;
-    assert_eq!(fill(&stage).len(), 60, "it grows no further than the whole");
+    let (idle, full) = (Grant::default(), Grant { spare_percent: 0, behind: 0 });
+    let forged = |block: &mut Block| block.finality.certified.header.grant.spare_percent ^= 100;
+    assert_eq!(allowed(idle, 1, forged).await, 80, "a new client has its share of the burst");
+    assert_eq!(allowed(full, 5, |_| ()).await, 80, "neither a forgery nor a busy answer cut it");
+    assert_eq!(allowed(idle, 4, |_| ()).await, 10, "a full shard grants only the reserve");
+    assert_eq!(allowed(full, 6, forged).await, 10, "an older header did not raise it");
+    assert_eq!(allowed(idle, 7, |_| ()).await, 10, "nor did a forgery");
+    assert_eq!(allowed(idle, 8, |_| ()).await, 80);
 }
 
 #[tokio::test(start_paused = true)]
 async fn requests_that_a_wrong_clock_dated_ahead_do_not_keep_the_window_full() {
     let stage = stage_with_window(10);
+    submit_misdated(&stage);
+    assert!(!is_refused(&stage, &stage.transfer(&[0])));
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_do_they_keep_the_window_or_the_allowance_from_one_who_asks_first() {
+    let tight = || Stage::on(Shards::new(16).assumed_to_do(32), Config::default(), 0);
+    for stage in [stage_with_window(10), tight()] {
+        submit_misdated(&stage);
+        let request = stage.transfer(&[0]).request;
+        stage.client.check_room(&request.action).unwrap();
+        assert!(matches!(stage.client.reserve(&request).now_or_never(), Some(Ok(()))));
+    }
+}
+
+fn submit_misdated(stage: &Stage) {
     for _ in 0..10 {
         let mut misdated = stage.transfer(&[0]);
         let Request { key, expires_ms, .. } = &mut misdated.request;
@@ -191,5 +160,4 @@ async fn requests_that_a_wrong_clock_dated_ahead_do_not_keep_the_window_full() {
         *expires_ms += 3_600_000;
         assert!(stage.client.submit(misdated).now_or_never().is_none());
     }
-    assert!(!is_refused(&stage, &stage.transfer(&[0])));
 }

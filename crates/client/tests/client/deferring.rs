@@ -6,8 +6,10 @@ use std::{
 };
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use tallyport_client::{Config, Error, Patience};
-use tallyport_protocol::{Outcome, RequestKey, ShardId, SignedRequest, wire::ToReplica};
+use tallyport_client::{Config, Error, Holdback, Patience};
+use tallyport_protocol::{
+    Outcome, RequestKey, ShardId, SignedRequest, allowance::Grant, wire::ToReplica,
+};
 use tokio::{task::unconstrained, time::Instant};
 
 use crate::{
@@ -17,13 +19,24 @@ use crate::{
 
 const PATIENCE: Patience = Patience::Limited(tallyport_client::PATIENCE);
 
-/// A client, and shards that commit only what has reached them, oldest first.
+/// The speed that the manifest assumes: 20 simple transfers in a tenth of a second. A cooperative's burst is
+/// then 125 of them at home, and 93 to one other shard.
+const LEAST_LEGS_PER_S: u32 = 400;
+
+/// A shard is behind once a request has waited this long for it.
+const BEHIND: Duration = Duration::from_millis(700);
+
+/// A client, and shards that commit only what has reached them, oldest first, and grant what they have spare.
 struct Scene {
     stage: Stage,
     height: u64,
     arrived: BTreeSet<RequestKey>,
+    /// How many copies of them have.
+    copies: usize,
     /// Each request with the time from which it can commit.
     queue: VecDeque<(Instant, SignedRequest)>,
+    /// Shards that every grant calls behind. If there are any, home itself has room.
+    grants_behind: Vec<ShardId>,
     /// Requests take these in turn.
     latencies_ms: Vec<u64>,
     calls: FuturesUnordered<BoxFuture<'static, (RequestKey, Ending)>>,
@@ -42,13 +55,28 @@ impl Scene {
     }
 
     fn with(config: Config) -> Self {
-        let ((height, arrived, queue, calls, ended), latencies_ms) = (Default::default(), vec![0]);
-        Self { stage: Stage::with(config), height, arrived, queue, latencies_ms, calls, ended }
+        let (height, arrived, copies, queue, calls, ended) = Default::default();
+        let (latencies_ms, grants_behind) = (vec![0], Vec::new());
+        Self {
+            stage: Stage::on(Shards::new(16).assumed_to_do(LEAST_LEGS_PER_S), config, 0),
+            height,
+            arrived,
+            copies,
+            queue,
+            grants_behind,
+            latencies_ms,
+            calls,
+            ended,
+        }
     }
 
     /// Also returns, over and over, every three payees on three shards besides home.
     fn on_eight_shards() -> (Self, impl Iterator<Item = [u32; 3]>) {
-        let stage = Stage::on(Shards::numbering(8, 16), Config::default(), 0);
+        let stage = Stage::on(
+            Shards::numbering(8, 16).assumed_to_do(3 * LEAST_LEGS_PER_S),
+            Config::default(),
+            0,
+        );
         let triples = (1..8).flat_map(|a| (1..a).flat_map(move |b| (1..b).map(move |c| [a, b, c])));
         (Self { stage, ..Self::new() }, triples.cycle())
     }
@@ -60,13 +88,20 @@ impl Scene {
         scene
     }
 
-    /// One whose client sent a burst a fifth of a second ago, and has heard nothing.
-    async fn waiting_for(burst: usize, payees: &[u32]) -> Self {
+    /// One whose client sent all that it may a fifth of a second ago, and has heard nothing.
+    async fn waiting_for(payees: &[u32]) -> Self {
         let mut scene = Self::new();
+        let burst = scene.burst(payees);
         scene.run(1, (burst, payees), 0).await;
         scene.listen(100).await;
         assert_eq!(scene.queue.len(), burst);
         scene
+    }
+
+    /// How many transfers to these payees use up a new client's allowance.
+    fn burst(&self, payees: &[u32]) -> usize {
+        let (network, shard) = (&self.stage.shards.network, ShardId(payees[0] as u16));
+        (Grant::default().allowance(network, HOME, shard, 0) as usize).div_ceil(1 + payees.len())
     }
 
     fn call(&mut self, request: &SignedRequest, patience: Patience) {
@@ -99,6 +134,7 @@ impl Scene {
     async fn listen(&mut self, ms: u64) {
         for (_, message) in self.stage.heard_after(ms).await.0 {
             if let ToReplica::Submit(requests) = message {
+                self.copies += requests.len();
                 for new in requests.into_iter().filter(|it| self.arrived.insert(it.request.key)) {
                     self.latencies_ms.rotate_left(1);
                     let from = Instant::now() + Duration::from_millis(self.latencies_ms[0]);
@@ -124,9 +160,15 @@ impl Scene {
             }
         }
         self.height += 1;
+        // A shard is behind if the oldest request that is left needs it.
+        let late = queue.front().filter(|(from, _)| *from + BEHIND <= Instant::now());
+        let behind = late.into_iter().flat_map(|(_, it)| it.request.shards(&shards.network));
+        let is_home_slow = self.grants_behind.is_empty();
+        let fullness_percent = if is_home_slow { (100 * ready / most.max(1)) as u8 } else { 0 };
+        let grant = Grant::new([fullness_percent; _], behind.chain(self.grants_behind.clone()));
         for (shard, decisions) in decided {
-            self.stage
-                .say(shard.replica(6), self.stage.shards.block(shard, self.height, &decisions));
+            let block = self.stage.shards.granting(grant, shard, self.height, &decisions);
+            self.stage.say(shard.replica(6), block);
         }
     }
 
@@ -143,8 +185,20 @@ impl Scene {
 
     /// Offers a request as a gateway does: once it is accepted, it is never refused.
     fn accept(&mut self, payer: u32, payees: &[u32]) {
-        if self.stage.client.check_room(&payment(payer, payees), Patience::Promised).is_ok() {
-            self.offer(payer, payees, Patience::Promised);
+        let (client, began) = (self.stage.client.clone(), Instant::now());
+        let request = client.sign(payment(payer, payees)).unwrap();
+        let mut call = async move {
+            let key = request.request.key;
+            if client.reserve(&request.request).await.is_err() {
+                return (key, Ending::Refused(began.elapsed()));
+            }
+            client.submit_with_patience(request, Patience::Promised).await.unwrap();
+            (key, Ending::Committed(began.elapsed()))
+        }
+        .boxed();
+        match unconstrained(&mut call).now_or_never() {
+            Some((key, ending)) => _ = self.ended.insert(key, ending),
+            None => self.calls.push(call),
         }
     }
 
@@ -189,14 +243,43 @@ impl Ending {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_stop_of_a_second_and_a_half_costs_no_request_and_the_shard_finds_no_long_queue() {
+async fn a_stop_of_two_and_a_half_seconds_costs_no_request_and_the_shard_finds_no_long_queue() {
     for payees in [&[0][..], &[1], &[1, 2]] {
         let mut scene = Scene::used_to(40, payees).await;
-        scene.run(15, (40, payees), 0).await;
-        assert!(scene.queue.len() <= 40 * 6, "{} were sent", scene.queue.len());
+        scene.run(25, (40, payees), 0).await;
+        assert!(scene.queue.len() <= 40 * 13, "{} were sent", scene.queue.len());
         scene.run(20, (40, payees), usize::MAX).await;
         assert_eq!(scene.finish(usize::MAX).await, 0);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_stops_for_good_has_nothing_refused_for_three_seconds_and_then_nearly_all_at_once()
+ {
+    let mut scene = Scene::used_to(20, &[0]).await;
+    scene.run(30, (20, &[0]), 0).await;
+    let sent = scene.queue.len();
+    assert!(scene.refusals() == 0 && sent <= 20 * 16, "{sent} were sent");
+    scene.run(10, (20, &[0]), 0).await;
+    let at_once = |scene: &Scene| scene.stage.client.holdbacks()[&Holdback::LineFull];
+    let before = at_once(&scene);
+    scene.run(80, (20, &[0]), 0).await;
+    assert!(at_once(&scene) - before >= 80 * 20 * 2 / 3);
+    assert_eq!(scene.queue.len(), sent);
+}
+
+#[tokio::test(start_paused = true)]
+async fn under_overload_the_excess_is_refused_and_home_is_neither_swamped_nor_idle() {
+    let mut scene = Scene::new();
+    for _ in 0..200 {
+        scene.run(1, (40, &[0]), 20).await;
+        assert!((20..=20 * 16).contains(&scene.queue.len()), "{} are queued", scene.queue.len());
+    }
+    scene.run(40, (10, &[0]), 20).await;
+    let refusals = scene.refusals();
+    scene.run(60, (10, &[0]), 20).await;
+    assert_eq!(scene.finish(20).await, refusals, "the surge is over");
+    assert!(scene.copies < scene.arrived.len() * 5 / 2, "{} copies were sent", scene.copies);
 }
 
 #[tokio::test(start_paused = true)]
@@ -212,15 +295,15 @@ async fn a_stop_at_home_is_allowed_as_long_when_most_of_the_load_is_across_shard
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_surge_gives_a_shard_no_glut_at_first_then_two_seconds_of_work_and_never_too_little() {
+async fn a_surge_gives_a_shard_under_a_second_and_a_half_of_work_and_never_too_little() {
     for payees in [&[0][..], &[1]] {
         let mut scene = Scene::used_to(20, payees).await;
         for tenth in 0..120 {
             scene.run(1, (120, payees), 20).await;
-            let (queued, most) = (scene.queue.len(), if tenth < 20 { 20 * 15 } else { 20 * 24 });
-            assert!((20..most).contains(&queued), "{queued} are queued in tenth {tenth}");
+            let queued = scene.queue.len();
+            assert!((20..20 * 15).contains(&queued), "{queued} are queued in tenth {tenth}");
         }
-        assert!(scene.calls.len() < 20 * 24, "{} are kept waiting", scene.calls.len());
+        assert!(scene.calls.len() < 20 * 28, "{} are kept waiting", scene.calls.len());
         scene.finish(20).await;
         assert!(scene.longest_wait() < Duration::from_secs(4));
     }
@@ -259,11 +342,12 @@ async fn a_shard_that_others_make_slow_and_uneven_has_nothing_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn what_is_sent_to_a_shard_that_falls_to_a_tenth_of_its_speed_is_still_decided_in_time() {
-    for payees in [&[0][..], &[1]] {
+async fn what_is_sent_to_a_shard_that_falls_to_a_fifth_or_a_tenth_of_its_speed_is_still_decided_in_time()
+ {
+    for (payees, speed) in [(&[0][..], 10), (&[1], 10), (&[0], 20)] {
         let mut scene = Scene::used_to(100, payees).await;
-        scene.run(120, (100, payees), 10).await;
-        scene.finish(10).await;
+        scene.run(120, (100, payees), speed).await;
+        scene.finish(speed).await;
         assert!(scene.longest_wait() < Duration::from_secs(8), "{:?}", scene.longest_wait());
     }
 }
@@ -296,7 +380,8 @@ async fn requests_that_are_stuck_on_a_dead_shard_do_not_shorten_the_stop_that_an
 
 #[tokio::test(start_paused = true)]
 async fn a_burst_is_sent_whole_on_top_of_a_trickle_and_behind_a_straggler() {
-    let mut scene = Scene::used_to(1, &[1]).await;
+    let mut scene = Scene { stage: Stage::roomy(), ..Scene::new() };
+    scene.run(60, (1, &[1]), usize::MAX).await;
     scene.run(1, (1, &[1]), 0).await;
     scene.listen(1_000).await;
     scene.run(1, (2_000, &[1]), 0).await;
@@ -304,17 +389,28 @@ async fn a_burst_is_sent_whole_on_top_of_a_trickle_and_behind_a_straggler() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_burst_of_fifty_times_the_first_allowance_is_sent_within_half_a_second_while_there_is_room()
+ {
+    let mut scene = Scene::used_to(1, &[1]).await;
+    let burst = 50 * scene.burst(&[1]);
+    scene.run(1, (burst, &[1]), usize::MAX).await;
+    scene.run(5, (0, &[]), usize::MAX).await;
+    assert_eq!(scene.arrived.len(), 60 + burst);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_shard_that_is_behind_is_sent_no_more_from_that_home_until_it_catches_up() {
-    let mut scene = Scene::waiting_for(200, &[2]).await;
+    let mut scene = Scene::waiting_for(&[2]).await;
+    scene.grants_behind = vec![ShardId(2)];
     scene.run(7, (0, &[]), 0).await;
-    scene.run(1, (0, &[]), 20).await;
+    scene.run(1, (0, &[]), 10).await;
     let needing = [&[2][..], &[1, 2]].map(|payees| scene.offer(0, payees, PATIENCE));
     let avoiding = [(0, 0), (0, 1), (1, 0)].map(|(payer, to)| scene.offer(payer, &[to], PATIENCE));
     scene.listen(100).await;
     assert!(!needing.iter().any(|it| scene.has(it)) && avoiding.iter().all(|it| scene.has(it)));
-    // With 60 still to come, the line moves as soon as these are in.
+    // With a third still to come, the line moves as soon as these are in.
     scene.listen(1).await;
-    scene.commit(120);
+    scene.commit(53);
     scene.listen(30).await;
     assert!(needing.iter().all(|it| scene.has(it)));
 }
@@ -322,7 +418,13 @@ async fn a_shard_that_is_behind_is_sent_no_more_from_that_home_until_it_catches_
 #[tokio::test(start_paused = true)]
 async fn requests_that_wait_for_a_stalled_or_crawling_shard_defer_none_that_avoid_it() {
     for speed in [0, 1] {
-        let mut scene = Scene::waiting_for(200, &[1, 2]).await;
+        let mut scene = Scene::waiting_for(&[1, 2]).await;
+        // Only home can tell which of the two they wait for. It says so with its next decision.
+        scene.grants_behind = vec![ShardId(1)];
+        scene.offer(0, &[0], PATIENCE);
+        scene.listen(10).await;
+        scene.queue.rotate_right(1);
+        scene.commit(1);
         for _ in 0..15 {
             let [needing, avoiding] = [&[1, 2][..], &[2]].map(|to| scene.offer(0, to, PATIENCE));
             scene.run(1, (0, &[]), speed).await;
@@ -336,9 +438,11 @@ async fn requests_that_wait_for_a_stalled_or_crawling_shard_defer_none_that_avoi
 #[tokio::test(start_paused = true)]
 async fn a_request_that_needs_two_shards_that_are_behind_waits_for_both() {
     for [first, second] in [[1, 2], [2, 1]] {
-        let mut scene = Scene::waiting_for(200, &[1]).await;
-        scene.run(1, (200, &[2]), 0).await;
-        scene.listen(100).await;
+        let mut scene = Scene::new();
+        scene.grants_behind = vec![ShardId(1), ShardId(2)];
+        scene.run(1, (1, &[0]), 1_000).await;
+        scene.run(1, (8, &[1]), 0).await;
+        scene.run(1, (8, &[2]), 0).await;
         let request = scene.offer(0, &[1, 2], PATIENCE);
         for (shard, is_sent) in [(first, false), (second, true)] {
             scene.commit_on(ShardId(shard), usize::MAX);
@@ -356,28 +460,33 @@ async fn shards_that_are_all_behind_do_not_excuse_each_other() {
             scene.offer(0, &payees, PATIENCE);
         }
         scene.listen(300).await;
-        assert_eq!(scene.queue.len(), 350);
+        assert_eq!(scene.queue.len(), 188, "the allowance at home is 750 legs");
     }
+    // All are then overdrawn alike, by 2,000 legs together. The others may only draw level with the worst.
+    scene.grants_behind = (1..8).map(ShardId).collect();
+    scene.commit(1);
+    scene.listen(100).await;
+    assert!(scene.queue.len() <= 200, "{} were sent", scene.queue.len());
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_request_that_is_refused_late_or_given_up_on_frees_its_place() {
-    let mut scene = Scene::with(Config { window: 300, ..Config::default() });
-    (0..200).for_each(|_| drop(scene.stage.client.submit(scene.stage.transfer(&[0]))));
+    let mut scene = Scene::with(Config { window: 225, ..Config::default() });
+    (0..125).for_each(|_| drop(scene.stage.client.submit(scene.stage.transfer(&[0]))));
     scene.listen(200).await;
     scene.run(1, (100, &[0]), 0).await;
     scene.listen(1_000).await;
-    assert!(scene.stage.client.check_room(&payment(0, &[1]), PATIENCE).is_err());
+    assert!(scene.stage.client.check_room(&payment(0, &[1])).is_err());
     scene.listen(1_000).await;
     assert_eq!(scene.ended.len(), 100);
     scene.listen(13_000).await;
-    scene.run(1, (300, &[0]), 0).await;
-    assert_eq!(scene.queue.len(), 500);
+    scene.run(1, (225, &[0]), 0).await;
+    assert_eq!((scene.queue.len(), scene.ended.len()), (250, 100));
 }
 
 #[tokio::test(start_paused = true)]
 async fn when_its_patience_ends_a_request_is_refused_for_good_or_if_promised_is_sent() {
-    let mut scene = Scene::waiting_for(200, &[0]).await;
+    let mut scene = Scene::waiting_for(&[0]).await;
     let [hasty, promised] = [PATIENCE, Patience::Promised].map(|it| scene.offer(0, &[0], it));
     scene.run(19, (0, &[]), 0).await;
     assert!(scene.ended.is_empty() && !scene.has(&promised));
@@ -389,7 +498,7 @@ async fn when_its_patience_ends_a_request_is_refused_for_good_or_if_promised_is_
 
 #[tokio::test(start_paused = true)]
 async fn a_deferred_request_that_may_apply_is_never_refused() {
-    let mut scene = Scene::waiting_for(200, &[1]).await;
+    let mut scene = Scene::waiting_for(&[1]).await;
     let [repeated, decided] = [(); 2].map(|()| scene.offer(0, &[1], PATIENCE));
     scene.call(&repeated, Patience::Limited(Duration::ZERO));
     // An earlier client sent this one, and only its home has certified it so far.
@@ -463,13 +572,38 @@ async fn a_surge_of_ten_times_that_lasts_a_minute_builds_no_longer_a_queue() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_promised_request_keeps_its_place_if_the_backlog_fills_while_it_is_filed() {
-    let mut scene = Scene::waiting_for(200, &[0]).await;
-    scene.stage.client.check_room(&payment(0, &[0]), Patience::Promised).unwrap();
-    scene.listen(2_000).await;
-    assert!(scene.stage.client.check_room(&payment(0, &[0]), Patience::Promised).is_err());
-    scene.offer(0, &[0], Patience::Promised);
-    assert_eq!(scene.finish(usize::MAX).await, 0);
+async fn a_reserved_request_keeps_its_place_if_the_allowance_is_used_up_before_it_comes() {
+    let mut scene = Scene::new();
+    let request = scene.stage.transfer(&[0]);
+    scene.stage.client.reserve(&request.request).await.unwrap();
+    scene.run(3, (200, &[0]), 0).await;
+    assert_eq!(scene.queue.len(), scene.burst(&[0]) - 1);
+    scene.call(&request, Patience::Promised);
+    scene.listen(50).await;
+    assert!(scene.has(&request));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reservation_that_nobody_claims_lapses() {
+    let mut scene = Scene::new();
+    for _ in 0..scene.burst(&[0]) {
+        scene.stage.client.reserve(&scene.stage.transfer(&[0]).request).await.unwrap();
+    }
+    let request = scene.offer(0, &[0], PATIENCE);
+    for (ms, is_sent) in [(400, false), (200, true)] {
+        scene.listen(ms).await;
+        assert_eq!(scene.has(&request), is_sent);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_promised_request_keeps_its_place_though_the_line_is_full() {
+    let mut scene = Scene::waiting_for(&[0]).await;
+    scene.run(25, (20, &[0]), 0).await;
+    assert!(scene.stage.client.check_room(&payment(0, &[0])).is_err());
+    let promised = scene.offer(0, &[0], Patience::Promised);
+    scene.finish(usize::MAX).await;
+    assert!(scene.has(&promised));
 }
 
 #[tokio::test(start_paused = true)]

@@ -135,7 +135,7 @@ async fn a_steady_flow_of_requests_shares_frames() {
 
 #[tokio::test(start_paused = true)]
 async fn a_burst_is_cut_into_frames_that_replicas_accept() {
-    let stage = Stage::new();
+    let stage = Stage::roomy();
     let payrolls = (0..100).map(|_| stage.transfer(&[3; 999]));
     let small = (0..2_500).map(|_| stage.transfer(&[0]));
     payrolls.chain(small).for_each(|request| drop(stage.client.submit(request)));
@@ -260,7 +260,7 @@ async fn a_dead_shard_draws_few_frames_and_is_used_again_when_it_returns() {
 
 #[tokio::test(start_paused = true)]
 async fn a_stalled_shard_is_only_probed_and_gets_its_whole_backlog_when_it_returns() {
-    let stage = Stage::new();
+    let stage = Stage::roomy();
     let backlog = (0..5_000).map(|_| stage.client.submit(stage.transfer(&[0])));
     let backlog = Vec::from_iter(backlog);
     stage.heard_after(2_000).await;

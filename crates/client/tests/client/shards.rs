@@ -7,7 +7,7 @@ use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     AccountId, Amount, BalanceProof, Certificate, Certified, Decision, DecisionProof, Finality,
     Header, Inputs, Keyring, Manifest, Network, Opening, Outcome, QUORUM, REPLICAS, Rules, ShardId,
-    SignedRequest, Timing, Verified, wire::ToClient,
+    SignedRequest, Timing, Verified, allowance::Grant, wire::ToClient,
 };
 
 pub const OPENING_BALANCE: Amount = Amount(1_000);
@@ -41,6 +41,13 @@ impl Shards {
         Self { network: Arc::new(Network::new(manifest).unwrap()), ..self }
     }
 
+    /// The same shards, which the manifest assumes to do so much.
+    pub fn assumed_to_do(self, least_legs_per_s: u32) -> Self {
+        let timing = Timing { least_legs_per_s, ..self.network.timing().clone() };
+        let manifest = Manifest { timing, ..self.network.manifest().clone() };
+        Self { network: Arc::new(Network::new(manifest).unwrap()), ..self }
+    }
+
     pub fn decision(&self, signed: &SignedRequest, outcome: Outcome) -> Decision {
         let (key, request) = (signed.request.key, signed.request.digest(&self.network));
         let shards = match outcome {
@@ -59,9 +66,20 @@ impl Shards {
 
     /// A block that recorded these decisions, in the view that has its height's number.
     pub fn block(&self, shard: ShardId, height: u64, decisions: &[Decision]) -> Block {
+        self.granting(Grant::default(), shard, height, decisions)
+    }
+
+    /// The same, with this grant.
+    pub fn granting(
+        &self,
+        grant: Grant,
+        shard: ShardId,
+        height: u64,
+        decisions: &[Decision],
+    ) -> Block {
         let tree = Decision::tree(decisions);
         let genesis = self.ledger(shard, 0).header().clone();
-        let header = Header { height, view: height, decisions: tree.root(), ..genesis };
+        let header = Header { height, view: height, grant, decisions: tree.root(), ..genesis };
         let proofs = (0..decisions.len()).map(|place| DecisionProof::new(decisions, &tree, place));
         let finality = Finality { ancestors: Vec::new(), certified: self.certify(header) };
         Block { finality, proofs: proofs.collect() }

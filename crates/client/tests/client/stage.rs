@@ -77,6 +77,11 @@ impl Stage {
         Self::with(Config::default())
     }
 
+    /// One whose shards allow any burst.
+    pub fn roomy() -> Self {
+        Self::on(Shards::new(16).assumed_to_do(1_000_000), Config::default(), 0)
+    }
+
     pub fn with(config: Config) -> Self {
         Self::on(Shards::new(16), config, 0)
     }

@@ -45,7 +45,7 @@ use futures::{
     future::{BoxFuture, join3},
 };
 use parking_lot::Mutex;
-use tallyport_client::{self as client, Client, Clock, IdempotencyKey, Patience, WrongClock};
+use tallyport_client::{self as client, Client, Clock, IdempotencyKey, WrongClock};
 use tallyport_protocol::{
     AccountId, Action, CooperativeId, Network, Request, RequestId, RequestKey, ShardId, Signature,
 };
@@ -320,8 +320,7 @@ impl Desk {
             if self.is_full.load(SeqCst) {
                 return Err(Refusal::Full);
             }
-            let room = self.client.check_room(&request.action, Patience::Promised);
-            room.map_err(|_| Refusal::Overloaded)?;
+            self.client.reserve(request).await.map_err(|_| Refusal::Overloaded)?;
         }
         if self.cases.lock().open_count() >= MAX_OPEN {
             return Err(Refusal::Overloaded);

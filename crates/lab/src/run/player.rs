@@ -93,7 +93,7 @@ impl Player {
             None if patience == Patience::Limited(Duration::ZERO) => Err(Error::Refused),
             None => {
                 let action = action(transfer);
-                self.client.check_room(&action, patience)?;
+                self.client.check_room(&action)?;
                 self.signer.sign(action)
             }
             Some(Entry::Occupied(kept)) => Ok(kept.get().clone()),

@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use tallyport_protocol::{Header, REPLICAS, ShardId, Timing, decode, leaders};
 
 fn header(view: u64, absent: u8) -> Header {
-    Header { view, absent, ..decode(&[0; 241]).unwrap() }
+    Header { view, absent, ..decode(&[0; 250]).unwrap() }
 }
 
 #[test]

@@ -6,6 +6,7 @@ use tallyport_protocol::{
     Action, Amount, Certificate, Certified, CooperativeId, Decision, DecisionProof, Digest,
     Finality, Header, Keyring, Leg, Manifest, Network, Opening, Outcome, REPLICAS, Receipt,
     Request, RequestId, Rules, SecretKey, ShardId, ShardProof, Timing, Transfer, Vote,
+    allowance::Grant,
 };
 
 const TIME_MS: u64 = 1_800_000_000_000;
@@ -132,6 +133,7 @@ fn header(shard: ShardId, decisions: Digest) -> Header {
         absent: 0b10_0100,
         beat_ms: 300,
         decided: 70_000,
+        grant: Grant { spare_percent: 80, behind: 0b100 },
         parent: filler(0xa1),
         inputs: filler(0xa2),
         accounts: filler(0xa3),

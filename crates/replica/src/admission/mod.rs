@@ -1,5 +1,5 @@
 //! Deciding how much work to take.
 
-mod allowance;
+mod throttle;
 
-pub(crate) use self::allowance::Allowance;
+pub(crate) use self::throttle::Throttle;

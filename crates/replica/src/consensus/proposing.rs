@@ -1,14 +1,16 @@
 //! Leading a view: when to propose, and what.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyport_ledger::{Branch, Draft};
-use tallyport_protocol::{Block, Digest, Inputs, MAX_LEGS, leaders};
+use tallyport_protocol::{
+    Block, Digest, Inputs, MAX_LEGS, SignedRequest, leaders, wire::MAX_ITEMS,
+};
 
 use super::engine::Reply;
 use crate::{
     Plan,
-    admission::Allowance,
+    admission::Throttle,
     chain::{Sighting, WORKING_DEPTH},
     messages::PeerMessage,
     node::{Node, yield_now},
@@ -84,7 +86,7 @@ impl Node {
     /// Whether a block is so large that waiting would not make its child any cheaper. One
     /// cooperative's share is less, unless blocks have had to shrink.
     fn is_full(&self, weight: u32) -> bool {
-        weight >= self.room().min(self.limits.proposal_weight) / 4 * 3
+        fullness_percent(weight, self.room().min(self.limits.proposal_weight)) == 100
     }
 
     /// The weight of requests and deliveries that we would put in a block.
@@ -160,17 +162,27 @@ impl Node {
         None
     }
 
+    /// Gives the next leader up to a block of the requests that ours had no room for. Each is with only
+    /// two replicas, so it could otherwise wait a whole round while other leaders had nothing to propose.
+    fn hand_over(&self, view: u64, left_out: &[SignedRequest]) {
+        let next = leaders::upcoming(self.me.shard, view + 1, self.chain.tip().absent).next();
+        for requests in left_out.chunks(MAX_ITEMS) {
+            self.post.to_peers(next, &PeerMessage::Requests(requests.to_vec()));
+        }
+    }
+
     fn plan(&mut self, view: u64, parent: Digest, is_wary: bool) -> Option<Plan> {
         let (room, now, time_ms) = (self.room(), self.clock.elapsed(), self.date_ms());
-        let allowance = Allowance::new(self.history.health());
+        let throttle = Throttle::new(self.history.health());
         let Self { network, chain, pool, notices, inbox, rng, me, .. } = self;
         let nonces = self.nonces.iter().flatten().copied().collect();
-        let inputs = Inputs { nonces, ..Inputs::default() };
+        let inputs = Inputs { nonces, fullness_percent: 100, ..Inputs::default() };
         let mut plan = Plan { view, parent, time_ms, inputs, proofs: Vec::new() };
+        let mut left_out = Vec::new();
         chain.on_branch_or(parent, self.rehearsals.draft(parent), |parent| {
             // Half, since the others may have seen less become final than we have.
             if parent.header().height >= chain.tip().height + WORKING_DEPTH / 2
-                || allowance.is_spent()
+                || throttle.is_shut()
             {
                 return;
             }
@@ -181,17 +193,36 @@ impl Node {
             (plan.inputs.deliveries, plan.proofs) =
                 slices.map(|slice| (slice.delivery, slice.proof)).unzip();
             // What has been started comes first, but does not starve what waits.
-            let room = allowance.of((room - plan.inputs.delivery_weight()).max(room / 2));
-            let mut selection = pool.select(parent, (time_ms, now), room, view);
+            let delivered = plan.inputs.delivery_weight();
+            let left = throttle.of((room - delivered).max(room / 2));
+            let mut selection = pool.select(parent, (time_ms, now), left, view);
             pool.screen(&mut selection, network, now, rng);
             if is_wary {
                 pool.blame(&mut selection, network, now, rng);
             }
             plan.inputs.requests = selection.into_iter().map(|(_, signed)| signed).collect();
+            let weight = plan.inputs.weight();
+            plan.inputs.fullness_percent =
+                fullness_percent(weight, room).max(fullness_percent(weight - delivered, left));
+            if plan.inputs.fullness_percent == 100 {
+                let mut next = pool.select(parent, (time_ms, now), 2 * left, view);
+                let taken =
+                    BTreeSet::from_iter(plan.inputs.requests.iter().map(|it| it.request.key));
+                next.retain(|(_, signed)| !taken.contains(&signed.request.key));
+                left_out = Vec::from_iter(next.into_iter().map(|(_, signed)| signed));
+            }
             plan.inputs.notices = notices.select(network, parent, now, view);
         })?;
+        self.hand_over(view, &left_out);
         self.pulse.planning(view);
         self.proposer.amend(&mut plan);
         Some(plan)
     }
+}
+
+/// Requests and batches come whole, so three quarters of the room count as all of it.
+fn fullness_percent(weight: u32, room: u32) -> u8 {
+    (u64::from(weight) * 100)
+        .checked_div(u64::from(room) * 3 / 4)
+        .map_or(100, |it| it.min(100) as u8)
 }

@@ -7,6 +7,7 @@
 //! again would lengthen that. Each call has a wait of its own, so repeats need no special care.
 
 mod relayed;
+mod reserving;
 mod sending;
 mod shuttle;
 mod wait;
@@ -25,14 +26,17 @@ use tallyport_protocol::{
 use tokio::sync::oneshot;
 
 pub use self::wait::Submission;
-use self::wait::{Body, Call, Part, Wait};
+use self::{
+    reserving::Reservation,
+    wait::{Body, Call, Part, Wait},
+};
 use super::{
     Answer,
-    backlogs::{Backlogs, Path},
+    allowances::{Allowances, Path},
     routes::Routes,
     window::Window,
 };
-use crate::{Config, Error, Found, Patience, answers::Evidence, clock::Moment};
+use crate::{Config, Error, Found, Holdback, Patience, answers::Evidence, clock::Moment};
 
 /// However long the queue, a request that has waited this long is overdue.
 const LONGEST_QUEUE: Duration = Duration::from_secs(3);
@@ -61,7 +65,9 @@ pub struct Waits {
     calls: u64,
     lookups: usize,
     windows: BTreeMap<CooperativeId, Window>,
-    backlogs: Backlogs,
+    allowances: Allowances,
+    reservations: BTreeMap<WaitId, Reservation>,
+    holdbacks: BTreeMap<Holdback, u64>,
     window_size: usize,
     network: Arc<Network>,
     /// From one block of a commit to the next.
@@ -82,7 +88,9 @@ impl Waits {
             calls: 0,
             lookups: 0,
             windows: BTreeMap::new(),
-            backlogs: Backlogs::new(block_time),
+            allowances: Allowances::new(network.clone()),
+            reservations: BTreeMap::new(),
+            holdbacks: BTreeMap::new(),
             window_size: config.window,
             network: network.clone(),
             block_time,
@@ -112,7 +120,7 @@ impl Waits {
             now_ms,
             Call::Lookup { body: Body::default(), reply },
             key,
-            Path { submitter: key.submitter, home, shards: vec![home] },
+            Path { submitter: key.submitter, home, shards: vec![home], weight: 0 },
         );
         wait.begin(now, self.block_time, followed);
         self.file(id, wait);
@@ -162,7 +170,7 @@ impl Waits {
         }
         deferred.into_iter().for_each(|id| self.send_out_of_turn(now, id, routes));
         committed.into_iter().for_each(|id| self.await_relay(now, id, routes));
-        settled.into_iter().for_each(|id| self.end(id, Some(now)).conclude());
+        settled.into_iter().for_each(|id| self.end(now, id).conclude());
         news
     }
 
@@ -187,7 +195,7 @@ impl Waits {
             }
         }
         committed.into_iter().for_each(|id| self.await_relay(now, id, routes));
-        settled.into_iter().for_each(|id| self.end(id, Some(now)).conclude());
+        settled.into_iter().for_each(|id| self.end(now, id).conclude());
     }
 
     /// Ends a wait when a quorum of home says that its id was never decided, and until then asks the
@@ -214,7 +222,7 @@ impl Waits {
                 }
             }
         }
-        ended.into_iter().for_each(|id| self.end(id, None).give_up());
+        ended.into_iter().for_each(|id| self.end(now, id).give_up());
     }
 
     /// Ends a wait when more than f replicas of a shard that it needs say that its id is too old,
@@ -244,19 +252,7 @@ impl Waits {
                 }
             }
         }
-        hopeless.into_iter().for_each(|id| self.end(id, None).give_up());
-    }
-
-    /// Counts a busy answer against the window. The requests stay outstanding: the replica may
-    /// have passed them on.
-    pub fn busy(&mut self, now: Moment, from: ReplicaId, keys: &[RequestKey]) {
-        for &key in keys {
-            if self.waits.range(all_on(key)).any(|(_, wait)| wait.was_submitted_to(from.shard))
-                && let Some(window) = self.windows.get_mut(&key.submitter)
-            {
-                window.busy(now, from);
-            }
-        }
+        hopeless.into_iter().for_each(|id| self.end(now, id).give_up());
     }
 
     pub fn tick(&mut self, now: Moment, routes: &mut Routes) {
@@ -264,19 +260,26 @@ impl Waits {
         while let Some(&(due, id)) = self.schedule.first()
             && due <= now
         {
-            let wait = self.waits.get_mut(&id).expect("only waits are scheduled");
+            let Some(wait) = self.waits.get_mut(&id) else {
+                self.end_reservation(now, id);
+                continue;
+            };
             if let Some(unsent) = &wait.unsent {
                 match unsent.patience {
-                    Patience::Limited(_) => self.end(id, None).refuse(),
+                    Patience::Limited(_) => {
+                        self.count(Some(Holdback::OutOfPatience));
+                        self.end(now, id).refuse();
+                    }
                     Patience::Promised => self.send_out_of_turn(now, id, routes),
                 }
                 continue;
             }
             if wait.deadline <= now {
-                self.end(id, None).give_up();
+                self.end(now, id).give_up();
                 continue;
             }
-            let usual = if wait.repeat { Duration::ZERO } else { self.backlogs.delay(&wait.path) };
+            let usual =
+                if wait.repeat { Duration::ZERO } else { self.allowances.delay(&wait.path) };
             let overdue = wait.began + (usual * 2).min(LONGEST_QUEUE);
             if overdue <= now && wait.dials_from.is_some() {
                 self.chase_abroad(now, id, routes);
@@ -309,6 +312,7 @@ impl Waits {
     /// Drops every wait.
     pub fn abandon(&mut self) {
         self.waits.clear();
+        self.reservations.clear();
         self.schedule.clear();
         self.queue.clear();
     }
@@ -367,10 +371,10 @@ impl Waits {
         wait
     }
 
-    fn end(&mut self, id: WaitId, decided: Option<Moment>) -> Wait {
+    fn end(&mut self, now: Moment, id: WaitId) -> Wait {
         let wait = *self.unfile(id);
         match wait.call {
-            Call::Submit { .. } => self.make_room(id, &wait, decided),
+            Call::Submit { .. } => self.make_room(now, id, &wait),
             Call::Lookup { .. } => self.lookups -= 1,
         }
         wait

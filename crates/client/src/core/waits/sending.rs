@@ -1,11 +1,13 @@
-//! A request's way out of the client: at once, after a wait in [line](crate::core::backlogs), or never.
+//! A request's way out of the client: at once, after a wait in [line](crate::core::allowances), or never.
 //!
 //! It goes to two likely proposers of its home, which tell the other shards.
 //!
 //! A request that is refused must never apply. So a request is deferred only while nothing suggests that it
 //! has been sent: a second call for its id sends it, and so does any shard's decision on that id.
 
-use tallyport_protocol::{CooperativeId, RequestId, RequestKey};
+use std::collections::BTreeMap;
+
+use tallyport_protocol::{CooperativeId, Header, RequestId, RequestKey};
 use tokio::sync::oneshot;
 
 use super::{
@@ -13,27 +15,54 @@ use super::{
     wait::{Call, Unsent, Wait},
 };
 use crate::{
-    Decided, Error, Patience,
+    Decided, Error, Holdback, Patience,
     clock::Moment,
-    core::{Answer, backlogs::Path, routes::Routes, window::Window},
+    core::{Answer, allowances::Path, routes::Routes, window::Window},
 };
 
 /// A request dated this long ago may have been sent by an earlier client.
 const FRESH_FOR_MS: u64 = 1_000;
 
 impl Waits {
-    /// Whether a new request would get a place. If not, it counts as offered and refused.
-    pub fn check_room(&mut self, now: Moment, path: &Path, patience: Patience) -> bool {
-        let has_room = self.has_room(now, path, patience);
-        if !has_room {
-            self.backlogs.offer(now, path);
-        }
-        has_room
+    /// Takes a verified header's grant.
+    pub fn grant(&mut self, header: &Header) {
+        self.allowances.grant(header);
     }
 
-    fn has_room(&self, now: Moment, path: &Path, patience: Patience) -> bool {
-        let share = self.windows.get(&path.submitter).map_or(Some(usize::MAX), |it| it.share(now));
-        share.is_some_and(|share| self.backlogs.have_room(now, path, share, patience))
+    /// How often requests have been held back, for each reason.
+    pub fn holdbacks(&self) -> &BTreeMap<Holdback, u64> {
+        &self.holdbacks
+    }
+
+    /// Refuses a new request that would get no place. Otherwise says why it would be deferred, if it would.
+    pub fn check_room(
+        &mut self,
+        now: Moment,
+        now_ms: u64,
+        path: &Path,
+    ) -> Result<Option<Holdback>, Error> {
+        let holdback = self.holdback(now, now_ms, path);
+        if holdback.is_some_and(Holdback::is_refusal) {
+            self.count(holdback);
+            return Err(Error::Refused);
+        }
+        Ok(holdback)
+    }
+
+    fn holdback(&mut self, now: Moment, now_ms: u64, path: &Path) -> Option<Holdback> {
+        loop {
+            let holdback = match self.window(path.submitter).has_room(path) {
+                true => self.allowances.holdback(now, path),
+                false => Some(Holdback::WindowFull),
+            };
+            if holdback.is_none() || !self.give_up_premature(now, now_ms, path.submitter) {
+                return holdback;
+            }
+        }
+    }
+
+    pub(super) fn count(&mut self, holdback: Option<Holdback>) {
+        holdback.into_iter().for_each(|it| *self.holdbacks.entry(it).or_default() += 1);
     }
 
     pub fn submit(
@@ -45,83 +74,93 @@ impl Waits {
     ) -> Result<Answer<Result<Decided, Error>>, Error> {
         let key = submission.key();
         let Submission { signed, path, digest, patience } = submission;
-        if self.backlogs.has_deferred()
+        if self.allowances.has_deferred()
             && let Some((&deferred, _)) =
                 self.waits.range(all_on(key)).find(|(_, it)| it.unsent.is_some())
         {
             self.send_out_of_turn(now, deferred, routes);
         }
-        if self.window(key.submitter).share(now).is_none() {
-            self.give_up_premature(key.submitter, now_ms);
-        }
+        let reserved_for = self.claim(now, key);
         let window = self.window(key.submitter);
         let sent_before = window.may_have_sent(key.id);
         if sent_before && !window.has_room_for_a_repeat() {
             return Err(Error::Unknown { key, too_old: false });
         }
-        let has_room = match patience {
-            Patience::Limited(_) => self.has_room(now, &path, patience),
-            Patience::Promised => window.share(now).is_some(),
-        };
-        self.backlogs.offer(now, &path);
-        if !sent_before && !has_room {
-            return Err(Error::Refused);
+        let is_new = !sent_before && reserved_for.is_none();
+        if is_new {
+            let holdback = self.holdback(now, now_ms, &path);
+            if holdback == Some(Holdback::WindowFull)
+                || (holdback == Some(Holdback::LineFull) && patience != Patience::Promised)
+            {
+                self.count(holdback);
+                return Err(Error::Refused);
+            }
+            self.count(holdback.filter(|it| !it.is_refusal()));
         }
-        self.window(key.submitter).enter();
+        self.window(key.submitter).enter(&path);
 
         let (reply, answer) = oneshot::channel();
         let (id, mut wait) =
             self.wait(now, now_ms, Call::Submit { signed, digest, reply }, key, path);
-        wait.repeat = sent_before || key.id.time_ms() + FRESH_FOR_MS < now_ms;
+        let fresh_ms = FRESH_FOR_MS + reserved_for.unwrap_or_default().as_millis() as u64;
+        wait.repeat = sent_before || key.id.time_ms() + fresh_ms < now_ms;
         wait.unsent = Some(Unsent { patience });
-        if !sent_before && self.backlogs.defer(now, id, &wait.path) {
+        if is_new && self.allowances.defer(now, id, &wait.path) {
             wait.due = now.saturating_add(patience.duration()).min(wait.deadline);
             self.file(id, wait);
         } else {
-            self.backlogs.enter(now, &wait.path);
+            self.allowances.enter(&wait.path);
             self.send(now, id, wait, routes);
         }
         Ok(answer)
     }
 
     /// Ends the waits for requests that a wrong clock dated too far ahead for home to admit. They
-    /// would otherwise keep the window full until their deadlines, after the clock was put right.
-    fn give_up_premature(&mut self, submitter: CooperativeId, now_ms: u64) {
+    /// would otherwise keep their room until their deadlines, after the clock was put right. Returns
+    /// whether there were any.
+    fn give_up_premature(&mut self, now: Moment, now_ms: u64, submitter: CooperativeId) -> bool {
+        let before = self.waits.len();
         let latest_ms = now_ms.saturating_add(self.network.rules().id_lead_ms.into());
         let last = (RequestKey { submitter, id: RequestId([u8::MAX; 16]) }, u64::MAX);
         while let Some((&id, _)) = self.waits.range(..=last).next_back()
             && id.0.submitter == submitter
             && id.0.id.time_ms() > latest_ms
         {
-            self.end(id, None).give_up();
+            self.end(now, id).give_up();
         }
+        self.waits.len() < before
     }
 
     /// Sends the deferred requests for which there is now room.
     pub(super) fn release(&mut self, now: Moment, routes: &mut Routes) {
-        for id in self.backlogs.release(now) {
-            let wait = self.unfile(id);
-            self.send(now, id, wait, routes);
+        for id in self.allowances.release(now) {
+            if self.reservations.contains_key(&id) {
+                self.grant_reservation(now, id);
+            } else {
+                let wait = self.unfile(id);
+                self.send(now, id, wait, routes);
+            }
         }
     }
 
     /// Frees the place of a submission that has ended.
-    pub(super) fn make_room(&mut self, id: WaitId, wait: &Wait, decided: Option<Moment>) {
-        self.window(wait.key.submitter).leave();
+    pub(super) fn make_room(&mut self, now: Moment, id: WaitId, wait: &Wait) {
+        let (path, waited) = (&wait.path, now - wait.began);
+        self.window(path.submitter).leave(path);
         match wait.unsent {
-            Some(_) => self.backlogs.withdraw(id, &wait.path),
-            None => self.backlogs.leave(&wait.path, wait.began, decided),
+            Some(_) => self.allowances.withdraw(id, path, waited),
+            None => self.allowances.leave(now, path, waited, |shard| !wait.lacks(shard)),
         }
     }
 
     pub(super) fn send_out_of_turn(&mut self, now: Moment, id: WaitId, routes: &mut Routes) {
         let wait = self.unfile(id);
-        self.backlogs.withdraw(id, &wait.path);
-        self.backlogs.enter(now, &wait.path);
+        self.allowances.withdraw(id, &wait.path, now - wait.began);
+        self.allowances.enter(&wait.path);
         self.send(now, id, wait, routes);
     }
 
-    /// Sends a request that has entered its backlogs, and files its wait.
+    /// Sends a request that has been counted against its allowances, and files its wait.
     fn send(&mut self, now: Moment, id: WaitId, mut wait: Box<Wait>, routes: &mut Routes) {
         wait.unsent.take().expect("a submission is sent once");
         wait.date_ms += (now - wait.began).as_millis() as u64;
@@ -132,7 +171,7 @@ impl Waits {
         self.dispatch(now, id, routes);
     }
 
-    fn window(&mut self, submitter: CooperativeId) -> &mut Window {
+    pub(super) fn window(&mut self, submitter: CooperativeId) -> &mut Window {
         self.windows
             .entry(submitter)
             .or_insert_with(|| Window::new(self.window_size, self.network.rules()))

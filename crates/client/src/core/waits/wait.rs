@@ -14,7 +14,7 @@ use crate::{
     Decided, Error, Found, Patience,
     answers::Evidence,
     clock::Moment,
-    core::{ReplicaSet, backlogs::Path, routes::Routes},
+    core::{ReplicaSet, allowances::Path, routes::Routes},
 };
 
 /// How late a decision may be, beyond the blocks that it takes, before it is overdue.
@@ -41,7 +41,8 @@ impl Submission {
             return Err(Malformed::Signatures);
         }
         let (shards, digest) = (request.shards(network), request.digest(network));
-        let path = Path { submitter: request.key.submitter, home, shards };
+        let path =
+            Path { submitter: request.key.submitter, home, shards, weight: request.weight() };
         Ok(Self { path, digest, signed, patience })
     }
 
@@ -124,10 +125,6 @@ impl Wait {
     /// The part for `shard`, if that is involved and has not certified anything yet.
     pub fn missing(&mut self, shard: ShardId) -> Option<&mut Part> {
         self.parts.iter_mut().find(|part| part.shard == shard && part.evidence.is_none())
-    }
-
-    pub fn was_submitted_to(&self, shard: ShardId) -> bool {
-        matches!(self.call, Call::Submit { .. }) && self.path.home == shard
     }
 
     pub fn lacks(&self, shard: ShardId) -> bool {

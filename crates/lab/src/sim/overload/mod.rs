@@ -66,7 +66,7 @@ pub struct Scenario {
     /// Half way through the episode, every replica falls for good to a quarter of its speed
     #[arg(long)]
     pub slump: bool,
-    /// The episode begins with one shard stopping for this long, and each other shard a second later
+    /// From the start of the episode each shard in turn stops for this long, with 2 s between them
     #[arg(long, value_name = "MS", default_value_t = 0)]
     pub stall_ms: u64,
     /// In the episode so many cooperatives of shard 0 flood it, and ignore their allowances

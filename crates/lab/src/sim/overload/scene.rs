@@ -164,7 +164,7 @@ impl Scene {
     async fn stall(self) {
         let stall = Duration::from_millis(self.scenario.stall_ms);
         for (turn, shard) in (0..).zip(self.processors.chunks(REPLICAS)) {
-            self.until(self.scenario.episode().start + SECOND * turn).await;
+            self.until(self.scenario.episode().start + (stall + 2 * SECOND) * turn).await;
             shard.iter().for_each(|processor| processor.pause(stall));
         }
     }

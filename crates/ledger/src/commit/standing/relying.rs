@@ -65,6 +65,12 @@ impl Books {
         self.streams[shard.index()].outstanding().has_room(submitter, window)
     }
 
+    /// Whether only cooperatives that have little in a shard's window can still use it.
+    pub fn is_short_of_window(&self, shard: ShardId) -> bool {
+        self.streams[shard.index()].outstanding().legs
+            > self.standing.held[shard.index()].window / 2
+    }
+
     /// Whether a block at this date leaves a request's id unused, to wait for room in the window of
     /// a shard that is up. The wait ends in time for an outcome within the promised 10 s.
     pub fn defers(&self, network: &Network, request: &Request, date_ms: u64) -> bool {

@@ -146,7 +146,13 @@ fn blocks() -> Vec<Fields> {
     let header = WORLD.draft(VICTIM, &[], &requests, &slices).unwrap().header().clone();
     let (deliveries, proofs): (_, Vec<_>) =
         slices.map(|s| (s.delivery, s.proof)).into_iter().unzip();
-    let inputs = Inputs { deliveries, requests, notices: notices(), nonces: vec![[7; 16]] };
+    let inputs = Inputs {
+        deliveries,
+        requests,
+        notices: notices(),
+        nonces: vec![[7; 16]],
+        fullness_percent: 0,
+    };
     vec![fields(&(Block { header, inputs }, proofs))]
 }
 

@@ -136,8 +136,13 @@ impl World {
     ) -> Result<Draft, InvalidInputs> {
         let (deliveries, proofs): (_, Vec<_>) =
             slices.iter().map(|slice| (slice.delivery.clone(), slice.proof.clone())).unzip();
-        let inputs =
-            Inputs { deliveries, requests: requests.to_vec(), notices, nonces: Vec::new() };
+        let inputs = Inputs {
+            deliveries,
+            requests: requests.to_vec(),
+            notices,
+            nonces: Vec::new(),
+            fullness_percent: 0,
+        };
         let verified = inputs.verify(&self.network, shard, &proofs, &mut rng())?;
         let branch = self.ledgers[shard.index()].after(ancestors);
         Ok(branch.execute(branch.header().view + 1, self.now_ms, verified))

@@ -11,11 +11,11 @@ use tallyport_archive::history::Health;
 const HALVINGS: u64 = 16;
 
 /// How much of its usual work a leader may propose.
-pub(crate) struct Allowance {
+pub(crate) struct Throttle {
     halvings: u64,
 }
 
-impl Allowance {
+impl Throttle {
     pub fn new(Health { unarchived_bytes, room_bytes, .. }: Health) -> Self {
         let (half_bytes, step_bytes) = (room_bytes / 2, (room_bytes / 2 / HALVINGS).max(1));
         Self { halvings: unarchived_bytes.saturating_sub(half_bytes) / step_bytes }
@@ -26,7 +26,7 @@ impl Allowance {
         weight >> self.halvings.min(HALVINGS)
     }
 
-    pub fn is_spent(&self) -> bool {
+    pub fn is_shut(&self) -> bool {
         self.halvings >= HALVINGS
     }
 }
