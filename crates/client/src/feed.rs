@@ -11,6 +11,10 @@
 //!
 //! When even the first is slow, the reader itself may be behind, and copies would only put it further
 //! behind. So a turn is at least half as long as the last news took, which two liars cannot lengthen.
+//!
+//! A feed that is up to date also has a *standing question* with the client's relay, if there is one.
+//! The relay then sends each block's entries unasked, along with that block's decisions. Another
+//! replica that brings news is asked again only if the relay has not brought the same within [`HEAD_START`].
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -20,7 +24,11 @@ use tallyport_protocol::{
     wire::{ENTRIES_WAIT, EntriesRequest},
 };
 
-use crate::{Client, Error, Statement, clock::Moment, core::Reading};
+use crate::{
+    Client, Error, Statement,
+    clock::Moment,
+    core::{Answer, Reading},
+};
 
 /// How often another replica is asked.
 const TURN: Duration = Duration::from_secs(1);
@@ -31,12 +39,18 @@ const LONGEST_TURN: Duration = Duration::from_secs(4);
 /// The same, until the first answer, which no replica has any reason to hold back.
 const FIRST_TURN: Duration = Duration::from_millis(250);
 
+/// How many answers a standing question gets after its first. They are all that a slow reader keeps in memory.
+const SEQUELS: u8 = 100;
+
+/// How far behind another replica the relay may be.
+const HEAD_START: Duration = Duration::from_millis(25);
+
 /// How long an answer is awaited. One that is late is still worth more than asking again.
 const PATIENCE: Duration = ENTRIES_WAIT.saturating_add(LONGEST_TURN.saturating_mul(2));
 
 /// A cooperative's entries from some number on: each certified, in order, and once.
 ///
-/// It asks for more only while [`Feed::next`] is awaited, so a slow reader costs no memory.
+/// It asks for more only while [`Feed::next`] is awaited, so a slow reader costs little memory.
 pub struct Feed {
     client: Client,
     cooperative: CooperativeId,
@@ -50,6 +64,12 @@ pub struct Feed {
     has_answered: bool,
     /// The replica that brought the last statement, until it has been asked again.
     favourite: Option<ReplicaId>,
+    /// When it is asked again, unless the relay catches up first.
+    rematch: Moment,
+    /// Who has the standing question, and that question's number.
+    standing: Option<(ReplicaId, u64)>,
+    /// How many standing questions there have been, and when there may be another.
+    renewals: (u64, Moment),
     /// Those whose turn has yet to come in this round, the next one last.
     round: Vec<ReplicaId>,
     turn: Duration,
@@ -68,6 +88,8 @@ struct Asked {
     replica: ReplicaId,
     after: u64,
     at: Moment,
+    /// Its number, if it is a standing question.
+    standing: Option<u64>,
 }
 
 impl Client {
@@ -85,6 +107,9 @@ impl Client {
             height: self.shared.with_core(|core, _| core.heights().get(shard)),
             has_answered: false,
             favourite: None,
+            rematch: Moment::ZERO,
+            standing: None,
+            renewals: (0, Moment::ZERO),
             round: Vec::new(),
             turn: TURN,
             next_turn: Moment::ZERO,
@@ -122,26 +147,35 @@ impl Feed {
     /// it may be called again.
     pub async fn next(&mut self) -> Result<Statement, Error> {
         let shared = self.client.shared.clone();
-        if let Some(favourite) = self.favourite.take() {
-            self.ask(favourite);
-        }
         loop {
             let now = shared.clock.elapsed();
+            if let Some(favourite) = self.favourite.take_if(|_| self.rematch <= now) {
+                self.ask(favourite, None);
+            }
+            self.renew_standing_question(now);
             if self.next_turn <= now && self.fruitless >= self.client.deadline {
                 self.fruitless = Duration::ZERO;
                 return Err(Error::Unavailable(self.shard));
             }
             self.take_turn(now);
-            let (Asked { replica, after, at }, reading) = tokio::select! {
+            let wake = self.favourite.map_or(self.next_turn, |_| self.rematch.min(self.next_turn));
+            let (Asked { replica, after, at, standing }, mut reading) = tokio::select! {
                 biased;
                 Some(answer) = self.questions.next() => answer,
-                () = shared.clock.sleep_until(self.next_turn) => continue,
+                () = shared.clock.sleep_until(wake) => continue,
             };
+            let stands = standing.is_some_and(|number| self.await_sequel(number, &mut reading));
             match reading {
-                Some(Reading::Proved(statement)) => {
-                    let turn = ((shared.clock.elapsed() - at) / 2).clamp(TURN, LONGEST_TURN);
+                Some(Reading::Proved(statement, _)) => {
+                    let now = shared.clock.elapsed();
+                    let turn = ((now - at) / 2).clamp(TURN, LONGEST_TURN);
+                    if stands && statement.latest >= self.cursor {
+                        self.favourite = None;
+                    }
                     if let Some(statement) = self.news_in(statement) {
-                        (self.favourite, self.turn) = (Some(replica), turn);
+                        let has_rival = self.standing.is_some() && self.is_up_to_date();
+                        self.rematch = if has_rival { now + HEAD_START } else { now };
+                        (self.favourite, self.turn) = ((!stands).then_some(replica), turn);
                         return Ok(statement);
                     }
                     self.turn = self.turn.min(turn);
@@ -161,7 +195,7 @@ impl Feed {
         for replica in replicas {
             self.next_turn = self.client.shared.clock.elapsed() + FIRST_TURN;
             self.spare_turns = REPLICAS - 1;
-            self.ask(replica);
+            self.ask(replica, None);
         }
     }
 
@@ -185,16 +219,56 @@ impl Feed {
             let ranked = self.client.shared.with_core(|core, now| core.ranked(now, self.shard));
             self.round.extend(ranked.into_iter().rev());
         }
-        self.round.pop().into_iter().for_each(|replica| self.ask(replica));
+        self.round.pop().into_iter().for_each(|replica| self.ask(replica, None));
     }
 
-    fn ask(&mut self, replica: ReplicaId) {
-        let (cooperative, after) = (self.cooperative, self.cursor);
+    fn is_up_to_date(&self) -> bool {
+        self.has_answered && self.until == u64::MAX && self.cursor >= self.latest
+    }
+
+    /// Gives the relay a standing question if it has none, at most once a turn.
+    fn renew_standing_question(&mut self, now: Moment) {
+        if self.renewals.1 <= now
+            && self.is_up_to_date()
+            && let Some(relay) = self.client.shared.with_core(|core, _| core.relay())
+            && self.standing.is_none_or(|(replica, _)| replica != relay)
+        {
+            self.renewals = (self.renewals.0 + 1, now + TURN);
+            self.standing = Some((relay, self.renewals.0));
+            self.ask(relay, Some(self.renewals.0));
+        }
+    }
+
+    /// Awaits the next answer to the standing question with this number. Returns whether there is one to await.
+    fn await_sequel(&mut self, number: u64, reading: &mut Option<Reading>) -> bool {
+        let Some((replica, _)) = self.standing.take_if(|(_, its)| *its == number) else {
+            return false;
+        };
+        let Some(Reading::Proved(statement, sequel)) = reading else { return false };
+        let Some(answer) = sequel.take() else { return false };
+        self.standing = Some((replica, number));
+        self.expect(replica, statement.latest, Some(number), answer);
+        true
+    }
+
+    fn ask(&mut self, replica: ReplicaId, standing: Option<u64>) {
+        let (cooperative, after, until) = (self.cooperative, self.cursor, self.until);
+        let sequels = if standing.is_some() { SEQUELS } else { 0 };
         let request =
-            EntriesRequest { cooperative, after, until: self.until, wait: self.has_answered };
+            EntriesRequest { cooperative, after, until, wait: self.has_answered, sequels };
         let answer =
             self.client.start(|core, now| core.entries(now, replica, request, now + PATIENCE));
-        let asked = Asked { replica, after, at: self.client.shared.clock.elapsed() };
+        self.expect(replica, after, standing, answer);
+    }
+
+    fn expect(
+        &mut self,
+        replica: ReplicaId,
+        after: u64,
+        standing: Option<u64>,
+        answer: Answer<Reading>,
+    ) {
+        let asked = Asked { replica, after, at: self.client.shared.clock.elapsed(), standing };
         self.questions.push(answer.map(move |reading| (asked, reading.ok())).boxed());
     }
 

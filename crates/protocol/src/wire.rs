@@ -136,6 +136,9 @@ pub struct EntriesRequest {
     pub until: u64,
     /// Whether to wait up to [`ENTRIES_WAIT`] for a later one, if there is none.
     pub wait: bool,
+    /// How many times the question is asked again without a word, for as long as each answer brings
+    /// the reader up to date. See [`Excerpt::sequel`].
+    pub sequels: u8,
 }
 
 /// Some of a cooperative's entries.
@@ -146,6 +149,21 @@ pub struct Excerpt {
     /// The extract that has the first entry wanted, if there is such an entry, and some of those
     /// that follow it.
     pub extracts: Vec<ExtractProof>,
+}
+
+impl Excerpt {
+    /// The question that both ends take as asked next, under the same serial, once this has answered `request`.
+    pub fn sequel(&self, request: EntriesRequest) -> Option<EntriesRequest> {
+        let last = self.extracts.last().map(|proof| &proof.extract);
+        let end = last.map(|it| it.first.saturating_add(it.lines.len() as u64).saturating_sub(1));
+        let after = end.unwrap_or(0).max(request.after);
+        let sequels = request.sequels.checked_sub(1)?;
+        (request.wait && after >= self.latest.count).then_some(EntriesRequest {
+            after,
+            sequels,
+            ..request
+        })
+    }
 }
 
 /// A replica's account of itself.

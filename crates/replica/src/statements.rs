@@ -4,6 +4,9 @@
 //! next of them, from history. If not, the question may wait here for the block that brings one.
 //! So a feed is one question after another, a slow reader holds nothing up, and a replica
 //! remembers no reader's place.
+//!
+//! A reader that is up to date may have its next questions taken as asked. It then gets each
+//! block's entries unasked, in the same packet as that block's decisions.
 
 use std::{ops::Range, time::Duration};
 
@@ -11,7 +14,7 @@ use futures::FutureExt;
 use tallyport_archive::history::{Entries, Reach};
 use tallyport_net::ClientId;
 use tallyport_protocol::{
-    CooperativeId, CountProof,
+    CountProof,
     catalog::Catalog,
     wire::{ENTRIES_WAIT, EntriesRequest, Excerpt, Serial, ToClient},
 };
@@ -41,7 +44,7 @@ pub(crate) struct Reading {
     client: ClientId,
     serial: Serial,
     asker: Option<Asker>,
-    cooperative: CooperativeId,
+    request: EntriesRequest,
     wanted: Range<u64>,
     /// The count and the catalog, as of one block.
     latest: CountProof,
@@ -104,8 +107,7 @@ impl Node {
         let (catalog, reach) = (self.chain.ledger().catalog().clone(), Reach::Memory);
         let entries =
             self.history.entries(&catalog, cooperative, wanted.clone(), reach).now_or_never();
-        let reading =
-            Reading { client, serial, asker, cooperative, wanted, latest, catalog, reach };
+        let reading = Reading { client, serial, asker, request, wanted, latest, catalog, reach };
         self.entries_read(reading, entries.expect("a read of memory never waits"));
     }
 
@@ -120,7 +122,10 @@ impl Node {
         };
         let answer = match (entries, reading.reach.further().filter(has_room)) {
             (Entries::Proved(extracts), _) => {
-                ToClient::Entries(serial, Box::new(Excerpt { latest: reading.latest, extracts }))
+                let excerpt = Box::new(Excerpt { latest: reading.latest, extracts });
+                let sequel = excerpt.sequel(reading.request);
+                self.post.to_client(client, &ToClient::Entries(serial, excerpt));
+                return sequel.into_iter().for_each(|next| self.on_entries(client, serial, next));
             }
             (Entries::Pruned(kept_after), _) => ToClient::EntriesGone(serial, kept_after),
             (Entries::Unavailable, None) => ToClient::Unavailable(serial),
@@ -128,9 +133,9 @@ impl Node {
                 readers.reading += usize::from(reach == Reach::Disk);
                 let (history, reading) = (self.history.clone(), Reading { reach, ..reading });
                 return self.read_history(asker, reach, async move {
-                    let Reading { catalog, cooperative, wanted, .. } = &reading;
+                    let Reading { catalog, request, wanted, .. } = &reading;
                     let entries =
-                        history.entries(catalog, *cooperative, wanted.clone(), reach).await;
+                        history.entries(catalog, request.cooperative, wanted.clone(), reach).await;
                     Done::Read(Box::new((reading, entries)))
                 });
             }

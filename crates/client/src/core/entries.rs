@@ -1,18 +1,24 @@
 //! Checking what one replica says of a cooperative's entries.
 
+use std::time::Duration;
+
 use tallyport_protocol::{
     Header, ReplicaId,
-    wire::{EntriesRequest, Excerpt, Serial},
+    wire::{ENTRIES_WAIT, EntriesRequest, Excerpt, Serial},
 };
 use tokio::sync::oneshot;
 
 use super::{Answer, Core, hearing::Lie, questions::Question};
 use crate::{Statement, clock::Moment};
 
+/// How long the answer to a sequel is awaited.
+const SEQUEL_PATIENCE: Duration = ENTRIES_WAIT.saturating_mul(2);
+
 /// One replica's answer to a question about entries.
 pub(crate) enum Reading {
-    /// The next entries, which are none only if the proved count says so.
-    Proved(Statement),
+    /// The next entries, which are none only if the proved count says so, and the answer to the
+    /// question's [sequel](Excerpt::sequel).
+    Proved(Statement, Option<Answer<Reading>>),
     /// Its word that it keeps only the entries after this later one.
     Gone(u64),
 }
@@ -41,8 +47,17 @@ impl Core {
     ) -> Result<(), Lie> {
         if let Some(Question::Entries { .. }) = self.questions.awaiting(serial, from)
             && let Some(Question::Entries { request, reply, .. }) = self.questions.close(serial)
+            && !reply.is_closed()
         {
-            let _ = reply.send(Reading::Proved(self.verify_excerpt(now, from, request, excerpt)?));
+            let sequel = excerpt.sequel(request);
+            let statement = self.verify_excerpt(now, from, request, excerpt)?;
+            let next = sequel.map(|request| {
+                let (reply, answer) = oneshot::channel();
+                let question = Question::Entries { replica: from, request, reply };
+                self.questions.reopen(serial, question, from, now + SEQUEL_PATIENCE);
+                answer
+            });
+            let _ = reply.send(Reading::Proved(statement, next));
         }
         Ok(())
     }

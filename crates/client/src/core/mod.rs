@@ -208,6 +208,11 @@ impl Core {
         self.routes.ranked(now, shard)
     }
 
+    /// The replica of home that passes on the other shards' proofs, if the client has one.
+    pub fn relay(&self) -> Option<ReplicaId> {
+        self.routes.relay()
+    }
+
     /// Avoids a replica that has been caught lying.
     pub fn shun(&mut self, now: Moment, replica: ReplicaId) {
         self.routes.shun(now, replica);

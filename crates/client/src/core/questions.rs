@@ -72,6 +72,20 @@ impl Questions {
         }
     }
 
+    /// Awaits the answer to a question that `replica` takes as asked, under a serial that was just closed.
+    pub fn reopen(
+        &mut self,
+        serial: Serial,
+        question: Question,
+        replica: ReplicaId,
+        deadline: Moment,
+    ) {
+        let (asked, latest) = (ReplicaSet::default(), Some(replica));
+        self.schedule.insert((deadline, serial));
+        self.open
+            .insert(serial, Open { question, asked, latest, slow: 0, due: deadline, deadline });
+    }
+
     /// The open question with this serial, if it is one that `from` may answer.
     pub fn awaiting(&self, serial: Serial, from: ReplicaId) -> Option<&Question> {
         let question = self.open.get(&serial).map(|open| &open.question);

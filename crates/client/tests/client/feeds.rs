@@ -12,7 +12,11 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::stage::{HOME, Stage};
+use crate::{
+    relays::gateway,
+    shards::Shards,
+    stage::{HOME, Stage, pass},
+};
 
 const OWN: CooperativeId = CooperativeId(0);
 
@@ -152,7 +156,7 @@ async fn a_replica_that_lets_entries_out_one_by_one_is_overtaken() {
     while feed.cursor() < BLOCKS {
         let cursor = feed.cursor();
         assert_eq!(feed.next().await.unwrap().entries[0].number, cursor + 1);
-        crate::stage::pass(300).await;
+        pass(300).await;
         statements += 1;
     }
     assert!(statements < BLOCKS / 2, "{statements}");
@@ -175,6 +179,60 @@ async fn a_feed_whose_answers_all_come_late_goes_on_and_asks_less_often() {
     reader.await.unwrap();
     let asked: usize = seconds.iter().rev().take(20).map(Vec::len).sum();
     assert!(asked < 15, "{asked} questions in 20 s");
+}
+
+/// Plays a block every 40 ms from height 2. Each replica answers a question, and its sequels, `lag_ms`
+/// after a block, or never. Returns how many questions there were, and the longest that an entry took.
+async fn follow_live(lag_ms: impl Fn(ReplicaId, ReplicaId) -> Option<u64>) -> (usize, u64) {
+    let (stage, relay, _) = gateway(Shards::new(16)).await;
+    let (books, mut feed, start) =
+        (Books::new(&stage), stage.client.feed(OWN, 0).unwrap(), Instant::now());
+    let reader = spawn(async move {
+        let mut longest_ms = 0;
+        while let cursor @ ..BLOCKS = feed.cursor() {
+            assert_eq!(feed.next().await.unwrap().entries[0].number, cursor + 1);
+            longest_ms =
+                longest_ms.max((start.elapsed().as_millis() as u64).saturating_sub(cursor * 40));
+        }
+        longest_ms
+    });
+    let (mut open, mut questions) = (Vec::new(), 0);
+    while !reader.is_finished() {
+        for (replica, message) in stage.heard_after(1).await.0 {
+            let ToReplica::Entries(serial, request) = message else { continue };
+            questions += 1;
+            open.push((replica, serial, request));
+        }
+        open.retain_mut(|(replica, serial, request)| {
+            let Some(lag_ms) = lag_ms(*replica, relay) else { return false };
+            let height =
+                ((start.elapsed().as_millis() as u64).saturating_sub(lag_ms) / 40 + 1).min(BLOCKS);
+            if height <= request.after {
+                return true;
+            }
+            let excerpt = books.excerpt(height, request.after, usize::MAX);
+            let sequel = excerpt.sequel(*request);
+            stage.say(*replica, entries(*serial, excerpt));
+            sequel.map(|next| *request = next).is_some()
+        });
+    }
+    (questions, reader.await.unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_sends_each_blocks_entries_unasked_though_others_are_a_little_quicker() {
+    let (questions, longest_ms) =
+        follow_live(|it, relay| Some(if it == relay { 5 } else { 0 })).await;
+    assert!(questions <= 6 && longest_ms <= 10, "{questions} questions, {longest_ms} ms");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_holds_entries_back_is_overtaken() {
+    for lag_ms in [None, Some(5_000)] {
+        let (_, longest_ms) =
+            follow_live(|it, relay| if it == relay { lag_ms } else { Some(0) }).await;
+        assert!(longest_ms <= 300, "{longest_ms} ms");
+    }
 }
 
 #[tokio::test(start_paused = true)]

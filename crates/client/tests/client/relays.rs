@@ -17,7 +17,7 @@ use crate::{
 const ABROAD: ShardId = ShardId(1);
 
 /// A client of cooperative 0 alone, with its relay and the other replica that it follows.
-async fn gateway(shards: Shards) -> (Stage, ReplicaId, ReplicaId) {
+pub async fn gateway(shards: Shards) -> (Stage, ReplicaId, ReplicaId) {
     let cooperatives = [(CooperativeId(0), shards.keyring.cooperatives[0].clone())].into();
     let credentials = Credentials { cooperatives, auditor: None };
     let stage = Stage::acting_for(credentials, shards, Config::default(), 0);

@@ -154,6 +154,7 @@ impl Debt {
                 after: numbers.start - 1,
                 until: u64::MAX,
                 wait: false,
+                sequels: 0,
             };
             ToReplica::Entries(cooperative.0.into(), request)
         });

@@ -82,6 +82,7 @@ async fn attack_25_a_cooperative_asks_for_its_entries_on_every_connection_that_i
                 after: statement.latest,
                 until: u64::MAX,
                 wait: true,
+                sequels: 0,
             };
             let question = encode(&ToReplica::Entries(0, request)).into();
             for links in &askers {

@@ -34,8 +34,7 @@ async fn liars_withhold_and_spoil_the_proofs_that_are_relayed_through_home() {
     let arena = Arena::with_lies(&lies).await;
     // A client chooses its relay, and the relay its source, so new ones pay until some meet a liar.
     until("every lie was told", async || {
-        let mut credentials = arena.folder().credentials().unwrap();
-        credentials.cooperatives.retain(|&id, _| id == PAYER.cooperative);
+        let credentials = arena.folder().credentials_of([PAYER.cooperative]).unwrap();
         let network = arena.folder().network();
         let client = Client::connect(network.clone(), credentials, Config::default()).unwrap();
         for _ in 0..8 {

@@ -42,7 +42,7 @@ async fn a_replica_shows_a_cooperative_no_entries_but_its_own() {
     let mut is_shown = async |cooperative| {
         let question = ToReplica::Entries(
             0,
-            EntriesRequest { cooperative, after: 0, until: u64::MAX, wait: false },
+            EntriesRequest { cooperative, after: 0, until: u64::MAX, wait: false, sequels: 0 },
         );
         links.send(Peer::Replica(HOME.replica(0)), encode(&question).into());
         let event = timeout(PATIENCE, events.recv()).await.unwrap();

@@ -29,6 +29,9 @@ pub struct LatencyArgs {
     /// How many of those to leave out of the figures, while streams between shards are still cold
     #[arg(long, value_name = "T", default_value_t = 0)]
     run_up: u16,
+    /// Let each client follow its feed too, as a gateway does
+    #[arg(long)]
+    feeds: bool,
     /// What the workload and the network are drawn from
     #[arg(long, value_name = "N", default_value_t = 0)]
     seed: u64,
@@ -50,11 +53,7 @@ impl LatencyArgs {
         let events = self.trace.map(|filter| filter.parse()).transpose().context("--trace")?;
         let trace =
             workload.generate_with_surge(self.size.resolve(None), rate, surge, seconds, seed)?;
-        stopwatch::time_under(
-            Conditions { settings, trouble, run_up_us, events },
-            geography,
-            &trace,
-            seed,
-        )
+        let conditions = Conditions { settings, trouble, run_up_us, feeds: self.feeds, events };
+        stopwatch::time_under(conditions, geography, &trace, seed)
     }
 }

@@ -130,6 +130,8 @@ pub struct Conditions {
     pub trouble: Trouble,
     /// Transfers that are due before this are played, and left out of every figure.
     pub run_up_us: u64,
+    /// Whether each client also follows its cooperative's feed, as a gateway does.
+    pub feeds: bool,
     /// Which events go to standard error.
     pub events: Option<EnvFilter>,
 }
@@ -141,7 +143,7 @@ pub fn time(geography: Geography, trace: &Trace, seed: u64) -> Result<Timed> {
 
 /// Plays a trace's transfers.
 pub fn time_under(
-    Conditions { settings, trouble, run_up_us, events }: Conditions,
+    Conditions { settings, trouble, run_up_us, feeds, events }: Conditions,
     geography: Geography,
     trace: &Trace,
     seed: u64,
@@ -161,7 +163,8 @@ pub fn time_under(
         let fsync = Duration::from_micros(geography.fsync_us.into());
         let fleet = Fleet::start(sites.clone(), network.clone(), &keys, liars, fsync, &mut rng);
         let mut scene = Scene { time, sites: sites.clone(), network, keys: &keys, rng };
-        let clients = Vec::from_iter((0..size.cooperatives).map(|number| scene.connect(number)));
+        let clients =
+            Vec::from_iter((0..size.cooperatives).map(|number| scene.connect(number, feeds)));
         let suffering = join(join_all(blows.iter().map(|&it| fleet.suffer(it))), pending::<()>());
         let playing = join(scene.play(trace, &clients), count(&sites, &fleet, measured));
         let Either::Left(((played, costs), _)) = select(pin!(playing), pin!(suffering)).await
@@ -253,7 +256,7 @@ struct Scene<'a> {
 }
 
 impl Scene<'_> {
-    fn connect(&mut self, number: u32) -> Client {
+    fn connect(&mut self, number: u32, follows_feed: bool) -> Client {
         let key = self.keys.cooperatives[number as usize].clone();
         let credentials =
             Credentials { cooperatives: [(CooperativeId(number), key)].into(), auditor: None };
@@ -264,6 +267,16 @@ impl Scene<'_> {
         let (client, driver) =
             Client::over(network, credentials, Config::default(), links, events, clock, rng);
         self.time.spawn(metered(&self.sites, name, driver));
+        if follows_feed {
+            let (reader, warming) = (client.clone(), self.time.sleep_until(WARMING / 2));
+            self.time.spawn(async move {
+                warming.await;
+                let mut feed = reader.feed(CooperativeId(number), 0).expect("it has the key");
+                loop {
+                    _ = feed.next().await;
+                }
+            });
+        }
         client
     }
 

@@ -65,7 +65,13 @@ fn questions() -> Vec<Fields> {
         ToReplica::Read { serial: 1, account: AccountId::new(0, 0), min_height: 2 },
         ToReplica::Entries(
             1,
-            EntriesRequest { cooperative: CooperativeId(0), after: 2, until: 9, wait: true },
+            EntriesRequest {
+                cooperative: CooperativeId(0),
+                after: 2,
+                until: 9,
+                wait: true,
+                sequels: 0,
+            },
         ),
         ToReplica::Status(1),
         ToReplica::Snapshot(1, ChunkRequest::Start { min_height: 2 }),
