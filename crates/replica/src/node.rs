@@ -419,7 +419,9 @@ impl Node {
                 self.watch.compare(&self.network, self.me.shard.replica(signer), vote);
             }
             PeerMessage::Pressure(wish_ms) => self.pace.pressure.heard(peer, wish_ms),
-            PeerMessage::Clock(unix_ms) => self.clocks.heard(peer, unix_ms, now),
+            PeerMessage::Clock(unix_ms) => {
+                self.clocks.heard(peer, unix_ms, now, self.network.timing())
+            }
             PeerMessage::Notices(notices) => self.on_notices(self.me.shard.replica(peer), notices),
             PeerMessage::Slice(slice) => {
                 self.on_slice(self.me.shard.replica(peer), slice, frame_bytes)

@@ -49,8 +49,13 @@ pub(crate) struct Clocks {
 }
 
 impl Clocks {
-    pub fn heard(&mut self, peer: u8, unix_ms: u64, now: Duration) {
-        self.heard[usize::from(peer)] = Some(Reading { unix_ms, taken: now });
+    /// A reading that is a little behind the last was probably held up, so it counts for only a
+    /// millisecond. One that is far behind is of a clock that has been set.
+    pub fn heard(&mut self, peer: u8, unix_ms: u64, now: Duration, timing: &Timing) {
+        let heard = &mut self.heard[usize::from(peer)];
+        let last_ms = heard.map(|it| it.run_on(now)).filter(|&it| !disagree(it, unix_ms, timing));
+        let unix_ms = unix_ms.max(last_ms.unwrap_or(0).saturating_sub(1));
+        *heard = Some(Reading { unix_ms, taken: now });
     }
 
     /// A peer that has not been heard counts as agreeing with us.

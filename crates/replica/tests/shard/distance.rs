@@ -10,7 +10,7 @@ use tallyport_replica::messages::{Channel, PeerMessage};
 use tokio::time::sleep;
 
 use crate::{
-    shard::Shard,
+    shard::{ALL, Shard},
     wires::{SHARD, vote_in},
 };
 
@@ -116,6 +116,13 @@ async fn leaders_whose_clocks_differ_keep_one_timetable() {
     let mut shard = Shard::new(ROUND_TRIP_MS).await;
     shard.wires.state().skews_ms = [7, -8, 3, -2, 8, -6, 0];
     let heard = listen(&mut shard).await;
+    keep_busy(&mut shard, 1_000).await;
+    // Then four replicas' readings are held up on their way, once.
+    for (from, to) in (0..4).flat_map(|from| ALL.map(move |to| (from, to))) {
+        let skew_ms = shard.wires.state().skews_ms[usize::from(from)];
+        let reading = PeerMessage::Clock(shard.wires.true_date_ms().saturating_add_signed(skew_ms));
+        shard.wires.say(from, to, &reading, Duration::from_millis(3 * CROSSING_MS));
+    }
     keep_busy(&mut shard, 1_000).await;
     let gaps_ms = gaps_ms(&heard);
     assert!(gaps_ms.len() >= 20, "{gaps_ms:?}");
