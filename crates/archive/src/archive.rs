@@ -17,6 +17,13 @@ use tallyport_protocol::{Network, ShardId};
 
 use crate::{Flaw, Segment, Store, StoreFailure};
 
+/// What a segment may have beyond twice `[rules]` `segment_bytes`: its last block, and long proofs.
+/// A longer one does not read back, so its replica would keep its file.
+const SPARE_BYTES: u64 = 256 << 20;
+
+/// How many runs of consecutive segments a store may list. A whole archive is one.
+const MAX_RUNS: usize = 1 << 18;
+
 /// Why a segment could not be read.
 #[derive(Clone, Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each message says what its variant means")]
@@ -80,14 +87,22 @@ impl Archive {
             let number = name.strip_prefix(&folder).and_then(|it| it.replace('/', "").parse().ok());
             let number = number.filter(|&it| it < u64::MAX && self.segment_name(it) == name);
             numbers.extend(number.map(|number| number..number + 1));
+            if numbers.len() > MAX_RUNS {
+                return Err(StoreFailure(format!("its segments have over {MAX_RUNS} gaps")));
+            }
         }
         Ok(numbers)
+    }
+
+    /// No more than this is read of any segment.
+    pub fn most_segment_bytes(&self) -> u64 {
+        2 * u64::from(self.network.rules().segment_bytes) + SPARE_BYTES
     }
 
     /// A segment whose checksums hold, and which says that it is this one. It is not
     /// [proved](Segment::prove).
     pub async fn get(&self, number: u64) -> Result<Segment, ArchiveError> {
-        let bytes = self.store.get(&self.segment_name(number)).await?;
+        let bytes = self.store.get(&self.segment_name(number), self.most_segment_bytes()).await?;
         let bytes = bytes.ok_or(ArchiveError::Missing(number))?;
         Segment::parse(&self.network, self.shard, number, bytes)
             .map_err(|flaw| ArchiveError::Spoiled(number, flaw))

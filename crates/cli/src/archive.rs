@@ -42,7 +42,7 @@ pub async fn try_out(location: &str) -> Result<()> {
     let (store, mark) = (open_store(location)?, rand::random::<u64>().to_string());
     let name = format!("trial/{mark}");
     store.put(&name, mark.clone().into()).await?;
-    let found = store.get(&name).await?;
+    let found = store.get(&name, 1 << 10).await?;
     let listed: Vec<_> = store.list("trial").try_collect().await?;
     store.delete(&name).await?;
     let is_kept = found.is_some_and(|it| it == mark) && listed.iter().any(|(it, _)| *it == name);

@@ -74,6 +74,10 @@ pub enum PeerMessage {
     WantIndex(u64, Digest),
     /// The answer to that, if the sender can give one.
     Index(Option<Index>),
+    /// Asks how far the receiver has archived.
+    WantArchived,
+    /// The sender's store has every segment below this one.
+    Archived(u64),
     /// What the sender's own clock shows, in milliseconds since the Unix epoch.
     Clock(u64),
     /// How many milliseconds the sender would add to the interval between blocks.

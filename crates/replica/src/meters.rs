@@ -82,6 +82,7 @@ impl Asker {
             | PeerMessage::WantChunk(_)
             | PeerMessage::WantHistory(..)
             | PeerMessage::WantIndex(..)
+            | PeerMessage::WantArchived
             | PeerMessage::Chain(_)
             | PeerMessage::Hearsay(..)
             | PeerMessage::Slice(_) => Some(Self::Peer(peer)),

@@ -415,6 +415,8 @@ impl Node {
                 self.on_want_history(peer, Want::Index(carrier, digest))
             }
             PeerMessage::Index(index) => self.history.heard(peer, Offer::Index(index)),
+            PeerMessage::WantArchived => self.on_want_history(peer, Want::Archived),
+            PeerMessage::Archived(below) => self.history.heard(peer, Offer::Archived(below)),
             PeerMessage::Hearsay(signer, vote) => {
                 self.watch.compare(&self.network, self.me.shard.replica(signer), vote);
             }

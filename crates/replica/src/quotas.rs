@@ -81,7 +81,8 @@ impl Quotas {
             PeerMessage::WantChain(_) | PeerMessage::WantChunk(_) => LARGE_ANSWER,
             PeerMessage::WantBlock(_)
             | PeerMessage::WantHistory(..)
-            | PeerMessage::WantIndex(..) => SMALL_ANSWER,
+            | PeerMessage::WantIndex(..)
+            | PeerMessage::WantArchived => SMALL_ANSWER,
             _ => return true,
         };
         self.peers[usize::from(peer)].spend(cost, BURST, now)

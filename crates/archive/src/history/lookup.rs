@@ -10,6 +10,9 @@
 //!
 //! A segment that was read lately has a [roster](super::roster), and is read again only for a block
 //! that has one of the ids.
+//!
+//! A lookup that reaches its bounds leaves [bookmarks](super::bookmarks). So asking again always ends,
+//! however many segments could hold an id.
 
 use std::collections::BTreeSet;
 
@@ -28,10 +31,10 @@ use super::{
 /// The most segments that one lookup reads for all of its ids, beside those that it reads in vain.
 pub const MAX_SEGMENTS_PER_LOOKUP: usize = 16;
 
-/// The most that it reads for its oldest id. So asking again for the rest makes progress.
+/// The most that it reads for its oldest id.
 const MAX_SEGMENTS_PER_ID: usize = 1_024;
 
-/// How many it may read in vain. Any more count like the others.
+/// How many it may read in vain.
 const MAX_SEGMENTS_IN_VAIN: usize = 1_024;
 
 /// What came of a lookup. Each id is in one of these.
@@ -47,6 +50,8 @@ pub struct Lookup {
     pub pruned: Vec<RequestKey>,
     /// Those that could be in segments which were out of reach.
     pub unsearched: Vec<RequestKey>,
+    /// Whether the next lookup of those will have fewer segments to search.
+    pub has_advanced: bool,
 }
 
 /// The ids that have yet to be found, in order of id.
@@ -56,7 +61,11 @@ impl History {
     /// Proves the decisions on these ids, or that there are none.
     pub async fn look_up(&self, catalog: &Catalog, keys: Vec<RequestKey>, reach: Reach) -> Lookup {
         let (mut wanted, mut lookup) = (Wanted::new(keys), Lookup::default());
-        let may_hold = |summary: &Summary, key| summary.may_hold(self.network(), self.shard(), key);
+        let bookmarks = self.0.bookmarks.lock().of(&wanted.0);
+        let may_hold = |summary: &Summary, key| {
+            summary.may_hold(self.network(), self.shard(), key)
+                && !bookmarks.get(&key).is_some_and(|bookmark| bookmark.rules_out(summary))
+        };
         let mut walk = Walk::oldest_first(catalog, reach, |it| wanted.any(|key| may_hold(it, key)));
         let (oldest, mut skipped, mut read) = (wanted.0.first().copied(), Vec::new(), 0);
         let mut in_vain = 0;
@@ -79,15 +88,14 @@ impl History {
             let is_ahead = |key| walk.rest().iter().rev().any(|it| may_hold(it, key));
             if selection.is_complete
                 && read < MAX_SEGMENTS_PER_LOOKUP
-                && in_vain < MAX_SEGMENTS_IN_VAIN
                 && lookup.found.len() == found
                 && !wanted.any(|key| may_hold(&summary, key) && !is_ahead(key))
             {
                 in_vain += 1;
-                continue;
+            } else {
+                skipped.extend((!selection.is_complete).then_some(summary));
+                read += 1;
             }
-            skipped.extend((!selection.is_complete).then_some(summary));
-            read += 1;
             if read == MAX_SEGMENTS_PER_LOOKUP {
                 let others = wanted.0.extract_if(.., |key| Some(*key) != oldest);
                 let is_done = |key: &RequestKey| {
@@ -95,9 +103,16 @@ impl History {
                 };
                 let (absent, unsearched): (Vec<_>, _) = others.partition(is_done);
                 (lookup.absent, lookup.unsearched) = (absent, unsearched);
-            } else if read == MAX_SEGMENTS_PER_ID {
+            } else if read == MAX_SEGMENTS_PER_ID || in_vain == MAX_SEGMENTS_IN_VAIN {
                 skipped.extend_from_slice(walk.rest());
                 break;
+            }
+        }
+        if reach > Reach::Memory && (!walk.rest().is_empty() || walk.is_spent()) {
+            for &key in &wanted.0 {
+                let doubts = skipped.iter().filter(|summary| may_hold(summary, key));
+                let (doubts, open) = (doubts.map(|it| it.segments.clone()), catalog.open_segment());
+                lookup.has_advanced |= self.0.bookmarks.lock().advance(key, open, doubts);
             }
         }
         let horizon = self.holdings().horizon;

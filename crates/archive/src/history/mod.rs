@@ -14,7 +14,7 @@
 //! | [`refill`] | Getting what is nowhere from peers |
 //! | [`scrub`] | Reading the whole archive, slowly |
 //! | [`sources`], [`walk`] | Finding a segment by the catalog, and reading it from the nearest place |
-//! | [`roster`] | Not reading or proving one segment again and again |
+//! | [`roster`], [`bookmarks`] | Not reading or proving one segment again and again |
 //! | [`lookup`], [`entries`] | Answering clients |
 //!
 //! **Kept.** A block that was recorded before a [sync](History::sync) is durable on this disk until
@@ -24,6 +24,7 @@
 //! **Proved.** Whatever comes from the store or from a peer is checked against certificates and the
 //! ledger's catalog before it is used. Only the replica's own disk is trusted, behind checksums.
 
+mod bookmarks;
 mod entries;
 mod holdings;
 mod lookup;
@@ -50,6 +51,7 @@ use tallyport_protocol::{
 use tallyport_store::{Disk, StoreError};
 use tokio::sync::Notify;
 
+use self::{bookmarks::Bookmarks, holdings::Holdings, sources::Caches};
 pub use self::{
     entries::Entries,
     holdings::{Custody, Health},
@@ -57,7 +59,6 @@ pub use self::{
     refill::{Offer, Want, Wants},
     sources::Reach,
 };
-use self::{holdings::Holdings, sources::Caches};
 use crate::{Archive, store::Impatient};
 
 /// What a history is given.
@@ -88,6 +89,7 @@ struct Shared {
     setup: Setup,
     holdings: Mutex<Holdings>,
     caches: Mutex<Caches>,
+    bookmarks: Mutex<Bookmarks>,
     rng: Mutex<ChaCha20Rng>,
     writing: Notify,
     uploading: Notify,
@@ -107,6 +109,7 @@ impl History {
         let shared = Shared {
             holdings: Mutex::new(writer::recover(&*setup.disk).await?),
             caches: Mutex::default(),
+            bookmarks: Mutex::default(),
             rng: Mutex::new(ChaCha20Rng::from_seed(setup.seed)),
             writing: Notify::new(),
             uploading: Notify::new(),

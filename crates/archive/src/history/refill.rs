@@ -3,6 +3,10 @@
 //! A replica lacks what it jumped over by a snapshot, and whatever its disk or its store has lost.
 //! The catalog says exactly what that is. Peers are asked for blocks, and not for whole segments,
 //! since each of them may have only some of a segment. One question is out at a time.
+//!
+//! While the store is down, what is fetched stays on the disk. A segment that peers have archived is
+//! then fetched only into a quarter of the room, so that old history does not slow the shard. Any
+//! other may be on nothing but disks, and is fetched for as long as this disk has space.
 
 use std::{convert::Infallible, ops::Range, sync::Arc, time::Duration};
 
@@ -10,12 +14,12 @@ use futures::channel::{mpsc, oneshot};
 use rangemap::RangeSet;
 use tallyport_net::MAX_FRAME_BYTES;
 use tallyport_protocol::{
-    BlockDecisions, Digest, Header, REPLICAS, SignatureBatch,
+    BlockDecisions, Digest, FAULTS, Header, REPLICAS, SignatureBatch,
     catalog::{Catalog, Closing, Index, Summary},
 };
 
 use super::{
-    History, Reach,
+    Health, History, Reach,
     entries::overlap,
     loose::Block,
     walk::{Step, Walk},
@@ -48,6 +52,8 @@ pub enum Want {
     Blocks(Range<u64>),
     /// The index with this digest, which that segment carries.
     Index(u64, Digest),
+    /// The number below which the other's store has every segment.
+    Archived,
 }
 
 /// The answer. It is empty if the other has nothing to give.
@@ -56,6 +62,7 @@ pub enum Want {
 pub enum Offer {
     Blocks(Vec<BlockDecisions>),
     Index(Option<Index>),
+    Archived(u64),
 }
 
 /// The questions that a history has, each with the peer to ask.
@@ -84,13 +91,14 @@ impl History {
                 let index = self.index_for_peer(catalog, carrier, digest).await;
                 Offer::Index(index.map(Arc::unwrap_or_clone))
             }
+            Want::Archived => Offer::Archived(self.holdings().archived_below()),
         }
     }
 
     pub(super) async fn refill(&self) -> Infallible {
         let mut asking = Asking { peer: self.0.setup.index, patience: PATIENCE };
         let (mut tried, mut has_failed) = (RangeSet::new(), false);
-        let mut open_tried = None;
+        let (mut open_tried, mut archived_below) = (None, None);
         loop {
             let catalog = self.holdings().catalog.clone();
             let open = catalog.summaries().next_back().expect("one segment is open");
@@ -98,22 +106,50 @@ impl History {
                 has_failed |= self.fetch_blocks(open, &mut asking).await.is_none();
             }
             let missing = self.holdings().newest_missing(&tried);
-            if let Some(number) = missing.filter(|&number| self.has_room_for(number)) {
+            if let Some(number) = missing
+                && self.has_room_for(number, &mut archived_below, &mut asking).await
+            {
                 tried.insert(number..number + 1);
                 has_failed |= self.restore(number, &mut asking).await.is_none();
             } else {
                 asking.patience = if has_failed { SLOW_PATIENCE } else { PATIENCE };
-                (tried, has_failed, open_tried) = (RangeSet::new(), false, None);
+                (tried, has_failed) = (RangeSet::new(), false);
+                (open_tried, archived_below) = (None, None);
                 self.sleep(PAUSE).await;
             }
         }
     }
 
-    /// While the store is down, what is fetched stays on the disk. It must not slow the shard.
-    fn has_room_for(&self, number: u64) -> bool {
-        let health = self.health();
-        health.unarchived_bytes <= health.room_bytes / 4
-            || self.holdings().loose.contains_key(&number)
+    /// It asks how far peers have archived if that matters, and is not known yet.
+    async fn has_room_for(
+        &self,
+        number: u64,
+        archived_below: &mut Option<u64>,
+        asking: &mut Asking,
+    ) -> bool {
+        let Health { unarchived_bytes, room_bytes, .. } = self.health();
+        if unarchived_bytes <= room_bytes / 4 || self.holdings().loose.contains_key(&number) {
+            return true;
+        }
+        if archived_below.is_none() {
+            *archived_below = Some(self.archived_by_peers(asking).await);
+        }
+        Some(number) >= *archived_below
+            && unarchived_bytes < self.holdings().health(u64::MAX).room_bytes
+    }
+
+    /// A number below which the store of some correct peer has every segment.
+    async fn archived_by_peers(&self, asking: &mut Asking) -> u64 {
+        let mut claims = Vec::new();
+        let note = |offer| {
+            if let Offer::Archived(below) = offer {
+                claims.push(below);
+            }
+            None::<()>
+        };
+        self.ask(Want::Archived, asking, note).await;
+        claims.sort_unstable();
+        claims.into_iter().nth_back(FAULTS).unwrap_or(0)
     }
 
     /// Finds a segment in the store, or else gathers its blocks for the writer.
@@ -152,7 +188,7 @@ impl History {
                 None => {
                     let is_it = |offer| match offer {
                         Offer::Index(index) => index.filter(|index| index.digest() == digest),
-                        Offer::Blocks(_) => None,
+                        Offer::Blocks(_) | Offer::Archived(_) => None,
                     };
                     self.keep_index(
                         digest,

@@ -318,6 +318,9 @@ impl History {
             let read = self.0.setup.disk.read_at(&file_name(number), range).await;
             return read.map_err(|error| crate::StoreFailure(error.to_string()).into());
         }
+        if range.end > self.archive().most_segment_bytes() {
+            return Err(ArchiveError::Spoiled(number, Flaw::Malformed));
+        }
         let name = self.archive().segment_name(number);
         self.archive().store().get_range(&name, range).await?.ok_or(ArchiveError::Missing(number))
     }

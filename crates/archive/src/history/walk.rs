@@ -43,6 +43,11 @@ impl Walk {
         &self.stack
     }
 
+    /// Whether it has met more indexes than it may go through.
+    pub fn is_spent(&self) -> bool {
+        self.indexes > MAX_INDEXES
+    }
+
     /// The next segment that passes the test. A summary must pass it if any of its segments does.
     pub async fn next(
         &mut self,
@@ -62,10 +67,10 @@ impl Walk {
                 ));
             };
             self.indexes += 1;
-            let index = if self.indexes <= MAX_INDEXES {
-                history.index(summary.last_segment(), digest, self.reach).await
-            } else {
+            let index = if self.is_spent() {
                 None
+            } else {
+                history.index(summary.last_segment(), digest, self.reach).await
             };
             let Some(index) = index else {
                 return Some(Step::Blocked(summary));

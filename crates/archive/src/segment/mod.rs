@@ -248,17 +248,14 @@ pub fn extracts(
     limit: usize,
     [proofs, part]: [&[u8]; 2],
 ) -> Result<Vec<ExtractProof>, Flaw> {
-    let is_wanted = |first: u64, count: u64| first < numbers.end && numbers.start < first + count;
     let (blocks, mut extracts) = (decode::<Vec<BlockProof>>(proofs)?, Vec::new());
     for share in Share::read_all(cooperative, part)? {
         let Range { start, end } = share.entries;
-        if extracts.len() < limit && is_wanted(start, end - start) {
-            let mut own = share.proofs(network, blocks.get(share.block).ok_or(Flaw::Malformed)?)?;
-            own.retain(|it| is_wanted(it.extract.first, it.extract.lines.len() as u64));
-            extracts.append(&mut own);
+        if extracts.len() < limit && start < numbers.end && numbers.start < end {
+            let block = blocks.get(share.block).ok_or(Flaw::Malformed)?;
+            extracts.append(&mut share.proofs(network, block, &numbers, limit - extracts.len())?);
         }
     }
-    extracts.truncate(limit);
     Ok(extracts)
 }
 

@@ -91,9 +91,8 @@ impl<'a> Share<'a> {
     /// Its extracts as a block keeps them, given its records.
     pub fn packed(&self, records: &[Record]) -> Vec<PackedExtract> {
         let placed = records.iter().flat_map(|it| it.movements.iter().map(|&m| (it.position, m)));
-        let (cooperative, movements) = (self.cooperative, Vec::from_iter(placed));
-        let extracts = self.split(&movements);
-        extracts
+        let cooperative = self.cooperative;
+        self.split(placed)
             .map(|(first, movements)| PackedExtract {
                 cooperative,
                 first,
@@ -103,9 +102,20 @@ impl<'a> Share<'a> {
             .collect()
     }
 
-    /// The proofs of its extracts, given its block's. They have not been checked.
-    pub fn proofs(&self, network: &Network, block: &BlockProof) -> Result<Vec<ExtractProof>, Flaw> {
-        let lines = Vec::from_iter(self.records(network)?.iter().flat_map(Record::lines));
+    /// The proofs of up to `limit` of its extracts that have any of these entries, given its block's.
+    /// They have not been checked. No other is built, since each has a copy of the block's finality.
+    pub fn proofs(
+        &self,
+        network: &Network,
+        block: &BlockProof,
+        numbers: &Range<u64>,
+        limit: usize,
+    ) -> Result<Vec<ExtractProof>, Flaw> {
+        let records = self.records(network)?;
+        let count = records.iter().map(|record| record.movements.len() as u64).sum::<u64>();
+        if count != self.entries.end - self.entries.start || self.extract >= block.leaves.len() {
+            return Err(Flaw::Malformed);
+        }
         let (cooperative, tree) = (self.cooperative, Tree::new(block.leaves.iter().copied()));
         let prove = |((first, lines), position): (_, usize)| ExtractProof {
             finality: block.finality.clone(),
@@ -114,17 +124,22 @@ impl<'a> Share<'a> {
             position: position as u32,
             path: tree.path(position),
         };
-        let is_whole = lines.len() as u64 == self.entries.end - self.entries.start;
-        if !is_whole || self.extract >= block.leaves.len() {
-            return Err(Flaw::Malformed);
-        }
-        Ok(self.split(&lines).zip(self.extract..).map(prove).collect())
+        let extracts = self.split(records.iter().flat_map(Record::lines)).zip(self.extract..);
+        let wanted = extracts.filter(|((first, lines), _)| {
+            *first < numbers.end && numbers.start < first.saturating_add(lines.len() as u64)
+        });
+        Ok(wanted.take(limit).map(prove).collect())
     }
 
     /// Cuts its entries into extracts, each with its first number.
-    fn split<T: Clone>(&self, entries: &[T]) -> impl Iterator<Item = (u64, Vec<T>)> {
+    fn split<T>(
+        &self,
+        mut entries: impl Iterator<Item = T>,
+    ) -> impl Iterator<Item = (u64, Vec<T>)> {
         let firsts = self.entries.clone().step_by(Extract::MAX_LINES);
-        firsts.zip(entries.chunks(Extract::MAX_LINES).map(<[T]>::to_vec))
+        let chunks =
+            iter::repeat_with(move || Vec::from_iter(entries.by_ref().take(Extract::MAX_LINES)));
+        firsts.zip(chunks.take_while(|chunk| !chunk.is_empty()))
     }
 }
 

@@ -34,8 +34,8 @@ impl Impatient {
 }
 
 impl Store for Impatient {
-    fn get(&self, name: &str) -> Reply<Option<Bytes>> {
-        self.limit(self.store.get(name))
+    fn get(&self, name: &str, most_bytes: u64) -> Reply<Option<Bytes>> {
+        self.limit(self.store.get(name, most_bytes))
     }
 
     fn get_range(&self, name: &str, range: Range<u64>) -> Reply<Option<Bytes>> {

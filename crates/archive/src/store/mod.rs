@@ -9,7 +9,7 @@ mod real;
 use std::ops::Range;
 
 use bytes::Bytes;
-use futures::{future::BoxFuture, stream::BoxStream};
+use futures::{FutureExt, TryFutureExt, future::BoxFuture, stream::BoxStream};
 pub(crate) use impatient::Impatient;
 pub use location::Location;
 pub use memory::MemoryStore;
@@ -25,10 +25,13 @@ pub type Reply<T> = BoxFuture<'static, Result<T, StoreFailure>>;
 
 /// An object store. Names are paths with `/` between their parts. It may be slow, down or wrong.
 pub trait Store: Send + Sync + 'static {
-    /// A whole object, if it exists. One that the store has and cannot read is empty, so that it is
-    /// taken for spoiled and is repaired.
-    fn get(&self, name: &str) -> Reply<Option<Bytes>> {
-        self.get_range(name, 0..u64::MAX)
+    /// A whole object, if it exists. One that is longer than `most_bytes`, or that the store has and
+    /// cannot read, is empty. So it is taken for spoiled, and is repaired.
+    fn get(&self, name: &str, most_bytes: u64) -> Reply<Option<Bytes>> {
+        let unless_longer =
+            move |bytes: Bytes| if bytes.len() as u64 > most_bytes { Bytes::new() } else { bytes };
+        let read = self.get_range(name, 0..most_bytes.saturating_add(1));
+        read.map_ok(move |bytes| bytes.map(unless_longer)).boxed()
     }
 
     /// As much of `range` as an object has, if it exists.

@@ -39,8 +39,8 @@ impl Rationed {
 }
 
 impl Store for Rationed {
-    fn get(&self, name: &str) -> Reply<Option<Bytes>> {
-        self.in_turn(self.store.get(name))
+    fn get(&self, name: &str, most_bytes: u64) -> Reply<Option<Bytes>> {
+        self.in_turn(self.store.get(name, most_bytes))
     }
 
     fn get_range(&self, name: &str, range: Range<u64>) -> Reply<Option<Bytes>> {

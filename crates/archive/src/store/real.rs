@@ -3,9 +3,9 @@
 use std::{fmt::Display, iter::successors, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, stream::BoxStream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream::BoxStream};
 use object_store::{
-    Error, ObjectStore, ObjectStoreExt,
+    Error, GetOptions, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt,
     client::{HttpError, HttpErrorKind},
     path::Path,
 };
@@ -32,15 +32,18 @@ impl RealStore {
 }
 
 impl Store for RealStore {
-    fn get(&self, name: &str) -> Reply<Option<Bytes>> {
+    fn get(&self, name: &str, most_bytes: u64) -> Reply<Option<Bytes>> {
         let (store, path) = self.object(name);
-        async move { if_found(read_whole(&store, &path).await) }.boxed()
+        async move { if_found(read_whole(&store, &path, most_bytes).await) }.boxed()
     }
 
     fn get_range(&self, name: &str, range: Range<u64>) -> Reply<Option<Bytes>> {
         let (store, path) = self.object(name);
         let read = async move {
-            match store.get_range(&path, range.clone()).await {
+            let options = GetOptions::new().with_range(Some(range.clone()));
+            let most_bytes = range.end.saturating_sub(range.start);
+            let read = async { read_body(store.get_opts(&path, options).await?, most_bytes).await };
+            match read.await {
                 // Stores refuse a range with none of the object in it, and a caller must be able to
                 // tell an object that was cut short from a store that is down.
                 Err(refusal) if !matches!(refusal, Error::NotFound { .. }) => {
@@ -72,8 +75,12 @@ impl Store for RealStore {
 
 /// A server that finds one of its own objects damaged fails every read of it, much as if it were
 /// down. It is told from one that is down by answering, in between, that it has the object.
-async fn read_whole(store: &Arc<dyn ObjectStore>, path: &Path) -> Result<Bytes, Error> {
-    let read = async || store.get(path).await?.bytes().await;
+async fn read_whole(
+    store: &Arc<dyn ObjectStore>,
+    path: &Path,
+    most_bytes: u64,
+) -> Result<Bytes, Error> {
+    let read = async || read_body(store.get(path).await?, most_bytes).await;
     for _ in 0..READS {
         match read().await {
             Err(error) if !matches!(error, Error::NotFound { .. }) && !is_timeout(&error) => {
@@ -83,6 +90,23 @@ async fn read_whole(store: &Arc<dyn ObjectStore>, path: &Path) -> Result<Bytes, 
         }
     }
     Ok(Bytes::new())
+}
+
+/// It is empty if the store says that it has more than `most_bytes`, or sends more than it said.
+async fn read_body(answer: GetResult, most_bytes: u64) -> Result<Bytes, Error> {
+    let promised_bytes = answer.range.end.saturating_sub(answer.range.start);
+    if promised_bytes > most_bytes {
+        return Ok(Bytes::new());
+    }
+    let GetResultPayload::Stream(mut chunks) = answer.payload else { return answer.bytes().await };
+    let mut body = Vec::new();
+    while let Some(chunk) = chunks.try_next().await? {
+        if (body.len() + chunk.len()) as u64 > promised_bytes {
+            return Ok(Bytes::new());
+        }
+        body.extend_from_slice(&chunk);
+    }
+    Ok(body.into())
 }
 
 fn is_timeout(error: &Error) -> bool {

@@ -96,6 +96,42 @@ async fn segments_that_could_hold_ids_but_do_not_leave_a_lookup_room_for_those_t
     assert_eq!(lookup.absent, unused);
 }
 
+/// They are more than one lookup reads, and than the rosters remember, together.
+#[tokio::test(start_paused = true)]
+async fn asking_again_ends_a_lookup_however_many_segments_could_hold_its_id() {
+    let (mut books, payer) = (Books::new(1), AccountId::new(0, 1));
+    let late_ms = START_MS - DAY_MS;
+    for _ in 0..6_300 {
+        books.now_ms += 10;
+        let late = books.transfer(late_ms, payer, &[AccountId::new(2, 1)]);
+        books.block(0, vec![late]);
+    }
+    let rig = Rig::of(books).run(0..1).await;
+    let (decided, lost) = (rig.key_in(6_299), rig.key_in(3));
+    let ask = async |mut keys: Vec<_>| {
+        let (mut found, mut absent) = (0, Vec::new());
+        for _ in 0..8 {
+            let mut lookup = rig.history(0).look_up(rig.catalog(), keys, Reach::Store).await;
+            (found, keys) = (found + lookup.found.len(), lookup.unsearched);
+            absent.append(&mut lookup.absent);
+        }
+        (found, absent)
+    };
+    assert_eq!(ask(vec![decided, neighbour(decided)]).await, (1, vec![neighbour(decided)]));
+
+    // A segment that could not be read is neither ruled out, nor in the way of those after it.
+    let mut rig = rig;
+    rig.start(0).await;
+    rig.record(0, 0..0);
+    rig.archive(0).store().delete(&rig.archive(0).segment_name(3)).await.unwrap();
+    let (mut keys, mut found) = (vec![lost, decided], 0);
+    for _ in 0..8 {
+        let lookup = rig.history(0).look_up(rig.catalog(), keys, Reach::Store).await;
+        (found, keys) = (found + lookup.found.len(), lookup.unsearched);
+    }
+    assert_eq!((found, keys), (1, vec![lost]));
+}
+
 #[tokio::test(start_paused = true)]
 async fn segments_that_rule_ids_out_count_toward_a_lookups_bound() {
     let rig = Rig::new(3 * MAX_SEGMENTS_PER_LOOKUP as u64).run(0..1).await;

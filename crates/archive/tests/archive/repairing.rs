@@ -90,6 +90,7 @@ async fn a_replica_with_nothing_gets_everything_although_two_peers_lie() {
         |offer| match offer {
             Offer::Blocks(blocks) => _ = blocks.drain(..blocks.len().min(1)),
             Offer::Index(index) => index.iter_mut().for_each(|index| index.0.swap(0, 1)),
+            Offer::Archived(_) => {}
         },
         |offer| {
             let Offer::Blocks(blocks) = offer else { return };
@@ -154,6 +155,50 @@ async fn a_damaged_or_lost_disk_is_refilled_even_while_every_store_is_down() {
     assert_eq!(rig.entries(0, CooperativeId(0), 1..2).await, Entries::Unavailable);
     pass(5).await;
     rig.assert_whole(0).await;
+}
+
+/// Other leaders' blocks can take a replica beyond its limit, so even that is no bound on the refill.
+#[tokio::test(start_paused = true)]
+async fn disks_that_are_lost_in_turn_lose_nothing_however_much_waits_for_the_stores() {
+    let mut rig = Rig::new(20);
+    rig.unarchived_bytes = 64 << 10;
+    rig.stores.iter().for_each(|store| store.is_down.store(true, Relaxed));
+    let mut rig = rig.run(0..REPLICAS).await;
+    assert!(rig.history(0).health().unarchived_bytes > rig.unarchived_bytes);
+    rig.wires.lock().lies[5..].fill(Some(|offer| match offer {
+        Offer::Blocks(blocks) => blocks.clear(),
+        Offer::Index(index) => *index = None,
+        Offer::Archived(below) => *below = u64::MAX,
+    }));
+    for index in 0..5 {
+        rig.disks[index] = Default::default();
+        rig.start(index).await;
+        rig.record(index, 0..0);
+        pass(5).await;
+    }
+    rig.stores.iter().for_each(|store| store.is_down.store(false, Relaxed));
+    pass(10).await;
+    for index in 0..5 {
+        assert_eq!(rig.history(index).health().missing_segments, 0);
+        rig.assert_archived(index).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_that_peers_have_archived_does_not_fill_the_room_of_a_replica_without_a_store() {
+    let mut rig = Rig::new(40).run(1..REPLICAS).await;
+    rig.unarchived_bytes = 128 << 10;
+    rig.stores[0].is_down.store(true, Relaxed);
+    rig.wires.lock().lies[1..3].fill(Some(|offer| {
+        if let Offer::Archived(below) = offer {
+            *below = 0
+        }
+    }));
+    rig.start(0).await;
+    rig.record(0, 0..0);
+    pass(30).await;
+    let used_bytes = rig.history(0).health().unarchived_bytes;
+    assert!((1..rig.unarchived_bytes / 2).contains(&used_bytes), "{used_bytes}");
 }
 
 /// The store is down, so what the disk has lost can come only from peers.

@@ -143,6 +143,7 @@ pub struct Rig {
     pub books: Books,
     pub date_ms: Arc<AtomicU64>,
     pub history_bytes: u64,
+    pub unarchived_bytes: u64,
     pub scrub_bytes_per_s: u64,
     pub disks: [MemoryDisk; REPLICAS],
     pub stores: [Arc<Watched>; REPLICAS],
@@ -164,7 +165,17 @@ impl Rig {
         let (stores, date_ms) =
             (std::array::from_fn(|_| Watched::in_memory()), Arc::new(START_MS.into()));
         let (disks, wires, tasks) = Default::default();
-        Self { books, date_ms, history_bytes: 0, scrub_bytes_per_s: 0, disks, stores, wires, tasks }
+        Self {
+            books,
+            date_ms,
+            history_bytes: 0,
+            unarchived_bytes: 1 << 30,
+            scrub_bytes_per_s: 0,
+            disks,
+            stores,
+            wires,
+            tasks,
+        }
     }
 
     pub fn keeping(self, history_bytes: u64) -> Self {
@@ -192,7 +203,7 @@ impl Rig {
             clock: Arc::new(Calendar(TokioClock::default(), self.date_ms.clone())),
             seed: [index as u8; 32],
             history_bytes: self.history_bytes,
-            unarchived_bytes: 1 << 30,
+            unarchived_bytes: self.unarchived_bytes,
             scrub_bytes_per_s: self.scrub_bytes_per_s,
         };
         let (history, wants) = History::open(setup).await.unwrap();

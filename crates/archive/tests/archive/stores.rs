@@ -60,7 +60,7 @@ fn a_folder_that_hangs_leaves_threads_for_the_replicas_own_disk() {
     let runtime = builder.max_blocking_threads(64).enable_all().build().unwrap();
     let has_a_thread = runtime.block_on(async {
         for _ in 0..100 {
-            timeout(Duration::from_millis(2), store.get("pipe")).await.unwrap_err();
+            timeout(Duration::from_millis(2), store.get("pipe", 1)).await.unwrap_err();
         }
         timeout(Duration::from_secs(10), tokio::task::spawn_blocking(|| ())).await.is_ok()
     });

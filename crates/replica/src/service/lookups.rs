@@ -185,8 +185,9 @@ impl Node {
 
     /// Says what a search has found, and goes further for the rest.
     fn report_search(&mut self, search: Search, lookup: Lookup) {
-        let Lookup { found, requests, mut absent, mut pruned, unsearched } = lookup;
-        let (client, is_gaining) = (search.client, found.len() + absent.len() + pruned.len() > 0);
+        let Lookup { found, requests, mut absent, mut pruned, unsearched, has_advanced } = lookup;
+        let client = search.client;
+        let is_gaining = has_advanced || found.len() + absent.len() + pruned.len() > 0;
         if search.reach == Reach::Memory
             && self
                 .sessions
@@ -217,7 +218,7 @@ impl Node {
 
         match search.reach.further() {
             Some(reach) => self.search(Search { reach, ..search }, unsearched),
-            // One lookup reads only so many segments. One that ended no id has met a failing store.
+            // One lookup reads only so many segments. One that gained nothing has met a failing store.
             None if is_gaining => self.put_off(client, unsearched, search.reach, search.bodies),
             None => {}
         }

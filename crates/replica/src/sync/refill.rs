@@ -31,6 +31,7 @@ impl Node {
         let question = match want {
             Want::Blocks(numbers) => PeerMessage::WantHistory(numbers.start, numbers.end),
             Want::Index(carrier, digest) => PeerMessage::WantIndex(carrier, digest),
+            Want::Archived => PeerMessage::WantArchived,
         };
         self.post.to_peers([peer], &question);
         self.await_want(wants);
@@ -50,6 +51,7 @@ impl Node {
         let answer = match offer {
             Offer::Blocks(blocks) => PeerMessage::History(blocks),
             Offer::Index(index) => PeerMessage::Index(index),
+            Offer::Archived(below) => PeerMessage::Archived(below),
         };
         self.post.to_peers([peer], &answer);
     }

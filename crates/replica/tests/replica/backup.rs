@@ -51,3 +51,12 @@ async fn it_leads_to_the_latest_block_stays_bounded_and_outlives_a_spoiled_head(
     }
     assert!((4..=6).contains(&ever.len()), "snapshots were saved at {ever:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_lists_far_more_than_any_backup_has_is_not_read() {
+    let (stage, rng) = (Stage::new().await, &mut StdRng::seed_from_u64(0));
+    let archives = [Archive::new(Arc::new(stage.store.clone()), stage.network.clone(), ME.shard)];
+    let name = |height: u64| archives[0].name(&format!("backup/snapshot-{height:012}"));
+    stage.store.objects().extend((0..300_000).map(|height| (name(height), Default::default())));
+    assert!(Findings::of(&archives, rng).await.is_err());
+}

@@ -21,10 +21,10 @@ use std::{collections::BTreeSet, future::ready};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use rand::CryptoRng;
 use tallyport_archive::{Archive, StoreFailure};
-use tallyport_protocol::{Certificate, Certified, decode};
+use tallyport_protocol::{Certificate, Certified, decode, wire::MAX_SNAPSHOT_BYTES};
 
 pub(crate) use self::shipping::{Shipper, Step};
 pub use self::{
@@ -33,6 +33,11 @@ pub use self::{
 };
 
 const FOLDER: &str = "backup";
+
+/// A backup has about 2,000 objects at most, and a hundred times that if it was long refused deletions.
+const MAX_OBJECTS: usize = 1 << 18;
+
+const MAX_HEAD_BYTES: u64 = 4 << 10;
 
 /// One of a backup's objects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,11 +69,17 @@ impl Object {
     /// The snapshots and then the shipments, each oldest first.
     async fn list(archive: &Archive) -> Result<BTreeSet<Self>, StoreFailure> {
         let names = archive.store().list(&archive.name(FOLDER));
-        names.try_filter_map(|(name, _)| ready(Ok(Self::named(&name)))).try_collect().await
+        let objects = names.try_filter_map(|(name, _)| ready(Ok(Self::named(&name))));
+        let objects: BTreeSet<_> = objects.take(MAX_OBJECTS + 1).try_collect().await?;
+        if objects.len() > MAX_OBJECTS {
+            return Err(StoreFailure(format!("its backup has over {MAX_OBJECTS} objects")));
+        }
+        Ok(objects)
     }
 
     async fn get(self, archive: &Archive) -> Result<Option<Bytes>, StoreFailure> {
-        archive.store().get(&self.name(archive)).await
+        let most_bytes = if self == Self::Head { MAX_HEAD_BYTES } else { MAX_SNAPSHOT_BYTES };
+        archive.store().get(&self.name(archive), most_bytes).await
     }
 
     async fn put(self, archive: &Archive, bytes: Bytes) -> Result<(), StoreFailure> {

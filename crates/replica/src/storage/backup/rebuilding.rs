@@ -4,7 +4,11 @@
 //! its certified header and rolled forward as far as the shipments go. The one that gets furthest is
 //! taken, and of those the oldest, since executing more blocks recovers more history.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
@@ -65,31 +69,39 @@ impl Findings {
             }
             objects.extend(Object::list(archive).await?.into_iter().map(|it| (it, place)));
         }
-        let (mut snapshots, mut shipments) = (Vec::new(), Vec::new());
+        let (mut snapshots, mut shipments) = (BTreeMap::new(), BTreeMap::new());
         for (object, place) in objects {
             let archive = &archives[place];
+            let (network, shard) = (archive.network(), archive.shard());
             // A replica may have deleted it since it was listed.
             let Some(bytes) = object.get(archive).await? else { continue };
+            // Only what is proved stays in memory, and only once, under however many names it is.
             if let Object::Snapshot { .. } = object {
-                snapshots.push((bytes, object.name(archive), archive));
+                let state = load_snapshot(network, shard, &bytes, rng);
+                let header = state.map(|(ledger, _)| ledger.header().clone());
+                snapshots.extend(header.as_ref().map(|header| (header.height, (bytes, archive))));
+                findings.note(header, object.name(archive));
             } else {
-                let blocks = unpack(&bytes, archive.network(), archive.shard(), rng);
-                shipments.extend(blocks.is_some().then(|| Vec::from(bytes)));
-                let last = blocks.and_then(|mut blocks| Some(blocks.pop()?.0.header.clone()));
-                findings.note(last, object.name(archive));
+                let blocks = unpack(&bytes, network, shard, rng).unwrap_or_default();
+                let ends = blocks.first().zip(blocks.last());
+                let heights =
+                    ends.map(|(first, last)| (first.0.header.height, last.0.header.height));
+                shipments.extend(heights.map(|heights| (heights, Vec::from(bytes))));
+                findings.note(blocks.last().map(|it| it.0.header.clone()), object.name(archive));
             }
         }
-        for (snapshot, name, archive) in snapshots {
+        for (height, (snapshot, archive)) in snapshots {
             let (network, shard) = (archive.network(), archive.shard());
-            let state = load_snapshot(network, shard, &snapshot, rng);
-            findings.note(state.as_ref().map(|(ledger, _)| ledger.header().clone()), name);
             let reached = findings.rebuilt.as_ref().map(|rebuilt| rebuilt.ledger.header().height);
-            let gets_further = |(ledger, _): &(Ledger, _)| Some(ledger.header().height) > reached;
-            let Some((ledger, certificate)) = state.filter(gets_further) else { continue };
+            if Some(height) <= reached {
+                continue;
+            }
+            let state = load_snapshot(network, shard, &snapshot, rng);
+            let (ledger, certificate) = state.expect("it was loaded before");
             let begun = ledger.catalog().summaries().rfind(|it| !it.decisions.is_empty());
             let first_segment = begun.map_or(0, |summary| summary.segments.end);
             let mut chain = Chain::new(network.clone(), ledger, Some(certificate));
-            let mut useful = shipments.clone();
+            let mut useful = Vec::from_iter(shipments.values().cloned());
             useful.retain(|bytes| advance(&mut chain, network, bytes, rng, drop));
             let backup = Backup { shard, snapshot: snapshot.into(), shipments: useful };
             let ledger = chain.ledger().clone();
