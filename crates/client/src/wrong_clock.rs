@@ -15,7 +15,7 @@ const TOLERANCE_MS: u64 = 30_000;
 /// A shard that proves no read in this time is no judge of clocks.
 const READ_PATIENCE: Duration = Duration::from_secs(3);
 
-/// This machine's clock and a shard's are far apart.
+/// This machine's clock and a shard's are far apart. Nothing says which of them is wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub struct WrongClock {
     shard_ahead_ms: i64,
@@ -32,7 +32,10 @@ impl fmt::Display for WrongClock {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let way = if self.shard_ahead_ms > 0 { "behind" } else { "ahead of" };
         let seconds = self.shard_ahead_ms.unsigned_abs() / 1_000;
-        write!(f, "clock is wrong: it is {seconds} s {way} the certified time of its shard")
+        write!(
+            f,
+            "clock is wrong, or its shard's is: it is {seconds} s {way} the shard's certified time"
+        )
     }
 }
 

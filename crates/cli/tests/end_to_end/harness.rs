@@ -96,6 +96,20 @@ impl Scratch {
         command
     }
 
+    /// The same, on a machine whose date is wrong by whatever was [last set](Self::set_clocks).
+    pub fn command_with_set_clock(&self, arguments: &str) -> Command {
+        let mut command = self.command_with_clock(arguments, "");
+        command.env_remove("FAKETIME").env("FAKETIME_TIMESTAMP_FILE", self.path("clocks"));
+        command.env("FAKETIME_CACHE_DURATION", "1");
+        command
+    }
+
+    /// Steps the date of those commands, even while they run. They notice within 2 s.
+    pub fn set_clocks(&self, error: &str) {
+        fs::write(self.path("clocks.new"), error).unwrap();
+        fs::rename(self.path("clocks.new"), self.path("clocks")).unwrap();
+    }
+
     /// Runs `tallyport ARGUMENTS`.
     pub fn run(&self, arguments: &str) -> Ran {
         Ran::of(self.command(arguments))
@@ -154,6 +168,11 @@ impl Scratch {
         self.start_dev(
             self.command_with_clock(&format!("dev --port {} {flags}", self.port()), error),
         )
+    }
+
+    /// The same, with every date as it was [last set](Self::set_clocks).
+    pub fn dev_with_set_clock(&self, flags: &str) -> Dev {
+        self.start_dev(self.command_with_set_clock(&format!("dev --port {} {flags}", self.port())))
     }
 
     fn start_dev(&self, mut command: Command) -> Dev {

@@ -3,6 +3,8 @@
 use std::{
     fs,
     process::{Child, Stdio},
+    thread,
+    time::Duration,
 };
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -361,7 +363,7 @@ fn a_command_whose_clock_is_wrong_says_so_and_still_answers_an_old_key() {
     let pay = "transfer --from 0:1=1 --to 1:1=1";
     let run = |arguments: &str, error| Ran::of(scratch.command_with_clock(arguments, error));
     for error in ["-3m", "+3m"] {
-        run(pay, error).exits(2).says("clock is wrong");
+        run(pay, error).exits(2).says("clock is wrong").says("or its shard's");
         run(BY_LINE, error).exits(2).says("clock is wrong");
     }
     let keyed = format!("{pay} --key {}/rent", unix_ms());
@@ -463,4 +465,28 @@ fn an_attempt_on_record_from_a_wrong_future_is_replaced_without_waiting_for_its_
     lose_records(&scratch);
     assert_eq!(scratch.json(AS_ONE, 0)["id"], paid["id"]);
     assert_eq!(scratch.balance("1:1"), (OPENING + 100, 0));
+}
+
+#[test]
+fn a_date_that_steps_back_during_a_payroll_pays_each_line_once() {
+    let scratch = Scratch::new();
+    scratch.set_clocks("+3d");
+    let _dev = scratch.dev_with_set_clock(&format!("{ONE_SHARD} --no-gateways"));
+    let payee = |line: u64| format!("{}:{}", 1 + line % 2, line % 3);
+    write(&scratch, &String::from_iter((0..6_000).map(|n| format!("0:1,{},7\n", payee(n)))));
+    let mut command = scratch.command_with_set_clock(&format!("{BY_LINE} --timeout 60 --json"));
+    let mut run = command.stdout(Stdio::piped()).spawn().unwrap();
+    wait_for_wave(&scratch, 1);
+    let stall = Stall::begin(&scratch);
+    scratch.set_clocks("+0");
+    thread::sleep(Duration::from_secs(2));
+    assert!(run.try_wait().unwrap().is_none(), "it ended before the date stepped");
+    drop(stall);
+
+    let first: Value = serde_json::from_slice(&run.wait_with_output().unwrap().stdout).unwrap();
+    assert_eq!(first["committed"], 6_000);
+    lose_records(&scratch);
+    assert_eq!(scratch.json(BY_LINE, 0)["paid_before"], 6_000);
+    assert_eq!(scratch.balance("0:1"), (OPENING - 42_000, 0));
+    (0..6).for_each(|line| assert_eq!(scratch.balance(&payee(line)), (OPENING + 7_000, 0)));
 }

@@ -148,8 +148,9 @@ impl Kind {
                 "Wait, and repeat the request with the same key."),
             Self::Unavailable => (503, "There is no answer for now",
                 "This is not an outcome. Wait, and repeat the request, with the same key if any."),
-            Self::ClockWrong => (503, "The gateway's clock is wrong",
-                "This is not an outcome. Set that clock, or repeat the request at another gateway."),
+            Self::ClockWrong => (503, "The gateway's clock is wrong, or its shard's is",
+                "This is not an outcome. Check the gateway's date. If it is right, tell the shard's \
+                operators. Then repeat the request with the same key."),
             Self::Aborted(reason) => (402, "The request was aborted, and changed nothing",
                 advice(reason)),
         }

@@ -21,11 +21,8 @@ use super::{
 };
 use crate::{
     Gateway,
-    desk::{Accepted, Record},
+    desk::{Accepted, Record, USUAL_WAIT},
 };
-
-/// How long a `POST` waits for its outcome unless told otherwise. The network promises 10 s.
-pub const USUAL_WAIT: Duration = Duration::from_secs(15);
 
 /// Make a transfer
 ///

@@ -13,9 +13,10 @@ use super::{
     Shared,
     input::{Body, Path, Query, Wait},
     problem::{Answer, Kind},
-    requests::{USUAL_WAIT, not_here, report},
+    requests::{not_here, report},
     shapes::{self, Id, NewTransfer, Proposal},
 };
+use crate::desk::USUAL_WAIT;
 
 /// A signature that could be used later than this would be a standing order. It allows for clocks.
 const MAX_VALIDITY_MS: u64 = 2 * MAX_LIFETIME_MS;

@@ -70,6 +70,13 @@ const COMPLETION_PATIENCE: Duration = Duration::from_secs(3);
 /// How often a key that the clocks forbid is judged again, while the ledger is asked about it.
 const CLOCK_PATIENCE: Duration = Duration::from_millis(500);
 
+/// How long a `POST` waits for its outcome unless told otherwise. The network promises 10 s.
+pub const USUAL_WAIT: Duration = Duration::from_secs(15);
+
+/// How long a caller waits to hear about an old key or id. The answer may be only in an archive that
+/// is away, so the caller is then told to try again, within the 10 s that the network promises.
+const HISTORY_PATIENCE: Duration = Duration::from_secs(8);
+
 /// How long a read waits for the shard's first pulse.
 const PULSE_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -207,6 +214,7 @@ impl Desk {
             None => self.admit(&key, &request).await?,
         };
         self.await_completion(&case).await;
+        self.await_history(&case, wait).await?;
         let mut record = if case.record.get().request.action == request.action {
             self.show(&case, wait).await?
         } else {
@@ -235,7 +243,10 @@ impl Desk {
         id: RequestId,
         wait: Duration,
     ) -> Result<Option<Arc<Record>>, Refusal> {
-        let Some(case) = self.case_of(id).await? else { return Ok(None) };
+        let case = self.within(HISTORY_PATIENCE, self.case_of(id)).await;
+        let Some(case) = case.ok_or(client::Error::Unavailable(self.shard))?? else {
+            return Ok(None);
+        };
         self.show(&case, wait).await.map(Some)
     }
 
@@ -345,6 +356,21 @@ impl Desk {
             }
         };
         self.within(Duration::from_millis(age_ms).min(COMPLETION_PATIENCE), known).await;
+    }
+
+    /// Fails if a key that has expired stays unanswered for too long. It is pursued all the same.
+    /// A caller who asks for a longer wait than the usual gets it.
+    async fn await_history(&self, case: &Case, wait: Duration) -> Result<(), Refusal> {
+        let record = case.record.get();
+        if wait > HISTORY_PATIENCE
+            && record.request.has_expired(self.clock.unix_ms())
+            && Self::is_question(&record.request, self.now().await)
+        {
+            let ended = case.record.once(|record| !record.is_open());
+            let patience = if wait > USUAL_WAIT { wait } else { HISTORY_PATIENCE };
+            self.within(patience, ended).await.ok_or(client::Error::Unavailable(self.shard))?;
+        }
+        Ok(())
     }
 
     /// An expired request pays nobody, so sending it is only a question, and is always allowed.

@@ -2,7 +2,7 @@
 
 mod export;
 mod garage;
-mod load;
+pub mod load;
 mod past;
 mod prune;
 mod s3;

@@ -24,6 +24,7 @@ fn a_gateway_with_a_wrong_clock_refuses_new_keys_and_answers_old_ones() {
         // Its caller is on the same machine, and has the same clock.
         let problem = wrong.pay(&uuid(seconds), "1:1", "2:1", 1).is_problem(503, "clock_wrong");
         assert!(problem["detail"].as_str().unwrap().contains(words), "{problem}");
+        assert!(problem["detail"].as_str().unwrap().contains("or its shard's"), "{problem}");
         wrong.get("/readyz").is_problem(503, "clock_wrong");
         assert_eq!(wrong.pay(&rent, "1:1", "2:1", 100).is(200), paid);
         assert_eq!(wrong.balance("1:1"), OPENING - 100);

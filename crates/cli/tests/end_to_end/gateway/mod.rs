@@ -9,4 +9,5 @@ mod crashes;
 mod crowds;
 mod entries;
 mod keys;
+mod stores;
 mod transfers;

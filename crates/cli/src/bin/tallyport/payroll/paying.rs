@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tallyport_client::{Client, Error, Patience};
-use tallyport_protocol::{Outcome, Reason, Receipt, SignedRequest};
+use tallyport_protocol::{Outcome, Reason, Receipt, SignedRequest, Transfer};
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -20,6 +20,9 @@ const TRIES: usize = 3;
 
 /// How long a request waits when the client has no room for it.
 const BACK_OFF: Duration = Duration::from_millis(50);
+
+/// How often a wave that is unanswered looks whether its shard's date has stepped back.
+const ERA_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Why a payroll was left unfinished.
 pub enum Stop {
@@ -74,7 +77,7 @@ impl Payer<'_> {
                 for (number, payment) in (wave.start as u16..).zip(payments) {
                     self.sign(number, is_owed(payment), payment, &trail)?;
                 }
-                self.pay_wave(record, &wave, &bar, &mut interrupt).await?;
+                self.pay_wave(record, &wave, &mut trail, &bar, &mut interrupt).await?;
                 (tries, declined_too) = (tries + 1, false);
             }
         }
@@ -110,11 +113,25 @@ impl Payer<'_> {
         &self,
         record: &mut Record,
         wave: &Range<usize>,
+        trail: &mut Trail<'_>,
         bar: &ProgressBar,
         interrupt: &mut Interrupt,
     ) -> Result<(), Stop> {
         record.save(wave)?;
-        let settling = self.settle(&mut record.payments[wave.clone()], bar);
+        let payments = &mut record.payments[wave.clone()];
+        let in_doubt = Vec::from_iter(payments.iter().filter_map(|it| match &it.progress {
+            Progress::InDoubt(signed) => {
+                Some((Attempt::of(signed.request.key.id), it.transfer.clone()))
+            }
+            _ => None,
+        }));
+        let settling = async {
+            tokio::select! {
+                biased;
+                settled = self.settle(payments, bar) => settled,
+                () = await_new_era(trail, &in_doubt) => Ok(()),
+            }
+        };
         let settled = interrupt.unless_raised(settling).await;
         self.session.remember(self.client);
         record.save(wave)?;
@@ -154,6 +171,21 @@ impl Payer<'_> {
             }
             Ok(Err(error)) => Err(Stop::Doubt(Doubt::of(error)?)),
             Err(_) => Err(Stop::Doubt(Doubt::Timeout)),
+        }
+    }
+}
+
+/// Resolves once the era of one of these attempts has ended. If the date stepped back, home will not
+/// answer such an attempt until its date comes again, so it must be replaced.
+async fn await_new_era(trail: &mut Trail<'_>, attempts: &[(Attempt, Transfer)]) {
+    // One that the trail had outlived already is sent only to fetch its receipt.
+    let is_over =
+        |trail: &Trail, (attempt, transfer): &(_, _)| trail.has_outlived(*attempt, transfer);
+    let current = Vec::from_iter(attempts.iter().filter(|it| !is_over(trail, it)));
+    loop {
+        sleep(ERA_PATIENCE).await;
+        if trail.catch_up().await.is_ok() && current.iter().any(|it| is_over(trail, it)) {
+            return;
         }
     }
 }
