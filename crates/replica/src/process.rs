@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use rustix::process::{getpid, getpriority_process, setpriority_process};
 use serde::{Deserialize, Serialize};
 use tallyport_archive::{Archive, Location, Store, open_store};
 use tallyport_net::{
@@ -36,6 +37,10 @@ const MONITOR_HOST: &str = "127.0.0.2";
 
 /// By this long after its start a replica has loaded its accounts.
 const LOADING: Duration = Duration::from_secs(2);
+
+/// The history's threads get a third of the loop's share of a core. All seven replicas lay out a
+/// segment at once, just as the next block is due. Any less, and a full machine would starve lookups.
+const HISTORY_NICENESS: i32 = 5;
 
 /// `replica.toml`. Its paths are relative to the replica's folder.
 #[derive(Serialize, Deserialize)]
@@ -236,6 +241,11 @@ fn runtime() -> tokio::runtime::Builder {
 /// The history's threads. A store that hangs can block these, and none that the log needs.
 fn background() -> std::io::Result<tokio::runtime::Runtime> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.on_thread_start(|| {
+        // On Linux each thread has its own priority, and the process's is that of the loop.
+        let own = getpriority_process(Some(getpid())).unwrap_or(0);
+        _ = setpriority_process(None, own + HISTORY_NICENESS);
+    });
     builder.worker_threads(1).max_blocking_threads(64).thread_name("history").enable_all().build()
 }
 

@@ -271,3 +271,22 @@ fn nothing_is_pruned_before_what_replaces_it_is_durable() {
         assert!(records[0][0] == 0 || records.last().unwrap()[0] == 99);
     }
 }
+
+#[test]
+fn many_records_are_read_together_whatever_their_size_order_or_durability() {
+    let mut store = Store::create(stepped_disk());
+    let sizes = [1, 9_000, 0, 300_000, 70, 200_000, 100_000, 5];
+    let records =
+        Vec::from_iter((0..).zip(sizes).map(|(byte, size)| Bytes::from(vec![byte; size])));
+    let mut positions = Vec::from_iter(records[..7].iter().map(|record| store.commit(record)));
+    positions.push(store.log.append(&records[7]));
+    let log = store.log.clone();
+    for order in [[0, 1, 2, 3, 4, 5, 6, 7], [7, 2, 1, 6, 0, 3, 5, 4]] {
+        let read = complete(log.read_all(&order.map(|at| positions[at]))).unwrap();
+        assert!(read == Some(order.map(|at| records[at].clone()).into()));
+    }
+    log.prune(positions[4]);
+    store.commit(&[]);
+    store.driver.step(200);
+    assert_eq!(complete(log.read_all(&positions)).unwrap(), None);
+}

@@ -18,6 +18,7 @@ use tallyport_protocol::{
 };
 
 use super::loose::{Block, Loose};
+use crate::Segment;
 
 /// How many whole segments stay in memory, for the readers who are only just behind.
 const RECENT_SEGMENTS: usize = 2;
@@ -68,6 +69,8 @@ pub struct Holdings {
     pub loose: BTreeMap<u64, Loose>,
     /// The newest that have one.
     recent: BTreeMap<u64, Loose>,
+    /// What the newest file was written from, so that its first upload need not read it back.
+    pub written: Option<(File, Segment)>,
     files: BTreeMap<u64, File>,
     /// The keys of `files`.
     filed: RangeSet<u64>,
@@ -147,17 +150,17 @@ impl Holdings {
         self.files.get(&number).copied()
     }
 
-    /// Notes a segment's new file, which takes the place of its loose blocks.
-    pub fn add_file(&mut self, number: u64, bytes: u64, written: Duration) {
+    /// Notes a segment's new file, which takes the place of its loose blocks. Returns the blocks that
+    /// leave memory for it, so that they can be freed without the lock that the replica's loop needs.
+    pub fn add_file(&mut self, number: u64, bytes: u64, written: Duration) -> Option<Loose> {
         self.serials += 1;
         let (bytes, serial) = (bytes.max(LEAST_FILE_BYTES), self.serials);
         self.files.insert(number, File { number, bytes, written, serial });
         self.filed.insert(number..number + 1);
         self.files_bytes += bytes;
         self.recent.extend(self.loose.remove_entry(&number));
-        if self.recent.len() > RECENT_SEGMENTS {
-            self.recent.pop_first();
-        }
+        let is_full = self.recent.len() > RECENT_SEGMENTS;
+        is_full.then(|| self.recent.pop_first())?.map(|(_, blocks)| blocks)
     }
 
     /// Forgets a file, unless another has taken its place, and has the writer remove it.

@@ -129,7 +129,12 @@ impl History {
 
     /// Sees to it that the store has a file's segment. Returns whether it was just read there, true.
     async fn secure(&self, file: File) -> bool {
-        let Some(own) = self.read_file(file).await else { return false };
+        let written = self.holdings().written.take_if(|(its, _)| *its == file);
+        let own = match written {
+            Some((_, segment)) => Some(segment),
+            None => self.read_file(file).await,
+        };
+        let Some(own) = own else { return false };
         let stored = self.store_unless_there(&own).await;
         match &stored {
             Ok(was_put) => self.holdings().verified(file.number, *was_put),

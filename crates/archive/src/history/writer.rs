@@ -72,15 +72,19 @@ impl History {
         for (number, loose) in self.loose(Loose::is_whole) {
             let blocks = Vec::from_iter(loose.blocks().map(|block| &block.contents));
             let indexes = &loose.closing.as_ref().expect("it is whole").indexes;
-            let bytes = Segment::build(self.network(), number, &blocks, indexes).bytes().clone();
+            let segment = Segment::build(self.network(), number, &blocks, indexes);
+            let bytes = segment.bytes().clone();
             let earlier = self.holdings().file(number);
             earlier.into_iter().for_each(|file| self.holdings().discard(file));
             self.remove_discarded(unsynced).await?;
             disk.write_at(&file_name(number), 0, bytes.clone()).await?;
             unsynced.insert(number);
             let free_bytes = disk.free_bytes().await?;
-            self.holdings().free_bytes = free_bytes;
-            self.holdings().add_file(number, bytes.len() as u64, self.now());
+            let (now, mut holdings) = (self.now(), self.holdings());
+            holdings.free_bytes = free_bytes;
+            let forgotten = holdings.add_file(number, bytes.len() as u64, now);
+            holdings.written = holdings.file(number).zip(Some(segment));
+            drop((holdings, forgotten));
         }
         if !syncs.is_empty() || self.holdings().is_saved_surplus(self.0.setup.history_bytes) {
             // Only this task turns loose blocks into files, so each block is in one or the other.

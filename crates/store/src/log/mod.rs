@@ -35,6 +35,9 @@ pub const MAX_RECORD_BYTES: usize = 32 << 20;
 
 const SECTOR: u64 = SECTOR_BYTES as u64;
 
+/// How many sectors [`Log::read_all`] reads at once. A write may have to wait behind that many.
+const SECTORS_AT_ONCE: u64 = (256 << 10) / SECTOR;
+
 /// How a [`Log`] uses its disk and memory.
 #[derive(Clone, Copy, Debug)]
 pub struct LogConfig {
@@ -208,6 +211,31 @@ impl Log {
             }
             log.read_durable(position).await
         }
+    }
+
+    /// The records at these positions, unless any has been pruned. Those that lie close together, in
+    /// order, share a read of the disk.
+    pub async fn read_all(&self, positions: &[Position]) -> Result<Option<Vec<Bytes>>, StoreError> {
+        let (mut records, mut first, mut sectors) = (Vec::new(), 0, Vec::new());
+        for &position in positions {
+            let unpack = |first, sectors: &[u8]| {
+                (position.sector() >= first)
+                    .then(|| sector::unpack(sectors, position.offset_from(first)))?
+            };
+            let mut record = unpack(first, &sectors);
+            if record.is_none() {
+                first = position.sector();
+                let end = self.state().durable.min(first + SECTORS_AT_ONCE);
+                sectors = self.read_sectors(first..end).await?.unwrap_or_default();
+                record = unpack(first, &sectors);
+            }
+            if record.is_none() {
+                record = self.read(position).await?;
+            }
+            let Some(record) = record else { return Ok(None) };
+            records.push(record);
+        }
+        Ok(Some(records))
     }
 
     /// A position after every record so far, and not after any to come.

@@ -153,12 +153,13 @@ impl Turn {
 
     /// Returns the shipment's size, unless the log does not have its blocks.
     async fn ship_blocks(&self) -> Result<Option<u64>, StoreFailure> {
-        let mut shipment = Vec::new();
-        // One at a time, so that the log's own writes never queue behind these reads.
-        for Logged { position, certificate, .. } in &self.blocks {
-            let Ok(Some(record)) = self.log.read(*position).await else { return Ok(None) };
-            shipment.push(Shipped { record: record.into(), certificate: certificate.clone() });
-        }
+        let positions = Vec::from_iter(self.blocks.iter().map(|logged| logged.position));
+        let Ok(Some(records)) = self.log.read_all(&positions).await else { return Ok(None) };
+        let shipment =
+            Vec::from_iter(records.into_iter().zip(&self.blocks).map(|(record, logged)| Shipped {
+                record: record.into(),
+                certificate: logged.certificate.clone(),
+            }));
         if shipment.is_empty() {
             return Ok(None);
         }
