@@ -87,9 +87,14 @@ impl Scratch {
     /// The same, on a machine whose date is wrong by this much, such as `-3m`. The `faketime`
     /// command would stay as its parent, so it only says what to preload.
     pub fn command_with_clock(&self, arguments: &str, error: &str) -> Command {
-        let library =
-            Command::new("faketime").args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"]).output();
-        let library = library.expect("faketime is not installed; ./test.sh installs it").stdout;
+        let ask = |_| {
+            let ran = Command::new("faketime")
+                .args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"])
+                .output();
+            ran.expect("faketime is not installed; ./test.sh installs it").stdout
+        };
+        // It fails if a killed process with the same id has left its semaphore behind.
+        let library = (0..100).map(ask).find(|it| !it.is_empty()).expect("faketime does not run");
         let mut command = self.command(arguments);
         command.env("LD_PRELOAD", String::from_utf8(library).unwrap().trim());
         command.envs([("FAKETIME", error), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]);
