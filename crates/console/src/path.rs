@@ -14,7 +14,7 @@ use serde::Serialize;
 use tallyport_client::{Client, Error};
 use tallyport_protocol::{
     AccountId, Block, Decision, Digest, Header, Leg, Message, Network, Outcome, Reason, Receipt,
-    Refusal, Request, RequestKey, ShardId, ShardProof, Ticket, leaders,
+    Refusal, Request, RequestKey, ShardId, ShardProof, SignedRequest, Ticket, leaders,
 };
 
 /// How far back a walk goes. It covers the vote deadline at the quickest beat.
@@ -131,11 +131,15 @@ impl<'a> Walk<'a> {
     /// Walks a shard other than home until it has seen `event`.
     async fn back_to(&mut self, event: Event) {
         let Decision { key, request: ours, .. } = self.decision;
+        let network = self.client.network();
+        let is_ours =
+            |it: &SignedRequest| it.request.key == key && it.request.digest(network) == ours;
         while !self.has(event)
             && let Some(block) = self.earlier().await
         {
             let prepare = messages(&block).find_map(|(_, message)| match *message {
                 Message::Prepare { ticket, request, .. } if request == ours => Some(ticket),
+                Message::Draw { ticket, ref signed } if is_ours(signed) => Some(ticket),
                 _ => None,
             });
             if prepare.is_some() {
@@ -143,7 +147,9 @@ impl<'a> Walk<'a> {
                 self.note(&block.header, Event::Prepare);
             }
             let mut notices = block.inputs.notices.iter();
-            if notices.any(|notice| notice.submitter == key.submitter && notice.request == ours) {
+            if notices.any(|notice| notice.submitter == key.submitter && notice.request == ours)
+                || block.inputs.previews.iter().any(is_ours)
+            {
                 self.note(&block.header, Event::Notice);
             }
         }
@@ -159,6 +165,7 @@ impl<'a> Walk<'a> {
             for (from, message) in messages(&block) {
                 let event = match message {
                     Message::EarlyVote(vote) if vote.request == ours => Event::EarlyYes { from },
+                    Message::Pledge(request) if *request == ours => Event::EarlyYes { from },
                     Message::Vote { ticket, .. } if asked(from, *ticket) => Event::Yes { from },
                     _ => continue,
                 };

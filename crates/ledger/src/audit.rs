@@ -103,7 +103,7 @@ impl Ledger {
             balances,
             held,
             outflow: self.books.streams.iter().map(Stream::outflow).sum(),
-            undecided: (self.books.undecided.len() + self.books.promises.len()) as u64,
+            undecided: (self.books.undecided.len() + self.books.yeses().count()) as u64,
         })
     }
 }

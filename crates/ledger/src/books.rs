@@ -12,7 +12,7 @@ use tallyport_protocol::{
 use crate::{
     accounts::Table,
     commit::{Closing, Promise, Standing, Undecided},
-    ids::Tally,
+    ids::{self, Tally},
     roster::Roster,
     stream::Stream,
     timers::Timers,
@@ -28,13 +28,15 @@ pub(crate) struct Books {
     pub undecided: Roster<Ticket, Undecided>,
     /// Yes votes given to other homes.
     pub promises: Roster<(ShardId, Ticket), Promise>,
+    /// Yes votes with a hold, given before their homes asked, by the request's digest.
+    pub pledges: Roster<(ShardId, Digest), Promise>,
     /// Standing votes, given and held.
     pub standing: Standing,
     /// Closes that wait for standing votes to be withdrawn, oldest first.
     pub closings: Vec<Closing>,
     /// By shard. This shard's own is never used.
     pub streams: Vec<Stream>,
-    /// By the cooperative's slot.
+    /// By [slot](ids::slots).
     pub ids: Vec<Tally>,
     pub timers: Timers,
     /// How full each replica found the last block that it led.
@@ -59,10 +61,11 @@ impl Books {
             tickets_issued: 0,
             undecided: Roster::new(),
             promises: Roster::new(),
+            pledges: Roster::new(),
             standing: Standing::new(network, shard, accounts),
             closings: Vec::new(),
             streams: vec![Stream::default(); network.shards().len()],
-            ids: vec![Tally::default(); network.residents(shard).len()],
+            ids: vec![Tally::default(); ids::slots(network, shard)],
             timers: Timers::default(),
             fullness_percent: [0; REPLICAS],
             entry_counts: vec![0; network.residents(shard).len()],
@@ -94,7 +97,12 @@ impl Books {
     /// Every leg on this shard that has been voted for and is not decided.
     pub fn postings(&self) -> impl Iterator<Item = &Posting> {
         let own = self.undecided.values().flat_map(|undecided| &undecided.postings);
-        own.chain(self.promises.values().flat_map(|promise| &promise.postings))
+        own.chain(self.yeses().flat_map(|promise| &promise.postings))
+    }
+
+    /// The promises and the pledges.
+    pub fn yeses(&self) -> impl Iterator<Item = &Promise> {
+        self.promises.values().chain(self.pledges.values())
     }
 
     /// The early votes of earlier blocks that bind this shard.
@@ -142,7 +150,7 @@ impl Books {
         BOOKS.hash(&(
             tickets_issued,
             undecided,
-            promises,
+            (promises, &self.pledges),
             standing,
             streams,
             ids,

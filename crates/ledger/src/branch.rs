@@ -1,15 +1,15 @@
 //! The state after blocks that are not final yet, and executing one more on top of them.
 
 use tallyport_protocol::{
-    Decision, Digest, Header, Inputs, Request, RequestKey, ShardId, SignedRequest, Verified,
-    leaders,
+    Decision, Digest, Header, Inputs, Request, RequestId, RequestKey, ShardId, SignedRequest,
+    Verified, leaders,
 };
 
 use crate::{
     Admission, Decisions, Draft, Ledger,
     accounts::Workspace,
     books::Books,
-    commit::{Closing, Execution},
+    commit::{Claim, Closing, Execution},
     entries::Daybook,
     ids::{self, Ids},
 };
@@ -40,11 +40,23 @@ impl<'a> Branch<'a> {
 
     /// What a block at `time_ms` would make of this id. `None` if its home is another shard.
     pub fn admission(&self, key: RequestKey, time_ms: u64) -> Option<Admission> {
-        let network = &self.ledger.network;
-        let slot = network.slot(self.header.shard, key.submitter)?;
+        let slot = self.ledger.network.slot(self.header.shard, key.submitter)?;
+        Some(self.admission_at(slot, key.id, time_ms))
+    }
+
+    fn admission_at(&self, slot: usize, id: RequestId, time_ms: u64) -> Admission {
         let since = self.drafts.iter().map(|draft| &draft.ids[slot]);
         let ids = Ids { settled: &self.ledger.ids[slot], since };
-        Some(ids.admission(&self.books.ids[slot], key.id, time_ms, network.rules()))
+        ids.admission(&self.books.ids[slot], id, time_ms, self.ledger.network.rules())
+    }
+
+    /// Whether a block at `time_ms` would look at this preview's signatures.
+    pub fn wants_preview(&self, signed: &SignedRequest, time_ms: u64) -> bool {
+        let network = &self.ledger.network;
+        Claim::new(network, self.header.shard, signed).is_some_and(|claim| {
+            let admission = |seen| self.admission_at(claim.slot, claim.mark(seen), time_ms);
+            self.books.wants_preview(network, &claim, time_ms, admission)
+        })
     }
 
     /// Whether a block at `time_ms` would leave a fresh request to wait for room at another shard.
@@ -56,7 +68,7 @@ impl<'a> Branch<'a> {
     pub fn undecided(&self) -> impl Iterator<Item = RequestKey> + use<'a> {
         let own = self.books.undecided.values().map(|undecided| undecided.key);
         let own = own.chain(self.books.closings.iter().map(Closing::key));
-        own.chain(self.books.promises.values().map(|promise| promise.key))
+        own.chain(self.books.yeses().map(|promise| promise.key))
     }
 
     /// Whether a commit on this id may be held up on its way here, though it is not
@@ -84,7 +96,7 @@ impl<'a> Branch<'a> {
 
     /// The digests of other homes' transfers on which a yes vote stands, early or not.
     pub fn voted(&self) -> impl Iterator<Item = Digest> {
-        let promised = self.books.promises.values().map(|promise| promise.request);
+        let promised = self.books.yeses().map(|promise| promise.request);
         promised.chain(self.books.early_votes().map(|vote| vote.request))
     }
 

@@ -7,7 +7,12 @@ use tallyport_protocol::{
     DecodeError, Header, Network, PAGE_ACCOUNTS, Page, decode_within, encode_large, usual_room,
 };
 
-use crate::{Ledger, accounts::Table, books::Books, ids::Used};
+use crate::{
+    Ledger,
+    accounts::Table,
+    books::Books,
+    ids::{self, Used},
+};
 
 /// Why bytes are not the state that a header commits to.
 #[derive(Debug, thiserror::Error)]
@@ -56,7 +61,8 @@ impl Ledger {
         let is_padded = |pages: &[Page]| pages.last() == Some(&Page::default());
         // Hashing takes memory too, so the lengths that the manifest fixes come first.
         let residents = network.residents(header.shard).len();
-        if [registers.len(), ids.len(), books.ids.len(), books.entry_counts.len()] != [residents; 4]
+        if [registers.len(), books.entry_counts.len()] != [residents; 2]
+            || [ids.len(), books.ids.len()] != [ids::slots(&network, header.shard); 2]
             || books.streams.len() != network.shards().len()
             || !books.standing.fits(network.shards().len())
             || registers.iter().any(|pages| pages.len() > page_limit || is_padded(pages))

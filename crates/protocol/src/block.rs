@@ -25,6 +25,9 @@ pub struct Inputs {
     pub requests: Vec<SignedRequest>,
     /// Word of transfers whose home is elsewhere. Any will do, up to [`Notice::block_limit`].
     pub notices: Vec<Notice>,
+    /// Requests that debit this shard from another home. Any will do, up to [`Self::preview_limit`]:
+    /// the state machine checks their signatures.
+    pub previews: Vec<SignedRequest>,
     /// The nonces of replicas that wait to rejoin. The state machine ignores them.
     pub nonces: Vec<Nonce>,
     /// How full the leader finds this block, by its own measure of what it could execute in time. Any
@@ -98,6 +101,22 @@ impl Inputs {
         self.deliveries.iter().map(Delivery::weight).sum()
     }
 
+    /// Whether it has any notice or preview.
+    pub fn has_advance_word(&self) -> bool {
+        !self.notices.is_empty() || !self.previews.is_empty()
+    }
+
+    /// The work of a preview, in legs. Its signatures are checked one at a time.
+    pub fn preview_cost(signed: &SignedRequest) -> u32 {
+        let signatures = (signed.signatures.len() as u32).max(1);
+        signed.request.weight().saturating_add(signatures.saturating_mul(32))
+    }
+
+    /// The most that a block's previews may cost.
+    pub fn preview_limit(network: &Network) -> u32 {
+        network.rules().block_weight / 4
+    }
+
     /// Checks every limit, proof and signature, the signatures all in one batch.
     pub fn verify(
         &self,
@@ -119,12 +138,14 @@ impl Inputs {
         keys: Option<&TagKeys>,
         rng: &mut impl CryptoRng,
     ) -> Result<Verified<&Self>, InvalidInputs> {
-        let Self { deliveries, requests, notices, nonces, .. } = self;
+        let Self { deliveries, requests, notices, previews, nonces, .. } = self;
         let limit = network.rules().block_weight;
         if self.request_weight() > limit
             || self.delivery_weight() > limit
             || notices.iter().map(|notice| notice.weight()).sum::<u32>()
                 > Notice::block_limit(network)
+            || previews.iter().map(Self::preview_cost).fold(0, u32::saturating_add)
+                > Self::preview_limit(network)
             || nonces.len() > REPLICAS
         {
             return Err(InvalidInputs::TooLarge);

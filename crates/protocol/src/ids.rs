@@ -163,6 +163,12 @@ impl RequestId {
         (u128::from_be_bytes(self.0) >> 80) as u64
     }
 
+    /// An id of the same time, whose other 80 bits are the first of `hash`.
+    pub fn with_tail(mut self, hash: &crate::Digest) -> Self {
+        self.0[6..].copy_from_slice(&hash.0[..10]);
+        self
+    }
+
     /// The era that the id is bound to, if it is a UUIDv8. That is the 12 bits after the version.
     pub fn era(self) -> Option<Era> {
         let bits = u16::from_be_bytes([self.0[6], self.0[7]]);

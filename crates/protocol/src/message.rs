@@ -2,9 +2,13 @@
 //!
 //! [Streams](crate::Batch) carry these, and the ledger's `commit` module acts on them.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
-use crate::{AccountId, Amount, Credit, Digest, Few, Notice, Reason, RequestKey, StandingVote};
+use crate::{
+    AccountId, Amount, Credit, Digest, Few, Notice, Reason, RequestKey, SignedRequest, StandingVote,
+};
 
 /// Home's number for one attempt to commit across shards. It is never used twice, and it ties a
 /// vote or a decision to the prepare that it answers.
@@ -46,7 +50,7 @@ pub struct Refusal {
 /// One step of the commit protocol.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub enum Message {
-    /// Home asks a shard to vote.
+    /// Home asks a shard that is only credited to vote.
     Prepare {
         /// Names this prepare.
         ticket: Ticket,
@@ -56,7 +60,7 @@ pub enum Message {
         request: Digest,
         /// How many shards it involves, home included.
         shards: u16,
-        /// The legs on that shard. Home has checked every payer's signature.
+        /// The legs on that shard.
         postings: Few<Posting>,
         /// What the transfer is for, which goes into that shard's entries.
         reference: String,
@@ -82,6 +86,17 @@ pub enum Message {
     Credit(Credit),
     /// Nothing. Its acknowledgement shows home that the giver of a standing vote is up.
     Heartbeat,
+    /// The prepare for a shard that is debited, which checks its payers' signatures itself.
+    Draw {
+        /// Names this prepare.
+        ticket: Ticket,
+        /// The whole request.
+        signed: Arc<SignedRequest>,
+    },
+    /// A shard holds its debits in the transfer with this digest and votes yes, before home has asked.
+    Pledge(Digest),
+    /// Home had no use for that pledge.
+    Release(Digest),
 }
 
 impl Message {
@@ -93,7 +108,8 @@ impl Message {
             Self::EarlyVote(notice) => notice.weight(),
             Self::Standing(vote) => 1 + vote.cover.weight(),
             Self::Credit(credit) => 1 + credit.postings.len() as u32,
-            Self::Heeded(_) | Self::Heartbeat => 1,
+            Self::Draw { signed, .. } => 1 + signed.weight(),
+            Self::Heeded(_) | Self::Heartbeat | Self::Pledge(_) | Self::Release(_) => 1,
         }
     }
 }

@@ -4,8 +4,8 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use smallvec::SmallVec;
 
 use crate::{
-    AccountId, Amount, CooperativeId, Digest, Domain, Few, Network, RequestId, RequestKey,
-    SecretKey, ShardId, Signature, SignatureBatch, TagKeys, Tags, VERSION,
+    AccountId, Amount, CooperativeId, Digest, Domain, Few, Network, Posting, RequestId, RequestKey,
+    SecretKey, ShardId, Side, Signature, SignatureBatch, TagKeys, Tags, VERSION,
 };
 
 const REQUEST: Domain = Domain::new("tallyport request");
@@ -47,6 +47,15 @@ impl Transfer {
     /// The debits, then the credits. A leg's number is its place in this order, from 0.
     pub fn legs(&self) -> impl Iterator<Item = &Leg> + Clone {
         self.debits.iter().chain(&self.credits)
+    }
+
+    /// The same, each with its number and its side.
+    pub fn postings(&self) -> impl Iterator<Item = Posting> {
+        (0..).zip(self.legs()).map(|(leg, &Leg { account, amount })| {
+            let side =
+                if usize::from(leg) < self.debits.len() { Side::Debit } else { Side::Credit };
+            Posting { leg, side, account, amount }
+        })
     }
 
     /// Checks all that can be checked without the ledger.
@@ -230,6 +239,13 @@ impl Request {
         ascending(cooperatives.filter_map(|cooperative| network.shard_of(cooperative)))
     }
 
+    /// The shards other than home that it debits, ascending.
+    pub fn co_paying_shards(&self, network: &Network) -> Vec<ShardId> {
+        let home = network.shard_of(self.key.submitter);
+        let shards = self.payers(network).filter_map(|payer| network.shard_of(payer));
+        ascending(shards.filter(|&shard| Some(shard) != home))
+    }
+
     /// The transfer, if this is one.
     pub fn transfer(&self) -> Option<&Transfer> {
         match &self.action {
@@ -296,6 +312,23 @@ impl SignedRequest {
     /// The request as history keeps it. Tags convince only the replicas that first receive them.
     pub fn without_tags(&self) -> Self {
         Self { request: self.request.clone(), signatures: self.signatures.clone(), tags: None }
+    }
+
+    /// What it costs to carry to another shard, in legs.
+    pub fn weight(&self) -> u32 {
+        self.request.weight().saturating_add(self.signatures.len() as u32)
+    }
+
+    /// Whether each of its signers on `shard` has signed `digest`, which must be the body's.
+    pub fn is_signed_on(&self, network: &Network, shard: ShardId, digest: &Digest) -> bool {
+        let signers = self.request.signers(network);
+        signers.len() == self.signatures.len()
+            && signers.into_iter().zip(&self.signatures).all(|(signer, signature)| {
+                network.shard_of(signer) != Some(shard)
+                    || network
+                        .cooperative(signer)
+                        .is_some_and(|it| it.key.signed(digest, signature))
+            })
     }
 
     /// What fixes the signatures that history keeps. They may be spoiled, where a tag stood in for

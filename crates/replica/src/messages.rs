@@ -8,8 +8,8 @@ use tallyport_archive::history::Custody;
 use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::{
     Block, BlockDecisions, Certificate, CooperativeId, DecisionProof, Digest, Finality, Header,
-    Nonce, Notice, REPLICAS, ReplicaId, RequestKey, ShardId, SignedRequest, SignedVote, Slice,
-    SliceProof, Tags,
+    Nonce, REPLICAS, ReplicaId, RequestKey, ShardId, SignedRequest, SignedVote, Slice, SliceProof,
+    Tags,
     catalog::Index,
     encode,
     wire::{Chunk, ChunkRequest, ToClient},
@@ -17,6 +17,7 @@ use tallyport_protocol::{
 
 use crate::Plan;
 pub use crate::consensus::engine::{read_vote, write_vote};
+pub use crate::notices::Word;
 
 /// One of the consensus engine's three conversations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -83,7 +84,7 @@ pub enum PeerMessage {
     /// How many milliseconds the sender would add to the interval between blocks.
     Pressure(u16),
     /// Word of new transfers, from their home or passed on within the receiving shard.
-    Notices(Vec<Notice>),
+    Notices(Vec<Word>),
     /// From a relay in another shard: the proofs that it wants, in place of what it wanted before.
     Subscribe(Subscription),
     /// Some of those proofs.

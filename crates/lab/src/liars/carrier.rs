@@ -115,6 +115,9 @@ fn reverse(message: &mut Message) {
         Message::Standing(vote) => vote.window = u32::MAX,
         Message::Heeded(number) => *number += 1,
         Message::Credit(credit) => credit.postings.iter_mut().for_each(|p| p.amount.0 ^= 1),
+        Message::Draw { ticket, .. } => ticket.0 += 1,
+        Message::Pledge(request) => *message = Message::Release(*request),
+        Message::Release(request) => *message = Message::Pledge(*request),
         Message::Heartbeat => *message = Message::Heeded(1),
     }
 }

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    AccountId, Credit, Decision, Digest, Few, Message, Posting, Reason, Refusal, RequestKey,
-    ShardId, Side, SignedRequest, Ticket, Transfer,
+    Credit, Decision, Digest, Few, Message, Posting, Reason, Refusal, RequestKey, ShardId, Side,
+    SignedRequest, Ticket, Transfer,
 };
 
 use super::{
@@ -18,7 +18,7 @@ use super::{
 #[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Undecided {
     pub key: RequestKey,
-    request: Digest,
+    pub(super) request: Digest,
     deadline_ms: u64,
     /// Home's own legs, which it holds.
     pub postings: Few<Posting>,
@@ -31,21 +31,48 @@ pub(crate) struct Undecided {
 #[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
 struct Participant {
     shard: ShardId,
-    /// The leg to blame if it is silent.
-    first_leg: u16,
-    /// The weight of its prepare.
+    /// Its legs, of which the first is blamed if it is silent.
+    postings: Few<Posting>,
+    /// The weight of its prepare, which has room in the stream even if it is never sent.
     weight: u32,
-    /// What a commit adds to its accounts.
-    net: i128,
-    /// The accounts that its early vote must name, unless it has a debit.
-    payees: Option<Few<AccountId>>,
-    said_yes: bool,
+    vote: Vote,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+enum Vote {
+    /// It has been sent no prepare. Its standing vote may do, if it still stands when all else is in.
+    Unasked,
+    Awaited,
+    Yes,
 }
 
 impl Undecided {
     /// The weight of its prepare to each shard.
     pub(super) fn prepares(&self) -> impl Iterator<Item = (ShardId, u32)> {
         self.participants.iter().map(|participant| (participant.shard, participant.weight))
+    }
+
+    /// The shards that have been asked, and have not answered.
+    pub(super) fn awaited(&self) -> impl Iterator<Item = ShardId> {
+        self.participants.iter().filter(|each| each.vote == Vote::Awaited).map(|each| each.shard)
+    }
+
+    fn transfer(&self) -> &Transfer {
+        self.signed.request.transfer().expect("only transfers wait for votes")
+    }
+
+    fn shards(&self) -> u16 {
+        1 + self.participants.len() as u16
+    }
+
+    /// What asks a participant for its vote.
+    fn prepare(&self, ticket: Ticket, Participant { postings, .. }: &Participant) -> Message {
+        if is_debited(postings) {
+            return Message::Draw { ticket, signed: self.signed.clone() };
+        }
+        let (key, request, shards) = (self.key, self.request, self.shards());
+        let (postings, reference) = (postings.clone(), self.transfer().reference.clone());
+        Message::Prepare { ticket, key, request, shards, postings, reference }
     }
 }
 
@@ -83,23 +110,40 @@ impl Execution<'_> {
             return Ok(Started::Committed { shards });
         }
 
-        let ticket = self.books.next_ticket();
-        let ask = |(shard, postings): (ShardId, Few<Posting>)| {
-            let (first_leg, net) = (postings[0].leg, postings.iter().map(net).sum());
-            let payees = early::payees(&postings);
-            let reference = transfer.reference.clone();
-            let prepare = Message::Prepare { ticket, key, request, shards, postings, reference };
-            let weight = prepare.weight();
+        let (ticket, signed) = (self.books.next_ticket(), Arc::new(signed.without_tags()));
+        let enlist = |(shard, postings): (ShardId, Few<Posting>)| {
+            let weight =
+                1 + if is_debited(&postings) { signed.weight() } else { postings.len() as u32 };
             self.take_room(key.submitter, shard, weight);
-            self.send(shard, prepare);
-            Participant { shard, first_leg, weight, net, payees, said_yes: false }
+            Participant { shard, postings, weight, vote: Vote::Unasked }
         };
-        let participants = elsewhere.into_iter().map(ask).collect();
+        let participants = elsewhere.into_iter().map(enlist).collect();
         let deadline_ms = self.deadline_ms(key);
-        let signed = Arc::new(signed.without_tags());
         let undecided = Undecided { key, request, deadline_ms, postings, signed, participants };
         self.books.undecided.insert(ticket, undecided);
+        self.ask(ticket);
         Ok(Started::Waiting)
+    }
+
+    /// Prepares each participant that has not been asked, and that no standing vote speaks for in this
+    /// block. Returns whether there was any.
+    fn ask(&mut self, ticket: Ticket) -> bool {
+        let undecided = self.books.undecided.get(&ticket).expect("it is undecided");
+        let is_needed = |each: &Participant| {
+            each.vote == Vote::Unasked
+                && (undecided.transfer().full_vote || !self.can_rely_on(each.shard, &each.postings))
+        };
+        let needed = undecided.participants.iter().enumerate().filter(|(_, each)| is_needed(each));
+        let prepares =
+            Vec::from_iter(needed.map(|(at, each)| (at, undecided.prepare(ticket, each))));
+        let any = !prepares.is_empty();
+        let undecided = self.books.undecided.get_mut(&ticket).expect("it is undecided");
+        for (at, prepare) in prepares {
+            let participant = &mut undecided.participants[at];
+            participant.vote = Vote::Awaited;
+            self.books.streams[participant.shard.index()].send(prepare, 0);
+        }
+        any
     }
 
     /// When the votes on a transfer that starts now will be late.
@@ -117,12 +161,14 @@ impl Execution<'_> {
     pub(super) fn count(&mut self, shard: ShardId, ticket: Ticket, refusal: Option<Refusal>) {
         let Some(undecided) = self.books.undecided.get_mut(&ticket) else { return };
         let participants = &mut undecided.participants;
-        let Some(sender) = participants.iter_mut().find(|each| each.shard == shard) else { return };
+        let is_sender = |each: &&mut Participant| each.shard == shard && each.vote != Vote::Unasked;
+        let Some(sender) = participants.iter_mut().find(is_sender) else { return };
         if let Some(refusal) = refusal {
             return self.decide(ticket, Err(refusal));
         }
-        sender.said_yes = true;
-        if participants.iter().all(|each| each.said_yes) {
+        sender.vote = Vote::Yes;
+        // A standing vote counts only in the block that decides, so the unasked are looked at afresh.
+        if undecided.awaited().next().is_none() && !self.ask(ticket) {
             self.decide(ticket, Ok(()));
         }
     }
@@ -139,7 +185,9 @@ impl Execution<'_> {
         for (&ticket, undecided) in self.books.undecided.iter().skip_while(|(t, _)| **t < first) {
             for (shard, vote) in taken.on(undecided.request) {
                 let sender = undecided.participants.iter().find(|each| each.shard == shard);
-                if sender.is_some_and(|sender| sender.payees.as_ref() == Some(&vote.accounts)) {
+                if sender.is_some_and(|sender| {
+                    early::payees(&sender.postings).as_ref() == Some(&vote.accounts)
+                }) {
                     yeses.push((shard, ticket));
                 }
             }
@@ -152,8 +200,8 @@ impl Execution<'_> {
         let elapsed_ms = self.books.timers.elapsed_ms();
         let overdue = self.books.undecided.iter().filter(|(_, u)| u.deadline_ms <= elapsed_ms);
         let blamed = overdue.map(|(&ticket, undecided)| {
-            let silent = undecided.participants.iter().find(|each| !each.said_yes);
-            (ticket, silent.expect("all yes would have decided it").first_leg)
+            let silent = undecided.participants.iter().find(|each| each.vote == Vote::Awaited);
+            (ticket, silent.expect("all yes would have decided it").postings[0].leg)
         });
         for (ticket, leg) in Vec::from_iter(blamed) {
             self.decide(ticket, Err(Refusal { reason: Reason::ShardUnavailable, leg }));
@@ -171,33 +219,34 @@ impl Execution<'_> {
     /// The one step that fixes a cross-shard transfer's outcome.
     fn decide(&mut self, ticket: Ticket, verdict: Result<(), Refusal>) {
         let undecided = self.books.undecided.remove(&ticket).expect("a ticket is decided once");
-        let transfer = undecided.signed.request.transfer().expect("only transfers wait for votes");
+        let (key, request, transfer) = (undecided.key, undecided.request, undecided.transfer());
+        let shards = if verdict.is_ok() { undecided.shards() } else { 1 };
         match verdict {
             Ok(()) => self.post(&undecided.postings, &transfer.reference),
             Err(_) => self.accounts.release(&undecided.postings),
         }
-        for participant in &undecided.participants {
-            let stream = &mut self.books.streams[participant.shard.index()];
-            stream.unreserve(participant.weight);
-            match verdict {
-                Ok(()) => stream.send(Message::Commit(ticket), participant.net),
-                Err(_) => stream.send(Message::Abort(ticket), 0),
+        for Participant { shard, postings, weight, vote } in &undecided.participants {
+            let stream = &mut self.books.streams[shard.index()];
+            stream.unreserve(*weight);
+            match (verdict, vote) {
+                (Ok(()), Vote::Unasked) => {
+                    let (postings, reference) = (postings.clone(), transfer.reference.clone());
+                    self.credit(*shard, Credit { key, request, shards, postings, reference });
+                }
+                (Ok(()), _) => stream.send(Message::Commit(ticket), postings.iter().map(net).sum()),
+                (Err(_), Vote::Unasked) => {}
+                (Err(_), _) => stream.send(Message::Abort(ticket), 0),
             }
         }
-        let Undecided { key, request, signed, participants, .. } = undecided;
-        let shards = if verdict.is_ok() { 1 + participants.len() as u16 } else { 1 };
         self.decisions.push(Decision { key, request, outcome: outcome_of(verdict), shards });
-        self.requests.push(Arc::unwrap_or_clone(signed));
+        self.requests.push(Arc::unwrap_or_clone(undecided.signed));
     }
 
     /// Sorts a transfer's legs into home's and those of each other shard.
     fn split(&self, transfer: &Transfer) -> Result<(Few<Posting>, ByShard), Refusal> {
         let (mut own, mut elsewhere) = (Few::default(), ByShard::new());
-        for (leg, posted) in (0..).zip(transfer.legs()) {
-            let is_debit = usize::from(leg) < transfer.debits.len();
-            let side = if is_debit { Side::Debit } else { Side::Credit };
-            let posting = Posting { leg, side, account: posted.account, amount: posted.amount };
-            match self.network.shard_of(posted.account.cooperative) {
+        for posting @ Posting { leg, account, .. } in transfer.postings() {
+            match self.network.shard_of(account.cooperative) {
                 None => return Err(Refusal { reason: Reason::UnknownAccount, leg }),
                 Some(shard) if shard == self.shard => own.push(posting),
                 Some(shard) => elsewhere.entry(shard).or_default().push(posting),
@@ -208,6 +257,11 @@ impl Execution<'_> {
 }
 
 type ByShard = BTreeMap<ShardId, Few<Posting>>;
+
+/// Debits come first among a shard's legs.
+fn is_debited(postings: &[Posting]) -> bool {
+    postings[0].side == Side::Debit
+}
 
 fn net(posting: &Posting) -> i128 {
     match posting.side {

@@ -25,6 +25,8 @@
 //! | `holds.rs` | What checking, holding, applying and releasing do to accounts |
 //! | `home.rs` | Starting a transfer, counting its votes, and deciding |
 //! | `participant.rs` | Voting, and obeying the decision |
+//! | `consent.rs` | Why no other shard can spend a participant's money |
+//! | `pledge.rs` | A short cut: a participant that is debited may hold and vote before it is asked |
 //! | `standing/` | The usual way: a shard votes in advance on credits, and home only tells it |
 //! | `account_changes.rs` | Why no freeze or close can take back a yes |
 //! | `early.rs` | A short cut: a participant that is only credited may vote before it is asked |
@@ -41,13 +43,17 @@
 //! - **Bound.** If home counts an early vote, its prepare will find that vote, and become a promise.
 //! - **Covered.** Home commits on a standing vote only while that vote binds its giver, and an
 //!   account that a vote binds cannot close.
+//! - **Consented.** A shard debits an account only for a request that its owner signed, and once.
+//! - **Answered.** Home sends a draw or a release for every pledge, and only those end it.
 //! - **Obedient.** A promise ends only by home's decision on its ticket.
 
 mod account_changes;
+mod consent;
 mod early;
 mod holds;
 mod home;
 mod participant;
+mod pledge;
 mod prefetch;
 mod room;
 mod standing;
@@ -59,6 +65,7 @@ use tallyport_protocol::{
 
 pub(crate) use self::{
     account_changes::Closing,
+    consent::Claim,
     home::Undecided,
     participant::Promise,
     standing::{Outstanding, Standing},
@@ -66,6 +73,7 @@ pub(crate) use self::{
 use self::{
     early::{Given, Taken},
     home::Started,
+    pledge::Uncounted,
 };
 use crate::{Admission, accounts::Workspace, books::Books, entries::Daybook, ids, stream::Stream};
 
@@ -105,19 +113,26 @@ impl Execution<'_> {
 
         // Deliveries come first, so that a vote which has arrived is not called late, and money
         // which has been released is there for the block's requests.
-        let mut early = Vec::new();
-        inputs.deliveries.iter().for_each(|delivery| self.deliver(delivery, &mut early));
+        let (mut early, mut pledges) = (Vec::new(), Uncounted::new());
+        inputs
+            .deliveries
+            .iter()
+            .for_each(|delivery| self.deliver(delivery, &mut early, &mut pledges));
         let early = Taken::new(early);
         self.count_early(&early, Ticket::default());
+        self.count_pledges(&mut pledges);
         self.abort_overdue();
         self.resume_closings();
 
-        // An early vote also counts for a transfer that starts in this same block.
+        // An early vote or a pledge also counts for a transfer that starts in this same block.
         let first_new = self.books.unused_ticket();
         let requests = inputs.requests.iter().map(|signed| &signed.request);
         let digests = Request::digests(self.network, requests);
         inputs.requests.iter().zip(digests).for_each(|(signed, digest)| self.admit(signed, digest));
         self.count_early(&early, first_new);
+        self.count_pledges(&mut pledges);
+        self.release_pledges(pledges);
+        inputs.previews.iter().for_each(|signed| self.pledge(signed));
 
         // Notices come last, so that every early vote is in a closed batch by the time that a
         // prepare or a close looks for it.
@@ -133,14 +148,22 @@ impl Execution<'_> {
         }
     }
 
-    /// Acts on a delivery's messages, but for early votes, which it adds to `early`.
-    fn deliver<'d>(&mut self, delivery: &'d Delivery, early: &mut Vec<(ShardId, &'d Notice)>) {
+    /// Acts on a delivery's messages, but for early votes and pledges, which it collects.
+    fn deliver<'d>(
+        &mut self,
+        delivery: &'d Delivery,
+        early: &mut Vec<(ShardId, &'d Notice)>,
+        pledges: &mut Uncounted,
+    ) {
         let source = delivery.source;
         let batches = self.books.streams[source.index()].receive(delivery);
         let given = Given::on(&self.books.streams[source.index()]);
         self.renew_lease(source);
         for message in batches.iter().flat_map(|batch| &batch.messages) {
-            if matches!(message, Message::Prepare { .. } | Message::Credit(_)) {
+            if matches!(
+                message,
+                Message::Prepare { .. } | Message::Draw { .. } | Message::Credit(_)
+            ) {
                 self.books.standing.invite(source);
             }
             match *message {
@@ -149,6 +172,9 @@ impl Execution<'_> {
                     let promise = Promise { key, request, shards, postings, reference };
                     self.vote(source, ticket, promise, &given);
                 }
+                Message::Draw { ticket, ref signed } => self.vote_on_draw(source, ticket, signed),
+                Message::Pledge(request) => _ = pledges.insert((request, source)),
+                Message::Release(request) => self.obey_release(source, request),
                 Message::Vote { ticket, refusal } => self.count(source, ticket, refusal),
                 Message::Commit(ticket) => self.obey_commit(source, ticket),
                 Message::Abort(ticket) => self.obey_abort(source, ticket),

@@ -5,10 +5,15 @@
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    Decision, Digest, Few, Message, Outcome, Posting, RequestKey, ShardId, Ticket,
+    Decision, Digest, Few, Message, Outcome, Posting, Reason, Refusal, RequestKey, ShardId, Side,
+    SignedRequest, Ticket,
 };
 
-use super::{Execution, early::Given};
+use super::{
+    Execution,
+    consent::{Claim, Seen},
+    early::Given,
+};
 use crate::stream::Heard;
 
 /// A yes vote that waits for home's decision.
@@ -23,7 +28,43 @@ pub(crate) struct Promise {
     pub reference: String,
 }
 
+impl Promise {
+    /// What it costs to keep, in legs.
+    pub(super) fn weight(&self) -> u32 {
+        1 + self.postings.len() as u32
+    }
+}
+
+/// The no of a shard that will not take home's word for a debit. A correct home gets it only when it
+/// is very late, or when a clock is wrong.
+fn no_consent(leg: u16) -> Option<Refusal> {
+    Some(Refusal { reason: Reason::ShardUnavailable, leg })
+}
+
 impl Execution<'_> {
+    /// Answers a draw, unless a pledge has done so.
+    pub(super) fn vote_on_draw(&mut self, home: ShardId, ticket: Ticket, signed: &SignedRequest) {
+        let claim = Claim::new(self.network, self.shard, signed).filter(|it| it.home == home);
+        let Some(claim) = claim else {
+            return self.send(home, Message::Vote { ticket, refusal: no_consent(0) });
+        };
+        if let Some(promise) = self.end_pledge(home, claim.promise.request) {
+            self.remember(&claim, Seen::Drawn);
+            return self.books.promises.insert((home, ticket), promise);
+        }
+        let refusal = if self.has_consent(&claim) {
+            self.remember(&claim, Seen::Drawn);
+            self.accounts.check(&claim.promise.postings).err()
+        } else {
+            no_consent(claim.promise.postings[0].leg)
+        };
+        if refusal.is_none() {
+            self.accounts.hold(&claim.promise.postings);
+            self.books.promises.insert((home, ticket), claim.promise);
+        }
+        self.send(home, Message::Vote { ticket, refusal });
+    }
+
     /// Answers a prepare, and stands by any early vote on it.
     ///
     /// An early vote that had not reached home when it sent this prepare will find the transfer
@@ -31,12 +72,13 @@ impl Execution<'_> {
     /// request, and been dropped, so the vote is sent again.
     pub(super) fn vote(&mut self, home: ShardId, ticket: Ticket, promise: Promise, given: &Given) {
         let early = given.covering(promise.request, &promise.postings);
-        let refusal = match early {
-            Some(_) => None,
-            None => self.accounts.check(&promise.postings).err(),
+        let debit = promise.postings.iter().find(|posting| posting.side == Side::Debit);
+        let refusal = match (debit, early) {
+            (Some(debit), _) => no_consent(debit.leg),
+            (None, Some(_)) => None,
+            (None, None) => self.accounts.check(&promise.postings).err(),
         };
         if refusal.is_none() {
-            self.accounts.hold(&promise.postings);
             self.books.promises.insert((home, ticket), promise);
         }
         if early != Some(Heard::NotYet) {

@@ -17,7 +17,9 @@ mod spans;
 use std::collections::{BTreeSet, VecDeque};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{Digest, Domain, MAX_LIFETIME_MS, RequestId, Rules};
+use tallyport_protocol::{
+    CooperativeId, Digest, Domain, MAX_LIFETIME_MS, Network, RequestId, Rules, ShardId,
+};
 
 use self::spans::Spans;
 
@@ -25,6 +27,21 @@ const LINK: Domain = Domain::new("tallyport id link");
 
 /// How many ids from the future one block moves to the back of a cooperative's queue.
 const MAX_REQUEUED: usize = 64;
+
+/// How many queues a shard has. Each cooperative has one at its slot for its own ids, and one after
+/// all of those for the marks of requests that it has co-signed (`../commit/consent.rs`).
+pub(crate) fn slots(network: &Network, shard: ShardId) -> usize {
+    2 * network.residents(shard).len()
+}
+
+/// Where a cooperative's marks are, if it is on this shard.
+pub(crate) fn slot_of_marks(
+    network: &Network,
+    shard: ShardId,
+    payer: CooperativeId,
+) -> Option<usize> {
+    Some(network.residents(shard).len() + network.slot(shard, payer)?)
+}
 
 /// What home makes of an id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -4,12 +4,6 @@ use tallyport_protocol::{InvalidInputs, Message, Notice, ShardId, Ticket};
 
 use crate::harness::{World, play};
 
-/// What `source` has told `receiver` and has had no acknowledgement of.
-fn said(world: &World, source: u16, receiver: u16) -> Vec<Message> {
-    let batches = world.slice(ShardId(source), ShardId(receiver)).delivery.batches;
-    batches.iter().flat_map(|batch| batch.messages.clone()).collect()
-}
-
 #[test]
 fn with_notices_a_commit_takes_three_blocks_in_a_row() {
     play(
@@ -33,7 +27,7 @@ fn a_home_that_is_late_starts_and_decides_in_one_block() {
     world.play("sign a 0:0=10 -> 1:0=10 \n notify a");
     let (request, slice) = (world.named["a"].clone(), world.slice(ShardId(1), ShardId(0)));
     world.block(ShardId(0), &[request], &[slice]);
-    assert!(matches!(said(&world, 0, 1)[..], [Message::Prepare { .. }, Message::Commit(_)]));
+    assert!(matches!(world.said(0, 1)[..], [Message::Prepare { .. }, Message::Commit(_)]));
     world.play("expect a committed \n deliver 0>1 \n expect 1:0 has 110").aftermath();
 }
 
@@ -41,7 +35,7 @@ fn a_home_that_is_late_starts_and_decides_in_one_block() {
 fn a_prepare_that_crosses_an_early_vote_needs_no_answer() {
     let mut world = World::new();
     world.play("send a 0:0=10 -> 1:0=10 \n notify a \n deliver 0>1");
-    assert!(matches!(said(&world, 1, 0)[..], [Message::EarlyVote(_)]));
+    assert!(matches!(world.said(1, 0)[..], [Message::EarlyVote(_)]));
     world.play("wait 5000 \n deliver 1>0 \n expect a committed").aftermath();
 }
 
@@ -49,7 +43,7 @@ fn a_prepare_that_crosses_an_early_vote_needs_no_answer() {
 fn an_early_vote_that_comes_too_soon_is_dropped_and_the_prepare_is_answered() {
     let mut world = World::new();
     world.play("sign a 0:0=10 -> 1:0=10 \n notify a \n deliver 1>0 \n submit a \n deliver 0>1");
-    assert_eq!(said(&world, 1, 0), [Message::Vote { ticket: Ticket(1), refusal: None }]);
+    assert_eq!(world.said(1, 0), [Message::Vote { ticket: Ticket(1), refusal: None }]);
     world.play("expect a undecided \n settle \n expect a committed").aftermath();
 }
 
@@ -113,7 +107,7 @@ fn an_acknowledgement_that_overtakes_the_prepare_does_not_free_the_voter() {
     world.play("send - open 1:10 \n send a 0:0=10 -> 1:10=10 \n notify a \n deliver 1>0");
     let cut_short = world.slice(ShardId(0), ShardId(1)).trimmed(0, 0).unwrap();
     world.block(ShardId(1), &[], &[cut_short]);
-    assert_eq!(said(&world, 1, 0), []);
+    assert_eq!(world.said(1, 0), []);
     world.play(
         "
         expect a committed

@@ -11,6 +11,7 @@ mod fuzz;
 mod harness;
 mod ids;
 mod model;
+mod pledges;
 mod reference;
 mod snapshots;
 mod standing_votes;

@@ -1,6 +1,6 @@
 //! Streams that are full, silent, far behind or cut to fit a block.
 
-use tallyport_protocol::{Batch, ShardId};
+use tallyport_protocol::{Amount, Batch, Opening, ShardId};
 
 use crate::harness::{World, play};
 
@@ -125,9 +125,10 @@ fn a_backlog_larger_than_a_block_drains_in_pieces() {
 
 #[test]
 fn a_block_that_sends_much_splits_it_into_batches_that_fit_any_block() {
-    let mut world = World::new();
+    let opening = Opening::Generated { accounts_per_cooperative: 10, balance: Amount(5_000) };
+    let mut world = World::with(|manifest| manifest.opening = opening);
     let payees = String::from_iter((0..999).map(|member| format!("1:{member}=1 ")));
-    let transfer = format!("0:0=1 1:999=997 -> {}", payees.strip_suffix("1:998=1 ").unwrap());
+    let transfer = format!("0:0=999 -> {payees}");
     let requests = Vec::from_iter((0..5).map(|_| world.signed(&transfer)));
     world.submit(&requests);
     let batches = world.slice(ShardId(0), ShardId(1)).delivery.batches;

@@ -92,8 +92,9 @@ impl Chain {
 
     /// Whether a block has work in it, and is [too far](WORKING_DEPTH) from the tip for that.
     pub fn is_too_deep(&self, Block { header, inputs }: &Block) -> bool {
-        let is_empty =
-            inputs.requests.is_empty() && inputs.deliveries.is_empty() && inputs.notices.is_empty();
+        let is_empty = inputs.requests.is_empty()
+            && inputs.deliveries.is_empty()
+            && !inputs.has_advance_word();
         header.height > self.tip().height + WORKING_DEPTH && !is_empty
     }
 

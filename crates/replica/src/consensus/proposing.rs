@@ -211,7 +211,7 @@ impl Node {
                 next.retain(|(_, signed)| !taken.contains(&signed.request.key));
                 left_out = Vec::from_iter(next.into_iter().map(|(_, signed)| signed));
             }
-            plan.inputs.notices = notices.select(network, parent, now, view);
+            notices.select(network, parent, now, &mut plan);
         })?;
         self.hand_over(view, &left_out);
         self.pulse.planning(view);

@@ -4,29 +4,34 @@ use std::time::Duration;
 
 use tallyport_net::{ClientId, Event, Peer, Rights};
 use tallyport_protocol::{
-    AccountId, Action, Amount, CooperativeId, Digest, Leg, Notice, Request, RequestId, ShardId,
-    SignedRequest, Transfer, encode, wire::ToReplica,
+    AccountId, Action, Amount, CooperativeId, Digest, Leg, Notice, Request, RequestId, Rules,
+    ShardId, SignedRequest, Transfer, encode, wire::ToReplica,
 };
-use tallyport_replica::messages::PeerMessage;
+use tallyport_replica::messages::{PeerMessage, Word};
 
 use crate::stage::{ME, START_MS, Stage};
 
 const CLIENT: ClientId = ClientId(1);
 const OTHER: ShardId = ShardId(1);
 
-/// A payment from cooperative 0 to this account.
-fn payment(stage: &Stage, payee: AccountId) -> SignedRequest {
-    let leg = |account| vec![Leg { account, amount: Amount(1) }].into();
-    let (debits, credits) = (leg(AccountId::new(0, 0)), leg(payee));
-    let action =
-        Action::Transfer(Transfer { debits, credits, reference: String::new(), full_vote: false });
+/// A payment to this account from so many cooperatives, starting at 0.
+fn payment(stage: &Stage, payers: u32, payee: AccountId) -> SignedRequest {
+    let debit = |payer| Leg { account: AccountId::new(payer, 0), amount: Amount(1) };
+    let debits = (0..payers).map(debit).collect();
+    let credits = vec![Leg { account: payee, amount: Amount(payers.into()) }].into();
+    let transfer = Transfer { debits, credits, reference: String::new(), full_vote: false };
     let id = RequestId((u128::from(START_MS) << 80 | u128::from(payee.member)).to_be_bytes());
-    let request = Request::new(CooperativeId(0), id, 60_000, action);
-    request.sign(&stage.network, |_| stage.keyring.cooperatives.first()).unwrap()
+    let request = Request::new(CooperativeId(0), id, 60_000, Action::Transfer(transfer));
+    request.sign(&stage.network, |payer| stage.keyring.cooperatives.get(payer.0 as usize)).unwrap()
+}
+
+fn join(stage: &Stage) {
+    let rights = Rights { cooperatives: [CooperativeId(0)].into(), ..Rights::default() };
+    stage.events.try_send(Event::Joined(CLIENT, rights)).unwrap();
 }
 
 /// The frames of notices that the replica sends in this time, each with the shard of its receiver.
-async fn told(stage: &mut Stage, ms: u64) -> Vec<(ShardId, Vec<Notice>)> {
+async fn told(stage: &mut Stage, ms: u64) -> Vec<(ShardId, Vec<Word>)> {
     let sent = stage.sent_to_replicas(Duration::from_millis(ms)).await.into_iter();
     Vec::from_iter(sent.filter_map(|(to, message)| match message {
         PeerMessage::Notices(notices) => Some((to.shard, notices)),
@@ -36,15 +41,16 @@ async fn told(stage: &mut Stage, ms: u64) -> Vec<(ShardId, Vec<Notice>)> {
 
 #[tokio::test(start_paused = true)]
 async fn a_request_is_announced_at_once_and_once_and_later_notices_share_a_frame() {
-    let mut stage = Stage::new().await;
-    let rights = Rights { cooperatives: [CooperativeId(0)].into(), ..Rights::default() };
-    stage.events.try_send(Event::Joined(CLIENT, rights)).unwrap();
+    let mut stage = Stage::ruled(Rules { standing_vote_ms: 0, ..Rules::new(2, 8) }).await;
+    join(&stage);
     let payees = [(1, 1), (1, 2), (1, 3), (0, 4)].map(|(of, member)| AccountId::new(of, member));
-    let requests = payees.map(|payee| payment(&stage, payee));
-    let notices = [0, 1, 2].map(|at| Notice {
-        submitter: CooperativeId(0),
-        request: requests[at].request.digest(&stage.network),
-        accounts: vec![payees[at]].into(),
+    let requests = payees.map(|payee| payment(&stage, 1, payee));
+    let notices = [0, 1, 2].map(|at| {
+        Word::Notice(Notice {
+            submitter: CooperativeId(0),
+            request: requests[at].request.digest(&stage.network),
+            accounts: vec![payees[at]].into(),
+        })
     });
     let mut frames = Vec::new();
     for at in [0, 1, 2, 0, 3] {
@@ -57,13 +63,23 @@ async fn a_request_is_announced_at_once_and_once_and_later_notices_share_a_frame
 }
 
 #[tokio::test(start_paused = true)]
+async fn with_standing_votes_only_a_shard_that_is_debited_is_told() {
+    let mut stage = Stage::new().await;
+    join(&stage);
+    let requests = [1, 2].map(|payers| payment(&stage, payers, AccountId::new(1, payers)));
+    stage.deliver(Peer::Client(CLIENT), encode(&ToReplica::Submit(requests.to_vec())));
+    let preview = Word::Preview(Box::new(requests[1].clone()));
+    assert_eq!(told(&mut stage, 1).await, vec![(OTHER, vec![preview]); 2]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stray_notice_is_passed_on_only_if_its_home_sent_it_and_only_so_often() {
     let mut stage = Stage::new().await;
     let word_of = |submitter| {
         let accounts = vec![AccountId::new(0, 0)].into();
         let notice =
             Notice { submitter: CooperativeId(submitter), request: Digest::ZERO, accounts };
-        encode(&PeerMessage::Notices(vec![notice]))
+        encode(&PeerMessage::Notices(vec![Word::Notice(notice)]))
     };
     for (sender, submitter, copies, passed_on) in [
         (OTHER.replica(2), 1, 1, 2),

@@ -140,13 +140,8 @@ async fn a_trickle_of_false_notices_cannot_make_a_healthy_shard_unavailable() {
         let (request, accounts) = (Digest([view; 32]), vec![AccountId::new(1, 0)].into());
         let notices = vec![Notice { submitter: CooperativeId(0), request, accounts }];
         let requests = (view == 31).then(|| transfer(&shard.wires, (1, 0), 1, &mut other.rng));
-        let inputs = Inputs {
-            deliveries,
-            notices,
-            requests: Vec::from_iter(requests),
-            nonces: vec![],
-            fullness_percent: 0,
-        };
+        let inputs =
+            Inputs { deliveries, notices, requests: Vec::from_iter(requests), ..Inputs::default() };
         let (inputs, now_ms) = (Verified::vouched_by_quorum(&inputs), shard.wires.true_date_ms());
         let draft = other.ledger.settled().execute(view.into(), now_ms, inputs);
         let outcomes = other.ledger.finalize(draft).list.into_iter().map(|it| it.outcome);

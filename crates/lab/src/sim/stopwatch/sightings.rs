@@ -22,7 +22,7 @@ use tallyport_protocol::{
     decode,
     wire::{ToClient, ToReplica},
 };
-use tallyport_replica::messages::PeerMessage;
+use tallyport_replica::messages::{PeerMessage, Word};
 
 use super::path::{Stage, Step};
 
@@ -121,9 +121,14 @@ impl Sightings {
             }
             (Peer::Replica(from), Peer::Replica(to)) => match decode(frame) {
                 Ok(PeerMessage::Requests(requests)) => self.note_requests(passage, &requests),
-                Ok(PeerMessage::Notices(notices)) => notices.iter().for_each(|notice| {
-                    let contents = |_: &mut _| vec![(notice.request, "notice")];
-                    self.note_parcel(passage, Parcel::Notice(notice.request), None, contents);
+                Ok(PeerMessage::Notices(words)) => words.iter().for_each(|word| {
+                    let (digest, what) = match word {
+                        Word::Notice(notice) => (notice.request, "notice"),
+                        Word::Preview(signed) => (signed.request.digest(&self.network), "preview"),
+                    };
+                    self.note_parcel(passage, Parcel::Notice(digest), None, |_| {
+                        vec![(digest, what)]
+                    });
                 }),
                 Ok(PeerMessage::Slice(slice)) => {
                     let source = slice.delivery.source;
@@ -260,11 +265,15 @@ impl Sightings {
         self.journeys.insert((to.shard, parcel), journey);
     }
 
-    fn parcels_in(&self, Inputs { deliveries, requests, notices, .. }: &Inputs) -> Vec<Parcel> {
+    fn parcels_in(
+        &self,
+        Inputs { deliveries, requests, notices, previews, .. }: &Inputs,
+    ) -> Vec<Parcel> {
         let requests = requests.iter().map(|it| Parcel::Request(it.request.digest(&self.network)));
         let notices = notices.iter().map(|notice| Parcel::Notice(notice.request));
+        let previews = previews.iter().map(|it| Parcel::Notice(it.request.digest(&self.network)));
         let batches = deliveries.iter().flat_map(batches).map(|(parcel, _)| parcel);
-        requests.chain(notices).chain(batches).collect()
+        requests.chain(notices).chain(previews).chain(batches).collect()
     }
 
     fn transfers_in(
@@ -278,6 +287,12 @@ impl Sightings {
                 self.tickets.insert((from, to, ticket), request);
                 Some((request, "prepare"))
             }
+            Message::Draw { ticket, signed } => {
+                let request = signed.request.digest(&self.network);
+                self.tickets.insert((from, to, *ticket), request);
+                Some((request, "draw"))
+            }
+            &Message::Pledge(request) => Some((request, "pledge")),
             &Message::Vote { ticket, .. } => {
                 Some((*self.tickets.get(&(to, from, ticket))?, "vote"))
             }
@@ -285,7 +300,10 @@ impl Sightings {
             &Message::Abort(ticket) => Some((*self.tickets.get(&(from, to, ticket))?, "abort")),
             Message::EarlyVote(notice) => Some((notice.request, "early vote")),
             Message::Credit(credit) => Some((credit.request, "credit")),
-            Message::Standing(_) | Message::Heeded(_) | Message::Heartbeat => None,
+            Message::Standing(_)
+            | Message::Heeded(_)
+            | Message::Heartbeat
+            | Message::Release(_) => None,
         };
         batch.messages.iter().filter_map(transfer).collect()
     }

@@ -1,4 +1,4 @@
-//! Attacks that succeed, because a shard has more than two liars. They keep `SECURITY.md` true.
+//! What a shard with more than two liars can do, and what it cannot. They keep `SECURITY.md` true.
 
 use tallyport_ledger::audit::{self, AuditError};
 use tallyport_protocol::{AccountId, Amount, Inputs, ShardId, SignedRequest, Verified};
@@ -27,9 +27,9 @@ fn three_liars_can_fork_their_shard_and_so_make_money_on_another() {
     assert!(matches!(totals, Err(AuditError::Unbalanced { .. })), "{totals:?}");
 }
 
-/// Only home checks the payers' signatures. Money is conserved, so every audit on the way passes.
+/// The payer's own shard checks its signature. `consent.rs` has the other ways to try.
 #[test]
-fn five_liars_can_spend_an_account_on_another_shard_without_its_signature() {
+fn five_liars_cannot_spend_an_account_on_another_shard_without_its_signature() {
     let mut world = World::new();
     let request = world.request(action("0:0=1 1:0=100 -> 0:1=101"));
     let unsigned = SignedRequest { request, signatures: Default::default(), tags: None };
@@ -37,5 +37,5 @@ fn five_liars_can_spend_an_account_on_another_shard_without_its_signature() {
     let home = world.ledgers[CORRUPT.index()].settled();
     let view = home.header().view + 1;
     world.finalize(home.execute(view, world.now_ms, Verified::vouched_by_quorum(&inputs)));
-    world.play("settle \n expect 1:0 has 0 \n expect 0:1 has 201");
+    world.play("settle \n expect 1:0 has 100 \n expect 0:1 has 100");
 }

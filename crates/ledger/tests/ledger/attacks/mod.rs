@@ -2,6 +2,7 @@
 
 mod beyond_two_faults;
 mod certificates;
+mod consent;
 mod early_votes;
 mod receipts;
 mod replays;

@@ -152,10 +152,12 @@ fn blocks() -> Vec<Fields> {
     let header = WORLD.draft(VICTIM, &[], &requests, &slices).unwrap().header().clone();
     let (deliveries, proofs): (_, Vec<_>) =
         slices.map(|s| (s.delivery, s.proof)).into_iter().unzip();
+    let previews = Vec::from_iter(WORLD.named.values().cloned());
     let inputs = Inputs {
         deliveries,
         requests,
         notices: notices(),
+        previews,
         nonces: vec![[7; 16]],
         fullness_percent: 0,
     };

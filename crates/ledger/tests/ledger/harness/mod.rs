@@ -16,8 +16,9 @@ use tallyport_ledger::{Draft, Ledger};
 use tallyport_protocol::{
     Account, AccountId, Action, Amount, BalanceProof, BlockDecisions, Certificate, Certified,
     CooperativeId, Decision, DecisionProof, Finality, Inputs, InvalidInputs, Keyring,
-    MAX_LIFETIME_MS, Manifest, Network, Notice, Opening, Outcome, QUORUM, REPLICAS, Receipt,
-    Request, RequestId, RequestKey, Rules, ShardId, ShardProof, SignedRequest, Slice, Vote,
+    MAX_LIFETIME_MS, Manifest, Message, Network, Notice, Opening, Outcome, QUORUM, REPLICAS,
+    Receipt, Request, RequestId, RequestKey, Rules, ShardId, ShardProof, SignedRequest, Slice,
+    Vote,
 };
 
 pub use self::script::{action, notice, play};
@@ -136,13 +137,8 @@ impl World {
     ) -> Result<Draft, InvalidInputs> {
         let (deliveries, proofs): (_, Vec<_>) =
             slices.iter().map(|slice| (slice.delivery.clone(), slice.proof.clone())).unzip();
-        let inputs = Inputs {
-            deliveries,
-            requests: requests.to_vec(),
-            notices,
-            nonces: Vec::new(),
-            fullness_percent: 0,
-        };
+        let inputs =
+            Inputs { deliveries, requests: requests.to_vec(), notices, ..Inputs::default() };
         let verified = inputs.verify(&self.network, shard, &proofs, &mut rng())?;
         let branch = self.ledgers[shard.index()].after(ancestors);
         Ok(branch.execute(branch.header().view + 1, self.now_ms, verified))
@@ -201,6 +197,28 @@ impl World {
     /// Adds a block of notices.
     pub fn notify(&mut self, shard: ShardId, notices: Vec<Notice>) -> Result<(), InvalidInputs> {
         self.try_block_with(shard, &[], &[], notices)
+    }
+
+    /// Adds a block of previews.
+    pub fn preview(
+        &mut self,
+        shard: ShardId,
+        previews: Vec<SignedRequest>,
+    ) -> Result<(), InvalidInputs> {
+        let inputs = Inputs { previews, ..Inputs::default() };
+        let verified = inputs.verify(&self.network, shard, &[], &mut rng())?;
+        let state = self.ledgers[shard.index()].settled();
+        self.finalize(state.execute(state.header().view + 1, self.now_ms, verified));
+        self.audit();
+        Ok(())
+    }
+
+    /// What `source` has told `receiver` and has had no acknowledgement of.
+    pub fn said(&self, source: u16, receiver: u16) -> Vec<Message> {
+        self.ledgers[usize::from(source)]
+            .unacknowledged_messages(ShardId(receiver))
+            .cloned()
+            .collect()
     }
 
     /// A shard's latest header and its certificate.

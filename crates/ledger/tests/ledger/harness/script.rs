@@ -10,6 +10,7 @@
 //! | `send a ...` | `sign`, then `submit`. |
 //! | `notify a` | Each shard that `a` only credits takes its notice in a block. |
 //! | `notify a of 1:0 1:1` | The shard of these accounts takes a notice that says `a` pays them. |
+//! | `preview a` | Each shard other than home that `a` debits takes it in a block. |
 //! | `deliver 0>1 1>0` | Shard 1 takes shard 0's slice in a block, then the other way. |
 //! | `settle`, `settle 0 2` | Delivers until all shards, or these, have no more to say. |
 //! | `record tape 0>1`, `replay tape` | Keeps a slice; puts it in a block later. |
@@ -78,6 +79,12 @@ impl World {
                 let request = &self.named[name].request;
                 let (shard, notice) = notice(&self.network, request, &accounts.join(" "));
                 self.notify(shard, vec![notice]).unwrap();
+            }
+            ["preview", name] => {
+                let signed = self.named[name].clone();
+                for shard in signed.request.co_paying_shards(&self.network) {
+                    self.preview(shard, vec![signed.clone()]).unwrap();
+                }
             }
             ["deliver", ref routes @ ..] => {
                 routes.iter().map(|text| route(text)).for_each(|(a, b)| self.deliver(a, b));

@@ -5,16 +5,18 @@
 //! - takes any request whose home it is, again or for the first time;
 //! - takes any run of batches that another shard has ever sent it, whether stale, overlapping or
 //!   beyond a gap, with (on two shards) any acknowledgement that the other has ever given;
-//! - takes any of the scenario's notices, true or false, again or for the first time; or
+//! - takes any of the scenario's notices, true or false, again or for the first time;
+//! - takes any request that debits it as a preview, if the scenario has previews; or
 //! - jumps past the vote deadline, once for each shard.
 //!
 //! Early votes depend on which acknowledgement comes with which batches. So with notices, a delivery
 //! is any cut of any slice that its source could ever have made, and may share a block with a request.
 //!
-//! Nothing else would verify, so signatures are left out. Blocks with more inputs than these
+//! Nothing else would verify, so certificates are left out. Blocks with more inputs than these
 //! are left to the random schedules in `reference.rs`. `--nocapture` shows the counts.
 
 mod notices;
+mod pledges;
 mod shards;
 
 use std::sync::{Arc, Mutex};
@@ -37,6 +39,8 @@ struct Scenario {
     requests: Vec<(RequestKey, Vec<ShardId>)>,
     /// The shard of each notice.
     notified: Vec<ShardId>,
+    /// Each request that may be previewed, and where.
+    previews: Vec<(ShardId, usize)>,
     shards: Mutex<Shards>,
     /// Outcomes that some interleaving must reach, or the check would prove little.
     witnesses: Vec<Property<Self>>,
@@ -59,8 +63,10 @@ impl Model for Scenario {
         let eager = |&(_, shard): &(_, &ShardId)| state[shard.index()].early_votes() < EARLY_VOTES;
         let notified = self.notified.iter().enumerate().filter(eager);
         actions.extend(notified.map(|(number, &shard)| (shard, Step::Notify(number))));
+        actions.extend(self.previews.iter().map(|&(shard, it)| (shard, Step::Preview(it))));
         for (source, receiver) in self.routes() {
             let steps = match self.notified[..] {
+                [] if !self.previews.is_empty() => self.latest_deliveries(state, source, receiver),
                 [] => Self::any_deliveries(state, source, receiver),
                 _ => self.true_deliveries(state, source, receiver),
             };
@@ -108,6 +114,16 @@ impl Scenario {
             })
         };
         (0..=newest).flat_map(|acknowledged| under((sent, acknowledged))).collect()
+    }
+
+    /// Every run of batches, alone or beside a request. Pledges do not go by acknowledgements.
+    fn latest_deliveries(&self, state: &State, source: ShardId, receiver: ShardId) -> Vec<Step> {
+        let head = (progress(state, source, receiver).0, 0);
+        let own = (0..self.requests.len()).filter(|&n| self.requests[n].1[0] == receiver);
+        let beside = |submit| {
+            runs(head.0).map(move |(first, end)| Step::Deliver { source, first, end, head, submit })
+        };
+        own.map(Some).chain([None]).flat_map(beside).collect()
     }
 
     /// Every cut of every slice that `source` could ever have made, alone or beside a request.
@@ -195,7 +211,32 @@ fn check_with(
     notices: &[(usize, &str)],
     witnesses: Vec<Property<Scenario>>,
 ) {
-    let (mut manifest, _) = manifest(shards);
+    explore(scenario(shards, edit, requests, notices, witnesses));
+}
+
+/// The same with a preview of each request for each shard that it debits.
+fn check_previewed(
+    shards: u16,
+    edit: fn(&mut Manifest),
+    requests: &[(u64, &str)],
+    witnesses: Vec<Property<Scenario>>,
+) {
+    let scenario = scenario(shards, edit, requests, &[], witnesses);
+    let previews = requests.iter().enumerate().flat_map(|(number, &(id, text))| {
+        let debited = request(0, id, action(text)).co_paying_shards(&scenario.network);
+        debited.into_iter().map(move |shard| (shard, number))
+    });
+    explore(Scenario { previews: previews.collect(), ..scenario });
+}
+
+fn scenario(
+    shards: u16,
+    edit: fn(&mut Manifest),
+    requests: &[(u64, &str)],
+    notices: &[(usize, &str)],
+    witnesses: Vec<Property<Scenario>>,
+) -> Scenario {
+    let (mut manifest, keys) = manifest(shards);
     edit(&mut manifest);
     let network = Arc::new(Network::new(manifest).unwrap());
     let requests = Vec::from_iter(requests.iter().map(|&(id, text)| request(0, id, action(text))));
@@ -206,13 +247,21 @@ fn check_with(
     };
     let notices = notices.iter().map(|&(number, text)| notice(&network, &requests[number], text));
     let (notified, notices) = notices.unzip();
-    let scenario = Scenario {
+    let sign = |request: &Request| {
+        request.clone().sign(&network, |payer| keys.cooperatives.get(payer.0 as usize)).unwrap()
+    };
+    let signed = requests.iter().map(sign).collect();
+    Scenario {
         notified,
+        previews: Vec::new(),
         requests: requests.iter().map(involved).collect(),
-        shards: Mutex::new(Shards::new(network.clone(), requests, notices)),
+        shards: Mutex::new(Shards::new(network.clone(), signed, notices)),
         network,
         witnesses,
-    };
+    }
+}
+
+fn explore(scenario: Scenario) {
     let checker = scenario.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
     let (shard_states, blocks) = checker.model().shards.lock().unwrap().counts();
     let (states, depth) = (checker.unique_state_count(), checker.max_depth());

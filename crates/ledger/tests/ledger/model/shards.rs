@@ -30,6 +30,8 @@ pub enum Step {
     Submit(usize),
     /// The scenario's notice with this number, for the first time or again.
     Notify(usize),
+    /// The scenario's request with this number as a preview, for the first time or again.
+    Preview(usize),
     /// Batches `first..end` of the stream from `source` under one of its heads, and perhaps a request.
     Deliver { source: ShardId, first: usize, end: usize, head: Head, submit: Option<usize> },
     /// Nothing, but block time jumps by the vote deadline.
@@ -93,6 +95,7 @@ type Identity = (ShardId, [Digest; 3], u64, Vec<(usize, Outcome)>, Vec<BTreeSet<
 pub struct Shards {
     network: Arc<Network>,
     requests: Vec<Request>,
+    signed: Vec<SignedRequest>,
     notices: Vec<Notice>,
     states: HashMap<Identity, Arc<Shard>>,
     /// By the stream before a batch, and that batch.
@@ -105,9 +108,10 @@ pub struct Shards {
 type Steps = HashMap<(Step, Option<usize>), Arc<Shard>>;
 
 impl Shards {
-    pub fn new(network: Arc<Network>, requests: Vec<Request>, notices: Vec<Notice>) -> Self {
+    pub fn new(network: Arc<Network>, signed: Vec<SignedRequest>, notices: Vec<Notice>) -> Self {
+        let requests = signed.iter().map(|it| it.request.clone()).collect();
         let (states, streams, steps) = Default::default();
-        Self { network, requests, notices, states, streams, steps }
+        Self { network, requests, signed, notices, states, streams, steps }
     }
 
     /// How many states there are, and how many blocks were executed.
@@ -128,7 +132,7 @@ impl Shards {
             Step::Deliver { source, first, end, .. } => {
                 &all[source.index()].sent[shard.index()][first..end]
             }
-            Step::Submit(_) | Step::Notify(_) | Step::Timeout => &[],
+            Step::Submit(_) | Step::Notify(_) | Step::Preview(_) | Step::Timeout => &[],
         };
         let key = (step, batches.last().map(|batch| batch.1));
         if let Some(known) = self.steps[before.number].get(&key) {
@@ -141,18 +145,15 @@ impl Shards {
 
     fn execute(&mut self, before: &Shard, step: Step, batches: Vec<Arc<Batch>>) -> Arc<Shard> {
         let (mut inputs, mut time_ms) = (Inputs::default(), before.ledger.header().time_ms);
-        let unsigned = |number: usize| SignedRequest {
-            request: self.requests[number].clone(),
-            signatures: Vec::new().into(),
-            tags: None,
-        };
+        let signed = |number: usize| self.signed[number].clone();
         match step {
-            Step::Submit(number) => inputs.requests.push(unsigned(number)),
+            Step::Submit(number) => inputs.requests.push(signed(number)),
+            Step::Preview(number) => inputs.previews.push(signed(number)),
             Step::Notify(number) => inputs.notices.push(self.notices[number].clone()),
             Step::Deliver { source, first, head: (sent, acknowledged), submit, .. } => {
                 let (first, sent) = (first as u64, sent as u64);
                 inputs.deliveries.push(Delivery { source, first, batches, acknowledged, sent });
-                inputs.requests.extend(submit.map(unsigned));
+                inputs.requests.extend(submit.map(signed));
             }
             Step::Timeout => time_ms += u64::from(self.network.rules().vote_deadline_ms),
         }
