@@ -348,6 +348,11 @@ impl Desk {
             return;
         }
         let age_ms = self.now().await.shard_ms.saturating_sub(record.id().time_ms());
+        // A block takes two round trips. That also covers a small error in the caller's clock.
+        let spare_ms = age_ms.saturating_sub(2 * u64::from(self.network().timing().round_trip_ms));
+        if spare_ms == 0 {
+            return;
+        }
         let known = async {
             tokio::select! {
                 biased;
@@ -355,7 +360,7 @@ impl Desk {
                 true = self.client.is_unused(record.request.key) => {}
             }
         };
-        self.within(Duration::from_millis(age_ms).min(COMPLETION_PATIENCE), known).await;
+        self.within(Duration::from_millis(spare_ms).min(COMPLETION_PATIENCE), known).await;
     }
 
     /// Fails if a key that has expired stays unanswered for too long. It is pursued all the same.
