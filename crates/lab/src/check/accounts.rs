@@ -173,7 +173,9 @@ impl Review<'_> {
         let Some(decision) = fate.decision else { return Some(u64::MAX) };
         let blamed = decline(fate).and_then(|(abort, _)| fate.transfer.leg(abort.leg?.into()));
         let voted_no = blamed.is_some_and(|(account, _)| !self.is_elsewhere(account));
-        if voted_no || decision.reason == Some(Reason::Expired) {
+        // A co-payer's shard can have pledged before home started, or before its own later no.
+        let is_home = fate.transfer.home(self.case.size) == Some(self.shard);
+        if is_home && (voted_no || decision.reason == Some(Reason::Expired)) {
             return None;
         }
         decision.height(self.shard).or_else(|| {

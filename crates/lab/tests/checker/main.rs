@@ -213,6 +213,22 @@ fn another_shards_hold_may_outlast_an_abort_but_not_for_ever() {
 }
 
 #[test]
+fn what_expired_may_have_been_pledged_for_a_while_but_was_never_held_at_home() {
+    for (payer, held, later_us, found) in [
+        (1, 9, SECOND_US, &[][..]),
+        (1, 9, 11 * SECOND_US, &[WrongRead]),
+        (0, 5, SECOND_US, &[WrongRead]),
+    ] {
+        let mut story = Story::new();
+        story.abort("0:0=5 1:0=9 > 2:0=14", Expired, (0, 80));
+        story.wait(later_us);
+        story.commit("1:2=1 > 1:3=1", &[(1, 70)]);
+        story.read(&format!("{payer}:0"), 4, 70, 100, held);
+        story.assert_finds(found);
+    }
+}
+
+#[test]
 fn a_read_is_no_older_than_what_its_cooperative_has_seen() {
     // Cooperative 0 has seen its commit at height 7 of shard 1, and cooperative 4 nothing.
     spoiled(|story| _ = story.read("1:3", 0, 7, 100, 0)).assert_finds(&[]);
