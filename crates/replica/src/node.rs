@@ -191,7 +191,7 @@ impl Node {
             collector: Collector::new(&network, me),
             subscribers: Subscribers::default(),
             sessions: Sessions::new(),
-            pulse: Pulse::new(me.index),
+            pulse: Pulse::new(me.index, network.timing().clone()),
             probes: parts.probes,
             work: Work::default(),
             quotas: Quotas::default(),
@@ -527,7 +527,7 @@ impl Node {
                 self.announce(&finalized);
                 self.relay_proofs(&finalized);
                 self.count_work(&finalized);
-                self.bench.score(&finalized.block.header);
+                self.bench.score(&finalized.block.header, self.network.timing());
             }
         }
         // A request that the block deferred is still fresh, and waits for another.
@@ -554,6 +554,7 @@ impl Node {
         };
         let (engine, running) = Engine::start(setup, self.chain.tip(), self.chain.certificate());
         self.timeouts.entered = self.clock.elapsed();
+        self.timeouts.term_began = self.timeouts.entered;
         self.chores.push(running.map(|()| Err(Error::Stopped("consensus engine"))).boxed());
         self.consensus.start(engine, self.chain.tip().view)
     }
