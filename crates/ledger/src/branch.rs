@@ -122,7 +122,7 @@ impl<'a> Branch<'a> {
         execution.run(parent.time_ms, &inputs);
 
         let Execution { accounts, ids, mut books, decisions, requests, daybook, .. } = execution;
-        books.fullness_percent[usize::from(ledger.network.timing().leader(parent.shard, view))] =
+        books.fullness_percent[usize::from(leaders::leader(parent.shard, view))] =
             inputs.fullness_percent;
         let (accounts, ids, heads) = (accounts.seal(), ids.seal(), books.heads());
         let mut entries = daybook.close(&mut books, &decisions);
@@ -139,7 +139,7 @@ impl<'a> Branch<'a> {
             view,
             parent_view: parent.view,
             time_ms,
-            absent: leaders::absent(parent, view, network.timing()),
+            absent: leaders::absent(parent, view),
             beat_ms: leaders::beat_ms(parent, view, time_ms),
             decided: parent.decided + decisions.list.len() as u64,
             grant: books.grant(network.rules()),

@@ -11,22 +11,22 @@
 
 use crate::{Header, REPLICAS, ShardId, Timing};
 
-/// The index of the replica that leads a [term](Timing::term), which is usually one view.
-pub fn leader(shard: ShardId, term: u64) -> u8 {
+/// The index of the replica that leads `view`.
+pub fn leader(shard: ShardId, view: u64) -> u8 {
     let count = REPLICAS as u64;
-    ((u64::from(shard.0) + term % count) % count) as u8
+    ((u64::from(shard.0) + view % count) % count) as u8
 }
 
 /// [`Header::absent`] for a child of `parent` in `view`.
-pub fn absent(parent: &Header, view: u64, timing: &Timing) -> u8 {
-    let bit = |term| 1 << leader(parent.shard, term);
-    let skipped = (timing.term(parent.view + 1)..timing.term(view)).take(REPLICAS);
-    skipped.fold(parent.absent, |absent, term| absent | bit(term)) & !bit(timing.term(view))
+pub fn absent(parent: &Header, view: u64) -> u8 {
+    let bit = |view| 1 << leader(parent.shard, view);
+    let skipped = (parent.view + 1..view).take(REPLICAS);
+    skipped.fold(parent.absent, |absent, view| absent | bit(view)) & !bit(view)
 }
 
-/// The leaders from `term` on, without the absent, round and round.
-pub fn upcoming(shard: ShardId, term: u64, absent: u8) -> impl Iterator<Item = u8> {
-    let (first, absent) = (usize::from(leader(shard, term)), useful(absent));
+/// The leaders from `view` on, without the absent, round and round.
+pub fn upcoming(shard: ShardId, view: u64, absent: u8) -> impl Iterator<Item = u8> {
+    let (first, absent) = (usize::from(leader(shard, view)), useful(absent));
     (0..REPLICAS as u8).cycle().skip(first).filter(move |index| absent & (1 << index) == 0)
 }
 
@@ -90,10 +90,7 @@ pub fn turns<'a>(
     let nearly = (age_ms / if keeps_time { interval_ms } else { beat_ms }).saturating_sub(1);
     let missed = (nearly..).find(|&count| wait_ms(count + 1) > age_ms).unwrap_or(nearly);
     let present = REPLICAS as u64 - u64::from(useful(absent).count_ones());
-    let (next, length) = (view.wrapping_add(1), timing.term_views());
-    let leaders = upcoming(shard, timing.term(next), absent)
-        .flat_map(move |leader| std::iter::repeat_n(leader, length as usize))
-        .skip(((view % length + missed) % (present * length)) as usize);
+    let leaders = upcoming(shard, view.wrapping_add(1), absent).skip((missed % present) as usize);
     let turn =
         move |(leader, count)| Turn { leader, due_ms: time_ms.saturating_add(wait_ms(count)) };
     leaders.zip(missed + 1..).map(turn)
@@ -103,7 +100,6 @@ pub fn turns<'a>(
 /// header of it that is `age_ms` old.
 pub fn expected(header: &Header, age_ms: u64, timing: &Timing) -> [u8; 2] {
     let arrival_ms = header.time_ms.saturating_add(age_ms).saturating_add(timing.crossing_ms());
-    let mut leaders = turns(header, timing, arrival_ms).map(|turn| turn.leader);
-    let first = leaders.next().expect("the rotation has no end");
-    [first, leaders.find(|&leader| leader != first).expect("it has two leaders at least")]
+    let mut turns = turns(header, timing, arrival_ms);
+    [(); 2].map(|()| turns.next().expect("the rotation has no end").leader)
 }

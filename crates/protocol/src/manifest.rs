@@ -143,10 +143,6 @@ pub struct Timing {
     /// Whether all shards propose at the same moments, and not each at a slot of its own.
     #[serde(default, skip_serializing_if = "is_default")]
     pub in_step: bool,
-    /// For how many more views a leader stays after its first. Unlike the rest, this must be the
-    /// same at every replica.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub extra_views: u8,
     /// Whether a client of one shard's cooperatives follows every shard that it pays, as other clients
     /// do. Otherwise it talks only to its home, which relays the other shards' proofs.
     #[serde(default, skip_serializing_if = "is_default")]
@@ -209,7 +205,6 @@ impl Timing {
             in_step: false,
             follow_every_shard: false,
             send_ahead_ms: 0,
-            extra_views: 0,
         }
     }
 
@@ -237,26 +232,6 @@ impl Timing {
             send_ahead_ms: if round_trip_ms < DISTANT_MS { 0 } else { SEND_AHEAD_MS },
             ..local
         }
-    }
-
-    /// How many views one leader has in a row. A view that fails ends its term.
-    pub fn term_views(&self) -> u64 {
-        u64::from(self.extra_views) + 1
-    }
-
-    /// The number of a view's term.
-    pub fn term(&self, view: u64) -> u64 {
-        view.div_ceil(self.term_views())
-    }
-
-    /// The first view of the next term.
-    pub fn next_term_view(&self, view: u64) -> u64 {
-        self.term(view).saturating_mul(self.term_views()).saturating_add(1)
-    }
-
-    /// The index of the replica that leads `view`.
-    pub fn leader(&self, shard: ShardId, view: u64) -> u8 {
-        crate::leaders::leader(shard, self.term(view))
     }
 
     /// How long a message takes to cross the network.

@@ -190,9 +190,8 @@ impl Node {
         let (ledger, timing) = (self.chain.ledger(), self.network.timing());
         let Header { shard, view, absent, .. } = *ledger.header();
         let senders = if self.ballots.was_let_down_in(view) { 3 } else { 1 };
-        let is_sender = leaders::upcoming(shard, timing.term(view), absent)
-            .take(senders)
-            .any(|i| i == self.me.index);
+        let is_sender =
+            leaders::upcoming(shard, view, absent).take(senders).any(|i| i == self.me.index);
         let (now, now_ms) = (self.clock.elapsed(), self.date_ms());
         let intervals =
             [Duration::from_millis(timing.block_interval_ms.into()), self.pace.interval()];

@@ -191,7 +191,7 @@ impl Node {
             collector: Collector::new(&network, me),
             subscribers: Subscribers::default(),
             sessions: Sessions::new(),
-            pulse: Pulse::new(me.index, network.timing().clone()),
+            pulse: Pulse::new(me.index),
             probes: parts.probes,
             work: Work::default(),
             quotas: Quotas::default(),
@@ -527,7 +527,7 @@ impl Node {
                 self.announce(&finalized);
                 self.relay_proofs(&finalized);
                 self.count_work(&finalized);
-                self.bench.score(&finalized.block.header, self.network.timing());
+                self.bench.score(&finalized.block.header);
             }
         }
         // A request that the block deferred is still fresh, and waits for another.
@@ -554,7 +554,6 @@ impl Node {
         };
         let (engine, running) = Engine::start(setup, self.chain.tip(), self.chain.certificate());
         self.timeouts.entered = self.clock.elapsed();
-        self.timeouts.term_began = self.timeouts.entered;
         self.chores.push(running.map(|()| Err(Error::Stopped("consensus engine"))).boxed());
         self.consensus.start(engine, self.chain.tip().view)
     }

@@ -9,7 +9,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tallyport_ledger::Draft;
-use tallyport_protocol::{Block, Digest, Header, REPLICAS};
+use tallyport_protocol::{Block, Digest, Header, REPLICAS, leaders};
 
 use crate::{Plan, node::Node, unvouched};
 
@@ -66,7 +66,7 @@ impl Rehearsals {
 
 impl Node {
     pub(crate) fn on_plan(&mut self, peer: u8, plan: Arc<Plan>, frame_bytes: usize) {
-        if peer != self.leader(plan.view) {
+        if peer != leaders::leader(self.me.shard, plan.view) {
             return;
         }
         let (latest, count) = self.rehearsals.tried;

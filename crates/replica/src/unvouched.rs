@@ -9,7 +9,7 @@
 
 use std::{collections::BTreeMap, iter::zip};
 
-use tallyport_protocol::{Batch, Inputs, REPLICAS, SliceProof};
+use tallyport_protocol::{Batch, Inputs, REPLICAS, ShardId, SliceProof, leaders};
 
 /// The memory of them all.
 pub(crate) const BYTES: usize = 32 << 20;
@@ -27,8 +27,8 @@ pub(crate) struct Unvouched {
 
 impl Unvouched {
     /// Whether this view is later than any whose proposal its leader has lost.
-    pub fn admits(&self, leader: u8, view: u64) -> bool {
-        view > self.lost[usize::from(leader)]
+    pub fn admits(&self, shard: ShardId, view: u64) -> bool {
+        view > self.lost[usize::from(leaders::leader(shard, view))]
     }
 
     /// Forgets the views whose proposals have been voted for, or are gone.
@@ -36,8 +36,8 @@ impl Unvouched {
         self.held.iter_mut().for_each(|proposals| proposals.retain(|&view, _| waits(view)));
     }
 
-    pub fn insert(&mut self, leader: u8, view: u64, bytes: usize) {
-        self.held[usize::from(leader)].insert(view, bytes);
+    pub fn insert(&mut self, shard: ShardId, view: u64, bytes: usize) {
+        self.held[usize::from(leaders::leader(shard, view))].insert(view, bytes);
     }
 
     /// The view of a proposal that must go, if any must.

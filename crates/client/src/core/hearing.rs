@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tallyport_net::{Event, Peer};
 use tallyport_protocol::{
     BalanceProof, Block, Certified, DecisionProof, Finality, Header, ProofError, ReplicaId,
-    ShardId, decode,
+    ShardId, decode, leaders,
     wire::{Chunk, MAX_EXTRACTS, MAX_ITEMS, Serial, Status, ToClient},
 };
 
@@ -260,7 +260,7 @@ impl Core {
             if finality.header().height <= seen_height {
                 return Err(Lie::Stale);
             }
-            if self.network.timing().leader(from.shard, finality.header().view) != from.index {
+            if leaders::leader(from.shard, finality.header().view) != from.index {
                 return Err(Lie::Usurpation);
             }
             finality.check_chain()?;

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_protocol::{
     FAULTS, Header, REPLICAS, ReplicaId, RequestKey, ShardId, SignedRequest, Vote, VoteKind,
-    wire::ToClient,
+    leaders, wire::ToClient,
 };
 use tallyport_replica::{
     Plan,
@@ -63,8 +63,7 @@ pub(super) enum Fate {
 impl Liar {
     /// Reacts to a message from a replica that is no accomplice. Returns whether ours may hear it.
     pub(super) fn spy_on(&mut self, from: ReplicaId, message: &PeerMessage) -> bool {
-        let leads =
-            |view| from == self.me.shard.replica(self.network.timing().leader(self.me.shard, view));
+        let leads = |view| from == self.me.shard.replica(leaders::leader(self.me.shard, view));
         match message {
             PeerMessage::Rejoin(nonce) => self.notice(Cue::Restart(*nonce)),
             PeerMessage::WantChain(_)
@@ -253,7 +252,7 @@ impl Liar {
     /// Whether nobody gets this vote of the replica's. A leader's vote is what names its proposal.
     fn withholds(&mut self, &Vote { shard, view, kind, .. }: &Vote) -> bool {
         let names_proposal = matches!(kind, VoteKind::Notarize { .. })
-            && self.network.timing().leader(shard, view) == self.me.index;
+            && leaders::leader(shard, view) == self.me.index;
         self.is_usurped(view) || (!names_proposal && self.plays(Strategy::Stall))
     }
 

@@ -16,7 +16,7 @@ use std::{
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use serde::Serialize;
 use tallyport_client::Client;
-use tallyport_protocol::{REPLICAS, ReplicaId, ShardId};
+use tallyport_protocol::{REPLICAS, ReplicaId, ShardId, leaders};
 use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep, sleep_until, timeout},
@@ -141,8 +141,7 @@ impl<'a> Injector<'a> {
         let shard = shards.find(|&shard| self.has_room(shard, strike.most_out))?;
         let view = survey::progress(self.client, shard).await?.view;
         let turns = (views_ahead..).take(REPLICAS).map(|ahead| view.wrapping_add(ahead));
-        let timing = self.client.network().timing();
-        turns.map(|view| shard.replica(timing.leader(shard, view))).find(|id| !self.is_out(id))
+        turns.map(|view| shard.replica(leaders::leader(shard, view))).find(|id| !self.is_out(id))
     }
 
     async fn harm(&self, victim: ReplicaId, harm: Harm) -> Option<()> {

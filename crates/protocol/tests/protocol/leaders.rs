@@ -16,9 +16,9 @@ fn every_replica_leads_in_turn_and_shards_start_apart() {
 
 #[test]
 fn a_leader_is_absent_from_a_missed_turn_until_its_next_block() {
-    assert_eq!(leaders::absent(&header(0, 0), 3, &Timing::local(4)), 0b000_0110);
-    assert_eq!(leaders::absent(&header(7, 0b000_0110), 8, &Timing::local(4)), 0b000_0100);
-    assert_eq!(leaders::absent(&header(0, 0), 700, &Timing::local(4)), 0b111_1110);
+    assert_eq!(leaders::absent(&header(0, 0), 3), 0b000_0110);
+    assert_eq!(leaders::absent(&header(7, 0b000_0110), 8), 0b000_0100);
+    assert_eq!(leaders::absent(&header(0, 0), 700), 0b111_1110);
 }
 
 #[test]

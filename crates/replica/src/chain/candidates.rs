@@ -106,7 +106,7 @@ impl Chain {
         now: Duration,
     ) -> Option<Digest> {
         let view = block.header.view;
-        if self.proposals.contains_key(&view) || !self.unvouched.admits(self.leader(view), view) {
+        if self.proposals.contains_key(&view) || !self.unvouched.admits(self.tip().shard, view) {
             return None;
         }
         let memory_bytes = footprint(&block.inputs, &proofs, bytes);
@@ -141,10 +141,6 @@ impl Chain {
         digest
     }
 
-    fn leader(&self, view: u64) -> u8 {
-        self.network.timing().leader(self.tip().shard, view)
-    }
-
     fn add(&mut self, candidate: Candidate) -> Option<Digest> {
         let (Block { header, inputs }, tip) = (&*candidate.block, self.tip());
         let is_new = header.height > tip.height && header.view > tip.view;
@@ -160,7 +156,7 @@ impl Chain {
 
     /// Counts a new proposal among those that are not in the log, and drops what then has no room.
     fn make_room(&mut self, view: u64, bytes: usize) {
-        self.unvouched.insert(self.leader(view), view, bytes);
+        self.unvouched.insert(self.tip().shard, view, bytes);
         self.unvouched.retain(|view| {
             let candidate = self.proposals.get(&view).and_then(|d| self.candidates.get(d));
             candidate.is_some_and(|candidate| candidate.logged.is_none())

@@ -12,13 +12,9 @@
 //! sends it to everyone, along with the certificates that it holds, and so does one that gives up on
 //! a view. In trouble, then, everyone hears everything, as the engine expects.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    mem,
-    time::Duration,
-};
+use std::{collections::VecDeque, mem, time::Duration};
 
-use tallyport_protocol::{REPLICAS, Vote, VoteKind};
+use tallyport_protocol::{REPLICAS, Vote, VoteKind, leaders};
 
 use super::engine::Phase;
 use crate::{
@@ -42,8 +38,8 @@ pub(crate) struct Ballots {
     let_down: u64,
     /// The latest view in which each replica has voted to notarize.
     notarized: [u64; REPLICAS],
-    /// For views of ours, those parts of the proposal that leave with our vote for it.
-    riders: BTreeMap<u64, Vec<PeerMessage>>,
+    /// A view of ours, and those parts of its proposal that leave with our vote for it.
+    riders: (u64, Vec<PeerMessage>),
 }
 
 struct Entrusted {
@@ -60,7 +56,7 @@ impl Ballots {
 
     /// Keeps these messages until our vote for our own block in `view` leaves.
     pub fn send_with_vote(&mut self, view: u64, messages: Vec<PeerMessage>) {
-        self.riders.insert(view, messages);
+        self.riders = (view, messages);
     }
 
     /// Notes a vote to notarize, and returns whether its sender had already got so far.
@@ -74,7 +70,7 @@ impl Node {
     /// Sends a vote that is on disk.
     pub(crate) fn send_vote(&mut self, vote: Vote, bytes: Vec<u8>) {
         let message = PeerMessage::Engine(Channel::Votes, bytes);
-        let leader = self.leader(vote.view);
+        let leader = leaders::leader(self.me.shard, vote.view);
         let phase = match vote.kind {
             VoteKind::Nullify => return self.tell_everyone(&message),
             VoteKind::Notarize { .. } => Phase::Notarize,
@@ -112,25 +108,24 @@ impl Node {
         let (me, is_direct) = (self.me.index, self.network.timing().voting.is_direct());
         let is_thought_absent = self.chain.tip().absent & (1 << me) != 0;
         match phase {
-            Phase::Notarize if is_direct || self.leader(view) == me => true,
+            Phase::Notarize if is_direct || leaders::leader(self.me.shard, view) == me => true,
             Phase::Finalize if is_direct => self.ballots.notarized[usize::from(me)] < view,
             _ => is_thought_absent,
         }
     }
 
     fn send_riders(&mut self, view: u64) {
-        let riders = self.ballots.riders.remove(&view).unwrap_or_default();
-        self.ballots.riders.retain(|&later, _| later > view);
+        let (planned, riders) = mem::take(&mut self.ballots.riders);
         // The reading goes first, or it would wait for the block to be executed.
         self.tell_clock();
-        riders.iter().for_each(|rider| self.post.to_shard(rider));
+        riders.iter().filter(|_| planned == view).for_each(|rider| self.post.to_shard(rider));
         self.post.to_shard(&PeerMessage::Pressure(self.pace.pressure.wish_ms()));
     }
 
     /// Sends, or holds, a certificate that the engine has made or been given.
     pub(crate) fn send_certificate(&mut self, view: u64, phase: Phase, bytes: Vec<u8>) {
         let message = PeerMessage::Engine(Channel::Certificates, bytes);
-        let leader = self.leader(view);
+        let leader = leaders::leader(self.me.shard, view);
         let entrusted = &mut self.ballots.entrusted;
         let own = entrusted.iter().find(|vote| vote.stage == (view, phase));
         if let Some(vote) = own.filter(|_| phase == Phase::Finalize) {
@@ -158,7 +153,7 @@ impl Node {
             Phase::Nullify => false,
             Phase::Finalize => true,
         };
-        is_collected && self.leader(view) == self.me.index
+        is_collected && leaders::leader(self.me.shard, view) == self.me.index
     }
 
     /// Goes round leaders that are late with a certificate. Returns when to look again.
@@ -166,7 +161,7 @@ impl Node {
         let late = self.ballots.entrusted.extract_if(.., |vote| vote.deadline <= now);
         for Entrusted { stage: (view, phase), message, sent, .. } in Vec::from_iter(late) {
             if phase == Phase::Finalize {
-                self.pace.vote_came_back(self.leader(view), now - sent);
+                self.pace.vote_came_back(leaders::leader(self.me.shard, view), now - sent);
             }
             tracing::debug!(view, "the leader is late with a certificate");
             self.ballots.let_down = self.ballots.let_down.max(view);
@@ -187,7 +182,7 @@ impl Node {
         {
             self.ballots.is_repeat(peer, view)
         } else {
-            self.leader(view) != self.me.index
+            leaders::leader(self.me.shard, view) != self.me.index
         };
         if is_unanswered && view < self.consensus.view {
             let wanted = self.ballots.held.iter().filter(|(stage, _)| *stage >= (view, phase));

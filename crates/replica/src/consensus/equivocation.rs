@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use tallyport_protocol::{
-    Certified, Equivocation, Header, Network, ReplicaId, SignedVote, VoteKind,
+    Certified, Equivocation, Header, Network, ReplicaId, SignedVote, VoteKind, leaders,
 };
 
 use super::engine::Phase;
@@ -97,7 +97,7 @@ impl Watch {
 impl Node {
     /// Tells everyone if this final block is not the one that its leader showed us.
     pub(crate) fn watch_final(&self, header: &Header) {
-        let leader = self.leader(header.view);
+        let leader = leaders::leader(self.me.shard, header.view);
         if let Some((led, _)) = self.watch.dissent(header.view, leader)
             && matches!(led.vote.kind, VoteKind::Notarize { block, .. } if block != header.digest())
         {
@@ -116,7 +116,7 @@ impl Node {
         let replica = me.shard.replica(peer);
         watch.forget_before(present.saturating_sub(VIEWS));
         watch.compare(network, replica, signed);
-        let leader = network.timing().leader(me.shard, vote.view);
+        let leader = leaders::leader(me.shard, vote.view);
         if watch.keep(network, replica, signed)
             && phase(&signed) == Phase::Notarize
             && let Some((led, dissenters)) = watch.dissent(vote.view, leader)

@@ -11,7 +11,7 @@ mod proposing;
 
 use std::{mem, time::Duration};
 
-use tallyport_protocol::Digest;
+use tallyport_protocol::{Digest, leaders};
 
 pub(crate) use self::{ballots::Ballots, equivocation::Watch};
 use self::{
@@ -68,19 +68,14 @@ impl From<Gap> for Wait {
 }
 
 impl Node {
-    pub(crate) fn leader(&self, view: u64) -> u8 {
-        self.network.timing().leader(self.me.shard, view)
-    }
-
     pub(crate) fn on_call(&mut self, call: Call) {
         match call {
             Call::Vote { vote, bytes } => self.send_vote(vote, bytes),
             Call::Certificate { view, phase, bytes } => self.send_certificate(view, phase, bytes),
             Call::Passed { view } => self.enter_view(view + 1),
-            Call::Nullified { view } => self.enter_view(self.network.timing().next_term_view(view)),
             Call::Finalized { view, block, certificate } => {
                 if let Some((arrived, _)) = self.chain.proposal(view) {
-                    let leader = self.leader(view);
+                    let leader = leaders::leader(self.me.shard, view);
                     self.pace.finalized(leader, self.clock.elapsed() - arrived);
                 }
                 self.chain.add_certificate(view, block, *certificate);
@@ -95,13 +90,8 @@ impl Node {
         if view > self.consensus.view {
             let now = self.clock.elapsed();
             let took = now.saturating_sub(self.timeouts.entered);
-            let term = |view| self.network.timing().term(view);
-            if term(view) > term(self.consensus.view) {
-                self.timeouts.term_began = now;
-                let terms = term(view).saturating_sub(term(self.consensus.final_view));
-                self.pace.entered_view(terms, took);
-            }
             (self.consensus.view, self.timeouts.entered) = (view, now);
+            self.pace.entered_view(view.saturating_sub(self.consensus.final_view), took);
         }
     }
 

@@ -40,11 +40,7 @@ impl Node {
     /// The two replicas that are likely to propose next.
     pub(crate) fn next_proposers(&self) -> [u8; 2] {
         let view = self.chain.next_open_view(self.consensus.view.max(self.chain.tip().view + 1));
-        let mut upcoming = leaders::upcoming(
-            self.me.shard,
-            self.network.timing().term(view),
-            self.chain.tip().absent,
-        );
+        let mut upcoming = leaders::upcoming(self.me.shard, view, self.chain.tip().absent);
         [(); 2].map(|()| upcoming.next().expect("the rotation has no end"))
     }
 
@@ -103,7 +99,7 @@ impl Node {
     /// the others vote on that one, which will nearly always be its parent.
     pub(crate) fn turn_ahead(&mut self) -> Option<Turn> {
         let view = self.consensus.view + 1;
-        if self.leader(view) != self.me.index || self.consensus.ahead.0 >= view {
+        if leaders::leader(self.me.shard, view) != self.me.index || self.consensus.ahead.0 >= view {
             return None;
         }
         let (parent, weight) = match self.chain.executed_proposal(view - 1) {
@@ -169,8 +165,7 @@ impl Node {
     /// Gives the next leader up to a block of the requests that ours had no room for. Each is with only
     /// two replicas, so it could otherwise wait a whole round while other leaders had nothing to propose.
     fn hand_over(&self, view: u64, left_out: &[SignedRequest]) {
-        let term = self.network.timing().term(view + 1);
-        let next = leaders::upcoming(self.me.shard, term, self.chain.tip().absent).next();
+        let next = leaders::upcoming(self.me.shard, view + 1, self.chain.tip().absent).next();
         for requests in left_out.chunks(MAX_ITEMS) {
             self.post.to_peers(next, &PeerMessage::Requests(requests.to_vec()));
         }

@@ -7,7 +7,7 @@
 
 use std::cmp::Reverse;
 
-use tallyport_protocol::{Header, REPLICAS, Timing, leaders};
+use tallyport_protocol::{Header, REPLICAS, leaders};
 
 /// What a wasted view adds to its leader's score. A final block takes 1 off.
 const WASTE: u8 = 3;
@@ -33,17 +33,14 @@ impl Bench {
     }
 
     /// Scores the leaders of a final block's view, and of those since its parent's.
-    pub fn score(&mut self, header: &Header, timing: &Timing) {
+    pub fn score(&mut self, header: &Header) {
         let leader = |view| usize::from(leaders::leader(header.shard, view));
-        for view in (timing.term(header.parent_view + 1)..timing.term(header.view)).take(REPLICAS) {
+        for view in (header.parent_view + 1..header.view).take(REPLICAS) {
             if self.passed_over[leader(view)] < view {
                 self.scores[leader(view)] = WORST.min(self.scores[leader(view)] + WASTE);
             }
         }
-        if timing.next_term_view(header.view) == header.view + 1 {
-            let score = &mut self.scores[leader(timing.term(header.view))];
-            *score = score.saturating_sub(1);
-        }
+        self.scores[leader(header.view)] = self.scores[leader(header.view)].saturating_sub(1);
     }
 
     /// Whether the leader of `view` sits it out, if only the `seats` worst of `present` may.

@@ -17,7 +17,7 @@
 
 use std::time::Duration;
 
-use tallyport_protocol::{FAULTS, QUORUM, REPLICAS, Vote, VoteKind};
+use tallyport_protocol::{FAULTS, QUORUM, REPLICAS, Vote, VoteKind, leaders};
 
 use crate::node::Node;
 
@@ -31,8 +31,6 @@ const WAKE_AHEAD: Duration = Duration::from_millis(3);
 pub(crate) struct Timeouts {
     /// When the present view began here.
     pub entered: Duration,
-    /// When its term did.
-    pub term_began: Duration,
     /// The latest view given up on, and when.
     abandoned: (u64, Duration),
     /// The latest view whose leader has been timed.
@@ -65,7 +63,8 @@ impl Timeouts {
 impl Node {
     /// Times the present view's leader by the vote that names its proposal, however late that is.
     pub(crate) fn time_leader(&mut self, peer: u8, &Vote { view, kind, .. }: &Vote) {
-        let names_proposal = matches!(kind, VoteKind::Notarize { .. }) && self.leader(view) == peer;
+        let names_proposal = matches!(kind, VoteKind::Notarize { .. })
+            && leaders::leader(self.me.shard, view) == peer;
         if names_proposal && view == self.consensus.view && self.timeouts.timed < view {
             self.timeouts.timed = view;
             let took = self.clock.elapsed().saturating_sub(self.timeouts.entered);
@@ -80,7 +79,7 @@ impl Node {
         if engine.is_saving_vote() {
             return None;
         }
-        let leader = self.leader(view);
+        let leader = leaders::leader(self.me.shard, view);
         let has_no_chance = self.chain.proposal(view).is_none()
             && (self.is_gone(leader) || self.is_benched(leader, view));
         let deadline = match self.timeouts.abandoned {
@@ -89,7 +88,7 @@ impl Node {
                 when + self.pace.heartbeat() + self.pace.patience()
             }
             _ if has_no_chance => now,
-            _ => self.view_deadline(view).min(self.term_deadline(view)),
+            _ => self.view_deadline(view),
         };
         if deadline > now {
             return Some(deadline);
@@ -98,21 +97,9 @@ impl Node {
         engine.give_up();
         self.timeouts.abandoned = (view, now);
         if has_no_chance {
-            self.bench.pass_over(leader, self.network.timing().term(view));
+            self.bench.pass_over(leader, view);
         }
         None
-    }
-
-    /// A leader that stays may be as late in all its views together as another may be in one.
-    fn term_deadline(&self, view: u64) -> Duration {
-        let earlier_views = (view - 1) % self.network.timing().term_views();
-        if earlier_views == 0 {
-            return Duration::MAX;
-        }
-        let parent = self.chain.newest_before(view);
-        let beat = self.pace.expected_after(&parent).max(self.pace.heartbeat());
-        let allowed = self.pace.patience() + self.pace.voting_time(view);
-        self.timeouts.term_began + beat * (earlier_views as u32 + 1) + allowed
     }
 
     fn view_deadline(&self, view: u64) -> Duration {
@@ -131,7 +118,7 @@ impl Node {
         let wait = if parent.is_busy { expected } else { expected.max(self.pace.heartbeat()) };
         // A leader that has sent its plan is alive, and executing what took us until then.
         let planned = self.rehearsals.valid(view).map_or(Duration::ZERO, |plan| plan.ready);
-        let patience = match self.views_behind(self.leader(view)) {
+        let patience = match self.views_behind(leaders::leader(self.me.shard, view)) {
             0 => self.pace.patience(),
             _ => self.pace.patience() / 4 + self.pace.crossing(),
         };
@@ -153,10 +140,8 @@ impl Node {
     fn is_benched(&self, leader: u8, view: u64) -> bool {
         let present = (0..REPLICAS as u8).filter(|&index| !self.is_gone(index));
         let seats = (present.clone().count() + FAULTS).saturating_sub(REPLICAS);
-        let [term, final_term] =
-            [view, self.chain.tip().view].map(|it| self.network.timing().term(it));
-        let is_finalizing = term <= final_term + FAULTS as u64 + 1;
-        leader != self.me.index && is_finalizing && self.bench.holds(leader, term, present, seats)
+        let is_finalizing = view <= self.chain.tip().view + FAULTS as u64 + 1;
+        leader != self.me.index && is_finalizing && self.bench.holds(leader, view, present, seats)
     }
 
     fn is_gone(&self, peer: u8) -> bool {

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_net::ClientId;
 use tallyport_protocol::{
-    Certified, FAULTS, Finality, Header, REPLICAS, Timing,
+    Certified, FAULTS, Finality, Header, REPLICAS, leaders,
     wire::{Serial, ToClient},
 };
 
@@ -20,7 +20,6 @@ const QUESTIONS: usize = 8;
 
 pub(crate) struct Pulse {
     me: u8,
-    timing: Timing,
     /// When each leader's latest block became final here, while this replica was voting.
     finalized: [Option<Duration>; REPLICAS],
     /// Each client's questions, oldest first.
@@ -34,8 +33,8 @@ struct Question {
 }
 
 impl Pulse {
-    pub fn new(me: u8, timing: Timing) -> Self {
-        Self { me, timing, finalized: [None; REPLICAS], questions: BTreeMap::new() }
+    pub fn new(me: u8) -> Self {
+        Self { me, finalized: [None; REPLICAS], questions: BTreeMap::new() }
     }
 
     pub fn asked(&mut self, client: ClientId, serial: Serial) {
@@ -63,7 +62,7 @@ impl Pulse {
         certified: &Certified,
         now: Duration,
     ) -> Vec<(ClientId, ToClient)> {
-        let leader = |header: &Header| self.timing.leader(header.shard, header.view);
+        let leader = |header: &Header| leaders::leader(header.shard, header.view);
         headers.iter().for_each(|header| self.finalized[usize::from(leader(header))] = Some(now));
         let Some(own) = headers.iter().rposition(|header| leader(header) == self.me) else {
             return Vec::new();

@@ -81,8 +81,7 @@ impl Rejoin {
         let nonce_time = Duration::from_millis(timing.leader_timeout_ms.into()) * NONCE_TIMEOUTS;
         Self {
             nonce: rng.random(),
-            lookahead: u64::from(timing.voting == Voting::Pipelined)
-                + u64::from(timing.extra_views > 0),
+            lookahead: (timing.voting == Voting::Pipelined).into(),
             nonce_view: None,
             is_final: false,
             nonce_time,

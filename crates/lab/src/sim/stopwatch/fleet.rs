@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use tallyport_archive::MemoryStore;
 use tallyport_net::Peer;
 use tallyport_protocol::{
-    Keyring, Network, REPLICAS, ReplicaId, ShardId, TagKeys, signatures_checked,
+    Keyring, Network, REPLICAS, ReplicaId, ShardId, TagKeys, leaders, signatures_checked,
 };
 use tallyport_replica::{Error, Honest, Limits, Parts, format, serve};
 use tallyport_store::MemoryDisk;
@@ -119,9 +119,7 @@ impl<'a> Fleet<'a> {
                 let shard = shards.clone().skip(shard.into()).chain(shards).find(has_room)?;
                 let proposed = self.sites.state.lock().wires.sightings.latest_view(shard);
                 let views = proposed + 1 + views_ahead..;
-                views
-                    .map(|view| shard.replica(self.network.timing().leader(shard, view)))
-                    .find(is_in)
+                views.map(|view| shard.replica(leaders::leader(shard, view))).find(is_in)
             }
         }
     }

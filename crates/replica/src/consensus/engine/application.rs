@@ -30,8 +30,6 @@ pub(crate) enum Call {
     Certificate { view: u64, phase: Phase, bytes: Vec<u8> },
     /// This view is over.
     Passed { view: u64 },
-    /// This view has failed, which ends its term.
-    Nullified { view: u64 },
     /// This block is final, and so are its ancestors.
     Finalized { view: u64, block: Digest, certificate: Box<Certificate> },
 }
@@ -165,9 +163,8 @@ impl Reporter for Application {
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
         match activity {
-            Activity::Certification(_) => self.tell(Call::Passed { view: activity.view().get() }),
-            Activity::Nullification(_) => {
-                self.tell(Call::Nullified { view: activity.view().get() })
+            Activity::Certification(_) | Activity::Nullification(_) => {
+                self.tell(Call::Passed { view: activity.view().get() });
             }
             Activity::Finalization(finalization) => self.tell(Call::Finalized {
                 view: finalization.view().get(),

@@ -81,8 +81,8 @@ impl Engine {
         let (shard, votes_journal) = (me.shard, journal.clone());
         let sender = Sender { channel: Channel::Votes, shard, post, journal: votes_journal, calls };
         let config = simplex::Config {
-            elector: Rotation(me.shard, network.timing().clone()),
             scheme: Scheme::new(network, me, signer, journal.clone()),
+            elector: Rotation(me.shard),
             blocker: inbound.blocker(),
             automaton: application.clone(),
             relay: application.clone(),

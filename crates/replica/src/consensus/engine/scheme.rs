@@ -5,7 +5,6 @@
 
 use std::{
     fmt,
-    num::NonZeroU32,
     sync::{Arc, LazyLock},
 };
 
@@ -17,7 +16,7 @@ use commonware_consensus::{
         elector::{self, Scheduled, Terms},
         types::{self as simplex, Finalization, Proposal, Subject},
     },
-    types::{Epoch, Round, TermLength, View, ViewDelta},
+    types::{Epoch, Round, View},
 };
 use commonware_cryptography::{
     Digest as AnyDigest,
@@ -29,10 +28,10 @@ use commonware_utils::{N3f1, Participant, iter::NonEmpty, ordered::Set};
 use rand::CryptoRng;
 use tallyport_protocol::{
     Certificate, Digest, Header, Network, PublicKey, QUORUM, REPLICAS, ReplicaId, ShardId,
-    Signature, SignatureBatch, Timing, Vote, VoteKind,
+    Signature, SignatureBatch, Vote, VoteKind, leaders,
 };
 
-use super::{Journal, Phase, time::FOR_EVER};
+use super::{Journal, Phase};
 use crate::Signer;
 
 /// A block's digest. To the engine it is 32 opaque bytes, whatever this type's name says.
@@ -239,9 +238,9 @@ impl certificate::Scheme for Scheme {
     }
 }
 
-/// Tells the engine of [`Timing::leader`].
+/// Tells the engine of [`leaders::leader`].
 #[derive(Clone)]
-pub(super) struct Rotation(pub ShardId, pub Timing);
+pub(super) struct Rotation(pub ShardId);
 
 impl elector::Config<Scheme> for Rotation {
     type Elector = Self;
@@ -255,17 +254,11 @@ impl elector::Elector<Scheme> for Rotation {
     type Mode = Scheduled;
 
     fn terms(&self) -> Terms {
-        match NonZeroU32::new(self.1.term_views() as u32).filter(|length| length.get() > 1) {
-            // A term ends when we give up on one of its views, and never by the engine's own limit.
-            Some(length) => {
-                Terms::stable(TermLength::new(length), FOR_EVER * 10_000, ViewDelta::new(1))
-            }
-            None => Terms::rotating(),
-        }
+        Terms::rotating()
     }
 
     fn elect(&self, round: Round, (): ()) -> Participant {
-        Participant::new(self.1.leader(self.0, round.view().get()).into())
+        Participant::new(leaders::leader(self.0, round.view().get()).into())
     }
 }
 
