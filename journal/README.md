@@ -42,6 +42,7 @@ An entry says what was true when it was written. One that a later decision repla
 - [No wait may grow beyond what the 10 s allow](waits-that-liars-cannot-grow.md)
 - [Who keeps a block that others jump over](custody-before-a-jump.md)
 - [The price of the archive, and the runs with colluders at full size](the-price-of-remembering.md)
+- [A refill asks its peers what is safe to skip, and a lookup keeps its place](what-the-archive-still-got-wrong.md)
 - [A stream is overdue by its oldest batch](streams-among-liars.md)
 - [Block time may step back, and forgotten ids are spans of dates](dates-that-step-back.md)
 - [Our own links, not the engine's p2p](links.md)

@@ -1,7 +1,7 @@
 # The price of the archive, and the runs with colluders at full size
 
 **Result.** With the archive, replicas spend 2% more CPU than `1a76bef`, which meets the aim of 5%. Their p99 is 16% longer,
-which misses the same aim. The cause is not known yet.
+which misses the same aim. [Counted at an equal pace](#what-each-part-costs), the archive costs about 12% of a replica's CPU, so neither aim is met.
 
 Every run has 40 x 7 replicas, 20 million accounts and `clearing` at 50,000 a second, from six pooled clients, all on one 32-core AMD EPYC. That
 load keeps 25 of its cores busy, so these times are longer than the README's. The command is in [docs/measuring.md](../docs/measuring.md).
@@ -24,9 +24,49 @@ The result above compares the medians of the last four. The first new run also h
 
 **The 2% flatters us.** On a full machine the pace slows until the work fits, so added work shows as fewer blocks and a longer wait, and hardly as CPU.
 The new code made a tenth fewer blocks, and wrote 248 MB a second against 207. The comparison also includes every other change since `1a76bef`: links between
-entries, backups, and new rules for pace and streams. They were not measured apart. That, and a machine with cores to spare, are the next things to try.
+entries, backups, and new rules for pace and streams. The next section takes them apart.
 
 One copy of the archive takes 197 to 211 bytes a transfer, or about 330 TB a year at this load. Backups took 0.5 GB more in 30 s.
+
+## What each part costs
+
+Two networks of 2 x 7 replicas ran side by side on one busy machine, so both had the same noise and made about as many blocks. Each played
+`tallyport-lab run --workload clearing --rate 2500 --seconds 64 --shards 2 --cooperatives 20 --accounts-per-cooperative 50000 --block-interval-ms 60`.
+The figures are for one transfer, from each thread's `schedstat` and `io`. The machine was too busy for latencies to mean anything.
+
+| | `1a76bef` | `fe37b11` |
+|---|---|---|
+| The loop's CPU | 229 µs | 240 µs |
+| Other threads' CPU | 4 µs | 24 µs |
+| Other threads' turns on a core | 0.03 | 0.21 |
+| Bytes that the loop writes, which are the log | 2,413 | 2,440 |
+| Bytes that other threads write | 1,136 | 1,979 |
+| Fsyncs | 0.16 | 0.20 |
+
+Two thirds of the added CPU are off the loop already. The 2% above was an artefact of the full machine, and the tenth fewer blocks were the true price.
+
+| Part | Costs | Known from |
+|---|---|---|
+| Seven local copies of each segment | 1,320 bytes. The old ring took about 1,000 | 189 bytes a copy |
+| Signed requests, within that | At least 450 bytes, and 0.3% of the loop to copy them | 64 bytes a signature; `perf` |
+| The store's copy, and the backup | 190 and about 270 bytes, when seven share a store | The lab's report |
+| Links between entries | At most 0.5% of the loop | `perf`: `Table::apply` |
+| Laying out a segment | 1% of a replica's CPU | `perf` |
+| The backup's reads of the log | Two reads for each block: 148 of the 216 files that one replica's other threads opened in 28 s | `strace` |
+| The scrub | One more read of a segment for each that is written, at this load | Its rate |
+| Fresh pages, for buffers and the page cache | The largest part of the history's threads | `perf` |
+
+The rest of the loop's 4.5% is spread thinly, over copying, decoding with bounds, and eras.
+
+**What `92177b7` removed.** The backup reads 256 KiB of log at a time. A segment's first upload uses the bytes that were just written, and does not read
+them back from the disk. Old blocks are freed outside the lock that the loop needs. In a second run side by side, the history's threads fell from 14.0 to 12.7 µs,
+and from 0.130 to 0.089 turns on a core. With that change alone, `fe37b11` still took 172 µs against the 153 of `1a76bef`.
+
+The history's threads also run five steps nicer than the loop. They then waited 60% longer for a core. The loop waited no less, on a machine whose
+load was mostly other programs', so that gain is unproved.
+
+**What we did not do.** Direct writes of segments would spare the page cache, but would put a megabyte ahead of a vote's fsync. Keeping signed requests at
+fewer replicas would make their segments differ. A scrub that skips what is still on the disk would gain only in a short run.
 
 ## A lost gateway, and twin gateways
 
