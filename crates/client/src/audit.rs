@@ -10,10 +10,10 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use tallyport_ledger::{
     Ledger, SnapshotError,
-    audit::{self, Totals},
+    audit::{self, Position, Totals},
 };
 use tallyport_protocol::{
     FAULTS, Header, Network, PAGE_ACCOUNTS, Page, REPLICAS, ReplicaId, ShardId, encode, usual_room,
@@ -106,20 +106,30 @@ impl Client {
     }
 
     /// Proves from every shard's certified state that all the money is there, while traffic runs.
-    /// Calls `progress` with each shard when it has been checked.
-    pub async fn audit(&self, mut progress: impl FnMut(ShardId)) -> Result<Totals, Error> {
-        let positions = stream::iter(self.network.shards())
+    /// Calls `progress` with each shard's position when it has been checked. One shard's outage
+    /// fails the audit, but only after the others have shown what is in flight to it.
+    pub async fn audit(&self, mut progress: impl FnMut(&Position)) -> Result<Totals, Error> {
+        let mut checks = stream::iter(self.network.shards())
             .map(|shard| async move {
                 let ledger = self.state(shard).await?;
-                Ok::<_, Error>((shard, self.compute(move || ledger.position()).await?))
+                Ok::<_, Error>(self.compute(move || ledger.position()).await?)
             })
-            .buffered(SHARDS_AT_ONCE)
-            .map_ok(|(shard, position)| {
-                progress(shard);
-                position
-            });
-        let positions: Vec<_> = positions.try_collect().await?;
-        Ok(audit::reconcile(&self.network, &positions)?)
+            .buffered(SHARDS_AT_ONCE);
+        let (mut positions, mut outage) = (Vec::new(), None);
+        while let Some(checked) = checks.next().await {
+            match checked {
+                Ok(position) => {
+                    progress(&position);
+                    positions.push(position);
+                }
+                Err(error @ Error::Unavailable(_)) => match outage.replace(error) {
+                    Some(first) => return Err(first),
+                    None => continue,
+                },
+                Err(error) => return Err(error),
+            }
+        }
+        outage.map_or_else(|| Ok(audit::reconcile(&self.network, &positions)?), Err)
     }
 
     async fn state_from(

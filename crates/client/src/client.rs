@@ -117,6 +117,12 @@ impl Client {
         self.shared.with_core(|core, _| core.heights().clone())
     }
 
+    /// The shards that have yet to certify a transfer which home has committed, as far as the calls
+    /// that are waiting for it know. See [`Error::InFlight`].
+    pub fn in_flight_to(&self, key: RequestKey) -> Option<Vec<ShardId>> {
+        self.shared.with_core(|core, _| core.in_flight_to(key))
+    }
+
     /// The highest height that this client has seen of one shard.
     pub fn height(&self, shard: ShardId) -> u64 {
         self.shared.with_core(|core, _| core.heights().get(shard))

@@ -18,6 +18,15 @@ pub enum Error {
         /// Whether more than f replicas said that the id is beyond the retention, and pruned.
         too_old: bool,
     },
+    /// Home has certified that the transfer commits, so it will apply everywhere and can never be
+    /// undone. There is no receipt until these shards have applied it too: submit it again for that.
+    #[error("transfer {} is decided, and in flight: {}", key.id, not_certified_by(shards))]
+    InFlight {
+        /// Which transfer.
+        key: RequestKey,
+        /// The shards that have yet to certify it, ascending.
+        shards: Vec<ShardId>,
+    },
     /// No request with this id has applied, and none ever can: it came too late. No certificate can
     /// prove an absence, so this is the word of a quorum of its home's replicas.
     #[error("request {} was never decided, and never will be", .0.id)]
@@ -72,12 +81,18 @@ impl Error {
             self,
             Self::Refused
                 | Self::Unknown { .. }
+                | Self::InFlight { .. }
                 | Self::NeverDecided(_)
                 | Self::Unavailable(_)
                 | Self::TooOld { .. }
                 | Self::Audit(_)
         )
     }
+}
+
+fn not_certified_by(shards: &[ShardId]) -> String {
+    let names = Vec::from_iter(shards.iter().map(|shard| format!("shard {shard}")));
+    format!("no certificate has come from {}", names.join(" or "))
 }
 
 fn why_unknown(too_old: bool) -> &'static str {

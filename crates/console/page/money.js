@@ -64,6 +64,7 @@ async function send() {
   const began = performance.now();
   const verdict = await call("send", signed).catch((error) => ({ outcome: "unknown", why: error.message }));
   if (verdict.outcome === "unknown") return showUnknown(verdict.why ?? "no certificate arrived in time");
+  if (verdict.outcome === "in_flight") return showInFlight(verdict.shards);
   unsettled.forget();
   shut(false);
   fill(byId("sent"), html("p", outcome(verdict), html("span.quiet", ` after ${number(performance.now() - began)} ms`)));
@@ -73,6 +74,15 @@ async function send() {
 }
 
 function showUnknown(why) {
+  showUnsettled("Outcome unknown", why, "may have applied, or may yet");
+}
+
+function showInFlight(shards) {
+  const names = shards.map((shard) => `shard ${shard}`).join(" or ");
+  showUnsettled("In flight", `no certificate has come from ${names}`, "is decided at home, and will apply everywhere");
+}
+
+function showUnsettled(headline, why, fate) {
   shut(true);
   const giveUp = () => {
     unsettled.forget();
@@ -82,8 +92,8 @@ function showUnknown(why) {
   const { submitter, id } = unsettled.get();
   fill(
     byId("sent"),
-    html("p", html("b.warn", "Outcome unknown"), `: ${why}. Transfer `, html("code", id),
-      ` of cooperative ${submitter} may have applied, or may yet. Sending it again cannot pay twice.`),
+    html("p", html("b.warn", headline), `: ${why}. Transfer `, html("code", id),
+      ` of cooperative ${submitter} ${fate}. Sending it again cannot pay twice.`),
     html("div.row", html("button.primary", { onclick: send }, "Send it again"), html("button", { onclick: giveUp }, "Follow it later")),
   );
 }

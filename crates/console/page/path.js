@@ -58,6 +58,7 @@ function deed({ kind, from }, { shard }, { home, outcome }) {
     yes: `Shard ${from}'s yes.`,
     no: `Shard ${from}'s no.`,
     decision,
+    credit: "This shard had said yes in advance, so it was not asked.",
   }[kind];
 }
 
@@ -89,11 +90,12 @@ function diagram(path) {
     return svg(`g.${step.signers ? "decided" : ""}`, svg("circle", { cx: x, cy: y, r: RADIUS }), svg("text", { x, y }, index + 1));
   };
   const arrows = messages(path).map(([taker, sender, kind]) => arrow(place(sender), place(taker), kind));
+  const kinds = ["prepare", "vote", "commit"].filter((kind) => messages(path).some((message) => message[2] === kind));
   const key = (kind) => html(`span.key.${kind}`, kind);
   return html(
     "figure",
     svg("svg", { viewBox: `0 0 ${WIDTH} ${LANE * (lanes.length - 1 / 3)}`, role: "img" }, lanes.map(lane), arrows, steps.map(dot)),
-    html("figcaption.legend", arrows.length > 0 && ["prepare", "vote", "commit"].map(key),
+    html("figcaption.legend", kinds.map(key),
       html("span.push", `${duration(spanMs)} of block time, from the signing`)),
   );
 }

@@ -63,7 +63,8 @@ impl Auditor {
             Some(_) => return,
             idle => *idle = Some(0),
         }
-        let count = |_| self.report.lock().checking.iter_mut().for_each(|checked| *checked += 1);
+        let count =
+            |_: &_| self.report.lock().checking.iter_mut().for_each(|checked| *checked += 1);
         let details = match self.client.audit(count).await {
             Ok(totals) => Ok(Details::Sums {
                 total: totals.total.to_string(),

@@ -84,6 +84,7 @@ pub async fn send(
         Ok(decided) => Ok(Json(decided.outcome().into())),
         // An earlier console may have sent what this one refuses.
         Err(Error::Unknown { .. } | Error::Refused) => Ok(Json(Verdict::Unknown)),
+        Err(Error::InFlight { shards, .. }) => Ok(Json(Verdict::InFlight { shards })),
         Err(error) => Err(error.into()),
     }
 }

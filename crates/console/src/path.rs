@@ -2,7 +2,8 @@
 //!
 //! A receipt proves the block in which each shard recorded the decision, and every header names its
 //! parent by hash. So walking back from there proves each earlier block too, with all its inputs:
-//! the request, the notice, the prepare and the votes. Nothing here is a replica's word.
+//! the request and the credits or, on the full vote, the prepares and the votes. Nothing here is a
+//! replica's word.
 //!
 //! Only home records an abort, so only home's blocks are shown of one. A path is cut short if the
 //! console is not the auditor, or the replicas have pruned those blocks.
@@ -38,6 +39,7 @@ pub struct Path {
 pub enum Verdict {
     Committed,
     Aborted { reason: Reason, leg: u16 },
+    InFlight { shards: Vec<ShardId> },
     Unknown,
 }
 
@@ -69,10 +71,18 @@ enum Event {
     Request,
     Notice,
     Prepare,
-    EarlyYes { from: ShardId },
-    Yes { from: ShardId },
-    No { from: ShardId },
+    EarlyYes {
+        from: ShardId,
+    },
+    Yes {
+        from: ShardId,
+    },
+    No {
+        from: ShardId,
+    },
     Decision,
+    /// The decision came on this shard's standing vote, with no prepare before it.
+    Credit,
 }
 
 /// One shard's blocks, from its decision backwards.
@@ -128,13 +138,13 @@ impl<'a> Walk<'a> {
         walk
     }
 
-    /// Walks a shard other than home until it has seen `event`.
+    /// Walks a shard other than home until it has seen `event`, or a credit, which has nothing before it.
     async fn back_to(&mut self, event: Event) {
         let Decision { key, request: ours, .. } = self.decision;
         let network = self.client.network();
         let is_ours =
             |it: &SignedRequest| it.request.key == key && it.request.digest(network) == ours;
-        while !self.has(event)
+        while !(self.has(event) || self.has(Event::Credit))
             && let Some(block) = self.earlier().await
         {
             let prepare = messages(&block).find_map(|(_, message)| match *message {
@@ -145,6 +155,9 @@ impl<'a> Walk<'a> {
             if prepare.is_some() {
                 self.ticket = prepare;
                 self.note(&block.header, Event::Prepare);
+            }
+            if messages(&block).any(|it| matches!(it.1, Message::Credit(it) if it.request == ours)) {
+                self.note(&block.header, Event::Credit);
             }
             let mut notices = block.inputs.notices.iter();
             if notices.any(|notice| notice.submitter == key.submitter && notice.request == ours)

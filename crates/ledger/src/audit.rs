@@ -45,6 +45,8 @@ pub struct Position {
     pub held: i128,
     /// What its commits have paid other shards, less what it has collected from theirs.
     pub outflow: i128,
+    /// What its commits have paid each shard that has yet to acknowledge them.
+    pub in_flight_to: BTreeMap<ShardId, i128>,
     /// Transfers that it has voted for and that are undecided there.
     pub undecided: u64,
 }
@@ -96,7 +98,9 @@ impl Ledger {
         if let Some((unheld, _)) = owed.pop_first() {
             return Err(AuditError::Hold(unheld));
         }
+        let sent = self.network.shards().zip(self.books.streams.iter().map(Stream::in_flight));
         Ok(Position {
+            in_flight_to: sent.filter(|&(_, amount)| amount != 0).collect(),
             shard: self.header.shard,
             height: self.header.height,
             accounts,

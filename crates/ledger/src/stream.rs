@@ -51,6 +51,8 @@ struct Counts {
     silence_ms: u64,
     /// The net amount that our commits add to its accounts.
     paid: i128,
+    /// The part of that which it has acknowledged.
+    landed: i128,
     /// The net amount that its commits have added to ours, by its own count.
     collected: i128,
 }
@@ -80,6 +82,7 @@ impl Stream {
             && let Some(link) = self.unacknowledged.pop()
         {
             self.counts.acknowledged += 1;
+            self.counts.landed = link.batch.paid;
             self.counts.silence_ms =
                 remaining_ms(self.counts.silence_ms, self.unacknowledged.batches().len());
             let mut weight = link.weight;
@@ -224,6 +227,11 @@ impl Stream {
     /// What our commits have paid the other shard, less what we have collected from its.
     pub fn outflow(&self) -> i128 {
         self.counts.paid - self.counts.collected
+    }
+
+    /// What our commits have paid the other shard, and it has not acknowledged.
+    pub fn in_flight(&self) -> i128 {
+        self.counts.paid - self.counts.landed
     }
 
     /// The oldest unacknowledged batches that fit in `room`.

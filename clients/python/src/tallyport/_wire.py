@@ -63,7 +63,8 @@ def _first_ms(bound: date) -> int:
 
 def transfer(transfer: Transfer) -> dict[str, Any]:
     debits, credits = _legs(transfer.debits), _legs(transfer.credits)
-    return {"debits": debits, "credits": credits, "reference": transfer.reference}
+    body: dict[str, Any] = {"debits": debits, "credits": credits, "reference": transfer.reference}
+    return body | {"full_vote": True} if transfer.full_vote else body
 
 
 def _legs(amounts: Mapping[str, int]) -> list[dict[str, Any]]:

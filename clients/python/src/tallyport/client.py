@@ -78,14 +78,18 @@ class Client:
         *,
         idempotency_key: str,
         reference: str = "",
+        full_vote: bool = False,
     ) -> Outcome:
         """Moves money, and waits for the outcome. The first debit is the cooperative's own.
 
         Store the key first: after a crash, only the same key makes it safe to call again, here or
         at any other gateway. It is a `new_key()` or a `dated_key()`. An exception means that this
         call moved no money.
+
+        With `full_vote` every shard is asked first, even one that has said yes in advance. That is
+        slower, and less likely to be left in flight by a shard's outage.
         """
-        transfer = Transfer(dict(debits), dict(credits), reference)
+        transfer = Transfer(dict(debits), dict(credits), reference, full_vote)
         body = _wire.transfer(transfer)
         return self._submission(transfer, idempotency_key).post("/v1/transfers", body)
 

@@ -199,4 +199,5 @@ def _public(action: TransferAction | AccountAction) -> Action:
         debits={str(leg.account): leg.amount for leg in action.debits},
         credits={str(leg.account): leg.amount for leg in action.credits},
         reference=action.reference,
+        full_vote=action.full_vote,
     )

@@ -26,6 +26,7 @@ class Transfer:
     debits: Mapping[str, int]
     credits: Mapping[str, int]
     reference: str = ""
+    full_vote: bool = False
 
 
 @dataclass(frozen=True)

@@ -23,6 +23,8 @@ fn an_account_is_opened_frozen_unfrozen_and_closed() {
     scratch.json(pay_in, 0);
 
     scratch.json("account freeze 1:500", 0);
+    // The refusal also brings the payer's shard word of the freeze, if it had none.
+    assert_eq!(scratch.abort_reason(&format!("{pay_in} --full-vote")), "account_frozen");
     assert_eq!(scratch.abort_reason(pay_in), "account_frozen");
     assert_eq!(scratch.abort_reason(pay_out), "account_frozen");
     scratch.json("account unfreeze 1:500", 0);

@@ -1,6 +1,6 @@
 //! Replicas that die or fall silent cost time, never a wrong answer.
 
-use std::{fs, process::Stdio, thread};
+use std::{fs, process::Stdio, thread, time::Duration};
 
 use rustix::process::{Pid, Signal, kill_process};
 use tallyport_protocol::RequestId;
@@ -19,6 +19,8 @@ fn a_shard_survives_two_deaths_and_a_third_strands_no_money() {
     assert_eq!(scratch.balance("2:1"), (OPENING + 200, 0));
 
     replicas.kill(replica("2-3")).unwrap();
+    // What is sent sooner than this may be committed on the shard's standing vote.
+    thread::sleep(Duration::from_secs(2));
     thread::scope(|scope| {
         let doomed = "transfer --timeout 10 --from 0:1=5.00 --to 1:1=1.00 --to 2:1=4.00";
         let doomed = scope.spawn(|| scratch.json(doomed, 1));

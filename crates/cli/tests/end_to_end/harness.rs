@@ -156,7 +156,12 @@ impl Scratch {
 
     /// The same, with its rules changed.
     pub fn create_with_rules(&self, change: impl FnOnce(&mut Rules)) -> NetworkFolder {
-        let terms = Terms::generate(&Size { shards: 1, ..Size::default() }).unwrap();
+        self.create_shards(1, change)
+    }
+
+    /// The same, with this many shards.
+    pub fn create_shards(&self, shards: u16, change: impl FnOnce(&mut Rules)) -> NetworkFolder {
+        let terms = Terms::generate(&Size { shards, ..Size::default() }).unwrap();
         let genesis = Genesis::new(terms, self.port()).unwrap();
         let mut rules = genesis.network().rules().clone();
         change(&mut rules);

@@ -89,6 +89,10 @@ impl Core {
         &self.heights
     }
 
+    pub fn in_flight_to(&self, key: RequestKey) -> Option<Vec<ShardId>> {
+        self.waits.in_flight_to(key)
+    }
+
     pub fn new_id(&mut self, now_ms: u64) -> RequestId {
         RequestId::new(now_ms, &mut self.rng)
     }

@@ -62,7 +62,7 @@ fn is_start(message: &ToReplica) -> bool {
 async fn an_audit_adds_up_every_shard() {
     let stage = stage_serving(0, |_, _| true);
     let mut checked = Vec::new();
-    let totals = stage.client.audit(|shard| checked.push(shard)).await.unwrap();
+    let totals = stage.client.audit(|it| checked.push(it.shard)).await.unwrap();
     assert_eq!(checked, [0, 1, 2].map(ShardId));
     assert_eq!(totals.total, stage.shards.network.total());
     assert_eq!(totals.accounts, 6 * u64::from(ACCOUNTS_PER_COOPERATIVE));

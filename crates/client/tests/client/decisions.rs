@@ -170,12 +170,12 @@ async fn another_bodys_commit_under_the_same_id_is_not_ours() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_commit_that_one_shard_never_certifies_is_unknown_at_the_deadline() {
+async fn a_commit_that_one_shard_never_certifies_is_in_flight_at_the_deadline() {
     let stage = Stage::with(Config { deadline: Duration::from_secs(4), ..Config::default() });
     let (request, start) = (stage.transfer(&[1]), Instant::now());
     let call = stage.client.submit(request.clone());
     stage.say(HOME.replica(0), stage.shards.commit(HOME, 5, &request));
-    assert!(matches!(call.await, Err(Error::Unknown { too_old: false, .. })));
+    assert!(matches!(call.await, Err(Error::InFlight { shards, .. }) if shards == [ShardId(1)]));
     assert_eq!(start.elapsed().as_secs(), 4);
 }
 

@@ -150,7 +150,9 @@ pub fn not_here(id: RequestId) -> Problem {
 
 /// The answer to a `POST`. Its status alone tells a commit, an abort and neither apart.
 pub fn report(gateway: &Gateway, record: &Record) -> Response {
-    let request = Request::new(gateway.desk.network(), record);
+    let mut request = Request::new(gateway.desk.network(), record);
+    let awaited = gateway.desk.in_flight_to(record);
+    request.in_flight_to = awaited.map(|shards| shards.iter().map(|shard| shard.0).collect());
     let location = [(LOCATION, request.location())];
     if let Some(reason) = request.reason {
         let Id(id) = request.id;

@@ -146,6 +146,15 @@ pub struct Request {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub account_at_fault: Option<AccountNumber>,
+    /// The shard that did not answer, if it was aborted as `shard_unavailable`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    unavailable_shard: Option<u16>,
+    /// Present if it is `pending` although its home is known to have committed it. The payers have
+    /// been debited, and it will apply on these shards once they answer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub in_flight_to: Option<Vec<u16>>,
     /// The block that decided it, on each shard that certified that.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<BTreeMap<String, u64>>, nullable = false)]
@@ -184,8 +193,11 @@ impl Request {
                 let blocks = decided.proofs.iter().map(|proof| proof.finality.header());
                 let heights = Some(blocks.map(|block| (block.shard.0, block.height)).collect());
                 let receipt = Some(format!("/v1/receipts/{}", record.id()));
-                Self { heights, receipt, ..pending }
-                    .end(request, decided.proofs[0].decision.decision.outcome)
+                Self { heights, receipt, ..pending }.end(
+                    network,
+                    request,
+                    decided.proofs[0].decision.decision.outcome,
+                )
             }
         }
     }
@@ -215,6 +227,8 @@ impl Request {
             change,
             reason: None,
             account_at_fault: None,
+            unavailable_shard: None,
+            in_flight_to: None,
             heights: None,
             receipt: None,
             missing_signatures: None,
@@ -222,11 +236,13 @@ impl Request {
         }
     }
 
-    fn end(self, request: &protocol::Request, outcome: Outcome) -> Self {
+    fn end(self, network: &Network, request: &protocol::Request, outcome: Outcome) -> Self {
         let Outcome::Aborted { reason, leg } = outcome else {
             return Self { status: Status::Committed, ..self };
         };
         let at_fault = request.account_of(leg).filter(|_| reason != Reason::Expired);
+        let silent = request.unavailable_shard(network, leg);
+        let silent = silent.filter(|_| reason == Reason::ShardUnavailable);
         let reason = match request.is_withdrawal() {
             true => AbortReason::Unsigned,
             false => AbortReason::Certified(reason),
@@ -235,6 +251,7 @@ impl Request {
             status: Status::Aborted,
             reason: Some(reason),
             account_at_fault: at_fault.map(AccountNumber),
+            unavailable_shard: silent.map(|shard| shard.0),
             ..self
         }
     }

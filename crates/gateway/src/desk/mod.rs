@@ -199,6 +199,11 @@ impl Desk {
         self.client.network()
     }
 
+    /// The shards that have yet to certify a pending transfer, if home is known to have committed it.
+    pub fn in_flight_to(&self, record: &Record) -> Option<Vec<tallyport_protocol::ShardId>> {
+        record.is_pending().then(|| self.client.in_flight_to(record.request.key))?
+    }
+
     /// Makes the request that `key` and `action` stand for, and waits up to `wait` for its outcome.
     pub async fn submit(
         &self,

@@ -238,6 +238,13 @@ impl<'a> Cooperative<'a> {
                 None => return Err(Error::Unknown { key, too_old: false }),
                 Some(Err(Error::Refused)) if is_first_try => return Err(Error::Refused),
                 Some(Err(Error::Refused | Error::Unknown { too_old: false, .. })) => {}
+                Some(Err(Error::InFlight { .. })) => {
+                    if watch.lock().chains.outcome(key)
+                        != Some(tallyport_protocol::Outcome::Committed)
+                    {
+                        findings.violation(format_args!("{} is said to be in flight", key.id));
+                    }
+                }
                 Some(answer) => {
                     findings.answered(deadline);
                     return answer;

@@ -14,6 +14,9 @@ use tallyport_protocol::{
 
 use crate::harness::World;
 
+/// No standing votes, the usual ones, and ones that never lapse.
+const LEASES_MS: &[u32] = &[0, 1_500, u32::MAX];
+
 struct Reference(BTreeMap<AccountId, Account>);
 
 impl Reference {
@@ -141,11 +144,14 @@ fn turns() -> impl Strategy<Value = Turn> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(100))]
+    #![proptest_config(ProptestConfig::with_cases(300))]
 
     #[test]
-    fn requests_sent_one_at_a_time_end_as_in_one_plain_ledger(actions in vec(actions(), 1..40)) {
-        let mut world = World::new();
+    fn requests_sent_one_at_a_time_end_as_in_one_plain_ledger(
+        actions in vec(actions(), 1..40),
+        lease_ms in select(LEASES_MS),
+    ) {
+        let mut world = World::with(|manifest| manifest.rules.standing_vote_ms = lease_ms);
         let mut reference = Reference::of(&world);
         for action in actions {
             let true_aborts = reference.run(&action);
@@ -162,9 +168,11 @@ proptest! {
     #[test]
     fn any_schedule_decides_every_request_and_moves_only_what_committed(
         turns in vec(turns(), 1..60),
+        lease_ms in select(LEASES_MS),
     ) {
         let mut world = World::with(|manifest| {
             (manifest.rules.remembered_ids, manifest.rules.stream_weight) = (2, 24);
+            manifest.rules.standing_vote_ms = lease_ms;
         });
         let mut sent = [const { Vec::new() }; 3];
         let (mut late, mut notices) = (sent.clone(), sent.clone().map(|_| Vec::new()));

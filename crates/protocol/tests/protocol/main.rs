@@ -1,6 +1,7 @@
 //! Tests of what needs no ledger. Certificates, slices and receipts are tested, and every decoder
 //! is fuzzed, in the ledger's tests, where there are real blocks to prove.
 
+mod cover;
 mod encoding;
 mod hash;
 mod keys;

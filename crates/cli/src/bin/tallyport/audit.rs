@@ -24,7 +24,12 @@ pub async fn run(args: Args) -> Result<Answer> {
     let template = ProgressStyle::with_template("{bar:28.green} {pos}/{len} shards checked")?;
     let bar = ProgressBar::new(session.network().shards().len() as u64).with_style(template);
     bar.tick();
-    let audited = client.audit(|_| bar.inc(1)).await;
+    let mut positions = Vec::new();
+    let note = |position: &Position| {
+        bar.inc(1);
+        positions.push(position.clone());
+    };
+    let audited = client.audit(note).await;
     bar.finish_and_clear();
     session.remember(&client);
     match audited {
@@ -34,6 +39,16 @@ pub async fn run(args: Args) -> Result<Answer> {
             format!("{}  {violation}.", keyword(Verdict::Negative, "Violation")),
             json!({ "balanced": false, "violation": violation.to_string() }),
         )),
+        Err(error @ Error::Unavailable(out)) if !positions.is_empty() => {
+            let in_flight = positions.iter().filter_map(|it| it.in_flight_to.get(&out)).sum();
+            let (answered, amount) = (count(positions.len(), "shard"), money(in_flight));
+            let text = format!(
+                "In flight to shard {out} from the {answered} that answered: {amount}.\n\
+                 It is committed, and has yet to be acknowledged there."
+            );
+            let amounts = json!({ out.to_string(): in_flight });
+            Ok(session.unanswered(error)?.paragraph(text).field("in_flight_to", amounts))
+        }
         Err(error) => session.unanswered(error),
     }
 }

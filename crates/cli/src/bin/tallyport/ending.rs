@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use tallyport::durable;
 use tallyport_client::Error;
-use tallyport_protocol::{QUORUM, Receipt, RequestKey};
+use tallyport_protocol::{QUORUM, Receipt, RequestKey, ShardId};
 
 use crate::{
     answer::{Answer, Verdict, keyword, warn},
@@ -32,12 +32,14 @@ pub struct Ending {
     pub receipt: Option<PathBuf>,
 }
 
-/// Why an outcome is unknown.
-#[derive(Clone, Copy)]
+/// Why there is no receipt.
+#[derive(Clone)]
 pub enum Doubt {
     Timeout,
     Interrupted,
     TooOld,
+    /// Home has committed it, and these shards have yet to certify that.
+    InFlight(Vec<ShardId>),
 }
 
 impl Doubt {
@@ -45,17 +47,26 @@ impl Doubt {
     pub fn of(error: Error) -> Result<Self> {
         match error {
             Error::Unknown { too_old: true, .. } => Ok(Self::TooOld),
+            Error::InFlight { shards, .. } => Ok(Self::InFlight(shards)),
             error if error.is_bad_input() => Err(error.into()),
             _ => Ok(Self::Timeout),
         }
     }
 
     /// Its name in JSON, and the same in a sentence.
-    pub fn describe(self, timeout: Duration) -> (&'static str, String) {
+    pub fn describe(&self, timeout: Duration) -> (&'static str, String) {
         match self {
             Self::Timeout => ("timeout", format!("No certified outcome came within {timeout:?}.")),
             Self::Interrupted => ("interrupted", "The wait was interrupted.".to_owned()),
             Self::TooOld => ("too_old", "The id is older than the network's retention.".to_owned()),
+            Self::InFlight(shards) => {
+                let names = Vec::from_iter(shards.iter().map(|shard| format!("shard {shard}")));
+                let names = names.join(" or ");
+                (
+                    "in_flight",
+                    format!("Home has committed, but no certificate has come from {names}."),
+                )
+            }
         }
     }
 }
@@ -100,7 +111,7 @@ impl Ending {
         )))
     }
 
-    /// Says that the outcome is unknown, and how to ask again.
+    /// Says that there is no receipt yet, and how to ask again.
     pub fn unknown(&self, key: RequestKey, doubt: Doubt, on_file: bool) -> Answer {
         let (name, why) = doubt.describe(self.session.timeout);
         let (lookup, retry) = (self.again("lookup", key), self.again("retry", key));
@@ -108,10 +119,17 @@ impl Ending {
         let json = json!({
             "outcome": "unknown", "id": id, "submitter": submitter, "doubt": name, "lookup": lookup
         });
-        let headline = format!("{}  {id}", keyword(Verdict::Unknown, "Unknown"));
-        let answer = Answer::new(Verdict::Unknown, headline, json)
-            .paragraph(format!("  {why}\n  It may or may not apply, so do not make a new request."))
+        let (word, fate) = match doubt {
+            Doubt::InFlight(_) => ("In flight", "It will apply everywhere"),
+            _ => ("Unknown", "It may or may not apply"),
+        };
+        let headline = format!("{}  {id}", keyword(Verdict::Unknown, word));
+        let mut answer = Answer::new(Verdict::Unknown, headline, json)
+            .paragraph(format!("  {why}\n  {fate}, so do not make a new request."))
             .paragraph(format!("To ask again:\n  {lookup}"));
+        if let Doubt::InFlight(shards) = doubt {
+            answer = answer.field("outcome", "in_flight").field("in_flight_to", json!(shards));
+        }
         if !on_file {
             return answer;
         }

@@ -44,7 +44,7 @@ impl Decided<'_> {
         let mut answer = Answer::new(verdict, format!("{}  {id}", keyword(verdict, word)), json);
         if let Outcome::Aborted { reason, leg } = self.outcome {
             let account = self.request.account_of(leg);
-            let explanation = explain(network, reason, leg, account);
+            let explanation = explain(network, self.request, reason, leg);
             answer = answer.paragraph(format!("  {reason}: {explanation}\n  Nothing has changed."));
             answer = answer.field("reason", json!(reason)).field("leg", leg);
             answer = answer.field("account", json!(account)).field("explanation", explanation);
@@ -112,7 +112,8 @@ pub fn certified_by(heights: &BTreeMap<ShardId, u64>) -> String {
 }
 
 /// What a reason means, and what would help.
-fn explain(network: &Network, reason: Reason, leg: u16, account: Option<AccountId>) -> String {
+fn explain(network: &Network, request: &Request, reason: Reason, leg: u16) -> String {
+    let account = request.account_of(leg);
     let it = account.map_or(format!("the account of leg {leg}"), |id| format!("account {id}"));
     match reason {
         Reason::InsufficientFunds => format!("{it} does not have that much."),
@@ -126,9 +127,16 @@ fn explain(network: &Network, reason: Reason, leg: u16, account: Option<AccountI
         Reason::AccountInUse => format!("{it} still has money, or a transfer under way."),
         Reason::Expired => "the request reached its shard too late. Make a new one.".to_owned(),
         Reason::ShardUnavailable => {
-            let shard = account.and_then(|account| network.shard_of(account.cooperative));
+            let shard = request.unavailable_shard(network, leg);
             let shard = shard.map_or("the shard".to_owned(), |shard| format!("shard {shard}"));
-            format!("{shard}, which keeps {it}, is not answering. Make a new transfer when it is.")
+            match request.transfer() {
+                Some(_) => format!(
+                    "{shard}, which keeps {it}, is not answering. Make a new transfer when it is."
+                ),
+                None => format!(
+                    "{shard}, which could still pay {it}, is not answering. Try again when it is."
+                ),
+            }
         }
     }
 }

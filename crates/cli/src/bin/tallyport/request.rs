@@ -59,7 +59,7 @@ pub struct AccountArgs {
 enum Change {
     /// Create it, empty
     Open,
-    /// Refuse its debits and credits for now
+    /// Refuse its debits for now, and its credits as soon as the other shards have heard
     Freeze,
     /// End a freeze
     Unfreeze,

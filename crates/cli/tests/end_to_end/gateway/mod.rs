@@ -8,6 +8,7 @@ mod contract;
 mod crashes;
 mod crowds;
 mod entries;
+mod in_flight;
 mod keys;
 mod stores;
 mod transfers;

@@ -127,6 +127,11 @@ impl Waits {
         Ok(answer)
     }
 
+    /// The shards for which some wait on this id still waits, if it has home's commit.
+    pub fn in_flight_to(&self, key: RequestKey) -> Option<Vec<ShardId>> {
+        self.waits.range(all_on(key)).find_map(|(_, wait)| wait.in_flight_to())
+    }
+
     /// Whether any wait needs this decision from `shard`.
     pub fn wants(&self, shard: ShardId, decision: &Decision) -> bool {
         self.waits.range(all_on(decision.key)).any(|(_, wait)| wait.wants(shard, decision))

@@ -145,6 +145,13 @@ impl Wait {
             })
     }
 
+    /// The shards that have yet to certify a commit that home has.
+    pub fn in_flight_to(&self) -> Option<Vec<ShardId>> {
+        self.home_decision().filter(|it| self.is_awaited_commit(it) && !self.lacks_body())?;
+        let lacking = self.parts.iter().filter(|part| part.evidence.is_none());
+        Some(lacking.map(|part| part.shard).collect())
+    }
+
     /// Whether a shard that must certify the decision has pruned it.
     pub fn is_hopeless(&self) -> bool {
         self.parts.iter().any(|part| part.evidence.is_none() && part.said_too_old.len() > FAULTS)
@@ -253,6 +260,8 @@ impl Wait {
         let (key, too_old) = (self.key, self.is_hopeless());
         let error = if self.is_never() {
             Error::NeverDecided(key)
+        } else if let Some(shards) = self.in_flight_to().filter(|_| !too_old) {
+            Error::InFlight { key, shards }
         } else {
             Error::Unknown { key, too_old }
         };

@@ -8,4 +8,5 @@ mod receipts;
 mod replays;
 mod requests;
 mod slices;
+mod standing_votes;
 mod tags;

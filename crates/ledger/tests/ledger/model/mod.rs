@@ -18,6 +18,7 @@
 mod notices;
 mod pledges;
 mod shards;
+mod standing_votes;
 
 use std::sync::{Arc, Mutex};
 
@@ -37,6 +38,8 @@ struct Scenario {
     network: Arc<Network>,
     /// Each request's id, and the shards that it involves, home first.
     requests: Vec<(RequestKey, Vec<ShardId>)>,
+    /// How many of the requests are decided and drained, in order, before the search begins.
+    prelude: usize,
     /// The shard of each notice.
     notified: Vec<ShardId>,
     /// Each request that may be previewed, and where.
@@ -51,8 +54,12 @@ impl Model for Scenario {
     type Action = (ShardId, Step);
 
     fn init_states(&self) -> Vec<State> {
-        let mut shards = self.shards.lock().unwrap();
-        vec![self.network.shards().map(|shard| shards.genesis(shard)).collect()]
+        let genesis = |shard| self.shards.lock().unwrap().genesis(shard);
+        let play = |state: State, number: usize| {
+            let submit = (self.requests[number].1[0], Step::Submit(number));
+            self.drained(&self.next_state(&state, submit).unwrap())
+        };
+        vec![(0..self.prelude).fold(self.network.shards().map(genesis).collect(), play)]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
@@ -156,14 +163,21 @@ impl Scenario {
     }
 
     /// Delivers everything, with no further request and no help from a timeout.
-    fn drains(&self, state: &State) -> bool {
+    fn drained(&self, state: &State) -> State {
         let (mut state, mut shards) = (state.clone(), self.shards.lock().unwrap());
         // A prepare, its vote, the decision, and the decision's acknowledgement.
-        for (source, receiver) in (0..4).flat_map(|_| self.routes()) {
+        // Standing votes add the end of one handshake, and the whole of the next.
+        let rounds = if self.network.rules().standing_vote_ms > 0 { 8 } else { 4 };
+        for (source, receiver) in (0..rounds).flat_map(|_| self.routes()) {
             let head = progress(&state, source, receiver);
             let step = Step::Deliver { source, first: 0, end: head.0, head, submit: None };
             state[receiver.index()] = shards.after(&state, receiver, step);
         }
+        state
+    }
+
+    fn drains(&self, state: &State) -> bool {
+        let state = self.drained(state);
         let is_everywhere = |commit: &(usize, Outcome)| {
             self.requests[commit.0].1.iter().all(|s| state[s.index()].decided.contains(commit))
         };
@@ -252,6 +266,7 @@ fn scenario(
     };
     let signed = requests.iter().map(sign).collect();
     Scenario {
+        prelude: 0,
         notified,
         previews: Vec::new(),
         requests: requests.iter().map(involved).collect(),

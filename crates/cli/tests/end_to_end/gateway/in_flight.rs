@@ -1,0 +1,47 @@
+//! What is said of a transfer that home has committed on the standing vote of a shard that is out.
+
+use serde_json::json;
+
+use super::caller::{Caller, payment};
+use crate::harness::{OPENING, Scratch, eventually, replica};
+
+#[test]
+fn a_commit_that_an_outage_catches_is_in_flight_everywhere_and_lands_when_that_ends() {
+    let scratch = Scratch::new();
+    // However slow the machine, the vote is still fresh when the transfers are sent.
+    scratch.create_shards(2, |rules| rules.standing_vote_ms = 600_000);
+    let _dev = scratch.dev("");
+    let (caller, replicas) = (Caller::spending(&scratch, 0), scratch.replicas());
+    scratch.json("transfer --from 0:1=1.00 --to 1:1=1.00", 0);
+    scratch.json("account open 0:500", 0);
+    scratch.json("transfer --from 1:3=1.00 --to 0:3=1.00", 0);
+    let out = ["1-0", "1-3", "1-4"].map(replica);
+    out.iter().for_each(|&id| replicas.pause(id).unwrap());
+
+    let posted = caller.post("/v1/transfers?wait=0", "rent", &payment("0:2", "1:2", 700)).is(202);
+    let path = format!("/v1/transfers/{}", posted["id"].as_str().unwrap());
+    eventually("the gateway says that it is in flight", || {
+        let request = caller.get(&path).is(202);
+        request["status"] == "pending" && request["in_flight_to"] == json!([1])
+    });
+    let sent = scratch.json("transfer --from 0:1=3.00 --to 1:1=3.00 --timeout 4", 3);
+    assert_eq!((&sent["outcome"], &sent["in_flight_to"]), (&json!("in_flight"), &json!([1])));
+    assert_eq!(scratch.balance("0:1"), (OPENING - 400, 0));
+
+    let careful = "transfer --from 0:1=5.00 --to 1:1=5.00 --full-vote";
+    assert_eq!(scratch.abort_reason(careful), "shard_unavailable");
+    scratch.run("account close 0:500").exits(1).says("shard 1, which could still pay");
+
+    // A shard that has no quorum still has its state, until all of it is away.
+    let rest = ["1-1", "1-2", "1-5", "1-6"].map(replica);
+    rest.iter().for_each(|&id| replicas.kill(id).unwrap());
+    out.iter().for_each(|&id| replicas.kill(id).unwrap());
+    assert_eq!(scratch.json("audit --timeout 1", 3)["in_flight_to"]["1"], 1_000);
+
+    out.iter().chain(&rest).for_each(|&id| replicas.restart(id).unwrap());
+    assert_eq!(caller.get(&format!("{path}?wait=60")).is(200)["status"], "committed");
+    scratch.json(&format!("retry {}", sent["id"].as_str().unwrap()), 0);
+    assert_eq!(scratch.balance("1:1"), (OPENING + 400, 0));
+    assert_eq!(scratch.json("audit", 0)["in_flight"], 0);
+    scratch.json("account close 0:500", 0);
+}
