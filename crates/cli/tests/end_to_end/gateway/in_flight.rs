@@ -11,17 +11,17 @@ fn a_commit_that_an_outage_catches_is_in_flight_everywhere_and_lands_when_that_e
     // However slow the machine, the vote is still fresh when the transfers are sent.
     scratch.create_shards(2, |rules| rules.standing_vote_ms = 600_000);
     let _dev = scratch.dev("");
-    let (caller, replicas) = (Caller::spending(&scratch, 0), scratch.replicas());
+    let (caller, replicas) = (Caller::spending(&scratch, 2), scratch.replicas());
     scratch.json("transfer --from 0:1=1.00 --to 1:1=1.00", 0);
-    scratch.json("account open 0:500", 0);
+    scratch.json("account open 0:5000", 0);
     scratch.json("transfer --from 1:3=1.00 --to 0:3=1.00", 0);
     let out = ["1-0", "1-3", "1-4"].map(replica);
     out.iter().for_each(|&id| replicas.pause(id).unwrap());
 
-    let posted = caller.post("/v1/transfers?wait=0", "rent", &payment("0:2", "1:2", 700)).is(202);
+    let posted = caller.post("/v1/transfers?wait=0", "rent", &payment("2:2", "1:2", 700)).is(202);
     let path = format!("/v1/transfers/{}", posted["id"].as_str().unwrap());
     eventually("the gateway says that it is in flight", || {
-        let request = caller.get(&path).is(202);
+        let request = caller.get(&path).is(200);
         request["status"] == "pending" && request["in_flight_to"] == json!([1])
     });
     let sent = scratch.json("transfer --from 0:1=3.00 --to 1:1=3.00 --timeout 4", 3);
@@ -30,7 +30,7 @@ fn a_commit_that_an_outage_catches_is_in_flight_everywhere_and_lands_when_that_e
 
     let careful = "transfer --from 0:1=5.00 --to 1:1=5.00 --full-vote";
     assert_eq!(scratch.abort_reason(careful), "shard_unavailable");
-    scratch.run("account close 0:500").exits(1).says("shard 1, which could still pay");
+    scratch.run("account close 0:5000").exits(1).says("shard 1, which could still pay");
 
     // A shard that has no quorum still has its state, until all of it is away.
     let rest = ["1-1", "1-2", "1-5", "1-6"].map(replica);
@@ -43,5 +43,5 @@ fn a_commit_that_an_outage_catches_is_in_flight_everywhere_and_lands_when_that_e
     scratch.json(&format!("retry {}", sent["id"].as_str().unwrap()), 0);
     assert_eq!(scratch.balance("1:1"), (OPENING + 400, 0));
     assert_eq!(scratch.json("audit", 0)["in_flight"], 0);
-    scratch.json("account close 0:500", 0);
+    scratch.json("account close 0:5000", 0);
 }

@@ -78,6 +78,8 @@ pub struct Costs {
     pub transfers: usize,
     /// By class of link and by kind.
     pub frames: BTreeMap<LinkClass, BTreeMap<String, Frames>>,
+    /// The messages in streams, by kind, until the last transfer had ended.
+    pub messages: BTreeMap<String, u64>,
     /// Those that were open at the end.
     pub connections: BTreeMap<LinkClass, usize>,
     /// Of all replicas.
@@ -170,6 +172,8 @@ impl fmt::Display for Costs {
             line(f, &format!("{whose} wake-ups"), effort.wake_ups)?;
             line(f, &format!("{whose} signatures"), effort.signatures)?;
         }
+        f.write_str("\nmessages in streams:")?;
+        self.messages.iter().try_for_each(|(kind, count)| write!(f, " {kind} {count}"))?;
         f.write_str("\nconnections:")?;
         self.connections.iter().try_for_each(|(class, count)| write!(f, " {class} {count}"))
     }

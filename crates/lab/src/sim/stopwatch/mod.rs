@@ -203,7 +203,7 @@ pub fn time_under(
         failed_share,
         reasons,
         per_second,
-        costs: Costs { transfers: played.len(), ..costs },
+        costs: Costs { transfers: played.len(), messages: sightings.messages(), ..costs },
         median: at(500, 1),
         cross_shard_median: at(500, 2),
         p99: at(990, 1),

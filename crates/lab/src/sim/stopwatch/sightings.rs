@@ -10,7 +10,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
-    mem,
+    mem::{self, Discriminant},
     sync::Arc,
     time::Duration,
 };
@@ -91,14 +91,17 @@ pub struct Sightings {
     /// By shard and height. The proposal of the latest view is taken for the final one.
     blocks: BTreeMap<(ShardId, u64), Proposal>,
     proofs: HashMap<Digest, BTreeMap<ShardId, Proof>>,
+    /// The name of each kind of message in streams, and how many were sent.
+    messages: HashMap<Discriminant<Message>, (String, u64)>,
     /// Filled by [`Self::take`].
     visits: HashMap<Digest, Vec<Visit>>,
 }
 
 impl Sightings {
     pub fn new(network: Arc<Network>) -> Self {
-        let (journeys, submitted, tickets, plans, blocks, proofs, visits) = Default::default();
-        Self { network, journeys, submitted, tickets, plans, blocks, proofs, visits }
+        let (journeys, submitted, tickets, plans, blocks, proofs, messages, visits) =
+            Default::default();
+        Self { network, journeys, submitted, tickets, plans, blocks, proofs, messages, visits }
     }
 
     /// Notes a frame as it is sent.
@@ -179,6 +182,11 @@ impl Sightings {
             }
         }
         all
+    }
+
+    /// How many messages of each kind were in streams.
+    pub fn messages(&self) -> BTreeMap<String, u64> {
+        self.messages.values().cloned().collect()
     }
 
     /// The steps of a transfer, in order. They add up to the time from `due` until `done`.
@@ -282,6 +290,11 @@ impl Sightings {
         from: ShardId,
         to: ShardId,
     ) -> Vec<(Digest, &'static str)> {
+        for message in &batch.messages {
+            let name =
+                || format!("{message:?}").chars().take_while(char::is_ascii_alphabetic).collect();
+            self.messages.entry(mem::discriminant(message)).or_insert_with(|| (name(), 0)).1 += 1;
+        }
         let transfer = |message: &Message| match message {
             &Message::Prepare { ticket, request, .. } => {
                 self.tickets.insert((from, to, ticket), request);
