@@ -156,7 +156,8 @@ impl<'a> Walk<'a> {
                 self.ticket = prepare;
                 self.note(&block.header, Event::Prepare);
             }
-            if messages(&block).any(|it| matches!(it.1, Message::Credit(it) if it.request == ours)) {
+            if messages(&block).any(|it| matches!(it.1, Message::Credit(it) if it.request == ours))
+            {
                 self.note(&block.header, Event::Credit);
             }
             let mut notices = block.inputs.notices.iter();

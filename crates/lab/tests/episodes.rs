@@ -66,6 +66,7 @@ fn an_outage_is_measured_on_the_transfers_that_avoid_it_and_on_those_that_it_cau
     assert_eq!((same.during.count, same.during.p99), (1, Some(130.0)));
     assert_eq!((same.outside.count, same.outside.p99), (1, Some(100.0)));
     assert_eq!((outage.caught, outage.stuck, outage.caught_with_healthy_home), (4, 3, 3));
+    assert_eq!((outage.left_waiting, outage.last_left_waiting_ms), (1, Some(0.0)));
     assert_eq!((outage.longest_hold_ms, outage.resolved_after_ms), (Some(5_200.0), Some(2_000.0)));
 }
 

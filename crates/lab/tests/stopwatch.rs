@@ -1,6 +1,7 @@
 //! Latency in the simulator, and where it goes.
 
 use tallyport_lab::{
+    faults::Faults,
     sim::stopwatch::{
         Conditions, Geography, LinkClass, Mishap, Path, Stage, Timed, Trouble, time_under,
     },
@@ -47,6 +48,15 @@ fn every_millisecond_is_accounted_for_and_a_seed_gives_the_same_ones() {
             assert!(blocks.iter().all(|step| step.us >= round_trip_us), "{timed}");
         }
     }
+}
+
+#[test]
+fn an_outage_leaves_in_flight_only_what_is_sent_in_its_first_two_seconds() {
+    let trouble = Trouble { faults: Some(Faults::ShardOutage), ..Trouble::default() };
+    let timed = timed_under(trouble, 20, 9.0);
+    let outage = timed.outage.as_ref().unwrap();
+    assert!(outage.left_waiting > 0 && outage.last_left_waiting_ms < Some(2_000.0), "{timed}");
+    assert!(outage.caught_with_healthy_home > outage.left_waiting, "{timed}");
 }
 
 #[test]

@@ -136,7 +136,7 @@ async fn look_up(
     if !is_wanted(&record.request.action) {
         return Err(Kind::NotFound.because(format!("request {id} is of another kind")));
     }
-    Ok(Json(Request::new(gateway.desk.network(), &record)))
+    Ok(Json(shown(gateway, &record)))
 }
 
 async fn find(gateway: &Gateway, id: RequestId, wait: Duration) -> Answer<Arc<Record>> {
@@ -148,11 +148,16 @@ pub fn not_here(id: RequestId) -> Problem {
         .because(format!("request {id} is not open here, and the network shows no decision on it"))
 }
 
-/// The answer to a `POST`. Its status alone tells a commit, an abort and neither apart.
-pub fn report(gateway: &Gateway, record: &Record) -> Response {
+fn shown(gateway: &Gateway, record: &Record) -> Request {
     let mut request = Request::new(gateway.desk.network(), record);
     let awaited = gateway.desk.in_flight_to(record);
     request.in_flight_to = awaited.map(|shards| shards.iter().map(|shard| shard.0).collect());
+    request
+}
+
+/// The answer to a `POST`. Its status alone tells a commit, an abort and neither apart.
+pub fn report(gateway: &Gateway, record: &Record) -> Response {
+    let request = shown(gateway, record);
     let location = [(LOCATION, request.location())];
     if let Some(reason) = request.reason {
         let Id(id) = request.id;

@@ -34,7 +34,12 @@ pub struct Outage {
     pub stuck: usize,
     /// How many of the caught have a healthy home.
     pub caught_with_healthy_home: usize,
-    /// The longest from sending one of those until a client saw its home at the block that decided
+    /// How many of those were stuck and never aborted. In an outage that is longer than the vote
+    /// deadline, they are the ones that home committed, and left in flight.
+    pub left_waiting: usize,
+    /// How far into the outage the last of these was sent.
+    pub last_left_waiting_ms: Option<f64>,
+    /// The longest from sending one with a healthy home until a client saw its home at the block that decided
     /// it, which ends the hold there. `None` if one was never decided.
     pub longest_hold_ms: Option<f64>,
     /// From the shard's return until all the caught had their outcome. `None` if some never did.
@@ -69,6 +74,10 @@ impl Outage {
             let home = trace.transfer(record.op)?.1.home(trace.size())?;
             (home != shard).then_some((record, home))
         });
+        let waiting = homed.clone().map(|(record, _)| record).filter(|&record| {
+            record.outcome != Outcome::Aborted && overlap_us(record) >= Some(STUCK_US)
+        });
+        let into_us = |record: &Record| Some(record.sent_us.saturating_sub(out_us.start));
         let first_seen_us = sightings(trace, history);
         let hold_us = |(record, home): (&Record, u16)| {
             let (seen, height) = (&first_seen_us[usize::from(home)], record.height(home)?);
@@ -85,6 +94,8 @@ impl Outage {
             caught: caught.len(),
             stuck: stuck.count(),
             caught_with_healthy_home: homed.clone().count(),
+            left_waiting: waiting.clone().count(),
+            last_left_waiting_ms: longest_ms(waiting.map(into_us)),
             longest_hold_ms: longest_ms(homed.map(hold_us)),
             resolved_after_ms: longest_ms(caught.iter().map(late_us)),
         })
@@ -129,6 +140,8 @@ impl fmt::Display for Outage {
         writeln!(f, "            those on stuck accounts: {}", self.avoiding_on_stuck_accounts)?;
         let (homed, hold) = (self.caught_with_healthy_home, Milliseconds(self.longest_hold_ms));
         writeln!(f, "            {caught} caught, {stuck} stuck, {homed} with a healthy home")?;
+        let (waiting, last) = (self.left_waiting, Milliseconds(self.last_left_waiting_ms));
+        writeln!(f, "            {waiting} of those left waiting, the last sent {last} into it")?;
         let resolved = Milliseconds(self.resolved_after_ms);
         writeln!(
             f,

@@ -4,6 +4,8 @@ use std::{
     collections::BTreeSet,
     fs,
     path::{Path, PathBuf},
+    thread,
+    time::Duration,
 };
 
 use serde_json::Value;
@@ -45,7 +47,8 @@ fn backup(folder: &NetworkFolder, kind: &str) -> Vec<PathBuf> {
 
 /// Waits until the shards have told each other all, and the backup has that.
 fn settle(scratch: &Scratch, folder: &NetworkFolder) {
-    // Acknowledgements take a few blocks.
+    // Heartbeats go on for up to four leases, and acknowledgements take a few blocks.
+    thread::sleep(Duration::from_millis(folder.network().rules().standing_vote_ms.into()) * 4);
     wait_for_backup(folder, height(scratch).unwrap() + 10);
 }
 
@@ -108,6 +111,8 @@ fn a_shard_that_lost_all_seven_disks_comes_back_with_all_that_it_certified() {
 
     // This time it stalls under load, with transfers undecided on both shards.
     LOST.replicas().take(3).for_each(|id| replicas.kill(id).unwrap());
+    // What is sent sooner than this may be committed on the shard's standing vote.
+    thread::sleep(Duration::from_secs(2));
     assert_eq!(scratch.abort_reason(stranded), "shard_unavailable");
     wait_for_backup(&folder, height(&scratch).unwrap());
     lose_every_disk(&scratch, &folder);

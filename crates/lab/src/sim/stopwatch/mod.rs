@@ -54,6 +54,7 @@ use self::{
 };
 use super::{print_events, scenario::aside, time::Time};
 use crate::{
+    episodes::Outage,
     history::{Outcome, Reason, Record},
     latency::{Latency, Milliseconds},
     service::{Second, Service},
@@ -103,6 +104,8 @@ pub struct Timed {
     pub reasons: BTreeMap<Reason, usize>,
     /// The run, second by second.
     pub per_second: Vec<Second>,
+    /// What a shard's outage did, if there was exactly one.
+    pub outage: Option<Outage>,
     /// What it cost.
     pub costs: Costs,
     /// The latency of all transfers.
@@ -190,6 +193,7 @@ pub fn time_under(
         let paths = paths.iter().filter(|(shards, _)| *shards >= least_shards);
         Path::at(per_mille, &Vec::from_iter(paths.map(|(_, steps)| &steps[..])))
     };
+    let absences = Vec::from_iter(blows.iter().filter_map(|blow| blow.absence()));
     let round_trip_ms = Some(f64::from(geography.round_trip_ms)).filter(|&ms| ms > 0.0);
     Ok(Timed {
         geography,
@@ -203,6 +207,7 @@ pub fn time_under(
         failed_share,
         reasons,
         per_second,
+        outage: Outage::measure(trace, &history, &absences),
         costs: Costs { transfers: played.len(), messages: sightings.messages(), ..costs },
         median: at(500, 1),
         cross_shard_median: at(500, 2),
@@ -344,6 +349,7 @@ impl fmt::Display for Timed {
         for second in self.per_second.iter().filter(|second| second.offered > 0) {
             write!(f, " {}", second.p99_ms.map_or("never".to_owned(), |ms| format!("{ms:.0}")))?;
         }
+        self.outage.iter().try_for_each(|it| write!(f, "\n{}", it.to_string().trim_end()))?;
         for (name, path) in [
             ("The median transfer", &self.median),
             ("The median cross-shard transfer", &self.cross_shard_median),

@@ -10,7 +10,7 @@ use tallyport_protocol::Network;
 
 use super::sites::{Health, place};
 use crate::{
-    faults::{Faults, Harm, REPLICAS, Target},
+    faults::{Absence, Faults, Harm, REPLICAS, Target},
     sim::{hosts::Hosts, time::Time},
 };
 
@@ -55,6 +55,17 @@ pub(super) struct Blow {
     pub health: Health,
     pub back_after_us: Option<u64>,
     pub most_out: usize,
+}
+
+impl Blow {
+    /// What it comes to, if it names its replica in advance.
+    pub(super) fn absence(&self) -> Option<Absence> {
+        let Self { at_us: from_us, shard, target: Target::Replica(index), .. } = *self else {
+            return None;
+        };
+        let until_us = self.back_after_us.map(|after_us| from_us + after_us);
+        Some(Absence { shard, index, harm: Harm::Pause, from_us, started_us: None, until_us })
+    }
 }
 
 impl Trouble {
