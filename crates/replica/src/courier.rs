@@ -243,7 +243,7 @@ impl Node {
             let acknowledgement = Box::new(self.chain.ledger().slice(source, 0, certificate));
             self.post.to_replica(sender, &PeerMessage::Slice(acknowledgement));
         }
-        if is_news(&slice, settled) {
+        if is_news(&slice, settled) && !self.inbox.has(sender, &slice) {
             let proposers @ [next, _] = self.next_proposers();
             let is_passed_on = is_direct && next != self.me.index;
             // A forgery passed on in our name would displace a true slice that we passed on.

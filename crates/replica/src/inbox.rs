@@ -27,6 +27,11 @@ impl Inbox {
         self.slices.entry(slice.delivery.source).or_default().insert(sender, slice);
     }
 
+    /// Whether the sender's last slice was this very one.
+    pub fn has(&self, sender: ReplicaId, slice: &Slice) -> bool {
+        self.slices.get(&slice.delivery.source).and_then(|its| its.get(&sender)) == Some(slice)
+    }
+
     pub fn suspect(&mut self, sender: ReplicaId, now: Duration) {
         self.suspects.insert(sender, now + SUSPICION);
     }

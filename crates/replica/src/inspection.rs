@@ -17,6 +17,7 @@ use tallyport_protocol::{
 };
 
 use crate::{
+    admission::{Account, Usage},
     chain::Finalized,
     node::{Done, Node},
     recovery::Record,
@@ -56,6 +57,8 @@ pub(crate) struct Vitals {
     pub backup_height: u64,
     pub clients: usize,
     pub archive: Health,
+    /// What each account has had of its time, and whether that account is resting.
+    pub usage: Vec<(Account, Usage, bool)>,
 }
 
 impl Node {
@@ -126,6 +129,7 @@ impl Node {
             log_backlog_bytes: self.log.backlog_bytes(),
             clients: self.sessions.len(),
             archive: self.history.health(),
+            usage: self.accounts.usage(self.clock.elapsed()),
         }
     }
 }

@@ -20,7 +20,7 @@
 //! | `pacemaker` | When to propose, and when to give up |
 //! | `courier`, `relay`, `service`, `statements` | Telling other shards and clients |
 //! | `recovery`, `checkpoint`, `storage`, `sync` | The disk, the backup, and catching up |
-//! | `quotas`, `meters`, `admission` | Sharing the replica's time and disk |
+//! | `admission` | Sharing the replica's time and disk |
 //! | `inspection`, `monitor` | What it says about itself |
 
 #![warn(clippy::disallowed_methods)]
@@ -33,7 +33,6 @@ mod courier;
 mod inbox;
 mod inspection;
 pub mod messages;
-mod meters;
 #[expect(clippy::disallowed_methods, reason = "only a real process has a monitor")]
 mod monitor;
 mod node;
@@ -43,7 +42,6 @@ mod parts;
 mod pool;
 #[expect(clippy::disallowed_methods, reason = "this plugs the real world in")]
 mod process;
-mod quotas;
 mod recovery;
 mod rehearsal;
 mod relay;

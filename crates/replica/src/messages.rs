@@ -4,6 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
+use parking_lot::Mutex;
+use strum::{EnumDiscriminants, FromRepr};
 use tallyport_archive::history::Custody;
 use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::{
@@ -31,7 +33,8 @@ pub enum Channel {
 }
 
 /// From one replica to another.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded, EnumDiscriminants)]
+#[strum_discriminants(name(Kind), vis(pub(crate)), derive(FromRepr))]
 pub enum PeerMessage {
     /// The engine's own bytes.
     Engine(Channel, Vec<u8>),
@@ -109,28 +112,10 @@ pub struct Proofs {
     pub proofs: Vec<DecisionProof>,
 }
 
-/// What a frame from another shard is for.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Errand {
-    Slice,
-    Notices,
-    /// A subscription to proofs, or some of them.
-    Proofs,
-}
-
-impl Errand {
-    /// A frame's first byte tells. Whatever is of no other kind counts as a slice.
-    pub fn of(frame: &[u8]) -> Self {
-        let is_like = |message: PeerMessage| frame.first() == encode(&message).first();
-        if is_like(PeerMessage::Notices(Vec::new())) {
-            Self::Notices
-        } else if is_like(PeerMessage::Proofs(Vec::new()))
-            || is_like(PeerMessage::Subscribe(Subscription::default()))
-        {
-            Self::Proofs
-        } else {
-            Self::Slice
-        }
+impl Kind {
+    /// The kind of message that a frame has, without decoding it.
+    pub fn of(frame: &[u8]) -> Option<Self> {
+        Self::from_repr(usize::from(*frame.first()?))
     }
 }
 
@@ -143,10 +128,24 @@ impl PeerMessage {
     }
 }
 
+/// Some frames.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Traffic {
+    pub frames: u64,
+    pub bytes: u64,
+}
+
+impl Traffic {
+    pub fn since(self, earlier: Self) -> Self {
+        Self { frames: self.frames - earlier.frames, bytes: self.bytes - earlier.bytes }
+    }
+}
+
 /// Encodes and sends.
 #[derive(Clone)]
 pub(crate) struct Post {
     me: ReplicaId,
+    sent: Arc<Mutex<Traffic>>,
     send: Arc<dyn Fn(Peer, Bytes) + Send + Sync>,
     connect: Arc<dyn Fn(ReplicaId) + Send + Sync>,
     slow: Arc<dyn Fn(ClientId, Duration) + Send + Sync>,
@@ -156,10 +155,22 @@ pub(crate) struct Post {
 impl Post {
     pub fn new(me: ReplicaId, links: impl Links) -> Self {
         let (sender, dialler, slower) = (links.clone(), links.clone(), links.clone());
-        let send = Arc::new(move |to, frame| sender.send(to, frame));
+        let sent = Arc::<Mutex<Traffic>>::default();
+        let count = sent.clone();
+        let send = Arc::new(move |to, frame: Bytes| {
+            let mut count = count.lock();
+            (count.frames, count.bytes) = (count.frames + 1, count.bytes + frame.len() as u64);
+            drop(count);
+            sender.send(to, frame);
+        });
         let connect = Arc::new(move |to| dialler.connect(to));
         let slow = Arc::new(move |client, by| slower.slow(client, by));
-        Self { me, send, connect, slow, doze: Arc::new(move |duration| links.doze(duration)) }
+        Self { me, sent, send, connect, slow, doze: Arc::new(move |duration| links.doze(duration)) }
+    }
+
+    /// All that has been sent so far.
+    pub fn sent(&self) -> Traffic {
+        *self.sent.lock()
     }
 
     /// See [`Links::connect`].

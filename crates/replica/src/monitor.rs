@@ -9,7 +9,7 @@
 //! Anything less is a 503 that says why. The port is a task on the replica's one thread, and the
 //! loop answers on its next tick, so a replica that nobody asks pays only for a listening socket.
 
-use std::{convert::Infallible, fmt, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, fmt, time::Duration};
 
 use futures::{
     StreamExt,
@@ -31,7 +31,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::inspection::Vitals;
+use crate::{admission::Usage, inspection::Vitals};
 
 /// How many connections are served at once. The rest wait in the kernel.
 const CONNECTIONS: usize = 8;
@@ -176,7 +176,29 @@ impl Collector for Vitals {
         out.gauges("caught", "Peers that it can prove to have equivocated", "liar", caught)?;
         let waiting = self.unacknowledged.iter().map(|(to, batches)| (to.to_string(), *batches));
         out.gauges("unacknowledged_batches", "Sent to a shard, and not taken", "to", waiting)?;
+        self.encode_usage(out)?;
         out.waits("wait_seconds", "From an id's time to its decision, sampled once a block", work)
+    }
+}
+
+impl Vitals {
+    fn encode_usage(&self, out: &mut Exposition<'_>) -> fmt::Result {
+        let by_kind = |figure: fn(&Usage) -> f64| {
+            let mut sums = BTreeMap::new();
+            for (account, usage, _) in &self.usage {
+                *sums.entry(account.kind()).or_default() += figure(usage);
+            }
+            sums
+        };
+        let time = by_kind(|usage| usage.time.as_secs_f64());
+        out.counters("charged_seconds", "Time that senders' work has taken", time)?;
+        let deferred = by_kind(|usage| usage.deferred as f64);
+        out.counters("deferred_frames", "Came while their sender was over its share", deferred)?;
+        let dropped = by_kind(|usage| usage.dropped as f64);
+        out.counters("dropped_frames", "Found their sender's queue full", dropped)?;
+        let resting = self.usage.iter().filter(|(.., is_resting)| *is_resting);
+        let resting = resting.map(|(account, ..)| (account.to_string(), 1));
+        out.gauges("held_back", "Senders that are over their share of its time", "sender", resting)
     }
 }
 
@@ -203,6 +225,15 @@ impl Exposition<'_> {
     fn counter(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
         let mut counter = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
         counter.encode_counter::<NoLabelSet, _, u64>(&value, None)
+    }
+
+    fn counters(&mut self, name: &str, help: &str, values: BTreeMap<&str, f64>) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+        values.into_iter().try_for_each(|(kind, value)| {
+            family
+                .encode_family(&[("kind", kind)])?
+                .encode_counter::<NoLabelSet, _, u64>(&value, None)
+        })
     }
 
     fn waits(&mut self, name: &str, help: &str, work: &Work) -> fmt::Result {

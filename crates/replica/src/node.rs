@@ -1,11 +1,11 @@
 //! The replica's one loop: take an event, then do whatever has become possible.
 
-use std::{future::poll_fn, iter, mem, ops::Range, sync::Arc, task::Poll, time::Duration};
+use std::{future::poll_fn, mem, ops::Range, sync::Arc, task::Poll, time::Duration};
 
 use futures::{
     FutureExt, StreamExt,
     channel::mpsc,
-    future::{BoxFuture, pending},
+    future::{BoxFuture, pending, ready},
     stream::FuturesUnordered,
 };
 use rand::{RngExt, SeedableRng};
@@ -17,27 +17,26 @@ use tallyport_archive::{
 use tallyport_ledger::Admission;
 use tallyport_net::{ClientId, Clock, Event, Events, Links, Peer};
 use tallyport_protocol::{
-    Digest, Network, Nonce, REPLICAS, ReplicaId, ShardId, SignedVote, TagKeys, Work,
+    Digest, Network, Nonce, REPLICAS, ReplicaId, ShardId, SignedVote, TagKeys, Work, decode,
 };
 use tallyport_store::{Disk, Log, Position};
 use tokio::runtime::Handle;
 
 use crate::{
     Error, Limits, Parts, Probes, Proposer, Signer,
+    admission::{Accounts, Metered},
     chain::{Chain, Finalized},
     checkpoint::Checkpoints,
     consensus::{
         Ballots, Consensus, Watch,
         engine::{self, Call, Engine, Journal},
     },
-    courier::Courier,
+    courier::{Courier, SLICE_BYTES},
     inbox::Inbox,
     messages::{Channel, PeerMessage, Post, read_vote},
-    meters::{Asker, Metered, Meters},
     notices,
     pacemaker::{Bench, Clocks, Pace, Timeouts},
     pool::Pool,
-    quotas::Quotas,
     recovery::{self, Recovered},
     rehearsal::Rehearsals,
     relay::proofs::{Collector, Subscribers},
@@ -53,8 +52,9 @@ const TICK: Duration = Duration::from_millis(100);
 /// An alarm is not set again for less than this.
 const ALARM_SLACK: Duration = Duration::from_millis(1);
 
-/// How many events are handled before the engine and the disk get a turn.
-const BURST: usize = 64;
+/// In one turn, at most so many events are taken from the links, or so many bytes and one frame.
+const BURST: usize = 256;
+const BURST_BYTES: usize = 256 << 10;
 
 /// How many such turns pass, at most, before the links get one.
 const TURNS_BETWEEN_YIELDS: u64 = 16;
@@ -106,8 +106,7 @@ pub(crate) struct Node {
     pub subscribers: Subscribers,
     pub sessions: Sessions,
     pub pulse: Pulse,
-    pub quotas: Quotas,
-    pub meters: Meters,
+    pub accounts: Accounts,
     pub probes: Probes,
     pub work: Work,
 
@@ -194,8 +193,7 @@ impl Node {
             pulse: Pulse::new(me.index),
             probes: parts.probes,
             work: Work::default(),
-            quotas: Quotas::default(),
-            meters: Meters::default(),
+            accounts: Accounts::new(),
             fetcher: Fetcher::default(),
             downloads: Downloads::default(),
             exports: Exports::default(),
@@ -229,7 +227,7 @@ impl Node {
             while let Ok(call) = calls.try_recv() {
                 self.on_call(call);
             }
-            let wake = self.advance();
+            let wake = self.advance().min(self.accounts.due().unwrap_or(Duration::MAX));
             if let Some(turn) = self.consensus.turn.take().or_else(|| self.turn_ahead()) {
                 self.gather(&mut events).await;
                 self.take_turn(turn).await;
@@ -241,6 +239,7 @@ impl Node {
             let now = self.clock.elapsed();
             let doze = self.doze_time().unwrap_or_default().min(wake).saturating_sub(now);
             self.post.doze(doze.min(self.longest_doze()));
+            let is_busy = self.accounts.due().is_some_and(|due| due <= now);
             tokio::select! {
                 biased;
                 Some(call) = calls.next() => self.on_call(call),
@@ -250,22 +249,33 @@ impl Node {
                 },
                 event = events.recv() => {
                     let Some(event) = event else { break };
-                    self.on_event(event);
+                    self.receive(event);
                     self.take_events(&mut events);
+                }
+                () = ready(()), if is_busy => {
+                    self.handle_events();
                 }
                 () = &mut alarm.1 => alarm.0 = Duration::MAX,
             }
-            if turn % TURNS_BETWEEN_YIELDS == 0 {
+            if is_busy || turn % TURNS_BETWEEN_YIELDS == 0 {
                 yield_now().await;
             }
         }
         Error::Stopped("network")
     }
 
-    /// Handles a burst of the events that are waiting, and returns whether there were any.
+    /// Queues a burst of the events that are waiting, handles some, and returns whether it did.
     fn take_events(&mut self, events: &mut Events) -> bool {
-        let waiting = iter::from_fn(|| events.try_recv().ok()).take(BURST);
-        waiting.map(|event| self.on_event(event)).count() > 0
+        let mut bytes = 0;
+        for _ in 0..BURST {
+            let Ok(event) = events.try_recv() else { break };
+            bytes += if let Event::Frame(_, frame) = &event { frame.len() } else { 0 };
+            self.receive(event);
+            if bytes >= BURST_BYTES {
+                break;
+            }
+        }
+        self.handle_events()
     }
 
     /// Lets the links hand over what has reached the machine, until they have twice had nothing. A
@@ -313,7 +323,7 @@ impl Node {
     }
 
     /// A frame that does not decode is dropped like one that was lost.
-    fn on_event(&mut self, event: Event) {
+    pub(crate) fn on_event(&mut self, event: Event) {
         match event {
             Event::Joined(client, rights) => _ = self.sessions.insert(client, Session::new(rights)),
             Event::Left(Peer::Client(client)) => {
@@ -330,19 +340,13 @@ impl Node {
             }
             Event::Frame(Peer::Client(client), frame) => self.on_client(client, &frame),
             Event::Frame(Peer::Replica(sender), frame) if sender.shard != self.me.shard => {
-                let (timing, now) = (self.network.timing(), self.clock.elapsed());
-                if self.quotas.allow_outsider(sender, &frame, timing, now)
-                    && let Some(message) = self.decode_from(sender, &frame)
-                {
+                if let Some(Ok(message)) = (frame.len() <= SLICE_BYTES).then(|| decode(&frame)) {
                     self.on_outsider(sender, message, frame.len());
                 }
             }
             Event::Frame(Peer::Replica(sender), frame) => {
-                if let Some(message) = self.decode_from(sender, &frame)
-                    && sender != self.me
-                {
-                    let asker = Asker::peer(sender.index, &message);
-                    self.metered(asker, |node| node.on_peer(sender.index, message, frame.len()));
+                if let Some(message) = decode(&frame).ok().filter(|_| sender != self.me) {
+                    self.on_peer(sender.index, message, frame.len());
                 }
             }
         }
@@ -362,9 +366,6 @@ impl Node {
 
     fn on_peer(&mut self, peer: u8, message: PeerMessage, frame_bytes: usize) {
         let now = self.clock.elapsed();
-        if !self.quotas.allow_peer(peer, &message, now) {
-            return;
-        }
         match message {
             PeerMessage::Engine(channel, bytes) => {
                 if channel == Channel::Votes

@@ -46,6 +46,9 @@ const PROBATION: Duration = Duration::from_secs(2);
 /// For how long it is closed instead, if it is for a peer's copies. The client has others to ask.
 const CLOSURE: Duration = Duration::from_secs(60);
 
+/// A correct client repeats a request to one replica no more often than this.
+const ECHO: Duration = Duration::from_secs(1);
+
 /// A cooperative, and the peer that passed its requests on, if any.
 type LaneId = (CooperativeId, Option<u8>);
 
@@ -64,12 +67,16 @@ struct Lane {
     requests: BTreeMap<RequestId, Box<SignedRequest>>,
     weight: u32,
     suspect_until: Duration,
+    /// The requests that have been repeated lately, and until when that is remembered.
+    repeated: (BTreeSet<RequestId>, Duration),
 }
 
 /// What a lane made of a request.
 pub(crate) enum Arrival {
     New,
     Repeated,
+    /// Within [`ECHO`] of the last time. Passing such copies on could fill the links that votes need.
+    RepeatedAgain,
     Refused,
 }
 
@@ -109,7 +116,10 @@ impl Pool {
             // not be lighter, or its cooperative could make room for new requests without end.
             Entry::Occupied(mut old) if old.get().request.weight() == weight => {
                 **old.get_mut() = signed;
-                Arrival::Repeated
+                if lane.repeated.1 <= now {
+                    lane.repeated = (BTreeSet::new(), now + ECHO);
+                }
+                if lane.repeated.0.insert(id) { Arrival::Repeated } else { Arrival::RepeatedAgain }
             }
             _ => Arrival::Refused,
         }

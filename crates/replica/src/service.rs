@@ -38,8 +38,8 @@ const ANNOUNCED_PROOFS: usize = 8_192;
 /// A client keeps its queue shorter than this, so an older request has been left behind.
 const OVERDUE_MS: u64 = 2_500;
 
-/// What a client is charged for a request that was not new or had no room, and for a read beyond its
-/// limits. Each of its cooperatives can waste 10,000 a second before its links are slowed.
+/// What a client's links are charged for a request that was not new, and for a request, a read or a
+/// kibibyte that had no room. Each of its cooperatives can waste 10,000 a second before its links are slowed.
 const WASTE: Duration = Duration::from_micros(100);
 
 pub(crate) type Sessions = BTreeMap<ClientId, Session>;
@@ -71,10 +71,7 @@ impl Node {
     pub(crate) fn on_client(&mut self, client: ClientId, frame: &[u8]) {
         let (is_voting, now) = (self.consensus.is_voting(), self.clock.elapsed());
         let Some(session) = self.sessions.get_mut(&client) else { return };
-        let is_allowed = self.quotas.allow_frame(&session.rights, frame.len(), now);
-        let Some(Ok(message)) = is_allowed.then(|| ToReplica::from_frame(frame)) else {
-            return;
-        };
+        let Ok(message) = ToReplica::from_frame(frame) else { return };
         match message {
             ToReplica::Follow(follows) => session.follows = follows,
             ToReplica::Relay(true) => self.collector.serve(client, &session.rights.cooperatives),
@@ -103,7 +100,7 @@ impl Node {
             ToReplica::Lead(serial) => self.pulse.asked(client, serial),
             ToReplica::IsUnused(serial, key)
                 if is_voting
-                    && self.quotas.allow(&session.rights, key.submitter, now)
+                    && session.rights.may_read(key.submitter)
                     && matches!(
                         self.chain.ledger().settled().admission(key, 0),
                         Some(Admission::Fresh | Admission::Premature)
@@ -140,7 +137,7 @@ impl Node {
 
     fn read(&mut self, client: ClientId, read: Read, now: Duration) {
         let Some(session) = self.sessions.get_mut(&client) else { return };
-        if !self.quotas.allow(&session.rights, read.account.cooperative, now)
+        if !session.rights.may_read(read.account.cooperative)
             || session.reads.len() == WAITING_READS
         {
             self.post.to_client(client, &ToClient::Unavailable(read.serial));
@@ -153,7 +150,7 @@ impl Node {
     }
 
     /// Refusing costs nearly as much as accepting, so a client that heeds no refusal is left unread.
-    fn charge_for_waste(&self, client: ClientId, count: usize) {
+    pub(crate) fn charge_for_waste(&self, client: ClientId, count: usize) {
         if let Some(session) = self.sessions.get(&client).filter(|_| count > 0) {
             let cooperatives = session.rights.cooperatives.len().max(1);
             self.post.slow(client, WASTE * count as u32 / cooperatives as u32);
@@ -178,11 +175,8 @@ impl Node {
                         wasted -= 1;
                         passed_on.extend(copy);
                     }
-                    Arrival::Repeated => {
-                        passed_on.extend(
-                            copy.filter(|copy| self.quotas.allow_repeat(&copy.request, now)),
-                        );
-                    }
+                    Arrival::Repeated => passed_on.extend(copy),
+                    Arrival::RepeatedAgain => {}
                     Arrival::Refused => busy.push(key),
                 },
                 Some(Admission::Premature) => busy.push(key),

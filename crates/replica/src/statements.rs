@@ -20,7 +20,7 @@ use tallyport_protocol::{
 };
 
 use crate::{
-    meters::Asker,
+    admission::Account,
     node::{Done, Node},
     service::Session,
 };
@@ -43,7 +43,7 @@ pub(crate) struct Readers {
 pub(crate) struct Reading {
     client: ClientId,
     serial: Serial,
-    asker: Option<Asker>,
+    asker: Account,
     request: EntriesRequest,
     wanted: Range<u64>,
     /// The count and the catalog, as of one block.
@@ -85,7 +85,7 @@ impl Node {
 
     fn answer_reader(&mut self, client: ClientId, serial: Serial, request: EntriesRequest) {
         let Some(session) = self.sessions.get(&client) else { return };
-        let asker = Asker::client(&session.rights, request.cooperative);
+        let asker = Account::client(&session.rights, request.cooperative);
         if !self.metered(asker, |node| node.excerpt(asker, client, serial, request)) {
             self.post.to_client(client, &ToClient::Unavailable(serial));
         }
@@ -93,7 +93,7 @@ impl Node {
 
     fn excerpt(
         &mut self,
-        asker: Option<Asker>,
+        asker: Account,
         client: ClientId,
         serial: Serial,
         request: EntriesRequest,
@@ -116,9 +116,9 @@ impl Node {
         let Reading { client, serial, asker, .. } = reading;
         let Some(Session { readers, .. }) = self.sessions.get_mut(&client) else { return };
         readers.reading -= usize::from(reading.reach == Reach::Disk);
-        let has_room = |&reach: &Reach| match reach {
-            Reach::Store => self.meters.may_go_to_the_store(asker),
-            _ => readers.reading < READING,
+        let has_room = |&reach: &Reach| {
+            self.accounts.has_room(asker, reach)
+                && (reach != Reach::Disk || readers.reading < READING)
         };
         let answer = match (entries, reading.reach.further().filter(has_room)) {
             (Entries::Proved(extracts), _) => {

@@ -16,7 +16,6 @@
 use std::{
     cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
-    mem,
 };
 
 use futures::FutureExt;
@@ -30,8 +29,9 @@ use tallyport_protocol::{
 };
 
 use crate::{
-    meters::Asker,
+    admission::Account,
     node::{Done, Node},
+    service::Session,
 };
 
 /// How many of one client's lookups may be with the disk at once.
@@ -77,7 +77,7 @@ impl Waiting {
 /// A lookup under way.
 pub(crate) struct Search {
     client: ClientId,
-    asker: Option<Asker>,
+    asker: Account,
     bodies: Bodies,
     reach: Reach,
     /// The ledger's when the search began.
@@ -89,14 +89,10 @@ pub(crate) struct Search {
 impl Node {
     pub(super) fn look_up(&mut self, client: ClientId, mut keys: Vec<RequestKey>, bodies: Bodies) {
         let Some(session) = self.sessions.get_mut(&client) else { return };
-        let (is_able, now) = (self.consensus.is_voting(), self.clock.elapsed());
-        keys.retain(|key| is_able && self.quotas.allow(&session.rights, key.submitter, now));
+        keys.retain(|key| self.consensus.is_voting() && session.rights.may_read(key.submitter));
         let Some(first) = keys.first() else { return };
-        let (asker, mut unheard) = (Asker::client(&session.rights, first.submitter), keys);
-        self.metered(asker, |node| {
-            node.begin_search(client, asker, mem::take(&mut unheard), bodies, Reach::Memory);
-        });
-        self.put_off(client, unheard, Reach::Memory, bodies);
+        let asker = Account::client(&session.rights, first.submitter);
+        self.begin_search(client, asker, keys, bodies, Reach::Memory);
     }
 
     /// Goes on with all the waiting ids for which there is now room, and time.
@@ -108,10 +104,10 @@ impl Node {
     }
 
     fn resume_lookups_of(&mut self, client: ClientId) {
-        for reach in [Reach::Store, Reach::Disk, Reach::Memory] {
+        for reach in [Reach::Store, Reach::Disk] {
             let Some(session) = self.sessions.get(&client) else { return };
             let Some(first) = session.waiting.first(reach) else { continue };
-            let asker = Asker::client(&session.rights, first.submitter);
+            let asker = Account::client(&session.rights, first.submitter);
             if self.consensus.is_voting() && self.has_room(client, asker, reach) {
                 self.metered(asker, |node| {
                     let Some(session) = node.sessions.get_mut(&client) else { return };
@@ -126,18 +122,15 @@ impl Node {
         self.sessions.entry(client).and_modify(|session| session.waiting.add(keys, reach, bodies));
     }
 
-    fn has_room(&self, client: ClientId, asker: Option<Asker>, reach: Reach) -> bool {
-        self.sessions.get(&client).is_some_and(|session| match reach {
-            Reach::Memory => true,
-            Reach::Disk => session.lookups < LOOKUPS,
-            Reach::Store => self.meters.may_go_to_the_store(asker),
-        })
+    fn has_room(&self, client: ClientId, asker: Account, reach: Reach) -> bool {
+        let has_room = |session: &Session| reach != Reach::Disk || session.lookups < LOOKUPS;
+        self.sessions.get(&client).is_some_and(has_room) && self.accounts.has_room(asker, reach)
     }
 
     fn begin_search(
         &mut self,
         client: ClientId,
-        asker: Option<Asker>,
+        asker: Account,
         mut keys: Vec<RequestKey>,
         bodies: Bodies,
         reach: Reach,

@@ -8,9 +8,9 @@ use tallyport_protocol::{Block, Certificate, Digest, REPLICAS, SignatureBatch, d
 
 use super::next_peer;
 use crate::{
+    admission::Account,
     chain::WORKING_DEPTH,
     messages::{PeerMessage, Post},
-    meters::Asker,
     node::{Done, Node},
     recovery::Record,
     unvouched,
@@ -174,7 +174,7 @@ impl Node {
             }
             Ok(Done::Chain(peer))
         };
-        self.answer_later(Some(Asker::Peer(peer)), answer);
+        self.answer_later(Account::Peer(peer), answer);
     }
 
     pub(crate) fn chain_answered(&mut self, peer: u8) {

@@ -6,8 +6,8 @@ use tallyport_protocol::REPLICAS;
 
 use crate::{
     Error,
+    admission::Account,
     messages::PeerMessage,
-    meters::Asker,
     node::{Done, Node},
 };
 
@@ -43,7 +43,7 @@ impl Node {
         }
         let (history, catalog) = (self.history.clone(), self.chain.ledger().catalog().clone());
         let offer = async move { Done::Offered(peer, history.offer(&catalog, want).await) };
-        self.read_history(Some(Asker::Peer(peer)), Reach::Store, offer);
+        self.read_history(Account::Peer(peer), Reach::Store, offer);
     }
 
     pub(crate) fn send_history(&mut self, peer: u8, offer: Offer) {

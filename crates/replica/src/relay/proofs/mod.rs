@@ -58,15 +58,13 @@ impl Node {
         if keys.is_empty() || !self.consensus.is_voting() {
             return;
         }
-        self.metered_relay(relay, |node| {
-            let lookup = node.history.look_up(node.chain.ledger().catalog(), keys, Reach::Memory);
-            let found = lookup.now_or_never().expect("a read of memory never waits").found;
-            let blocks = found.into_iter().map(|(finality, proofs)| Proofs { finality, proofs });
-            let blocks = Vec::from_iter(blocks);
-            if !blocks.is_empty() {
-                node.post.to_replica(relay, &PeerMessage::Proofs(blocks));
-            }
-        });
+        let lookup = self.history.look_up(self.chain.ledger().catalog(), keys, Reach::Memory);
+        let found = lookup.now_or_never().expect("a read of memory never waits").found;
+        let blocks = found.into_iter().map(|(finality, proofs)| Proofs { finality, proofs });
+        let blocks = Vec::from_iter(blocks);
+        if !blocks.is_empty() {
+            self.post.to_replica(relay, &PeerMessage::Proofs(blocks));
+        }
     }
 
     /// Does what the collector has to do, and returns when to look again.
