@@ -243,7 +243,9 @@ impl Node {
             let acknowledgement = Box::new(self.chain.ledger().slice(source, 0, certificate));
             self.post.to_replica(sender, &PeerMessage::Slice(acknowledgement));
         }
-        if is_news(&slice, settled) && !self.inbox.has(sender, &slice) {
+        // So a liar can have us pass on only one slice for each of its shard's blocks.
+        let is_stale = is_direct && self.inbox.has_as_late(sender, &slice);
+        if is_news(&slice, settled) && !is_stale {
             let proposers @ [next, _] = self.next_proposers();
             let is_passed_on = is_direct && next != self.me.index;
             // A forgery passed on in our name would displace a true slice that we passed on.

@@ -27,9 +27,11 @@ impl Inbox {
         self.slices.entry(slice.delivery.source).or_default().insert(sender, slice);
     }
 
-    /// Whether the sender's last slice was this very one.
-    pub fn has(&self, sender: ReplicaId, slice: &Slice) -> bool {
-        self.slices.get(&slice.delivery.source).and_then(|its| its.get(&sender)) == Some(slice)
+    /// Whether the sender's last slice was of this one's block, or of a later block.
+    pub fn has_as_late(&self, sender: ReplicaId, slice: &Slice) -> bool {
+        let height = |slice: &Slice| slice.proof.certified.header.height;
+        let last = self.slices.get(&slice.delivery.source).and_then(|its| its.get(&sender));
+        last.is_some_and(|last| height(last) >= height(slice))
     }
 
     pub fn suspect(&mut self, sender: ReplicaId, now: Duration) {

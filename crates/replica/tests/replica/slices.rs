@@ -40,8 +40,7 @@ async fn passed_on(stage: &mut Stage, sender: u8, copies: usize) -> usize {
 #[tokio::test(start_paused = true)]
 async fn attack_26_a_liar_of_another_shard_repeats_a_true_slice_without_end() {
     let mut stage = Stage::new().await;
-    let blocks_a_second = 1_000_usize.div_ceil(stage.network.timing().block_interval_ms as usize);
-    assert_eq!(passed_on(&mut stage, 2, 1_000).await, blocks_a_second);
+    assert_eq!(passed_on(&mut stage, 2, 1_000).await, 1);
     assert_eq!(passed_on(&mut stage, 3, 1).await, 1, "a correct replica is still heard");
 }
 
