@@ -23,6 +23,10 @@ use crate::{
 const FRAME: Duration = Duration::from_micros(5);
 const BYTE: Duration = Duration::from_nanos(5);
 
+/// What a replica of another shard pays for each frame that it makes us send. There are many liars
+/// among those, and they must not multiply their frames through us.
+const FRAME_FOR_AN_OUTSIDER: Duration = Duration::from_micros(400);
+
 /// Jobs are done for this long before the engine, the disk and the links get a turn.
 const TURN: Duration = Duration::from_millis(2);
 
@@ -112,8 +116,8 @@ impl Accounts {
 }
 
 impl Traffic {
-    fn cost(self) -> Duration {
-        FRAME * self.frames as u32 + BYTE * self.bytes as u32
+    fn cost(self, frame: Duration) -> Duration {
+        frame * self.frames as u32 + BYTE * self.bytes as u32
     }
 }
 
@@ -151,8 +155,8 @@ impl Node {
             && let Some((account, (event, part))) = self.accounts.scheduler.pop(now)
         {
             let bytes = if let Event::Frame(_, frame) = &event { frame.len() as u64 } else { 0 };
-            let cost = self.measure(&mut now, |node| node.on_event(event));
-            let cost = cost + Traffic { frames: 1, bytes }.cost();
+            let cost = self.measure(account, &mut now, |node| node.on_event(event));
+            let cost = cost + Traffic { frames: 1, bytes }.cost(FRAME);
             self.accounts.scheduler.charge(account, cost / part, now);
             spent += cost;
         }
@@ -169,7 +173,7 @@ impl Node {
         if self.accounts.scheduler.is_resting(account, now) {
             return false;
         }
-        let cost = self.measure(&mut now, work);
+        let cost = self.measure(account, &mut now, work);
         self.accounts.scheduler.charge(account, cost, now);
         true
     }
@@ -199,19 +203,25 @@ impl Node {
     pub(crate) fn on_metered(&mut self, Metered { account, reach, cost, done }: Metered) {
         *self.accounts.unfinished(account, reach) -= 1;
         let mut now = self.clock.elapsed();
-        let cost = cost + self.measure(&mut now, |node| node.on_done(done));
+        let cost = cost + self.measure(account, &mut now, |node| node.on_done(done));
         self.accounts.scheduler.charge(account, cost, now);
     }
 
     /// Does some work, moves `now` on, and returns the cost. The time is capped, since the process
     /// may have been paused.
-    fn measure(&mut self, now: &mut Duration, work: impl FnOnce(&mut Self)) -> Duration {
+    fn measure(
+        &mut self,
+        account: Account,
+        now: &mut Duration,
+        work: impl FnOnce(&mut Self),
+    ) -> Duration {
         let (began, sent) = (*now, self.post.sent());
         self.accounts.is_charging = true;
         work(self);
         self.accounts.is_charging = false;
         *now = self.clock.elapsed();
-        (*now - began).min(SAVINGS) + self.post.sent().since(sent).cost()
+        let frame = if let Account::Outsider(_) = account { FRAME_FOR_AN_OUTSIDER } else { FRAME };
+        (*now - began).min(SAVINGS) + self.post.sent().since(sent).cost(frame)
     }
 
     fn timed(

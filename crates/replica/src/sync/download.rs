@@ -27,7 +27,7 @@ use crate::{messages::PeerMessage, node::Node};
 const FIRST_TIME_BUDGET: Duration = Duration::from_secs(2);
 const FIRST_BYTE_BUDGET: u64 = 64 << 20;
 
-/// After this long a question is put again. It may have been beyond our quota.
+/// After this long a question is put again. It may have been lost.
 const FIRST_PATIENCE: Duration = Duration::from_millis(250);
 
 /// For how long a try runs before another may begin beside it.

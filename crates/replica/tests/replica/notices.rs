@@ -85,7 +85,7 @@ async fn a_stray_notice_is_passed_on_only_if_its_home_sent_it_and_only_so_often(
         (OTHER.replica(2), 1, 1, 2),
         (OTHER.replica(2), 0, 1, 0),
         (ME.shard.replica(2), 1, 1, 0),
-        (OTHER.replica(3), 1, 1_000, 2 * 250),
+        (OTHER.replica(3), 1, 1_000, 2 * 249),
     ] {
         (0..copies).for_each(|_| stage.deliver(Peer::Replica(sender), word_of(submitter)));
         assert_eq!(told(&mut stage, 1).await.len(), passed_on, "from {sender}");
