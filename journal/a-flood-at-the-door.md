@@ -1,5 +1,7 @@
 # A flood at the door
 
+**Superseded** by [one scheduler](one-scheduler.md), but for the links' own meter and the charge for waste.
+
 **The problem.** One cooperative sends each replica of the busiest shard 20,000 transfers, as many
 retries and as many reads a second (`--flood`). Lanes and shares kept it out of the others' place in a
 block, and their p99 still went from about 300 ms to 2,100.

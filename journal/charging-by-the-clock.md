@@ -1,5 +1,7 @@
 # Charging by the clock
 
+**Superseded** by [one scheduler](one-scheduler.md), but for the links' own meter and the charge for waste.
+
 **The problem.** [Quotas](a-flood-at-the-door.md) count questions, but the asker chooses what each costs.
 Reviewing the code as an attacker, we found [several floods](bugs.md) that stayed inside them and still
 stalled a shard: a 16 MB proposal asked for again and again, long chains of false signatures, and frames
