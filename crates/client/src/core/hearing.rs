@@ -134,7 +134,7 @@ impl Core {
         }
         let is_relayed = shard != from.shard;
         if !is_relayed {
-            self.routes.delivered(from, height);
+            self.routes.delivered(now, from, height);
         }
         proofs.retain(|proof| self.waits.wants(shard, &proof.decision));
         if proofs.is_empty() {

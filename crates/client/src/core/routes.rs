@@ -6,7 +6,8 @@
 //! pay with blocks that have nothing of use, so both are also replaced when only others are ever first.
 //!
 //! A client whose cooperatives share a home follows no other shard. One of the two is then its
-//! [relay](super::relay), and gives way to the other much sooner.
+//! [relay](super::relay), and gives way to the other much sooner. While decisions come on time, it
+//! follows the relay alone.
 
 mod relaying;
 mod soundings;
@@ -59,6 +60,8 @@ pub struct Routes {
     pub visits: Visits,
     /// Present if the client talks only to its home.
     relay: Option<Relay>,
+    /// Until when it follows a second replica there.
+    alert_until: Moment,
     timing: Timing,
     shards: Vec<Route>,
     /// Replicas that were followed in another's place since this was last taken.
@@ -96,6 +99,8 @@ struct Followed {
     replica: ReplicaId,
     /// The height of a block that another replica has delivered and this one has not, and since when.
     debt: Option<(u64, Moment)>,
+    /// When it last delivered a block.
+    heard: Moment,
 }
 
 impl Routes {
@@ -106,6 +111,7 @@ impl Routes {
             outbox: Outbox::default(),
             visits: Visits::default(),
             relay: only_home.map(|home| Relay::new(home, network.timing())),
+            alert_until: Moment::ZERO,
             timing: network.timing().clone(),
             shards: shards.collect(),
             replacements: BTreeMap::new(),
@@ -117,11 +123,14 @@ impl Routes {
         if self.is_abroad(shard) {
             return;
         }
+        if self.rest_standby(now) {
+            return self.keep_relay(now);
+        }
         let route = &mut self.shards[shard.index()];
         while route.followed.len() < REDUNDANCY
             && let Some(replica) = route.next_to_follow(now)
         {
-            route.followed.push(Followed { replica, debt: None });
+            route.followed.push(Followed { replica, debt: None, heard: now });
             route.outrun_since = None;
             self.outbox.send(replica, &ToReplica::Follow(true));
             if route.in_use {
@@ -228,9 +237,10 @@ impl Routes {
 
     /// Clears a replica's debt if this block is as new. An older one it may never send, having been
     /// followed too late for it.
-    pub fn delivered(&mut self, from: ReplicaId, height: u64) {
+    pub fn delivered(&mut self, now: Moment, from: ReplicaId, height: u64) {
         let route = &mut self.shards[from.shard.index()];
         if let Some(followed) = route.followed.iter_mut().find(|each| each.replica == from) {
+            followed.heard = now;
             followed.debt.take_if(|(owed, _)| *owed <= height);
         }
     }
@@ -258,7 +268,7 @@ impl Routes {
                 silent.push(followed.replica);
             }
         }
-        self.watch_relay(now, from, awaited);
+        self.watch_relay(now, from, height, awaited);
         silent.into_iter().for_each(|replica| self.dismiss(now, replica, DOWN_FOR));
     }
 

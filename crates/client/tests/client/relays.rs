@@ -99,19 +99,47 @@ async fn one_correct_replica_of_home_is_enough_to_relay_whichever_it_is() {
 
 #[tokio::test(start_paused = true)]
 async fn a_relay_that_owes_a_block_soon_gives_way_and_its_successor_is_asked_for_what_is_awaited() {
-    let (stage, relay, standby) = gateway(Shards::new(16)).await;
-    let awaited = stage.transfer(&[1]);
-    drop(stage.client.submit(awaited.clone()));
-    stage.say(relay, stage.shards.commit(HOME, 1, &awaited));
-    for height in 2..4 {
-        assert_eq!(appointed(&stage.heard_after(0).await), []);
-        let request = stage.transfer(&[0]);
-        drop(stage.client.submit(request.clone()));
-        stage.say(standby, stage.shards.commit(HOME, height, &request));
-        pass(if height == 2 { 62 } else { 5 }).await;
+    // The second block comes 62 ms after the first or, as the answers to lookups do, at once.
+    for gap_ms in [62, 1] {
+        let (stage, relay, _) = gateway(Shards::new(16)).await;
+        let awaited = stage.transfer(&[1]);
+        drop(stage.client.submit(awaited.clone()));
+        stage.say(relay, stage.shards.commit(HOME, 1, &awaited));
+        stage.heard_after(1).await;
+        let late = [(); 2].map(|()| stage.transfer(&[0]));
+        late.iter().for_each(|request| drop(stage.client.submit(request.clone())));
+        let heard = stage.heard_after(61).await;
+        let [standby] = heard.followed(HOME).try_into().unwrap();
+        assert_eq!(heard.looked_up(&late[0]), [standby]);
+        assert_eq!(heard.looked_up(&awaited), []);
+
+        stage.say(standby, stage.shards.commit(HOME, 2, &late[0]));
+        assert_eq!(appointed(&stage.heard_after(gap_ms).await), []);
+        stage.say(standby, stage.shards.commit(HOME, 3, &late[1]));
+        let heard = stage.heard_after(5).await;
+        assert_eq!(appointed(&heard), [standby]);
+        assert_eq!(heard.looked_up(&awaited).last(), Some(&standby));
     }
-    let heard = stage.heard_after(0).await;
-    assert_eq!((appointed(&heard), heard.looked_up(&awaited)), (vec![standby], vec![standby]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_relay_is_followed_while_decisions_come_on_time() {
+    let (stage, relay, standby) = gateway(Shards::new(16)).await;
+    for height in 1..=20 {
+        // A transfer that waits for another shard's vote is not late.
+        let (slow, quick) = (stage.transfer(&[1]), stage.transfer(&[0]));
+        drop(stage.client.submit(slow));
+        pass(1).await;
+        drop(stage.client.submit(quick.clone()));
+        pass(40).await;
+        stage.say(relay, stage.shards.commit(HOME, height, &quick));
+    }
+    let heard = stage.heard_after(100).await;
+    let unfollowed = heard.by(|message| *message == ToReplica::Follow(false));
+    assert_eq!((unfollowed, heard.followed(HOME)), (vec![standby], vec![]));
+
+    drop(stage.client.submit(stage.transfer(&[1])));
+    assert_eq!(stage.heard_after(100).await.followed(HOME).len(), 1);
 }
 
 #[tokio::test(start_paused = true)]

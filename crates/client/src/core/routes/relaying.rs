@@ -8,12 +8,15 @@ use tallyport_protocol::{
     wire::{Serial, ToReplica},
 };
 
-use super::{Followed, REDUNDANCY, Routes};
+use super::{Followed, REDUNDANCY, Routes, TIP_GOOD_FOR};
 use crate::{clock::Moment, core::relay::Verdict};
 
 /// How long the relay may owe a block that the other followed replica has sent, or half of what the
 /// block's decisions took if that is longer.
 const RELAY_SILENCE: Duration = Duration::from_millis(60);
+
+/// For how long a second replica is followed after a decision was late.
+const ALERT_FOR: Duration = Duration::from_secs(1);
 
 impl Routes {
     pub fn stays_home(&self) -> bool {
@@ -40,6 +43,23 @@ impl Routes {
             self.visits.asked(now, replica);
         }
         self.outbox.lookup(replica, key);
+    }
+
+    /// Follows a second replica of home for a while, because a decision is late.
+    pub fn alert(&mut self, now: Moment) {
+        self.alert_until = now + ALERT_FOR;
+        self.relay.as_ref().map(|relay| relay.home).into_iter().for_each(|it| self.follow(now, it));
+    }
+
+    /// Follows only the relay, if home's news is fresh and nothing has been late. Returns whether that is so.
+    pub(super) fn rest_standby(&mut self, now: Moment) -> bool {
+        let Some(relay) = self.relay().filter(|_| self.alert_until <= now) else { return false };
+        let route = &mut self.shards[relay.shard.index()];
+        let is_calm = route.tip.as_ref().is_some_and(|(_, at)| now < *at + TIP_GOOD_FOR);
+        for standby in route.followed.extract_if(.., |it| is_calm && it.replica != relay) {
+            self.outbox.send(standby.replica, &ToReplica::Follow(false));
+        }
+        is_calm
     }
 
     /// Notes that a replica of home was first with another shard's proof that was overdue.
@@ -91,12 +111,20 @@ impl Routes {
         }
     }
 
-    /// Gives the relay's place to a followed replica that was first with a block, if the relay is in debt.
-    pub(super) fn watch_relay(&mut self, now: Moment, first: ReplicaId, awaited: Duration) {
+    /// Gives the relay's place to a followed replica that was first with a block, if the relay has long
+    /// been in debt, or has long been silent and owes an earlier block too.
+    pub(super) fn watch_relay(
+        &mut self,
+        now: Moment,
+        first: ReplicaId,
+        height: u64,
+        awaited: Duration,
+    ) {
         let (route, patience) = (&self.shards[first.shard.index()], RELAY_SILENCE.max(awaited / 2));
         let relay = route.followed.iter().find(|it| Some(it.replica) == self.relay());
-        let debt = relay.and_then(|relay| relay.debt);
-        if route.follows(first) && debt.is_some_and(|(_, since)| since + patience <= now) {
+        let Some(&Followed { debt: Some((owed, since)), heard, .. }) = relay else { return };
+        let failing_since = if owed < height { since.min(heard) } else { since };
+        if route.follows(first) && failing_since + patience <= now {
             self.relayed_first(now, first);
         }
     }
@@ -125,7 +153,7 @@ impl Routes {
                 route.followed.retain(|it| Some(it.replica) != spare);
                 spare.into_iter().for_each(|it| self.outbox.send(it, &ToReplica::Follow(false)));
             }
-            route.followed.push(Followed { replica, debt: None });
+            route.followed.push(Followed { replica, debt: None, heard: now });
             self.outbox.send(replica, &ToReplica::Follow(true));
         }
         self.outbox.send(replica, &ToReplica::Relay(true));

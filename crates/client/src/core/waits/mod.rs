@@ -6,6 +6,7 @@
 //! deadline. A request is not overdue while others like it take as long: it is in a queue, and asking
 //! again would lengthen that. Each call has a wait of its own, so repeats need no special care.
 
+mod lookout;
 mod relayed;
 mod reserving;
 mod sending;
@@ -61,6 +62,7 @@ pub struct Waits {
     waits: BTreeMap<WaitId, Box<Wait>>,
     schedule: BTreeSet<(Moment, WaitId)>,
     queue: relayed::Queue,
+    lookout: lookout::Lookout,
     shuttle: shuttle::Shuttle,
     calls: u64,
     lookups: usize,
@@ -84,6 +86,7 @@ impl Waits {
             waits: BTreeMap::new(),
             schedule: BTreeSet::new(),
             queue: Vec::new(),
+            lookout: Default::default(),
             shuttle: Default::default(),
             calls: 0,
             lookups: 0,
@@ -161,6 +164,9 @@ impl Waits {
                 part.evidence = Some(evidence.clone());
                 deferred.extend(wait.unsent.is_some().then_some(id));
                 news = news.or((!wait.repeat).then(|| now - wait.began));
+                if shard == wait.path.home && !wait.repeat {
+                    self.lookout.decided(wait.began);
+                }
                 if wait.is_settled() {
                     settled.push(id);
                 } else if routes.stays_home() {
@@ -305,13 +311,16 @@ impl Waits {
         // What was given up on has made room too.
         self.release(now, routes);
         self.run_shuttle(now, routes);
+        self.look_out(now, routes);
         self.ask_replacements(routes);
         self.pay_visits(now, routes);
     }
 
     pub fn next_due(&self) -> Option<Moment> {
         let retry = self.schedule.first()?.0;
-        Some(self.shuttle.due().map_or(retry, |departure| departure.min(retry)))
+        Some(
+            [self.shuttle.due(), self.lookout.due()].into_iter().flatten().fold(retry, Moment::min),
+        )
     }
 
     /// Drops every wait.
@@ -326,9 +335,10 @@ impl Waits {
     /// the only scan of all waits, and there is one per failed replica.
     fn ask_replacements(&self, routes: &mut Routes) {
         for (shard, replicas) in routes.take_replacements() {
-            let (sent, is_relay) = (|wait: &Wait| wait.unsent.is_none(), routes.stays_home());
-            for wait in self.waits.values().filter(|it| sent(it) && (is_relay || it.lacks(shard))) {
-                replicas.iter().for_each(|&replica| routes.outbox.lookup(replica, wait.key));
+            let relay = routes.relay();
+            for wait in self.waits.values().filter(|wait| wait.unsent.is_none()) {
+                let able = replicas.iter().filter(|&&it| wait.lacks(shard) || Some(it) == relay);
+                able.for_each(|&replica| routes.outbox.lookup(replica, wait.key));
             }
         }
     }

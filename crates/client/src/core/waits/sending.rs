@@ -168,6 +168,7 @@ impl Waits {
         wait.path.shards.iter().for_each(|&shard| routes.follow(now, shard));
         wait.begin(now, self.block_time, [None; 2]);
         self.file(id, wait);
+        self.watch(now, id, routes);
         self.dispatch(now, id, routes);
     }
 

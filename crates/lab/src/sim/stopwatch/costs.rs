@@ -80,7 +80,7 @@ pub struct Costs {
     pub frames: BTreeMap<LinkClass, BTreeMap<String, Frames>>,
     /// The messages in streams, by kind, until the last transfer had ended.
     pub messages: BTreeMap<String, u64>,
-    /// Those that were open at the end.
+    /// The most that were open at once.
     pub connections: BTreeMap<LinkClass, usize>,
     /// Of all replicas.
     pub fsyncs: u64,
@@ -174,7 +174,7 @@ impl fmt::Display for Costs {
         }
         f.write_str("\nmessages in streams:")?;
         self.messages.iter().try_for_each(|(kind, count)| write!(f, " {kind} {count}"))?;
-        f.write_str("\nconnections:")?;
+        f.write_str("\nconnections, at most:")?;
         self.connections.iter().try_for_each(|(class, count)| write!(f, " {class} {count}"))
     }
 }

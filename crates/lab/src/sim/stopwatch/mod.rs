@@ -67,6 +67,9 @@ use crate::{
 /// How long the shards have to find their pace, and clients to find the shards.
 const WARMING: Duration = Duration::from_secs(3);
 
+/// How often the connections are counted.
+const CENSUS_PERIOD: Duration = Duration::from_millis(500);
+
 /// How long a request is valid.
 const LIFETIME_MS: u64 = 30_000;
 
@@ -222,11 +225,17 @@ async fn count(sites: &Sites, fleet: &Fleet<'_>, measured_us: Range<u64>) -> Cos
     sites.time.sleep_until(WARMING + Duration::from_micros(measured_us.start)).await;
     sites.state.lock().wires.meter = Default::default();
     let earlier_fsyncs = fleet.fsyncs();
-    sites.time.sleep(length).await;
+    let (end, mut connections) = (sites.time.now() + length, BTreeMap::new());
+    while sites.time.now() < end {
+        sites.time.sleep_until(end.min(sites.time.now() + CENSUS_PERIOD)).await;
+        for (class, count) in sites.state.lock().connections.count() {
+            connections.entry(class).and_modify(|most| *most = count.max(*most)).or_insert(count);
+        }
+    }
     let state = &mut *sites.state.lock();
     Costs {
         seconds: length.as_secs_f64(),
-        connections: state.connections.count(),
+        connections,
         fsyncs: fleet.fsyncs() - earlier_fsyncs,
         ..mem::take(&mut state.wires.meter).into_costs()
     }

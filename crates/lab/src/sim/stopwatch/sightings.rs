@@ -93,15 +93,28 @@ pub struct Sightings {
     proofs: HashMap<Digest, BTreeMap<ShardId, Proof>>,
     /// The name of each kind of message in streams, and how many were sent.
     messages: HashMap<Discriminant<Message>, (String, u64)>,
+    /// When each relay was first sent proofs of each block, by its shard and height.
+    relayed: HashMap<(Peer, ShardId, u64), Duration>,
     /// Filled by [`Self::take`].
     visits: HashMap<Digest, Vec<Visit>>,
 }
 
 impl Sightings {
     pub fn new(network: Arc<Network>) -> Self {
-        let (journeys, submitted, tickets, plans, blocks, proofs, messages, visits) =
+        let (journeys, submitted, tickets, plans, blocks, proofs, messages, relayed, visits) =
             Default::default();
-        Self { network, journeys, submitted, tickets, plans, blocks, proofs, messages, visits }
+        Self {
+            network,
+            journeys,
+            submitted,
+            tickets,
+            plans,
+            blocks,
+            proofs,
+            messages,
+            relayed,
+            visits,
+        }
     }
 
     /// Notes a frame as it is sent.
@@ -141,6 +154,10 @@ impl Sightings {
                         self.note_parcel(passage, parcel, origin, contents);
                     }
                 }
+                Ok(PeerMessage::Proofs(blocks)) => blocks.iter().for_each(|block| {
+                    let place = (passage.to, from.shard, block.finality.header().height);
+                    self.relayed.entry(place).or_insert(passage.sent);
+                }),
                 // A plan goes to six peers, and is noted once.
                 Ok(PeerMessage::Plan(plan)) if to.index == u8::from(from.index == 0) => {
                     let parcels = self.parcels_in(&plan.inputs);
@@ -207,6 +224,9 @@ impl Sightings {
                 Stage::Travel,
                 format!("shard {shard}'s proof goes to the client"),
             );
+            if let Some(&sent) = self.relayed.get(&(passage.from, shard, *height)) {
+                back_to(sent, Stage::Travel, format!("shard {shard}'s proof goes to the relay"));
+            }
             (shard, *height)
         });
         let mut first = (Stage::Unexplained, "no frame explains it");
