@@ -38,7 +38,7 @@ pub enum Holdback {
     ShardBusy,
     /// Refused, having been deferred for all of its patience.
     OutOfPatience,
-    /// Refused at once, since others have run out of patience and an allowance's worth still wait.
+    /// Refused at once, since others have run out of patience and half an allowance's worth still wait.
     LineFull,
     /// Refused at once, since [`Config::window`](crate::Config::window) is full.
     WindowFull,

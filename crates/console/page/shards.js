@@ -20,6 +20,7 @@ let shown = null;
 
 const stateOf = (replica) => (replica.caught_in == null ? replica.state : "caught");
 const isMistimed = ({ clock }) => clock?.is_wrong;
+const isFull = ({ block }) => block?.spare_percent === 0;
 const severity = (shard) => WORST_FIRST.indexOf(shard.condition);
 const sickest = (shards) => shards.reduce((a, b) => (severity(b) < severity(a) ? b : a));
 
@@ -38,6 +39,7 @@ export function drawVerdict({ shards }, audit) {
     ofReplicas("caught", "was caught lying", "were caught lying"),
     ofReplicas("down", "is down", "are down"),
     ofReplicas("behind", "is behind", "are behind"),
+    sentence("Shard", shards.filter(isFull).map((s) => s.shard), "is full, and holds its cooperatives back", "are full, and hold their cooperatives back"),
     sentence("Shard", shards.filter(isMistimed).map((s) => s.shard), `dates its blocks ${BY_ANOTHER_CLOCK}`, `date their blocks ${BY_ANOTHER_CLOCK}`),
     sentence("Replica", replicas.filter(isMistimed).map((r) => r.id), `goes ${BY_ANOTHER_CLOCK}`, `go ${BY_ANOTHER_CLOCK}`),
   ].filter(Boolean);
@@ -109,8 +111,10 @@ function details({ shard, condition, block, rates, replicas }) {
   };
   const facts = block ? `Its latest block is ${number(block.height)}, ${duration(block.age_ms)} old.` : "No block of it has been seen.";
   const speed = rates?.p99_ms && ` It starts ${number(rates.per_s)} transfers a second, with p99 ${duration(rates.p99_ms)}.`;
+  const room = block && ` It has ${block.spare_percent}% spare.`;
+  const slowed = block?.behind.length > 0 && ` It holds back transfers to ${block.behind.length === 1 ? "shard" : "shards"} ${list(block.behind)}.`;
   return [
-    html("h3", `Shard ${shard} is ${condition}. `, html("span.quiet", facts, speed)),
+    html("h3", `Shard ${shard} is ${condition}. `, html("span.quiet", facts, speed, room, slowed)),
     table(["Replica", "State", "Block", "Lag", "View", "Where", ""], replicas.map(row)),
   ];
 }

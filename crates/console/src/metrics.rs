@@ -50,6 +50,9 @@ impl Gauges {
         });
         add("shard_height", "Its latest certified block", &|s| Some(s.block.as_ref()?.height));
         add("shard_decided", "Decisions up to that block", &|s| Some(s.block.as_ref()?.decided));
+        add("shard_spare_percent", "The room in blocks that it grants as spare", &|shard| {
+            Some(shard.block.as_ref()?.spare_percent.into())
+        });
         add("shard_block_age_seconds", "That block's age, by the console's clock", &|shard| {
             Some(shard.block.as_ref()?.age_ms / 1_000)
         });

@@ -30,10 +30,11 @@ pub const PROMISE: Duration = Duration::from_secs(10);
 pub const PATIENCE: Duration = Duration::from_secs(2);
 
 /// How long a shard takes over all that it has allowed, when it has more work than it can do.
-pub const HORIZON: Duration = Duration::from_millis(1_250);
+pub const HORIZON: Duration = Duration::from_secs(1);
 
-/// The promise holds though a shard suddenly becomes this many times slower.
-const SLOWDOWN: u128 = 4;
+/// The promise holds though a shard suddenly decides this many times less. A block has a fixed cost, so
+/// that is what a quarter of the CPU comes to.
+const SLOWDOWN: u128 = 5;
 
 /// A reserve is one part in so many of a share of the burst.
 const RESERVE_PARTS: u32 = 8;
@@ -120,6 +121,11 @@ impl Earned {
     /// What is left of it.
     pub fn at(&self, now: Duration) -> u32 {
         self.faded(now) as u32
+    }
+
+    /// What there was when it was last added to.
+    pub fn latest(&self) -> u32 {
+        self.weight as u32
     }
 
     fn faded(&self, now: Duration) -> f64 {

@@ -5,7 +5,7 @@
 //! sender*, and a liar's cannot displace a correct one. A false slice spoils a leader's batch of
 //! signatures, so whoever sends one is a suspect for a good while.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use rand::CryptoRng;
 use tallyport_ledger::Branch;
@@ -75,11 +75,22 @@ impl Inbox {
         offers.rotate_left((turn % sources as u64) as usize);
 
         let share = (room / sources as u32).max(Batch::MAX_WEIGHT);
+        let mut is_first = true;
         let mut chosen = Vec::from_iter(offers.into_iter().filter_map(|(next, usable)| {
-            let share = share.min(room);
+            // Any batch must fit some block, so the source that goes first may overfill a small one.
+            let due = |slice: &Slice| {
+                slice
+                    .delivery
+                    .batches
+                    .get((next - slice.delivery.first) as usize)
+                    .map(|it| it.weight())
+            };
+            let first_batch =
+                usable.clone().filter_map(due).max().filter(|_| mem::take(&mut is_first));
+            let share = share.min(room).max(first_batch.unwrap_or(0).min(Batch::MAX_WEIGHT));
             let best = usable.max_by_key(|slice| merit(&slice.delivery, next, share))?;
             let slice = best.trimmed(next, share)?;
-            room -= slice.delivery.weight();
+            room = room.saturating_sub(slice.delivery.weight());
             is_news(&slice, parent).then_some(slice)
         }));
         chosen.sort_by_key(|slice| slice.delivery.source);

@@ -56,6 +56,8 @@ pub(crate) struct Vitals {
     /// The last block that its store's backup was known to have.
     pub backup_height: u64,
     pub clients: usize,
+    /// How many requests it has called busy, for each reason.
+    pub busy: [(&'static str, u64); 2],
     pub archive: Health,
     /// What each account has had of its time, and whether that account is resting.
     pub usage: Vec<(Account, Usage, bool)>,
@@ -128,6 +130,7 @@ impl Node {
             backup_height: self.shipper.reached(),
             log_backlog_bytes: self.log.backlog_bytes(),
             clients: self.sessions.len(),
+            busy: self.pool.turned_away.by_reason(),
             archive: self.history.health(),
             usage: self.accounts.usage(self.clock.elapsed()),
         }

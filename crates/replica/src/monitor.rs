@@ -149,6 +149,13 @@ impl Collector for Vitals {
         out.gauge("block_age_seconds", "That block's age, by its clock", block_age)?;
         out.gauge("clock_seconds", "What its clock shows", seconds(self.clock_ms))?;
         out.gauge("block_interval_seconds", "The beat of blocks", seconds(tip.beat_ms.into()))?;
+        let spare = f64::from(tip.grant.spare_percent) / 100.0;
+        out.gauge("spare_ratio", "The room in blocks that its shard grants as spare", spare)?;
+        out.gauge(
+            "shards_behind",
+            "Shards that its grant calls behind",
+            tip.grant.behind.count_ones(),
+        )?;
         out.gauge("view", "The view that it is in", self.view)?;
         out.gauge("absent_leaders", "Replicas that missed their turn", tip.absent.count_ones())?;
         out.gauge("undecided", "Transfers voted for and not decided", self.undecided as u64)?;
@@ -172,6 +179,8 @@ impl Collector for Vitals {
         out.counter("archive_failures", "Operations that its store has failed", failures)?;
         out.counter("decisions", "Decisions that its shard has ever recorded", tip.decided)?;
         out.counter("requests", "Requests in the blocks that it has followed", work.requests)?;
+        let busy = self.busy.map(|(reason, count)| (reason, count as f64));
+        out.counters("busy", "Clients' requests that it has turned away", busy.into())?;
         let caught = self.caught.iter().map(|liar| (liar.to_string(), 1));
         out.gauges("caught", "Peers that it can prove to have equivocated", "liar", caught)?;
         let waiting = self.unacknowledged.iter().map(|(to, batches)| (to.to_string(), *batches));
@@ -232,7 +241,7 @@ impl Exposition<'_> {
         values.into_iter().try_for_each(|(kind, value)| {
             family
                 .encode_family(&[("kind", kind)])?
-                .encode_counter::<NoLabelSet, _, u64>(&value, None)
+                .encode_counter::<NoLabelSet, _, f64>(&value, None)
         })
     }
 

@@ -1,8 +1,8 @@
 //! Requests that wait for a block.
 //!
 //! Signatures are not checked on arrival but by the leader, all at once. So requests wait in
-//! *lanes*, one for each cooperative and each way that its requests can come. Lanes take turns, are
-//! bounded apart, and answer for their own bad signatures: neither a flooding cooperative nor a
+//! *lanes*, one for each cooperative and each way that its requests can come. Cooperatives take turns,
+//! each with its oldest requests. Lanes are bounded apart, and answer for their own bad signatures: neither a flooding cooperative nor a
 //! lying peer can crowd out or spoil anyone else's.
 //!
 //! A lane holds the most that its cooperative's [allowance](tallyport_protocol::allowance) could be. So a
@@ -14,6 +14,7 @@ use std::{
     time::Duration,
 };
 
+use itertools::{Itertools, kmerge_by};
 use rand::CryptoRng;
 use tallyport_ledger::{Admission, Branch};
 use tallyport_protocol::{
@@ -22,7 +23,7 @@ use tallyport_protocol::{
     allowance::{Earned, Grant},
 };
 
-/// How many requests a lane gives before the next has its turn.
+/// How many requests a cooperative gives before the next has its turn.
 const TURN: usize = 16;
 
 /// The most that one cooperative's requests may [`cost`] in a block. Without it one flood would fill
@@ -52,6 +53,8 @@ const ECHO: Duration = Duration::from_secs(1);
 /// A cooperative, and the peer that passed its requests on, if any.
 type LaneId = (CooperativeId, Option<u8>);
 
+type Queued<'a> = (LaneId, &'a SignedRequest);
+
 pub(crate) struct Pool {
     network: Arc<Network>,
     shard: ShardId,
@@ -59,6 +62,21 @@ pub(crate) struct Pool {
     /// The operator's bound on a lane, whatever the allowance.
     lane_weight: u32,
     earned: BTreeMap<CooperativeId, Earned>,
+    pub turned_away: TurnedAway,
+}
+
+/// How many of clients' requests have been called busy.
+#[derive(Default)]
+pub(crate) struct TurnedAway {
+    pub queue_full: u64,
+    /// They were dated ahead, or their cooperative was at `id_limit`.
+    pub premature: u64,
+}
+
+impl TurnedAway {
+    pub fn by_reason(&self) -> [(&'static str, u64); 2] {
+        [("queue_full", self.queue_full), ("premature", self.premature)]
+    }
 }
 
 #[derive(Default)]
@@ -85,7 +103,8 @@ pub(crate) type Selection = Vec<(LaneId, SignedRequest)>;
 
 impl Pool {
     pub fn new(network: Arc<Network>, shard: ShardId, lane_weight: u32) -> Self {
-        Self { network, shard, lanes: BTreeMap::new(), lane_weight, earned: BTreeMap::new() }
+        let (lanes, earned, turned_away) = Default::default();
+        Self { network, shard, lanes, lane_weight, earned, turned_away }
     }
 
     /// The weight at which a lane of this cooperative is full.
@@ -176,36 +195,44 @@ impl Pool {
             parent.admission(signed.request.key, time_ms) == Some(Admission::Fresh)
                 && !parent.defers(&signed.request, time_ms)
         };
-        let waiting = self.lanes.iter().filter(|(_, lane)| !lane.requests.is_empty());
-        let mut lanes = Vec::from_iter(waiting.map(|(&id, lane)| {
-            let most = if lane.suspect_until > now { TURN } else { usize::MAX };
-            (id, lane.oldest_first().filter(is_fresh).take(most).peekable())
+        // A suspect lane takes turns by itself, and a cooperative's other lanes together.
+        let mut queues = BTreeMap::<_, Vec<_>>::new();
+        for (&id, lane) in self.lanes.iter().filter(|(_, lane)| !lane.requests.is_empty()) {
+            let is_suspect = lane.suspect_until > now;
+            let requests = lane.oldest_first().filter(is_fresh);
+            let requests = requests.take(if is_suspect { TURN } else { usize::MAX });
+            let queue = queues.entry((id.0, is_suspect.then_some(id.1))).or_default();
+            queue.push(requests.map(move |signed| (id, signed)));
+        }
+        let mut queues = Vec::from_iter(queues.into_iter().map(|((_, suspect), lanes)| {
+            let merged = kmerge_by(lanes, |a: &Queued<'_>, b: &Queued<'_>| order(a) < order(b));
+            let distinct = merged.dedup_by(|a, b| a.1.request.key == b.1.request.key);
+            (suspect.is_some(), distinct.peekable())
         }));
-        let first = (turn % lanes.len().max(1) as u64) as usize;
-        lanes.rotate_left(first);
+        let first = (turn % queues.len().max(1) as u64) as usize;
+        queues.rotate_left(first);
         // Suspects get only what is left: their copies may be spoiled, or made up to waste the room.
-        let mut suspects =
-            Vec::from_iter(lanes.extract_if(.., |(id, _)| self.lanes[id].suspect_until > now));
+        let mut suspects = Vec::from_iter(queues.extract_if(.., |(is_suspect, _)| *is_suspect));
 
         let (mut chosen, mut shares) = (BTreeMap::new(), BTreeMap::new());
-        while !lanes.is_empty() || !suspects.is_empty() {
-            let lanes = if lanes.is_empty() { &mut suspects } else { &mut lanes };
-            lanes.retain_mut(|(lane, requests)| {
-                let share = shares.entry(lane.0).or_insert(SHARE);
+        while !queues.is_empty() || !suspects.is_empty() {
+            let queues = if queues.is_empty() { &mut suspects } else { &mut queues };
+            queues.retain_mut(|(_, requests)| {
                 (0..TURN).all(|_| {
-                    let fits = |signed: &&SignedRequest| {
-                        cost(signed) <= *share && signed.request.weight() <= room
-                    };
-                    let Some(signed) = requests.next_if(fits) else {
+                    let Some(&(lane, signed)) = requests.peek() else { return false };
+                    let (share, weight) =
+                        (shares.entry(lane.0).or_insert(SHARE), signed.request.weight());
+                    // Any request must fit some block, so the first may overfill a small one.
+                    let fits = weight <= room || (chosen.is_empty() && room > 0);
+                    if !fits || cost(signed) > *share {
                         return false;
-                    };
-                    let RequestKey { submitter, id } = signed.request.key;
-                    chosen.entry((id, submitter)).or_insert_with(|| {
-                        room -= signed.request.weight();
+                    }
+                    chosen.entry((signed.request.key.id, lane.0)).or_insert_with(|| {
+                        room = room.saturating_sub(weight);
                         *share -= cost(signed);
-                        (*lane, signed)
+                        (lane, signed)
                     });
-                    true
+                    requests.next().is_some()
                 })
             });
         }
@@ -273,6 +300,11 @@ impl Lane {
             self.weight -= signed.request.weight();
         }
     }
+}
+
+/// Oldest first, and a client's own copy before a peer's.
+fn order(&((_, via), signed): &Queued<'_>) -> (RequestId, Option<u8>) {
+    (signed.request.key.id, via)
 }
 
 /// Roughly the work of checking and executing a request, in half legs. Any one request fits a share.

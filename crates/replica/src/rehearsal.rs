@@ -80,7 +80,7 @@ impl Node {
             if let Some(draft) = draft {
                 self.clock.worked(plan.inputs.weight(), 0);
                 let (weight, ready) = (plan.inputs.weight(), self.clock.elapsed());
-                self.pace.executed(weight, ready - began);
+                self.pace.executed(weight, self.is_full(weight), ready - began);
                 done = Some(Rehearsed { digest: draft.header().digest(), draft, weight, ready });
             }
         }

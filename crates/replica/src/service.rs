@@ -177,9 +177,15 @@ impl Node {
                     }
                     Arrival::Repeated => passed_on.extend(copy),
                     Arrival::RepeatedAgain => {}
-                    Arrival::Refused => busy.push(key),
+                    Arrival::Refused => {
+                        self.pool.turned_away.queue_full += 1;
+                        busy.push(key);
+                    }
                 },
-                Some(Admission::Premature) => busy.push(key),
+                Some(Admission::Premature) => {
+                    self.pool.turned_away.premature += 1;
+                    busy.push(key);
+                }
                 Some(Admission::Used | Admission::Forgotten) => old.push(key),
                 None => {}
             }

@@ -5,9 +5,12 @@
 //! up, where it costs the replicas nothing and can still be refused.
 //!
 //! Nothing is refused here until a request has run out of patience in a line. From then until it drains,
-//! that line is *standing*, and takes no more than another allowance's worth.
+//! that line is *standing*, and takes no more than half an allowance's worth.
 //!
-//! When a shard stops, its allowance shrinks below what is outstanding there. That *overdraft* does not
+//! What has been earned fades only with the next outcome, or while nothing is outstanding. So a stall does
+//! not shrink an allowance, and a shard that has become slower does.
+//!
+//! What is outstanding at a shard beyond its allowance, as that would have faded, is an *overdraft*. The worst does not
 //! count against a request that avoids the shard, so the shard holds up only those that need it.
 
 use std::{
@@ -83,8 +86,8 @@ impl Allowances {
     /// Why a new request could not be sent at once, if it could not.
     pub fn holdback(&self, now: Moment, path: &Path) -> Option<Holdback> {
         let shard = self.obstacle_to_new(now, path)?;
-        let Use { is_standing, line_weight, .. } = self.uses[&(path.submitter, shard)];
-        let is_full = is_standing && line_weight >= self.allowance(now, path, shard);
+        let Use { is_standing, line_weight, earned, .. } = self.uses[&(path.submitter, shard)];
+        let is_full = is_standing && line_weight >= self.allowance(path, shard, earned.at(now)) / 2;
         Some(match shard == path.home {
             _ if is_full => Holdback::LineFull,
             true => Holdback::HomeBusy,
@@ -127,7 +130,7 @@ impl Allowances {
                     match path.obstacle(|shard| self.is_used_up(now, &path, shard)) {
                         Some(other) => self.join(other, id, path),
                         None => {
-                            self.enter(&path);
+                            self.enter(now, &path);
                             released.push(id);
                         }
                     }
@@ -138,9 +141,12 @@ impl Allowances {
     }
 
     /// Counts a request as outstanding.
-    pub fn enter(&mut self, path: &Path) {
+    pub fn enter(&mut self, now: Moment, path: &Path) {
         for holding in path.holdings() {
             let used = self.use_of(holding);
+            if used.outstanding == 0 {
+                used.earned.add(now, 0);
+            }
             used.outstanding += path.weight;
             used.is_standing &= !used.line.is_empty();
         }
@@ -184,23 +190,20 @@ impl Allowances {
     }
 
     fn is_used_up(&self, now: Moment, path: &Path, shard: ShardId) -> bool {
-        self.overdraft(now, path, shard).is_some_and(|overdraft| {
-            let used = self.uses.range(all_of(path.submitter)).map(|(&(_, shard), _)| shard);
-            let mut avoided = used.filter(|shard| !path.shards.contains(shard));
-            !avoided.any(|shard| self.overdraft(now, path, shard) > Some(overdraft))
-        })
+        let Some(used) = self.uses.get(&(path.submitter, shard)) else { return false };
+        if used.outstanding < self.allowance(path, shard, used.earned.latest()) {
+            return false;
+        }
+        let overdraft = |shard: ShardId, used: &Use| {
+            used.outstanding.saturating_sub(self.allowance(path, shard, used.earned.at(now)))
+        };
+        let (own, all) = (overdraft(shard, used), self.uses.range(all_of(path.submitter)));
+        let mut avoided = all.filter(|((_, other), _)| !path.shards.contains(other));
+        !avoided.any(|(&(_, other), used)| overdraft(other, used) > own)
     }
 
-    /// How far the submitter is beyond its allowance for a shard, if it has used all of it.
-    fn overdraft(&self, now: Moment, path: &Path, shard: ShardId) -> Option<u32> {
-        let outstanding = self.uses.get(&(path.submitter, shard))?.outstanding;
-        outstanding.checked_sub(self.allowance(now, path, shard))
-    }
-
-    fn allowance(&self, now: Moment, path: &Path, shard: ShardId) -> u32 {
-        let (_, grant) = self.grants[path.home.index()];
-        let earned = self.uses.get(&(path.submitter, shard)).map_or(0, |it| it.earned.at(now));
-        grant.allowance(&self.network, path.home, shard, earned)
+    fn allowance(&self, path: &Path, shard: ShardId, earned: u32) -> u32 {
+        self.grants[path.home.index()].1.allowance(&self.network, path.home, shard, earned)
     }
 
     fn join(&mut self, shard: ShardId, id: WaitId, path: Path) {

@@ -107,7 +107,7 @@ async fn a_request_that_every_replica_calls_busy_can_still_commit() {
 
 #[tokio::test(start_paused = true)]
 async fn only_the_newest_certified_grant_sets_the_allowance_and_it_grows_back() {
-    let stage = Stage::on(Shards::new(16).assumed_to_do(256), Config::default(), 0);
+    let stage = Stage::on(Shards::new(16).assumed_to_do(320), Config::default(), 0);
     // How much of a burst is sent at once, when nothing is outstanding or has been earned lately.
     let allowed = async |grant, height, spoil: fn(&mut Block)| {
         pass(20_000).await;
@@ -143,7 +143,7 @@ async fn requests_that_a_wrong_clock_dated_ahead_do_not_keep_the_window_full() {
 
 #[tokio::test(start_paused = true)]
 async fn nor_do_they_keep_the_window_or_the_allowance_from_one_who_asks_first() {
-    let tight = || Stage::on(Shards::new(16).assumed_to_do(32), Config::default(), 0);
+    let tight = || Stage::on(Shards::new(16).assumed_to_do(40), Config::default(), 0);
     for stage in [stage_with_window(10), tight()] {
         submit_misdated(&stage);
         let request = stage.transfer(&[0]).request;

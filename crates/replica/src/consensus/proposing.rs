@@ -16,6 +16,9 @@ use crate::{
     node::{Node, yield_now},
 };
 
+/// Smaller blocks would be mostly overhead. A request or a batch that is heavier goes in by itself.
+const LEAST_ROOM: u32 = 500;
+
 /// A view that this replica leads, and whose block is to be built now.
 pub(crate) struct Turn {
     pub view: u64,
@@ -85,14 +88,14 @@ impl Node {
 
     /// Whether a block is so large that waiting would not make its child any cheaper. One
     /// cooperative's share is less, unless blocks have had to shrink.
-    fn is_full(&self, weight: u32) -> bool {
+    pub(crate) fn is_full(&self, weight: u32) -> bool {
         fullness_percent(weight, self.room().min(self.limits.proposal_weight)) == 100
     }
 
     /// The weight of requests and deliveries that we would put in a block.
     fn room(&self) -> u32 {
         let room = self.pace.room(self.limits.proposal_weight);
-        room.clamp(2 * MAX_LEGS as u32, self.network.rules().block_weight)
+        room.clamp(LEAST_ROOM, self.network.rules().block_weight)
     }
 
     /// Our turn, if it is next and the present view's block is full. Ours can then be built while
@@ -189,12 +192,17 @@ impl Node {
             if is_wary {
                 inbox.purge(network, me.shard, now, rng);
             }
-            let slices = inbox.select(parent, room, view).into_iter();
+            // Deliveries and requests each have half of the room, and whatever the other leaves.
+            let mut slices = inbox.select(parent, room, view);
+            if slices.iter().map(|slice| slice.delivery.weight()).sum::<u32>() > room / 2 {
+                let waiting = pool.select(parent, (time_ms, now), room / 2, view);
+                let weight = waiting.iter().map(|(_, signed)| signed.request.weight()).sum();
+                slices = inbox.select(parent, room.saturating_sub(weight), view);
+            }
             (plan.inputs.deliveries, plan.proofs) =
-                slices.map(|slice| (slice.delivery, slice.proof)).unzip();
-            // What has been started comes first, but does not starve what waits.
+                slices.into_iter().map(|slice| (slice.delivery, slice.proof)).unzip();
             let delivered = plan.inputs.delivery_weight();
-            let left = throttle.of((room - delivered).max(room / 2));
+            let left = throttle.of(room.saturating_sub(delivered).max(room / 2));
             let mut selection = pool.select(parent, (time_ms, now), left, view);
             pool.screen(&mut selection, network, now, rng);
             if is_wary {

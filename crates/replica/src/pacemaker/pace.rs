@@ -29,7 +29,11 @@ use crate::chain::Sighting;
 /// Blocks shrink when they take longer than this to become final.
 const SLOW_BLOCK: Duration = Duration::from_millis(150);
 
-/// A lighter block counts as this heavy, since its time is mostly that of any block.
+/// A block may take one part in so many of the wait for a leader to execute. Its leader takes twice as long,
+/// for the signatures, and must first execute the parent.
+const EXECUTION_PARTS: u32 = 4;
+
+/// A lighter block that is not full counts as this heavy, since its time is mostly that of any block.
 const LIGHT: u32 = 2_000;
 
 /// A wait grows by at most this share of the view that has just failed. Liars can make views pass
@@ -162,16 +166,17 @@ impl Pace {
     pub fn room(&self, full: u32) -> u32 {
         let slowness = self.stretch.max(self.latency.value.div_duration_f32(SLOW_BLOCK));
         let (weight, took) = self.executed;
-        let budget = self.usual_patience() / 2;
+        let budget = self.usual_patience() / EXECUTION_PARTS;
         let affordable = (!took.is_zero()).then(|| weight * budget.div_duration_f32(took));
         (full as f32 / slowness).min(affordable.unwrap_or(f32::MAX)) as u32
     }
 
-    pub fn executed(&mut self, weight: u32, took: Duration) {
+    pub fn executed(&mut self, weight: u32, is_full: bool, took: Duration) {
+        let weight = if is_full { weight } else { weight.max(LIGHT) };
         let (weights, times) = self.executed;
         // A pause of the process says nothing about the next block.
         let took = took.min(self.usual_patience() * 4);
-        self.executed = (weights * 0.75 + weight.max(LIGHT) as f32, times * 3 / 4 + took);
+        self.executed = (weights * 0.75 + weight as f32, times * 3 / 4 + took);
     }
 
     pub fn vote_came_back(&mut self, leader: u8, round_trip: Duration) {

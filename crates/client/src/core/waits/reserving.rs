@@ -43,7 +43,7 @@ impl Waits {
         let id = (key, self.calls);
         let (reply, answer) = self.allowances.defer(now, id, &path).then(oneshot::channel).unzip();
         if reply.is_none() {
-            self.allowances.enter(&path);
+            self.allowances.enter(now, &path);
         }
         let due = now + if reply.is_some() { PATIENCE } else { HELD_FOR };
         self.file_reservation(id, Reservation { path, asked: now, due, reply });

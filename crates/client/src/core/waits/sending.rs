@@ -109,7 +109,7 @@ impl Waits {
             wait.due = now.saturating_add(patience.duration()).min(wait.deadline);
             self.file(id, wait);
         } else {
-            self.allowances.enter(&wait.path);
+            self.allowances.enter(now, &wait.path);
             self.send(now, id, wait, routes);
         }
         Ok(answer)
@@ -156,7 +156,7 @@ impl Waits {
     pub(super) fn send_out_of_turn(&mut self, now: Moment, id: WaitId, routes: &mut Routes) {
         let wait = self.unfile(id);
         self.allowances.withdraw(id, &wait.path, now - wait.began);
-        self.allowances.enter(&wait.path);
+        self.allowances.enter(now, &wait.path);
         self.send(now, id, wait, routes);
     }
 
