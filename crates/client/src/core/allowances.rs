@@ -4,14 +4,15 @@
 //! its path. Otherwise it is *deferred*: it stands in the line of an allowance that is used
 //! up, where it costs the replicas nothing and can still be refused.
 //!
-//! Nothing is refused here until a request has run out of patience in a line. From then until it drains,
-//! that line is *standing*, and takes no more than half an allowance's worth.
+//! Nothing is refused here until a request has run out of patience in a line. That line is then *standing*:
+//! it takes only half an allowance's worth, until it has gone a whole patience without refusing any.
 //!
 //! What has been earned fades only with the next outcome, or while nothing is outstanding. So a stall does
 //! not shrink an allowance, and a shard that has become slower does.
 //!
-//! What is outstanding at a shard beyond its allowance, as that would have faded, is an *overdraft*. The worst does not
-//! count against a request that avoids the shard, so the shard holds up only those that need it.
+//! What is outstanding at a shard beyond its allowance, as that would have faded, is an *overdraft*. A
+//! request may overdraw by as much as a shard that it avoids is overdrawn. So a shard that stops holds up
+//! only the requests that need it, and the worst overdraft never grows.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -63,7 +64,7 @@ struct Use {
     /// By the numbers of their calls.
     line: BTreeMap<u64, (WaitId, Path)>,
     line_weight: u32,
-    is_standing: bool,
+    standing_until: Moment,
 }
 
 impl Allowances {
@@ -84,10 +85,14 @@ impl Allowances {
     }
 
     /// Why a new request could not be sent at once, if it could not.
-    pub fn holdback(&self, now: Moment, path: &Path) -> Option<Holdback> {
+    pub fn holdback(&mut self, now: Moment, path: &Path) -> Option<Holdback> {
         let shard = self.obstacle_to_new(now, path)?;
-        let Use { is_standing, line_weight, earned, .. } = self.uses[&(path.submitter, shard)];
-        let is_full = is_standing && line_weight >= self.allowance(path, shard, earned.at(now)) / 2;
+        let Use { standing_until, line_weight, earned, .. } = self.uses[&(path.submitter, shard)];
+        let is_full =
+            now < standing_until && line_weight >= self.allowance(path, shard, earned.at(now)) / 2;
+        if is_full {
+            self.use_of((path.submitter, shard)).standing_until = now + PATIENCE;
+        }
         Some(match shard == path.home {
             _ if is_full => Holdback::LineFull,
             true => Holdback::HomeBusy,
@@ -105,12 +110,12 @@ impl Allowances {
         !self.lines.is_empty()
     }
 
-    /// Takes a request out of its line, in which it has `waited` this long.
-    pub fn withdraw(&mut self, id: WaitId, path: &Path, waited: Duration) {
+    /// Takes a request out of the line that it has stood in `since` then.
+    pub fn withdraw(&mut self, now: Moment, id: WaitId, path: &Path, since: Moment) {
         for holding in path.holdings() {
-            if self.take(holding, id.1).is_some() {
-                // A caller's patience may have been partly used up elsewhere.
-                self.use_of(holding).is_standing |= waited >= PATIENCE / 2;
+            // A caller's patience may have been partly used up elsewhere.
+            if self.take(holding, id.1).is_some() && since + PATIENCE / 2 <= now {
+                self.use_of(holding).standing_until = now + PATIENCE;
             }
         }
     }
@@ -148,7 +153,6 @@ impl Allowances {
                 used.earned.add(now, 0);
             }
             used.outstanding += path.weight;
-            used.is_standing &= !used.line.is_empty();
         }
     }
 

@@ -243,28 +243,33 @@ impl Ending {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_stop_of_two_and_a_half_seconds_costs_no_request_and_the_shard_finds_no_long_queue() {
+async fn a_stop_of_two_and_a_half_seconds_costs_no_request_and_the_shard_finds_only_what_it_allowed()
+ {
     for payees in [&[0][..], &[1], &[1, 2]] {
         let mut scene = Scene::used_to(40, payees).await;
         scene.run(25, (40, payees), 0).await;
-        assert!(scene.queue.len() <= 40 * 13, "{} were sent", scene.queue.len());
+        assert!(
+            scene.queue.len() <= 40 * 21 + scene.burst(&[0]),
+            "{} were sent",
+            scene.queue.len()
+        );
         scene.run(20, (40, payees), usize::MAX).await;
         assert_eq!(scene.finish(usize::MAX).await, 0);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_shard_that_stops_for_good_has_nothing_refused_for_three_seconds_and_then_nearly_all_at_once()
+async fn a_shard_that_stops_for_good_has_nothing_refused_for_four_seconds_and_then_nearly_all_at_once()
  {
     let mut scene = Scene::used_to(20, &[0]).await;
-    scene.run(30, (20, &[0]), 0).await;
+    scene.run(40, (20, &[0]), 0).await;
     let sent = scene.queue.len();
-    assert!(scene.refusals() == 0 && sent <= 20 * 16, "{sent} were sent");
+    assert!(scene.refusals() == 0 && sent <= 20 * 21 + scene.burst(&[0]), "{sent} were sent");
     scene.run(10, (20, &[0]), 0).await;
     let at_once = |scene: &Scene| scene.stage.client.holdbacks()[&Holdback::LineFull];
     let before = at_once(&scene);
     scene.run(80, (20, &[0]), 0).await;
-    assert!(at_once(&scene) - before >= 80 * 20 * 2 / 3);
+    assert!(at_once(&scene) - before >= 80 * 20 * 3 / 4);
     assert_eq!(scene.queue.len(), sent);
 }
 
@@ -303,7 +308,7 @@ async fn a_surge_gives_a_shard_under_a_second_and_a_half_of_work_and_never_too_l
             let queued = scene.queue.len();
             assert!((20..20 * 15).contains(&queued), "{queued} are queued in tenth {tenth}");
         }
-        assert!(scene.calls.len() < 20 * 28, "{} are kept waiting", scene.calls.len());
+        assert!(scene.calls.len() < 20 * 24, "{} are kept waiting", scene.calls.len());
         scene.finish(20).await;
         assert!(scene.longest_wait() < Duration::from_secs(4));
     }

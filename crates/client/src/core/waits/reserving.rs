@@ -71,7 +71,7 @@ impl Waits {
         self.window(path.submitter).leave(&path);
         if reply.is_some() {
             self.count(Some(Holdback::OutOfPatience));
-            self.allowances.withdraw(id, &path, now - asked);
+            self.allowances.withdraw(now, id, &path, asked);
         } else {
             self.allowances.leave(now, &path, Duration::ZERO, |_| false);
         }

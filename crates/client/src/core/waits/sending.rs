@@ -148,14 +148,14 @@ impl Waits {
         let (path, waited) = (&wait.path, now - wait.began);
         self.window(path.submitter).leave(path);
         match wait.unsent {
-            Some(_) => self.allowances.withdraw(id, path, waited),
+            Some(_) => self.allowances.withdraw(now, id, path, wait.began),
             None => self.allowances.leave(now, path, waited, |shard| !wait.lacks(shard)),
         }
     }
 
     pub(super) fn send_out_of_turn(&mut self, now: Moment, id: WaitId, routes: &mut Routes) {
         let wait = self.unfile(id);
-        self.allowances.withdraw(id, &wait.path, now - wait.began);
+        self.allowances.withdraw(now, id, &wait.path, wait.began);
         self.allowances.enter(now, &wait.path);
         self.send(now, id, wait, routes);
     }
