@@ -7,7 +7,7 @@ use std::{
 
 use tallyport_client::{Config, Credentials};
 use tallyport_protocol::{
-    CooperativeId, FAULTS, REPLICAS, SignedRequest, leaders,
+    AccountId, Action, Amount, CooperativeId, FAULTS, Leg, REPLICAS, SignedRequest, leaders,
     wire::{ToClient, ToReplica},
 };
 use tokio::time::Instant;
@@ -147,5 +147,28 @@ async fn nothing_is_held_back_from_an_idle_shard_which_proposes_as_soon_as_it_ha
         drop(stage.client.submit(request.clone()));
         pass(4).await;
         assert!(frames.try_iter().any(|frame| frame.requests.contains(&request)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_with_other_payers_goes_at_once_to_a_proposer_and_to_a_replica_that_is_awake() {
+    let (stage, frames) = gateway([0; REPLICAS], INTERVAL_MS as u16).await;
+    // Each replica has its turn, the nearest too.
+    for _ in 0..REPLICAS {
+        let mut request = stage.transfer(&[0, 0]).request;
+        let Action::Transfer(transfer) = &mut request.action else { unreachable!() };
+        transfer.debits[0].amount = Amount(1);
+        transfer.debits.push(Leg { account: AccountId::new(1, 0), amount: Amount(1) });
+        let key_of = |payer: CooperativeId| stage.shards.keyring.cooperatives.get(payer.0 as usize);
+        let signed = request.sign(&stage.shards.network, key_of).unwrap();
+        drop(stage.client.submit(signed.clone()));
+        pass(4).await;
+
+        let sent = Vec::from_iter(frames.try_iter().filter(|it| it.requests.contains(&signed)));
+        let (view, _) = target(&sent[0]);
+        let [next, second] = [view, view + 1].map(|view| leaders::leader(HOME, view));
+        assert!(sent.iter().any(|frame| frame.to == next));
+        assert!(sent.iter().any(|frame| ![next, second].contains(&frame.to)));
+        pass(INTERVAL_MS - 4).await;
     }
 }

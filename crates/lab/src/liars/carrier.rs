@@ -7,7 +7,7 @@ use tallyport_protocol::{
     Batch, DecisionProof, Digest, Finality, Message, ReplicaId, Signature, SignedRequest, Slice,
     StreamHead, Ticket,
 };
-use tallyport_replica::messages::PeerMessage;
+use tallyport_replica::messages::{PeerMessage, Word};
 
 use super::{Liar, Lie};
 
@@ -59,6 +59,21 @@ impl Liar {
         if !self.lies.contains(&Lie::SpoilRequests) {
             self.send(to, &PeerMessage::Requests(requests));
         }
+    }
+
+    /// Sends spoiled copies of its previews to the whole receiving shard, in place of the true ones.
+    pub(super) fn send_word(&mut self, to: ReplicaId, mut words: Vec<Word>) {
+        let has_previews = words.iter().any(|word| matches!(word, Word::Preview(_)));
+        if !has_previews || !self.tells(Lie::SpoilRequests) {
+            return self.send(to, &PeerMessage::Notices(words));
+        }
+        for word in &mut words {
+            if let Word::Preview(signed) = word {
+                signed.signatures.fill(SPOILED);
+            }
+        }
+        let (me, spoiled) = (self.me, PeerMessage::Notices(words));
+        to.shard.replicas().filter(|&id| id != me).for_each(|id| self.send(id, &spoiled));
     }
 
     /// Does what it likes with proofs on their way to a relay, or from one. Returns whether any are left.

@@ -118,6 +118,8 @@ struct Turn {
     retry: Index,
     /// The requests whose notices the block takes, among those made so far.
     notices: Vec<Index>,
+    /// The same for the previews that a block after it takes.
+    previews: Vec<Index>,
     /// Whether its new requests are only made, and left for a later block to start.
     is_late: bool,
     /// For each source, the room for its slice, if the block takes one.
@@ -128,14 +130,16 @@ struct Turn {
 fn turns() -> impl Strategy<Value = Turn> {
     let wait_ms = prop_oneof![20 => 0..200_u64, 2 => 0..6_000_u64, 1 => Just(61_000)];
     let rooms = prop::array::uniform3(prop::option::weighted(0.7, 0..40_u32));
-    let inputs = (vec(actions(), 0..5), any::<Index>(), vec(any::<Index>(), 0..4), rooms);
+    let inputs =
+        (vec(actions(), 0..5), any::<Index>(), [(); 2].map(|()| vec(any::<Index>(), 0..4)), rooms);
     (0..3_u16, wait_ms, inputs, prop::bool::weighted(0.2), prop::bool::weighted(0.1)).prop_map(
-        |(shard, wait_ms, (actions, retry, notices, rooms), is_late, restart)| Turn {
+        |(shard, wait_ms, (actions, retry, [notices, previews], rooms), is_late, restart)| Turn {
             shard,
             wait_ms,
             actions,
             retry,
             notices,
+            previews,
             is_late,
             rooms,
             restart,
@@ -176,6 +180,7 @@ proptest! {
         });
         let mut sent = [const { Vec::new() }; 3];
         let (mut late, mut notices) = (sent.clone(), sent.clone().map(|_| Vec::new()));
+        let mut made = Vec::new();
         for turn in turns {
             let shard = ShardId(turn.shard);
             world.now_ms += turn.wait_ms;
@@ -184,6 +189,7 @@ proptest! {
             for (payee, notice) in requests.iter().flat_map(|request| world.notices(request)) {
                 notices[payee.index()].push(notice);
             }
+            made.extend(requests.clone());
             late[shard.index()].append(&mut requests);
             if !turn.is_late {
                 requests.append(&mut late[shard.index()]);
@@ -202,6 +208,8 @@ proptest! {
             let picks = turn.notices.iter().filter(|_| !known.is_empty());
             let told = picks.map(|pick| pick.get(known).clone()).collect();
             world.try_block_with(shard, &requests, &slices, told).unwrap();
+            let picks = turn.previews.iter().filter(|_| !made.is_empty());
+            world.preview(shard, picks.map(|pick| world.sign(pick.get(&made).clone())).collect()).unwrap();
             if turn.restart {
                 world.restart(shard);
             }

@@ -6,7 +6,8 @@
 //!
 //! | A request that | Goes |
 //! |---|---|
-//! | Is the only one aboard, or has other payers | At once |
+//! | Is the only one aboard | At once |
+//! | Has other payers | At once, and also to a near replica, which sends their shards its previews |
 //! | Has not been sent | In the next frame |
 //! | Has been sent, and could not have been decided yet | In any frame that goes anyway |
 //! | Should have been decided | In the next frame |
@@ -76,6 +77,15 @@ impl Waits {
         if shuttle.riders.is_empty() || has_other_payers {
             wanted = next.decided_by;
             wait.send_to(now, next.to, routes);
+        }
+        if has_other_payers {
+            // The next two proposers doze until their block is due, and may be far away.
+            let dozing =
+                Vec::from_iter(routes.departures(now, wait.path.home).take(2).map(|it| it.to));
+            let mut near = routes.relay().into_iter().chain(routes.ranked(now, wait.path.home));
+            if let Some(awake) = near.find(|it| !dozing.contains(it)) {
+                wait.send_to(now, awake, routes);
+            }
         }
         shuttle.riders.push((id, wanted));
         let due = next.at.max(wanted);

@@ -1,11 +1,13 @@
 //! What a gateway's answers mean, in the words of a history.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use hyper::Response;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use serde_json::{Value, json};
+use tallyport_client::IdempotencyKey;
+use tallyport_protocol::RequestId;
 use uuid::Uuid;
 
 use super::door::is_transient;
@@ -91,6 +93,22 @@ pub struct Proposal {
     pub missing: Vec<u32>,
     /// What they are shown.
     pub text: Value,
+}
+
+impl Proposal {
+    /// The one that a gateway will make of a UUIDv7 key, if the transfer has co-payers.
+    pub fn foreseen(key: Uuid, transfer: &Transfer) -> Option<Self> {
+        let submitter = transfer.submitter()?;
+        let payers = transfer.debits.iter().map(|(account, _)| account.cooperative);
+        let missing = Vec::from_iter(BTreeSet::from_iter(payers.filter(|&it| it != submitter)));
+        if missing.is_empty() {
+            return None;
+        }
+        let expires_ms = RequestId(key.into_bytes()).time_ms() + IdempotencyKey::LIFETIME_MS;
+        let Order { debits, credits } = transfer.into();
+        let text = json!({ "id": key, "expires_ms": expires_ms, "debits": debits, "credits": credits, "reference": "" });
+        Some(Self { id: key, missing, text })
+    }
 }
 
 #[derive(Deserialize)]

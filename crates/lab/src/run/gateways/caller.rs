@@ -10,14 +10,20 @@
 use std::{
     cell::{Cell, RefCell},
     collections::{BTreeMap, HashMap},
+    pin::pin,
     time::Duration,
 };
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use futures::{StreamExt, future::try_join_all, stream};
+use futures::{
+    FutureExt, StreamExt,
+    future::{join_all, maybe_done, pending, try_join_all},
+    stream,
+};
 use hyper::Response;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde_json::Value;
 use tallyport_client::unix_ms;
 use tokio::{
     sync::Semaphore,
@@ -250,11 +256,23 @@ impl Caller {
     ) -> (Option<Uuid>, Ending) {
         let call = Call::post("/v1/transfers", &Order::from(transfer)).with("idempotency-key", key);
         let mut may_refuse = !insists;
+        let mut foreseen = pin!(maybe_done(self.foresee(key, transfer)));
         loop {
-            let answer = match door.call(&call).await {
+            let meanwhile = foreseen.as_mut().then(|()| pending());
+            let reply = tokio::select! {
+                biased;
+                reply = door.call(&call) => reply,
+                never = meanwhile => never,
+            };
+            let answer = match reply {
                 Ok(reply) => match self.hear(&reply, transfer) {
                     Some(Answer::Unsigned(proposal)) => {
-                        Some(self.collect(door, &proposal, transfer).await)
+                        let mut given = BTreeMap::new();
+                        if proposal.id == key {
+                            foreseen.as_mut().await;
+                            given = foreseen.as_mut().output_mut().cloned().unwrap_or_default();
+                        }
+                        Some(self.collect(door, &proposal, transfer, given).await)
                     }
                     None => return (None, self.reject(key, &reply)),
                     answer => answer,
@@ -275,13 +293,31 @@ impl Caller {
         }
     }
 
-    /// Carries a proposal to each co-payer and its signature back. The last one sends the transfer.
-    async fn collect(&self, door: &Door, proposal: &Proposal, transfer: &Transfer) -> Answer {
+    /// Asks the first few co-payers for their signatures, while the submitter's gateway makes the proposal.
+    async fn foresee(&self, key: Uuid, transfer: &Transfer) -> BTreeMap<u32, Value> {
+        let Some(proposal) = Proposal::foreseen(key, transfer) else { return BTreeMap::new() };
+        let ask = async |&payer: &u32| {
+            Some((payer, consent::ask(self.doors(payer).first()?, &proposal).await?))
+        };
+        let given = join_all(proposal.missing.iter().take(CO_PAYERS_AT_ONCE).map(ask)).await;
+        given.into_iter().flatten().collect()
+    }
+
+    /// Carries a proposal to each co-payer that has not `given` its signature, and every signature
+    /// back. The last one sends the transfer.
+    async fn collect(
+        &self,
+        door: &Door,
+        proposal: &Proposal,
+        transfer: &Transfer,
+        given: BTreeMap<u32, Value>,
+    ) -> Answer {
         let path = format!("/v1/transfers/{}/signatures", proposal.id);
         let carry = async |&payer: &u32| {
-            let signature = match self.doors(payer).first() {
-                Some(theirs) => consent::ask(theirs, proposal).await?,
-                None => self.cosigner.as_ref()?.sign(payer, proposal, transfer)?,
+            let signature = match (given.get(&payer), self.doors(payer).first()) {
+                (Some(signature), _) => signature.clone(),
+                (None, Some(theirs)) => consent::ask(theirs, proposal).await?,
+                (None, None) => self.cosigner.as_ref()?.sign(payer, proposal, transfer)?,
             };
             self.hear(&door.call(&Call::post(&path, &signature)).await.ok()?, transfer)
         };
