@@ -65,10 +65,9 @@ impl Inbox {
     pub fn select(&self, parent: Branch<'_>, mut room: u32, turn: u64) -> Vec<Slice> {
         let mut offers = Vec::from_iter(self.slices.iter().filter_map(|(&source, slices)| {
             let next = parent.received(source);
-            let usable = slices.values().filter(move |slice| {
-                (slice.delivery.first..=slice.delivery.end()).contains(&next)
-                    && is_news(slice, parent)
-            });
+            let usable = slices
+                .values()
+                .filter(move |slice| slice.delivery.first <= next && is_news(slice, parent));
             usable.clone().next().map(|_| (next, usable))
         }));
         let sources = offers.len().max(1);
@@ -89,7 +88,7 @@ impl Inbox {
                 usable.clone().filter_map(due).max().filter(|_| mem::take(&mut is_first));
             let share = share.min(room).max(first_batch.unwrap_or(0).min(Batch::MAX_WEIGHT));
             let best = usable.max_by_key(|slice| merit(&slice.delivery, next, share))?;
-            let slice = best.trimmed(next, share)?;
+            let slice = best.trimmed(next.min(best.delivery.end()), share)?;
             room = room.saturating_sub(slice.delivery.weight());
             is_news(&slice, parent).then_some(slice)
         }));
@@ -112,7 +111,7 @@ impl Inbox {
     }
 }
 
-/// Ranks deliveries that reach batch `next`. Batches count only if the first of them fits, so a
+/// Ranks deliveries that start by batch `next`. Batches count only if the first of them fits, so a
 /// forgery that outranks a true slice goes into the block, where it is found out.
 fn merit(delivery: &Delivery, next: u64, room: u32) -> (Option<u64>, u64) {
     let due = delivery.batches.get((next - delivery.first) as usize);
