@@ -11,21 +11,17 @@
 //! With its finalize vote each replica gives the proposer its [tags](Tags) on that vote, for those
 //! shards. They go in the slices, and spare all but one of the receivers the certificate.
 //!
-//! A receiver that has let an idle stream fall overdue may have replicas that swallow slices. For a while
-//! it is *doubted*, and a new slice goes to its next two proposers.
-//!
-//! Acknowledgements ride on slices going the other way. When there is none in the block that takes a
-//! batch or in its child, the child's proposer sends a slice for the purpose. If that is lost, the
-//! sender's repeat fetches another: a slice that repeats several batches already taken, or has nothing
-//! else, is answered with an empty slice.
+//! Acknowledgements ride on slices going the other way. When there are none, the sender's repeat
+//! fetches one: a slice that repeats several batches already taken, or has nothing else, is answered
+//! with an empty slice.
 
-use std::{mem, ops::Range, time::Duration};
+use std::{ops::Range, time::Duration};
 
-use rand::{Rng, seq::IteratorRandom};
+use rand::seq::IteratorRandom;
 use tallyport_ledger::Branch;
 use tallyport_protocol::{
-    Delivery, Digest, Header, Network, REPLICAS, ReplicaId, ShardId, Slice, SliceProof, Tags,
-    Timing, Vote, leaders,
+    Delivery, Digest, Header, Network, REPLICAS, ReplicaId, ShardId, Slice, SliceProof, Tags, Vote,
+    leaders,
 };
 
 use crate::{inbox::is_news, messages::PeerMessage, node::Node};
@@ -45,9 +41,6 @@ const STALE_BATCHES: u64 = WINDOW / 2;
 
 /// How many blocks an acknowledgement is given. It takes one there and one here.
 const ACKNOWLEDGING_BLOCKS: u32 = 4;
-
-/// For how long a shard is doubted.
-const DOUBT: Duration = Duration::from_secs(4);
 
 /// The longest frame that a slice of that weight can need.
 pub(crate) const SLICE_BYTES: usize = 2 << 20;
@@ -78,21 +71,13 @@ struct Route {
     /// How many had been sent at some moment, and that moment. It stands until all of those have
     /// been acknowledged, so neither new batches nor a trickle of acknowledgements can renew it.
     awaited: (u64, Duration),
-    /// Until when new slices go to two proposers.
-    doubted_until: Duration,
-    /// How many of that shard's batches our slices have acknowledged.
-    told: u64,
-    /// How many had been taken as of the last final block.
-    taken: u64,
 }
 
 /// Why a block's slice is sent, which decides who gets it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Urgency {
-    /// It has a new batch or an acknowledgement, and goes to the likely proposer.
+    /// It has a new batch, and goes to the likely proposer.
     New,
-    /// It has a new batch for a shard that is doubted, and goes to two.
-    Doubtful,
     /// An acknowledgement is late. It goes to anyone, since the guess may be what went wrong.
     Overdue,
     /// None has come for a while. It goes to the likely proposer and to one other.
@@ -129,9 +114,6 @@ impl Route {
         }
         self.idle_blocks = if is_new { 0 } else { self.idle_blocks.saturating_add(1) };
         let rest = if self.idle_blocks >= ACKNOWLEDGING_BLOCKS { usual } else { patience };
-        if !owed.is_empty() && self.sent.1 + rest <= now {
-            self.doubted_until = now + DOUBT;
-        }
         if owed.is_empty() {
             None
         } else if self.moved + 2 * patience <= now {
@@ -139,39 +121,8 @@ impl Route {
         } else if self.awaited.1 + 2 * patience <= now || self.sent.1 + rest <= now {
             Some(Urgency::Overdue)
         } else {
-            is_new.then_some(if now < self.doubted_until {
-                Urgency::Doubtful
-            } else {
-                Urgency::New
-            })
+            is_new.then_some(Urgency::New)
         }
-    }
-
-    /// Notes how many batches a final block has `taken` in all. Adds a slice to what its own stream
-    /// calls for, if an acknowledgement has waited a block for one.
-    fn acknowledge(&mut self, taken: u64, urgency: Option<Urgency>) -> Option<Urgency> {
-        let has_waited = self.told < mem::replace(&mut self.taken, taken);
-        urgency.or(has_waited.then_some(Urgency::New)).inspect(|_| self.told = taken)
-    }
-
-    fn likely_proposers(&self, now_ms: u64, timing: &Timing) -> Option<[u8; 2]> {
-        let heard = self.heard.as_ref()?;
-        Some(leaders::expected(heard, now_ms.saturating_sub(heard.time_ms), timing))
-    }
-
-    /// Who gets a slice, given the shard's `likely` proposers if anything is known of it.
-    fn recipients(urgency: Urgency, likely: Option<[u8; 2]>, rng: &mut impl Rng) -> Vec<u8> {
-        let (aimed, copies) = match urgency {
-            Urgency::New => (1, 1),
-            Urgency::Doubtful => (2, 2),
-            Urgency::Overdue => (0, 1),
-            Urgency::Stuck => (1, 2),
-        };
-        let mut chosen = Vec::from_iter(likely.into_iter().flatten().take(aimed));
-        chosen.dedup();
-        let others = (0..REPLICAS as u8).filter(|index| !chosen.contains(index));
-        chosen.extend(others.sample(rng, copies - chosen.len()));
-        chosen
     }
 }
 
@@ -198,7 +149,9 @@ impl Courier {
     /// The two replicas of another shard that are likely to propose next. Any will do for a shard
     /// that has not been heard from.
     pub fn likely_proposers(&self, shard: ShardId, now_ms: u64, network: &Network) -> [u8; 2] {
-        self.routes[shard.index()].likely_proposers(now_ms, network.timing()).unwrap_or([0, 1])
+        self.routes[shard.index()].heard.as_ref().map_or([0, 1], |heard| {
+            leaders::expected(heard, now_ms.saturating_sub(heard.time_ms), network.timing())
+        })
     }
 
     /// Notes where other shards are in their rotations, from proofs that have been verified.
@@ -217,10 +170,8 @@ impl Node {
     pub(crate) fn send_tags(&mut self, leader: u8, vote: &Vote, block: Digest) {
         let digest = vote.digest(&self.network);
         let tags = self.chain.on_branch(block, |state| {
-            let receivers = self.network.shards().filter(|&shard| {
-                let Route { told, taken, .. } = self.courier.routes[shard.index()];
-                state.awaits_acknowledgement(shard) || told < taken
-            });
+            let receivers =
+                self.network.shards().filter(|&shard| state.awaits_acknowledgement(shard));
             Vec::from_iter(receivers.map(|shard| (shard, self.tag_keys.tag(shard, &digest))))
         });
         match tags.filter(|tags| !tags.is_empty()) {
@@ -244,24 +195,27 @@ impl Node {
         let (now, now_ms) = (self.clock.elapsed(), self.date_ms());
         let intervals =
             [Duration::from_millis(timing.block_interval_ms.into()), self.pace.interval()];
-        let patience = intervals.map(|interval| {
-            (interval * ACKNOWLEDGING_BLOCKS).max(self.pace.heartbeat()) + self.pace.crossing() * 3
-        });
+        let patience = intervals.map(|it| (it * ACKNOWLEDGING_BLOCKS).max(self.pace.heartbeat()));
 
         for receiver in self.network.shards() {
             let route = &mut self.courier.routes[receiver.index()];
             // Every proposer repeats what is overdue. A timer could always fall on a liar's turn.
             let urgency = route.urgency(ledger.unacknowledged(receiver), now, patience);
-            let urgency = route.acknowledge(ledger.settled().received(receiver), urgency);
             let Some(urgency) = urgency.filter(|_| is_sender) else { continue };
-            let likely = route.likely_proposers(now_ms, timing);
+            let heard = route.heard.as_ref().filter(|_| urgency != Urgency::Overdue);
+            let likely = heard.map(|heard| {
+                leaders::expected(heard, now_ms.saturating_sub(heard.time_ms), timing)[0]
+            });
+            let copies = if urgency == Urgency::Stuck { 2 } else { 1 };
+            let others = (0..REPLICAS as u8).filter(|&index| Some(index) != likely);
+            let random = others.sample(&mut self.rng, copies - likely.iter().len());
             let window = (WINDOW + 2 * route.acknowledged.1) as usize;
             let room =
                 ledger.unacknowledged_weight(receiver, window).clamp(LIGHT_SLICE, SLICE_WEIGHT);
             let mut slice = Box::new(ledger.slice(receiver, room, certificate));
             slice.proof.tags = self.courier.tags_for(receiver, view);
             let message = PeerMessage::Slice(slice);
-            for index in Route::recipients(urgency, likely, &mut self.rng) {
+            for index in likely.into_iter().chain(random) {
                 self.post.to_replica(receiver.replica(index), &message);
             }
         }
@@ -316,8 +270,7 @@ impl Node {
 fn wants_acknowledgement(delivery: &Delivery, settled: Branch<'_>) -> bool {
     let taken =
         settled.received(delivery.source).min(delivery.end()).saturating_sub(delivery.first);
-    let acknowledges = delivery.acknowledged > settled.acknowledged(delivery.source);
-    let is_repeat = taken > 0 && taken == delivery.batches.len() as u64 && !acknowledges;
+    let is_repeat = taken > 0 && taken == delivery.batches.len() as u64;
     let is_one_way = !settled.awaits_acknowledgement(delivery.source);
     is_repeat || (is_one_way && taken >= STALE_BATCHES)
 }
