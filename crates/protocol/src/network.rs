@@ -129,6 +129,14 @@ impl Network {
         entry.filter(|entry| entry.id == id)
     }
 
+    /// How long a message takes between two replicas. Sites count only if the sender's shard has several.
+    pub fn way_ms(&self, from: ReplicaId, to: ReplicaId) -> u64 {
+        let is_beside =
+            |other| self.replica(from).map(|it| &it.site) == self.replica(other).map(|it| &it.site);
+        let is_near = from == to || (is_beside(to) && !from.shard.replicas().all(is_beside));
+        if is_near { 0 } else { self.timing().crossing_ms() }
+    }
+
     /// The replica that has this key.
     pub fn replica_with_key(&self, key: &PublicKey) -> Option<ReplicaId> {
         self.replica_keys.get(key).copied()

@@ -50,6 +50,7 @@ pub(crate) const SLICE_BYTES: usize = 2 << 20;
 const UNCHECKED_BYTES: usize = 16 << 10;
 
 pub(crate) struct Courier {
+    me: ReplicaId,
     routes: Vec<Route>,
     /// Each replica's latest tags, ascending by shard, and the view of the vote that they are on.
     tags: [(u64, Vec<(ShardId, Tags)>); REPLICAS],
@@ -85,6 +86,20 @@ enum Urgency {
 }
 
 impl Route {
+    /// The proposers of the first two blocks that a frame from `sender` can still make.
+    fn likely_proposers(
+        &self,
+        sender: ReplicaId,
+        now_ms: u64,
+        network: &Network,
+    ) -> Option<[u8; 2]> {
+        let heard = self.heard.as_ref()?;
+        let mut turns = leaders::turns(heard, network.timing(), now_ms).take(REPLICAS).filter(|turn| {
+            now_ms + network.way_ms(sender, heard.shard.replica(turn.leader)) < turn.due_ms
+        });
+        Some([turns.next()?.leader, turns.next()?.leader])
+    }
+
     /// Notes the batches that a final block leaves unacknowledged. Says why to send them, if at all.
     ///
     /// `patience` is how long an acknowledgement takes. A stream that has fallen idle is repeated
@@ -127,8 +142,12 @@ impl Route {
 }
 
 impl Courier {
-    pub fn new(network: &Network) -> Self {
-        Self { routes: vec![Route::default(); network.shards().len()], tags: Default::default() }
+    pub fn new(network: &Network, me: ReplicaId) -> Self {
+        Self {
+            me,
+            routes: vec![Route::default(); network.shards().len()],
+            tags: Default::default(),
+        }
     }
 
     pub fn keep_tags(&mut self, sender: u8, view: u64, mut tags: Vec<(ShardId, Tags)>) {
@@ -149,9 +168,7 @@ impl Courier {
     /// The two replicas of another shard that are likely to propose next. Any will do for a shard
     /// that has not been heard from.
     pub fn likely_proposers(&self, shard: ShardId, now_ms: u64, network: &Network) -> [u8; 2] {
-        self.routes[shard.index()].heard.as_ref().map_or([0, 1], |heard| {
-            leaders::expected(heard, now_ms.saturating_sub(heard.time_ms), network.timing())
-        })
+        self.routes[shard.index()].likely_proposers(self.me, now_ms, network).unwrap_or([0, 1])
     }
 
     /// Notes where other shards are in their rotations, from proofs that have been verified.
@@ -202,10 +219,8 @@ impl Node {
             // Every proposer repeats what is overdue. A timer could always fall on a liar's turn.
             let urgency = route.urgency(ledger.unacknowledged(receiver), now, patience);
             let Some(urgency) = urgency.filter(|_| is_sender) else { continue };
-            let heard = route.heard.as_ref().filter(|_| urgency != Urgency::Overdue);
-            let likely = heard.map(|heard| {
-                leaders::expected(heard, now_ms.saturating_sub(heard.time_ms), timing)[0]
-            });
+            let likely = route.likely_proposers(self.me, now_ms, &self.network);
+            let likely = likely.filter(|_| urgency != Urgency::Overdue).map(|[first, _]| first);
             let copies = if urgency == Urgency::Stuck { 2 } else { 1 };
             let others = (0..REPLICAS as u8).filter(|&index| Some(index) != likely);
             let random = others.sample(&mut self.rng, copies - likely.iter().len());
@@ -246,7 +261,7 @@ impl Node {
         // So a liar can have us pass on only one slice for each of its shard's blocks.
         let is_stale = is_direct && self.inbox.has_as_late(sender, &slice);
         if is_news(&slice, settled) && !is_stale {
-            let proposers @ [next, _] = self.next_proposers();
+            let proposers @ [next, _] = self.reachable_proposers();
             let is_passed_on = is_direct && next != self.me.index;
             // A forgery passed on in our name would displace a true slice that we passed on.
             let keys = Some(&self.tag_keys).filter(|_| !is_suspect);
@@ -256,7 +271,7 @@ impl Node {
                 return self.inbox.suspect(sender, now);
             }
             if is_passed_on {
-                // Over a distance the next may have proposed before this reaches it.
+                // Over a distance, a second try would miss the block after that too.
                 let copies = if self.pace.crossing().is_zero() { 1 } else { 2 };
                 let takers = proposers.into_iter().take(copies);
                 self.post.to_peers(takers, &PeerMessage::Slice(slice.clone()));

@@ -186,7 +186,7 @@ impl Node {
             outgoing_notices: Default::default(),
             inbox: Inbox::default(),
             nonces: [None; REPLICAS],
-            courier: Courier::new(&network),
+            courier: Courier::new(&network, me),
             collector: Collector::new(&network, me),
             subscribers: Subscribers::default(),
             sessions: Sessions::new(),

@@ -239,6 +239,7 @@ fn timing(rng: &mut ChaCha8Rng) -> Timing {
             &mut aside(rng, 7),
             [Voting::ThroughLeader, Voting::Direct, Voting::Pipelined],
         ),
+        send_ahead_ms: pick(&mut aside(rng, 17), [0, 5, 5]),
         ..Timing::local(4)
     }
 }

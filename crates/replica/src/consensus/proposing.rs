@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyport_ledger::{Branch, Draft};
 use tallyport_protocol::{
-    Block, Digest, Inputs, MAX_LEGS, SignedRequest, leaders, wire::MAX_ITEMS,
+    Block, Digest, Inputs, MAX_LEGS, REPLICAS, SignedRequest, leaders, wire::MAX_ITEMS,
 };
 
 use super::engine::Reply;
@@ -42,14 +42,37 @@ const LIGHT: u32 = 512;
 impl Node {
     /// The two replicas that are likely to propose next.
     pub(crate) fn next_proposers(&self) -> [u8; 2] {
-        let view = self.chain.next_open_view(self.consensus.view.max(self.chain.tip().view + 1));
-        let mut upcoming = leaders::upcoming(self.me.shard, view, self.chain.tip().absent);
+        let mut upcoming = self.upcoming_leaders();
         [(); 2].map(|()| upcoming.next().expect("the rotation has no end"))
     }
 
-    /// The next two proposers, unless this replica is one of them and work can stay here.
+    /// The first two that a message from here can reach before they propose. A busy shard's leader
+    /// proposes on time, and the news of that is itself a crossing late.
+    pub(crate) fn reachable_proposers(&self) -> [u8; 2] {
+        let parent = self.chain.newest_before(self.open_view());
+        let mut upcoming = self.upcoming_leaders().peekable();
+        upcoming.next_if(|&leader| {
+            let way_ms = self.network.way_ms(self.me, self.me.shard.replica(leader));
+            let arrival = self.clock.elapsed() + Duration::from_millis(way_ms);
+            way_ms > 0 && parent.is_busy && self.due_after(&parent) <= arrival
+        });
+        [(); 2].map(|()| upcoming.next().expect("the rotation has no end"))
+    }
+
+    fn open_view(&self) -> u64 {
+        self.chain.next_open_view(self.consensus.view.max(self.chain.tip().view + 1))
+    }
+
+    /// Without those that missed their last turn, or will be skipped in their next.
+    fn upcoming_leaders(&self) -> impl Iterator<Item = u8> + use<> {
+        let gone = (0..REPLICAS as u8).filter(|&index| self.is_gone(index));
+        let absent = gone.fold(self.chain.tip().absent, |absent, index| absent | 1 << index);
+        leaders::upcoming(self.me.shard, self.open_view(), absent)
+    }
+
+    /// The two reachable proposers, unless this replica is one of them and work can stay here.
     pub(crate) fn better_proposers(&self) -> Option<[u8; 2]> {
-        let proposers = self.next_proposers();
+        let proposers = self.reachable_proposers();
         (!proposers.contains(&self.me.index) || !self.consensus.is_voting()).then_some(proposers)
     }
 

@@ -144,7 +144,7 @@ impl Node {
         leader != self.me.index && is_finalizing && self.bench.holds(leader, view, present, seats)
     }
 
-    fn is_gone(&self, peer: u8) -> bool {
+    pub(crate) fn is_gone(&self, peer: u8) -> bool {
         let Timeouts { heard_in, hung_up, .. } = &self.timeouts;
         let is_absent = self.chain.tip().absent & (1 << peer) != 0;
         let is_silent = heard_in[usize::from(peer)] + SILENT_VIEWS < self.consensus.view;

@@ -73,7 +73,8 @@ impl Routes {
         let median_ms = route.soundings.median_ms().filter(|_| timing.send_ahead_ms > 0)?;
         let (now_ms, leeway_ms) = (now.as_millis() as i64, i64::from(timing.block_interval_ms / 2));
         // An idle shard proposes as soon as it has work. A header from the future is a liar's.
-        let is_busy = u32::from(tip.beat_ms) * 2 < timing.heartbeat_ms;
+        let is_busy = u32::from(tip.beat_ms)
+            < (timing.block_interval_ms * 2).min(timing.heartbeat_ms * 3 / 4);
         let arrival_ms = u64::try_from(now_ms + median_ms - leeway_ms).ok()?;
         if !is_busy || arrival_ms + u64::from(timing.block_interval_ms) < tip.time_ms {
             return None;
