@@ -70,3 +70,25 @@ fn each_mishap_takes_replicas_out_of_the_counts_and_fails_no_transfer() {
         assert!(troubled.costs.fsyncs < calm.costs.fsyncs * 49 / 50, "{calm}\n{troubled}");
     }
 }
+
+#[test]
+fn under_steady_load_work_goes_straight_to_its_proposer_in_one_frame_a_block() {
+    let size = Size {
+        shards: 5,
+        cooperatives: 10,
+        accounts_per_cooperative: 50,
+        opening_balance: 1_000_000,
+    };
+    let trace = Workload::Clearing.generate(size, 1_000.0, 2.0, 1).unwrap();
+    let geography =
+        Geography { round_trip_ms: 20, sites: 4, fsync_us: 1_000, block_interval_ms: None };
+    let conditions = Conditions { run_up_us: 1_000_000, ..Conditions::default() };
+    let timed = time_under(conditions, geography, &trace, 1).unwrap();
+    let count = |class, kind| timed.costs.frames[&class].get(kind).map_or(0, |it| it.count);
+    let (slices, submits) =
+        (count(LinkClass::BetweenShards, "Slice"), count(LinkClass::FromClient, "Submit"));
+    assert!(count(LinkClass::InShard, "Slice") < slices / 8, "{timed}");
+    assert!(count(LinkClass::InShard, "Requests") < submits / 8, "{timed}");
+    let blocks = 1_000 / timed.timing.block_interval_ms;
+    assert!(submits < u64::from(size.cooperatives * blocks) * 5 / 4, "{timed}");
+}

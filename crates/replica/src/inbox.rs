@@ -131,23 +131,56 @@ mod tests {
     use rand::{SeedableRng, rngs::StdRng};
     use tallyport_ledger::Ledger;
     use tallyport_protocol::{
-        AccountId, Amount, Certificate, CooperativeId, Digest, Manifest, Message, Notice, Opening,
-        Rules,
+        AccountId, Amount, Certificate, CooperativeId, Digest, Inputs, Manifest, Message, Notice,
+        Opening, Rules, Verified,
     };
 
     use super::*;
 
-    #[test]
-    fn a_forgery_that_fits_no_block_does_not_shadow_a_true_slice() {
+    fn two_shards() -> ([Ledger; 2], Certificate) {
         let opening = Opening::Generated { accounts_per_cooperative: 1, balance: Amount(1) };
         let rng = &mut StdRng::seed_from_u64(0);
         let (manifest, keyring) = Manifest::generate(2, 2, opening, Rules::new(2, 1), 20_000, rng);
         let network = Arc::new(Network::new(manifest).unwrap());
-        let [home, source] =
+        let ledgers =
             [0, 1].map(|shard| Ledger::genesis(network.clone(), ShardId(shard), None).unwrap());
         let signatures = [keyring.replicas[0].sign(&Digest::default()); _];
+        (ledgers, Certificate { signers: 31, signatures })
+    }
+
+    #[test]
+    fn a_bare_acknowledgement_is_taken_though_its_source_has_missed_ours() {
+        let (mut ledgers, certificate) = two_shards();
+        // Each writes a batch, and then takes the other's. So the two slices have crossed.
+        for view in [1, 2] {
+            let slices =
+                [0, 1].map(|to| ledgers[1 - to].slice(ShardId(to as u16), u32::MAX, &certificate));
+            for ((me, ledger), slice) in (0..).zip(&mut ledgers).zip(slices) {
+                let (submitter, accounts) =
+                    (CooperativeId(1 - me), vec![AccountId::new(me, 0)].into());
+                let mut inputs = Inputs::default();
+                match view {
+                    1 => inputs.notices.push(Notice { submitter, request: Digest::ZERO, accounts }),
+                    _ => inputs.deliveries.push(slice.delivery),
+                }
+                ledger.finalize(ledger.settled().execute(
+                    view,
+                    view,
+                    Verified::vouched_by_quorum(&inputs),
+                ));
+            }
+        }
+        let bare = ledgers[0].slice(ShardId(1), 0, &certificate);
+        let mut inbox = Inbox::default();
+        inbox.insert(ShardId(0).replica(0), bare.clone());
+        assert_eq!(inbox.select(ledgers[1].settled(), Batch::MAX_WEIGHT, 0), [bare]);
+    }
+
+    #[test]
+    fn a_forgery_that_fits_no_block_does_not_shadow_a_true_slice() {
+        let ([home, source], certificate) = two_shards();
         let slice = |weights: &[u32]| {
-            let mut slice = source.slice(ShardId(0), 0, &Certificate { signers: 31, signatures });
+            let mut slice = source.slice(ShardId(0), 0, &certificate);
             for &weight in weights {
                 let accounts = vec![AccountId::new(1, 0); weight as usize].into();
                 let vote =

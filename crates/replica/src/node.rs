@@ -461,7 +461,8 @@ impl Node {
 
     fn tick(&mut self, now: Duration) {
         // A little at a time, so that neither the start nor the first busy block waits for it.
-        for shard in self.unprepared.by_ref().take(2).map(ShardId) {
+        // A replica that has restarted leads again within a second, and needs its links by then.
+        for shard in self.unprepared.by_ref().take(5).map(ShardId) {
             self.tag_keys.prepare(shard);
             // A dial takes several round trips, and the first load would otherwise start them all.
             if !self.pace.crossing().is_zero() && shard != self.me.shard {
