@@ -94,9 +94,10 @@ impl Route {
         network: &Network,
     ) -> Option<[u8; 2]> {
         let heard = self.heard.as_ref()?;
-        let mut turns = leaders::turns(heard, network.timing(), now_ms).take(REPLICAS).filter(|turn| {
-            now_ms + network.way_ms(sender, heard.shard.replica(turn.leader)) < turn.due_ms
-        });
+        let mut turns =
+            leaders::turns(heard, network.timing(), now_ms).take(REPLICAS).filter(|turn| {
+                now_ms + network.way_ms(sender, heard.shard.replica(turn.leader)) < turn.due_ms
+            });
         Some([turns.next()?.leader, turns.next()?.leader])
     }
 
