@@ -68,6 +68,7 @@ An entry says what was true when it was written. One that a later decision repla
 ## Clients and operators
 
 - [The client follows two replicas and sends to two](client-redundancy.md)
+- [A gateway talks only to its home](only-home.md)
 - [A client that falls behind](a-client-that-falls-behind.md)
 - [A command that may die at any moment](a-command-that-may-die.md)
 - [A payroll that can be run again](payroll-from-a-file.md)

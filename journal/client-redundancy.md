@@ -1,5 +1,7 @@
 # The client follows two replicas and sends to two
 
+**Partly superseded.** This now holds only for a client of several homes. A gateway [talks only to its home](only-home.md).
+
 ## The problem
 
 The number that matters is p99 while replicas are paused, killed or lying. A client needs a replica

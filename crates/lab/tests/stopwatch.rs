@@ -67,6 +67,7 @@ fn each_mishap_takes_replicas_out_of_the_counts_and_fails_no_transfer() {
         let trouble = Trouble { mishaps: vec![mishap], mishap_ms: 2_000, ..Trouble::default() };
         let troubled = timed_under(trouble, 20, 3.0);
         assert_eq!(troubled.latency_ms.failed, 0, "{troubled}");
+        assert!(troubled.costs.connections[&LinkClass::FromClient] <= 8 * 7, "{troubled}");
         assert!(troubled.costs.fsyncs < calm.costs.fsyncs * 49 / 50, "{calm}\n{troubled}");
     }
 }

@@ -245,10 +245,17 @@ impl Timing {
         self.crossing_ms() * if self.voting.is_direct() { 5 } else { 6 }
     }
 
-    /// How long after home's commit another shard's proof of it is late. The commit may miss one
-    /// block there, and the next has to be executed and become final.
+    /// How long after an input is sent the news of its block is late. It may miss one block, and the
+    /// next has to be executed and become final.
+    pub fn decision_delay_ms(&self) -> u64 {
+        2 * u64::from(self.block_interval_ms) + self.news_delay_ms() + 3 * u64::from(WORK_MS)
+    }
+
+    /// How long after home's commit another shard's proof of it is late. Shards that are in step
+    /// finish their blocks together, so there the two are whole intervals apart.
     pub fn proof_delay_ms(&self) -> u64 {
-        2 * u64::from(self.block_interval_ms) + self.news_delay_ms() + 30
+        let saved_ms = if self.in_step { self.news_delay_ms() - self.crossing_ms() } else { 0 };
+        self.decision_delay_ms() - saved_ms
     }
 }
 

@@ -29,7 +29,7 @@ pub async fn withstand(lies: &[Lie]) -> Arena {
 }
 
 #[tokio::test]
-async fn liars_withhold_and_spoil_the_proofs_that_are_relayed_through_home() {
+async fn attack_19_relayed_proofs_are_withheld_and_spoiled() {
     let lies = [Lie::WithholdProofs, Lie::SpoilProofs];
     let arena = Arena::with_lies(&lies).await;
     // A client chooses its relay, and the relay its source, so new ones pay until some meet a liar.

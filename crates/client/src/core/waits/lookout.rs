@@ -29,7 +29,7 @@ impl Lookout {
 
 impl Waits {
     pub(super) fn watch(&mut self, now: Moment, id: WaitId, routes: &Routes) {
-        let late = now + Duration::from_millis(self.network.timing().proof_delay_ms());
+        let late = now + Duration::from_millis(self.network.timing().decision_delay_ms());
         self.lookout.watched.extend(routes.stays_home().then_some((late, id)));
     }
 

@@ -10,7 +10,7 @@
 //! relay checks only the paths, until a client says that it got a false proof.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     mem,
     sync::Arc,
     time::Duration,
@@ -36,8 +36,13 @@ const LIFETIME: Duration = Duration::from_secs(10);
 /// How often those that have been awaited for so long are dropped.
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 
-/// How many headers and proofs of one shard are kept in case this replica has yet to apply their commits.
+/// How many headers and proofs of one shard are kept in case this replica has yet to apply their
+/// commits, and for how long.
 const EARLY_ITEMS: usize = 256;
+const EARLY_FOR: Duration = Duration::from_secs(1);
+
+/// How many clients of one cooperative get its proofs here. A further one finds another relay.
+const CLIENTS_PER_COOPERATIVE: usize = 8;
 
 #[expect(clippy::large_enum_variant, reason = "the large variant is the common one")]
 pub(crate) enum Effect {
@@ -50,9 +55,9 @@ pub(crate) struct Collector {
     home: ShardId,
     /// By shard.
     sources: Vec<Source>,
-    early: Vec<VecDeque<(ReplicaId, Proofs)>>,
-    /// Whose commits each client that has made this replica its relay submits.
-    relayed: BTreeMap<ClientId, BTreeSet<CooperativeId>>,
+    early: Vec<Vec<Early>>,
+    /// Each cooperative's clients that have made this replica their relay.
+    relayed: BTreeMap<CooperativeId, Vec<ClientId>>,
     /// Until when certificates are checked, for each client that has had a false proof.
     wary: BTreeMap<ClientId, Duration>,
     commits: BTreeMap<RequestKey, Commit>,
@@ -71,13 +76,20 @@ struct Commit {
     since: Duration,
 }
 
+/// Proofs that were not owed when they came.
+struct Early {
+    from: ReplicaId,
+    block: Proofs,
+    arrived: Duration,
+}
+
 impl Collector {
     pub fn new(network: &Arc<Network>, me: ReplicaId) -> Self {
         Self {
             network: network.clone(),
             home: me.shard,
             sources: network.shards().map(|shard| Source::new(network, me, shard)).collect(),
-            early: vec![VecDeque::new(); network.shards().len()],
+            early: network.shards().map(|_| Vec::new()).collect(),
             relayed: BTreeMap::new(),
             wary: BTreeMap::new(),
             commits: BTreeMap::new(),
@@ -90,12 +102,15 @@ impl Collector {
 
     /// Becomes the relay of a client that acts for these cooperatives.
     pub fn serve(&mut self, client: ClientId, cooperatives: &BTreeSet<CooperativeId>) {
-        self.relayed.insert(client, cooperatives.clone());
+        cooperatives.iter().for_each(|&it| enrol(self.relayed.entry(it).or_default(), client));
     }
 
     /// Awaits no further commit's proofs for a client.
     pub fn release(&mut self, client: ClientId) {
-        self.relayed.remove(&client);
+        self.relayed.retain(|_, clients| {
+            clients.retain(|&it| it != client);
+            !clients.is_empty()
+        });
     }
 
     /// Checks certificates for a while, and drops the client's proofs that are unchecked.
@@ -127,15 +142,16 @@ impl Collector {
         }
         let mut woken = BTreeSet::new();
         for (decision, request) in own {
-            let relayed =
-                self.relayed.iter().filter(|(_, it)| it.contains(&decision.key.submitter));
-            for client in Vec::from_iter(relayed.map(|(&client, _)| client)) {
-                woken.insert(client);
-                self.owe(client, decision, request, false, now);
-            }
+            let clients = self.relayed.get(&decision.key.submitter).cloned().unwrap_or_default();
+            self.owe(&clients, decision, request, false, now);
+            woken.extend(clients);
         }
         for shard in 0..self.early.len() {
-            for (from, block) in mem::take(&mut self.early[shard]) {
+            let (source, early) = (&self.sources[shard], &mut self.early[shard]);
+            early.retain(|it| now < it.arrived + EARLY_FOR);
+            let is_owed =
+                |it: &mut Early| it.block.proofs.iter().any(|it| source.owes(&it.decision.key));
+            for Early { from, block, .. } in Vec::from_iter(early.extract_if(.., is_owed)) {
                 self.take(from, block, now, rng);
             }
         }
@@ -150,7 +166,7 @@ impl Collector {
         found: impl Iterator<Item = (&'a Decision, &'a Request)>,
         now: Duration,
     ) {
-        found.for_each(|(decision, request)| self.owe(client, decision, request, true, now));
+        found.for_each(|(decision, request)| self.owe(&[client], decision, request, true, now));
         self.reschedule();
     }
 
@@ -195,13 +211,13 @@ impl Collector {
 
     fn owe(
         &mut self,
-        client: ClientId,
+        clients: &[ClientId],
         &decision: &Decision,
         request: &Request,
         may_exist: bool,
         now: Duration,
     ) {
-        if decision.shards == 1 || self.commits.len() == MAX_COMMITS {
+        if decision.shards == 1 || clients.is_empty() || self.commits.len() == MAX_COMMITS {
             return;
         }
         let mut others = request.shards(&self.network);
@@ -214,9 +230,7 @@ impl Collector {
             since: now,
         });
         commit.lacking = others;
-        if !commit.clients.contains(&client) {
-            commit.clients.push(client);
-        }
+        clients.iter().for_each(|&client| enrol(&mut commit.clients, client));
     }
 
     fn take(&mut self, from: ReplicaId, block: Proofs, now: Duration, rng: &mut impl CryptoRng) {
@@ -228,7 +242,7 @@ impl Collector {
         let proofs = proofs.into_iter().take(MAX_ITEMS);
         let (owed, others): (Vec<_>, _) = proofs.partition(|it| source.owes(&it.decision.key));
         if !others.is_empty() {
-            self.keep(from, Proofs { finality: finality.clone(), proofs: others });
+            self.keep(from, Proofs { finality: finality.clone(), proofs: others }, now);
         }
         let block = Proofs { finality, proofs: owed };
         if block.proofs.is_empty() {
@@ -244,8 +258,8 @@ impl Collector {
     }
 
     /// Keeps proofs that may be early, and stops those that nobody here wants.
-    fn keep(&mut self, from: ReplicaId, mut block: Proofs) {
-        let is_relayed = |it: &CooperativeId| self.relayed.values().any(|all| all.contains(it));
+    fn keep(&mut self, from: ReplicaId, mut block: Proofs, now: Duration) {
+        let is_relayed = |it: &CooperativeId| self.relayed.contains_key(it);
         let submitters =
             BTreeSet::from_iter(block.proofs.iter().map(|it| it.decision.key.submitter));
         let source = &mut self.sources[from.shard.index()];
@@ -255,10 +269,10 @@ impl Collector {
         block.proofs.shrink_to_fit();
 
         let early = &mut self.early[from.shard.index()];
-        early.extend((!block.proofs.is_empty()).then_some((from, block)));
-        let items = |(_, it): &(_, Proofs)| 1 + it.finality.ancestors.len() + it.proofs.len();
+        early.extend((!block.proofs.is_empty()).then_some(Early { from, block, arrived: now }));
+        let items = |it: &Early| 1 + it.block.finality.ancestors.len() + it.block.proofs.len();
         while early.iter().map(items).sum::<usize>() > EARLY_ITEMS {
-            early.pop_front();
+            early.remove(0);
         }
     }
 
@@ -330,5 +344,12 @@ impl Collector {
 
     fn reschedule(&mut self) {
         self.due = self.sources.iter().filter_map(Source::next_due).min();
+    }
+}
+
+/// Adds a client to those of one cooperative that get some proofs, if there is room.
+fn enrol(clients: &mut Vec<ClientId>, client: ClientId) {
+    if clients.len() < CLIENTS_PER_COOPERATIVE && !clients.contains(&client) {
+        clients.push(client);
     }
 }

@@ -262,6 +262,31 @@ fn a_proof_that_overtakes_homes_commit_is_kept_for_it() {
 }
 
 #[test]
+fn a_proof_that_no_commit_follows_is_soon_dropped() {
+    let mut scene = Scene::new();
+    let (first, source) = scene.first_commit();
+    scene.prove(source, first);
+    let transfer = scene.transfer(&[1]);
+    scene.prove(source, transfer.0);
+    scene.after(1_000);
+    scene.decide(&transfer);
+    assert_eq!(scene.after(0).passed_on, []);
+}
+
+#[test]
+fn a_cooperative_cannot_multiply_its_proofs_by_its_connections() {
+    let mut scene = Scene::new();
+    let transfer = scene.transfer(&[1]);
+    (1..32).for_each(|client| scene.collector.serve(ClientId(client), &[CooperativeId(0)].into()));
+    scene.decide(&transfer);
+    for client in (32..64).map(ClientId) {
+        scene.collector.looked_up(client, [(&transfer.0, &transfer.1)].into_iter(), scene.now);
+    }
+    let [source] = scene.after(0).subscribed.try_into().unwrap();
+    assert_eq!(scene.prove(source, transfer.0).passed_on.len(), 8);
+}
+
+#[test]
 fn every_gateway_of_the_submitter_gets_the_proofs_and_no_other_client() {
     let mut scene = Scene::new();
     scene.collector.serve(ClientId(1), &[CooperativeId(0)].into());
