@@ -4,10 +4,10 @@
 //! likely to propose, so it is already in place when the first of them fails. A wrong guess costs
 //! one more hop: whoever gets the work passes it on.
 //!
-//! A shard with work keeps to a **timetable**: one block in each interval since the Unix epoch, at
-//! a slot of its own. A leader that is skipped takes no slot, and the blocks after a late one catch
-//! up. So one header tells a sender who proposes when, and shards that share machines do not all
-//! want them at once.
+//! A shard with work keeps to a **timetable**: one block in each interval since the Unix epoch.
+//! A leader that is skipped takes no slot, and the blocks after a late one catch up. So one header
+//! tells a sender who proposes when. On one machine each shard has a slot of its own, so that they
+//! do not all want it at once. Over a distance they [share one](Timing::in_step).
 
 use crate::{Header, REPLICAS, ShardId, Timing};
 

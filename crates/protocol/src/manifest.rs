@@ -187,8 +187,8 @@ const DISTANT_MS: u32 = 8;
 /// What a frame is allowed for timers that ring late, and for the way through two kernels.
 const SEND_AHEAD_MS: u32 = 5;
 
-/// What a block is allowed for execution and for its writes to disk.
-const WORK_MS: u32 = 10;
+/// What a block is allowed for execution, for its writes to disk, and for the errors of clocks.
+const WORK_MS: u32 = 20;
 
 impl Timing {
     /// Timing for `shards` shards that share one machine. A block's fixed cost grows with the
@@ -210,17 +210,15 @@ impl Timing {
 
     /// Timing for replicas that are up to `round_trip_ms` apart.
     ///
-    /// An interval has room for three crossings: a block, its votes, and the votes to skip a leader
-    /// that is gone. Distant replicas do not all share one machine, so they can afford more blocks.
+    /// Distant shards propose in step, and an interval has room for four crossings: a block, two
+    /// rounds of votes, and its slices. So what one block sends is in time for the receiver's next.
     /// A follower may hear of one block at once and of the next only after a crossing, and its
     /// leader may have needed one more, so it waits a round trip longer.
     pub fn for_round_trip(shards: u16, round_trip_ms: u16) -> Self {
         let (local, round_trip_ms) = (Self::local(shards), u32::from(round_trip_ms));
-        let (voting, affordable_ms) = match round_trip_ms {
-            ..DISTANT_MS => (Voting::ThroughLeader, local.block_interval_ms),
-            _ => (Voting::Direct, local.block_interval_ms * 2 / 3),
-        };
-        let block_interval_ms = affordable_ms.max(round_trip_ms * 3 / 2 + WORK_MS);
+        let is_distant = round_trip_ms >= DISTANT_MS;
+        let work_ms = if is_distant { WORK_MS } else { 0 };
+        let block_interval_ms = local.block_interval_ms.max(2 * round_trip_ms + work_ms);
         let heartbeat_ms = local.heartbeat_ms.max(block_interval_ms);
         let slack_ms = local.leader_timeout_ms - local.heartbeat_ms + round_trip_ms;
         Self {
@@ -228,7 +226,8 @@ impl Timing {
             heartbeat_ms,
             leader_timeout_ms: heartbeat_ms + slack_ms,
             round_trip_ms,
-            voting,
+            voting: if is_distant { Voting::Direct } else { Voting::ThroughLeader },
+            in_step: is_distant,
             send_ahead_ms: if round_trip_ms < DISTANT_MS { 0 } else { SEND_AHEAD_MS },
             ..local
         }

@@ -36,7 +36,8 @@ impl Shards {
 
     /// The same shards, with their replicas this far apart.
     pub fn apart(self, round_trip_ms: u16) -> Self {
-        let timing = Timing::for_round_trip(3, round_trip_ms);
+        let block_interval_ms = u32::from(round_trip_ms) * 3 / 2 + 10;
+        let timing = Timing { block_interval_ms, ..Timing::for_round_trip(3, round_trip_ms) };
         let manifest = Manifest { timing, ..self.network.manifest().clone() };
         Self { network: Arc::new(Network::new(manifest).unwrap()), ..self }
     }

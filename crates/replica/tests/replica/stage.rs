@@ -130,7 +130,9 @@ impl Stage {
         let opening = Opening::Generated { accounts_per_cooperative: 8, balance: Amount(100) };
         let rng = &mut StdRng::seed_from_u64(0);
         let (manifest, keyring) = Manifest::generate(2, 2, opening, rules, 20_000, rng);
-        let manifest = Manifest { timing: Timing::for_round_trip(2, round_trip_ms), ..manifest };
+        let block_interval_ms = Timing::local(2).block_interval_ms.max((2 * round_trip_ms).into());
+        let timing = Timing { block_interval_ms, ..Timing::for_round_trip(2, round_trip_ms) };
+        let manifest = Manifest { timing, ..manifest };
         let (network, key) = (Arc::new(Network::new(manifest).unwrap()), &keyring.replicas[0]);
         let ((events, received), (frames, sent)) =
             (mpsc::channel(4_096), mpsc::unbounded_channel());

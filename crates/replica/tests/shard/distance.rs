@@ -16,7 +16,7 @@ use crate::{
 
 const ROUND_TRIP_MS: u16 = 20;
 const CROSSING_MS: u64 = 10;
-const INTERVAL_MS: u64 = 40;
+const INTERVAL_MS: u64 = 60;
 
 /// The replica whose incoming messages are watched.
 const WATCHED: u8 = 6;
@@ -35,7 +35,7 @@ async fn keep_busy(shard: &mut Shard, duration_ms: u64) {
 
 /// Lets the shard find its pace, and then starts to listen.
 async fn listen(shard: &mut Shard) -> Heard {
-    keep_busy(shard, 1_000).await;
+    keep_busy(shard, 25 * INTERVAL_MS).await;
     let heard = Heard::default();
     let notes = heard.clone();
     shard.wires.tap(move |wires, from, to, message| {
@@ -67,7 +67,7 @@ fn gaps_ms(heard: &Heard) -> Vec<u64> {
 async fn a_leader_has_its_certificate_after_three_crossings_and_sends_no_other() {
     let mut shard = Shard::new(ROUND_TRIP_MS).await;
     let heard = listen(&mut shard).await;
-    keep_busy(&mut shard, 1_000).await;
+    keep_busy(&mut shard, 25 * INTERVAL_MS).await;
     let certificates =
         sent(&heard, |_, message| matches!(message, PeerMessage::Engine(Channel::Certificates, _)));
     let proposals = proposals(&heard);
@@ -84,7 +84,7 @@ async fn a_light_block_leaves_with_its_leaders_vote() {
         disk.set_delay(|| Box::pin(sleep(Duration::from_millis(1))));
     }
     let heard = listen(&mut shard).await;
-    keep_busy(&mut shard, 1_000).await;
+    keep_busy(&mut shard, 25 * INTERVAL_MS).await;
     let votes = sent(&heard, |from, message| {
         vote_in(message).is_some_and(|(vote, _)| {
             matches!(vote.kind, VoteKind::Notarize { .. })
@@ -104,11 +104,11 @@ async fn a_replica_that_falls_silent_well_before_its_turn_delays_no_block() {
         let heard = listen(&mut shard).await;
         keep_busy(&mut shard, (2 + blocks) * INTERVAL_MS).await;
         shard.wires.state().cut_off = vec![3];
-        keep_busy(&mut shard, 1_000).await;
+        keep_busy(&mut shard, 25 * INTERVAL_MS).await;
         longest_ms.push(gaps_ms(&heard).into_iter().max().unwrap());
     }
     longest_ms.sort_unstable();
-    assert!(longest_ms[4] <= INTERVAL_MS && longest_ms[6] <= 4 * INTERVAL_MS, "{longest_ms:?}");
+    assert!(longest_ms[4] <= INTERVAL_MS && longest_ms[6] <= INTERVAL_MS + 120, "{longest_ms:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -116,14 +116,14 @@ async fn leaders_whose_clocks_differ_keep_one_timetable() {
     let mut shard = Shard::new(ROUND_TRIP_MS).await;
     shard.wires.state().skews_ms = [7, -8, 3, -2, 8, -6, 0];
     let heard = listen(&mut shard).await;
-    keep_busy(&mut shard, 1_000).await;
+    keep_busy(&mut shard, 25 * INTERVAL_MS).await;
     // Then four replicas' readings are held up on their way, once.
     for (from, to) in (0..4).flat_map(|from| ALL.map(move |to| (from, to))) {
         let skew_ms = shard.wires.state().skews_ms[usize::from(from)];
         let reading = PeerMessage::Clock(shard.wires.true_date_ms().saturating_add_signed(skew_ms));
         shard.wires.say(from, to, &reading, Duration::from_millis(3 * CROSSING_MS));
     }
-    keep_busy(&mut shard, 1_000).await;
+    keep_busy(&mut shard, 25 * INTERVAL_MS).await;
     let gaps_ms = gaps_ms(&heard);
     assert!(gaps_ms.len() >= 20, "{gaps_ms:?}");
     assert!(gaps_ms.iter().all(|gap_ms| gap_ms.abs_diff(INTERVAL_MS) <= 1), "{gaps_ms:?}");
