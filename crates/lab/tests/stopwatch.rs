@@ -2,6 +2,7 @@
 
 use tallyport_lab::{
     faults::Faults,
+    settings::Settings,
     sim::stopwatch::{
         Conditions, Geography, LinkClass, Mishap, Path, Stage, Timed, Trouble, time_under,
     },
@@ -14,6 +15,10 @@ fn timed(round_trip_ms: u16) -> Timed {
 }
 
 fn timed_under(trouble: Trouble, round_trip_ms: u16, seconds: f64) -> Timed {
+    timed_with(Conditions { trouble, ..Conditions::default() }, round_trip_ms, seconds)
+}
+
+fn timed_with(conditions: Conditions, round_trip_ms: u16, seconds: f64) -> Timed {
     let size = Size {
         shards: 2,
         cooperatives: 8,
@@ -22,7 +27,7 @@ fn timed_under(trouble: Trouble, round_trip_ms: u16, seconds: f64) -> Timed {
     };
     let trace = Workload::Clearing.generate(size, 150.0, seconds, 1).unwrap();
     let geography = Geography { round_trip_ms, sites: 4, fsync_us: 1_000, block_interval_ms: None };
-    time_under(Conditions { trouble, ..Conditions::default() }, geography, &trace, 1).unwrap()
+    time_under(conditions, geography, &trace, 1).unwrap()
 }
 
 #[test]
@@ -61,11 +66,17 @@ fn an_outage_leaves_in_flight_only_what_is_sent_in_its_first_two_seconds() {
 
 #[test]
 fn each_mishap_takes_replicas_out_of_the_counts_and_fails_no_transfer() {
-    let calm = timed_under(Trouble::default(), 20, 3.0);
+    // At this pace the votes to skip a lost replica's turns do not make up for its own fsyncs.
+    let pace = ["block_interval_ms=40", "in_step=false", "voting=direct"];
+    let timed = |trouble| {
+        let settings = Settings { set: pace.map(|it| it.parse().unwrap()).into() };
+        timed_with(Conditions { trouble, settings, ..Conditions::default() }, 20, 3.0)
+    };
+    let calm = timed(Trouble::default());
     assert_eq!(calm.costs.connections[&LinkClass::InShard], 2 * 21);
     for mishap in [Mishap::PowerCut, Mishap::Pause, Mishap::SiteCut] {
         let trouble = Trouble { mishaps: vec![mishap], mishap_ms: 2_000, ..Trouble::default() };
-        let troubled = timed_under(trouble, 20, 3.0);
+        let troubled = timed(trouble);
         assert_eq!(troubled.latency_ms.failed, 0, "{troubled}");
         assert!(troubled.costs.connections[&LinkClass::FromClient] <= 8 * 7, "{troubled}");
         assert!(troubled.costs.fsyncs < calm.costs.fsyncs * 49 / 50, "{calm}\n{troubled}");
@@ -92,4 +103,13 @@ fn under_steady_load_work_goes_straight_to_its_proposer_in_one_frame_a_block() {
     assert!(count(LinkClass::InShard, "Requests") < submits / 8, "{timed}");
     let blocks = 1_000 / timed.timing.block_interval_ms;
     assert!(submits < u64::from(size.cooperatives * blocks) * 5 / 4, "{timed}");
+}
+
+#[test]
+fn a_slice_starts_from_the_site_of_its_proposer_and_is_in_time_for_the_next_block() {
+    // The interval has no room for a fourth crossing.
+    let settings = Settings { set: vec!["block_interval_ms=40".parse().unwrap()] };
+    let timed = timed_with(Conditions { settings, ..Conditions::default() }, 20, 3.0);
+    // A crossing and half an interval to the first block, an interval to the second, and its 33 ms.
+    assert!(timed.cross_shard_latency_ms.p50 < Some(115.0), "{timed}");
 }

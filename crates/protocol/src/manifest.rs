@@ -137,7 +137,7 @@ pub struct Timing {
     /// The longest usual round trip between two machines. Senders aim this much ahead.
     #[serde(default, skip_serializing_if = "is_default")]
     pub round_trip_ms: u32,
-    /// Where votes to notarize a block go, and when its child may be proposed.
+    /// Where votes go.
     #[serde(default, skip_serializing_if = "is_default")]
     pub voting: Voting,
     /// Whether all shards propose at the same moments, and not each at a slot of its own.
@@ -161,16 +161,19 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 
-/// How a shard's replicas learn that a block is notarized. Fewer crossings cost more packets.
+/// Where a shard's votes go. Fewer crossings cost more packets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Voting {
     /// The leader collects the votes, and sends back their certificate.
     #[default]
     ThroughLeader,
-    /// Everyone sends its vote to everyone, which saves a crossing.
+    /// Votes to notarize go to everyone, which saves a crossing.
     Direct,
-    /// The same, and a leader may propose before the votes on its block's parent are in.
+    /// So do the votes to finalize. Every replica then has the certificate as soon as the leader, and
+    /// slices and proofs start from the site where they are wanted, which saves another.
+    Broadcast,
+    /// Direct, and a leader may propose before the votes on its block's parent are in.
     Pipelined,
 }
 
@@ -226,7 +229,7 @@ impl Timing {
             heartbeat_ms,
             leader_timeout_ms: heartbeat_ms + slack_ms,
             round_trip_ms,
-            voting: if is_distant { Voting::Direct } else { Voting::ThroughLeader },
+            voting: if is_distant { Voting::Broadcast } else { Voting::ThroughLeader },
             in_step: is_distant,
             send_ahead_ms: if round_trip_ms < DISTANT_MS { 0 } else { SEND_AHEAD_MS },
             ..local

@@ -9,7 +9,7 @@
 //! at all is being acknowledged, it goes to the likely proposer too. See [`Route::urgency`].
 //!
 //! With its finalize vote each replica gives the proposer its [tags](Tags) on that vote, for those
-//! shards. They go in the slices, and spare all but one of the receivers the certificate.
+//! shards, and gives each [deputy](crate::relay::deputies) its share. They go in the slices, and spare all but one of the receivers the certificate.
 //!
 //! Acknowledgements ride on slices going the other way. When there are none, the sender's repeat
 //! fetches one: a slice that repeats several batches already taken, or has nothing else, is answered
@@ -24,7 +24,7 @@ use tallyport_protocol::{
     leaders,
 };
 
-use crate::{inbox::is_news, messages::PeerMessage, node::Node};
+use crate::{inbox::is_news, messages::PeerMessage, node::Node, relay::deputies::deputy};
 
 /// The most weight in a slice.
 const SLICE_WEIGHT: u32 = 8_192;
@@ -184,25 +184,31 @@ impl Courier {
 }
 
 impl Node {
-    /// Gives the leader our tags on a finalize vote, which must be on disk: they are as good as it.
+    /// Gives the leader and its deputies our tags on a finalize vote, which must be on disk: they are
+    /// as good as it.
     pub(crate) fn send_tags(&mut self, leader: u8, vote: &Vote, block: Digest) {
         let digest = vote.digest(&self.network);
-        let tags = self.chain.on_branch(block, |state| {
-            let receivers =
-                self.network.shards().filter(|&shard| state.awaits_acknowledgement(shard));
-            Vec::from_iter(receivers.map(|shard| (shard, self.tag_keys.tag(shard, &digest))))
-        });
-        match tags.filter(|tags| !tags.is_empty()) {
-            Some(tags) if leader == self.me.index => {
-                self.courier.keep_tags(leader, vote.view, tags)
+        let mut shares = <[Vec<(ShardId, Tags)>; REPLICAS]>::default();
+        self.chain.on_branch(block, |state| {
+            for shard in self.network.shards().filter(|&it| state.awaits_acknowledgement(it)) {
+                let tags = (shard, self.tag_keys.tag(shard, &digest));
+                let heard = self.courier.routes[shard.index()].heard.as_ref();
+                let deputy = deputy(&self.network, state.header(), heard);
+                shares[usize::from(leader)].push(tags);
+                shares[usize::from(deputy)].extend((deputy != leader).then_some(tags));
             }
-            Some(tags) => self.post.to_peers([leader], &PeerMessage::Tags(vote.view, tags)),
-            None => {}
+        });
+        for (index, tags) in (0..).zip(shares).filter(|(_, tags)| !tags.is_empty()) {
+            if index == self.me.index {
+                self.courier.keep_tags(index, vote.view, tags);
+            } else {
+                self.post.to_peers([index], &PeerMessage::Tags(vote.view, tags));
+            }
         }
     }
 
     /// Sends the latest final block's slices, if we proposed it, or if its proposer seems to have
-    /// failed and we are next.
+    /// failed and we are next. A new slice is for its deputy to send, if that has voted.
     pub(crate) fn send_slices(&mut self) {
         let Some(certificate) = self.chain.certificate() else { return };
         let (ledger, timing) = (self.chain.ledger(), self.network.timing());
@@ -219,7 +225,15 @@ impl Node {
             let route = &mut self.courier.routes[receiver.index()];
             // Every proposer repeats what is overdue. A timer could always fall on a liar's turn.
             let urgency = route.urgency(ledger.unacknowledged(receiver), now, patience);
-            let Some(urgency) = urgency.filter(|_| is_sender) else { continue };
+            let Some(urgency) = urgency else { continue };
+            let deputy = deputy(&self.network, ledger.header(), route.heard.as_ref());
+            let is_deputed = urgency == Urgency::New
+                && deputy != leaders::leader(shard, view)
+                && self.ballots.has_voted(deputy, view);
+            let is_ours = if is_deputed { deputy == self.me.index } else { is_sender };
+            if !is_ours {
+                continue;
+            }
             let likely = route.likely_proposers(self.me, now_ms, &self.network);
             let likely = likely.filter(|_| urgency != Urgency::Overdue).map(|[first, _]| first);
             let copies = if urgency == Urgency::Stuck { 2 } else { 1 };

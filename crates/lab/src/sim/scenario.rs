@@ -127,6 +127,11 @@ impl Scenario {
             Manifest::generate(shards, size.cooperatives, opening, rules, 1, rng);
         manifest.timing = timing(rng);
         settings.apply(&mut manifest.rules, &mut manifest.timing);
+        if manifest.timing.voting == Voting::Broadcast {
+            // The leaders have deputies only if there are sites.
+            let places = manifest.replicas.iter_mut().zip((0..4).cycle());
+            places.for_each(|(replica, site)| replica.site = format!("site {site}"));
+        }
         let network = Network::new(manifest);
         let calm = match (is_long, rng.random_ratio(1, 10)) {
             (true, _) => millis(rng, 30_000..60_000),
@@ -237,7 +242,7 @@ fn timing(rng: &mut ChaCha8Rng) -> Timing {
         leader_timeout_ms: pick(rng, [220, 300]),
         voting: pick(
             &mut aside(rng, 7),
-            [Voting::ThroughLeader, Voting::Direct, Voting::Pipelined],
+            [Voting::ThroughLeader, Voting::Direct, Voting::Broadcast],
         ),
         send_ahead_ms: pick(&mut aside(rng, 17), [0, 5, 5]),
         ..Timing::local(4)

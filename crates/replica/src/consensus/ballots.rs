@@ -4,9 +4,10 @@
 //! leader, which has just shown that it is alive, and only the leader sends the certificates that it
 //! makes of them: 30 packets. A light block travels with its leader's vote, and adds none.
 //!
-//! Over a distance that detour costs more than packets do. So with [direct](tallyport_protocol::Voting) voting,
-//! votes to notarize go to everyone, and each replica makes their certificate for itself: 54 packets.
-//! Votes to finalize still go to the leader, which is the one that tells other shards.
+//! Over a distance that detour costs more than packets do. So [by the manifest](Voting), votes to
+//! notarize may go to everyone (54 packets), or all votes may (84). Each replica then makes those
+//! certificates for itself. In the last case only one is sent, with the next proposal, for replicas
+//! that have fallen behind.
 //!
 //! Nothing depends on the leader. A replica whose vote brings no certificate in good time
 //! sends it to everyone, along with the certificates that it holds, and so does one that gives up on
@@ -14,7 +15,7 @@
 
 use std::{collections::VecDeque, mem, time::Duration};
 
-use tallyport_protocol::{REPLICAS, Vote, VoteKind, leaders};
+use tallyport_protocol::{REPLICAS, Vote, VoteKind, Voting, leaders};
 
 use super::engine::Phase;
 use crate::{
@@ -36,8 +37,8 @@ pub(crate) struct Ballots {
     held: VecDeque<(Stage, PeerMessage)>,
     /// The latest view whose leader did not make its certificates in time.
     let_down: u64,
-    /// The latest view in which each replica has voted to notarize.
-    notarized: [u64; REPLICAS],
+    /// The latest view in which each replica has voted to notarize, and to finalize.
+    voted: [[u64; 2]; REPLICAS],
     /// A view of ours, and those parts of its proposal that leave with our vote for it.
     riders: (u64, Vec<PeerMessage>),
 }
@@ -59,9 +60,14 @@ impl Ballots {
         self.riders = (view, messages);
     }
 
-    /// Notes a vote to notarize, and returns whether its sender had already got so far.
-    fn is_repeat(&mut self, sender: u8, view: u64) -> bool {
-        let latest = &mut self.notarized[usize::from(sender)];
+    /// Whether this replica is known to have voted to notarize in this view, or a later one.
+    pub fn has_voted(&self, index: u8, view: u64) -> bool {
+        self.voted[usize::from(index)][0] >= view
+    }
+
+    /// Notes a vote for a block, and returns whether its sender had already got so far.
+    fn note(&mut self, sender: u8, (view, phase): Stage) -> bool {
+        let latest = &mut self.voted[usize::from(sender)][usize::from(phase == Phase::Finalize)];
         mem::replace(latest, view.max(*latest)) >= view
     }
 }
@@ -79,11 +85,9 @@ impl Node {
                 Phase::Finalize
             }
         };
-        if phase == Phase::Notarize {
-            self.ballots.notarized[usize::from(self.me.index)] = vote.view;
-            if leader == self.me.index {
-                self.send_riders(vote.view);
-            }
+        self.ballots.note(self.me.index, (vote.view, phase));
+        if phase == Phase::Notarize && leader == self.me.index {
+            self.send_riders(vote.view);
         }
         if self.ballots.was_let_down_in(vote.view) {
             self.tell_everyone(&message);
@@ -102,22 +106,37 @@ impl Node {
         });
     }
 
+    /// Whether votes of this kind are left to the leader to collect.
+    fn is_collected(&self, phase: Phase) -> bool {
+        let voting = self.network.timing().voting;
+        match phase {
+            Phase::Notarize => !voting.is_direct(),
+            Phase::Nullify => false,
+            Phase::Finalize => voting != Voting::Broadcast,
+        }
+    }
+
     /// The leader's vote is what names its proposal. And a replica that may be taken for gone must
     /// be heard by all, or its turn will be skipped.
     fn concerns_everyone(&self, view: u64, phase: Phase) -> bool {
-        let (me, is_direct) = (self.me.index, self.network.timing().voting.is_direct());
-        let is_thought_absent = self.chain.tip().absent & (1 << me) != 0;
-        match phase {
-            Phase::Notarize if is_direct || leaders::leader(self.me.shard, view) == me => true,
-            Phase::Finalize if is_direct => self.ballots.notarized[usize::from(me)] < view,
-            _ => is_thought_absent,
-        }
+        let me = self.me.index;
+        let names_proposal = phase == Phase::Notarize && leaders::leader(self.me.shard, view) == me;
+        let may_seem_gone = if self.is_collected(Phase::Notarize) {
+            self.chain.tip().absent & (1 << me) != 0
+        } else {
+            !self.ballots.has_voted(me, view)
+        };
+        !self.is_collected(phase) || names_proposal || may_seem_gone
     }
 
     fn send_riders(&mut self, view: u64) {
         let (planned, riders) = mem::take(&mut self.ballots.riders);
         // The reading goes first, or it would wait for the block to be executed.
         self.tell_clock();
+        if !self.is_collected(Phase::Finalize) {
+            let latest = self.ballots.held.iter().max_by_key(|(stage, _)| *stage);
+            latest.into_iter().for_each(|(_, certificate)| self.post.to_shard(certificate));
+        }
         riders.iter().filter(|_| planned == view).for_each(|rider| self.post.to_shard(rider));
         self.post.to_shard(&PeerMessage::Pressure(self.pace.pressure.wish_ms()));
     }
@@ -136,7 +155,7 @@ impl Node {
             Phase::Nullify => vote.stage.0 != view,
             Phase::Finalize => vote.stage.0 > view,
         });
-        if self.is_collector(view, phase) {
+        if self.is_collected(phase) && leader == self.me.index {
             self.post.to_shard(&message);
         }
         let held = &mut self.ballots.held;
@@ -144,16 +163,6 @@ impl Node {
         if held.len() > HELD_CERTIFICATES {
             held.pop_front();
         }
-    }
-
-    /// Whether the others leave it to us to make this certificate.
-    fn is_collector(&self, view: u64, phase: Phase) -> bool {
-        let is_collected = match phase {
-            Phase::Notarize => !self.network.timing().voting.is_direct(),
-            Phase::Nullify => false,
-            Phase::Finalize => true,
-        };
-        is_collected && leaders::leader(self.me.shard, view) == self.me.index
     }
 
     /// Goes round leaders that are late with a certificate. Returns when to look again.
@@ -178,11 +187,11 @@ impl Node {
             VoteKind::Nullify => return,
             VoteKind::Finalize { .. } => Phase::Finalize,
         };
-        let is_unanswered = if phase == Phase::Notarize && self.network.timing().voting.is_direct()
-        {
-            self.ballots.is_repeat(peer, view)
-        } else {
+        let is_repeat = self.ballots.note(peer, (view, phase));
+        let is_unanswered = if self.is_collected(phase) {
             leaders::leader(self.me.shard, view) != self.me.index
+        } else {
+            is_repeat
         };
         if is_unanswered && view < self.consensus.view {
             let wanted = self.ballots.held.iter().filter(|(stage, _)| *stage >= (view, phase));

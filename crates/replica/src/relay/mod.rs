@@ -1,3 +1,4 @@
 //! What a replica carries between shards.
 
+pub(crate) mod deputies;
 pub(crate) mod proofs;

@@ -64,17 +64,22 @@ fn gaps_ms(heard: &Heard) -> Vec<u64> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_leader_has_its_certificate_after_three_crossings_and_sends_no_other() {
+async fn every_replica_votes_to_finalize_after_two_crossings_and_no_certificate_travels_alone() {
     let mut shard = Shard::new(ROUND_TRIP_MS).await;
     let heard = listen(&mut shard).await;
     keep_busy(&mut shard, 25 * INTERVAL_MS).await;
+    let finalized = sent(&heard, |_, message| {
+        vote_in(message).is_some_and(|(vote, _)| matches!(vote.kind, VoteKind::Finalize { .. }))
+    });
+    let proposals = proposals(&heard);
+    assert!(proposals.len() >= 20);
+    for &(proposed_ms, _) in &proposals[..proposals.len() - 1] {
+        let due_ms = proposed_ms + 2 * CROSSING_MS;
+        ALL.for_each(|voter| assert!(finalized.contains(&(due_ms, voter))));
+    }
     let certificates =
         sent(&heard, |_, message| matches!(message, PeerMessage::Engine(Channel::Certificates, _)));
-    let proposals = proposals(&heard);
-    for &(proposed_ms, leader) in &proposals[..proposals.len() - 1] {
-        assert!(certificates.contains(&(proposed_ms + 3 * CROSSING_MS, leader)));
-    }
-    assert!((20..=proposals.len() + 1).contains(&certificates.len()));
+    assert_eq!(certificates, proposals);
 }
 
 #[tokio::test(start_paused = true)]
