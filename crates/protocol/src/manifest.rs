@@ -173,8 +173,6 @@ pub enum Voting {
     /// So do the votes to finalize. Every replica then has the certificate as soon as the leader, and
     /// slices and proofs start from the site where they are wanted, which saves another.
     Broadcast,
-    /// Direct, and a leader may propose before the votes on its block's parent are in.
-    Pipelined,
 }
 
 impl Voting {

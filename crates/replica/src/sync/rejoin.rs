@@ -6,8 +6,7 @@
 //! **Its nonce is final.** It draws a nonce, and asks its peers to put it in a block. The engine
 //! starts above that block's view. That is safe whatever became of the disk. The block was proposed
 //! after the start. Had the replica ever been in a later view, that block's view would already have
-//! been nullified, or notarized with another block, and it could not have become final. A
-//! [pipelined](Voting::Pipelined) leader votes one view ahead, so it waits for one more final block.
+//! been nullified, or notarized with another block, and it could not have become final.
 //!
 //! **It trusts its log.** A shard that needs this replica cannot finalize the nonce, and liars can
 //! make any shard need it. So the wait has an end that no liar can put off: four peers have each
@@ -29,7 +28,7 @@ use std::{collections::VecDeque, mem, time::Duration};
 use bytes::Bytes;
 use futures::FutureExt;
 use rand::{Rng, RngExt};
-use tallyport_protocol::{Block, Certificate, Nonce, QUORUM, REPLICAS, Timing, Voting};
+use tallyport_protocol::{Block, Certificate, Nonce, QUORUM, REPLICAS, Timing};
 
 use crate::{
     consensus::engine::MAX_MESSAGE_BYTES,
@@ -47,11 +46,6 @@ const OVERHEARD: usize = 32;
 
 pub(crate) struct Rejoin {
     nonce: Nonce,
-    /// How many views ahead of its own the replica may have voted.
-    lookahead: u64,
-    /// The view of the final block that has the nonce.
-    nonce_view: Option<u64>,
-    /// Whether a block is final beyond which the replica cannot have voted.
     is_final: bool,
     nonce_time: Duration,
     /// The latest view that the log knew of at the start.
@@ -79,17 +73,9 @@ enum Witness {
 impl Rejoin {
     pub fn new(logged_view: u64, timing: &Timing, rng: &mut impl Rng) -> Self {
         let nonce_time = Duration::from_millis(timing.leader_timeout_ms.into()) * NONCE_TIMEOUTS;
-        Self {
-            nonce: rng.random(),
-            lookahead: (timing.voting == Voting::Pipelined).into(),
-            nonce_view: None,
-            is_final: false,
-            nonce_time,
-            logged_view,
-            witnesses: Default::default(),
-            is_marking: false,
-            overheard: Default::default(),
-        }
+        let (nonce, (is_final, witnesses, is_marking, overheard)) =
+            (rng.random(), Default::default());
+        Self { nonce, is_final, nonce_time, logged_view, witnesses, is_marking, overheard }
     }
 
     fn heard_tip(&mut self, peer: u8, view: u64, own_view: u64, now: Duration) {
@@ -104,10 +90,7 @@ impl Rejoin {
     }
 
     pub fn saw_final(&mut self, block: &Block) {
-        let view = block.header.view;
-        self.nonce_view =
-            self.nonce_view.or(block.inputs.nonces.contains(&self.nonce).then_some(view));
-        self.is_final = self.nonce_view.is_some_and(|first| view - first >= self.lookahead);
+        self.is_final |= block.inputs.nonces.contains(&self.nonce);
     }
 
     pub fn overhear(&mut self, peer: u8, channel: Channel, bytes: Vec<u8>) {

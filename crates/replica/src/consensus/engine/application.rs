@@ -2,7 +2,7 @@
 
 use commonware_actor::Feedback;
 use commonware_consensus::{
-    Automaton, CertifiableAutomaton, Handoff, Relay, Reporter, Viewable,
+    Automaton, CertifiableAutomaton, Relay, Reporter, Viewable,
     simplex::{
         Plan,
         types::{Activity, Context},
@@ -11,7 +11,7 @@ use commonware_consensus::{
 };
 use commonware_utils::channel::oneshot;
 use futures::channel::mpsc;
-use tallyport_protocol::{Certificate, Digest, Vote, Voting};
+use tallyport_protocol::{Certificate, Digest, Vote};
 
 use super::scheme::{Label, Payload, Scheme, payload};
 
@@ -70,16 +70,6 @@ impl Answerable<Digest> for oneshot::Sender<Payload> {
     }
 }
 
-impl Answerable<Digest> for oneshot::Sender<Handoff<Payload>> {
-    fn send(self: Box<Self>, answer: Digest) {
-        _ = (*self).send(Handoff::Vote(payload(answer)));
-    }
-
-    fn has_lapsed(&self) -> bool {
-        self.is_closed()
-    }
-}
-
 impl<T> Reply<T> {
     pub fn send(self, answer: T) {
         self.0.send(answer);
@@ -93,12 +83,11 @@ impl<T> Reply<T> {
 #[derive(Clone)]
 pub(super) struct Application {
     calls: mpsc::UnboundedSender<Call>,
-    voting: Voting,
 }
 
 impl Application {
-    pub fn new(calls: mpsc::UnboundedSender<Call>, voting: Voting) -> Self {
-        Self { calls, voting }
+    pub fn new(calls: mpsc::UnboundedSender<Call>) -> Self {
+        Self { calls }
     }
 
     fn tell(&self, call: Call) {
@@ -131,17 +120,6 @@ impl Automaton for Application {
 }
 
 impl CertifiableAutomaton for Application {
-    /// Our view is next, and its parent has our vote but is not notarized yet.
-    async fn prepare(&mut self, context: Self::Context) -> oneshot::Receiver<Handoff<Payload>> {
-        if self.voting == Voting::Pipelined {
-            let (view, parent) = (context.view().get(), Digest(context.parent.1.0));
-            return self.ask(|reply| Call::Propose { view, parent, reply });
-        }
-        let (reply, answer) = oneshot::channel();
-        _ = reply.send(Handoff::Wait);
-        answer
-    }
-
     async fn certify(&mut self, _: Round, block: Payload) -> oneshot::Receiver<bool> {
         self.ask(|reply| Call::Certify { block: Digest(block.0), reply })
     }

@@ -77,7 +77,7 @@ impl Engine {
         let time = Time::new(clock.clone());
         let (context, tasks) = Context::new(time.clone(), journal.clone(), seed);
         let (inbound, receivers) = Inbound::new(clock);
-        let application = Application::new(calls.clone(), network.timing().voting);
+        let application = Application::new(calls.clone());
         let (shard, votes_journal) = (me.shard, journal.clone());
         let sender = Sender { channel: Channel::Votes, shard, post, journal: votes_journal, calls };
         let config = simplex::Config {
