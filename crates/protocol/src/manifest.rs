@@ -147,9 +147,6 @@ pub struct Timing {
     /// do. Otherwise it talks only to its home, which relays the other shards' proofs.
     #[serde(default, skip_serializing_if = "is_default")]
     pub follow_every_shard: bool,
-    /// How long a relay may keep the proofs of a transfer that has been quick, so that others share their packet.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub proof_linger_ms: u32,
     /// How long before a proposal a gateway's one frame for it should arrive. With 0, every request
     /// leaves at once.
     #[serde(default, skip_serializing_if = "is_default")]
@@ -208,7 +205,6 @@ impl Timing {
             voting: Voting::ThroughLeader,
             in_step: false,
             follow_every_shard: false,
-            proof_linger_ms: 0,
             send_ahead_ms: 0,
         }
     }

@@ -4,8 +4,7 @@
 //! being told, and takes from a source only proofs of those very decisions.
 //!
 //! A client can do nothing with half a receipt, so it is not woken for one. Its proofs are held until
-//! some transfer has all of them, or a block of home wakes it anyway, or a proof is overdue. The
-//! proofs of a transfer that has been quick may linger a little more, for others that are about to come.
+//! some transfer has all of them, or a block of home wakes it anyway, or a proof is overdue.
 //!
 //! A certificate costs more to check than to carry, and the client checks it in any case. So the
 //! relay checks only the paths, until a client says that it got a false proof.
@@ -63,8 +62,6 @@ pub(crate) struct Collector {
     wary: BTreeMap<ClientId, Duration>,
     commits: BTreeMap<RequestKey, Commit>,
     held: BTreeMap<ClientId, Vec<Proofs>>,
-    /// When those of each client go, if a transfer among them is whole.
-    departures: BTreeMap<ClientId, Duration>,
     effects: Vec<Effect>,
     /// No source has anything to do before this.
     due: Option<Duration>,
@@ -77,8 +74,6 @@ struct Commit {
     lacking: Vec<ShardId>,
     clients: Vec<ClientId>,
     since: Duration,
-    /// Whether it was slow at home, as a transfer with several payers is, or had to be looked up.
-    is_hurried: bool,
 }
 
 /// Proofs that were not owed when they came.
@@ -99,7 +94,6 @@ impl Collector {
             wary: BTreeMap::new(),
             commits: BTreeMap::new(),
             held: BTreeMap::new(),
-            departures: BTreeMap::new(),
             effects: Vec::new(),
             due: None,
             next_sweep: Duration::ZERO,
@@ -203,10 +197,6 @@ impl Collector {
     pub fn poll(&mut self, now: Duration) -> Vec<Effect> {
         if self.due.is_some_and(|due| due <= now) {
             self.sweep(now);
-            let departing = self.departures.iter().filter(|(_, at)| **at <= now);
-            Vec::from_iter(departing.map(|(&client, _)| client))
-                .into_iter()
-                .for_each(|it| self.pass_on(it));
             let subscriptions = self.sources.iter_mut().flat_map(|source| source.poll(now));
             self.effects.extend(subscriptions.map(|(to, it)| Effect::Subscribe(to, it)));
             if self.sources.iter().any(|source| source.is_overdue(now)) {
@@ -238,7 +228,6 @@ impl Collector {
             lacking: Vec::new(),
             clients: Vec::new(),
             since: now,
-            is_hurried: may_exist || request.signers(&self.network).len() > 1,
         });
         commit.lacking = others;
         clients.iter().for_each(|&client| enrol(&mut commit.clients, client));
@@ -265,7 +254,7 @@ impl Collector {
         }
         let keys = Vec::from_iter(block.proofs.iter().map(|proof| proof.decision.key));
         self.sources[shard.index()].delivered(from, &keys, now);
-        self.hold(shard, block, now);
+        self.hold(shard, block);
     }
 
     /// Keeps proofs that may be early, and stops those that nobody here wants.
@@ -311,8 +300,8 @@ impl Collector {
     }
 
     /// Sorts a block's proofs by client, and passes on to those for whom a transfer is now whole.
-    fn hold(&mut self, shard: ShardId, Proofs { finality, proofs }: Proofs, now: Duration) {
-        let (mut by_client, mut whole) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    fn hold(&mut self, shard: ShardId, Proofs { finality, proofs }: Proofs) {
+        let (mut by_client, mut woken) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
         for proof in proofs {
             let key = proof.decision.key;
             let Some(commit) = self.commits.get_mut(&key) else { continue };
@@ -323,7 +312,7 @@ impl Collector {
                 .iter()
                 .for_each(|&it| by_client.entry(it).or_default().push(proof.clone()));
             if commit.lacking.is_empty() {
-                whole.extend(self.commits.remove(&key));
+                woken.extend(self.commits.remove(&key).into_iter().flat_map(|it| it.clients));
             }
         }
         for (client, proofs) in by_client {
@@ -332,20 +321,10 @@ impl Collector {
                 .or_default()
                 .push(Proofs { finality: finality.clone(), proofs });
         }
-        let timing = self.network.timing();
-        let [interval, linger] = [timing.block_interval_ms, timing.proof_linger_ms]
-            .map(|ms| Duration::from_millis(ms.into()));
-        for commit in whole {
-            let is_quick = !commit.is_hurried && now < commit.since + interval * 3 / 2;
-            let at = if is_quick { now + linger } else { now };
-            for client in commit.clients {
-                self.departures.entry(client).and_modify(|old| *old = at.min(*old)).or_insert(at);
-            }
-        }
+        woken.into_iter().for_each(|client| self.pass_on(client));
     }
 
     fn pass_on(&mut self, client: ClientId) {
-        self.departures.remove(&client);
         let held = self.held.remove(&client).into_iter().flatten();
         self.effects.extend(held.map(|block| Effect::PassOn(client, block)));
     }
@@ -364,12 +343,7 @@ impl Collector {
     }
 
     fn reschedule(&mut self) {
-        self.due = self
-            .sources
-            .iter()
-            .filter_map(Source::next_due)
-            .chain(self.departures.values().copied())
-            .min();
+        self.due = self.sources.iter().filter_map(Source::next_due).min();
     }
 }
 
