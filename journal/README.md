@@ -61,6 +61,7 @@ An entry says what was true when it was written. One that a later decision repla
 - [Overload](overload.md)
 - [A stumble is not a surge](a-stumble-is-not-a-surge.md)
 - [A queue in the client](a-queue-in-the-client.md)
+- [Allowances](allowances.md)
 - [A flood at the door](a-flood-at-the-door.md)
 - [Charging by the clock](charging-by-the-clock.md)
 - [One scheduler shares a replica's time](one-scheduler.md)

@@ -1,5 +1,7 @@
 # A queue in the client
 
+The queue has stayed. The rules below for its limits have since been replaced by [allowances](allowances.md).
+
 **The problem.** A client had two choices, to send or to refuse, and it had to choose before it could know.
 Refusing early failed the usual load whenever the network stumbled: under `liars`, 0.2 to 1% of it. Refusing late let
 [the first moments of a surge](a-machine-that-runs-short.md#what-is-left) in, and one surge of three broke the

@@ -201,3 +201,28 @@ fn traffic_that_cannot_be_is_refused() {
     assert!(generate(size(0, 4, 10), 10.0).is_err());
     assert!([0.0, -1.0, f64::NAN, f64::INFINITY].iter().all(|&r| generate(FULL, r).is_err()));
 }
+
+#[test]
+fn a_sale_doubles_the_load_within_a_second_and_a_few_cooperatives_pay_half_of_it() {
+    let trace = Workload::Sale.generate(FULL, 10_000.0, 8.0, 7).unwrap();
+    let payers_in = |second| {
+        let due = trace.operations().iter().filter(|it| it.at_us / 1_000_000 == second);
+        ranked(due.filter_map(|it| match &it.action {
+            Action::Transfer(transfer) => transfer.submitter(),
+            _ => None,
+        }))
+    };
+    let total = |payers: &[(u32, f64)]| payers.iter().map(|(_, count)| count).sum::<f64>();
+    assert_near(total(&payers_in(2)), 10_000.0, 0.05);
+    assert_near(total(&payers_in(4)), 20_000.0, 0.05);
+    assert_near(total(&payers_in(4)[..8]), 10_000.0, 0.1);
+}
+
+#[test]
+fn lopsided_traffic_mostly_crosses_shards_and_a_few_cooperatives_pay_most_of_it() {
+    let trace = generate(Workload::Lopsided, FULL, 50_000);
+    let transfers = transfers(&trace);
+    assert_near(share(&transfers, |it| it.shards(&FULL).len() > 1), 0.8, 0.02);
+    let payers = ranked(transfers.iter().map(|it| it.submitter()));
+    assert_near(payers[..8].iter().map(|(_, count)| count).sum(), 30_000.0, 0.05);
+}

@@ -13,7 +13,8 @@
 //!
 //! A transfer also needs an allowance for each other shard that it visits. That is earned there, and has
 //! a smaller share, so that no one shard can take all of the allowance at home. For a shard that is
-//! [behind](Grant::behind) nothing is spare, and its burst is shared among all of the network's cooperatives.
+//! [behind](Grant::behind) nothing is spare, and its burst is shared among all of the network's cooperatives,
+//! up to half a reserve each.
 //!
 //! `docs/protocol.md` derives the promised 10 s from this.
 

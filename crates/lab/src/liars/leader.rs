@@ -97,6 +97,8 @@ impl Proposer for LyingProposer {
             liar.count(lie);
         }
         liar.rig(plan);
+        // It tries by turns to choke its shard's allowances and to raise them.
+        plan.inputs.fullness_percent = if plan.view & 64 == 0 { u8::MAX } else { 0 };
     }
 }
 

@@ -8,6 +8,7 @@ mod drafts;
 mod early_votes;
 mod entries;
 mod fuzz;
+mod grants;
 mod harness;
 mod ids;
 mod model;

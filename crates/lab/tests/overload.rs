@@ -1,0 +1,61 @@
+//! Overload in the simulator, where work takes time and every cooperative has a client of its own.
+
+use clap::Parser;
+use tallyport_lab::{
+    sim::overload::{Report, Scenario, Second},
+    size::Size,
+};
+
+/// What two shards of the usual speed can sustain, in transfers a second of `clearing`.
+const SUSTAINABLE: usize = 4_500;
+
+fn play(flags: &str) -> Report {
+    let size = Size {
+        shards: 2,
+        cooperatives: 40,
+        accounts_per_cooperative: 1_000,
+        opening_balance: 1_000_000,
+    };
+    Scenario::parse_from(["overload"].into_iter().chain(flags.split(' '))).play(size).unwrap()
+}
+
+/// Checks that all that was sent was decided in time, and that the last second was a usual one.
+#[track_caller]
+fn assert_in_time(report: &Report) {
+    assert!(report.unknown == 0 && report.latency_ms.max < Some(10_000.0), "{report}");
+    let last = &report.seconds.last().unwrap().latency_ms;
+    assert!(last.failed == 0 && last.p99 < Some(600.0), "{report}");
+}
+
+#[test]
+fn three_times_the_sustainable_rate_from_a_cold_start_is_decided_in_time_and_at_full_speed() {
+    let report = play(&format!("--rate 300 --surge {} --until 4 --seconds 9", 3 * SUSTAINABLE));
+    assert_in_time(&report);
+    let is_fast = |second: &Second| second.committed > SUSTAINABLE * 85 / 100;
+    assert!(report.refused > 0 && report.seconds[1..4].iter().all(is_fast), "{report}");
+}
+
+#[test]
+fn what_was_sent_is_decided_in_time_though_every_replica_falls_to_a_quarter_of_its_speed() {
+    assert_in_time(&play("--speed 60000 --rate 200 --surge 20000 --until 4 --seconds 12 --slump"));
+}
+
+#[test]
+fn transfers_that_all_pay_one_merchant_are_decided_in_time() {
+    let flags = "--workload one-merchant --rate 300 --surge 13500 --until 4 --seconds 9";
+    assert_in_time(&play(flags));
+}
+
+#[test]
+fn ten_cooperatives_that_ignore_their_allowances_get_nothing_of_their_neighbours_refused() {
+    let report = play("--rate 300 --from 1 --until 3 --seconds 4 --flooders 10 --flood-rate 1000");
+    assert!(report.latency_ms.failed == 0 && report.latency_ms.max < Some(2_000.0), "{report}");
+}
+
+#[test]
+fn nothing_is_refused_while_there_is_room() {
+    for flags in ["--workload sale", "--workload lopsided", "--from 1 --stall-ms 2000"] {
+        let report = play(&format!("--rate 1000 --until 8 --seconds 8 {flags}"));
+        assert_eq!(report.latency_ms.failed, 0, "{flags}\n{report}");
+    }
+}
