@@ -73,6 +73,9 @@ pub enum ToReplica {
     Distrust,
     /// Asks for an answer at once, to learn how near the replica is.
     Ping(Serial),
+    /// Spare copies of requests that have just been submitted to another replica. One that is decided
+    /// already gets no answer, since its decision is on its way.
+    Spares(Vec<SignedRequest>),
 }
 
 impl ToReplica {

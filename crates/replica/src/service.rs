@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tallyport_ledger::Admission;
 use tallyport_net::{ClientId, Peer, Rights};
 use tallyport_protocol::{
-    AccountId, DecisionProof, SignedRequest,
+    AccountId, DecisionProof, RequestKey, SignedRequest,
     wire::{MAX_ITEMS, Serial, ToClient, ToReplica},
 };
 
@@ -80,12 +80,11 @@ impl Node {
             ToReplica::Ping(serial) => {
                 self.post.to_client(client, &ToClient::Pong(serial, self.date_ms()))
             }
-            ToReplica::Submit(mut requests) => {
-                requests.truncate(MAX_ITEMS);
-                let own = &session.rights.cooperatives;
-                requests.retain(|signed| own.contains(&signed.request.key.submitter));
-                self.submit(client, requests);
+            ToReplica::Submit(requests) => {
+                let old = self.submit(client, requests);
+                self.look_up(client, old, Bodies::Known);
             }
+            ToReplica::Spares(requests) => _ = self.submit(client, requests),
             ToReplica::Lookup(mut keys) => {
                 keys.truncate(MAX_ITEMS);
                 self.look_up(client, keys, Bodies::Wanted);
@@ -157,7 +156,11 @@ impl Node {
         }
     }
 
-    fn submit(&mut self, client: ClientId, requests: Vec<SignedRequest>) {
+    /// Returns the ids that have been used already.
+    fn submit(&mut self, client: ClientId, mut requests: Vec<SignedRequest>) -> Vec<RequestKey> {
+        requests.truncate(MAX_ITEMS);
+        let own = self.sessions.get(&client).map(|session| &session.rights.cooperatives);
+        requests.retain(|signed| own.is_some_and(|it| it.contains(&signed.request.key.submitter)));
         let (proposers, now) = (self.better_proposers(), self.clock.elapsed());
         let now_ms = self.clock.unix_ms();
         let (mut passed_on, mut old, mut busy) = (Vec::new(), Vec::new(), Vec::new());
@@ -197,7 +200,7 @@ impl Node {
             self.post.to_client(client, &ToClient::Busy(busy));
         }
         self.charge_for_waste(client, wasted);
-        self.look_up(client, old, Bodies::Known);
+        old
     }
 
     /// Puts a client's request in the pool. The other shards hear of it if it is new and need not queue.

@@ -42,6 +42,7 @@ pub struct Outbox {
 #[derive(Default)]
 struct Batch {
     requests: Vec<SignedRequest>,
+    spares: Vec<SignedRequest>,
     keys: Vec<RequestKey>,
     not_before: Moment,
     /// Its place in the schedule.
@@ -71,6 +72,11 @@ impl Outbox {
         self.batch(to, due).requests.push(request.clone());
     }
 
+    /// Sends a copy that needs no answer.
+    pub fn spare(&mut self, to: ReplicaId, request: &SignedRequest) {
+        self.batch(to, Moment::ZERO).spares.push(request.clone());
+    }
+
     pub fn lookup(&mut self, to: ReplicaId, key: RequestKey) {
         self.batch(to, Moment::ZERO).keys.push(key);
     }
@@ -87,6 +93,7 @@ impl Outbox {
             let next = Batch { not_before: now + SPACING, ..Batch::default() };
             let batch = self.batches.insert(to, next).unwrap_or_default();
             self.send_all(to, batch.requests, ToReplica::Submit);
+            self.send_all(to, batch.spares, ToReplica::Spares);
             self.send_all(to, batch.keys, ToReplica::Lookup);
         }
         mem::take(&mut self.ready)

@@ -45,7 +45,9 @@ async fn gateway(skews_ms: [u64; REPLICAS], beat_ms: u16) -> (Stage, Receiver<Fr
         let date_ms = START_MS + elapsed_ms + skews_ms[usize::from(to)];
         match message.clone() {
             ToReplica::Ping(serial) => return Some(ToClient::Pong(serial, date_ms)),
-            ToReplica::Submit(requests) => frames.send(Frame { to, date_ms, requests }).unwrap(),
+            ToReplica::Submit(requests) | ToReplica::Spares(requests) => {
+                frames.send(Frame { to, date_ms, requests }).unwrap()
+            }
             _ => {}
         }
         None
@@ -57,6 +59,17 @@ async fn gateway(skews_ms: [u64; REPLICAS], beat_ms: u16) -> (Stage, Receiver<Fr
     call.await.unwrap();
     received.try_iter().for_each(drop);
     (stage, received)
+}
+
+/// What has been sent since the last call. Requests and spares that leave together share a packet.
+fn writes(frames: &Receiver<Frame>) -> impl Iterator<Item = Frame> {
+    let mut frames = Vec::from_iter(frames.try_iter());
+    frames.dedup_by(|next, first| {
+        let is_with = (next.to, next.date_ms) == (first.to, first.date_ms);
+        first.requests.extend(next.requests.extract_if(.., |_| is_with));
+        is_with
+    });
+    frames.into_iter()
 }
 
 fn decide(stage: &Stage, request: &SignedRequest, beat_ms: u16) {
@@ -87,7 +100,7 @@ fn target(frame: &Frame) -> (u64, u64) {
 async fn each_leader_gets_one_frame_just_before_its_slot_by_its_own_clock() {
     let (stage, frames) = gateway(SKEWS_MS, INTERVAL_MS as u16).await;
     flow(&stage).await;
-    let frames = Vec::from_iter(frames.try_iter());
+    let frames = Vec::from_iter(writes(&frames));
     assert_eq!((frames[0].requests.len(), frames.len()), (1, 11), "the first goes alone");
     let ahead_ms = u64::from(stage.shards.network.timing().send_ahead_ms);
     for (frame, view) in frames[1..].iter().zip(12..) {
@@ -104,7 +117,7 @@ async fn every_request_soon_reaches_more_proposers_than_can_lie() {
         pass(17).await;
     }
     pass(5 * INTERVAL_MS).await;
-    let frames = Vec::from_iter(frames.try_iter());
+    let frames = Vec::from_iter(writes(&frames));
     for request in &requests {
         let trips = Vec::from_iter(frames.iter().filter(|it| it.requests.contains(request)));
         let soon = trips.iter().filter(|it| target(it).0 <= target(trips[0]).0 + 4);
@@ -119,11 +132,11 @@ async fn a_lone_request_that_is_decided_in_good_time_costs_one_frame() {
         let request = stage.transfer(&[0]);
         drop(stage.client.submit(request.clone()));
         pass(1).await;
-        assert_eq!(frames.try_iter().count(), 1, "it does not wait");
+        assert_eq!(writes(&frames).count(), 1, "it does not wait");
         pass(70).await;
         decide(&stage, &request, INTERVAL_MS as u16);
         pass(8 * INTERVAL_MS - 71).await;
-        assert_eq!(frames.try_iter().count(), 0);
+        assert_eq!(writes(&frames).count(), 0);
     }
 }
 
@@ -131,7 +144,7 @@ async fn a_lone_request_that_is_decided_in_good_time_costs_one_frame() {
 async fn liars_false_clocks_move_no_frame_but_their_own() {
     let (stage, frames) = gateway([0, 9, 3, 1 << 62, 12, 60_000, 1], INTERVAL_MS as u16).await;
     flow(&stage).await;
-    let correct = frames.try_iter().skip(1).filter(|frame| ![3, 5].contains(&frame.to));
+    let correct = writes(&frames).skip(1).filter(|frame| ![3, 5].contains(&frame.to));
     let views = (12..22).filter(|&view| ![3, 5].contains(&leaders::leader(HOME, view)));
     assert_eq!(
         Vec::from_iter(correct.map(|it| target(&it))),
@@ -146,7 +159,7 @@ async fn nothing_is_held_back_from_an_idle_shard_which_proposes_as_soon_as_it_ha
         let request = stage.transfer(&[0]);
         drop(stage.client.submit(request.clone()));
         pass(4).await;
-        assert!(frames.try_iter().any(|frame| frame.requests.contains(&request)));
+        assert!(writes(&frames).any(|frame| frame.requests.contains(&request)));
     }
 }
 
@@ -164,7 +177,7 @@ async fn a_request_with_other_payers_goes_at_once_to_a_proposer_and_to_a_replica
         drop(stage.client.submit(signed.clone()));
         pass(4).await;
 
-        let sent = Vec::from_iter(frames.try_iter().filter(|it| it.requests.contains(&signed)));
+        let sent = Vec::from_iter(writes(&frames).filter(|it| it.requests.contains(&signed)));
         let (view, _) = target(&sent[0]);
         let [next, second] = [view, view + 1].map(|view| leaders::leader(HOME, view));
         assert!(sent.iter().any(|frame| frame.to == next));

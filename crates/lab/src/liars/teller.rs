@@ -29,7 +29,7 @@ impl Liar {
     /// Returns whether the replica may hear it.
     pub(super) fn hear_client(&mut self, client: ClientId, message: ToReplica) -> bool {
         match message {
-            ToReplica::Submit(requests) => {
+            ToReplica::Submit(requests) | ToReplica::Spares(requests) => {
                 let keys = Vec::from_iter(requests.iter().map(|signed| signed.request.key));
                 if self.tells(Lie::FalseBusy) {
                     self.answer(client, &ToClient::Busy(keys.clone()));

@@ -7,6 +7,7 @@ mod distance;
 mod leapfrog;
 mod restarts;
 mod shard;
+mod spares;
 mod streams;
 mod waits;
 mod wires;

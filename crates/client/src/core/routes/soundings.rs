@@ -79,6 +79,8 @@ impl Routes {
         if !is_busy || arrival_ms + u64::from(timing.block_interval_ms) < tip.time_ms {
             return None;
         }
+        let deciding =
+            Duration::from_millis(timing.news_delay_ms() + u64::from(timing.block_interval_ms / 3));
         let turns = leaders::turns(tip, timing, arrival_ms).take(REPLICAS);
         Some(turns.filter_map(move |leaders::Turn { leader, due_ms }| {
             let offset_ms = route.soundings.offset_ms(leader).unwrap_or(median_ms);
@@ -86,7 +88,7 @@ impl Routes {
             let latest = Duration::from_millis(due_ms.checked_add_signed(-offset_ms)?);
             let at = latest.saturating_sub(Duration::from_millis(timing.send_ahead_ms.into()));
             let to = shard.replica(leader);
-            let decided_by = latest + Duration::from_millis(timing.news_delay_ms());
+            let decided_by = latest + deciding;
             (now < latest && route.is_usable(now, to)).then_some(Departure {
                 to,
                 at,

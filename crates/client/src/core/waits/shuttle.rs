@@ -9,7 +9,7 @@
 //! | Is the only one aboard | At once |
 //! | Has other payers | At once, and also to a near replica, which sends their shards its previews |
 //! | Has not been sent | In the next frame |
-//! | Has been sent, and could not have been decided yet | In any frame that goes anyway |
+//! | Has been sent, and could not have been decided yet | As a spare, in any frame that goes anyway |
 //! | Should have been decided | In the next frame |
 //!
 //! Without a forecast, or with no seat left, a request goes straight to two likely proposers.
@@ -115,8 +115,13 @@ impl Waits {
             if next.at <= now {
                 shuttle.served_ms = next.due_ms;
                 for (id, wanted) in &mut shuttle.riders {
-                    waits.entry(*id).and_modify(|wait| wait.send_to(now, next.to, routes));
-                    *wanted = if *wanted <= next.at { next.decided_by } else { *wanted };
+                    let Some(wait) = waits.get_mut(id) else { continue };
+                    if *wanted <= next.at {
+                        *wanted = next.decided_by;
+                        wait.send_to(now, next.to, routes);
+                    } else if let Some(signed) = wait.entrust(next.to) {
+                        routes.outbox.spare(next.to, signed);
+                    }
                 }
             }
         }
@@ -139,13 +144,14 @@ impl Wait {
         self.parts.iter().any(|part| part.shard == replica.shard && part.asked.contains(replica))
     }
 
-    /// Has the request go to a replica of home by `due`, unless it has been there.
+    /// The request, for a replica of home that has not been sent it.
+    fn entrust(&mut self, replica: ReplicaId) -> Option<&SignedRequest> {
+        let is_new = self.missing(replica.shard).is_none_or(|home| home.asked.insert(replica));
+        self.signed().filter(|_| is_new)
+    }
+
     fn send_to(&mut self, due: Moment, replica: ReplicaId, routes: &mut Routes) {
-        if self.missing(replica.shard).is_none_or(|home| home.asked.insert(replica))
-            && let Some(signed) = self.signed()
-        {
-            routes.outbox.submit(replica, signed, due);
-        }
+        self.entrust(replica).inspect(|signed| routes.outbox.submit(replica, signed, due));
     }
 
     fn send_to_two(&mut self, now: Moment, routes: &mut Routes) {

@@ -121,7 +121,8 @@ impl Sightings {
     pub fn note(&mut self, passage: Passage, frame: &Bytes) {
         match (passage.from, passage.to) {
             (Peer::Client(_), _) => {
-                if let Ok(ToReplica::Submit(requests)) = decode(frame) {
+                if let Ok(ToReplica::Submit(requests) | ToReplica::Spares(requests)) = decode(frame)
+                {
                     self.note_requests(passage, &requests);
                 }
             }
