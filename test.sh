@@ -55,12 +55,33 @@ if [[ -v garage_build ]]; then
   trap - EXIT
 fi
 ln -sf "$garage/bin/garage" target/venv/bin/garage
-# Some kernels let only root make a socket's packets vanish.
-for_root=()
-((EUID == 0)) || for_root=(--skip silence::)
-# This also builds the `tallyport` binary, which the lab's tests and the Python ones start.
-cargo test --workspace --locked --no-fail-fast -- "${for_root[@]}"
-(cd clients/python && pytest --quiet)
-(cd clients/generated && pytest --quiet)
-pytest --quiet crates/console/tests
+# The lab's tests and the Python ones start the `tallyport` binary.
+cargo build --workspace --bins --locked
+
+# Runs one suite, and prints its output whole.
+suite() {
+  local output status=0 for_root=() began=$SECONDS
+  # Some kernels let only root make a socket's packets vanish.
+  ((EUID == 0)) || for_root=(--skip silence::)
+  case $1 in
+    clients/*) output=$(cd "$1" && pytest --quiet 2>&1) ;;
+    crates/*) output=$(pytest --quiet "$1" 2>&1) ;;
+    --*) output=$(cargo test --workspace --locked --no-fail-fast "$1" -- "${for_root[@]}" 2>&1) ;;
+  esac || status=1
+  printf '%s\n== %s %s in %s s\n' "$output" "$1" "$( ((status)) && echo FAILED || echo passed)" $((SECONDS - began))
+  return $status
+}
+export -f suite
+
+# Most suites wait on real networks, so a large machine runs several at once. The longest go first.
+{
+  printf -- '--test=%s\n' attacks end_to_end runs shard
+  printf '%s\n' clients/python clients/generated crates/console/tests --lib --bins --doc
+  cargo metadata --locked --no-deps --format-version 1 | python3 -c '
+import json, sys
+for package in json.load(sys.stdin)["packages"]:
+    for target in package["targets"]:
+        if target["kind"] == ["test"]:
+            print("--test=" + target["name"])'
+} | awk '!seen[$0]++' | xargs -P $((($(nproc) + 7) / 8)) -I{} bash -c 'suite "$1"' _ {}
 ((EUID == 0)) || echo "NOT RUN: the tests in crates/net/tests/tcp/silence.rs, which need root." >&2
