@@ -37,6 +37,7 @@ pub struct Client {
     taggers: Arc<BTreeMap<CooperativeId, OnceLock<Tagger>>>,
     lifetime_ms: u64,
     bell: mpsc::Sender<()>,
+    doze: Option<tcp::Doze>,
 }
 
 impl Client {
@@ -70,9 +71,10 @@ impl Client {
         (links, events): (tcp::TcpLinks, Events),
     ) -> Self {
         let (clock, rng) = (TokioClock::default(), rand::rng());
+        let doze = (config.dozes && network.timing().read_ahead_ms > 0).then(|| links.dozer());
         let (client, driver) = Self::over(network, credentials, config, links, events, clock, rng);
         tokio::spawn(driver);
-        Self { runtime: Some(Handle::current()), ..client }
+        Self { runtime: Some(Handle::current()), doze, ..client }
     }
 
     /// Makes a client over any links and clock, and the future that drives it. That future ends
@@ -103,6 +105,7 @@ impl Client {
             runtime: None,
             lifetime_ms: lifetime.as_millis().try_into().unwrap_or(u64::MAX),
             bell,
+            doze: None,
         };
         (client, driver.run())
     }
@@ -110,6 +113,23 @@ impl Client {
     /// The network that this client belongs to.
     pub fn network(&self) -> &Arc<Network> {
         &self.network
+    }
+
+    /// For how long the client has nothing to do, and a new request for `home` can be put off and
+    /// still leave in the same frame. It is one block at most.
+    pub fn lull(&self, home: ShardId) -> Option<Duration> {
+        self.shared.with_core(|core, now| core.lull(now, home))
+    }
+
+    /// Blocks the thread until the [lull](Self::lull) is over or a replica has sent something. Call it
+    /// only on the one thread that runs the client, when that has nothing else to do. It needs
+    /// [`Config::dozes`].
+    pub fn doze(&self, home: ShardId) {
+        if let Some(doze) = &self.doze
+            && let Some(lull) = self.lull(home)
+        {
+            doze.wait_for(lull);
+        }
     }
 
     /// The highest height that this client has seen of each shard.
@@ -228,7 +248,13 @@ impl Client {
                 return Err(Error::NoKey(key.submitter));
             }
             let now_ms = self.shared.clock.unix_ms();
-            self.start(|core, now| core.submit(now, now_ms, submission))
+            // A request that joins others in the next frame needs no turn of its own.
+            let (answer, is_due) =
+                self.shared.give(|core, now| core.submit(now, now_ms, submission));
+            if is_due {
+                self.ring();
+            }
+            answer
         });
         async move { started?.await.unwrap_or(Err(Error::Unknown { key, too_old: false })) }
     }
@@ -296,9 +322,13 @@ impl Client {
     /// Gives the core work, and wakes the driver to send it.
     pub(crate) fn start<T>(&self, act: impl FnOnce(&mut Core, Moment) -> T) -> T {
         let started = self.shared.with_core(act);
+        self.ring();
+        started
+    }
+
+    fn ring(&self) {
         // A full bell is ringing already, and a closed one belongs to a core that has stopped.
         let _ = self.bell.try_send(());
-        started
     }
 
     /// The shard of a cooperative that this client may ask about.

@@ -18,6 +18,8 @@ pub struct Config {
     pub window: usize,
     /// What an earlier client had seen: its [`Client::heights`](crate::Client::heights).
     pub heights: Heights,
+    /// Whether [`Client::doze`](crate::Client::doze) has any effect. It takes a second file for each link.
+    pub dozes: bool,
 }
 
 impl Default for Config {
@@ -28,6 +30,7 @@ impl Default for Config {
             // Room for 10,000 requests a second that take over a second each.
             window: 12_000,
             heights: Heights::default(),
+            dozes: false,
         }
     }
 }

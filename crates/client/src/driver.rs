@@ -1,7 +1,7 @@
 //! Joins the core to links and a clock.
 //!
-//! Callers put their work straight into the core, under its lock, and wake the driver. So there is
-//! no queue in front of the window, and a call takes effect when it is made.
+//! Callers put their work straight into the core, under its lock, and wake the driver if its alarm
+//! would be too late. So there is no queue in front of the window, and a call takes effect when it is made.
 
 use std::{
     iter,
@@ -24,17 +24,34 @@ const TURN_EVENTS: usize = 128;
 /// What the driver and the handles have in common.
 pub(crate) struct Shared {
     pub clock: Box<dyn Clock>,
-    core: Mutex<Core>,
+    state: Mutex<State>,
+}
+
+struct State {
+    core: Core,
+    /// When the driver's alarm will ring, at the latest.
+    alarm_at: Option<Moment>,
 }
 
 impl Shared {
     pub fn new(core: Core, clock: impl Clock) -> Arc<Self> {
-        Arc::new(Self { clock: Box::new(clock), core: Mutex::new(core) })
+        Arc::new(Self { clock: Box::new(clock), state: Mutex::new(State { core, alarm_at: None }) })
     }
 
     pub fn with_core<T>(&self, act: impl FnOnce(&mut Core, Moment) -> T) -> T {
-        let mut core = self.core.lock().expect("the client's core has panicked");
-        act(&mut core, self.clock.elapsed())
+        self.with_state(|state, now| act(&mut state.core, now))
+    }
+
+    /// The same, and whether the driver must be woken for what was done.
+    pub fn give<T>(&self, act: impl FnOnce(&mut Core, Moment) -> T) -> (T, bool) {
+        self.with_state(|State { core, alarm_at }, now| {
+            (act(core, now), core.is_due_before(*alarm_at))
+        })
+    }
+
+    fn with_state<T>(&self, act: impl FnOnce(&mut State, Moment) -> T) -> T {
+        let mut state = self.state.lock().expect("the client's core has panicked");
+        act(&mut state, self.clock.elapsed())
     }
 }
 
@@ -71,10 +88,11 @@ impl<L: Links> Driver<L> {
             };
             let more = iter::from_fn(|| self.events.try_recv().ok());
             let events = first.into_iter().chain(more).take(TURN_EVENTS);
-            let (outputs, due) = self.shared.with_core(|core, now| {
+            let (outputs, due) = self.shared.with_state(|State { core, alarm_at }, now| {
                 let outputs = core.turn(now, events);
                 let idle = core.next_idle().filter(|_| has_handles);
-                (outputs, core.next_due().into_iter().chain(idle).min())
+                *alarm_at = core.next_due().into_iter().chain(idle).min();
+                (outputs, *alarm_at)
             });
             outputs.into_iter().for_each(|output| self.carry_out(output));
             match due {
@@ -100,6 +118,6 @@ impl<L: Links> Driver<L> {
 
 impl<L> Drop for Driver<L> {
     fn drop(&mut self) {
-        self.shared.core.lock().unwrap_or_else(|poisoned| poisoned.into_inner()).stop();
+        self.shared.state.lock().unwrap_or_else(|poisoned| poisoned.into_inner()).core.stop();
     }
 }

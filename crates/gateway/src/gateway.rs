@@ -88,7 +88,7 @@ impl Gateway {
         let heights = [(shard, floor.height())].into_iter().collect();
         let cooperatives = [(cooperative, key.clone())].into();
         let credentials = Credentials { cooperatives, auditor: None };
-        let config = Config { heights, ..Config::default() };
+        let config = Config { heights, dozes: true, ..Config::default() };
         let (desk, work) = Desk::open(Parts {
             cooperative,
             unsettled: register.unsettled(&network).await?,
@@ -121,6 +121,13 @@ impl Gateway {
     /// The tokens that it accepts.
     pub fn tokens(&self) -> &Tokens {
         &self.tokens
+    }
+
+    /// What a thread that runs only this gateway should call whenever it has nothing to do. It may
+    /// block for as long as one block takes.
+    pub fn dozer(&self) -> impl Fn() + Send + Sync + use<> {
+        let desk = Arc::downgrade(&self.desk);
+        move || desk.upgrade().into_iter().for_each(|desk| desk.doze())
     }
 
     /// Answers callers until its disk fails. Its tasks end with the runtime.

@@ -22,6 +22,9 @@ const MANY: usize = 2_500;
 
 const THREADS: usize = 4;
 
+/// A batch costs about as much as this many signatures alone, before it has checked any.
+const FEW: usize = 5;
+
 /// Started by the first such batch. Threads that lived for one batch spent most of it on page faults.
 static POOL: LazyLock<Option<ThreadPool>> =
     LazyLock::new(|| ThreadPoolBuilder::new().num_threads(THREADS).build().ok());
@@ -167,7 +170,7 @@ impl SignatureBatch {
     pub fn verify(self, rng: &mut impl CryptoRng) -> bool {
         CHECKED.set(CHECKED.get() + self.0.len() as u64);
         let Some(threads) = (self.0.len() >= MANY).then(|| POOL.as_ref()).flatten() else {
-            return self.0.is_empty() || all_true(&self.0, rng);
+            return all_true(&self.0, rng);
         };
         let parts = self.0.chunks(self.0.len().div_ceil(THREADS));
         let parts = Vec::from_iter(parts.map(|part| (part, StdRng::from_rng(rng))));
@@ -176,6 +179,11 @@ impl SignatureBatch {
 }
 
 fn all_true(claims: &[Claim], rng: &mut impl CryptoRng) -> bool {
+    if claims.len() <= FEW {
+        let is_true =
+            |(key, digest, signature): &Claim| key.verify(NAMESPACE, &digest.0, signature);
+        return claims.iter().all(is_true);
+    }
     VerifyingKey::verify_batch(
         rng,
         claims,

@@ -151,6 +151,10 @@ pub struct Timing {
     /// leaves at once.
     #[serde(default, skip_serializing_if = "is_default")]
     pub send_ahead_ms: u32,
+    /// How long before that frame leaves a gateway must read its callers' requests. Until then it
+    /// may doze through them. With 0, it reads each at once.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub read_ahead_ms: u32,
 }
 
 fn usual_least_legs_per_s() -> u32 {
@@ -188,6 +192,9 @@ const DISTANT_MS: u32 = 8;
 /// What a frame is allowed for timers that ring late, and for the way through two kernels.
 const SEND_AHEAD_MS: u32 = 5;
 
+/// What a gateway is allowed for waking, and for reading and signing one block's requests.
+const READ_AHEAD_MS: u32 = 3;
+
 /// What a block is allowed for execution, for its writes to disk, and for the errors of clocks.
 const WORK_MS: u32 = 20;
 
@@ -206,6 +213,7 @@ impl Timing {
             in_step: false,
             follow_every_shard: false,
             send_ahead_ms: 0,
+            read_ahead_ms: 0,
         }
     }
 
@@ -230,6 +238,7 @@ impl Timing {
             voting: if is_distant { Voting::Broadcast } else { Voting::ThroughLeader },
             in_step: is_distant,
             send_ahead_ms: if round_trip_ms < DISTANT_MS { 0 } else { SEND_AHEAD_MS },
+            read_ahead_ms: if is_distant { READ_AHEAD_MS } else { 0 },
             ..local
         }
     }

@@ -32,7 +32,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use rand::rngs::StdRng;
 use tallyport_net::Event;
 use tallyport_protocol::{
-    AccountId, Block, Header, Network, REPLICAS, ReplicaId, RequestId, RequestKey, ShardId,
+    AccountId, Block, Header, Network, REPLICAS, ReplicaId, RequestId, RequestKey, ShardId, Timing,
     wire::{Chunk, ChunkRequest, Status},
 };
 use tokio::sync::oneshot;
@@ -235,6 +235,22 @@ impl Core {
     pub fn next_due(&self) -> Option<Moment> {
         let due = [self.waits.next_due(), self.questions.next_due(), self.routes.outbox.next_due()];
         due.into_iter().chain([self.waits.next_visit(&self.routes)]).flatten().min()
+    }
+
+    /// Whether a turn is needed before `alarm`.
+    pub fn is_due_before(&self, alarm: Option<Moment>) -> bool {
+        let is_sooner = |due| alarm.is_none_or(|alarm| due < alarm);
+        self.routes.outbox.has_output() || self.next_due().is_some_and(is_sooner)
+    }
+
+    /// See [`Client::lull`](crate::Client::lull).
+    pub fn lull(&self, now: Moment, home: ShardId) -> Option<Duration> {
+        let Timing { read_ahead_ms, block_interval_ms, .. } = *self.network.timing();
+        let departure = self.waits.next_departure(now, home, &self.routes);
+        let [ahead, block] =
+            [read_ahead_ms, block_interval_ms].map(|ms| Duration::from_millis(ms.into()));
+        let until = departure.filter(|_| !ahead.is_zero())?.checked_sub(ahead)?.min(now + block);
+        self.next_due().map_or(until, |due| due.min(until)).checked_sub(now)
     }
 
     /// When a link to another shard will have been idle for long enough to be closed.

@@ -81,6 +81,11 @@ impl Outbox {
         self.batch(to, Moment::ZERO).keys.push(key);
     }
 
+    /// Whether anything waits only to be [flushed](Self::flush).
+    pub fn has_output(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
     pub fn next_due(&self) -> Option<Moment> {
         self.schedule.first().map(|&(due, _)| due)
     }

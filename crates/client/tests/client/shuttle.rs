@@ -109,6 +109,31 @@ async fn each_leader_gets_one_frame_just_before_its_slot_by_its_own_clock() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_request_that_is_put_off_for_a_lull_still_makes_the_same_block() {
+    let mut reached = Vec::new();
+    for is_put_off in [false, true] {
+        let (stage, frames) = gateway(SKEWS_MS, INTERVAL_MS as u16).await;
+        let (mut views, mut lulls_ms) = (Vec::new(), Vec::new());
+        for _ in 0..10 {
+            let (request, lull) = (stage.transfer(&[0]), stage.client.lull(HOME));
+            let lull_ms = lull.unwrap_or_default().as_millis() as u64;
+            let delay_ms = if is_put_off { lull_ms } else { 0 };
+            pass(delay_ms).await;
+            drop(stage.client.submit(request.clone()));
+            pass(INTERVAL_MS * 2 + 7 - delay_ms).await;
+            let first = frames.try_iter().find(|frame| frame.requests.contains(&request));
+            views.push(target(&first.unwrap()).0);
+            lulls_ms.push(lull_ms);
+            decide(&stage, &request, INTERVAL_MS as u16);
+            pass(1).await;
+        }
+        assert!(lulls_ms.iter().any(|&lull_ms| lull_ms > INTERVAL_MS / 2), "{lulls_ms:?}");
+        reached.push(views);
+    }
+    assert_eq!(reached[0], reached[1]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn every_request_soon_reaches_more_proposers_than_can_lie() {
     let (stage, frames) = gateway(SKEWS_MS, INTERVAL_MS as u16).await;
     let requests = Vec::from_iter((0..6).map(|_| stage.transfer(&[0])));

@@ -14,6 +14,7 @@
 //! |---|---|
 //! | This one | Which requests are taken, and what is answered |
 //! | `line.rs` | Whether the gateway has the CPU for another |
+//! | `doze.rs` | When new calls can be left unread for a moment |
 //! | `record.rs` | The stages of a request |
 //! | `pursuit.rs` | How a request gets from one stage to the next |
 //! | `cases.rs` | Which requests are in memory |
@@ -22,6 +23,7 @@
 #![warn(clippy::disallowed_methods)]
 
 mod cases;
+mod doze;
 #[doc(hidden)]
 pub mod line;
 mod pursuit;
@@ -53,6 +55,7 @@ use tallyport_protocol::{
 pub use self::record::{Consents, Record, Stage};
 use self::{
     cases::{Case, Cases},
+    doze::Vigils,
     line::{Behind, Line},
     timekeeper::{Now, Timekeeper},
 };
@@ -120,6 +123,7 @@ pub struct Desk {
     metrics: Arc<Metrics>,
     timekeeper: Timekeeper,
     line: Line,
+    vigils: Vigils,
     cases: Mutex<Cases>,
     /// Bounded by [`MAX_OPEN`].
     to_pursue: mpsc::UnboundedSender<Arc<Case>>,
@@ -182,6 +186,7 @@ impl Desk {
             metrics,
             timekeeper: Timekeeper::default(),
             line,
+            vigils: Vigils::default(),
             cases: Mutex::default(),
             to_pursue,
         });

@@ -63,6 +63,7 @@ impl Desk {
     async fn attempt(&self, case: &Case) -> Result<Receipt, client::Error> {
         let record = case.record.get();
         if record.is_collecting() {
+            let _vigil = self.vigils.keep();
             tokio::select! {
                 biased;
                 _ = case.record.once(|record| !record.is_collecting()) => {}

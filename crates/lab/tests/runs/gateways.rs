@@ -59,6 +59,15 @@ fn a_workload_goes_through_gateways_and_their_receipts_and_feeds_are_checked() {
 }
 
 #[test]
+fn gateways_that_doze_between_frames_answer_every_call() {
+    let dozing = "--block-interval-ms 60 --set send_ahead_ms=5 --set read_ahead_ms=3";
+    let load = "--workload clearing --rate 150 --seconds 3 --follow-feeds";
+    let (report, _) = Bench::new().clean_run(&format!("{SMALL} {load} {dozing}"));
+    assert!(committed_share(&report) > 0.95, "{report}");
+    assert_eq!(report["gateways"]["receipts_verified"], report["transfers"]);
+}
+
+#[test]
 fn a_hand_written_trace_gets_the_answers_that_it_should_from_gateways() {
     let script = [
         (r#""debits":[["0:0",30],["1:0",5],["3:0",5]],"credits":[["2:0",40]]"#, Committed, None),

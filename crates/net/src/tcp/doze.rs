@@ -3,6 +3,8 @@
 //! Waking a process costs several times what reading a frame does, and a proposer gets dozens of
 //! frames that it has no use for until it proposes. While it dozes, its thread waits on the sockets
 //! of its own shard alone. All other frames gather in the kernel, and are read together.
+//!
+//! A client's thread dozes on its links to replicas alone, through whatever else it has to read.
 
 use std::{
     collections::BTreeMap,
@@ -15,12 +17,14 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tallyport_protocol::ReplicaId;
 
-/// What lets a replica's thread doze. Clones share one state.
+/// What lets a thread doze. Clones share one state.
 #[derive(Clone, Default)]
 pub struct Doze(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
+    /// An urgent socket takes a second file, so there are none until someone means to doze.
+    is_wanted: bool,
     until: Option<Instant>,
     /// The sockets that end a doze.
     urgent: BTreeMap<ReplicaId, OwnedFd>,
@@ -30,7 +34,7 @@ struct State {
 pub(super) struct Urgent(Doze, ReplicaId);
 
 impl Doze {
-    /// Blocks until the doze is over or a peer in the shard has sent something. Call it whenever
+    /// Blocks until the doze is over or an urgent link has brought something. Call it whenever
     /// the one thread that runs the links has nothing else to do.
     pub fn wait(&self) {
         let state = self.0.lock();
@@ -42,12 +46,23 @@ impl Doze {
         }
     }
 
+    /// Starts a doze, or with no time ends it, and [waits](Self::wait).
+    pub fn wait_for(&self, duration: Duration) {
+        self.set(duration);
+        self.wait();
+    }
+
+    pub(super) fn want(&self) {
+        self.0.lock().is_wanted = true;
+    }
+
     pub(super) fn set(&self, duration: Duration) {
         self.0.lock().until = (!duration.is_zero()).then(|| Instant::now() + duration);
     }
 
     pub(super) fn watch(&self, peer: ReplicaId, socket: BorrowedFd<'_>) -> Option<Urgent> {
-        self.0.lock().urgent.insert(peer, socket.try_clone_to_owned().ok()?);
+        let mut state = Some(self.0.lock()).filter(|state| state.is_wanted)?;
+        state.urgent.insert(peer, socket.try_clone_to_owned().ok()?);
         Some(Urgent(self.clone(), peer))
     }
 }

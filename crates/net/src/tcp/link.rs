@@ -70,7 +70,7 @@ pub fn spawn(
     }));
     let (offers, arrivals) = mpsc::channel(MAX_ARRIVALS);
     let (identity, allowance) = (identity.clone(), inbox.allowance());
-    let doze = identity.replica().filter(|me| me.shard == peer.shard).map(|_| doze.clone());
+    let doze = identity.replica().is_none_or(|me| me.shard == peer.shard).then(|| doze.clone());
     tasks.spawn(Link { identity, peer, outbox: outbox.clone(), allowance, doze }.run(arrivals));
     LinkHandle { outbox, arrivals: offers }
 }

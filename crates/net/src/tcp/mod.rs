@@ -88,6 +88,7 @@ pub async fn listen(
     let role = Role::Replica(entry.id);
 
     let (endpoint, mut tasks, pump, events) = Endpoint::new(Identity::new(network, key, role));
+    endpoint.doze.want();
     tasks.spawn(Listener::new(socket, endpoint.clone()).run());
     Ok((TcpLinks::new(endpoint, tasks, pump), events))
 }
@@ -177,8 +178,10 @@ impl TcpLinks {
         Self { endpoint, _in_use: in_use }
     }
 
-    /// What the runtime's thread must wait on for [`Links::doze`] to have any effect.
+    /// What the runtime's thread must wait on for [`Links::doze`] to have any effect. A client must
+    /// ask for it before it dials.
     pub fn dozer(&self) -> Doze {
+        self.endpoint.doze.want();
         self.endpoint.doze.clone()
     }
 }

@@ -76,6 +76,26 @@ fn a_frame_from_the_shard_ends_a_doze_until_it_is_read() {
 }
 
 #[test]
+fn a_frame_from_any_replica_ends_a_clients_doze() {
+    let Sleeper { fixture, own, others, .. } = Sleeper::new();
+    let mut replica = others.block_on(fixture.replica(FAR));
+    let mut client = own.block_on(async { fixture.client(&fixture.credentials([1])) });
+    let doze = client.links.dozer();
+    let sleeps_through = |duration| {
+        let start = Instant::now();
+        doze.wait_for(duration);
+        start.elapsed() >= duration
+    };
+    client.send(FAR, "hello");
+    let caller = Peer::Client(own.block_on(replica.joined()).0);
+    assert_eq!(own.block_on(replica.frame()).1, "hello");
+    assert!(sleeps_through(NAP));
+    replica.links.send(caller, "decided".into());
+    assert!(!sleeps_through(PATIENCE));
+    assert_eq!(own.block_on(client.frame()).1, "decided");
+}
+
+#[test]
 fn a_peer_that_hangs_up_ends_one_doze_and_is_urgent_again_when_it_returns() {
     let mut sleeper = Sleeper::new();
     drop(sleeper.meet(B));

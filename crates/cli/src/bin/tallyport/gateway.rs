@@ -5,6 +5,7 @@ use std::{
     io,
     net::{Ipv4Addr, SocketAddr},
     path::PathBuf,
+    sync::{Arc, OnceLock},
     thread,
 };
 
@@ -77,7 +78,7 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
     let address = args.listen.unwrap_or(usual_address(id));
     let tls = args.encryption.for_address(address)?;
 
-    let thread = Thread::start()?;
+    let thread = Thread::start(Some(Dozer::default()))?;
     let (Door { url, .. }, serving) = thread.open(settings, address, None, tls).await?;
     let text = format!(
         "The gateway of cooperative {id} is {} at {url}. Its tokens are in {}.",
@@ -105,7 +106,7 @@ impl Gateways {
     pub async fn start(folder: &NetworkFolder, args: &DevArgs, is_usual: bool) -> Result<Self> {
         let exists = |&number: &u32| folder.network().cooperative(CooperativeId(number)).is_some();
         let usual = DEV_GATEWAYS.into_iter().filter(exists).filter(|_| !args.no_gateways);
-        let (thread, mut doors) = (Thread::start()?, Vec::new());
+        let (thread, mut doors) = (Thread::start(None)?, Vec::new());
         for id in args.gateways.clone().unwrap_or(usual.collect()).into_iter().map(CooperativeId) {
             let settings = settings(folder, id, CACHED_ENTRIES, DISK_GIB)?;
             let any = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
@@ -144,24 +145,32 @@ struct Door {
 
 type Serving = JoinHandle<Result<Infallible, Error>>;
 
+type Dozer = Arc<OnceLock<Box<dyn Fn() + Send + Sync>>>;
+
 /// The thread on which gateways run. Dropping it stops them, which for a gateway is the same as a crash.
 ///
 /// There is only one, because waking a second costs more than a step of a transfer does. A gateway
 /// with many callers starts more threads by itself.
 struct Thread {
     runtime: Handle,
+    /// What it does when it has nothing to do, if it is one gateway's alone.
+    dozer: Option<Dozer>,
     _alive: oneshot::Sender<()>,
 }
 
 impl Thread {
-    fn start() -> io::Result<Self> {
-        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+    fn start(dozer: Option<Dozer>) -> io::Result<Self> {
+        let mut builder = runtime::Builder::new_current_thread();
+        if let Some(dozer) = dozer.clone() {
+            builder.on_thread_park(move || dozer.get().into_iter().for_each(|doze| doze()));
+        }
+        let runtime = builder.enable_all().build()?;
         let (handle, (_alive, dropped)) = (runtime.handle().clone(), oneshot::channel());
         thread::Builder::new().name("gateway".to_owned()).spawn(move || {
             let _ = runtime.block_on(dropped);
             runtime.shutdown_background();
         })?;
-        Ok(Self { runtime: handle, _alive })
+        Ok(Self { runtime: handle, dozer, _alive })
     }
 
     /// Starts a gateway at `address`, or failing that at `fallback`, and puts its URL on file.
@@ -172,9 +181,13 @@ impl Thread {
         fallback: Option<SocketAddr>,
         tls: Option<Tls>,
     ) -> Result<(Door, Serving)> {
+        let dozer = self.dozer.clone();
         let open = async move {
             let (cooperative, file) = (settings.cooperative, settings.folder.join("url"));
             let gateway = Gateway::open(settings).await?;
+            if let Some(dozer) = dozer {
+                dozer.get_or_init(|| Box::new(gateway.dozer()));
+            }
             let listener = listen(address).or_else(|error| fallback.map_or(Err(error), listen))?;
             let url = web::url(&listener, tls.as_ref())?;
             durable::replace(&file, format!("{url}\n").as_bytes())

@@ -92,6 +92,11 @@ impl Waits {
         shuttle.due = Some(shuttle.due.map_or(due, |old| old.min(due)));
     }
 
+    /// When the next frame for `home` would leave, if there is a forecast.
+    pub fn next_departure(&self, now: Moment, home: ShardId, routes: &Routes) -> Option<Moment> {
+        Some(self.shuttle.departures(now, home, routes).next()?.at)
+    }
+
     /// Sends the frame that is due, if one is, and sets the time of the next.
     pub(super) fn run_shuttle(&mut self, now: Moment, routes: &mut Routes) {
         let Self { waits, shuttle, .. } = self;

@@ -1,0 +1,48 @@
+//! Dozing through new calls.
+//!
+//! A transfer leaves in the next frame for home, however early it is read. Waking for it costs more
+//! than reading it, and the code that reads it is cold each time. So between frames a busy gateway
+//! wakes only for replicas. It reads its callers then, and once more just before the frame leaves.
+//!
+//! That delays no plain transfer. Any other call may wait, for less than one block.
+
+use std::{
+    ops::RangeInclusive,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use super::Desk;
+
+/// With fewer open requests there is little to save. With more, reading those of a whole block could
+/// take so long that they miss their frame.
+const OPEN_REQUESTS: RangeInclusive<usize> = 2..=64;
+
+/// Counts the requests that wait for a caller or for the disk, and so forbid a doze.
+#[derive(Default)]
+pub struct Vigils(AtomicUsize);
+
+/// One of those, until it is dropped.
+pub struct Vigil<'a>(&'a Vigils);
+
+impl Vigils {
+    pub fn keep(&self) -> Vigil<'_> {
+        self.0.fetch_add(1, Relaxed);
+        Vigil(self)
+    }
+}
+
+impl Drop for Vigil<'_> {
+    fn drop(&mut self) {
+        self.0.0.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Desk {
+    /// Blocks the thread for as long as that delays no transfer.
+    pub(crate) fn doze(&self) {
+        let open = self.cases.lock().open_count();
+        if OPEN_REQUESTS.contains(&open) && self.vigils.0.load(Relaxed) == 0 {
+            self.client.doze(self.shard);
+        }
+    }
+}
