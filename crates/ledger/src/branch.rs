@@ -1,8 +1,8 @@
 //! The state after blocks that are not final yet, and executing one more on top of them.
 
 use tallyport_protocol::{
-    Decision, Digest, Header, Inputs, Request, RequestId, RequestKey, ShardId, SignedRequest,
-    Verified, leaders,
+    AccountId, Decision, Digest, Header, Inputs, Request, RequestId, RequestKey, ShardId,
+    SignedRequest, Verified, leaders,
 };
 
 use crate::{
@@ -62,6 +62,11 @@ impl<'a> Branch<'a> {
     /// Whether a block at `time_ms` would leave a fresh request to wait for room at another shard.
     pub fn defers(&self, request: &Request, time_ms: u64) -> bool {
         self.books.defers(&self.ledger.network, request, time_ms)
+    }
+
+    /// Whether a fresh standing vote of `giver` covers these of its accounts.
+    pub fn is_covered(&self, giver: ShardId, accounts: &[AccountId]) -> bool {
+        self.books.is_covered(giver, accounts.iter().copied())
     }
 
     /// The ids that this shard has voted for, and whose decision it has yet to record.

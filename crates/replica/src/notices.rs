@@ -1,7 +1,7 @@
 //! Advance word of a transfer, on its way from home into a block of each other shard.
 //!
-//! A shard that is debited gets a preview, and one that is only credited gets a notice, unless the network
-//! has standing votes. The replica of home that gets a request from a client sends these at once, to
+//! A shard that is debited gets a preview, and one that is only credited gets a notice, unless its
+//! standing vote will do. The replica of home that gets a request from a client sends these at once, to
 //! the two likely proposers of each shard. A receiver that is not about to propose passes them on.
 //!
 //! Word is worth something only if it is in a block before its transfer's prepare, and losing it
@@ -225,17 +225,20 @@ impl Node {
     /// Gives the other shards word of a request that a client has just submitted here.
     ///
     /// A client submits to the next two proposers. The second leaves the notices to the first, but
-    /// previews are few, and both send them.
+    /// previews are few, and both send them. A shard whose standing vote will do needs no notice.
     pub(crate) fn give_notice(&mut self, signed: &SignedRequest, is_second: bool) {
-        let Self { network, outgoing_notices: outgoing, .. } = self;
+        let Self { network, chain, outgoing_notices: outgoing, .. } = self;
         if signed.signatures.len() > 1 {
             for shard in signed.request.co_paying_shards(network) {
                 outgoing.push(network, shard, Word::Preview(Box::new(signed.without_tags())));
             }
         }
-        if !is_second && network.rules().standing_vote_ms == 0 {
+        if !is_second {
+            let insists = signed.request.transfer().is_some_and(|transfer| transfer.full_vote);
             for (shard, notice) in Notice::all(network, &signed.request) {
-                outgoing.push(network, shard, Word::Notice(notice));
+                if insists || !chain.ledger().settled().is_covered(shard, &notice.accounts) {
+                    outgoing.push(network, shard, Word::Notice(notice));
+                }
             }
         }
     }

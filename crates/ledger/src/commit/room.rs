@@ -3,8 +3,8 @@
 //! This is back-pressure, and no part of why a commit is atomic: a transfer that finds no room is
 //! aborted before anything is held or sent.
 //!
-//! A prepare takes room in its stream until its transfer is decided. The second half of that room
-//! is only for cooperatives that have little in it, so that no flood can fill it against the others.
+//! A prepare takes room in its stream until its transfer is decided, and a credit until it is
+//! acknowledged. The second half of that room is only for cooperatives that have little in it, so that no flood can fill it against the others.
 
 use std::collections::BTreeMap;
 
@@ -21,7 +21,8 @@ impl Execution<'_> {
         let (stream, rules) = (&self.books.streams[shard.index()], self.network.rules());
         let mut is_modest = || {
             let shares = self.shares.get_or_insert_with(|| shares(self.books.undecided.values()));
-            let share = shares.get(&(submitter, shard)).copied().unwrap_or(0);
+            let prepared = shares.get(&(submitter, shard)).copied().unwrap_or(0);
+            let share = prepared + u64::from(stream.outstanding().of(submitter));
             share < u64::from(rules.stream_weight / 8).max(2 * MAX_LEGS as u64)
         };
         has_window && stream.is_available(rules) && (!stream.is_crowded(rules) || is_modest())

@@ -1,6 +1,6 @@
 //! Standing votes: how they are given, used, renewed and withdrawn.
 
-use tallyport_protocol::{Manifest, Message, Outcome, Reason, ShardId};
+use tallyport_protocol::{Amount, Manifest, Message, Opening, Outcome, Reason, Rules, ShardId};
 
 use crate::harness::World;
 
@@ -268,13 +268,16 @@ fn a_home_that_is_away_is_told_once_however_many_accounts_are_frozen() {
 
 /// Each home's window is 4,000 legs, and cooperative 0 has just filled its half of shard 0's.
 fn flooded() -> World {
+    flooded_under(|rules| rules.block_weight = 2_000)
+}
+
+/// Cooperative 0 has just committed 2,048 legs to shard 1.
+fn flooded_under(edit: fn(&mut Rules)) -> World {
     let mut world = World::with(|manifest| {
         with_standing_votes(manifest);
-        manifest.rules.block_weight = 2_000;
-        manifest.opening = tallyport_protocol::Opening::Generated {
-            accounts_per_cooperative: 64,
-            balance: tallyport_protocol::Amount(100),
-        };
+        edit(&mut manifest.rules);
+        manifest.opening =
+            Opening::Generated { accounts_per_cooperative: 64, balance: Amount(100) };
     });
     world.play(INTRODUCED);
     let payees = Vec::from_iter((0..64).map(|member| format!("1:{member}=1"))).join(" ");
@@ -311,6 +314,30 @@ fn a_transfer_beyond_the_window_of_a_shard_that_is_out_is_refused_and_sends_noth
     assert_eq!(world.outcome(world.named["a"].request.key), Some(refused));
     assert!(under_way(&world).iter().all(|message| matches!(message, Message::Credit(_))));
     world.aftermath();
+}
+
+#[test]
+fn a_window_is_no_more_than_half_of_a_streams_room() {
+    let mut world = flooded_under(|rules| rules.stream_weight = 8_000);
+    world.play("send a 0:0=1 -> 1:0=1 \n expect a undecided \n settle \n submit a").aftermath();
+}
+
+#[test]
+fn a_shard_that_falls_behind_is_refused_first_to_the_cooperative_whose_credits_fill_its_stream() {
+    flooded_under(|rules| rules.stream_weight = 16_000)
+        .play(
+            "
+            wait 800
+            block 0
+            wait 800
+            send a 0:0=1 -> 1:0=1
+            expect a shard_unavailable at leg 1
+            send modest 3:0=1 -> 1:0=1
+            settle
+            expect modest committed
+            ",
+        )
+        .aftermath();
 }
 
 #[test]

@@ -63,13 +63,14 @@ async fn a_request_is_announced_at_once_and_once_and_later_notices_share_a_frame
 }
 
 #[tokio::test(start_paused = true)]
-async fn with_standing_votes_only_a_shard_that_is_debited_is_told() {
+async fn a_shard_that_is_debited_gets_a_preview_and_one_with_no_standing_vote_a_notice() {
     let mut stage = Stage::new().await;
     join(&stage);
     let requests = [1, 2].map(|payers| payment(&stage, payers, AccountId::new(1, payers)));
     stage.deliver(Peer::Client(CLIENT), encode(&ToReplica::Submit(requests.to_vec())));
     let preview = Word::Preview(Box::new(requests[1].clone()));
-    assert_eq!(told(&mut stage, 1).await, vec![(OTHER, vec![preview]); 2]);
+    let notice = Word::Notice(Notice::all(&stage.network, &requests[0].request).remove(0).1);
+    assert_eq!(told(&mut stage, 1).await, vec![(OTHER, vec![notice, preview]); 2]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -110,7 +110,9 @@ impl Execution<'_> {
     }
 }
 
-/// An equal share for each home, of a network that has more than one shard.
+/// An equal share for each home, of a network that has more than one shard. In a small network
+/// that would be more than a stream has room for, and a flood would keep out everyone else.
 fn window(network: &Network) -> u32 {
-    WINDOW_BLOCKS * network.rules().block_weight / (network.shards().len() as u32 - 1)
+    let (rules, homes) = (network.rules(), network.shards().len() as u32 - 1);
+    (WINDOW_BLOCKS * rules.block_weight / homes).min(rules.stream_weight / 2)
 }

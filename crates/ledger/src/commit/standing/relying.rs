@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    CooperativeId, Credit, Message, Network, Posting, Request, ShardId, Side, StandingVote,
-    Transfer,
+    AccountId, CooperativeId, Credit, Message, Network, Posting, Request, ShardId, Side,
+    StandingVote, Transfer,
 };
 
 use super::{Covers, lease::Lease};
@@ -51,9 +51,14 @@ impl Outstanding {
         }
     }
 
+    /// One cooperative's part of them.
+    pub fn of(&self, submitter: CooperativeId) -> u32 {
+        self.by_submitter.get(&submitter).copied().unwrap_or(0)
+    }
+
     /// The last transfer may overfill the window, or a payroll would never find room in a small one.
     fn has_room(&self, submitter: CooperativeId, window: u32) -> bool {
-        let is_modest = || self.by_submitter.get(&submitter).is_none_or(|&own| own < window / 8);
+        let is_modest = || self.of(submitter) <= window / 8;
         self.legs <= window / 2 || (self.legs < window && is_modest())
     }
 }
@@ -81,6 +86,12 @@ impl Books {
             && legs.filter_map(|leg| network.shard_of(leg.account.cooperative)).any(is_busy)
     }
 
+    /// Whether a fresh standing vote covers these accounts of its giver.
+    pub fn is_covered(&self, giver: ShardId, mut ids: impl Iterator<Item = AccountId>) -> bool {
+        let covers = &self.standing.held[giver.index()].covers;
+        self.is_fresh(giver) && ids.all(|id| covers.contains(id))
+    }
+
     fn is_fresh(&self, shard: ShardId) -> bool {
         self.standing.held[shard.index()].lease.is_fresh(self.timers.elapsed_ms())
     }
@@ -97,10 +108,10 @@ impl Execution<'_> {
 
     /// Whether a standing vote says yes to these legs. The answer holds for this block only.
     pub(in crate::commit) fn can_rely_on(&self, giver: ShardId, postings: &[Posting]) -> bool {
-        let Held { covers, window, .. } = &self.books.standing.held[giver.index()];
-        self.books.is_fresh(giver)
-            && self.books.streams[giver.index()].outstanding().legs < *window
-            && postings.iter().all(|it| it.side == Side::Credit && covers.contains(it.account))
+        let window = self.books.standing.held[giver.index()].window;
+        self.books.is_covered(giver, postings.iter().map(|it| it.account))
+            && self.books.streams[giver.index()].outstanding().legs < window
+            && postings.iter().all(|it| it.side == Side::Credit)
     }
 
     /// Tells a giver of a commit that [relied](Self::can_rely_on) on it.
