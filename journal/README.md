@@ -21,6 +21,7 @@ An entry says what was true when it was written. One that a later decision repla
 - [Who decides, and in how many blocks](who-decides.md)
 - [Standing votes beat a vote on each transfer](a-vote-on-each-transfer.md)
 - [A co-payer's shard pledges before it is asked](pledges.md)
+- [Standing votes: two blocks, and no hold](standing-votes.md)
 - [Streams are hash chains, and a slice repeats all that is unacknowledged](streams-as-hash-chains.md)
 - [Sharing a stream](sharing-a-stream.md)
 - [Unfinalized blocks are drafts over a flat table](drafts-over-a-flat-table.md)

@@ -1,5 +1,7 @@
 # Who decides, and in how many blocks
 
+> Most transfers now take two blocks, on [standing votes](standing-votes.md). This is how the others commit.
+
 A cross-shard commit took four blocks in a row: home prepares, the others vote, home decides, the
 others apply. Three transfers in ten cross shards, so those four blocks are the p99.
 

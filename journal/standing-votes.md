@@ -1,0 +1,86 @@
+# Standing votes: two blocks, and no hold
+
+**A shard votes in advance on credits to its open accounts, and home commits on that in its first block.** At full size, in simulated
+time, that takes p99 from 290 ms to 179, and a third of all frames away. The vote on each transfer stays for whatever is not covered.
+[docs/protocol.md](../docs/protocol.md#standing-votes) has the rules and the argument.
+
+## The problem
+
+[The simulator](where-the-time-goes.md) showed that a transfer's time is blocks in a row, and three transfers in ten took three or four.
+Of those, 97% only credit the other shards, whose answer depends on nothing but an account's status.
+
+## Against a vote on each transfer
+
+The rival is three blocks, with notices sent by home's replicas: `--set standing_vote_ms=0`. Both have pledges for several payers. Each
+figure is one run of commit `bc9e012`, with four sites 20 ms apart. Times are in ms.
+
+    tallyport-lab latency --shards 40 --cooperatives 400 --rate 50000 --seconds 6 --run-up 1
+
+| | Standing votes | A vote on each |
+|---|---:|---:|
+| Cross-shard median | 143 | 232 |
+| p99 | 179 | 290 |
+| p99.9 | 239 | 299 |
+| p99 with `--workload hot-merchant`, `hot-payer` | 179, 179 | |
+| Messages in streams, for each shard that a transfer involves beyond home | 1.25, or 1.08 without the first votes and their answers | 3.1 |
+| Frames for each transfer | 3.98 | 6.19 |
+| Bytes | 7,584 | 10,718 |
+| Replicas' wake-ups | 2.73 | 4.51 |
+| Replicas' signatures | 10.5 | 11.6 |
+
+    tallyport-lab latency --shards 8 --cooperatives 80 --run-up 1 ...
+
+| p99 | Standing votes | A vote on each |
+|---|---:|---:|
+| `--rate 2000 --seconds 22 --mishaps power-cut,pause,site-cut` | 215 | 307 |
+| `--rate 2000 --seconds 11 --faults leader-churn` | 283 | 465 |
+| The same with `liars` | 362 | 606 |
+| The same with `colluders` | 484 | 582 |
+| `--rate 1000 --seconds 36 --faults shard-outage`: other transfers, during it and outside it | 173, 171 | 281, 281 |
+| Left waiting by that outage, of about 840 transfers with a healthy home | 56 | 8 |
+| How far into it the last of those was sent | 1,224 | 0 |
+
+The last two rows are the price. The rival leaves waiting only what was under way when the shard stopped.
+
+## What "fresh" means
+
+| Option | Why not |
+|---|---|
+| For 1 s after home takes a new header of the giver | A liar can keep headers back, and show one an hour into the outage. |
+| While the giver's header has a date near home's | Three clocks that are ahead keep a dead shard fresh, and three that are behind make a live one stale. |
+| **For 1.5 s after home sent a batch that the giver has acknowledged** | Chosen. It needs one clock, and no new field in any slice. |
+
+Neither of the first two was built. The third loses a round trip of its 1.5 s, so it is about 1.2 s from the giver's last word. Lapses are rare,
+and cost one block. At full size, where they then cost two, the slowest of 250,384 transfers took 267 ms. The eight shards sent about 190 prepares in a run for their cold start and for payees that do not exist: 191
+under the mishaps, 205 under churn, 307 among liars and 440 among colluders, beside 12,500 to 25,000 credits.
+
+## What heartbeats cost
+
+Keeping all 1,560 pairs of 40 shards fresh would take 4,000 heartbeats a second, each with a slice, a certificate to check and an
+acknowledgement, on a network that is otherwise idle. So each transfer buys its pair 1.5 s of heartbeats, up to 6 s. At 50,000/s there were 625 in 6 s.
+At 100/s on 8 shards, near the worst case, there were 1.2 for each credited shard, and 4% more frames than the rival sends.
+
+A cold pair first took four blocks, because notices were off wherever standing votes were on. That was the p99 of a light load: 278 ms at 100/s.
+Now home's replica sends a notice whenever its state has no fresh vote for the payees. That made it 231 ms, and the p99 of the first second at full size 239 ms, where it was 267.
+
+## What a vote covers
+
+The first idea was "members below N, but for a bounded list". A cooperative whose list is full then loses every account above the first gap that
+does not fit, and sparse imported numbers do not fit at all. Runs of numbers are as small in the usual case, and drop only the shortest runs. A cooperative with far more
+than 1,024 closed accounts scattered among its open ones loses much of its cover. A compressed bitmap with changes sent as differences would mend that, and was not built.
+
+A giver sends one home nothing new until it has answered. A queue of numbered withdrawals would grow with every freeze during an outage.
+
+## What went wrong
+
+- **The window was larger than the stream.** Four blocks' worth of legs, shared among the homes, is 3,360 each on 40 shards and 131,072 on two. And credits
+  did not count in a cooperative's share of a crowded stream. So a flood of payrolls got other cooperatives' transfers refused, which
+  `attack_22_a_cooperative_floods_a_stream_with_payrolls` found. A window is now at most half of `stream_weight`, and credits count.
+- **Refusing beyond the window would fail a burst** that the full vote carries. Home leaves the id unused instead, and the request stays in its pool.
+- **Heartbeats outlive the traffic.** A shard that loses all seven disks within 6 s of its last transfer has acknowledged something that its backup may lack, and
+  [a rebuild](the-way-back.md) is then refused, as it would be under load.
+
+## Checks
+
+The model check has five scenarios, of 4,518 to 1,193,452 states, in which closes, freezes and lapses race credits. Its broken twins are planted bugs:
+`withdraw-without-handshake`, `unheeded-vote-does-not-bind`, `close-after-one-home` and `close-after-deadline` each fail one.
