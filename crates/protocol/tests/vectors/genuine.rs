@@ -28,6 +28,11 @@ pub fn add(cases: &mut Cases, mint: &Mint) {
 
     cases.valid("a commit on one shard", &mint.commit(local()));
     cases.valid("a commit whose home is not the first shard", &mint.commit(crossing()));
+    let mut careful = crossing();
+    if let Action::Transfer(transfer) = &mut careful.action {
+        transfer.full_vote = true;
+    }
+    cases.valid("a commit that asked for the full vote", &mint.commit(careful));
     for each in [AccountChange::Open, AccountChange::Freeze, AccountChange::Unfreeze] {
         cases.valid(&format!("a change committed: {each:?}"), &mint.commit(change(each)));
     }

@@ -73,6 +73,7 @@ fn proved(Receipt { request, proofs }: &Receipt) -> Value {
             "debits": legs(&transfer.debits),
             "credits": legs(&transfer.credits),
             "reference": transfer.reference,
+            "full_vote": transfer.full_vote,
         }),
         Action::Account(account, change) => {
             json!({ "account": account, "change": format!("{change:?}").to_lowercase() })
