@@ -198,6 +198,9 @@ const READ_AHEAD_MS: u32 = 3;
 /// What a block is allowed for execution, for its writes to disk, and for the errors of clocks.
 const WORK_MS: u32 = 20;
 
+/// How far behind its timetable the news of a block may be before another replica is asked for it.
+const LATE_MS: u64 = 30;
+
 impl Timing {
     /// Timing for `shards` shards that share one machine. A block's fixed cost grows with the
     /// number of shards that it hears from, so a larger network cuts blocks less often.
@@ -257,7 +260,7 @@ impl Timing {
     /// How long after an input is sent the news of its block is late. It may miss one block, and the
     /// next has to be executed and become final.
     pub fn decision_delay_ms(&self) -> u64 {
-        2 * u64::from(self.block_interval_ms) + self.news_delay_ms() + 3 * u64::from(WORK_MS)
+        2 * u64::from(self.block_interval_ms) + self.news_delay_ms() + LATE_MS
     }
 
     /// How long after home's commit another shard's proof of it is late. Shards that are in step
