@@ -23,7 +23,7 @@ const INTERVAL_MS: u64 = 40;
 const START_MS: u64 = 1_000_000 * INTERVAL_MS;
 
 /// How far ahead each replica's clock is.
-const SKEWS_MS: [u64; REPLICAS] = [0, 9, 3, 0, 12, 6, 1];
+const SKEWS_MS: [i64; REPLICAS] = [0, 9, 3, 0, 12, 6, 1];
 
 /// A frame of requests, with its receiver's index and what that replica's clock showed.
 struct Frame {
@@ -33,7 +33,7 @@ struct Frame {
 }
 
 /// A gateway that has sounded its home, and seen block 10 with this beat.
-async fn gateway(skews_ms: [u64; REPLICAS], beat_ms: u16) -> (Stage, Receiver<Frame>) {
+async fn gateway(skews_ms: [i64; REPLICAS], beat_ms: u16) -> (Stage, Receiver<Frame>) {
     let shards = Shards::new(16).apart(20);
     assert_eq!(u64::from(shards.network.timing().block_interval_ms), INTERVAL_MS);
     let cooperatives = [(CooperativeId(0), shards.keyring.cooperatives[0].clone())].into();
@@ -42,7 +42,7 @@ async fn gateway(skews_ms: [u64; REPLICAS], beat_ms: u16) -> (Stage, Receiver<Fr
     let (start, (frames, received)) = (Instant::now(), mpsc::channel());
     stage.script(move |replica, message| {
         let (to, elapsed_ms) = (replica.index, start.elapsed().as_millis() as u64);
-        let date_ms = START_MS + elapsed_ms + skews_ms[usize::from(to)];
+        let date_ms = (START_MS + elapsed_ms).saturating_add_signed(skews_ms[usize::from(to)]);
         match message.clone() {
             ToReplica::Ping(serial) => return Some(ToClient::Pong(serial, date_ms)),
             ToReplica::Submit(requests) | ToReplica::Spares(requests) => {
@@ -167,7 +167,7 @@ async fn a_lone_request_that_is_decided_in_good_time_costs_one_frame() {
 
 #[tokio::test(start_paused = true)]
 async fn liars_false_clocks_move_no_frame_but_their_own() {
-    let (stage, frames) = gateway([0, 9, 3, 1 << 62, 12, 60_000, 1], INTERVAL_MS as u16).await;
+    let (stage, frames) = gateway([0, 9, 3, 1 << 62, 12, -60_000, 1], INTERVAL_MS as u16).await;
     flow(&stage).await;
     let correct = writes(&frames).skip(1).filter(|frame| ![3, 5].contains(&frame.to));
     let views = (12..22).filter(|&view| ![3, 5].contains(&leaders::leader(HOME, view)));
@@ -209,4 +209,15 @@ async fn a_request_with_other_payers_goes_at_once_to_a_proposer_and_to_a_replica
         assert!(sent.iter().any(|frame| ![next, second].contains(&frame.to)));
         pass(INTERVAL_MS - 4).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_request_waits_for_the_turn_of_a_liar_whose_clock_is_slow() {
+    let mut skews_ms = SKEWS_MS;
+    skews_ms[usize::from(leaders::leader(HOME, 12))] = -60_000;
+    let (stage, frames) = gateway(skews_ms, INTERVAL_MS as u16).await;
+    let requests = [(); 2].map(|()| stage.transfer(&[0]));
+    requests.iter().for_each(|request| drop(stage.client.submit(request.clone())));
+    pass(2 * INTERVAL_MS).await;
+    assert!(writes(&frames).any(|frame| frame.requests.contains(&requests[1])));
 }
