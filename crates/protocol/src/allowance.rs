@@ -11,10 +11,10 @@
 //! The *burst* is what the slowest shard that the manifest allows for does in a horizon. Each client earns
 //! only by the decisions on its own requests, so two gateways of one cooperative divide what it earns.
 //!
-//! A transfer also needs an allowance for each other shard that it visits. That is earned there, and has
-//! a smaller share, so that no one shard can take all of the allowance at home. For a shard that is
-//! [behind](Grant::behind) nothing is spare, and its burst is shared among all of the network's cooperatives,
-//! up to half a reserve each.
+//! A transfer also needs an allowance for each other shard that it visits. That is earned there, and its
+//! share is among all of the network's cooperatives, since all may choose one merchant at once. It is less
+//! than the share at home, so no one shard can take all of that. For a shard that is
+//! [behind](Grant::behind), nothing is spare.
 //!
 //! `docs/protocol.md` derives the promised 10 s from this.
 
@@ -39,6 +39,10 @@ const SLOWDOWN: u128 = 5;
 
 /// A reserve is one part in so many of a share of the burst.
 const RESERVE_PARTS: u32 = 8;
+
+/// All cooperatives together may send another shard this many bursts unearned. A request is charged its
+/// whole weight, of which at most half is usually on that shard.
+const BURSTS_ABROAD: u32 = 2;
 
 /// All of a shard's allowances come to at most this many horizons of its work, in percent. With a spare
 /// part `s` they are `(1 + s)(1 - s) + s + (1 - s) / 8`, which is greatest near a half.
@@ -93,14 +97,15 @@ impl Grant {
         let spare = |weight: u32| (u64::from(weight) * u64::from(self.spare_percent) / 100) as u32;
         let share = share_of_burst(network, network.residents(home).len());
         let reserve = share.div_ceil(RESERVE_PARTS);
-        let least =
-            share_of_burst(network, network.manifest().cooperatives.len()).min(reserve.div_ceil(2));
+        let common = share_of_burst(network, network.manifest().cooperatives.len());
+        let least = common.min(reserve.div_ceil(2));
         let unearned = if shard == home {
             spare(earned).saturating_add(reserve + spare(share - reserve))
         } else if self.is_behind(shard) {
             least
         } else {
-            spare(earned).saturating_add(least.max(spare(share.saturating_sub(2 * reserve))))
+            let share = share.saturating_sub(2 * reserve).min(common.saturating_mul(BURSTS_ABROAD));
+            spare(earned).saturating_add(least.max(spare(share)))
         };
         earned.saturating_add(unearned)
     }

@@ -23,8 +23,8 @@ use tallyport_protocol::{
     allowance::{Earned, Grant},
 };
 
-/// How many requests a cooperative gives before the next has its turn.
-const TURN: usize = 16;
+/// How many requests a suspect lane gives in a block, and how many show whether a lane is one.
+const HANDFUL: usize = 16;
 
 /// The most that one cooperative's requests may [`cost`] in a block. Without it one flood would fill
 /// every block, and a shard that is short of CPU would take seconds over each for everyone.
@@ -40,8 +40,8 @@ const BACKLOG: u32 = 1_000;
 /// How many of a lane's requests are checked together in the search for a bad one.
 const SAMPLE: usize = 256;
 
-/// For how long a lane that held a bad signature is checked request by request, and gets only
-/// one turn in a block.
+/// For how long a lane that held a bad signature is checked request by request, and gives only
+/// a handful in a block.
 const PROBATION: Duration = Duration::from_secs(2);
 
 /// For how long it is closed instead, if it is for a peer's copies. The client has others to ask.
@@ -200,7 +200,7 @@ impl Pool {
         for (&id, lane) in self.lanes.iter().filter(|(_, lane)| !lane.requests.is_empty()) {
             let is_suspect = lane.suspect_until > now;
             let requests = lane.oldest_first().filter(is_fresh);
-            let requests = requests.take(if is_suspect { TURN } else { usize::MAX });
+            let requests = requests.take(if is_suspect { HANDFUL } else { usize::MAX });
             let queue = queues.entry((id.0, is_suspect.then_some(id.1))).or_default();
             queue.push(requests.map(move |signed| (id, signed)));
         }
@@ -218,22 +218,20 @@ impl Pool {
         while !queues.is_empty() || !suspects.is_empty() {
             let queues = if queues.is_empty() { &mut suspects } else { &mut queues };
             queues.retain_mut(|(_, requests)| {
-                (0..TURN).all(|_| {
-                    let Some(&(lane, signed)) = requests.peek() else { return false };
-                    let (share, weight) =
-                        (shares.entry(lane.0).or_insert(SHARE), signed.request.weight());
-                    // Any request must fit some block, so the first may overfill a small one.
-                    let fits = weight <= room || (chosen.is_empty() && room > 0);
-                    if !fits || cost(signed) > *share {
-                        return false;
-                    }
-                    chosen.entry((signed.request.key.id, lane.0)).or_insert_with(|| {
-                        room = room.saturating_sub(weight);
-                        *share -= cost(signed);
-                        (lane, signed)
-                    });
-                    requests.next().is_some()
-                })
+                let Some(&(lane, signed)) = requests.peek() else { return false };
+                let (share, weight) =
+                    (shares.entry(lane.0).or_insert(SHARE), signed.request.weight());
+                // Any request must fit some block, so the first may overfill a small one.
+                let fits = weight <= room || (chosen.is_empty() && room > 0);
+                if !fits || cost(signed) > *share {
+                    return false;
+                }
+                chosen.entry((signed.request.key.id, lane.0)).or_insert_with(|| {
+                    room = room.saturating_sub(weight);
+                    *share -= cost(signed);
+                    (lane, signed)
+                });
+                requests.next().is_some()
             });
         }
         chosen.into_values().map(|(lane, signed)| (lane, signed.clone())).collect()
@@ -280,7 +278,7 @@ impl Pool {
             guilty.iter().any(|other| other.0 == cooperative || (via.is_some() && other.1 == via))
         };
         for (id, lane) in self.lanes.iter_mut().filter(|(id, _)| is_involved(id)) {
-            if guilty.contains(id) || !all_signed(lane.oldest_first().take(TURN), network, rng) {
+            if guilty.contains(id) || !all_signed(lane.oldest_first().take(HANDFUL), network, rng) {
                 match id.1 {
                     None => lane.suspect_until = now + PROBATION,
                     Some(_) => *lane = Lane { suspect_until: now + CLOSURE, ..Lane::default() },

@@ -20,7 +20,7 @@ use crate::{
 const PATIENCE: Patience = Patience::Limited(tallyport_client::PATIENCE);
 
 /// The speed that the manifest assumes: 25 simple transfers in a tenth of a second. A cooperative's burst is
-/// then 125 of them at home, and 93 to one other shard.
+/// then 125 of them at home, and 83 to one other shard.
 const LEAST_LEGS_PER_S: u32 = 500;
 
 /// A shard is behind once a request has waited this long for it.
