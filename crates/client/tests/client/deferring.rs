@@ -465,13 +465,13 @@ async fn shards_that_are_all_behind_do_not_excuse_each_other() {
             scene.offer(0, &payees, PATIENCE);
         }
         scene.listen(300).await;
-        assert_eq!(scene.queue.len(), 188, "the allowance at home is 750 legs");
+        assert_eq!(scene.queue.len(), 109, "the allowance for each of them is 186 legs");
     }
-    // All are then overdrawn alike, by 2,000 legs together. The others may only draw level with the worst.
+    // All are then overdrawn alike. The others may only draw level with the worst.
     scene.grants_behind = (1..8).map(ShardId).collect();
     scene.commit(1);
     scene.listen(100).await;
-    assert!(scene.queue.len() <= 200, "{} were sent", scene.queue.len());
+    assert!(scene.queue.len() <= 116, "{} were sent", scene.queue.len());
 }
 
 #[tokio::test(start_paused = true)]
