@@ -5,7 +5,7 @@
 //! one more hop: whoever gets the work passes it on.
 //!
 //! A shard with work keeps to a **timetable**: one block in each interval since the Unix epoch.
-//! A leader that is skipped takes no slot, and the blocks after a late one catch up. So one header
+//! An absent leader takes no slot, and the blocks after a late one catch up. So one header
 //! tells a sender who proposes when. On one machine each shard has a slot of its own, so that they
 //! do not all want it at once. Over a distance they [share one](Timing::in_step).
 

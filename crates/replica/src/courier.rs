@@ -86,7 +86,9 @@ enum Urgency {
 }
 
 impl Route {
-    /// The proposers of the first two blocks that a frame from `sender` can still make.
+    /// The proposers of the first two blocks that a frame from `sender` may still make. Leaders are
+    /// late when senders are, and a frame that just misses one is passed on in time for the next, so
+    /// the doubt goes to the earlier.
     fn likely_proposers(
         &self,
         sender: ReplicaId,
@@ -94,6 +96,7 @@ impl Route {
         network: &Network,
     ) -> Option<[u8; 2]> {
         let heard = self.heard.as_ref()?;
+        let now_ms = now_ms.saturating_sub(network.timing().crossing_ms() / 2);
         let mut turns =
             leaders::turns(heard, network.timing(), now_ms).take(REPLICAS).filter(|turn| {
                 now_ms + network.way_ms(sender, heard.shard.replica(turn.leader)) < turn.due_ms

@@ -36,6 +36,8 @@ pub(super) enum Standing {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Sighting {
     pub arrived: Duration,
+    pub view: u64,
+    pub absent: u8,
     pub time_ms: u64,
     pub beat: Duration,
     /// Whether it had any work. If so its child follows promptly, with work or without.
@@ -185,6 +187,8 @@ impl Candidate {
         let is_busy = !inputs.requests.is_empty() || inputs.has_advance_word() || has_batches();
         Sighting {
             arrived: self.arrived,
+            view: header.view,
+            absent: header.absent,
             time_ms: header.time_ms,
             beat: Duration::from_millis(header.beat_ms.into()),
             is_busy,

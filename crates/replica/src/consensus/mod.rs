@@ -142,7 +142,7 @@ impl Node {
 
     fn await_turn(&mut self, view: u64, parent: Digest, asked: Duration) -> Result<(), Wait> {
         self.chain.realize(parent, Some(&self.log))?;
-        let time = self.proposal_time(parent).max(asked + self.proposer.delay(view));
+        let time = self.proposal_time(parent, view).max(asked + self.proposer.delay(view));
         if time > self.clock.elapsed() { Err(Wait::Time(time)) } else { Ok(()) }
     }
 

@@ -49,12 +49,13 @@ impl Node {
     /// The first two that a message from here can reach before they propose. A busy shard's leader
     /// proposes on time, and the news of that is itself a crossing late.
     pub(crate) fn reachable_proposers(&self) -> [u8; 2] {
-        let parent = self.chain.newest_before(self.open_view());
+        let view = self.open_view();
+        let parent = self.chain.newest_before(view);
         let mut upcoming = self.upcoming_leaders().peekable();
         upcoming.next_if(|&leader| {
             let way_ms = self.network.way_ms(self.me, self.me.shard.replica(leader));
             let arrival = self.clock.elapsed() + Duration::from_millis(way_ms);
-            way_ms > 0 && parent.is_busy && self.due_after(&parent) <= arrival
+            way_ms > 0 && parent.is_busy && self.due_after(&parent, view) <= arrival
         });
         [(); 2].map(|()| upcoming.next().expect("the rotation has no end"))
     }
@@ -85,23 +86,23 @@ impl Node {
         self.clock.elapsed().saturating_sub(age).clamp(earliest, block.arrived)
     }
 
-    /// When a child of this block is due, if there is work for it.
-    pub(crate) fn due_after(&self, parent: &Sighting) -> Duration {
+    /// When this block's child in `view` is due, if there is work for it.
+    pub(crate) fn due_after(&self, parent: &Sighting, view: u64) -> Duration {
         if self.is_full(parent.weight) {
             return parent.arrived;
         }
-        self.birth(parent) + self.pace.interval_after(parent)
+        self.birth(parent) + self.pace.interval_after(parent) + self.pace.vacancy(parent, view)
     }
 
     /// When to propose a child of `parent`, which has been executed: when it is due, unless the
     /// parent had no work and there is still none.
-    pub(crate) fn proposal_time(&self, parent: Digest) -> Duration {
+    pub(crate) fn proposal_time(&self, parent: Digest, view: u64) -> Duration {
         let (now, sighting) = (self.clock.elapsed(), self.chain.sighting(&parent));
         let has_work = |parent: Branch<'_>| {
             let sample = self.pool.select(parent, (self.date_ms(), now), MAX_LEGS as u32, 0);
             !sample.is_empty() || self.inbox.has_batches(parent) || self.notices.any(now)
         };
-        let paced = self.due_after(&sighting);
+        let paced = self.due_after(&sighting, view);
         if now < paced || sighting.is_busy || self.chain.on_branch(parent, has_work) == Some(true) {
             paced
         } else {

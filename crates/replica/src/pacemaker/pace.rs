@@ -109,7 +109,17 @@ impl Pace {
         interval.min(self.expected_after(parent) + self.slack / 3)
     }
 
-    /// How long another leader is expected to.
+    /// The slots that stay empty between `parent` and a child in `view`: those of leaders that have
+    /// just failed. Senders at a distance still count them, and would aim one leader behind for
+    /// several blocks if the next took their place. What was meant for those slots is lost anyway.
+    pub fn vacancy(&self, parent: &Sighting, view: u64) -> Duration {
+        let is_counted =
+            |&view: &u64| parent.absent & (1 << leaders::leader(self.shard, view)) == 0;
+        let slots = (parent.view + 1..view).take(REPLICAS).filter(is_counted).take(FAULTS).count();
+        if self.crossing.is_zero() { Duration::ZERO } else { self.interval * slots as u32 }
+    }
+
+    /// How long another leader is expected to leave after a block.
     pub fn expected_after(&self, parent: &Sighting) -> Duration {
         let beat = parent.beat.clamp(self.interval, self.interval + MAX_PRESSURE);
         if parent.is_piled { PILED_INTERVAL } else { beat }

@@ -114,7 +114,7 @@ impl Node {
             return entered.max(arrived) + wait;
         }
         let parent = self.chain.newest_before(view);
-        let expected = self.pace.expected_after(&parent);
+        let expected = self.pace.expected_after(&parent) + self.pace.vacancy(&parent, view);
         let wait = if parent.is_busy { expected } else { expected.max(self.pace.heartbeat()) };
         // A leader that has sent its plan is alive, and executing what took us until then.
         let planned = self.rehearsals.valid(view).map_or(Duration::ZERO, |plan| plan.ready);
@@ -162,6 +162,6 @@ impl Node {
         let place = self.next_proposers().iter().position(|&index| index == self.me.index)?;
         // The second wakes in time to pass on what was meant for the first.
         let ahead = WAKE_AHEAD + self.pace.crossing() * 3 * place as u32;
-        (is_quiet && parent.is_busy).then(|| self.due_after(&parent).saturating_sub(ahead))
+        (is_quiet && parent.is_busy).then(|| self.due_after(&parent, view).saturating_sub(ahead))
     }
 }

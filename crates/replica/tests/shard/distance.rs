@@ -102,18 +102,19 @@ async fn a_light_block_leaves_with_its_leaders_vote() {
 
 /// Each of seven shards loses the same replica at another point of the rotation, and no link closes.
 #[tokio::test(start_paused = true)]
-async fn a_replica_that_falls_silent_well_before_its_turn_delays_no_block() {
-    let mut longest_ms = Vec::new();
+async fn a_replica_that_falls_silent_well_before_its_turn_costs_one_slot_once() {
+    let mut upsets_ms = Vec::new();
     for blocks in 0..7 {
         let mut shard = Shard::new(ROUND_TRIP_MS).await;
         let heard = listen(&mut shard).await;
         keep_busy(&mut shard, (2 + blocks) * INTERVAL_MS).await;
         shard.wires.state().cut_off = vec![3];
         keep_busy(&mut shard, 25 * INTERVAL_MS).await;
-        longest_ms.push(gaps_ms(&heard).into_iter().max().unwrap());
+        upsets_ms.push(Vec::from_iter(gaps_ms(&heard).into_iter().filter(|&it| it != INTERVAL_MS)));
     }
-    longest_ms.sort_unstable();
-    assert!(longest_ms[4] <= INTERVAL_MS && longest_ms[6] <= INTERVAL_MS + 120, "{longest_ms:?}");
+    let smooth = upsets_ms.iter().filter(|gaps_ms| **gaps_ms == [2 * INTERVAL_MS]).count();
+    let longest_ms = *upsets_ms.iter().flatten().max().unwrap();
+    assert!(smooth >= 5 && longest_ms <= INTERVAL_MS + 120, "{upsets_ms:?}");
 }
 
 #[tokio::test(start_paused = true)]
