@@ -57,6 +57,7 @@ An entry says what was true when it was written. One that a later decision repla
 - [What a block costs a replica](execution-cost.md)
 - [How long to wait for a leader, and how fast to cut blocks](waiting-for-leaders.md)
 - [A new leader for each block, or terms](leaders-in-terms.md)
+- [Distant shards propose in step, and every vote goes to everyone](blocks-in-step.md)
 - [A block mostly waited for a core](waiting-for-a-core.md)
 - [One shard's ceiling](one-shards-ceiling.md)
 - [Liars on a full machine](liars-on-a-full-machine.md)

@@ -1,5 +1,7 @@
 # What a block costs, and what a pair of shards costs
 
+**Partly superseded.** Between sites, votes [now go to everyone](blocks-in-step.md).
+
 **The problem.** A cross-shard commit is three or four blocks in a row, so the tail of the latency is
 a multiple of the block interval, and the interval is set by what a block costs. The budget assumed
 2.2 ms for each replica and block. The first full-size run, at only 10,000 transfers a second with

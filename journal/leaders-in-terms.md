@@ -1,5 +1,7 @@
 # A new leader for each block, or terms
 
+Terms were [tried again at a distance](blocks-in-step.md), and lost again.
+
 **The problem.** Clients and other shards must guess who proposes next, and a wrong guess costs a hop.
 A leader that stays for a term makes the guess nearly always right, and the engine supports that. But a
 view that fails ends the term, and a liar leads for longer.

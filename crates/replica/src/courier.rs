@@ -1,15 +1,16 @@
 //! Carries streams between shards.
 //!
-//! When a block is final, its proposer sends one slice to each shard that it wrote to, addressed to
-//! that shard's likely next proposer. If the slice is lost, the next block's, which another replica
-//! sends to another replica, repeats whatever is still unacknowledged.
+//! When a block is final, its proposer or a deputy sends one slice to each shard that it wrote to,
+//! addressed to that shard's likely next proposer. If the slice is lost, the next block's, which
+//! another replica sends to another replica, repeats whatever is still unacknowledged.
 //!
 //! Liars can steer the guess, and anyone can keep a stream new. So once a batch is overdue, every
 //! block's slice goes to a replica chosen at random, whether or not it has anything new. If nothing
 //! at all is being acknowledged, it goes to the likely proposer too. See [`Route::urgency`].
 //!
 //! With its finalize vote each replica gives the proposer its [tags](Tags) on that vote, for those
-//! shards, and gives each [deputy](crate::relay::deputies) its share. They go in the slices, and spare all but one of the receivers the certificate.
+//! shards, and gives each [deputy](crate::relay::deputies) its share. They go in the slices, and
+//! spare all but one of the receivers the certificate.
 //!
 //! Acknowledgements ride on slices going the other way. When there are none, the sender's repeat
 //! fetches one: a slice that repeats several batches already taken, or has nothing else, is answered
