@@ -83,4 +83,4 @@ A giver sends one home nothing new until it has answered. A queue of numbered wi
 ## Checks
 
 The model check has five scenarios, of 4,518 to 1,193,452 states, in which closes, freezes and lapses race credits. Its broken twins are planted bugs:
-`withdraw-without-handshake`, `unheeded-vote-does-not-bind`, `close-after-one-home` and `close-after-deadline` each fail one.
+`withdraw-without-handshake`, `unheeded-vote-does-not-bind`, `close-after-one-home`, `close-after-deadline` and `rely-on-an-old-standing-vote` each fail one.
