@@ -59,6 +59,7 @@ An entry says what was true when it was written. One that a later decision repla
 - [A new leader for each block, or terms](leaders-in-terms.md)
 - [Distant shards propose in step, and every vote goes to everyone](blocks-in-step.md)
 - [A block mostly waited for a core](waiting-for-a-core.md)
+- [One frame for each block, just in time](just-in-time.md)
 - [One shard's ceiling](one-shards-ceiling.md)
 - [Liars on a full machine](liars-on-a-full-machine.md)
 - [A machine that runs short](a-machine-that-runs-short.md)

@@ -1,6 +1,7 @@
 # The client follows two replicas and sends to two
 
-**Partly superseded.** This now holds only for a client of several homes. A gateway [talks only to its home](only-home.md).
+**Partly superseded.** This now holds only for a client of several homes. A gateway [talks only to its home](only-home.md), and
+sends [one frame for each block](just-in-time.md).
 
 ## The problem
 

@@ -46,5 +46,5 @@ is the slower one.
 
 ## What it leaves out
 
-Computing takes no time, links have no limit and no handshake, nothing fails, and there is no gateway. So it
-cannot judge a design's CPU or its behaviour under faults, and co-payers' signatures cost nothing in it.
+Computing takes no time, links have no limit, and there is no gateway. So it cannot time a design's CPU, and co-payers'
+signatures cost nothing in it. It has since been given [faults and counts](../docs/measuring.md#at-a-distance-without-noise).

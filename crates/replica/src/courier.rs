@@ -277,7 +277,7 @@ impl Node {
             let acknowledgement = Box::new(self.chain.ledger().slice(source, 0, certificate));
             self.post.to_replica(sender, &PeerMessage::Slice(acknowledgement));
         }
-        // So a liar can have us pass on only one slice for each of its shard's blocks.
+        // So a liar can have us pass on only one slice of each kind for each of its shard's blocks.
         let is_stale = is_direct && self.inbox.has_as_late(sender, &slice);
         if is_news(&slice, settled) && !is_stale {
             let proposers @ [next, _] = self.reachable_proposers();

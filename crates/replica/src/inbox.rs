@@ -13,10 +13,18 @@ use tallyport_protocol::{Batch, Delivery, Network, ReplicaId, ShardId, Slice};
 
 const SUSPICION: Duration = Duration::from_secs(120);
 
+/// A sender, and whether its slice is a bare acknowledgement. That leaves out the batches which are
+/// still unacknowledged, and so must not displace them.
+type Place = (ReplicaId, bool);
+
+fn place(sender: ReplicaId, slice: &Slice) -> Place {
+    (sender, slice.delivery.batches.is_empty())
+}
+
 #[derive(Default)]
 pub(crate) struct Inbox {
-    /// By source, then by sender.
-    slices: BTreeMap<ShardId, BTreeMap<ReplicaId, Slice>>,
+    /// By source.
+    slices: BTreeMap<ShardId, BTreeMap<Place, Slice>>,
     /// Until when each sender of a false slice is a suspect.
     suspects: BTreeMap<ReplicaId, Duration>,
 }
@@ -24,13 +32,14 @@ pub(crate) struct Inbox {
 impl Inbox {
     /// Keeps a slice whose source is another shard of the network.
     pub fn insert(&mut self, sender: ReplicaId, slice: Slice) {
-        self.slices.entry(slice.delivery.source).or_default().insert(sender, slice);
+        self.slices.entry(slice.delivery.source).or_default().insert(place(sender, &slice), slice);
     }
 
-    /// Whether the sender's last slice was of this one's block, or of a later block.
+    /// Whether the sender's last slice of its kind was of this one's block, or of a later block.
     pub fn has_as_late(&self, sender: ReplicaId, slice: &Slice) -> bool {
         let height = |slice: &Slice| slice.proof.certified.header.height;
-        let last = self.slices.get(&slice.delivery.source).and_then(|its| its.get(&sender));
+        let last =
+            self.slices.get(&slice.delivery.source).and_then(|its| its.get(&place(sender, slice)));
         last.is_some_and(|last| height(last) >= height(slice))
     }
 
@@ -106,7 +115,7 @@ impl Inbox {
     ) {
         for slices in self.slices.values_mut() {
             let lies = slices.extract_if(.., |_, slice| !slice.convinces(network, me, None, rng));
-            self.suspects.extend(lies.map(|(sender, _)| (sender, now + SUSPICION)));
+            self.suspects.extend(lies.map(|((sender, _), _)| (sender, now + SUSPICION)));
         }
     }
 }
@@ -174,6 +183,16 @@ mod tests {
         let mut inbox = Inbox::default();
         inbox.insert(ShardId(0).replica(0), bare.clone());
         assert_eq!(inbox.select(ledgers[1].settled(), Batch::MAX_WEIGHT, 0), [bare]);
+    }
+
+    #[test]
+    fn a_bare_acknowledgement_does_not_displace_its_senders_batches() {
+        let ([home, source], certificate) = two_shards();
+        let bare = source.slice(ShardId(0), 0, &certificate);
+        let (mut full, mut inbox) = (bare.clone(), Inbox::default());
+        full.delivery.batches.push(Arc::new(Batch { messages: vec![Message::Heartbeat], paid: 0 }));
+        [full, bare].into_iter().for_each(|slice| inbox.insert(ShardId(1).replica(0), slice));
+        assert!(inbox.has_batches(home.settled()));
     }
 
     #[test]
