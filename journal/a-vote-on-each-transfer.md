@@ -34,7 +34,7 @@ With `--rate 500 --seconds 16 --run-up 8`:
 | Notices | 225 | 305 | 83 | 119 |
 
 Here a pair of shards has a transfer every few seconds. Half of all legs found no fresh vote and took four blocks, and heartbeats
-cost more signatures than the votes that they saved.
+cost more signatures than the votes that they saved. [Standing votes](standing-votes.md) has what notices gain for such cold pairs.
 
 ## What an outage leaves waiting
 
