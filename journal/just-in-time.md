@@ -36,6 +36,10 @@ The client's wake-ups also fall because a busy one dozes through new calls until
 machines fail. When a leader is skipped or comes back, every later turn moves by a slot, and a frame for the wrong proposer has no
 time left to be passed on. A margin of 15 ms leaves that time, but adds 9 ms to the median.
 
+Since b760334 a failed leader's slot stays empty once, so that a skip moves no turn. The second command then gave a p99 of 220 and
+a p99.9 of 293. With `--seconds 10` and `--faults` in place of the mishaps, p99 was 324 under `leader-churn`, 377 under `liars` and 352
+under `colluders`. No transfer failed. Each is one seed.
+
 With `--clock-error-ms 15` and 40 ms blocks the median moved by 0.4 ms, against 2.3 ms for requests that left at once.
 
 Three proposers include a correct one. So two liars in a row no longer cost a request its retry timer.
