@@ -53,13 +53,15 @@ p99 and p99.9 under faults, on 8 shards for 21 s, at about 6f800d0. No transfer 
 | `--rate 3000 --faults colluders` | 381, 876 | 414, 888 |
 
 One copy is as good as two at p99, because a replica that fails also costs its shard a view, and the race for
-a new source ends at about the same time. It is a little worse at p99.9. In none of these runs did a gateway dial
-another shard. With one of eight shards out (`--faults shard-outage`), 80 gateways held at most 702 connections, against 560.
+a new source ends at about the same time. It is a little worse at p99.9. In none of these runs did the 80 gateways hold
+more than their usual 560 connections. With one of the eight shards out, in an earlier run of `--faults shard-outage`, they held at most 702.
 
 ## Smaller choices
 
+The first two were measured with a block every 40 ms, at 10,000 transfers a second.
+
 - **The second followed replica sleeps** until a decision is late. That took a gateway's packets from 0.60 to 0.42 a
-  transfer on 8 shards, and p99 under the mishaps stayed at 246.
+  transfer on 8 shards, and p99 under the mishaps, at 8,000 a second, stayed at 246.
 - **The feed rides with the decisions.** Its packets, both ways, fell from 0.34 to 0.02 a transfer.
 - **Letting proofs linger lost** (4f8552b). Keeping a quick transfer's proofs for 4 ms saved the gateways 0.11 wake-ups a
   transfer on 16 shards, cost the replicas 0.10 in timers, and added 3 ms to p99.
