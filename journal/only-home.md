@@ -29,7 +29,7 @@ checks none until a client complains. Checking them all would be five signatures
 ## Figures
 
 All are simulated, in four sites 20 ms apart, with `tallyport-lab latency --run-up 1 --set send_ahead_ms=0`, so that requests are sent alike.
-"Every shard" adds `--set follow_every_shard=true`. Notices had already moved to the replicas. Times are in ms.
+"Every shard" adds `--set follow_every_shard=true`, a setting that was removed after 917dafc. Notices had already moved to the replicas. Times are in ms.
 
 40 shards and 400 gateways, at 3015faa, with `--rate 50000 --seconds 3 --feeds --set in_step=true --set block_interval_ms=60`:
 
@@ -55,6 +55,8 @@ p99 and p99.9 under faults, on 8 shards for 21 s, at about 6f800d0. No transfer 
 One copy is as good as two at p99, because a replica that fails also costs its shard a view, and the race for
 a new source ends at about the same time. It is a little worse at p99.9. In none of these runs did the 80 gateways hold
 more than their usual 560 connections. With one of the eight shards out, in an earlier run of `--faults shard-outage`, they held at most 702.
+
+The two were not run in turn on real machines. There, 400 gateways now hold 2,800 connections.
 
 ## Smaller choices
 

@@ -59,7 +59,7 @@ impl Rights {
         let mut homes = self.cooperatives.iter().map(|&each| network.shard_of(each));
         let first = homes.next()?;
         let is_shared = homes.all(|home| home == first);
-        first.filter(|_| is_shared && !self.auditor && !network.timing().follow_every_shard)
+        first.filter(|_| is_shared && !self.auditor)
     }
 }
 

@@ -143,10 +143,6 @@ pub struct Timing {
     /// Whether all shards propose at the same moments, and not each at a slot of its own.
     #[serde(default, skip_serializing_if = "is_default")]
     pub in_step: bool,
-    /// Whether a client of one shard's cooperatives follows every shard that it pays, as other clients
-    /// do. Otherwise it talks only to its home, which relays the other shards' proofs.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub follow_every_shard: bool,
     /// How long before a proposal a gateway's one frame for it should arrive. With 0, every request
     /// leaves at once.
     #[serde(default, skip_serializing_if = "is_default")]
@@ -214,7 +210,6 @@ impl Timing {
             round_trip_ms: 0,
             voting: Voting::ThroughLeader,
             in_step: false,
-            follow_every_shard: false,
             send_ahead_ms: 0,
             read_ahead_ms: 0,
         }
