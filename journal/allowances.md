@@ -56,4 +56,8 @@ It committed less than the old client, and waited longer. Each cause was in the 
 - At that speed a stall of 2 s still has 1.7% refused, against 6.1% before, when the shard was at about half of its capacity.
 - A flood makes its neighbours' p99 two and a half times the usual one, since their requests ride in full blocks. We wanted twice.
 - In overload, up to 1 in 100 transfers are still aborted as `shard_unavailable` and not refused unsent, and 9 in 100 of those to one merchant.
-- None of this has been measured on real machines yet.
+- **On a starved machine it does worse than the old rules.** We ran `run --rate 2500 --surge 12 --seconds 16 --shards 4 --cooperatives 40 --clients 40` in a debug
+  build, on four cores that much other work shared. The old rules kept the 10 s in 5 runs of 5. These broke it in 8 of 10, with waits of up to 15 s and, at worst, almost
+  no commits until the surge ended. In a quieter minute they committed 13,200 a second, more than the old rules ever did. The shards were far slower than
+  `least_legs_per_s`, and with that set to 1,000 both of two runs passed. So did five of six with `follow_every_shard`. We have not found why a burst that
+  is too large stops a shard and does not just delay it, and the simulator does not show that.
