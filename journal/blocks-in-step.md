@@ -54,6 +54,11 @@ On separate machines, 40 x 7 through 400 gateways at 50,000 a second, one run ea
 | Through the leader, with the three-block commit | 60 | 134 | 361 | 493 | 570 |
 | `direct` | 40 | 113 | 199 | 344 | 775 |
 | `direct`, in step | 60 | 115 | 177 | 306 | 575 |
+| The same at 5029001, with one machine short of CPU | 60 | 115 | 171 | 264 | 459 |
+| **`broadcast`, in step**, at 5029001 | 60 | 108 | 161 | 240 | 507 |
+| The same, with a power cut, a pause and a site cut off | 60 | 111 | 165 | 276 | |
+
+The second and third rows are of 4af679e. `direct` was removed after these runs, and 5029001 has it (`--set voting=direct`).
 
 ## Why
 
@@ -61,7 +66,7 @@ On separate machines, 40 x 7 through 400 gateways at 50,000 a second, one run ea
   block. In step it arrives just before that block. So 60 ms in step is as quick as 40 ms out of step, with two thirds of the blocks.
 - **The price is a cliff.** A slice that misses its slot waits a whole interval. On real machines at least a quarter of the
   cross-shard transfers missed one under `direct`, and most did while a site was cut off. `broadcast` takes a crossing out of that
-  path, and another out of a proof's way to its gateway. It costs 84 packets a block, against 54.
+  path, and another out of a proof's way to its gateway. It costs 84 packets a block against 54, and on real machines about 50 µs a transfer.
 - **Clocks must agree.** With clocks 15 ms apart, 50 ms in step had a p99 of 309 ms under the three-block commit. Going by
   each shard's median clock made that 262.
 - **Everyone sees who has stopped voting.** So a replica that falls silent usually costs one empty slot, and at worst a gap

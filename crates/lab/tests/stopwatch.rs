@@ -75,7 +75,7 @@ fn an_outage_leaves_in_flight_only_what_is_sent_in_its_first_two_seconds() {
 #[test]
 fn each_mishap_takes_replicas_out_of_the_counts_and_fails_no_transfer() {
     // At this pace the votes to skip a lost replica's turns do not make up for its own fsyncs.
-    let pace = ["block_interval_ms=40", "in_step=false", "voting=direct"];
+    let pace = ["block_interval_ms=40", "in_step=false"];
     let timed = |trouble| {
         let settings = Settings { set: pace.map(|it| it.parse().unwrap()).into() };
         timed_with(Conditions { trouble, settings, ..Conditions::default() }, 20, 3.0)

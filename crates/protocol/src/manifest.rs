@@ -168,21 +168,12 @@ pub enum Voting {
     /// The leader collects the votes, and sends back their certificate.
     #[default]
     ThroughLeader,
-    /// Votes to notarize go to everyone, which saves a crossing.
-    Direct,
-    /// So do the votes to finalize. Every replica then has the certificate as soon as the leader, and
-    /// slices and proofs start from the site where they are wanted, which saves another.
+    /// Every vote goes to everyone, which saves a crossing. Every replica has the certificate as soon
+    /// as the leader, so slices and proofs start from the site where they are wanted, which saves another.
     Broadcast,
 }
 
-impl Voting {
-    /// Whether everyone hears every vote to notarize.
-    pub fn is_direct(self) -> bool {
-        self != Self::ThroughLeader
-    }
-}
-
-/// From this round trip on, a crossing saved is worth the packets of [`Voting::Direct`].
+/// From this round trip on, a crossing saved is worth the packets of [`Voting::Broadcast`].
 const DISTANT_MS: u32 = 8;
 
 /// What a frame is allowed for timers that ring late, and for the way through two kernels.
@@ -218,7 +209,9 @@ impl Timing {
     /// Timing for replicas that are up to `round_trip_ms` apart.
     ///
     /// Distant shards propose in step, and an interval has room for four crossings: a block, two
-    /// rounds of votes, and its slices. So what one block sends is in time for the receiver's next.
+    /// rounds of votes, and a slice that starts in the wrong site. So what one block sends is in
+    /// time for the receiver's next.
+    ///
     /// A follower may hear of one block at once and of the next only after a crossing, and its
     /// leader may have needed one more, so it waits a round trip longer.
     pub fn for_round_trip(shards: u16, round_trip_ms: u16) -> Self {
@@ -247,9 +240,10 @@ impl Timing {
     }
 
     /// How much of its age a block has gained on the way when a client hears of it. The block, two
-    /// rounds of votes, the certificates that are sent and the news have each crossed once.
+    /// rounds of votes and the news have each crossed once. So have two certificates, unless votes are
+    /// broadcast, and then one crossing is allowed for the work.
     pub fn news_delay_ms(&self) -> u64 {
-        self.crossing_ms() * if self.voting.is_direct() { 5 } else { 6 }
+        self.crossing_ms() * if self.voting == Voting::Broadcast { 5 } else { 6 }
     }
 
     /// How long after an input is sent the news of its block is late. It may miss one block, and the

@@ -240,10 +240,7 @@ fn timing(rng: &mut ChaCha8Rng) -> Timing {
         block_interval_ms: pick(rng, [100, 150, 180]),
         heartbeat_ms: 180,
         leader_timeout_ms: pick(rng, [220, 300]),
-        voting: pick(
-            &mut aside(rng, 7),
-            [Voting::ThroughLeader, Voting::Direct, Voting::Broadcast],
-        ),
+        voting: pick(&mut aside(rng, 7), [Voting::ThroughLeader, Voting::Broadcast]),
         send_ahead_ms: pick(&mut aside(rng, 17), [0, 5, 5]),
         ..Timing::local(4)
     }

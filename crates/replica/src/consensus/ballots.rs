@@ -4,10 +4,9 @@
 //! leader, which has just shown that it is alive, and only the leader sends the certificates that it
 //! makes of them: 30 packets. A light block travels with its leader's vote, and adds none.
 //!
-//! Over a distance that detour costs more than packets do. So [by the manifest](Voting), votes to
-//! notarize may go to everyone (54 packets), or all votes may (84). Each replica then makes those
-//! certificates for itself. In the last case only one is sent, with the next proposal, for replicas
-//! that have fallen behind.
+//! Over a distance that detour costs more than packets do. So [by the manifest](Voting), every vote
+//! goes to everyone, and each replica makes the certificates for itself: 84 packets. The latest
+//! certificate travels with the next proposal, for replicas that have fallen behind.
 //!
 //! Nothing depends on the leader. A replica whose vote brings no certificate in good time
 //! sends it to everyone, along with the certificates that it holds, and so does one that gives up on
@@ -86,12 +85,16 @@ impl Node {
             }
         };
         self.ballots.note(self.me.index, (vote.view, phase));
-        if phase == Phase::Notarize && leader == self.me.index {
+        // The leader's vote is what names its proposal. A replica that has missed its turn must be
+        // heard by all, or it will be skipped again.
+        let names_proposal = leader == self.me.index && phase == Phase::Notarize;
+        let is_thought_absent = self.chain.tip().absent & (1 << self.me.index) != 0;
+        if names_proposal {
             self.send_riders(vote.view);
         }
         if self.ballots.was_let_down_in(vote.view) {
             self.tell_everyone(&message);
-        } else if self.concerns_everyone(vote.view, phase) {
+        } else if names_proposal || is_thought_absent || !self.is_collected() {
             self.post.to_shard(&message);
         } else {
             self.post.to_peers([leader], &message);
@@ -106,34 +109,16 @@ impl Node {
         });
     }
 
-    /// Whether votes of this kind are left to the leader to collect.
-    fn is_collected(&self, phase: Phase) -> bool {
-        let voting = self.network.timing().voting;
-        match phase {
-            Phase::Notarize => !voting.is_direct(),
-            Phase::Nullify => false,
-            Phase::Finalize => voting != Voting::Broadcast,
-        }
-    }
-
-    /// The leader's vote is what names its proposal. And a replica that may be taken for gone must
-    /// be heard by all, or its turn will be skipped.
-    fn concerns_everyone(&self, view: u64, phase: Phase) -> bool {
-        let me = self.me.index;
-        let names_proposal = phase == Phase::Notarize && leaders::leader(self.me.shard, view) == me;
-        let may_seem_gone = if self.is_collected(Phase::Notarize) {
-            self.chain.tip().absent & (1 << me) != 0
-        } else {
-            !self.ballots.has_voted(me, view)
-        };
-        !self.is_collected(phase) || names_proposal || may_seem_gone
+    /// Whether votes for a block are left to its leader to collect.
+    fn is_collected(&self) -> bool {
+        self.network.timing().voting == Voting::ThroughLeader
     }
 
     fn send_riders(&mut self, view: u64) {
         let (planned, riders) = mem::take(&mut self.ballots.riders);
         // The reading goes first, or it would wait for the block to be executed.
         self.tell_clock();
-        if !self.is_collected(Phase::Finalize) {
+        if !self.is_collected() {
             let latest = self.ballots.held.iter().max_by_key(|(stage, _)| *stage);
             latest.into_iter().for_each(|(_, certificate)| self.post.to_shard(certificate));
         }
@@ -155,7 +140,7 @@ impl Node {
             Phase::Nullify => vote.stage.0 != view,
             Phase::Finalize => vote.stage.0 > view,
         });
-        if self.is_collected(phase) && leader == self.me.index {
+        if self.is_collected() && phase != Phase::Nullify && leader == self.me.index {
             self.post.to_shard(&message);
         }
         let held = &mut self.ballots.held;
@@ -188,7 +173,7 @@ impl Node {
             VoteKind::Finalize { .. } => Phase::Finalize,
         };
         let is_repeat = self.ballots.note(peer, (view, phase));
-        let is_unanswered = if self.is_collected(phase) {
+        let is_unanswered = if self.is_collected() {
             leaders::leader(self.me.shard, view) != self.me.index
         } else {
             is_repeat

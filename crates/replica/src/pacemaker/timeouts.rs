@@ -12,12 +12,12 @@
 //! | Is one view behind | Until its block is a little late |
 //! | Any other | For all of the [patience](super::Pace::patience) |
 //!
-//! Only direct voting shows who is behind. With it, a replica that loses power costs a whole wait
+//! Only broadcast votes show who is behind. With them, a replica that loses power costs a whole wait
 //! only if it does so between its last vote and its own proposal.
 
 use std::time::Duration;
 
-use tallyport_protocol::{FAULTS, QUORUM, REPLICAS, Vote, VoteKind, leaders};
+use tallyport_protocol::{FAULTS, QUORUM, REPLICAS, Vote, VoteKind, Voting, leaders};
 
 use crate::node::Node;
 
@@ -128,7 +128,7 @@ impl Node {
     /// By how many views the votes of a quorum are newer than this peer's, as far as we can tell. A
     /// replica that has itself been away has heard nobody, and so finds nobody behind.
     fn views_behind(&self, peer: u8) -> u64 {
-        if peer == self.me.index || !self.network.timing().voting.is_direct() {
+        if peer == self.me.index || self.network.timing().voting != Voting::Broadcast {
             return 0;
         }
         let mut heard_in = self.timeouts.heard_in;
