@@ -128,14 +128,37 @@ impl Inputs {
         self.verify_tagged(network, shard, proofs, None, rng)
     }
 
-    /// The same, but skips the signatures that [tags](crate::Tags) for `keys` stand in for. A leader
-    /// must not: tags that are true for it may be false for the others.
+    /// The same, but skips the signatures that [tags](crate::Tags) for `keys` stand in for.
     pub fn verify_tagged(
         &self,
         network: &Network,
         shard: ShardId,
         proofs: &[SliceProof],
         keys: Option<&TagKeys>,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Verified<&Self>, InvalidInputs> {
+        self.verify_with(network, shard, proofs, [keys, keys], rng)
+    }
+
+    /// The same, but tags stand in only for the slices' certificates. History keeps the requests'
+    /// signatures, so a leader checks those.
+    pub fn verify_as_leader(
+        &self,
+        network: &Network,
+        shard: ShardId,
+        proofs: &[SliceProof],
+        keys: Option<&TagKeys>,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Verified<&Self>, InvalidInputs> {
+        self.verify_with(network, shard, proofs, [keys, None], rng)
+    }
+
+    fn verify_with(
+        &self,
+        network: &Network,
+        shard: ShardId,
+        proofs: &[SliceProof],
+        [for_slices, for_requests]: [Option<&TagKeys>; 2],
         rng: &mut impl CryptoRng,
     ) -> Result<Verified<&Self>, InvalidInputs> {
         let Self { deliveries, requests, notices, previews, nonces, .. } = self;
@@ -157,10 +180,10 @@ impl Inputs {
             return Err(InvalidInputs::Deliveries);
         }
         let mut batch = SignatureBatch::default();
-        SliceProof::check_each(network, shard, deliveries, proofs, keys, &mut batch)?;
+        SliceProof::check_each(network, shard, deliveries, proofs, for_slices, &mut batch)?;
         let digests = Request::digests(network, requests.iter().map(|signed| &signed.request));
         for (request, digest) in requests.iter().zip(digests) {
-            if request.check_tagged(network, digest, keys, &mut batch)? != shard {
+            if request.check_tagged(network, digest, for_requests, &mut batch)? != shard {
                 return Err(InvalidInputs::OtherHome);
             }
         }

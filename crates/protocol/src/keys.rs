@@ -165,6 +165,14 @@ impl SignatureBatch {
         self.0.push((key.verifying_key(), digest, from_bytes(&signature.0)));
     }
 
+    /// Drops a claim that is known to be true, if it was made.
+    pub fn concede(&mut self, key: &PublicKey, digest: Digest, signature: &Signature) {
+        self.0.retain(|(its_key, its_digest, its_signature)| {
+            (its_key.as_ref(), *its_digest, its_signature.as_ref())
+                != (&key.0, digest, &signature.0)
+        });
+    }
+
     /// Whether every claim is true. Whoever made the signatures must not be able to predict `rng`.
     #[must_use]
     pub fn verify(self, rng: &mut impl CryptoRng) -> bool {

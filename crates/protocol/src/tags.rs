@@ -2,9 +2,9 @@
 //!
 //! Any two keys of the manifest share a secret, by X25519, and a tag is a MAC of a digest under
 //! it. Checking one costs a few hundredths of what a signature does, but it convinces only the
-//! replica that it was made for. So whatever is tagged is also signed. A leader checks the
-//! signature; each other replica checks its own tag, and the signature only if that fails. A false
-//! tag can therefore waste time, and can neither pass for true nor spoil a correct leader's block.
+//! replica that it was made for. So whatever is tagged is also signed. A replica checks its own
+//! tag, and the signature only if that fails. A false tag can therefore waste time, and cannot pass
+//! for true. Nor can it spoil the block of a leader that has checked the signature.
 //!
 //! A lying leader can spoil a signature and keep its tags. So a final block shows that its inputs
 //! were authorized, but the signatures in it are not evidence: nothing may check them again.

@@ -9,8 +9,8 @@
 //! at all is being acknowledged, it goes to the likely proposer too. See [`Route::urgency`].
 //!
 //! With its finalize vote each replica gives the proposer its [tags](Tags) on that vote, for those
-//! shards, and gives each [deputy](crate::relay::deputies) its share. They go in the slices, and
-//! spare all but one of the receivers the certificate.
+//! shards, and gives each [deputy](crate::relay::deputies) its share. They go in the slices, and spare
+//! the receivers the certificate.
 //!
 //! Acknowledgements ride on slices going the other way. When there are none, the sender's repeat
 //! fetches one: a slice that repeats several batches already taken, or has nothing else, is answered

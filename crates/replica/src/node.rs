@@ -17,7 +17,8 @@ use tallyport_archive::{
 use tallyport_ledger::Admission;
 use tallyport_net::{ClientId, Clock, Event, Events, Links, Peer};
 use tallyport_protocol::{
-    Digest, Network, Nonce, REPLICAS, ReplicaId, ShardId, SignedVote, TagKeys, Work, decode,
+    Digest, Network, Nonce, REPLICAS, ReplicaId, ShardId, SignedVote, TagKeys, VoteKind, Work,
+    decode,
 };
 use tallyport_store::{Disk, Log, Position};
 use tokio::runtime::Handle;
@@ -28,7 +29,7 @@ use crate::{
     chain::{Chain, Finalized},
     checkpoint::Checkpoints,
     consensus::{
-        Ballots, Consensus, Watch,
+        Ballots, Consensus, Trust, Watch,
         engine::{self, Call, Engine, Journal},
     },
     courier::{Courier, SLICE_BYTES},
@@ -90,6 +91,7 @@ pub(crate) struct Node {
     pub consensus: Consensus,
     pub rehearsals: Rehearsals,
     pub ballots: Ballots,
+    pub trust: Trust,
     pub bench: Bench,
     pub pace: Pace,
     pub clocks: Clocks,
@@ -176,6 +178,7 @@ impl Node {
             tag_keys: parts.tag_keys,
             rehearsals: Rehearsals::default(),
             ballots: Ballots::default(),
+            trust: Trust::default(),
             bench: Bench::default(),
             pace: Pace::new(&network, me.shard),
             clocks: Clocks::default(),
@@ -376,6 +379,9 @@ impl Node {
                     self.time_leader(peer, &vote);
                     self.help_straggler(peer, &vote);
                     self.watch_vote(peer, SignedVote { vote, signature });
+                    if vote.kind == VoteKind::Nullify {
+                        self.trust.doubt(vote.view, &self.network, now, &mut self.rng);
+                    }
                 }
                 if let Some(engine) = &mut self.consensus.engine {
                     engine.receive(peer, channel, bytes);

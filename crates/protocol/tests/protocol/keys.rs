@@ -9,7 +9,7 @@ use crate::rng;
 fn verdict(key: PublicKey, digest: Digest, signature: Signature) -> bool {
     let alone = key.signed(&digest, &signature);
     let honest = SecretKey::generate(&mut rng());
-    for company in [0, 1, 40] {
+    for company in [0, 1, 4, 5, 40] {
         let mut batch = SignatureBatch::default();
         for digest in (0..company).map(|n| Digest([n; 32])) {
             batch.push(&honest.public(), digest, &honest.sign(&digest));
@@ -28,6 +28,25 @@ fn a_signature_is_good_for_its_key_and_digest_only() {
     assert!(verdict(key.public(), digest, signature));
     assert!(!verdict(other.public(), digest, signature));
     assert!(!verdict(key.public(), Digest([2; 32]), signature));
+}
+
+#[test]
+fn conceding_a_claim_excuses_no_other() {
+    let [key, other] = [(); 2].map({
+        let mut rng = rng();
+        move |()| SecretKey::generate(&mut rng)
+    });
+    let (digest, signature) = (Digest([1; 32]), key.sign(&Digest([1; 32])));
+    for (signer, said, forged) in [
+        (other.public(), digest, signature),
+        (key.public(), Digest([2; 32]), signature),
+        (key.public(), digest, other.sign(&digest)),
+    ] {
+        let mut batch = SignatureBatch::default();
+        batch.push(&signer, said, &forged);
+        batch.concede(&key.public(), digest, &signature);
+        assert!(!batch.verify(&mut rng()));
+    }
 }
 
 /// These are where Ed25519 libraries differ, and where one library's two paths may.

@@ -8,12 +8,13 @@ mod ballots;
 pub(crate) mod engine;
 mod equivocation;
 mod proposing;
+mod trust;
 
 use std::{mem, time::Duration};
 
 use tallyport_protocol::{Digest, leaders};
 
-pub(crate) use self::{ballots::Ballots, equivocation::Watch};
+pub(crate) use self::{ballots::Ballots, equivocation::Watch, trust::Trust};
 use self::{
     engine::{Call, Engine},
     proposing::{Built, Turn},

@@ -176,14 +176,19 @@ impl Node {
                 yield_now().await;
             }
             let Self { network, me, rng, .. } = self;
-            let Ok(inputs) = plan.inputs.verify(network, me.shard, &plan.proofs, rng) else {
-                continue;
-            };
+            let takes_tags = self.trust.takes_tags(self.clock.elapsed());
+            let keys = takes_tags.then_some(&self.tag_keys);
+            let inputs = plan.inputs.verify_as_leader(network, me.shard, &plan.proofs, keys, rng);
+            let Ok(inputs) = inputs else { continue };
             let execute = |parent: Branch<'_>| parent.execute(view, plan.time_ms, inputs);
             let draft = self.chain.on_branch_or(parent, self.rehearsals.draft(parent), execute)?;
             self.clock.worked(plan.inputs.weight(), plan.inputs.requests.len());
             self.courier.overhear(&plan.proofs);
-            let (header, inputs) = (draft.header().clone(), Arc::unwrap_or_clone(plan).inputs);
+            let (header, Plan { inputs, proofs, .. }) =
+                (draft.header().clone(), Arc::unwrap_or_clone(plan));
+            if takes_tags {
+                self.trust.took(view, proofs);
+            }
             return Some(Built { block: Arc::new(Block { header, inputs }), draft, unsent });
         }
         None

@@ -1,21 +1,27 @@
 //! Streams between the real shard and another, which the test plays.
 
-use std::{mem, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    mem,
+    ops::Range,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_ledger::Ledger;
 use tallyport_net::{Event, Peer};
 use tallyport_protocol::{
     AccountId, Action, Amount, Certificate, CooperativeId, Delivery, Digest, Inputs, Leg, Message,
-    Notice, Outcome, REPLICAS, Reason, Request, RequestId, ShardId, SignedRequest, Transfer,
-    Verified, encode, leaders, wire::ToReplica,
+    Notice, Outcome, REPLICAS, Reason, Request, RequestId, ShardId, SignedRequest, Slice, Tagger,
+    Transfer, Verified, VoteKind, encode, leaders, wire::ToReplica,
 };
 use tallyport_replica::messages::PeerMessage;
 use tokio::time::{Instant, sleep};
 
 use crate::{
     shard::{ALL, Shard},
-    wires::{SHARD, Wires},
+    wires::{SHARD, Wires, vote_in},
 };
 
 const PARTICIPANT: ShardId = ShardId(1);
@@ -76,10 +82,17 @@ impl Participant {
     }
 
     fn send_slice(&self, sender: u8, receivers: Range<u8>) {
+        self.send(self.slice(), sender, receivers);
+    }
+
+    fn slice(&self) -> Slice {
         let vote = self.ledger.header().finalize_vote().digest(&self.wires.network);
         let keys = &self.wires.keyring.replicas[REPLICAS..];
         let signatures = std::array::from_fn(|index| keys[index].sign(&vote));
-        let slice = self.ledger.slice(SHARD, u32::MAX, &Certificate { signers: 31, signatures });
+        self.ledger.slice(SHARD, u32::MAX, &Certificate { signers: 31, signatures })
+    }
+
+    fn send(&self, slice: Slice, sender: u8, receivers: Range<u8>) {
         let frame = encode(&PeerMessage::Slice(Box::new(slice)));
         let from = Peer::Replica(PARTICIPANT.replica(sender));
         receivers.for_each(|to| self.wires.deliver(to, Event::Frame(from, frame.clone().into())));
@@ -150,4 +163,51 @@ async fn a_trickle_of_false_notices_cannot_make_a_healthy_shard_unavailable() {
         other.send_slice(view % 7, view % 5..view % 5 + 1);
         sleep(Duration::from_millis(100)).await;
     }
+}
+
+/// A liar sends each replica every slice, with tags that are true for that one alone and a false
+/// certificate. A leader that always went by its tags would lose every view from then on.
+#[tokio::test(start_paused = true)]
+async fn a_liar_that_spoils_the_followers_tags_wastes_one_view_of_each_leader_at_most() {
+    let mut shard = Shard::one_of_two().await;
+    let (wires, given_up) = (shard.wires.clone(), Arc::new(Mutex::new(BTreeSet::new())));
+    shard.must_pay(Duration::from_secs(5)).await;
+    let noted = given_up.clone();
+    wires.tap(move |_, _, _, message| {
+        let vote = vote_in(message).filter(|(vote, _)| vote.kind == VoteKind::Nullify);
+        noted.lock().unwrap().extend(vote.map(|(vote, _)| vote.view));
+        true
+    });
+
+    let mut other = Participant::new(&wires);
+    let keys = wires.keyring.replicas[REPLICAS..].iter();
+    let taggers = Vec::from_iter(keys.map(|key| Tagger::new(&wires.network, key, SHARD)));
+    for view in 1..=40 {
+        let requests = vec![transfer(&wires, (1, 0), 1, &mut other.rng)];
+        other.finalize(view, wires.true_date_ms(), &Inputs { requests, ..Inputs::default() });
+        let vote = other.ledger.header().finalize_vote().digest(&wires.network);
+        for fooled in ALL {
+            let mut slice = other.slice();
+            slice.proof.certified.certificate.signatures.rotate_left(1);
+            let tags = taggers.iter().map(|tagger| {
+                let mut tags = tagger.tag(&vote);
+                (0..).zip(&mut tags.0).for_each(|(index, tag)| *tag ^= u64::from(index != fooled));
+                tags
+            });
+            slice.proof.tags = (0..).zip(tags).collect();
+            other.send(slice, LIARS[0], fooled..fooled + 1);
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+    let given_up = given_up.lock().unwrap().clone();
+    let leaders = Vec::from_iter(given_up.into_iter().map(|view| leaders::leader(SHARD, view)));
+    assert!(!leaders.is_empty(), "the lie has had no effect");
+    assert_eq!(BTreeSet::from_iter(&leaders).len(), leaders.len(), "these lost views: {leaders:?}");
+
+    wires.state().slices.clear();
+    other.send_slice(2, ALL);
+    shard.must_pay(Duration::from_secs(1)).await;
+    sleep(Duration::from_secs(1)).await;
+    let taken = wires.state().slices.iter().map(|(_, it)| it.delivery.acknowledged).max();
+    assert_eq!(taken, Some(other.ledger.unacknowledged(SHARD).end), "a true slice is still taken");
 }

@@ -24,7 +24,7 @@ use commonware_cryptography::{
 };
 use commonware_cryptography_curve25519::signing::VerifyingKey;
 use commonware_parallel::Strategy;
-use commonware_utils::{N3f1, Participant, iter::NonEmpty, ordered::Set};
+use commonware_utils::{N3f1, Participant, iter::NonEmpty, ordered::Set, sync::Mutex};
 use rand::CryptoRng;
 use tallyport_protocol::{
     Certificate, Digest, Header, Network, PublicKey, QUORUM, REPLICAS, ReplicaId, ShardId,
@@ -89,6 +89,8 @@ struct Keys {
     me: ReplicaId,
     signer: Arc<dyn Signer>,
     journal: Journal,
+    /// Our latest two votes, which most certificates have and none needs checked.
+    signed: Mutex<[Option<(Vote, Signature)>; 2]>,
 }
 
 impl Scheme {
@@ -98,7 +100,7 @@ impl Scheme {
         signer: Arc<dyn Signer>,
         journal: Journal,
     ) -> Self {
-        Self(Arc::new(Keys { network, me, signer, journal }))
+        Self(Arc::new(Keys { network, me, signer, journal, signed: Mutex::default() }))
     }
 
     fn all_signed<D: AnyDigest>(
@@ -138,9 +140,14 @@ impl certificate::Verifier for Scheme {
         Quorum(certificate): &Quorum,
         _: &impl Strategy,
     ) -> bool {
-        let mut batch = SignatureBatch::default();
-        let vote = vote(self.0.me.shard, subject);
-        certificate.check(&self.0.network, &vote, &mut batch).is_ok() && batch.verify(rng)
+        let Keys { network, me, signed, .. } = &*self.0;
+        let (vote, mut batch) = (vote(me.shard, subject), SignatureBatch::default());
+        let is_formed = certificate.check(network, &vote, &mut batch).is_ok();
+        let own = signed.lock().into_iter().flatten().find(|(own, _)| *own == vote);
+        if let Some(((_, signature), entry)) = own.zip(network.replica(*me)) {
+            batch.concede(&entry.key, vote.digest(network), &signature);
+        }
+        is_formed && batch.verify(rng)
     }
 
     fn is_batchable() -> bool {
@@ -168,9 +175,12 @@ impl certificate::Scheme for Scheme {
     }
 
     fn sign<D: AnyDigest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
-        let Keys { network, me, signer, journal } = &*self.0;
+        let Keys { network, me, signer, journal, signed } = &*self.0;
         journal.vote_signed();
-        Some(attestation(me.index, signer.sign(network, &vote(me.shard, subject))))
+        let vote = vote(me.shard, subject);
+        let (signature, mut signed) = (signer.sign(network, &vote), signed.lock());
+        *signed = [signed[1], Some((vote, signature))];
+        Some(attestation(me.index, signature))
     }
 
     fn verify_attestation<R: CryptoRng, D: AnyDigest>(
