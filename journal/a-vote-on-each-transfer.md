@@ -2,6 +2,7 @@
 
 Under load, standing votes take a third off the cross-shard median and two fifths off p99, with a third to a half fewer writes. The price is
 that more transfers stay in flight when a shard stops. On a nearly idle network they gain nothing.
+Notices and early votes are removed. A pair of shards with no fresh standing vote therefore takes four blocks.
 
 ## The rival, made as quick as we could
 

@@ -62,6 +62,7 @@ At 100/s on 8 shards, near the worst case, there were 1.2 for each credited shar
 
 A cold pair first took four blocks, because notices were off wherever standing votes were on. That was the p99 of a light load: 278 ms at 100/s.
 Now home's replica sends a notice whenever its state has no fresh vote for the payees. That made it 231 ms, and the p99 of the first second at full size 239 ms, where it was 267.
+Notices were [removed](a-vote-on-each-transfer.md) later, which gave that gain back.
 
 ## What a vote covers
 

@@ -18,7 +18,7 @@ for a second word from home: a third block. This option was ruled out by that ar
 
 Home still decides, and still times out by itself. But a shard that is only credited holds nothing, so
 it needs no authority to vote, and can do so on the client's unsigned word while home starts.
-[docs/protocol.md](../docs/protocol.md#early-votes) has the rules. What shaped them:
+Early votes have since [lost](a-vote-on-each-transfer.md) to standing votes. What shaped them:
 
 - **An acknowledgement does not free the voter.** A slice that is cut short acknowledges the early vote
   and leaves out the prepare, and the payee could close in between. So a delivery says how many batches

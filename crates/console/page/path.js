@@ -52,9 +52,9 @@ function deed({ kind, from }, { shard }, { home, outcome }) {
   const decision = shard !== home ? "Home's commit, applied." : outcome === "committed" ? "The decision: commit." : "The decision: abort.";
   return {
     request: "The signed request.",
-    notice: "The client's notice, to vote on early.",
+    preview: "A preview of the request, to hold and vote on early.",
     prepare: "Home's prepare.",
-    early_yes: `Shard ${from}'s early yes.`,
+    pledge: `Shard ${from}'s early yes.`,
     yes: `Shard ${from}'s yes.`,
     no: `Shard ${from}'s no.`,
     decision,
@@ -67,7 +67,7 @@ function messages({ steps, home }) {
   const find = (shard, wanted) => steps.find((s) => s.shard === shard && s.events.some(({ kind }) => kind === wanted));
   const source = ({ kind, from }, { shard }) => ({
     prepare: () => [find(home, "request"), "prepare"],
-    early_yes: () => [find(from, "notice"), "vote"],
+    pledge: () => [find(from, "preview"), "vote"],
     yes: () => [find(from, "prepare"), "vote"],
     decision: () => [shard !== home && find(home, "decision"), "commit"],
   })[kind]?.() ?? [];

@@ -69,9 +69,9 @@ struct Step {
 #[serde(tag = "kind", rename_all = "snake_case")]
 enum Event {
     Request,
-    Notice,
+    Preview,
     Prepare,
-    EarlyYes {
+    Pledge {
         from: ShardId,
     },
     Yes {
@@ -109,8 +109,8 @@ pub async fn trace(client: &Client, key: RequestKey) -> Result<Path, Error> {
     // A vote names only its prepare's ticket, so the prepares are found first.
     join_all(others.iter_mut().map(|walk| walk.back_to(Event::Prepare))).await;
     at_home.back_to_request(&others).await;
-    let early = others.iter_mut().filter(|walk| at_home.has(Event::EarlyYes { from: walk.shard }));
-    join_all(early.map(|walk| walk.back_to(Event::Notice))).await;
+    let early = others.iter_mut().filter(|walk| at_home.has(Event::Pledge { from: walk.shard }));
+    join_all(early.map(|walk| walk.back_to(Event::Preview))).await;
 
     let walks = Vec::from_iter(others.into_iter().chain([at_home]));
     let is_whole = walks.iter().all(|walk| walk.blocks_left > 0);
@@ -160,11 +160,8 @@ impl<'a> Walk<'a> {
             {
                 self.note(&block.header, Event::Credit);
             }
-            let mut notices = block.inputs.notices.iter();
-            if notices.any(|notice| notice.submitter == key.submitter && notice.request == ours)
-                || block.inputs.previews.iter().any(is_ours)
-            {
-                self.note(&block.header, Event::Notice);
+            if block.inputs.previews.iter().any(is_ours) {
+                self.note(&block.header, Event::Preview);
             }
         }
     }
@@ -178,8 +175,7 @@ impl<'a> Walk<'a> {
         while let Some(block) = self.earlier().await {
             for (from, message) in messages(&block) {
                 let event = match message {
-                    Message::EarlyVote(vote) if vote.request == ours => Event::EarlyYes { from },
-                    Message::Pledge(request) if *request == ours => Event::EarlyYes { from },
+                    Message::Pledge(request) if *request == ours => Event::Pledge { from },
                     Message::Vote { ticket, .. } if asked(from, *ticket) => Event::Yes { from },
                     _ => continue,
                 };

@@ -56,11 +56,11 @@ fn every_millisecond_is_accounted_for_and_a_seed_gives_the_same_ones() {
 }
 
 #[test]
-fn a_pair_of_shards_votes_early_while_it_is_cold_and_then_sends_one_message_a_transfer() {
+fn a_pair_of_shards_takes_the_full_vote_while_it_is_cold_and_then_sends_one_message_a_transfer() {
     let timed = timed_under(Trouble::default(), 20, 4.0);
     let count = |kind: &str| timed.costs.messages.get(kind).copied().unwrap_or(0);
-    assert!(count("EarlyVote") > 0, "{timed}");
-    assert!(count("Credit") > 5 * count("Prepare").max(count("EarlyVote")), "{timed}");
+    assert!(count("Prepare") > 0, "{timed}");
+    assert!(count("Credit") > 5 * count("Prepare"), "{timed}");
 }
 
 #[test]

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    AccountId, BookRoots, Digest, Domain, Era, Network, Notice, Posting, REPLICAS, Rules, ShardId,
+    AccountId, BookRoots, Digest, Domain, Era, Network, Posting, REPLICAS, Rules, ShardId,
     StreamHead, Ticket, allowance::Grant, catalog::Catalog, merkle::Tree,
 };
 
@@ -83,11 +83,6 @@ impl Books {
         Ticket(self.tickets_issued)
     }
 
-    /// The ticket that will be issued next.
-    pub fn unused_ticket(&self) -> Ticket {
-        Ticket(self.tickets_issued + 1)
-    }
-
     /// Notes that block time has stepped back, so that later entries are dated before earlier ones.
     pub fn begin_era(&mut self) {
         self.eras.clone_from(&self.entry_counts);
@@ -105,15 +100,9 @@ impl Books {
         self.promises.values().chain(self.pledges.values())
     }
 
-    /// The early votes of earlier blocks that bind this shard.
-    pub fn early_votes(&self) -> impl Iterator<Item = &Notice> {
-        self.streams.iter().flat_map(Stream::early_votes).map(|(vote, _)| vote)
-    }
-
-    /// Whether a yes vote, early or not, names this account.
+    /// Whether a yes vote names this account.
     pub fn has_voted_for(&self, id: AccountId) -> bool {
         self.postings().any(|posting| posting.account == id)
-            || self.early_votes().any(|vote| vote.accounts.contains(&id))
     }
 
     /// [`tallyport_protocol::Header::grant`].

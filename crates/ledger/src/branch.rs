@@ -1,8 +1,8 @@
 //! The state after blocks that are not final yet, and executing one more on top of them.
 
 use tallyport_protocol::{
-    AccountId, Decision, Digest, Header, Inputs, Request, RequestId, RequestKey, ShardId,
-    SignedRequest, Verified, leaders,
+    Decision, Digest, Header, Inputs, Request, RequestId, RequestKey, ShardId, SignedRequest,
+    Verified, leaders,
 };
 
 use crate::{
@@ -64,24 +64,11 @@ impl<'a> Branch<'a> {
         self.books.defers(&self.ledger.network, request, time_ms)
     }
 
-    /// Whether a fresh standing vote of `giver` covers these of its accounts.
-    pub fn is_covered(&self, giver: ShardId, accounts: &[AccountId]) -> bool {
-        self.books.is_covered(giver, accounts.iter().copied())
-    }
-
     /// The ids that this shard has voted for, and whose decision it has yet to record.
     pub fn undecided(&self) -> impl Iterator<Item = RequestKey> + use<'a> {
         let own = self.books.undecided.values().map(|undecided| undecided.key);
         let own = own.chain(self.books.closings.iter().map(Closing::key));
         own.chain(self.books.yeses().map(|promise| promise.key))
-    }
-
-    /// Whether a commit on this id may be held up on its way here, though it is not
-    /// [undecided](Self::undecided). Home can commit on an early vote, which names no id.
-    pub fn may_be_held_up(&self, key: RequestKey) -> bool {
-        let network = &self.ledger.network;
-        let stream = network.shard_of(key.submitter).map(|home| &self.books.streams[home.index()]);
-        stream.is_some_and(|stream| stream.has_overdue_early_votes(network.rules()))
     }
 
     /// The number of the next batch to be taken from `source`.
@@ -99,10 +86,9 @@ impl<'a> Branch<'a> {
         self.books.streams[receiver.index()].unacknowledged().start
     }
 
-    /// The digests of other homes' transfers on which a yes vote stands, early or not.
+    /// The digests of other homes' transfers on which a promise or a pledge stands.
     pub fn voted(&self) -> impl Iterator<Item = Digest> {
-        let promised = self.books.yeses().map(|promise| promise.request);
-        promised.chain(self.books.early_votes().map(|vote| vote.request))
+        self.books.yeses().map(|promise| promise.request)
     }
 
     /// Executes the next block. Any verified inputs will do: what is stale or out of turn has no

@@ -5,14 +5,12 @@
 //!
 //! Only new transfers are ever turned away, and that bounds the rest: each prepare causes one vote and
 //! one decision. If those could be turned away too, two full streams would wait for each other.
-//! Early votes, which anyone can provoke, have a small room of their own and never use the prepares'.
 
 use std::{mem, ops::Range, slice, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    Batch, Certified, Delivery, Message, Network, Notice, Rules, Slice, SliceProof, StreamHead,
-    merkle::Path,
+    Batch, Certified, Delivery, Message, Rules, Slice, SliceProof, StreamHead, merkle::Path,
 };
 
 use crate::{batch_queue::BatchQueue, commit::Outstanding};
@@ -25,9 +23,6 @@ const MAX_SILENCE_STEP_MS: u64 = 1_000;
 pub(crate) struct Stream {
     counts: Counts,
     unacknowledged: BatchQueue,
-    /// Early votes that are acknowledged and still bind. Between blocks there are none, unless the
-    /// acknowledgement has overtaken batches.
-    heard: Vec<Notice>,
     /// The credits among the unacknowledged batches and the one being filled.
     outstanding: Outstanding,
     /// The batch being filled, and its weight. Empty between blocks.
@@ -41,12 +36,8 @@ struct Counts {
     acknowledged: u64,
     /// Batches taken from it.
     received: u64,
-    /// The weight of unacknowledged messages but early votes, plus that of undecided prepares.
+    /// The weight of unacknowledged messages, plus that of undecided prepares.
     load: u64,
-    /// The weight of the early votes that bind.
-    early_load: u32,
-    /// The heard ones bind until this many batches have been taken.
-    bound_until: u64,
     /// For how long it has owed an acknowledgement and given none, or too few to keep up.
     silence_ms: u64,
     /// The net amount that our commits add to its accounts.
@@ -55,13 +46,6 @@ struct Counts {
     landed: i128,
     /// The net amount that its commits have added to ours, by its own count.
     collected: i128,
-}
-
-/// Whether the other shard has acknowledged an early vote.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Heard {
-    Already,
-    NotYet,
 }
 
 /// What is left of a shard's silence once it has acknowledged one batch, and still owes `owed`.
@@ -85,13 +69,7 @@ impl Stream {
             self.counts.landed = link.batch.paid;
             self.counts.silence_ms =
                 remaining_ms(self.counts.silence_ms, self.unacknowledged.batches().len());
-            let mut weight = link.weight;
-            for vote in link.batch.early_votes() {
-                weight -= vote.weight();
-                self.heard.push(vote.clone());
-                self.counts.bound_until = self.counts.bound_until.max(delivery.sent);
-            }
-            self.counts.load -= u64::from(weight);
+            self.counts.load -= u64::from(link.weight);
             link.batch.credits().for_each(|credit| self.outstanding.remove(credit));
         }
         let seen = self.counts.received.checked_sub(delivery.first);
@@ -103,44 +81,13 @@ impl Stream {
         fresh
     }
 
-    /// Lets go of the heard early votes, once every prepare that they can have been counted for has
-    /// been answered.
-    pub fn unbind(&mut self) {
-        if self.counts.received >= self.counts.bound_until {
-            self.counts.early_load -= self.heard.drain(..).map(|vote| vote.weight()).sum::<u32>();
-            self.counts.bound_until = 0;
-        }
-    }
-
-    /// The early votes of earlier blocks that bind, oldest first.
-    pub fn early_votes(&self) -> impl Iterator<Item = (&Notice, Heard)> {
-        let batches = (self.counts.early_load > 0).then(|| self.unacknowledged.batches());
-        let unheard = batches.into_iter().flatten().flat_map(|batch| batch.early_votes());
-        let heard = self.heard.iter().map(|vote| (vote, Heard::Already));
-        heard.chain(unheard.map(|vote| (vote, Heard::NotYet)))
-    }
-
-    /// Whether early votes bind while the other shard's word is held up.
-    pub fn has_overdue_early_votes(&self, rules: &Rules) -> bool {
-        !self.heard.is_empty() || (self.counts.early_load > 0 && self.is_quiet(rules))
-    }
-
-    /// The weight of further early votes that may be sent.
-    pub fn early_room(&self, network: &Network) -> u32 {
-        let room = Notice::stream_limit(network) - self.counts.early_load;
-        if self.is_available(network.rules()) { room } else { 0 }
-    }
-
     /// Queues a message that adds `net` to the other shard's accounts.
     pub fn send(&mut self, message: Message, net: i128) {
         let weight = message.weight();
         if self.open.1 + weight > Batch::MAX_WEIGHT {
             Self::flush(slice::from_mut(self));
         }
-        match message {
-            Message::EarlyVote(_) => self.counts.early_load += weight,
-            _ => self.counts.load += u64::from(weight),
-        }
+        self.counts.load += u64::from(weight);
         if let Message::Credit(credit) = &message {
             self.outstanding.add(credit);
         }
@@ -255,6 +202,6 @@ impl Stream {
     /// Commits to all of it.
     pub fn summary(&self) -> impl BorshSerialize {
         let chain = (self.unacknowledged.base(), self.unacknowledged.head());
-        (self.counts, &self.heard, &self.outstanding, chain)
+        (self.counts, &self.outstanding, chain)
     }
 }

@@ -6,8 +6,8 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
 
 use crate::{
-    Delivery, Digest, Domain, Header, Malformed, Network, Notice, ProofError, REPLICAS, Request,
-    ShardId, SignatureBatch, SignedRequest, SliceProof, TagKeys,
+    Delivery, Digest, Domain, Header, Malformed, Network, ProofError, REPLICAS, Request, ShardId,
+    SignatureBatch, SignedRequest, SliceProof, TagKeys,
 };
 
 const INPUTS: Domain = Domain::new("tallyport inputs");
@@ -23,8 +23,6 @@ pub struct Inputs {
     pub deliveries: Vec<Delivery>,
     /// Requests whose home is this shard.
     pub requests: Vec<SignedRequest>,
-    /// Word of transfers whose home is elsewhere. Any will do, up to [`Notice::block_limit`].
-    pub notices: Vec<Notice>,
     /// Requests that debit this shard from another home. Any will do, up to [`Self::preview_limit`]:
     /// the state machine checks their signatures.
     pub previews: Vec<SignedRequest>,
@@ -101,11 +99,6 @@ impl Inputs {
         self.deliveries.iter().map(Delivery::weight).sum()
     }
 
-    /// Whether it has any notice or preview.
-    pub fn has_advance_word(&self) -> bool {
-        !self.notices.is_empty() || !self.previews.is_empty()
-    }
-
     /// The work of a preview, in legs. Its signatures are checked one at a time.
     pub fn preview_cost(signed: &SignedRequest) -> u32 {
         let signatures = (signed.signatures.len() as u32).max(1);
@@ -161,12 +154,10 @@ impl Inputs {
         [for_slices, for_requests]: [Option<&TagKeys>; 2],
         rng: &mut impl CryptoRng,
     ) -> Result<Verified<&Self>, InvalidInputs> {
-        let Self { deliveries, requests, notices, previews, nonces, .. } = self;
+        let Self { deliveries, requests, previews, nonces, .. } = self;
         let limit = network.rules().block_weight;
         if self.request_weight() > limit
             || self.delivery_weight() > limit
-            || notices.iter().map(|notice| notice.weight()).sum::<u32>()
-                > Notice::block_limit(network)
             || previews.iter().map(Self::preview_cost).fold(0, u32::saturating_add)
                 > Self::preview_limit(network)
             || nonces.len() > REPLICAS

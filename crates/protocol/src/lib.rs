@@ -27,7 +27,6 @@ pub mod merkle;
 mod message;
 mod money;
 mod network;
-mod notice;
 mod opening;
 mod receipt;
 mod request;
@@ -60,7 +59,6 @@ pub use manifest::{Cooperative, Keyring, Manifest, Replica, Rules, Timing, Votin
 pub use message::{Message, Posting, Refusal, Side, Ticket};
 pub use money::{Amount, MAX_EXACT};
 pub use network::{ManifestError, Network};
-pub use notice::Notice;
 pub use opening::{Opening, OpeningBalances, OpeningError};
 pub use receipt::{Receipt, ReceiptError, ShardProof};
 pub use request::{

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
-    AccountId, Amount, Credit, Digest, Few, Notice, Reason, RequestKey, SignedRequest, StandingVote,
+    AccountId, Amount, Credit, Digest, Few, Reason, RequestKey, SignedRequest, StandingVote,
 };
 
 /// Home's number for one attempt to commit across shards. It is never used twice, and it ties a
@@ -76,8 +76,6 @@ pub enum Message {
     Commit(Ticket),
     /// Home has decided to abort.
     Abort(Ticket),
-    /// A shard votes yes on a notice, before home has asked.
-    EarlyVote(Notice),
     /// A shard votes yes on all credits to some of its accounts, until further notice.
     Standing(StandingVote),
     /// Home has taken the standing vote with this number, and relies on no earlier one.
@@ -105,7 +103,6 @@ impl Message {
         match self {
             Self::Prepare { postings, .. } => 1 + postings.len() as u32,
             Self::Vote { .. } | Self::Commit(_) | Self::Abort(_) => 1,
-            Self::EarlyVote(notice) => notice.weight(),
             Self::Standing(vote) => 1 + vote.cover.weight(),
             Self::Credit(credit) => 1 + credit.postings.len() as u32,
             Self::Draw { signed, .. } => 1 + signed.weight(),

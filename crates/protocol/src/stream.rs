@@ -11,8 +11,8 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
 
 use crate::{
-    Certified, Credit, Digest, Domain, Header, Message, Network, Notice, ProofError, QUORUM,
-    REPLICAS, ShardId, SignatureBatch, TagKeys, Tags, Vote,
+    Certified, Credit, Digest, Domain, Header, Message, Network, ProofError, QUORUM, REPLICAS,
+    ShardId, SignatureBatch, TagKeys, Tags, Vote,
     merkle::{self, Path},
 };
 
@@ -42,14 +42,6 @@ impl Batch {
     /// The digest of each batch.
     pub fn digests<'a>(batches: impl Iterator<Item = &'a Self>) -> Vec<Digest> {
         BATCH.hash_each(batches)
-    }
-
-    /// The early votes among its messages.
-    pub fn early_votes(&self) -> impl Iterator<Item = &Notice> {
-        self.messages.iter().filter_map(|message| match message {
-            Message::EarlyVote(vote) => Some(vote),
-            _ => None,
-        })
     }
 
     /// The commits on standing votes among its messages.

@@ -140,8 +140,8 @@ mod tests {
     use rand::{SeedableRng, rngs::StdRng};
     use tallyport_ledger::Ledger;
     use tallyport_protocol::{
-        AccountId, Amount, Certificate, CooperativeId, Digest, Inputs, Manifest, Message, Notice,
-        Opening, Rules, Verified,
+        AccountId, Action, Amount, Certificate, CooperativeId, Digest, Inputs, Leg, Manifest,
+        Message, Opening, Request, RequestId, Rules, SignedRequest, Transfer, Verified,
     };
 
     use super::*;
@@ -157,6 +157,20 @@ mod tests {
         (ledgers, Certificate { signers: 31, signatures })
     }
 
+    /// An unsigned payment from one of the two cooperatives to the other.
+    fn payment(payer: u32) -> SignedRequest {
+        let leg = |of| vec![Leg { account: AccountId::new(of, 0), amount: Amount(1) }].into();
+        let (debits, credits) = (leg(payer), leg(1 - payer));
+        let transfer = Transfer { debits, credits, reference: String::new(), full_vote: false };
+        let request = Request::new(
+            CooperativeId(payer),
+            RequestId([0; 16]),
+            1_000,
+            Action::Transfer(transfer),
+        );
+        SignedRequest { request, signatures: Default::default(), tags: None }
+    }
+
     #[test]
     fn a_bare_acknowledgement_is_taken_though_its_source_has_missed_ours() {
         let (mut ledgers, certificate) = two_shards();
@@ -165,11 +179,9 @@ mod tests {
             let slices =
                 [0, 1].map(|to| ledgers[1 - to].slice(ShardId(to as u16), u32::MAX, &certificate));
             for ((me, ledger), slice) in (0..).zip(&mut ledgers).zip(slices) {
-                let (submitter, accounts) =
-                    (CooperativeId(1 - me), vec![AccountId::new(me, 0)].into());
                 let mut inputs = Inputs::default();
                 match view {
-                    1 => inputs.notices.push(Notice { submitter, request: Digest::ZERO, accounts }),
+                    1 => inputs.requests.push(payment(me)),
                     _ => inputs.deliveries.push(slice.delivery),
                 }
                 ledger.finalize(ledger.settled().execute(
@@ -201,10 +213,7 @@ mod tests {
         let slice = |weights: &[u32]| {
             let mut slice = source.slice(ShardId(0), 0, &certificate);
             for &weight in weights {
-                let accounts = vec![AccountId::new(1, 0); weight as usize].into();
-                let vote =
-                    Notice { submitter: CooperativeId(0), request: Digest([0; 32]), accounts };
-                let messages = vec![Message::EarlyVote(vote)];
+                let messages = vec![Message::Heartbeat; 1 + weight as usize];
                 slice.delivery.batches.push(Arc::new(Batch { messages, paid: 0 }));
             }
             slice

@@ -14,7 +14,7 @@
 //! | Modules | Are about |
 //! |---|---|
 //! | `node`, `parts`, `process`, `messages` | The one loop, what it is given, and what replicas say |
-//! | `pool`, `notices`, `inbox` | Inputs that wait for a block |
+//! | `pool`, `previews`, `inbox` | Inputs that wait for a block |
 //! | `rehearsal`, `chain`, `unvouched` | Executing and keeping blocks |
 //! | `consensus` | Proposing them, and voting on them |
 //! | `pacemaker` | When to propose, and when to give up |
@@ -36,10 +36,10 @@ pub mod messages;
 #[expect(clippy::disallowed_methods, reason = "only a real process has a monitor")]
 mod monitor;
 mod node;
-mod notices;
 mod pacemaker;
 mod parts;
 mod pool;
+mod previews;
 #[expect(clippy::disallowed_methods, reason = "this plugs the real world in")]
 mod process;
 mod recovery;

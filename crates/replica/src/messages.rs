@@ -1,4 +1,4 @@
-//! What replicas say to each other. Only slices, notices and relayed proofs may come from another shard.
+//! What replicas say to each other. Only slices, previews and relayed proofs may come from another shard.
 
 use std::{sync::Arc, time::Duration};
 
@@ -19,7 +19,6 @@ use tallyport_protocol::{
 
 use crate::Plan;
 pub use crate::consensus::engine::{read_vote, write_vote};
-pub use crate::notices::Word;
 
 /// One of the consensus engine's three conversations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -86,8 +85,8 @@ pub enum PeerMessage {
     Clock(u64),
     /// How many milliseconds the sender would add to the interval between blocks.
     Pressure(u16),
-    /// Word of new transfers, from their home or passed on within the receiving shard.
-    Notices(Vec<Word>),
+    /// Requests that debit the receiving shard, from their home or passed on within the receiving shard.
+    Previews(Vec<SignedRequest>),
     /// From a relay in another shard: the proofs that it wants, in place of what it wanted before.
     Subscribe(Subscription),
     /// Some of those proofs.

@@ -35,9 +35,9 @@ use crate::{
     courier::{Courier, SLICE_BYTES},
     inbox::Inbox,
     messages::{Channel, PeerMessage, Post, read_vote},
-    notices,
     pacemaker::{Bench, Clocks, Pace, Timeouts},
     pool::Pool,
+    previews,
     recovery::{self, Recovered},
     rehearsal::Rehearsals,
     relay::proofs::{Collector, Subscribers},
@@ -98,8 +98,8 @@ pub(crate) struct Node {
     pub timeouts: Timeouts,
     pub watch: Watch,
     pub pool: Pool,
-    pub notices: notices::Incoming,
-    pub outgoing_notices: notices::Outgoing,
+    pub previews: previews::Incoming,
+    pub outgoing_previews: previews::Outgoing,
     pub inbox: Inbox,
     /// The nonce of each peer that waits to rejoin.
     pub nonces: [Option<Nonce>; REPLICAS],
@@ -185,8 +185,8 @@ impl Node {
             timeouts: Timeouts::default(),
             watch: Watch::default(),
             pool: Pool::new(network.clone(), me.shard, limits.queue_weight),
-            notices: Default::default(),
-            outgoing_notices: Default::default(),
+            previews: Default::default(),
+            outgoing_previews: Default::default(),
             inbox: Inbox::default(),
             nonces: [None; REPLICAS],
             courier: Courier::new(&network, me),
@@ -358,7 +358,7 @@ impl Node {
     fn on_outsider(&mut self, sender: ReplicaId, message: PeerMessage, frame_bytes: usize) {
         match message {
             PeerMessage::Slice(slice) => self.on_slice(sender, slice, frame_bytes),
-            PeerMessage::Notices(notices) => self.on_notices(sender, notices),
+            PeerMessage::Previews(previews) => self.on_previews(sender, previews),
             PeerMessage::Subscribe(subscription) => self.on_subscription(sender, subscription),
             PeerMessage::Proofs(blocks) => {
                 self.collector.received(sender, blocks, self.clock.elapsed(), &mut self.rng);
@@ -431,7 +431,9 @@ impl Node {
             PeerMessage::Clock(unix_ms) => {
                 self.clocks.heard(peer, unix_ms, now, self.network.timing())
             }
-            PeerMessage::Notices(notices) => self.on_notices(self.me.shard.replica(peer), notices),
+            PeerMessage::Previews(previews) => {
+                self.on_previews(self.me.shard.replica(peer), previews)
+            }
             PeerMessage::Slice(slice) => {
                 self.on_slice(self.me.shard.replica(peer), slice, frame_bytes)
             }
@@ -456,7 +458,7 @@ impl Node {
             self.fetch(missing),
             self.chase_certificates(now),
             self.watch_view(now),
-            self.send_notices(now),
+            self.send_previews(now),
             self.collect_proofs(now),
         ];
         // Blocks wake a replica that votes often enough, and each wake-up costs more than a tick.
@@ -483,7 +485,7 @@ impl Node {
         self.answer_probes();
         self.tend_download(now);
         self.exports.expire(now);
-        self.notices.expire(now);
+        self.previews.expire(now);
         self.checkpoint_if_due();
         let work = self.shipper.tick(now);
         self.back_up(work);

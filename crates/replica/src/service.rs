@@ -164,7 +164,7 @@ impl Node {
         let (proposers, now) = (self.better_proposers(), self.clock.elapsed());
         let now_ms = self.clock.unix_ms();
         let (mut passed_on, mut old, mut busy) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut wasted, is_second) = (requests.len(), self.next_proposers()[1] == self.me.index);
+        let mut wasted = requests.len();
         for signed in requests {
             let key = signed.request.key;
             // What must queue gains nothing by being with the next proposer too, unless it is older
@@ -173,7 +173,7 @@ impl Node {
                 key.id.time_ms() + OVERDUE_MS < now_ms || !self.pool.has_backlog(key.submitter);
             let copy = (proposers.is_some() && is_urgent).then(|| signed.clone());
             match self.admission(&signed) {
-                Some(Admission::Fresh) => match self.enqueue(signed, is_second, now) {
+                Some(Admission::Fresh) => match self.enqueue(signed, now) {
                     Arrival::New => {
                         wasted -= 1;
                         passed_on.extend(copy);
@@ -203,11 +203,11 @@ impl Node {
         old
     }
 
-    /// Puts a client's request in the pool. The other shards hear of it if it is new and need not queue.
-    fn enqueue(&mut self, signed: SignedRequest, is_second: bool, now: Duration) -> Arrival {
+    /// Puts a client's request in the pool. It is previewed if it is new and need not queue.
+    fn enqueue(&mut self, signed: SignedRequest, now: Duration) -> Arrival {
         let key = signed.request.key;
         if !self.pool.has(key) && !self.pool.has_backlog(key.submitter) {
-            self.give_notice(&signed, is_second);
+            self.preview(&signed);
         }
         self.pool.insert(None, signed, now)
     }

@@ -62,7 +62,6 @@ pub(crate) fn footprint(inputs: &Inputs, proofs: &[SliceProof], frame_bytes: usi
     frame_bytes
         + size_of_val(proofs)
         + size_of_val(&inputs.requests[..])
-        + size_of_val(&inputs.notices[..])
         + size_of_val(&inputs.previews[..])
         + size_of_val(&inputs.deliveries[..])
         + batches.map(|batch| size_of::<Batch>() + size_of_val(&batch.messages[..])).sum::<usize>()

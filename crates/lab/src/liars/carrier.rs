@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use tallyport_protocol::{
-    Batch, DecisionProof, Digest, Finality, Message, ReplicaId, Signature, SignedRequest, Slice,
+    Batch, DecisionProof, Finality, Message, ReplicaId, Signature, SignedRequest, Slice,
     StreamHead, Ticket,
 };
-use tallyport_replica::messages::{PeerMessage, Word};
+use tallyport_replica::messages::PeerMessage;
 
 use super::{Liar, Lie};
 
@@ -15,7 +15,7 @@ use super::{Liar, Lie};
 const INVENTED_COMMITS: u64 = 64;
 
 /// Well formed, and nobody's.
-const SPOILED: Signature = Signature([1; 64]);
+pub(super) const SPOILED: Signature = Signature([1; 64]);
 
 impl Liar {
     /// A forgery goes to the whole receiving shard, and claims more than any true slice can, so
@@ -62,17 +62,12 @@ impl Liar {
     }
 
     /// Sends spoiled copies of its previews to the whole receiving shard, in place of the true ones.
-    pub(super) fn send_word(&mut self, to: ReplicaId, mut words: Vec<Word>) {
-        let has_previews = words.iter().any(|word| matches!(word, Word::Preview(_)));
-        if !has_previews || !self.tells(Lie::SpoilRequests) {
-            return self.send(to, &PeerMessage::Notices(words));
+    pub(super) fn send_previews(&mut self, to: ReplicaId, mut previews: Vec<SignedRequest>) {
+        if !self.tells(Lie::SpoilRequests) {
+            return self.send(to, &PeerMessage::Previews(previews));
         }
-        for word in &mut words {
-            if let Word::Preview(signed) = word {
-                signed.signatures.fill(SPOILED);
-            }
-        }
-        let (me, spoiled) = (self.me, PeerMessage::Notices(words));
+        previews.iter_mut().for_each(|preview| preview.signatures.fill(SPOILED));
+        let (me, spoiled) = (self.me, PeerMessage::Previews(previews));
         to.shard.replicas().filter(|&id| id != me).for_each(|id| self.send(id, &spoiled));
     }
 
@@ -126,7 +121,6 @@ fn reverse(message: &mut Message) {
         Message::Vote { refusal, .. } => *refusal = None,
         Message::Commit(ticket) => *message = Message::Abort(*ticket),
         Message::Abort(ticket) => *message = Message::Commit(*ticket),
-        Message::EarlyVote(notice) => notice.request = Digest::ZERO,
         Message::Standing(vote) => vote.window = u32::MAX,
         Message::Heeded(number) => *number += 1,
         Message::Credit(credit) => credit.postings.iter_mut().for_each(|p| p.amount.0 ^= 1),

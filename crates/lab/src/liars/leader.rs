@@ -11,12 +11,12 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use tallyport_protocol::{
-    AccountId, Block, CooperativeId, Digest, Header, Inputs, Notice, REPLICAS, ReplicaId, ShardId,
-    SliceProof,
+    AccountId, Action, Amount, Block, CooperativeId, Digest, Header, Inputs, Leg, MAX_LIFETIME_MS,
+    REPLICAS, ReplicaId, Request, RequestId, ShardId, SignedRequest, SliceProof, Transfer,
 };
 use tallyport_replica::{Plan, Proposer, messages::PeerMessage};
 
-use super::{Liar, Lie, remember, tagger::spoil};
+use super::{Liar, Lie, carrier::SPOILED, remember, tagger::spoil};
 
 const LIES: &[Lie] = &[
     Lie::Equivocate,
@@ -28,7 +28,7 @@ const LIES: &[Lie] = &[
     Lie::EmptyBlocks,
     Lie::CensorCooperative,
     Lie::CensorStream,
-    Lie::JunkNotices,
+    Lie::JunkPreviews,
     Lie::TimeForward,
     Lie::TimeLeap,
     Lie::TimeBack,
@@ -159,7 +159,9 @@ impl Liar {
                 plan.inputs.deliveries.retain(|delivery| delivery.source != victim);
                 plan.proofs.retain(|proof| proof.certified.header.shard != victim);
             }
-            Lie::JunkNotices => plan.inputs.notices = self.junk_notices().unwrap_or_default(),
+            Lie::JunkPreviews => {
+                plan.inputs.previews = self.junk_previews(plan.time_ms).unwrap_or_default()
+            }
             Lie::TimeForward => {
                 plan.time_ms += u64::from(self.network.timing().clock_tolerance_ms);
             }
@@ -167,15 +169,23 @@ impl Liar {
             _ => {}
         }
         size(&plan.inputs) < before
-            || matches!(lie, Lie::Dawdle | Lie::JunkNotices | Lie::TimeForward | Lie::TimeBack)
+            || matches!(lie, Lie::Dawdle | Lie::JunkPreviews | Lie::TimeForward | Lie::TimeBack)
     }
 
-    /// As many as a block may hold. They name an account that exists, so they are voted on.
-    fn junk_notices(&self) -> Option<Vec<Notice>> {
+    /// As many as a block may hold. Only their signatures are wrong, so every replica checks those.
+    fn junk_previews(&self, time_ms: u64) -> Option<Vec<SignedRequest>> {
         let submitter = *self.network.residents(self.censored_shard()).first()?;
-        let payee = AccountId { cooperative: self.censored_cooperative()?, member: 0 };
-        let junk = Notice { submitter, request: Digest::ZERO, accounts: vec![payee].into() };
-        let count = Notice::block_limit(&self.network) / junk.weight();
+        let leg = |of, member, amount| Leg {
+            account: AccountId { cooperative: of, member },
+            amount: Amount(amount),
+        };
+        let debits = vec![leg(submitter, 0, 1), leg(self.censored_cooperative()?, 0, 1)].into();
+        let credits = vec![leg(submitter, 1, 2)].into();
+        let transfer = Transfer { debits, credits, reference: String::new(), full_vote: false };
+        let id = RequestId((u128::from(time_ms) << 80).to_be_bytes());
+        let request = Request::new(submitter, id, MAX_LIFETIME_MS, Action::Transfer(transfer));
+        let junk = SignedRequest { request, signatures: vec![SPOILED; 2].into(), tags: None };
+        let count = Inputs::preview_limit(&self.network) / Inputs::preview_cost(&junk);
         Some(vec![junk; count as usize])
     }
 

@@ -31,8 +31,8 @@ pub enum Lie {
     CensorCooperative,
     /// Leaves one shard's stream out of its blocks.
     CensorStream,
-    /// Fills its blocks with notices of transfers that do not exist, all from one shard.
-    JunkNotices,
+    /// Fills its blocks with previews that nobody has signed, all from one shard.
+    JunkPreviews,
     /// Dates its blocks as far ahead as voters allow.
     TimeForward,
     /// Dates its blocks an hour ahead, or at the end of time.

@@ -281,7 +281,7 @@ impl Liar {
                 self.send(to, &PeerMessage::Tags(view, tags));
             }
             PeerMessage::Slice(slice) => self.send_slice(to, slice),
-            PeerMessage::Notices(words) => self.send_word(to, words),
+            PeerMessage::Previews(previews) => self.send_previews(to, previews),
             PeerMessage::Requests(requests) => self.pass_on(to, requests),
             PeerMessage::Proofs(mut blocks) => {
                 blocks.retain_mut(|block| self.mishandle(&mut block.finality, &mut block.proofs));

@@ -23,7 +23,6 @@ use tallyport_protocol::{
 use super::{
     findings::{Findings, RarePath},
     hosts::Host,
-    junk::is_junk,
     scenario::{AMPLE, Scenario},
     time::Time,
 };
@@ -215,19 +214,15 @@ impl Chains {
 
     /// Whether no shard has an undecided transfer, and so no hold, and every stream is empty.
     pub fn is_quiet(&self) -> bool {
-        self.is_quiet_but_for_junk(&self.stream_ends())
+        self.is_quiet_but_for_heartbeats(&self.stream_ends())
     }
 
-    /// The same, except for heartbeats and votes on junk that were sent after the streams had these
+    /// The same, except for heartbeats that were sent after the streams had these
     /// [`ends`](Self::stream_ends).
-    pub fn is_quiet_but_for_junk(&self, ends: &[u64]) -> bool {
-        let is_junk = |m: &Message| match m {
-            Message::EarlyVote(vote) => is_junk(vote),
-            other => *other == Message::Heartbeat,
-        };
+    pub fn is_quiet_but_for_heartbeats(&self, ends: &[u64]) -> bool {
         let is_drained = |((ledger, receiver), &end): ((&Ledger, ShardId), &u64)| {
             ledger.unacknowledged(receiver).start >= end
-                && ledger.unacknowledged_messages(receiver).all(is_junk)
+                && ledger.unacknowledged_messages(receiver).all(|it| *it == Message::Heartbeat)
         };
         self.positions.iter().all(|position| position.undecided == 0)
             && self.streams().zip(ends).all(is_drained)

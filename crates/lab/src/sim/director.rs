@@ -193,14 +193,15 @@ impl<'a> Director<'a> {
         retries.map(|retry| trace.push(retry).expect("it is the latest")).collect()
     }
 
-    /// All that matters must get through in spite of any junk. Then the junk stops, and the streams
-    /// must empty. One deadline is for both.
+    /// All that has been sent must get through. Then the streams must empty, even of heartbeats.
+    /// One deadline is for both.
     async fn await_quiet(&self) {
-        let World { time, watch, junk, .. } = self.world;
+        let World { time, watch, .. } = self.world;
         let (ends, deadline) = (watch.lock().chains.stream_ends(), time.now() + PROMISE);
         let stuck = |is_quiet: bool| (!is_quiet).then(|| "a hold or a stream is stuck".to_owned());
-        self.expect(deadline, || stuck(watch.lock().chains.is_quiet_but_for_junk(&ends))).await;
-        junk.shut_during(self.expect(deadline, || stuck(watch.lock().chains.is_quiet()))).await;
+        self.expect(deadline, || stuck(watch.lock().chains.is_quiet_but_for_heartbeats(&ends)))
+            .await;
+        self.expect(deadline, || stuck(watch.lock().chains.is_quiet())).await;
     }
 
     async fn await_feeds(&self) {

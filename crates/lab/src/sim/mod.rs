@@ -29,7 +29,6 @@ mod findings;
 mod gateways;
 mod hosts;
 mod inquest;
-mod junk;
 pub mod overload;
 mod quorums;
 mod readers;

@@ -184,9 +184,8 @@ impl<'a> Replica<'a> {
             // Colluders keep time together, and know the true date whatever they say of it.
             parts.clock = Arc::new(self.world.time.clock(scenario.auditor_host(), 100));
         }
-        let (mut parts, listening) =
+        let (parts, listening) =
             corrupt(parts, key, lies.clone(), plot.unwrap_or_default(), scenario.conspiracy);
-        parts.proposer = self.world.junk.fit(parts.proposer);
         let listening = listening.map(|()| Error::Stopped("liar's shell"));
         select(serve(parts).boxed(), listening.boxed()).map(|e| e.factor_first().0).boxed()
     }

@@ -13,7 +13,6 @@ use tracing::{Instrument, Span};
 use super::{
     findings::Findings,
     hosts::Host,
-    junk::Valve,
     quorums::Quorums,
     scenario::Scenario,
     time::Time,
@@ -28,7 +27,6 @@ pub struct World {
     pub wire: Wire,
     pub watch: Arc<Mutex<Watch>>,
     pub findings: Findings,
-    pub junk: Valve,
     /// The store of every replica, in a seed where they share one.
     pub shared_store: MemoryStore,
     rng: Mutex<ChaCha8Rng>,
@@ -60,7 +58,6 @@ impl World {
         Self {
             wire: Wire::start(&time, scenario.latency.clone(), swift, weather, wire_rng, tap),
             watch,
-            junk: Valve::default(),
             shared_store: MemoryStore::default(),
             rng: Mutex::new(rng),
             scenario,

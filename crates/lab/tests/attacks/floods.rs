@@ -12,8 +12,8 @@ use rand::{Rng, RngExt};
 use tallyport_client::{Client, Config};
 use tallyport_net::{Credentials, Event, Links, Peer, tcp};
 use tallyport_protocol::{
-    AccountId, Action, CooperativeId, Network, Outcome, Request, RequestId, SecretKey, Signature,
-    SignedRequest, decode, encode,
+    AccountId, Action, Amount, CooperativeId, Leg, Network, Outcome, Request, RequestId, SecretKey,
+    Signature, SignedRequest, decode, encode,
     wire::{MAX_ITEMS, ToClient, ToReplica},
 };
 use tokio::{
@@ -45,7 +45,7 @@ enum Flood {
     Retries,
     Reads,
     BadSignatures,
-    Notices,
+    Previews,
 }
 
 /// What the flooder sent, and what it was told.
@@ -82,12 +82,24 @@ impl Flood {
                 };
                 transfers(now_ms).into_iter().map(spoil).collect()
             }
-            // Home gives notice of a request before it has checked the signature.
-            Self::Notices => {
+            // Home previews a request before it has checked the signature.
+            Self::Previews => {
                 let junk = |_| {
-                    let payee = AccountId::new(3, member());
-                    let signed = sign(now_ms, payment(AccountId::new(0, member()), [payee]));
-                    SignedRequest { signatures: vec![Signature([1; 64])].into(), ..signed }
+                    let mut request = sign(
+                        now_ms,
+                        payment(AccountId::new(0, member()), [1, 2].map(|m| AccountId::new(2, m))),
+                    )
+                    .request;
+                    let Action::Transfer(transfer) = &mut request.action else { unreachable!() };
+                    transfer.debits[0].amount = Amount(1);
+                    transfer
+                        .debits
+                        .push(Leg { account: AccountId::new(3, member()), amount: Amount(1) });
+                    SignedRequest {
+                        request,
+                        signatures: vec![Signature([1; 64]); 2].into(),
+                        tags: None,
+                    }
                 };
                 (0..MAX_ITEMS).map(junk).collect()
             }
@@ -217,8 +229,8 @@ async fn attack_22_a_cooperative_floods_retries() {
 }
 
 #[tokio::test]
-async fn attack_22_a_cooperative_floods_another_shard_with_notices() {
-    let toll = withstand(Flood::Notices).await;
+async fn attack_22_a_cooperative_floods_another_shard_with_previews() {
+    let toll = withstand(Flood::Previews).await;
     assert!(toll.volleys > 10, "{toll:?}");
 }
 

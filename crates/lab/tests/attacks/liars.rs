@@ -122,8 +122,8 @@ async fn attack_16_garbage_stops_no_replica_and_no_client() {
 }
 
 #[tokio::test]
-async fn attack_17_leaders_fill_their_blocks_with_junk_notices() {
-    withstand(&[Lie::JunkNotices]).await;
+async fn attack_17_leaders_fill_their_blocks_with_junk_previews() {
+    withstand(&[Lie::JunkPreviews]).await;
 }
 
 #[tokio::test]

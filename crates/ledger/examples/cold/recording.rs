@@ -8,8 +8,8 @@ use rand_distr::Zipf;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     AccountId, Action, Amount, Certificate, Inputs, Keyring, Leg, MAX_LIFETIME_MS, Manifest,
-    Network, Notice, Opening, QUORUM, REPLICAS, ReplicaId, Request, RequestId, Rules, ShardId,
-    Signature, SignedRequest, Slice, TagKeys, Tagger, Transfer, Verified, encode,
+    Network, Opening, QUORUM, REPLICAS, ReplicaId, Request, RequestId, Rules, ShardId, Signature,
+    SignedRequest, Slice, TagKeys, Tagger, Transfer, Verified, encode,
 };
 
 pub const BLOCK_MS: u64 = 50;
@@ -102,7 +102,7 @@ fn transfer(network: &Network, time_ms: u64, rng: &mut ChaCha8Rng) -> Request {
     Request::new(submitter, id, MAX_LIFETIME_MS, Action::Transfer(transfer))
 }
 
-/// Each shard's requests and notices, given each cooperative's tagger.
+/// Each shard's requests, given each cooperative's tagger.
 fn submit(
     network: &Network,
     taggers: &[Tagger],
@@ -111,9 +111,6 @@ fn submit(
     let mut inputs = vec![Inputs::default(); network.shards().len()];
     for request in requests {
         let (home, digest) = (request.check(network).unwrap(), request.digest(network));
-        for (shard, notice) in Notice::all(network, &request) {
-            inputs[shard.index()].notices.push(notice);
-        }
         let tags = Some(taggers[request.key.submitter.0 as usize].tag(&digest));
         let signatures = vec![UNSIGNED];
         inputs[home.index()].requests.push(SignedRequest {

@@ -8,11 +8,7 @@ use tallyport_protocol::{
     SignedRequest, Ticket, Transfer,
 };
 
-use super::{
-    Execution,
-    early::{self, Taken},
-    outcome_of,
-};
+use super::{Execution, outcome_of};
 
 /// A transfer whose home is this shard, and whose votes are not all in.
 #[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
@@ -171,28 +167,6 @@ impl Execution<'_> {
         if undecided.awaited().next().is_none() && !self.ask(ticket) {
             self.decide(ticket, Ok(()));
         }
-    }
-
-    /// Counts each early vote that names an undecided transfer, from ticket `first` on, and exactly
-    /// its accounts on the vote's shard.
-    ///
-    /// The undecided are walked, and not indexed by digest, because every block copies the books.
-    pub(super) fn count_early(&mut self, taken: &Taken<'_>, first: Ticket) {
-        if taken.is_empty() {
-            return;
-        }
-        let mut yeses = Vec::new();
-        for (&ticket, undecided) in self.books.undecided.iter().skip_while(|(t, _)| **t < first) {
-            for (shard, vote) in taken.on(undecided.request) {
-                let sender = undecided.participants.iter().find(|each| each.shard == shard);
-                if sender.is_some_and(|sender| {
-                    early::payees(&sender.postings).as_ref() == Some(&vote.accounts)
-                }) {
-                    yeses.push((shard, ticket));
-                }
-            }
-        }
-        yeses.into_iter().for_each(|(shard, ticket)| self.count(shard, ticket, None));
     }
 
     /// Gives up on late votes.

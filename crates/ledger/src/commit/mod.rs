@@ -29,7 +29,6 @@
 //! | `pledge.rs` | A short cut: a participant that is debited may hold and vote before it is asked |
 //! | `standing/` | The usual way: a shard votes in advance on credits, and home only tells it |
 //! | `account_changes.rs` | Why no freeze or close can take back a yes |
-//! | `early.rs` | A short cut: a participant that is only credited may vote before it is asked |
 //!
 //! `room.rs` is back-pressure and `prefetch.rs` is speed. Neither bears on the invariants.
 //!
@@ -40,7 +39,6 @@
 //! - **Backed.** An account's `held` is the sum of its undecided debits, and at most its balance.
 //! - **Able.** A yes vote can always be applied: its debits are held, and an account that is owed a
 //!   credit cannot close.
-//! - **Bound.** If home counts an early vote, its prepare will find that vote, and become a promise.
 //! - **Covered.** Home commits on a standing vote only while that vote binds its giver, and an
 //!   account that a vote binds cannot close.
 //! - **Consented.** A shard debits an account only for a request that its owner signed, and once.
@@ -49,7 +47,6 @@
 
 mod account_changes;
 mod consent;
-mod early;
 mod holds;
 mod home;
 mod participant;
@@ -59,8 +56,8 @@ mod room;
 mod standing;
 
 use tallyport_protocol::{
-    Action, Decision, Delivery, Digest, Inputs, Message, Network, Notice, Outcome, Posting, Reason,
-    Refusal, Request, RequestKey, ShardId, SignedRequest, Ticket,
+    Action, Decision, Delivery, Digest, Inputs, Message, Network, Outcome, Posting, Reason,
+    Refusal, Request, RequestKey, ShardId, SignedRequest,
 };
 
 pub(crate) use self::{
@@ -70,11 +67,7 @@ pub(crate) use self::{
     participant::Promise,
     standing::{Outstanding, Standing},
 };
-use self::{
-    early::{Given, Taken},
-    home::Started,
-    pledge::Uncounted,
-};
+use self::{home::Started, pledge::Uncounted};
 use crate::{Admission, accounts::Workspace, books::Books, entries::Daybook, ids, stream::Stream};
 
 /// One block being executed.
@@ -113,30 +106,20 @@ impl Execution<'_> {
 
         // Deliveries come first, so that a vote which has arrived is not called late, and money
         // which has been released is there for the block's requests.
-        let (mut early, mut pledges) = (Vec::new(), Uncounted::new());
-        inputs
-            .deliveries
-            .iter()
-            .for_each(|delivery| self.deliver(delivery, &mut early, &mut pledges));
-        let early = Taken::new(early);
-        self.count_early(&early, Ticket::default());
+        let mut pledges = Uncounted::new();
+        inputs.deliveries.iter().for_each(|delivery| self.deliver(delivery, &mut pledges));
         self.count_pledges(&mut pledges);
         self.abort_overdue();
         self.resume_closings();
 
-        // An early vote or a pledge also counts for a transfer that starts in this same block.
-        let first_new = self.books.unused_ticket();
+        // A pledge also counts for a transfer that starts in this same block.
         let requests = inputs.requests.iter().map(|signed| &signed.request);
         let digests = Request::digests(self.network, requests);
         inputs.requests.iter().zip(digests).for_each(|(signed, digest)| self.admit(signed, digest));
-        self.count_early(&early, first_new);
         self.count_pledges(&mut pledges);
         self.release_pledges(pledges);
         inputs.previews.iter().for_each(|signed| self.pledge(signed));
 
-        // Notices come last, so that every early vote is in a closed batch by the time that a
-        // prepare or a close looks for it.
-        inputs.notices.iter().for_each(|notice| self.vote_early(notice));
         if rules.standing_vote_ms > 0 {
             self.give_standing_votes();
             self.tend_leases();
@@ -148,16 +131,10 @@ impl Execution<'_> {
         }
     }
 
-    /// Acts on a delivery's messages, but for early votes and pledges, which it collects.
-    fn deliver<'d>(
-        &mut self,
-        delivery: &'d Delivery,
-        early: &mut Vec<(ShardId, &'d Notice)>,
-        pledges: &mut Uncounted,
-    ) {
+    /// Acts on a delivery's messages, but for pledges, which it collects.
+    fn deliver(&mut self, delivery: &Delivery, pledges: &mut Uncounted) {
         let source = delivery.source;
         let batches = self.books.streams[source.index()].receive(delivery);
-        let given = Given::on(&self.books.streams[source.index()]);
         self.renew_lease(source);
         for message in batches.iter().flat_map(|batch| &batch.messages) {
             if matches!(
@@ -170,7 +147,7 @@ impl Execution<'_> {
                 Message::Prepare { ticket, key, request, shards, ref postings, ref reference } => {
                     let (postings, reference) = (postings.clone(), reference.clone());
                     let promise = Promise { key, request, shards, postings, reference };
-                    self.vote(source, ticket, promise, &given);
+                    self.vote(source, ticket, promise);
                 }
                 Message::Draw { ticket, ref signed } => self.vote_on_draw(source, ticket, signed),
                 Message::Pledge(request) => _ = pledges.insert((request, source)),
@@ -178,14 +155,12 @@ impl Execution<'_> {
                 Message::Vote { ticket, refusal } => self.count(source, ticket, refusal),
                 Message::Commit(ticket) => self.obey_commit(source, ticket),
                 Message::Abort(ticket) => self.obey_abort(source, ticket),
-                Message::EarlyVote(ref vote) => early.push((source, vote)),
                 Message::Standing(ref vote) => self.heed(source, vote),
                 Message::Heeded(number) => self.books.standing.heeded(source, number),
                 Message::Credit(ref credit) => self.obey_credit(source, credit),
                 Message::Heartbeat => {}
             }
         }
-        self.books.streams[source.index()].unbind();
     }
 
     /// Uses up the request's id, and starts on it. Any other id has no effect and gets no decision:

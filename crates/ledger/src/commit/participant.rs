@@ -12,9 +12,7 @@ use tallyport_protocol::{
 use super::{
     Execution,
     consent::{Claim, Seen},
-    early::Given,
 };
-use crate::stream::Heard;
 
 /// A yes vote that waits for home's decision.
 #[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
@@ -65,25 +63,16 @@ impl Execution<'_> {
         self.send(home, Message::Vote { ticket, refusal });
     }
 
-    /// Answers a prepare, and stands by any early vote on it.
-    ///
-    /// An early vote that had not reached home when it sent this prepare will find the transfer
-    /// started, so no second vote is needed. One that had reached home may have come before the
-    /// request, and been dropped, so the vote is sent again.
-    pub(super) fn vote(&mut self, home: ShardId, ticket: Ticket, promise: Promise, given: &Given) {
-        let early = given.covering(promise.request, &promise.postings);
-        let debit = promise.postings.iter().find(|posting| posting.side == Side::Debit);
-        let refusal = match (debit, early) {
-            (Some(debit), _) => no_consent(debit.leg),
-            (None, Some(_)) => None,
-            (None, None) => self.accounts.check(&promise.postings).err(),
+    /// Answers a prepare, which may only credit.
+    pub(super) fn vote(&mut self, home: ShardId, ticket: Ticket, promise: Promise) {
+        let refusal = match promise.postings.iter().find(|posting| posting.side == Side::Debit) {
+            Some(debit) => no_consent(debit.leg),
+            None => self.accounts.check(&promise.postings).err(),
         };
         if refusal.is_none() {
             self.books.promises.insert((home, ticket), promise);
         }
-        if early != Some(Heard::NotYet) {
-            self.send(home, Message::Vote { ticket, refusal });
-        }
+        self.send(home, Message::Vote { ticket, refusal });
     }
 
     /// Applies a transfer, and records that for the receipt.

@@ -14,8 +14,7 @@ impl Execution<'_> {
             messages.filter_map(|message| self.postings(delivery.source, message)).flatten()
         });
         let requested = transfers.flat_map(Transfer::legs).map(|leg| leg.account);
-        let noticed = inputs.notices.iter().flat_map(|notice| &notice.accounts).copied();
-        self.accounts.prefetch(requested.chain(noticed).chain(postings.map(|p| p.account)));
+        self.accounts.prefetch(requested.chain(postings.map(|p| p.account)));
     }
 
     /// The legs on this shard that a message is about.

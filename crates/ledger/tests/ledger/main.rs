@@ -5,7 +5,6 @@ mod attacks;
 mod audit;
 mod dates;
 mod drafts;
-mod early_votes;
 mod entries;
 mod fuzz;
 mod grants;

@@ -116,9 +116,7 @@ struct Turn {
     /// Those whose home is elsewhere are dropped.
     actions: Vec<Action>,
     retry: Index,
-    /// The requests whose notices the block takes, among those made so far.
-    notices: Vec<Index>,
-    /// The same for the previews that a block after it takes.
+    /// The requests that a block after it previews, among those made so far.
     previews: Vec<Index>,
     /// Whether its new requests are only made, and left for a later block to start.
     is_late: bool,
@@ -130,15 +128,13 @@ struct Turn {
 fn turns() -> impl Strategy<Value = Turn> {
     let wait_ms = prop_oneof![20 => 0..200_u64, 2 => 0..6_000_u64, 1 => Just(61_000)];
     let rooms = prop::array::uniform3(prop::option::weighted(0.7, 0..40_u32));
-    let inputs =
-        (vec(actions(), 0..5), any::<Index>(), [(); 2].map(|()| vec(any::<Index>(), 0..4)), rooms);
+    let inputs = (vec(actions(), 0..5), any::<Index>(), vec(any::<Index>(), 0..4), rooms);
     (0..3_u16, wait_ms, inputs, prop::bool::weighted(0.2), prop::bool::weighted(0.1)).prop_map(
-        |(shard, wait_ms, (actions, retry, [notices, previews], rooms), is_late, restart)| Turn {
+        |(shard, wait_ms, (actions, retry, previews, rooms), is_late, restart)| Turn {
             shard,
             wait_ms,
             actions,
             retry,
-            notices,
             previews,
             is_late,
             rooms,
@@ -179,16 +175,13 @@ proptest! {
             manifest.rules.standing_vote_ms = lease_ms;
         });
         let mut sent = [const { Vec::new() }; 3];
-        let (mut late, mut notices) = (sent.clone(), sent.clone().map(|_| Vec::new()));
+        let mut late = sent.clone();
         let mut made = Vec::new();
         for turn in turns {
             let shard = ShardId(turn.shard);
             world.now_ms += turn.wait_ms;
             let mut requests = Vec::from_iter(turn.actions.into_iter().map(|a| world.request(a)));
             requests.retain(|request| world.home(request.key) == shard);
-            for (payee, notice) in requests.iter().flat_map(|request| world.notices(request)) {
-                notices[payee.index()].push(notice);
-            }
             made.extend(requests.clone());
             late[shard.index()].append(&mut requests);
             if !turn.is_late {
@@ -204,10 +197,7 @@ proptest! {
                 slice.trimmed(slice.delivery.first, room?)
             }));
             let requests = Vec::from_iter(requests.into_iter().map(|r| world.sign(r)));
-            let known = &notices[shard.index()];
-            let picks = turn.notices.iter().filter(|_| !known.is_empty());
-            let told = picks.map(|pick| pick.get(known).clone()).collect();
-            world.try_block_with(shard, &requests, &slices, told).unwrap();
+            world.block(shard, &requests, &slices);
             let picks = turn.previews.iter().filter(|_| !made.is_empty());
             world.preview(shard, picks.map(|pick| world.sign(pick.get(&made).clone())).collect()).unwrap();
             if turn.restart {

@@ -184,7 +184,7 @@ impl Candidate {
     pub fn sighting(&self) -> Sighting {
         let Block { header, inputs } = &*self.block;
         let has_batches = || inputs.deliveries.iter().any(|delivery| !delivery.batches.is_empty());
-        let is_busy = !inputs.requests.is_empty() || inputs.has_advance_word() || has_batches();
+        let is_busy = !inputs.requests.is_empty() || !inputs.previews.is_empty() || has_batches();
         Sighting {
             arrived: self.arrived,
             view: header.view,

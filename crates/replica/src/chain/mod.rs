@@ -94,7 +94,7 @@ impl Chain {
     pub fn is_too_deep(&self, Block { header, inputs }: &Block) -> bool {
         let is_empty = inputs.requests.is_empty()
             && inputs.deliveries.is_empty()
-            && !inputs.has_advance_word();
+            && inputs.previews.is_empty();
         header.height > self.tip().height + WORKING_DEPTH && !is_empty
     }
 

@@ -100,7 +100,7 @@ impl Node {
         let (now, sighting) = (self.clock.elapsed(), self.chain.sighting(&parent));
         let has_work = |parent: Branch<'_>| {
             let sample = self.pool.select(parent, (self.date_ms(), now), MAX_LEGS as u32, 0);
-            !sample.is_empty() || self.inbox.has_batches(parent) || self.notices.any(now)
+            !sample.is_empty() || self.inbox.has_batches(parent) || self.previews.any(now)
         };
         let paced = self.due_after(&sighting, view);
         if now < paced || sighting.is_busy || self.chain.on_branch(parent, has_work) == Some(true) {
@@ -206,7 +206,7 @@ impl Node {
     fn plan(&mut self, view: u64, parent: Digest, is_wary: bool) -> Option<Plan> {
         let (room, now, time_ms) = (self.room(), self.clock.elapsed(), self.date_ms());
         let throttle = Throttle::new(self.history.health());
-        let Self { network, chain, pool, notices, inbox, rng, me, .. } = self;
+        let Self { network, chain, pool, previews, inbox, rng, me, .. } = self;
         let nonces = self.nonces.iter().flatten().copied().collect();
         let inputs = Inputs { nonces, fullness_percent: 100, ..Inputs::default() };
         let mut plan = Plan { view, parent, time_ms, inputs, proofs: Vec::new() };
@@ -248,7 +248,7 @@ impl Node {
                 next.retain(|(_, signed)| !taken.contains(&signed.request.key));
                 left_out = Vec::from_iter(next.into_iter().map(|(_, signed)| signed));
             }
-            notices.select(network, parent, now, &mut plan);
+            previews.select(network, parent, now, &mut plan);
         })?;
         self.hand_over(view, &left_out);
         self.pulse.planning(view);

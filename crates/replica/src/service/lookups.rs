@@ -205,7 +205,7 @@ impl Node {
         answers.extend((!absent.is_empty()).then_some(ToClient::Never(absent)));
         let settled = self.chain.ledger().settled();
         let undecided = LazyCell::new(|| BTreeSet::from_iter(settled.undecided()));
-        pruned.retain(|key| !settled.may_be_held_up(*key) && !undecided.contains(key));
+        pruned.retain(|key| !undecided.contains(key));
         answers.extend((!pruned.is_empty()).then_some(ToClient::TooOld(pruned)));
         answers.iter().for_each(|answer| self.post.to_client(client, answer));
 

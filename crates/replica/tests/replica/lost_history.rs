@@ -2,16 +2,15 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tallyport_archive::Archive;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     AccountId, Amount, Batch, BlockDecisions, CooperativeId, Delivery, Digest, Finality, Inputs,
-    Message, Notice, Posting, RequestId, RequestKey, ShardId, Side, Ticket, Verified,
+    Message, Posting, RequestId, RequestKey, ShardId, Side, Ticket, Verified,
     wire::{Chunk, ToClient, ToReplica},
 };
 use tallyport_replica::messages::PeerMessage;
 
-use crate::stage::{ME, Stage};
+use crate::stage::Stage;
 
 const BLOCK_TIME_MS: u64 = 1_000_000;
 
@@ -87,38 +86,4 @@ async fn true_decisions_are_refilled_only_with_their_true_entries() {
 #[tokio::test(start_paused = true)]
 async fn an_id_is_not_too_old_just_because_no_peer_has_what_was_missed() {
     assert_eq!(look_up(BLOCK_TIME_MS, |peer, _| nothing(peer)).await.1, []);
-}
-
-/// Home can commit on an early vote, and then be cut off before its prepare has arrived. The shard
-/// that voted knows the transfer only by its digest, and its history is pruned meanwhile.
-#[tokio::test(start_paused = true)]
-async fn an_id_is_not_too_old_while_its_commit_may_be_held_up_behind_an_early_vote() {
-    let submitter = CooperativeId(1);
-    let [dropped, held_up] = [(); 2]
-        .map(|()| RequestKey { submitter, id: RequestId::new(BLOCK_TIME_MS, &mut rand::rng()) });
-    let accounts = vec![AccountId::new(0, 1)].into();
-    let notices = vec![Notice { submitter, request: Digest([1; 32]), accounts }];
-    let voting = Inputs { notices, ..committed_elsewhere(dropped) };
-    let acknowledging = |sent| {
-        let delivery =
-            Delivery { source: ShardId(1), first: 1, batches: Vec::new(), acknowledged: 1, sent };
-        Inputs { deliveries: vec![delivery], ..Inputs::default() }
-    };
-    for (case, last, is_too_old) in [
-        ("home is silent", Inputs::default(), false),
-        ("its acknowledgement has overtaken a batch", acknowledging(2), false),
-        ("it has sent nothing more", acknowledging(1), true),
-    ] {
-        let mut stage = Stage::new().await;
-        let (mut ledger, idle) = (stage.genesis(), Inputs::default());
-        for (view, inputs) in (1..).zip([&voting].into_iter().chain([&idle; 10]).chain([&last])) {
-            let (time_ms, inputs) =
-                (BLOCK_TIME_MS + view * 1_000, Verified::vouched_by_quorum(inputs));
-            ledger.finalize(ledger.settled().execute(view, time_ms, inputs));
-        }
-        let archive = Archive::new(Arc::new(stage.store.clone()), stage.network.clone(), ME.shard);
-        archive.set_pruned(1).await.unwrap();
-        let said = look_up_after_jump(&mut stage, &ledger, held_up, nothing).await;
-        assert_eq!(said == [ToClient::TooOld(vec![held_up])], is_too_old, "{case}: {said:?}");
-    }
 }

@@ -7,8 +7,8 @@ use std::{sync::Arc, time::Duration};
 use tallyport_ledger::{Draft, Ledger};
 use tallyport_net::{Clock, Event, Peer};
 use tallyport_protocol::{
-    AccountId, Block, CooperativeId, Digest, Header, Inputs, Notice, QUORUM, REPLICAS, Verified,
-    Vote, VoteKind, encode, leaders,
+    AccountChange, AccountId, Action, Block, CooperativeId, Header, Inputs, QUORUM, REPLICAS,
+    Request, RequestId, SignedRequest, Verified, Vote, VoteKind, encode, leaders,
 };
 use tallyport_replica::messages::{Channel, PeerMessage, read_vote, write_vote};
 use tokio::time::sleep;
@@ -123,7 +123,8 @@ impl Shard {
 
 /// The least work that keeps blocks coming at their shortest interval.
 fn work() -> Inputs {
-    let accounts = vec![AccountId::new(0, 0)].into();
-    let notice = Notice { submitter: CooperativeId(1), request: Digest::ZERO, accounts };
-    Inputs { notices: vec![notice], ..Inputs::default() }
+    let action = Action::Account(AccountId::new(1, 0), AccountChange::Open);
+    let request = Request::new(CooperativeId(1), RequestId([0; 16]), 0, action);
+    let preview = SignedRequest { request, signatures: Default::default(), tags: None };
+    Inputs { previews: vec![preview], ..Inputs::default() }
 }

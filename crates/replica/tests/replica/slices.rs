@@ -1,12 +1,10 @@
 //! What the liars of another shard can make a replica do with true slices.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tallyport_ledger::Ledger;
 use tallyport_net::Peer;
-use tallyport_protocol::{
-    AccountId, CooperativeId, Digest, Inputs, Notice, ShardId, Verified, encode,
-};
+use tallyport_protocol::{Batch, Delivery, Digest, Inputs, Message, ShardId, Verified, encode};
 use tallyport_replica::messages::PeerMessage;
 
 use crate::stage::{ME, Stage};
@@ -15,9 +13,11 @@ const SOURCE: ShardId = ShardId(1);
 
 /// A true slice that is news. It has no tags, so each copy costs five signatures.
 fn slice(stage: &Stage) -> PeerMessage {
-    let accounts = vec![AccountId::new(1, 0)].into();
-    let notice = Notice { submitter: CooperativeId(0), request: Digest::ZERO, accounts };
-    let inputs = Inputs { notices: vec![notice], ..Inputs::default() };
+    // An answer to a pledge is the least that makes a shard send anything.
+    let batches = vec![Arc::new(Batch { messages: vec![Message::Pledge(Digest::ZERO)], paid: 0 })];
+    let deliveries =
+        vec![Delivery { source: ME.shard, first: 0, batches, acknowledged: 0, sent: 1 }];
+    let inputs = Inputs { deliveries, ..Inputs::default() };
     let mut ledger = Ledger::genesis(stage.network.clone(), SOURCE, None).unwrap();
     ledger.finalize(ledger.settled().execute(1, 1, Verified::vouched_by_quorum(&inputs)));
     let certificate = stage.certify(ledger.header().clone()).certificate;

@@ -103,33 +103,25 @@ impl Stage {
 
     /// The same, from whatever is on this disk.
     pub fn start(disk: Arc<MemoryDisk>, round_trip_ms: u16, send_takes: Duration) -> Self {
-        Self::launch(disk, Limits::default(), Rules::new(2, 8), round_trip_ms, send_takes)
+        Self::launch(disk, Limits::default(), round_trip_ms, send_takes)
     }
 
     /// A new replica with these limits.
     pub async fn limited(limits: Limits) -> Self {
         let disk = Arc::new(MemoryDisk::new());
         format(disk.clone(), &limits).await.unwrap();
-        Self::launch(disk, limits, Rules::new(2, 8), 0, Duration::ZERO)
-    }
-
-    /// A new replica of a network with these rules.
-    pub async fn ruled(rules: Rules) -> Self {
-        let disk = Arc::new(MemoryDisk::new());
-        format(disk.clone(), &Limits::default()).await.unwrap();
-        Self::launch(disk, Limits::default(), rules, 0, Duration::ZERO)
+        Self::launch(disk, limits, 0, Duration::ZERO)
     }
 
     fn launch(
         disk: Arc<MemoryDisk>,
         limits: Limits,
-        rules: Rules,
         round_trip_ms: u16,
         send_takes: Duration,
     ) -> Self {
         let opening = Opening::Generated { accounts_per_cooperative: 8, balance: Amount(100) };
         let rng = &mut StdRng::seed_from_u64(0);
-        let (manifest, keyring) = Manifest::generate(2, 2, opening, rules, 20_000, rng);
+        let (manifest, keyring) = Manifest::generate(2, 2, opening, Rules::new(2, 8), 20_000, rng);
         let block_interval_ms = Timing::local(2).block_interval_ms.max((2 * round_trip_ms).into());
         let timing = Timing { block_interval_ms, ..Timing::for_round_trip(2, round_trip_ms) };
         let manifest = Manifest { timing, ..manifest };

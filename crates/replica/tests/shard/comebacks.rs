@@ -6,10 +6,7 @@ use std::{
     time::Duration,
 };
 
-use tallyport_protocol::{
-    AccountId, Certificate, CooperativeId, Digest, Inputs, Notice, QUORUM, Signature, VoteKind,
-    leaders,
-};
+use tallyport_protocol::{Certificate, Inputs, QUORUM, Signature, VoteKind, leaders};
 use tallyport_replica::messages::{Channel, PeerMessage, write_vote};
 use tokio::time::sleep;
 
@@ -121,9 +118,8 @@ fn is_finalize_vote(message: &PeerMessage) -> bool {
 async fn liars_with_long_blocks_cannot_keep_a_restarted_replica_out() {
     let mut shard = Shard::new(0).await;
     let requests = vec![shard.transfer(shard.wires.true_date_ms(), 999); 32];
-    let accounts = (0..2_000).map(|member| AccountId::new(0, member)).collect();
-    let notices = vec![Notice { submitter: CooperativeId(0), request: Digest::ZERO, accounts }];
-    shard.wires.state().padding = Inputs { requests, notices, ..Inputs::default() };
+    let previews = requests[..1].to_vec();
+    shard.wires.state().padding = Inputs { requests, previews, ..Inputs::default() };
     shard.wires.state().liars = LIARS.to_vec();
     assert!(shard.pay().await.is_some(), "the lie alone does no harm");
     shard.kill(VICTIM);

@@ -12,9 +12,9 @@ use rand::{SeedableRng, rngs::StdRng};
 use tallyport_ledger::Ledger;
 use tallyport_net::{Event, Peer};
 use tallyport_protocol::{
-    AccountId, Action, Amount, Certificate, CooperativeId, Delivery, Digest, Inputs, Leg, Message,
-    Notice, Outcome, REPLICAS, Reason, Request, RequestId, ShardId, SignedRequest, Slice, Tagger,
-    Transfer, Verified, VoteKind, encode, leaders, wire::ToReplica,
+    AccountId, Action, Amount, Certificate, CooperativeId, Delivery, Inputs, Leg, Message, Outcome,
+    REPLICAS, Request, RequestId, ShardId, SignedRequest, Slice, Tagger, Transfer, Verified,
+    VoteKind, encode, leaders, wire::ToReplica,
 };
 use tallyport_replica::messages::PeerMessage;
 use tokio::time::{Instant, sleep};
@@ -138,31 +138,6 @@ async fn a_participants_liars_cannot_draw_all_of_a_stream_to_themselves() {
     let decision = wires.state().decisions.iter().find(|it| it.key == key).copied();
     assert_eq!(decision.map(|it| it.outcome), Some(Outcome::Committed), "home has committed");
     assert!(took < Duration::from_secs(10), "commit arrived: {has_commit}, after {took:?}");
-}
-
-/// All fourteen replicas are correct. A hostile cooperative of the real shard sends the other ten
-/// false notices a second. Early votes need no answer, and a slice with news is never acknowledged,
-/// so the real shard seems to have fallen silent.
-#[tokio::test(start_paused = true)]
-async fn a_trickle_of_false_notices_cannot_make_a_healthy_shard_unavailable() {
-    let shard = Shard::one_of_two().await;
-    let mut other = Participant::new(&shard.wires);
-    for view in 1..=31 {
-        let slices = mem::take(&mut shard.wires.state().slices);
-        let deliveries = Vec::from_iter(slices.into_iter().last().map(|(_, it)| it.delivery));
-        let (request, accounts) = (Digest([view; 32]), vec![AccountId::new(1, 0)].into());
-        let notices = vec![Notice { submitter: CooperativeId(0), request, accounts }];
-        let requests = (view == 31).then(|| transfer(&shard.wires, (1, 0), 1, &mut other.rng));
-        let inputs =
-            Inputs { deliveries, notices, requests: Vec::from_iter(requests), ..Inputs::default() };
-        let (inputs, now_ms) = (Verified::vouched_by_quorum(&inputs), shard.wires.true_date_ms());
-        let draft = other.ledger.settled().execute(view.into(), now_ms, inputs);
-        let outcomes = other.ledger.finalize(draft).list.into_iter().map(|it| it.outcome);
-        let refusal = Outcome::Aborted { reason: Reason::ShardUnavailable, leg: 1 };
-        assert!(!Vec::from_iter(outcomes).contains(&refusal), "an honest transfer was aborted");
-        other.send_slice(view % 7, view % 5..view % 5 + 1);
-        sleep(Duration::from_millis(100)).await;
-    }
 }
 
 /// A liar sends each replica every slice, with tags that are true for that one alone and a false

@@ -1,6 +1,6 @@
 //! What the frames tell of each transfer, and its path, which is worked out from that afterwards.
 //!
-//! A *parcel* is whatever a block takes in: a request, a notice, or a batch of messages from another
+//! A *parcel* is whatever a block takes in: a request, a preview, or a batch of messages from another
 //! shard. A transfer's path is followed backwards. Its last proof came from some block. That block took
 //! in a parcel about the transfer, which a client or an earlier block sent, and so on. Where a block took
 //! in several, the one that reached its proposer last is the one that the transfer waited for.
@@ -22,7 +22,7 @@ use tallyport_protocol::{
     decode,
     wire::{ToClient, ToReplica},
 };
-use tallyport_replica::messages::{PeerMessage, Word};
+use tallyport_replica::messages::PeerMessage;
 
 use super::path::{Stage, Step};
 
@@ -40,7 +40,7 @@ pub struct Passage {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Parcel {
     Request(Digest),
-    Notice(Digest),
+    Preview(Digest),
     /// Its source, and its number in that stream.
     Batch(ShardId, u64),
 }
@@ -138,13 +138,10 @@ impl Sightings {
             }
             (Peer::Replica(from), Peer::Replica(to)) => match decode(frame) {
                 Ok(PeerMessage::Requests(requests)) => self.note_requests(passage, &requests),
-                Ok(PeerMessage::Notices(words)) => words.iter().for_each(|word| {
-                    let (digest, what) = match word {
-                        Word::Notice(notice) => (notice.request, "notice"),
-                        Word::Preview(signed) => (signed.request.digest(&self.network), "preview"),
-                    };
-                    self.note_parcel(passage, Parcel::Notice(digest), None, |_| {
-                        vec![(digest, what)]
+                Ok(PeerMessage::Previews(previews)) => previews.iter().for_each(|preview| {
+                    let digest = preview.request.digest(&self.network);
+                    self.note_parcel(passage, Parcel::Preview(digest), None, |_| {
+                        vec![(digest, "preview")]
                     });
                 }),
                 Ok(PeerMessage::Slice(slice)) => {
@@ -239,7 +236,7 @@ impl Sightings {
             back_to(proposed, Stage::Consensus, format!("{block} becomes final, and says so"));
             back_to(arrived, Stage::Turn, format!("the {what} waits for {block}"));
             back_to(journey.sent, Stage::Travel, format!("the {what} goes to its proposer"));
-            if let Parcel::Notice(_) = parcel
+            if let Parcel::Preview(_) = parcel
                 && let Some(sent) = self.submitted.get(&transfer)
             {
                 back_to(*sent, Stage::Travel, "the request goes to home".to_owned());
@@ -294,15 +291,11 @@ impl Sightings {
         self.journeys.insert((to.shard, parcel), journey);
     }
 
-    fn parcels_in(
-        &self,
-        Inputs { deliveries, requests, notices, previews, .. }: &Inputs,
-    ) -> Vec<Parcel> {
+    fn parcels_in(&self, Inputs { deliveries, requests, previews, .. }: &Inputs) -> Vec<Parcel> {
         let requests = requests.iter().map(|it| Parcel::Request(it.request.digest(&self.network)));
-        let notices = notices.iter().map(|notice| Parcel::Notice(notice.request));
-        let previews = previews.iter().map(|it| Parcel::Notice(it.request.digest(&self.network)));
+        let previews = previews.iter().map(|it| Parcel::Preview(it.request.digest(&self.network)));
         let batches = deliveries.iter().flat_map(batches).map(|(parcel, _)| parcel);
-        requests.chain(notices).chain(previews).chain(batches).collect()
+        requests.chain(previews).chain(batches).collect()
     }
 
     fn transfers_in(
@@ -332,7 +325,6 @@ impl Sightings {
             }
             &Message::Commit(ticket) => Some((*self.tickets.get(&(from, to, ticket))?, "commit")),
             &Message::Abort(ticket) => Some((*self.tickets.get(&(from, to, ticket))?, "abort")),
-            Message::EarlyVote(notice) => Some((notice.request, "early vote")),
             Message::Credit(credit) => Some((credit.request, "credit")),
             Message::Standing(_)
             | Message::Heeded(_)

@@ -87,7 +87,7 @@ impl Books {
     }
 
     /// Whether a fresh standing vote covers these accounts of its giver.
-    pub fn is_covered(&self, giver: ShardId, mut ids: impl Iterator<Item = AccountId>) -> bool {
+    fn is_covered(&self, giver: ShardId, mut ids: impl Iterator<Item = AccountId>) -> bool {
         let covers = &self.standing.held[giver.index()].covers;
         self.is_fresh(giver) && ids.all(|id| covers.contains(id))
     }

@@ -3,7 +3,7 @@
 mod beyond_two_faults;
 mod certificates;
 mod consent;
-mod early_votes;
+mod pledges;
 mod receipts;
 mod replays;
 mod requests;

@@ -197,10 +197,10 @@ fn attack_15_a_length_prefix_claims_gigabytes() {
 
     // With true items after it, a claim also finds a decoder that is wary only at first. Many of
     // these are valid, since most bytes are no length.
-    let notices = Vec::from_iter(world.notices(&signed.request).into_iter().map(|(_, n)| n));
+    let previews = vec![signed.clone()];
     let (deliveries, requests) = (vec![slice.delivery.clone()], vec![signed.clone()]);
     let inputs =
-        Inputs { deliveries, requests, notices, nonces: vec![[0; 16]], ..Inputs::default() };
+        Inputs { deliveries, requests, previews, nonces: vec![[0; 16]], ..Inputs::default() };
     let chunk = Chunk { certified: busy.clone(), total_bytes: 9, offset: 0, bytes: vec![0; 9] };
     let chunk = ToClient::Snapshot(0, Box::new(chunk));
     claims(encode(&inputs)).for_each(|bytes| drop(decode::<Inputs>(&bytes)));

@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::BorshSerialize;
 use tallyport_protocol::{
-    AccountId, Block, CooperativeId, Inputs, Notice, Receipt, ShardId, encode,
+    AccountId, Block, CooperativeId, Inputs, Receipt, ShardId, SignedRequest, encode,
     wire::{Chunk, ChunkRequest, EntriesRequest, Excerpt, Status, ToClient, ToReplica},
 };
 
@@ -29,7 +29,7 @@ pub const TARGETS: [(&str, Target, Seeds); 12] = [
     ("slice", targets::slice, slices),
     ("block", targets::block, blocks),
     ("requests", targets::requests, requests),
-    ("notices", targets::notices, || vec![fields(&notices())]),
+    ("previews", targets::previews, || vec![fields(&previews())]),
 ];
 
 /// Borsh writes each field with a call of its own, so a writer learns the structure for free.
@@ -152,21 +152,18 @@ fn blocks() -> Vec<Fields> {
     let header = WORLD.draft(VICTIM, &[], &requests, &slices).unwrap().header().clone();
     let (deliveries, proofs): (_, Vec<_>) =
         slices.map(|s| (s.delivery, s.proof)).into_iter().unzip();
-    let previews = Vec::from_iter(WORLD.named.values().cloned());
     let inputs = Inputs {
         deliveries,
         requests,
-        notices: notices(),
-        previews,
+        previews: previews(),
         nonces: vec![[7; 16]],
         fullness_percent: 0,
     };
     vec![fields(&(Block { header, inputs }, proofs))]
 }
 
-fn notices() -> Vec<Notice> {
-    let all = WORLD.named.values().flat_map(|signed| WORLD.notices(&signed.request));
-    all.map(|(_, notice)| notice).collect()
+fn previews() -> Vec<SignedRequest> {
+    WORLD.named.values().cloned().collect()
 }
 
 fn requests() -> Vec<Fields> {

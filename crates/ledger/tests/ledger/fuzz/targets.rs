@@ -9,9 +9,9 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     AccountId, Amount, BalanceProof, Block, BlockDecisions, Certified, CooperativeId, CountProof,
-    Decision, DecisionProof, ExtractProof, Finality, Manifest, Network, Notice, OpeningBalances,
-    Receipt, ReplicaId, Request, RequestId, SecretKey, ShardId, SignatureBatch, SignedRequest,
-    Slice, SliceProof, decode, encode,
+    Decision, DecisionProof, ExtractProof, Finality, Manifest, Network, OpeningBalances, Receipt,
+    ReplicaId, Request, RequestId, SecretKey, ShardId, SignatureBatch, SignedRequest, Slice,
+    SliceProof, decode, encode,
     wire::{ToClient, ToReplica},
 };
 
@@ -38,10 +38,10 @@ pub static WORLD: LazyLock<World> = LazyLock::new(|| {
         send yes 0:3=10 1:3=10 -> 4:0=20
         send no 3:0=10 -> 2:11=10
         deliver 0>1 0>2
-        send early 0:5=10 -> 2:5=10
-        notify early
+        send early 0:5=5 2:4=5 -> 2:5=10
+        preview early
         send told 1:5=10 -> 0:30=10
-        notify told
+        preview told
         send asks 2:1=10 -> 0:2=10
         sign unsent 0:4=10 1:4=10 -> 2:4=15 3:4=5
         sign closes close 0:30
@@ -228,11 +228,12 @@ pub fn block(bytes: &[u8]) -> bool {
     true
 }
 
-/// Any notices at all, for every shard: nobody signs them. They are executed.
-pub fn notices(bytes: &[u8]) -> bool {
-    let Some(notices) = canonical::<Vec<Notice>>(bytes) else { return false };
+/// Any previews at all, for every shard: only the state machine checks them. They are executed.
+pub fn previews(bytes: &[u8]) -> bool {
+    let Some(previews) = canonical::<Vec<SignedRequest>>(bytes) else { return false };
     let mut world = WORLD.clone();
-    let accepted = WORLD.network.shards().all(|shard| world.notify(shard, notices.clone()).is_ok());
+    let accepted =
+        WORLD.network.shards().all(|shard| world.preview(shard, previews.clone()).is_ok());
     world.restart(VICTIM);
     world.play("submit closes unsent").aftermath();
     accepted

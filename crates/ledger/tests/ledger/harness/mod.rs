@@ -16,12 +16,11 @@ use tallyport_ledger::{Draft, Ledger};
 use tallyport_protocol::{
     Account, AccountId, Action, Amount, BalanceProof, BlockDecisions, Certificate, Certified,
     CooperativeId, Decision, DecisionProof, Finality, Inputs, InvalidInputs, Keyring,
-    MAX_LIFETIME_MS, Manifest, Message, Network, Notice, Opening, Outcome, QUORUM, REPLICAS,
-    Receipt, Request, RequestId, RequestKey, Rules, ShardId, ShardProof, SignedRequest, Slice,
-    Vote,
+    MAX_LIFETIME_MS, Manifest, Message, Network, Opening, Outcome, QUORUM, REPLICAS, Receipt,
+    Request, RequestId, RequestKey, Rules, ShardId, ShardProof, SignedRequest, Slice, Vote,
 };
 
-pub use self::script::{action, notice, play};
+pub use self::script::{action, play};
 
 /// When every world begins.
 pub const START_MS: u64 = 1_800_000_000_000;
@@ -123,22 +122,9 @@ impl World {
         requests: &[SignedRequest],
         slices: &[Slice],
     ) -> Result<Draft, InvalidInputs> {
-        self.draft_with(shard, ancestors, requests, slices, Vec::new())
-    }
-
-    /// The same, with notices.
-    pub fn draft_with(
-        &self,
-        shard: ShardId,
-        ancestors: &[&Draft],
-        requests: &[SignedRequest],
-        slices: &[Slice],
-        notices: Vec<Notice>,
-    ) -> Result<Draft, InvalidInputs> {
         let (deliveries, proofs): (_, Vec<_>) =
             slices.iter().map(|slice| (slice.delivery.clone(), slice.proof.clone())).unzip();
-        let inputs =
-            Inputs { deliveries, requests: requests.to_vec(), notices, ..Inputs::default() };
+        let inputs = Inputs { deliveries, requests: requests.to_vec(), ..Inputs::default() };
         let verified = inputs.verify(&self.network, shard, &proofs, &mut rng())?;
         let branch = self.ledgers[shard.index()].after(ancestors);
         Ok(branch.execute(branch.header().view + 1, self.now_ms, verified))
@@ -161,18 +147,7 @@ impl World {
         requests: &[SignedRequest],
         slices: &[Slice],
     ) -> Result<(), InvalidInputs> {
-        self.try_block_with(shard, requests, slices, Vec::new())
-    }
-
-    /// The same, with notices.
-    pub fn try_block_with(
-        &mut self,
-        shard: ShardId,
-        requests: &[SignedRequest],
-        slices: &[Slice],
-        notices: Vec<Notice>,
-    ) -> Result<(), InvalidInputs> {
-        let draft = self.draft_with(shard, &[], requests, slices, notices)?;
+        let draft = self.draft(shard, &[], requests, slices)?;
         self.finalize(draft);
         self.submitted.extend(requests.iter().map(|signed| signed.request.clone()));
         self.audit();
@@ -187,16 +162,6 @@ impl World {
     /// Puts requests that have one home in one block there.
     pub fn submit(&mut self, requests: &[SignedRequest]) {
         self.block(self.home(requests[0].request.key), requests, &[]);
-    }
-
-    /// The notices that home would send for a request.
-    pub fn notices(&self, request: &Request) -> Vec<(ShardId, Notice)> {
-        Notice::all(&self.network, request)
-    }
-
-    /// Adds a block of notices.
-    pub fn notify(&mut self, shard: ShardId, notices: Vec<Notice>) -> Result<(), InvalidInputs> {
-        self.try_block_with(shard, &[], &[], notices)
     }
 
     /// Adds a block of previews.

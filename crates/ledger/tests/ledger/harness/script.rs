@@ -8,8 +8,6 @@
 //! | `insist a` | Signs `a` again, asking for the full vote. |
 //! | `submit a b` | One block at their home takes these requests. |
 //! | `send a ...` | `sign`, then `submit`. |
-//! | `notify a` | Each shard that `a` only credits takes its notice in a block. |
-//! | `notify a of 1:0 1:1` | The shard of these accounts takes a notice that says `a` pays them. |
 //! | `preview a` | Each shard other than home that `a` debits takes it in a block. |
 //! | `deliver 0>1 1>0` | Shard 1 takes shard 0's slice in a block, then the other way. |
 //! | `settle`, `settle 0 2` | Delivers until all shards, or these, have no more to say. |
@@ -22,8 +20,7 @@
 //! | `expect 0:0 has 70` | The balance, then any `held 30`, `frozen`, `closed` or `unknown`. |
 
 use tallyport_protocol::{
-    Account, AccountChange, AccountId, AccountStatus, Action, Amount, Era, Few, Leg, Network,
-    Notice, Outcome, Request, ShardId, Transfer,
+    Account, AccountChange, AccountStatus, Action, Amount, Era, Leg, Outcome, ShardId, Transfer,
 };
 
 use super::World;
@@ -69,16 +66,6 @@ impl World {
             }
             ["submit", ref names @ ..] => {
                 self.submit(&Vec::from_iter(names.iter().map(|name| self.named[*name].clone())));
-            }
-            ["notify", name] => {
-                for (shard, notice) in self.notices(&self.named[name].request) {
-                    self.notify(shard, vec![notice]).unwrap();
-                }
-            }
-            ["notify", name, "of", ref accounts @ ..] => {
-                let request = &self.named[name].request;
-                let (shard, notice) = notice(&self.network, request, &accounts.join(" "));
-                self.notify(shard, vec![notice]).unwrap();
             }
             ["preview", name] => {
                 let signed = self.named[name].clone();
@@ -137,14 +124,6 @@ pub fn action(text: &str) -> Action {
         _ => panic!("no such change"),
     };
     Action::Account(account.parse().unwrap(), change)
-}
-
-/// A notice, true or not, that `request` pays accounts like `1:0 1:1`, and the shard of the first.
-pub fn notice(network: &Network, request: &Request, accounts: &str) -> (ShardId, Notice) {
-    let accounts: Few<AccountId> = accounts.split(' ').map(|text| text.parse().unwrap()).collect();
-    let shard = network.shard_of(accounts[0].cooperative).unwrap();
-    let (submitter, request) = (request.key.submitter, request.digest(network));
-    (shard, Notice { submitter, request, accounts })
 }
 
 fn legs(text: &str) -> Vec<Leg> {

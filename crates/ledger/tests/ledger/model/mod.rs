@@ -5,17 +5,12 @@
 //! - takes any request whose home it is, again or for the first time;
 //! - takes any run of batches that another shard has ever sent it, whether stale, overlapping or
 //!   beyond a gap, with (on two shards) any acknowledgement that the other has ever given;
-//! - takes any of the scenario's notices, true or false, again or for the first time;
 //! - takes any request that debits it as a preview, if the scenario has previews; or
 //! - jumps past the vote deadline, once for each shard.
-//!
-//! Early votes depend on which acknowledgement comes with which batches. So with notices, a delivery
-//! is any cut of any slice that its source could ever have made, and may share a block with a request.
 //!
 //! Nothing else would verify, so certificates are left out. Blocks with more inputs than these
 //! are left to the random schedules in `reference.rs`. `--nocapture` shows the counts.
 
-mod notices;
 mod pledges;
 mod shards;
 mod standing_votes;
@@ -27,10 +22,7 @@ use tallyport_ledger::audit::reconcile;
 use tallyport_protocol::{Manifest, Network, Outcome, Reason, Request, RequestKey, ShardId};
 
 use self::shards::{Head, Shard, Shards, Step};
-use crate::harness::{action, manifest, notice, request};
-
-/// A shard takes no more notices once it has given this many early votes.
-const EARLY_VOTES: usize = 2;
+use crate::harness::{action, manifest, request};
 
 type State = Vec<Arc<Shard>>;
 
@@ -40,8 +32,6 @@ struct Scenario {
     requests: Vec<(RequestKey, Vec<ShardId>)>,
     /// How many of the requests are decided and drained, in order, before the search begins.
     prelude: usize,
-    /// The shard of each notice.
-    notified: Vec<ShardId>,
     /// Each request that may be previewed, and where.
     previews: Vec<(ShardId, usize)>,
     shards: Mutex<Shards>,
@@ -67,15 +57,11 @@ impl Model for Scenario {
         actions.extend(homes.enumerate().map(|(number, home)| (home, Step::Submit(number))));
         let punctual = state.iter().filter(|shard| shard.ledger.header().time_ms == 0);
         actions.extend(punctual.map(|shard| (shard.id(), Step::Timeout)));
-        let eager = |&(_, shard): &(_, &ShardId)| state[shard.index()].early_votes() < EARLY_VOTES;
-        let notified = self.notified.iter().enumerate().filter(eager);
-        actions.extend(notified.map(|(number, &shard)| (shard, Step::Notify(number))));
         actions.extend(self.previews.iter().map(|&(shard, it)| (shard, Step::Preview(it))));
         for (source, receiver) in self.routes() {
-            let steps = match self.notified[..] {
-                [] if !self.previews.is_empty() => self.latest_deliveries(state, source, receiver),
+            let steps = match self.previews[..] {
                 [] => Self::any_deliveries(state, source, receiver),
-                _ => self.true_deliveries(state, source, receiver),
+                _ => self.latest_deliveries(state, source, receiver),
             };
             actions.extend(steps.into_iter().map(|step| (receiver, step)));
         }
@@ -131,19 +117,6 @@ impl Scenario {
             runs(head.0).map(move |(first, end)| Step::Deliver { source, first, end, head, submit })
         };
         own.map(Some).chain([None]).flat_map(beside).collect()
-    }
-
-    /// Every cut of every slice that `source` could ever have made, alone or beside a request.
-    fn true_deliveries(&self, state: &State, source: ShardId, receiver: ShardId) -> Vec<Step> {
-        let own = (0..self.requests.len()).filter(|&n| self.requests[n].1[0] == receiver);
-        let mut steps = Vec::new();
-        for submit in own.map(Some).chain([None]) {
-            for &head in &state[source.index()].heads[receiver.index()] {
-                let deliver = |(first, end)| Step::Deliver { source, first, end, head, submit };
-                steps.extend(runs(head.0).map(deliver));
-            }
-        }
-        steps
     }
 
     fn is_conserved(&self, state: &State) -> bool {
@@ -214,18 +187,7 @@ fn check(
     requests: &[(u64, &str)],
     witnesses: Vec<Property<Scenario>>,
 ) {
-    check_with(shards, edit, requests, &[], witnesses);
-}
-
-/// The same with notices, each given as the number of a request and the accounts that it names.
-fn check_with(
-    shards: u16,
-    edit: fn(&mut Manifest),
-    requests: &[(u64, &str)],
-    notices: &[(usize, &str)],
-    witnesses: Vec<Property<Scenario>>,
-) {
-    explore(scenario(shards, edit, requests, notices, witnesses));
+    explore(scenario(shards, edit, requests, witnesses));
 }
 
 /// The same with a preview of each request for each shard that it debits.
@@ -235,7 +197,7 @@ fn check_previewed(
     requests: &[(u64, &str)],
     witnesses: Vec<Property<Scenario>>,
 ) {
-    let scenario = scenario(shards, edit, requests, &[], witnesses);
+    let scenario = scenario(shards, edit, requests, witnesses);
     let previews = requests.iter().enumerate().flat_map(|(number, &(id, text))| {
         let debited = request(0, id, action(text)).co_paying_shards(&scenario.network);
         debited.into_iter().map(move |shard| (shard, number))
@@ -247,7 +209,6 @@ fn scenario(
     shards: u16,
     edit: fn(&mut Manifest),
     requests: &[(u64, &str)],
-    notices: &[(usize, &str)],
     witnesses: Vec<Property<Scenario>>,
 ) -> Scenario {
     let (mut manifest, keys) = manifest(shards);
@@ -259,18 +220,15 @@ fn scenario(
         shards.sort_by_key(|&shard| shard != home);
         (request.key, shards)
     };
-    let notices = notices.iter().map(|&(number, text)| notice(&network, &requests[number], text));
-    let (notified, notices) = notices.unzip();
     let sign = |request: &Request| {
         request.clone().sign(&network, |payer| keys.cooperatives.get(payer.0 as usize)).unwrap()
     };
     let signed = requests.iter().map(sign).collect();
     Scenario {
         prelude: 0,
-        notified,
         previews: Vec::new(),
         requests: requests.iter().map(involved).collect(),
-        shards: Mutex::new(Shards::new(network.clone(), signed, notices)),
+        shards: Mutex::new(Shards::new(network.clone(), signed)),
         network,
         witnesses,
     }

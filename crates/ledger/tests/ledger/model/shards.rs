@@ -5,7 +5,7 @@
 //! of far fewer states of shards.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     fmt,
     hash::{Hash, Hasher},
     sync::Arc,
@@ -18,7 +18,7 @@ use tallyport_ledger::{
 };
 use tallyport_protocol::{
     AccountId, AccountStatus, Amount, Batch, Certificate, Delivery, Digest, Inputs, Network,
-    Notice, Outcome, QUORUM, Request, ShardId, Signature, SignedRequest, Verified,
+    Outcome, QUORUM, Request, ShardId, Signature, SignedRequest, Verified,
 };
 
 use crate::harness::OPENING_BALANCE;
@@ -28,8 +28,6 @@ use crate::harness::OPENING_BALANCE;
 pub enum Step {
     /// The scenario's request with this number, for the first time or again.
     Submit(usize),
-    /// The scenario's notice with this number, for the first time or again.
-    Notify(usize),
     /// The scenario's request with this number as a preview, for the first time or again.
     Preview(usize),
     /// Batches `first..end` of the stream from `source` under one of its heads, and perhaps a request.
@@ -47,8 +45,6 @@ pub struct Shard {
     pub ledger: Ledger,
     /// By receiver: every batch ever sent, each with a number for the stream up to it.
     pub sent: Vec<Vec<(Arc<Batch>, usize)>>,
-    /// By receiver: every head that it has ever had, if the scenario has notices.
-    pub heads: Vec<BTreeSet<Head>>,
     /// Every decision ever recorded, by the number of its request, sorted.
     pub decided: Vec<(usize, Outcome)>,
     pub position: Result<Position, AuditError>,
@@ -61,11 +57,6 @@ pub struct Shard {
 impl Shard {
     pub fn id(&self) -> ShardId {
         self.ledger.header().shard
-    }
-
-    /// How many it has ever given.
-    pub fn early_votes(&self) -> usize {
-        self.sent.iter().flatten().flat_map(|batch| batch.0.early_votes()).count()
     }
 }
 
@@ -89,14 +80,13 @@ impl fmt::Debug for Shard {
 
 /// The header's roots of the state and its time, but not its height or its parent, which would tell
 /// apart all the ways of reaching one state. The decisions are there for the invariants' sake.
-type Identity = (ShardId, [Digest; 3], u64, Vec<(usize, Outcome)>, Vec<BTreeSet<Head>>);
+type Identity = (ShardId, [Digest; 3], u64, Vec<(usize, Outcome)>);
 
 /// Every state of a shard that has been reached.
 pub struct Shards {
     network: Arc<Network>,
     requests: Vec<Request>,
     signed: Vec<SignedRequest>,
-    notices: Vec<Notice>,
     states: HashMap<Identity, Arc<Shard>>,
     /// By the stream before a batch, and that batch.
     streams: HashMap<(Option<usize>, Arc<Batch>), usize>,
@@ -108,10 +98,10 @@ pub struct Shards {
 type Steps = HashMap<(Step, Option<usize>), Arc<Shard>>;
 
 impl Shards {
-    pub fn new(network: Arc<Network>, signed: Vec<SignedRequest>, notices: Vec<Notice>) -> Self {
+    pub fn new(network: Arc<Network>, signed: Vec<SignedRequest>) -> Self {
         let requests = signed.iter().map(|it| it.request.clone()).collect();
         let (states, streams, steps) = Default::default();
-        Self { network, requests, signed, notices, states, streams, steps }
+        Self { network, requests, signed, states, streams, steps }
     }
 
     /// How many states there are, and how many blocks were executed.
@@ -122,7 +112,7 @@ impl Shards {
     pub fn genesis(&mut self, shard: ShardId) -> Arc<Shard> {
         let ledger = Ledger::genesis(self.network.clone(), shard, None).unwrap();
         let count = self.network.shards().len();
-        self.intern(ledger, vec![Vec::new(); count], vec![BTreeSet::new(); count], Vec::new())
+        self.intern(ledger, vec![Vec::new(); count], Vec::new())
     }
 
     /// What one step makes of `shard`, when the network is in the state `all`.
@@ -132,7 +122,7 @@ impl Shards {
             Step::Deliver { source, first, end, .. } => {
                 &all[source.index()].sent[shard.index()][first..end]
             }
-            Step::Submit(_) | Step::Notify(_) | Step::Preview(_) | Step::Timeout => &[],
+            Step::Submit(_) | Step::Preview(_) | Step::Timeout => &[],
         };
         let key = (step, batches.last().map(|batch| batch.1));
         if let Some(known) = self.steps[before.number].get(&key) {
@@ -149,7 +139,6 @@ impl Shards {
         match step {
             Step::Submit(number) => inputs.requests.push(signed(number)),
             Step::Preview(number) => inputs.previews.push(signed(number)),
-            Step::Notify(number) => inputs.notices.push(self.notices[number].clone()),
             Step::Deliver { source, first, head: (sent, acknowledged), submit, .. } => {
                 let (first, sent) = (first as u64, sent as u64);
                 inputs.deliveries.push(Delivery { source, first, batches, acknowledged, sent });
@@ -168,25 +157,18 @@ impl Shards {
             decided.push((number.unwrap(), decision.outcome));
         }
         decided.sort_by_key(|decision| decision.0);
-        self.intern(ledger, before.sent.clone(), before.heads.clone(), decided)
+        self.intern(ledger, before.sent.clone(), decided)
     }
 
     fn intern(
         &mut self,
         ledger: Ledger,
         mut sent: Vec<Vec<(Arc<Batch>, usize)>>,
-        mut heads: Vec<BTreeSet<Head>>,
         decided: Vec<(usize, Outcome)>,
     ) -> Arc<Shard> {
-        if !self.notices.is_empty() {
-            for (other, heads) in self.network.shards().zip(&mut heads) {
-                let sent = ledger.unacknowledged(other).end as usize;
-                heads.insert((sent, ledger.settled().received(other)));
-            }
-        }
         let header = ledger.header();
         let roots = [header.accounts, ledger.roots_without_history().digest(), header.streams];
-        let identity = (header.shard, roots, header.time_ms, decided.clone(), heads.clone());
+        let identity = (header.shard, roots, header.time_ms, decided.clone());
         if let Some(known) = self.states.get(&identity) {
             return known.clone();
         }
@@ -200,7 +182,6 @@ impl Shards {
             has_answered: self.has_answered(&ledger, &decided),
             ledger,
             sent,
-            heads,
             decided,
         });
         self.states.insert(identity, shard.clone());

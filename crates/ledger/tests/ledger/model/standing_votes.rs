@@ -9,7 +9,7 @@ use crate::standing_votes::with_standing_votes;
 /// The first `prelude` requests have ended before the search begins, and left fresh votes behind.
 fn check(shards: u16, prelude: usize, requests: &[&str], witnesses: Vec<Property<Scenario>>) {
     let requests = Vec::from_iter((1..).zip(requests.iter().copied()));
-    let scenario = scenario(shards, with_standing_votes, &requests, &[], witnesses);
+    let scenario = scenario(shards, with_standing_votes, &requests, witnesses);
     explore(Scenario { prelude, ..scenario });
 }
 

@@ -1,0 +1,270 @@
+//! Previews, on their way from a transfer's home into a block of each shard that it debits.
+//!
+//! The replica of home that gets a request from a client sends them at once, to the two likely
+//! proposers of each such shard. A receiver that is not about to propose passes them on.
+//!
+//! A preview is worth something only if it is in a block before its transfer's draw, and losing it
+//! costs only that block. So none is retried or kept for long. Each cooperative has a small lane for each
+//! way that its previews can come, and lanes take turns: a flood crowds out only its own.
+//!
+//! The ledger ignores a preview with a false signature, but every replica would have checked it. So a
+//! leader checks first, and closes the lane that brought one.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    mem,
+    time::Duration,
+};
+
+use tallyport_ledger::Branch;
+use tallyport_protocol::{CooperativeId, Inputs, Network, ReplicaId, ShardId, SignedRequest};
+
+use crate::{Plan, messages::PeerMessage, node::Node};
+
+/// After this many blocks' time the draw has come, or is about to.
+const LIFE_BLOCKS: u32 = 2;
+
+/// The least time between two frames of previews to one shard.
+pub(crate) const SPACING: Duration = Duration::from_millis(4);
+
+/// For how long a lane that brought a false signature takes no previews.
+const CLOSURE: Duration = Duration::from_secs(60);
+
+/// A leader looks at few more previews than this for one block, however many lanes liars have filled.
+const MOST_CONSIDERED: usize = 8_192;
+
+/// The most weight in a lane: some twenty previews of the usual size.
+const LANE_WEIGHT: u32 = 128;
+
+/// The most weight in a frame.
+const FRAME_WEIGHT: u32 = 8 * LANE_WEIGHT;
+
+/// A malformed preview may have no legs, and must still take room.
+fn weight(preview: &SignedRequest) -> u32 {
+    preview.weight().max(1)
+}
+
+/// The previews that this replica has yet to send.
+#[derive(Default)]
+pub(crate) struct Outgoing(BTreeMap<ShardId, Bundle>);
+
+#[derive(Default)]
+struct Bundle {
+    previews: Vec<SignedRequest>,
+    weight: u32,
+    not_before: Duration,
+}
+
+impl Outgoing {
+    /// Adds a preview, unless it is more than `shard` would keep.
+    fn push(&mut self, shard: ShardId, preview: SignedRequest) {
+        let (bundle, weight) = (self.0.entry(shard).or_default(), self::weight(&preview));
+        if weight <= LANE_WEIGHT && bundle.weight + weight <= FRAME_WEIGHT {
+            bundle.weight += weight;
+            bundle.previews.push(preview);
+        }
+    }
+
+    /// Takes what may go now.
+    fn take(&mut self, now: Duration) -> Vec<(ShardId, Vec<SignedRequest>)> {
+        self.0.retain(|_, bundle| bundle.weight > 0 || now < bundle.not_before);
+        let next = || Bundle { not_before: now + SPACING, ..Bundle::default() };
+        let due = self.0.iter_mut().filter(|(_, bundle)| bundle.not_before <= now);
+        due.map(|(&shard, bundle)| (shard, mem::replace(bundle, next()).previews)).collect()
+    }
+
+    fn next_due(&self) -> Option<Duration> {
+        self.0.values().filter(|bundle| bundle.weight > 0).map(|bundle| bundle.not_before).min()
+    }
+}
+
+/// A submitter, and the replica that its previews came from.
+type LaneId = (CooperativeId, ReplicaId);
+
+/// The previews that wait for a block of this shard.
+#[derive(Default)]
+pub(crate) struct Incoming {
+    lanes: BTreeMap<LaneId, Lane>,
+    /// Until when each lane that brought a false signature takes no previews.
+    closed: BTreeMap<LaneId, Duration>,
+}
+
+#[derive(Default)]
+struct Lane {
+    /// Oldest first, each with the end of its life.
+    previews: VecDeque<(SignedRequest, Duration)>,
+    weight: u32,
+}
+
+impl Lane {
+    fn trim(&mut self, room: u32, now: Duration) {
+        while let Some((oldest, end)) = self.previews.front()
+            && (*end <= now || self.weight > room)
+        {
+            self.weight -= weight(oldest);
+            self.previews.pop_front();
+        }
+    }
+}
+
+impl Incoming {
+    /// Keeps a preview until `end`. In a full lane it displaces the oldest.
+    fn insert(&mut self, sender: ReplicaId, preview: SignedRequest, end: Duration) {
+        let lane = self.lanes.entry((preview.request.key.submitter, sender)).or_default();
+        lane.weight += weight(&preview);
+        lane.previews.push_back((preview, end));
+        lane.trim(LANE_WEIGHT, Duration::ZERO);
+    }
+
+    /// Drops the previews whose life has ended, and opens the lanes whose closure has.
+    pub fn expire(&mut self, now: Duration) {
+        self.closed.retain(|_, until| now < *until);
+        self.lanes.retain(|_, lane| {
+            lane.trim(u32::MAX, now);
+            !lane.previews.is_empty()
+        });
+    }
+
+    /// Whether any is alive.
+    pub fn any(&self, now: Duration) -> bool {
+        self.lanes.values().any(|lane| lane.previews.back().is_some_and(|(_, end)| now < *end))
+    }
+
+    /// Adds to the plan for a child of `parent` the previews that no earlier block has acted on.
+    pub fn select(
+        &mut self,
+        network: &Network,
+        parent: Branch<'_>,
+        now: Duration,
+        plan: &mut Plan,
+    ) {
+        self.expire(now);
+        if self.lanes.is_empty() {
+            return;
+        }
+        let (mut chosen, mut room) = (BTreeSet::new(), Inputs::preview_limit(network));
+        for (lane, preview) in in_turns(&self.lanes, plan.view) {
+            let digest = preview.request.digest(network);
+            if self.closed.contains_key(&lane)
+                || chosen.contains(&digest)
+                || !parent.wants_preview(preview, plan.time_ms)
+                || !take(&mut room, Inputs::preview_cost(preview))
+            {
+                continue;
+            }
+            if preview.is_signed_on(network, parent.header().shard, &digest) {
+                chosen.insert(digest);
+                plan.inputs.previews.push(preview.without_tags());
+            } else {
+                self.closed.insert(lane, now + CLOSURE);
+            }
+        }
+    }
+}
+
+/// The first preview of each lane, then the second of each, and so on. `turn` says which lane goes first.
+fn in_turns(lanes: &BTreeMap<LaneId, Lane>, turn: u64) -> Vec<(LaneId, &SignedRequest)> {
+    let mut queues = Vec::from_iter(lanes.iter().map(|(&id, lane)| (id, lane.previews.iter())));
+    queues.rotate_left((turn % lanes.len() as u64) as usize);
+    let mut previews = Vec::new();
+    while !queues.is_empty() && previews.len() < MOST_CONSIDERED {
+        queues
+            .retain_mut(|(id, queue)| queue.next().map(|it| previews.push((*id, &it.0))).is_some());
+    }
+    previews
+}
+
+/// Takes `weight` out of `room`, if it is there.
+fn take(room: &mut u32, weight: u32) -> bool {
+    room.checked_sub(weight).map(|left| *room = left).is_some()
+}
+
+impl Node {
+    /// Previews a request that a client has just submitted here, if it has payers on other shards.
+    pub(crate) fn preview(&mut self, signed: &SignedRequest) {
+        if signed.signatures.len() > 1 {
+            for shard in signed.request.co_paying_shards(&self.network) {
+                self.outgoing_previews.push(shard, signed.without_tags());
+            }
+        }
+    }
+
+    /// Sends the previews that may go, and returns when the next may.
+    pub(crate) fn send_previews(&mut self, now: Duration) -> Option<Duration> {
+        for (shard, previews) in self.outgoing_previews.take(now) {
+            let message = PeerMessage::Previews(previews);
+            for index in self.courier.likely_proposers(shard, self.date_ms(), &self.network) {
+                self.post.to_replica(shard.replica(index), &message);
+            }
+        }
+        self.outgoing_previews.next_due()
+    }
+
+    /// Takes previews from a replica of their home, or from a peer that passes them on.
+    pub(crate) fn on_previews(&mut self, sender: ReplicaId, mut previews: Vec<SignedRequest>) {
+        let is_direct = sender.shard != self.me.shard;
+        let mut room = FRAME_WEIGHT;
+        previews.retain(|preview| {
+            let home = self.network.shard_of(preview.request.key.submitter);
+            home.is_some_and(|home| home != self.me.shard && (home == sender.shard || !is_direct))
+                && take(&mut room, weight(preview))
+        });
+        match self.better_proposers() {
+            Some(proposers) if is_direct && !previews.is_empty() => {
+                self.post.to_peers(proposers, &PeerMessage::Previews(previews));
+            }
+            _ => {
+                let end = self.clock.elapsed() + self.pace.interval() * LIFE_BLOCKS;
+                for preview in previews {
+                    self.previews.insert(sender, preview, end);
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use rand::{SeedableRng, rngs::StdRng};
+    use tallyport_ledger::Ledger;
+    use tallyport_protocol::{
+        AccountId, Action, Amount, Digest, Leg, Manifest, Opening, Request, RequestId, Rules,
+        Transfer,
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_forged_preview_closes_its_own_lane_and_does_not_shadow_the_true_one() {
+        let opening = Opening::Generated { accounts_per_cooperative: 2, balance: Amount(1) };
+        let rng = &mut StdRng::seed_from_u64(0);
+        let (manifest, keyring) = Manifest::generate(2, 2, opening, Rules::new(2, 2), 20_000, rng);
+        let network = &Arc::new(Network::new(manifest).unwrap());
+        let ledger = Ledger::genesis(network.clone(), ShardId(1), None).unwrap();
+        let leg = |of, member, amount| Leg {
+            account: AccountId::new(of, member),
+            amount: Amount(amount),
+        };
+        let (debits, credits) =
+            (vec![leg(0, 0, 1), leg(1, 0, 1)].into(), vec![leg(0, 1, 2)].into());
+        let transfer = Transfer { debits, credits, reference: String::new(), full_vote: false };
+        let [first, second] = [1, 2].map(|time_ms| {
+            let (id, action) = (RequestId::new(time_ms, rng), Action::Transfer(transfer.clone()));
+            let request = Request::new(CooperativeId(0), id, 1_000, action);
+            request.sign(network, |payer| keyring.cooperatives.get(payer.0 as usize)).unwrap()
+        });
+        let mut forgery = first.clone();
+        forgery.signatures.reverse();
+
+        let mut incoming = Incoming::default();
+        for (sender, signed) in [(0, &forgery), (0, &second), (1, &first), (2, &first)] {
+            incoming.insert(ShardId(0).replica(sender), signed.clone(), Duration::MAX);
+        }
+        let (parent, inputs) = (Digest::ZERO, Inputs::default());
+        let mut plan = Plan { view: 0, parent, time_ms: 0, inputs, proofs: Vec::new() };
+        incoming.select(network, ledger.settled(), Duration::ZERO, &mut plan);
+        assert_eq!(plan.inputs.previews, [first]);
+    }
+}
