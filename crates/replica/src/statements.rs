@@ -115,7 +115,7 @@ impl Node {
     pub(crate) fn entries_read(&mut self, reading: Reading, entries: Entries) {
         let Reading { client, serial, asker, .. } = reading;
         let Some(Session { readers, .. }) = self.sessions.get_mut(&client) else { return };
-        readers.reading -= usize::from(reading.reach == Reach::Disk);
+        readers.reading = readers.reading.saturating_sub(usize::from(reading.reach == Reach::Disk));
         let has_room = |&reach: &Reach| {
             self.accounts.has_room(asker, reach)
                 && (reach != Reach::Disk || readers.reading < READING)

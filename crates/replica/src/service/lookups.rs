@@ -218,6 +218,8 @@ impl Node {
     }
 
     pub(crate) fn lookup_done(&mut self, client: ClientId) {
-        self.sessions.entry(client).and_modify(|session| session.lookups -= 1);
+        self.sessions
+            .entry(client)
+            .and_modify(|session| session.lookups = session.lookups.saturating_sub(1));
     }
 }
