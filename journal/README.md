@@ -78,6 +78,7 @@ An entry says what was true when it was written. One that a later decision repla
 - [A client that falls behind](a-client-that-falls-behind.md)
 - [A command that may die at any moment](a-command-that-may-die.md)
 - [A payroll that can be run again](payroll-from-a-file.md)
+- [A gateway has one thread, dozes between frames, and refuses what it has no CPU for](a-gateways-cpu.md)
 - [What a gateway keeps, and what that costs](the-gateway.md)
 - [The caller's key is the id, and a gateway is a cache](the-key-is-the-id.md)
 - [A payroll finds its earlier runs in the ledger](a-payroll-without-a-record.md)

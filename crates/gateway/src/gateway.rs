@@ -140,7 +140,7 @@ impl Gateway {
         let follower = gateway.clone();
         let following = tokio::spawn(async move { follower.entries.run().await });
         tokio::select! {
-            never = server::serve(listener, tls, router, tokens, connections) => Ok(never),
+            never = server::serve(listener, tls, router, tokens, connections, || gateway.desk.stand_in_line()) => Ok(never),
             failure = gateway.sweep() => failure,
             _ = following => Err(Error::Stopped),
             _ = work => Err(Error::Stopped),

@@ -66,13 +66,17 @@ impl Places {
         Self { count, free, strangers, arrivals: 0, taken, on_own_thread, workers }
     }
 
-    /// Waits for a place, and starts a stranger's conversation in it.
-    pub async fn seat<F>(&mut self, converse: impl FnOnce(Place) -> F)
+    /// Waits for a free place.
+    pub async fn free(&self) -> OwnedSemaphorePermit {
+        self.make_room();
+        self.free.clone().acquire_owned().await.expect("it is never closed")
+    }
+
+    /// Starts a stranger's conversation in a free place.
+    pub fn seat<F>(&mut self, _permit: OwnedSemaphorePermit, converse: impl FnOnce(Place) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        self.make_room();
-        let _permit = self.free.clone().acquire_owned().await.expect("it is never closed");
         self.arrivals += 1;
         self.taken.inc();
         let (number, strangers, taken) =

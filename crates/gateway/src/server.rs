@@ -1,8 +1,11 @@
 //! HTTP/1.1, with or without TLS, and the bounds on connections.
 
-use std::{convert::Infallible, io, net, path::Path, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible, future::poll_fn, io, net, path::Path, pin::pin, sync::Arc, time::Duration,
+};
 
 use axum::Router;
+use futures::{FutureExt, future::join};
 use hyper::{
     Request,
     body::Incoming,
@@ -17,7 +20,8 @@ use prometheus_client::metrics::gauge::Gauge;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
-    task::coop::unconstrained,
+    sync::Semaphore,
+    task::{coop::unconstrained, yield_now},
     time::{sleep, timeout},
 };
 use tokio_rustls::{
@@ -47,6 +51,10 @@ const HEAD_BYTES: usize = 32 << 10;
 /// The pause after a failure to accept, which usually means that there are no descriptors left.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
+/// How many accepted connections may wait for a thread to start on them. More would lengthen the wait
+/// of the calls that have been taken.
+const UNSTARTED: usize = 32;
+
 /// A certificate chain and its key.
 #[derive(Clone)]
 pub struct Tls(TlsAcceptor);
@@ -70,26 +78,54 @@ impl Tls {
 
 /// Serves `router` for ever, and counts the open connections in `connections`. One that has shown any
 /// of `tokens` is never closed to make room.
-pub async fn serve(
+///
+/// What `backlog` returns is kept for as long as connections wait to be served, in the kernel or here.
+pub async fn serve<Backlog: Send + Sync + 'static>(
     listener: TcpListener,
     tls: Option<Tls>,
     router: Router,
     tokens: Tokens,
     connections: Gauge,
+    backlog: impl Fn() -> Backlog,
 ) -> Infallible {
     let (mut places, server) = (Places::new(connections), Arc::new(Server { tls, router, tokens }));
+    let (mut waiting, unstarted) = (None, Arc::new(Semaphore::new(UNSTARTED)));
     loop {
-        // A connection must not wait in the kernel, where nobody can see for how long.
-        match unconstrained(listener.accept()).await.and_then(|(stream, _)| stream.into_std()) {
+        let turn = unstarted.clone().acquire_owned().await.expect("it is never closed");
+        let accepted = without_pause(listener.accept(), &mut waiting).await;
+        match accepted.and_then(|(stream, _)| stream.into_std()) {
             Ok(stream) => {
-                unconstrained(places.seat(|place| server.clone().attend(stream, place))).await;
+                // A wait for a place says nothing of the CPU.
+                let free = without_pause(places.free(), &mut waiting).await;
+                let waiting = Arc::clone(waiting.get_or_insert_with(|| backlog().into()));
+                // A call that came with the connection is read in the thread's next round.
+                let starting = async move {
+                    drop(turn);
+                    yield_now().await;
+                    yield_now().await;
+                    drop(waiting);
+                };
+                let attend = |place| join(server.clone().attend(stream, place), starting).map(drop);
+                places.seat(free, attend);
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
+                waiting = None;
                 sleep(ACCEPT_PAUSE).await;
             }
         }
     }
+}
+
+/// Awaits a step of accepting. If that has to pause, nothing is waiting for this thread.
+async fn without_pause<F: Future, T>(step: F, waiting: &mut Option<T>) -> F::Output {
+    let mut step = pin!(unconstrained(step));
+    poll_fn(|cx| {
+        let poll = step.as_mut().poll(cx);
+        waiting.take_if(|_| poll.is_pending());
+        poll
+    })
+    .await
 }
 
 struct Server {

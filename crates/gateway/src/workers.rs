@@ -15,7 +15,7 @@ const MAX_WORKERS: usize = 3;
 pub struct Workers(OnceLock<Option<Runtime>>);
 
 impl Workers {
-    /// Starts them if need be. Without a core to spare, or if they cannot start, it is this thread.
+    /// Starts them if need be. If they cannot start, it is this thread.
     pub fn handle(&self) -> Handle {
         self.0
             .get_or_init(start)
@@ -31,8 +31,9 @@ impl Drop for Workers {
 }
 
 fn start() -> Option<Runtime> {
-    let spare_cores = NonZero::new(thread::available_parallelism().ok()?.get() - 1)?;
+    // Even on one core, a crowd of callers must not stand between the steps of a transfer.
+    let spare_cores = thread::available_parallelism().map_or(1, NonZero::get) - 1;
     let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(spare_cores.get().min(MAX_WORKERS)).thread_name("worker").enable_all();
+    builder.worker_threads(spare_cores.clamp(1, MAX_WORKERS)).thread_name("worker").enable_all();
     builder.build().inspect_err(|error| tracing::warn!(%error, "cannot start more threads")).ok()
 }

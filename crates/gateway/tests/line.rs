@@ -34,6 +34,17 @@ async fn while_a_call_has_waited_long_new_ones_are_refused_at_once_and_afterward
 }
 
 #[tokio::test(start_paused = true)]
+async fn connections_that_wait_to_be_served_count_as_calls_in_the_line() {
+    let ((line, moving), clock) = (Line::open(), TokioClock::default());
+    tokio::spawn(moving);
+    let backlog = line.stand(Duration::ZERO);
+    advance(millis(300)).await;
+    assert_eq!(line.pass(&clock).await, Err(Behind));
+    drop(backlog);
+    assert_eq!(line.pass(&clock).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_call_whose_turn_comes_too_late_is_refused() {
     let ((line, moving), clock) = (Line::open(), TokioClock::default());
     let mut call = pin!(line.pass(&clock));
@@ -71,4 +82,28 @@ async fn one_round_of_the_thread_takes_only_so_much_new_work() {
         assert_eq!(round().await, due);
         assert!(poll!(&mut moving).is_pending());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_round_of_the_thread_answers_only_so_many_refusals() {
+    let ((line, _), clock) = (Line::open(), TokioClock::default());
+    let mut refusals = Vec::from_iter((0..20).map(|_| Box::pin(line.refuse(&clock))));
+    for due in [20, 12, 4, 0] {
+        for mut refusal in std::mem::take(&mut refusals) {
+            if poll!(&mut refusal).is_pending() {
+                refusals.push(refusal);
+            }
+        }
+        assert_eq!(refusals.len(), due);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_new_is_taken_while_a_refusal_has_waited_long() {
+    let ((line, moving), clock) = (Line::open(), TokioClock::default());
+    tokio::spawn(moving);
+    let mut refusal = pin!(line.refuse(&clock));
+    assert!(poll!(&mut refusal).is_pending());
+    advance(millis(300)).await;
+    assert_eq!(line.pass(&clock).await, Err(Behind));
 }

@@ -4,13 +4,19 @@
 //! can finish more calls than that, so work that has been taken goes before work that has not, and
 //! a shortage of CPU shows here first. It does not matter what has taken the CPU.
 //!
-//! **While the oldest call in the line has waited [`BEHIND`], new calls are refused at once.**
+//! **While the oldest call in the line has waited [`BEHIND`], new calls are refused without a turn.**
+//!
+//! A connection that has yet to be served holds a call too, so it also [stands](Line::stand) in the line.
 //!
 //! A thread can be so slow that a single round takes seconds. So a call that has itself waited
 //! [`TOO_LATE`] is refused as well. That wait is two rounds at least, and an accepted transfer takes
-//! ten more, which leaves the network 4 s of the 10 that it promises.
+//! ten more, which leaves the network 7 s of the 10 that it promises.
+//!
+//! Refusing takes CPU too, and must not lengthen the rounds of the calls that have been taken. So one
+//! round answers only [`REFUSALS`] refused calls. The others stand in the line too, so nothing new is
+//! taken while they have long to wait.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{
     StreamExt,
@@ -18,23 +24,29 @@ use futures::{
 };
 use parking_lot::Mutex;
 use tallyport_client::Clock;
-use tokio::task::yield_now;
+use tokio::{sync::Semaphore, task::yield_now};
 
 /// How many calls leave the line in one round of the thread.
 const TURNS: usize = 64;
 
+/// How many refused calls are answered in one round.
+const REFUSALS: usize = 8;
+
 const BEHIND: Duration = Duration::from_millis(250);
-const TOO_LATE: Duration = Duration::from_secs(1);
+const TOO_LATE: Duration = Duration::from_millis(500);
 
 /// When a call joined, and its number.
 type Ticket = (Duration, u64);
 
+/// The tickets of the calls that have yet to go on, and the last number given.
+type Tickets = Arc<Mutex<(BTreeSet<Ticket>, u64)>>;
+
 /// Calls that wait for their turn.
 pub struct Line {
-    /// The tickets of the calls that have yet to go on, and the last number given.
-    tickets: Mutex<(BTreeSet<Ticket>, u64)>,
+    tickets: Tickets,
     /// Bounded by the connections.
     turns: mpsc::UnboundedSender<oneshot::Sender<()>>,
+    refusals: Semaphore,
 }
 
 /// The gateway has too little CPU for the call.
@@ -42,7 +54,7 @@ pub struct Line {
 pub struct Behind;
 
 /// A call's place in the line, until it is dropped.
-struct Waiting<'a>(&'a Line, Ticket);
+pub struct Waiting(Tickets, Ticket);
 
 impl Line {
     /// Makes a line, and the future that moves it. That must run on the thread that does the work.
@@ -55,13 +67,16 @@ impl Line {
                 yield_now().await;
             }
         });
-        (Self { tickets: Mutex::default(), turns }, moving)
+        (Self { tickets: Tickets::default(), turns, refusals: Semaphore::new(REFUSALS) }, moving)
     }
 
     /// Waits for a turn, unless the gateway is behind.
     pub async fn pass(&self, clock: &dyn Clock) -> Result<(), Behind> {
         let joined = clock.elapsed();
-        let _waiting = self.join(joined)?;
+        if self.tickets.lock().0.first().is_some_and(|&(oldest, _)| oldest + BEHIND <= joined) {
+            return Err(Behind);
+        }
+        let _waiting = self.stand(joined);
         let (caller, turn) = oneshot::channel();
         // These fail only when the gateway is stopping.
         let _ = self.turns.unbounded_send(caller);
@@ -69,19 +84,24 @@ impl Line {
         if clock.elapsed() < joined + TOO_LATE { Ok(()) } else { Err(Behind) }
     }
 
-    fn join(&self, now: Duration) -> Result<Waiting<'_>, Behind> {
+    /// Waits until a call that did not pass may be answered.
+    pub async fn refuse(&self, clock: &dyn Clock) {
+        let _waiting = self.stand(clock.elapsed());
+        let _permit = self.refusals.acquire().await;
+        yield_now().await;
+    }
+
+    /// Counts something as waiting from `now` on.
+    pub fn stand(&self, now: Duration) -> Waiting {
         let (tickets, number) = &mut *self.tickets.lock();
-        if tickets.first().is_some_and(|&(oldest, _)| oldest + BEHIND <= now) {
-            return Err(Behind);
-        }
         *number += 1;
         tickets.insert((now, *number));
-        Ok(Waiting(self, (now, *number)))
+        Waiting(self.tickets.clone(), (now, *number))
     }
 }
 
-impl Drop for Waiting<'_> {
+impl Drop for Waiting {
     fn drop(&mut self) {
-        self.0.tickets.lock().0.remove(&self.1);
+        self.0.lock().0.remove(&self.1);
     }
 }

@@ -306,12 +306,17 @@ impl Desk {
         wrong.map_or(Ok(shard_ms), |wrong| Err(Refusal::WrongClock(wrong)))
     }
 
+    /// Stands in the line for connections that wait to be served.
+    pub(crate) fn stand_in_line(&self) -> line::Waiting {
+        self.line.stand(self.clock.elapsed())
+    }
+
     /// Waits in the line, as every new request and every read must.
     async fn take_turn(&self) -> Result<(), Refusal> {
-        self.line.pass(&*self.clock).await.map_err(|Behind| {
-            self.metrics.refused_for_cpu.inc();
-            Refusal::Behind
-        })
+        let Err(Behind) = self.line.pass(&*self.clock).await else { return Ok(()) };
+        self.metrics.refused_for_cpu.inc();
+        self.line.refuse(&*self.clock).await;
+        Err(Refusal::Behind)
     }
 
     /// Finds or opens the case of an id that was not in memory. Returns whether it is new too.
