@@ -4,7 +4,7 @@
 //! is a prefix of another of its type, so padding makes no two values alike. It lets values of about
 //! one size share the lanes of a vector register, which is several times faster than taking turns.
 
-use std::{fmt, ops::Range, str::FromStr};
+use std::{cmp::Ordering, fmt, ops::Range, str::FromStr};
 
 use blake3::{
     BLOCK_LEN, IncrementCounter, OUT_LEN,
@@ -23,13 +23,28 @@ const LANES: usize = 16;
 const GROUP: usize = 4 * LANES;
 
 /// A 256-bit hash.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 #[derive(BorshSerialize, BorshDeserializeBounded, SerializeDisplay, DeserializeFromStr)]
 pub struct Digest(pub [u8; 32]);
 
 impl Digest {
     /// Stands for nothing: an empty tree, or the start of a chain.
     pub const ZERO: Self = Self([0; 32]);
+}
+
+/// The order of their bytes. The first eight nearly always settle it, with no call to `memcmp`.
+impl Ord for Digest {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let start = |digest: &Self| digest.0.first_chunk().copied().map(u64::from_be_bytes);
+        start(self).cmp(&start(other)).then_with(|| self.0.cmp(&other.0))
+    }
+}
+
+impl PartialOrd for Digest {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl fmt::Display for Digest {

@@ -113,6 +113,11 @@ impl Chain {
         Ok(lineage)
     }
 
+    /// The newest block that is not here, from this one back to the tip.
+    pub fn missing_from(&self, digest: Digest) -> Option<Digest> {
+        if let Err(Gap::Missing(missing)) = self.lineage(digest) { Some(missing) } else { None }
+    }
+
     /// Whether this is a candidate, and all that lies between the tip and it is here.
     pub fn leads_to(&self, digest: Digest) -> bool {
         self.lineage(digest).is_ok_and(|lineage| !lineage.is_empty())

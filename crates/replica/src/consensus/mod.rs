@@ -34,8 +34,16 @@ pub(crate) struct Consensus {
     pub turn: Option<Turn>,
     /// The latest view for which we tried to build ahead of our turn, and what came of it.
     pub ahead: (u64, Option<Built>),
-    /// The engine's open questions, and when each was asked.
-    questions: Vec<(Call, Duration)>,
+    questions: Vec<Question>,
+}
+
+/// An open question of the engine's.
+struct Question {
+    call: Call,
+    asked: Duration,
+    /// The tip's height when it was last tried, and the ancestor that it lacked. A replica that
+    /// returns to a pile of blocks is asked about each, and must not walk the pile for each in every turn.
+    lacked: Option<(u64, Digest)>,
 }
 
 impl Consensus {
@@ -83,7 +91,10 @@ impl Node {
                 self.consensus.final_view = self.consensus.final_view.max(view);
                 self.enter_view(view + 1);
             }
-            question => self.consensus.questions.push((question, self.clock.elapsed())),
+            call => {
+                let asked = self.clock.elapsed();
+                self.consensus.questions.push(Question { call, asked, lacked: None });
+            }
         }
     }
 
@@ -102,15 +113,24 @@ impl Node {
         if !self.checkpoints.cover_the_state() {
             return None;
         }
-        let mut wake = None;
-        for (question, asked) in mem::take(&mut self.consensus.questions) {
-            let Some((question, wait)) = self.answer(question, asked) else { continue };
+        let (mut wake, height) = (None, self.chain.tip().height);
+        for Question { call, asked, lacked } in mem::take(&mut self.consensus.questions) {
+            let lacked = lacked.filter(|&(then, _)| then == height && !call.has_lapsed());
+            let open = match lacked.and_then(|(_, digest)| self.chain.missing_from(digest)) {
+                Some(digest) => Some((call, Wait::Block(digest))),
+                None => self.answer(call, asked),
+            };
+            let Some((call, wait)) = open else { continue };
+            let mut lacked = None;
             match wait {
-                Wait::Block(digest) => missing.push(digest),
+                Wait::Block(digest) => {
+                    lacked = Some((height, digest));
+                    missing.extend((!missing.contains(&digest)).then_some(digest));
+                }
                 Wait::Time(time) => wake = Some(wake.unwrap_or(time).min(time)),
                 Wait::Event => {}
             }
-            self.consensus.questions.push((question, asked));
+            self.consensus.questions.push(Question { call, asked, lacked });
         }
         wake
     }
@@ -118,24 +138,19 @@ impl Node {
     /// Gives the question back if it must wait.
     fn answer(&mut self, question: Call, asked: Duration) -> Option<(Call, Wait)> {
         match question {
-            Call::Propose { view, parent, reply } if !reply.has_lapsed() => {
-                match self.await_turn(view, parent, asked) {
-                    Ok(()) => self.consensus.turn = Some(Turn { view, parent, reply: Some(reply) }),
-                    Err(wait) => return Some((Call::Propose { view, parent, reply }, wait)),
-                }
-            }
-            Call::Verify { view, parent, block, reply } if !reply.has_lapsed() => {
-                match self.verify(view, parent, block) {
-                    Ok(verdict) => reply.send(verdict),
-                    Err(wait) => return Some((Call::Verify { view, parent, block, reply }, wait)),
-                }
-            }
-            Call::Certify { block, reply } if !reply.has_lapsed() => {
-                match self.chain.realize(block, Some(&self.log)) {
-                    Ok(_) => reply.send(true),
-                    Err(gap) => return Some((Call::Certify { block, reply }, gap.into())),
-                }
-            }
+            _ if question.has_lapsed() => {}
+            Call::Propose { view, parent, reply } => match self.await_turn(view, parent, asked) {
+                Ok(()) => self.consensus.turn = Some(Turn { view, parent, reply: Some(reply) }),
+                Err(wait) => return Some((Call::Propose { view, parent, reply }, wait)),
+            },
+            Call::Verify { view, parent, block, reply } => match self.verify(view, parent, block) {
+                Ok(verdict) => reply.send(verdict),
+                Err(wait) => return Some((Call::Verify { view, parent, block, reply }, wait)),
+            },
+            Call::Certify { block, reply } => match self.chain.realize(block, Some(&self.log)) {
+                Ok(_) => reply.send(true),
+                Err(gap) => return Some((Call::Certify { block, reply }, gap.into())),
+            },
             _ => {}
         }
         None

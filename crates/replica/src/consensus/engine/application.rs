@@ -70,13 +70,20 @@ impl Answerable<Digest> for oneshot::Sender<Payload> {
     }
 }
 
+impl Call {
+    /// Whether it is a question whose answer the engine no longer waits for.
+    pub fn has_lapsed(&self) -> bool {
+        match self {
+            Self::Propose { reply, .. } => reply.0.has_lapsed(),
+            Self::Verify { reply, .. } | Self::Certify { reply, .. } => reply.0.has_lapsed(),
+            _ => false,
+        }
+    }
+}
+
 impl<T> Reply<T> {
     pub fn send(self, answer: T) {
         self.0.send(answer);
-    }
-
-    pub fn has_lapsed(&self) -> bool {
-        self.0.has_lapsed()
     }
 }
 
