@@ -1,11 +1,15 @@
 //! `tallyport replica`: one replica, in the foreground.
 
-use std::{io, path::PathBuf, process, thread};
+use std::{env, io, os::unix::process::CommandExt, path::PathBuf, process, thread};
 
 use crate::{
     answer::{Answer, Verdict},
     logging,
 };
+
+/// For how many milliseconds the allocator keeps freed memory. At its usual second, whatever a replica
+/// needs only now and then, such as for a segment, is given to the kernel and faulted in again each time.
+const PURGE_DELAY: (&str, &str) = ("MIMALLOC_PURGE_DELAY", "10000");
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -18,6 +22,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Answer {
+    keep_freed_memory();
     logging::start();
     if args.exit_with_stdin {
         thread::spawn(|| {
@@ -32,5 +37,14 @@ pub fn run(args: &Args) -> Answer {
             let verdict = if error.is_bad_input() { Verdict::BadInput } else { Verdict::Negative };
             Answer::error(verdict, error)
         }
+    }
+}
+
+/// Starts this process again with [`PURGE_DELAY`] set, unless it is. The allocator reads that before
+/// `main`, and has no safe way to change it afterwards. If this fails, the replica runs without it.
+fn keep_freed_memory() {
+    let (name, delay_ms) = PURGE_DELAY;
+    if let (None, Ok(program)) = (env::var_os(name), env::current_exe()) {
+        _ = process::Command::new(program).args(env::args_os().skip(1)).env(name, delay_ms).exec();
     }
 }
