@@ -220,6 +220,25 @@ impl Certified {
         self.certificate.check(network, &self.header.finalize_vote(), batch)
     }
 
+    /// The same, but leaves out the signatures that it shares with `known`, which is true. Two
+    /// quorums of seven have at least three signers in common.
+    pub fn check_beside(
+        &self,
+        known: &Self,
+        network: &Network,
+        batch: &mut SignatureBatch,
+    ) -> Result<(), ProofError> {
+        let (shard, mut own) = (known.header.shard, SignatureBatch::default());
+        self.check(network, shard, &mut own)?;
+        let digest = known.header.finalize_vote().digest(network);
+        for (index, signature) in known.certificate.signed() {
+            let signer = network.replica(shard.replica(index)).ok_or(ProofError::Signers)?;
+            own.concede(&signer.key, digest, signature);
+        }
+        batch.append(own);
+        Ok(())
+    }
+
     /// Checks that this is a final header of `shard`.
     pub fn verify(
         &self,

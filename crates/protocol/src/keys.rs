@@ -10,6 +10,7 @@ use commonware_parallel::Sequential;
 use rand::{CryptoRng, SeedableRng, rngs::StdRng};
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
+use sha2::{Digest as _, Sha512};
 
 use crate::Digest;
 
@@ -67,8 +68,8 @@ impl SecretKey {
 
     /// The X25519 secret that this key shares with `other`, unless that is not a proper key.
     pub(crate) fn agree(&self, other: &PublicKey) -> Option<[u8; 32]> {
-        let seed = self.0.encode().as_ref().try_into().expect("a seed has 32 bytes");
-        let scalar = ed25519_dalek::SigningKey::from_bytes(&seed).to_scalar_bytes();
+        // RFC 8032, section 5.1.5.
+        let scalar = *Sha512::digest(self.0.encode()).first_chunk().expect("it has 64 bytes");
         let other = ed25519_dalek::VerifyingKey::from_bytes(&other.0).ok()?;
         (!other.is_weak()).then(|| other.to_montgomery().mul_clamped(scalar).to_bytes())
     }
@@ -163,6 +164,11 @@ impl SignatureBatch {
     /// Adds the claim that `key` signed `digest`.
     pub fn push(&mut self, key: &PublicKey, digest: Digest, signature: &Signature) {
         self.0.push((key.verifying_key(), digest, from_bytes(&signature.0)));
+    }
+
+    /// Adds another batch's claims.
+    pub fn append(&mut self, mut other: Self) {
+        self.0.append(&mut other.0);
     }
 
     /// Drops a claim that is known to be true, if it was made.

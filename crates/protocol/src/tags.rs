@@ -48,12 +48,7 @@ pub struct Tagger([TagKey; REPLICAS]);
 impl Tagger {
     /// Agrees a key with each replica of `shard`, which takes about as long as ten signatures.
     pub fn new(network: &Network, key: &SecretKey, shard: ShardId) -> Self {
-        Self(std::array::from_fn(|index| {
-            let replica = network.replica(shard.replica(index as u8)).expect("it is a shard");
-            // With a key that agrees on nothing, the tags are ones that nobody accepts.
-            let secret = key.agree(&replica.key).unwrap_or_default();
-            TagKey::new(network, secret, &key.public(), &replica.key)
-        }))
+        ShardKeys::new(network, key, shard).to
     }
 
     /// Tags a digest.
@@ -67,17 +62,36 @@ pub struct TagKeys {
     network: Arc<Network>,
     me: ReplicaId,
     key: SecretKey,
-    to_shards: Vec<OnceLock<Tagger>>,
-    from_replicas: Vec<OnceLock<Option<TagKey>>>,
+    shards: Vec<OnceLock<ShardKeys>>,
     from_cooperatives: Vec<OnceLock<Option<TagKey>>>,
+}
+
+/// The keys to and from each replica of one shard. Both directions come of one agreement.
+#[derive(Clone)]
+struct ShardKeys {
+    to: Tagger,
+    from: [Option<TagKey>; REPLICAS],
+}
+
+impl ShardKeys {
+    fn new(network: &Network, key: &SecretKey, shard: ShardId) -> Self {
+        let own = key.public();
+        let secrets: [_; REPLICAS] = std::array::from_fn(|index| {
+            let replica = network.replica(shard.replica(index as u8)).expect("it is a shard");
+            (replica.key, key.agree(&replica.key))
+        });
+        // With a key that agrees on nothing, the tags are ones that nobody accepts.
+        let to = secrets.map(|(its, it)| TagKey::new(network, it.unwrap_or_default(), &own, &its));
+        let from = secrets.map(|(its, it)| Some(TagKey::new(network, it?, &its, &own)));
+        Self { to: Tagger(to), from }
+    }
 }
 
 impl TagKeys {
     /// The keys of the replica `me`, whose secret is `key`.
     pub fn new(network: Arc<Network>, me: ReplicaId, key: SecretKey) -> Self {
         Self {
-            to_shards: vec![OnceLock::new(); network.shards().len()],
-            from_replicas: vec![OnceLock::new(); network.manifest().replicas.len()],
+            shards: vec![OnceLock::new(); network.shards().len()],
             from_cooperatives: vec![OnceLock::new(); network.residents(me.shard).len()],
             network,
             me,
@@ -87,48 +101,38 @@ impl TagKeys {
 
     /// Agrees the keys for a shard ahead of need.
     pub fn prepare(&self, shard: ShardId) {
-        let tags = self.tag(shard, &Digest::ZERO);
-        shard.replicas().for_each(|replica| _ = self.is_by_replica(replica, &Digest::ZERO, &tags));
+        self.of(shard);
     }
 
     /// Tags a digest for the replicas of `shard`.
     pub fn tag(&self, shard: ShardId, digest: &Digest) -> Tags {
-        let agree = || Tagger::new(&self.network, &self.key, shard);
-        self.to_shards[shard.index()].get_or_init(agree).tag(digest)
+        self.of(shard).expect("it is a shard").to.tag(digest)
     }
 
     /// Whether this replica's tag shows that `sender` said `digest`.
     pub fn is_by_replica(&self, sender: ReplicaId, digest: &Digest, tags: &Tags) -> bool {
-        let cached =
-            self.from_replicas.get(sender.shard.index() * REPLICAS + usize::from(sender.index));
-        let sender_key = || self.network.replica(sender).map(|entry| entry.key);
-        usize::from(sender.index) < REPLICAS && self.accepts(cached, sender_key, digest, tags)
+        let key =
+            self.of(sender.shard).and_then(|keys| *keys.from.get(usize::from(sender.index))?);
+        self.accepts(key, digest, tags)
     }
 
     /// Whether this replica's tag shows that `sender`, which is on its shard, said `digest`.
     pub fn is_by_cooperative(&self, sender: CooperativeId, digest: &Digest, tags: &Tags) -> bool {
-        let cached =
-            self.network.slot(self.me.shard, sender).map(|slot| &self.from_cooperatives[slot]);
-        self.accepts(
-            cached,
-            || self.network.cooperative(sender).map(|entry| entry.key),
-            digest,
-            tags,
-        )
-    }
-
-    fn accepts(
-        &self,
-        cached: Option<&OnceLock<Option<TagKey>>>,
-        sender_key: impl FnOnce() -> Option<PublicKey>,
-        digest: &Digest,
-        tags: &Tags,
-    ) -> bool {
         let agree = || {
-            let sender = sender_key()?;
+            let sender = self.network.cooperative(sender)?.key;
             Some(TagKey::new(&self.network, self.key.agree(&sender)?, &sender, &self.key.public()))
         };
-        let key = cached.and_then(|cached| cached.get_or_init(agree).as_ref());
+        let slot = self.network.slot(self.me.shard, sender);
+        let key = slot.and_then(|slot| *self.from_cooperatives[slot].get_or_init(agree));
+        self.accepts(key, digest, tags)
+    }
+
+    fn of(&self, shard: ShardId) -> Option<&ShardKeys> {
+        let agree = || ShardKeys::new(&self.network, &self.key, shard);
+        Some(self.shards.get(shard.index())?.get_or_init(agree))
+    }
+
+    fn accepts(&self, key: Option<TagKey>, digest: &Digest, tags: &Tags) -> bool {
         key.is_some_and(|key| key.tag(digest) == tags.0[usize::from(self.me.index)])
     }
 }

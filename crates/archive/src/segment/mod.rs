@@ -218,7 +218,7 @@ impl Segment {
             let (finality, known) = (&mut proof.finality, &own_proof.finality);
             if finality != known && finality.header() == known.header() {
                 finality.check_chain()?;
-                finality.certified.check(network, own.head.shard, &mut batch)?;
+                finality.certified.check_beside(&known.certified, network, &mut batch)?;
                 finality.clone_from(known);
             }
         }
