@@ -1,5 +1,6 @@
 //! Every replica must reach the same verdict on a signature, however it batches.
 
+use curve25519_dalek::Scalar;
 use proptest::prelude::*;
 use tallyport_protocol::{Digest, PublicKey, SecretKey, Signature, SignatureBatch};
 
@@ -78,4 +79,18 @@ proptest! {
     fn random_bytes_are_no_signature(key: [u8; 32], signature: [u8; 64]) {
         prop_assert!(!verdict(PublicKey(key), Digest::ZERO, Signature(signature)));
     }
+}
+
+/// One certificate is too few signatures for a batch, so the vectors do not reach this.
+#[test]
+fn two_errors_that_would_cancel_without_weights_spoil_a_large_batch() {
+    let (key, mut batch) = (SecretKey::generate(&mut rng()), SignatureBatch::default());
+    let errors = [Scalar::ONE, -Scalar::ONE].into_iter().chain([Scalar::ZERO; 8]);
+    for (digest, error) in (0..).map(|n| Digest([n; 32])).zip(errors) {
+        let mut signature = key.sign(&digest);
+        let scalar = signature.0.last_chunk_mut().unwrap();
+        *scalar = (Scalar::from_bytes_mod_order(*scalar) + error).to_bytes();
+        batch.push(&key.public(), digest, &signature);
+    }
+    assert!(!batch.verify(&mut rng()));
 }
