@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tallyport_client::{Config, Credentials};
 use tallyport_protocol::{
-    CooperativeId, Outcome, REPLICAS, ReplicaId, ShardId, SignedRequest,
+    CooperativeId, Outcome, REPLICAS, ReplicaId, RequestId, ShardId, SignedRequest,
     wire::{ToClient, ToReplica},
 };
 use tokio::{spawn, time::Instant};
@@ -267,4 +267,20 @@ async fn a_lookup_dials_at_once_only_for_a_commit_that_is_too_old_to_be_relayed(
         pass(6_000).await;
         assert!(stage.links().iter().all(|replica| replica.shard == HOME));
     }
+}
+
+/// Replicas relay only from memory, and a commit leaves that when its segment ends, however young it is.
+#[tokio::test(start_paused = true)]
+async fn a_repeat_of_a_young_commit_dials_as_soon_as_the_relay_has_failed_to_bring_its_proof() {
+    let (stage, relay, _) = gateway(Shards::new(16)).await;
+    let mut request = stage.transfer(&[1]).request;
+    request.key.id = RequestId::new(request.key.id.time_ms() - 1_200, &mut rand::rng());
+    let request = stage.client.sign_request(request, &[].into()).unwrap();
+    let [home, away] = [HOME, ABROAD].map(|shard| recent_commit(&stage, shard, 10, &request));
+    let call = spawn(stage.client.submit(request));
+    stage.say(relay, home);
+    assert_eq!(abroad(&stage.heard_after(10).await), []);
+    let [dialled] = abroad(&stage.heard_after(200).await).try_into().unwrap();
+    stage.say(dialled, away);
+    assert_eq!(call.await.unwrap().unwrap().outcome(), Outcome::Committed);
 }

@@ -4,8 +4,10 @@
 //! |---|---|
 //! | Recent | Waits for its [relay](crate::core::relay) |
 //! | Recent, and a proof is overdue | Looks it up at other replicas of home, which then fetch the proofs |
-//! | Overdue for [`DIAL_AFTER`], or older than its call | Also asks the other shard itself, when it has a [link](crate::core::visits) to spare |
+//! | Overdue for [`DIAL_AFTER`], or overdue and older than its call | Also asks the other shard itself, when it has a [link](crate::core::visits) to spare |
+//! | Much older than its call | Asks only the other shard, at once |
 //!
+//! Replicas relay only from memory, and a commit leaves that when its segment ends, however young it is.
 //! A lookup of an old id is a read of history, and dials without waiting for a spare link.
 
 use std::{collections::BTreeSet, time::Duration};
@@ -21,7 +23,7 @@ use crate::{
 /// How long after home's proof another shard's may be fetched through home alone.
 const DIAL_AFTER: Duration = Duration::from_millis(1_500);
 
-/// Replicas may no longer have in memory a commit that is this much older than the call.
+/// Replicas are unlikely to have in memory a commit that is this much older than the call.
 const RECENT_MS: u64 = 3_000;
 
 /// The shards that wait for a link, the next one first, each with the waits that need it.
@@ -34,7 +36,8 @@ impl Waits {
         let home = wait.parts.iter_mut().find(|part| part.shard == wait.path.home);
         let home = home.expect("home is involved");
         let committed_ms = home.evidence.as_ref().map_or(0, |it| it.finality.header().time_ms);
-        let is_old = wait.repeat && committed_ms + RECENT_MS < wait.date_ms;
+        let age_ms = if wait.repeat { wait.date_ms.saturating_sub(committed_ms) } else { 0 };
+        let is_old = age_ms > RECENT_MS;
         home.asked = ReplicaSet::default();
         routes.relay().into_iter().for_each(|relay| _ = home.asked.insert(relay));
 
@@ -42,8 +45,8 @@ impl Waits {
         let timing = self.network.timing();
         let patience_ms = timing.proof_delay_ms() * 5 / 4 + 4 * timing.crossing_ms();
         wait.due = on_tick(now + Duration::from_millis(patience_ms)).min(wait.deadline);
-        (wait.retries, wait.dials_from) = (0, Some(if is_old { now } else { now + DIAL_AFTER }));
-        wait.is_old = is_old;
+        wait.dials_from = Some(if age_ms > 0 { now } else { now + DIAL_AFTER });
+        (wait.retries, wait.is_old) = (0, is_old);
         self.file(id, wait);
         if is_old {
             self.chase_abroad(now, id, routes);
