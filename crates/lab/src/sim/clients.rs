@@ -67,8 +67,8 @@ pub struct Cooperative<'a> {
     signed: RefCell<BTreeMap<Op, SignedRequest>>,
     /// The ids that it made while its clock was wrong.
     misdated: RefCell<BTreeSet<RequestId>>,
-    /// Whether it has stopped waiting for one of those.
-    has_abandoned: Cell<bool>,
+    /// The requests with such ids that it has stopped waiting for.
+    abandoned: RefCell<BTreeMap<RequestId, SignedRequest>>,
     /// The ids that a client has taken, and not refused, before home had rightly forgotten them.
     timely: RefCell<BTreeSet<RequestId>>,
 }
@@ -76,8 +76,7 @@ pub struct Cooperative<'a> {
 impl<'a> Cooperative<'a> {
     pub fn new(world: &'a World, number: u32) -> Self {
         let (id, host) = (CooperativeId(number), world.scenario.client_host(number));
-        let (client, heights, started, signed, misdated, has_abandoned, timely) =
-            Default::default();
+        let (client, heights, started, signed, misdated, abandoned, timely) = Default::default();
         let cooperative = Self {
             world,
             id,
@@ -88,7 +87,7 @@ impl<'a> Cooperative<'a> {
             started,
             signed,
             misdated,
-            has_abandoned,
+            abandoned,
             timely,
         };
         cooperative.resume();
@@ -119,10 +118,26 @@ impl<'a> Cooperative<'a> {
 
     /// Replaces its client if that is still sending a request which the run cannot wait for.
     pub fn stop_retrying(&self) {
-        if self.has_abandoned.take() {
+        if !self.abandoned.borrow().is_empty() {
             self.crash();
             self.resume();
         }
+    }
+
+    /// Takes up again the oldest request that it has abandoned, if its date is near. A queue or a liar
+    /// may still have a copy, which could otherwise commit in the middle of the inquest. Returns
+    /// whether there was one.
+    pub async fn settle_abandoned(&self) -> bool {
+        let is_near = |id: &RequestId| self.until_admissible(*id) <= 2 * PROMISE;
+        let oldest = self.abandoned.borrow().keys().next().copied().filter(is_near);
+        let Some(signed) = oldest.and_then(|id| self.abandoned.borrow_mut().remove(&id)) else {
+            return false;
+        };
+        self.world.time.sleep(self.until_admissible(signed.request.key.id)).await;
+        while let Err(Error::Refused) = self.send(&signed).await {
+            self.world.time.sleep(PAUSE).await;
+        }
+        true
     }
 
     pub async fn read(&self, op: Op, account: Account) -> Record {
@@ -206,7 +221,7 @@ impl<'a> Cooperative<'a> {
     async fn abandon(&self, signed: &SignedRequest) -> Result<Decided, Error> {
         let World { time, findings, .. } = self.world;
         findings.reached(RarePath::DatedAhead);
-        self.has_abandoned.set(true);
+        self.abandoned.borrow_mut().insert(signed.request.key.id, signed.clone());
         let submitting = self.next_client().await.submit(signed.clone());
         let answer = time.by(time.now() + PROMISE / 5, submitting).await;
         let unknown = Error::Unknown { key: signed.request.key, too_old: false };

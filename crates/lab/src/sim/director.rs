@@ -86,6 +86,8 @@ impl<'a> Director<'a> {
             join(retries, self.tills.pay_everyone(&self.cooperatives)).await;
             self.cooperatives.iter().for_each(Cooperative::stop_retrying);
             self.gateways.iter().for_each(Gateways::stop);
+            let settle = || join_all(self.cooperatives.iter().map(Cooperative::settle_abandoned));
+            while settle().await.contains(&true) {}
             self.await_quiet().await;
             self.await_feeds().await;
         };
@@ -141,7 +143,10 @@ impl<'a> Director<'a> {
         let World { time, scenario, .. } = self.world;
         let last_due = Duration::from_micros(scenario.trace.last_us());
         time.sleep_until(last_due.max(scenario.calm + AFTERMATH) + POLL).await;
-        while self.outstanding.borrow().iter().any(|&op| self.performer(op).is_present()) {
+        // A cooperative's gateways go on working without its client.
+        let is_pursued =
+            |&op: &Op| self.performer(op).is_present() || self.gateways_of(op).is_some();
+        while self.outstanding.borrow().iter().any(is_pursued) {
             time.sleep(POLL).await;
         }
         self.await_quiet().await;
@@ -157,8 +162,7 @@ impl<'a> Director<'a> {
         let Operation { at_us, action } = self.trace.borrow().operations()[op as usize].clone();
         self.world.time.sleep_until(Duration::from_micros(at_us)).await;
         self.outstanding.borrow_mut().insert(op);
-        let performer = self.performer(op);
-        let gateways = self.gateways.as_ref().filter(|_| performer.id == gateways::COOPERATIVE);
+        let (performer, gateways) = (self.performer(op), self.gateways_of(op));
         let submit = async |first, transfer| match gateways {
             Some(gateways) => gateways.submit(op, first, transfer).await,
             None => performer.submit(op, first, transfer).await,
@@ -181,6 +185,10 @@ impl<'a> Director<'a> {
     fn performer(&self, op: Op) -> &Cooperative<'a> {
         let number = self.trace.borrow().cooperative(op).expect("every operation has one");
         &self.cooperatives[number as usize]
+    }
+
+    fn gateways_of(&self, op: Op) -> Option<&Gateways<'a>> {
+        self.gateways.as_ref().filter(|_| self.performer(op).id == gateways::COOPERATIVE)
     }
 
     /// Adds retries of transfers from the first half of the run, which may be long forgotten.
