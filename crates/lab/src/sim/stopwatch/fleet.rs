@@ -24,6 +24,9 @@ use super::{
 };
 use crate::{faults::Target, liars::corrupt, puppet::Cast};
 
+/// How often a replica that has been started again is looked at.
+const POLL: Duration = Duration::from_millis(20);
+
 pub struct Fleet<'a> {
     sites: Sites,
     network: Arc<Network>,
@@ -74,7 +77,8 @@ impl<'a> Fleet<'a> {
         self.machines.borrow().values().map(|machine| machine.disk.syncs()).sum()
     }
 
-    /// Waits for a blow's time, deals it if there is room, and undoes it when that is due.
+    /// Waits for a blow's time, deals it if there is room, and undoes it when that is due. As in a
+    /// real run, a replica that has been killed is out until it votes again.
     pub async fn suffer(&self, blow: Blow) {
         let Blow { at_us, health, back_after_us, .. } = blow;
         let time = &self.sites.time;
@@ -93,13 +97,15 @@ impl<'a> Fleet<'a> {
             }
         });
         time.sleep_until(end).await;
-        self.on_machine(id, |machine| {
-            machine.is_out = false;
-            match machine.pauses {
-                Some(_) => self.sites.set_health(id, Health::Sound),
-                None => self.boot(id, machine, end),
-            }
+        self.on_machine(id, |machine| match machine.pauses {
+            Some(_) => self.sites.set_health(id, Health::Sound),
+            None => self.boot(id, machine, end),
         });
+        let is_voting = || self.sites.state.lock().wires.sightings.has_voted_since(id, end);
+        while matches!(health, Health::Killed | Health::Unpowered) && !is_voting() {
+            time.sleep(POLL).await;
+        }
+        self.on_machine(id, |machine| machine.is_out = false);
     }
 
     fn on_machine(&self, id: ReplicaId, act: impl FnOnce(&mut Machine)) {

@@ -22,7 +22,7 @@ use tallyport_protocol::{
     decode,
     wire::{ToClient, ToReplica},
 };
-use tallyport_replica::messages::PeerMessage;
+use tallyport_replica::messages::{Channel, PeerMessage};
 
 use super::path::{Stage, Step};
 
@@ -95,6 +95,8 @@ pub struct Sightings {
     messages: HashMap<Discriminant<Message>, (String, u64)>,
     /// When each relay was first sent proofs of each block, by its shard and height.
     relayed: HashMap<(Peer, ShardId, u64), Duration>,
+    /// When each replica last sent a vote.
+    votes: HashMap<ReplicaId, Duration>,
     /// Filled by [`Self::take`].
     visits: HashMap<Digest, Vec<Visit>>,
 }
@@ -113,8 +115,13 @@ impl Sightings {
             proofs,
             messages,
             relayed,
+            votes: HashMap::new(),
             visits,
         }
+    }
+
+    pub fn has_voted_since(&self, replica: ReplicaId, then: Duration) -> bool {
+        self.votes.get(&replica).is_some_and(|&at| at >= then)
     }
 
     /// Notes a frame as it is sent.
@@ -156,6 +163,9 @@ impl Sightings {
                     let place = (passage.to, from.shard, block.finality.header().height);
                     self.relayed.entry(place).or_insert(passage.sent);
                 }),
+                Ok(PeerMessage::Engine(Channel::Votes, _)) => {
+                    self.votes.insert(from, passage.sent);
+                }
                 // A plan goes to six peers, and is noted once.
                 Ok(PeerMessage::Plan(plan)) if to.index == u8::from(from.index == 0) => {
                     let parcels = self.parcels_in(&plan.inputs);
