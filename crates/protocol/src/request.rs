@@ -157,7 +157,11 @@ impl Action {
     /// The [weight](Request::weight) of a request for it.
     pub fn weight(&self) -> u32 {
         match self {
-            Self::Transfer(transfer) => (transfer.debits.len() + transfer.credits.len()) as u32,
+            Self::Transfer(Transfer { debits, credits, reference, .. }) => {
+                // A preview may be malformed, and its weight must bound its size all the same.
+                let excess = reference.len().saturating_sub(MAX_REFERENCE_BYTES);
+                (debits.len() + credits.len() + excess) as u32
+            }
             // Closing searches the undecided transfers for a pending credit.
             Self::Account(_, AccountChange::Close) => 256,
             Self::Account(..) => 2,

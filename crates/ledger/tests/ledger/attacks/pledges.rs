@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyport_protocol::{Message, ProofError, ShardId};
+use tallyport_protocol::{Action, InvalidInputs, Message, ProofError, ShardId};
 
 use crate::harness::{World, play};
 
@@ -130,4 +130,14 @@ fn attack_09_previews_are_replayed_after_a_restart_and_the_ids_retention() {
             .play("preview a \n expect 1:0 has 90 \n submit a \n replay yes \n settle");
     }
     world.play("expect 0:0 has 90 \n expect 1:0 has 90").aftermath();
+}
+
+/// Such a block would be too long for the answer that brings a peer up to date.
+#[test]
+fn a_leader_cannot_fill_a_block_with_the_reference_of_a_malformed_preview() {
+    let mut world = World::new();
+    let mut junk = world.signed("0:0=1 1:0=1 -> 0:1=2");
+    let Action::Transfer(transfer) = &mut junk.request.action else { panic!("no transfer") };
+    transfer.reference = "x".repeat(15 << 20);
+    assert_eq!(world.preview(ShardId(1), vec![junk]), Err(InvalidInputs::TooLarge));
 }
