@@ -104,7 +104,12 @@ impl Core {
                 self.on_entries_gone(from, serial, kept_after)
             }
             ToClient::Block(serial, block) => self.on_block(from, serial, block),
-            ToClient::TooOld(keys) => self.waits.too_old(now, from, &keys, &mut self.routes),
+            ToClient::TooOld(keys) => {
+                for witness in self.waits.too_old(now, from, &keys, &mut self.routes) {
+                    // Only the answer's header matters, and that is accepted like any other.
+                    drop(self.status(now, witness));
+                }
+            }
             ToClient::Led(serial, finality) => self.on_led(now, from, serial, *finality)?,
             ToClient::Never(keys) => self.waits.never(now, from, &keys, &mut self.routes),
             ToClient::Requests(requests) => {

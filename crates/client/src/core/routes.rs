@@ -222,6 +222,11 @@ impl Routes {
         order
     }
 
+    /// The latest verified header of a shard.
+    pub fn tip(&self, shard: ShardId) -> Option<&Header> {
+        self.shards[shard.index()].tip.as_ref().map(|(tip, _)| tip)
+    }
+
     /// Notes a verified header.
     pub fn saw(&mut self, now: Moment, header: &Header) {
         let tip = &mut self.shards[header.shard.index()].tip;

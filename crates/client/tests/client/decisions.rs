@@ -6,7 +6,8 @@ use tallyport_client::{Config, Error};
 use tallyport_protocol::{
     CooperativeId, Decision, Digest, FAULTS, Header, Outcome, QUORUM, Reason, Request, ShardId,
     SignedRequest,
-    wire::{ToClient, ToReplica},
+    allowance::Grant,
+    wire::{Status, ToClient, ToReplica},
 };
 use tokio::{spawn, time::Instant};
 
@@ -193,10 +194,55 @@ async fn too_old_ends_a_wait_only_when_more_than_f_replicas_of_the_shard_say_it(
     assert!(matches!(call.await.unwrap(), Err(Error::Unknown { too_old: true, .. })));
 }
 
+/// Home's status an hour after its commits, when these shards are behind with their acknowledgements.
+fn an_hour_later(stage: &Stage, behind: &[ShardId]) -> Box<Status> {
+    let grant = Grant::new([0; _], behind.iter().copied());
+    let header = stage.shards.granting(grant, HOME, 99, &[]).finality.certified.header;
+    let tip = Some(stage.shards.certify(Header { time_ms: 3_600_000, ..header }));
+    Box::new(Status { tip, ..Status::default() })
+}
+
+/// Shows the client that no commit of home's is still on its way.
+async fn all_is_acknowledged(stage: &Stage) {
+    let status = an_hour_later(stage, &[]);
+    stage.script(move |_, message| match *message {
+        ToReplica::Status(serial) => Some(ToClient::Status(serial, status.clone())),
+        _ => None,
+    });
+    stage.client.status(HOME.replica(0)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_credit_that_is_held_up_beyond_the_retention_is_in_flight_and_not_too_old() {
+    for is_held_up in [true, false] {
+        let (stage, giver) = (Stage::new(), ShardId(1));
+        let request = stage.transfer(&[1]);
+        let (key, commit) = (request.request.key, stage.shards.commit(HOME, 9, &request));
+        let status = an_hour_later(&stage, &Vec::from_iter(is_held_up.then_some(giver)));
+        stage.script(move |replica, message| match *message {
+            // Two of home's replicas hide what they know.
+            ToReplica::Status(serial) if usize::from(replica.index) >= FAULTS => {
+                Some(ToClient::Status(serial, status.clone()))
+            }
+            ToReplica::Lookup(_) if replica.shard == giver => Some(ToClient::TooOld(vec![key])),
+            _ => None,
+        });
+        let call = spawn(stage.client.lookup(key));
+        stage.say(HOME.replica(0), commit);
+        stage.say(HOME.replica(0), body(&request));
+        match call.await.unwrap() {
+            Err(Error::InFlight { shards, .. }) => assert!(is_held_up && shards == [giver]),
+            Err(Error::Unknown { too_old: true, .. }) => assert!(!is_held_up, "it is too old"),
+            other => panic!("{:?}", other.err()),
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn another_shards_too_old_counts_only_once_homes_commit_must_have_reached_it() {
     for home_commits_first in [true, false] {
         let stage = Stage::new();
+        all_is_acknowledged(&stage).await;
         let request = stage.transfer(&[1]);
         let too_old = ToClient::TooOld(vec![request.request.key]);
         let refuse = || ShardId(1).replicas().for_each(|from| stage.say(from, too_old.clone()));
@@ -258,6 +304,7 @@ async fn a_lookup_reports_a_commit_only_when_every_shard_involved_has_certified_
 #[tokio::test(start_paused = true)]
 async fn a_lookup_is_too_old_only_when_too_few_shards_are_left_to_ask() {
     let stage = Stage::new();
+    all_is_acknowledged(&stage).await;
     let request = stage.transfer(&[2]);
     let call = spawn(stage.client.lookup(request.request.key));
     stage.say(HOME.replica(0), stage.shards.commit(HOME, 9, &request));

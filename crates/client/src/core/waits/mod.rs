@@ -238,20 +238,30 @@ impl Waits {
 
     /// Ends a wait when more than f replicas of a shard that it needs say that its id is too old,
     /// and until then asks the next at once.
+    ///
+    /// A shard cannot tell an id that it has pruned from one whose credit it has yet to take. So its
+    /// word counts only once a header of home shows that nothing is held up on the way there.
+    /// Returns the replicas to ask for such a header.
     pub fn too_old(
         &mut self,
         now: Moment,
         from: ReplicaId,
         keys: &[RequestKey],
         routes: &mut Routes,
-    ) {
-        let mut hopeless = BTreeSet::new();
+    ) -> BTreeSet<ReplicaId> {
+        let (mut hopeless, mut witnesses) = (BTreeSet::new(), BTreeSet::new());
         for &key in keys {
             for (&id, wait) in self.waits.range_mut(all_on(key)) {
                 // Until home's commit has reached it, another shard may not have heard of the request.
                 let is_old = wait.repeat || wait.began + DELIVERY <= now;
-                if (from.shard == wait.path.home || (is_old && !wait.lacks(wait.path.home)))
-                    && let Some(part) = wait.missing(from.shard)
+                let home = wait.path.home;
+                let is_delivered = |tip| wait.is_delivered(from.shard, tip, self.network.rules());
+                if from.shard != home && !(is_old && routes.tip(home).is_some_and(is_delivered)) {
+                    if is_old && wait.missing(from.shard).is_some_and(|it| it.doubted.insert(from))
+                    {
+                        witnesses.insert(home.replica(from.index));
+                    }
+                } else if let Some(part) = wait.missing(from.shard)
                     && part.said_too_old.insert(from)
                 {
                     if part.said_too_old.len() <= FAULTS
@@ -264,6 +274,7 @@ impl Waits {
             }
         }
         hopeless.into_iter().for_each(|id| self.end(now, id).give_up());
+        witnesses
     }
 
     pub fn tick(&mut self, now: Moment, routes: &mut Routes) {

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use rand::CryptoRng;
 use tallyport_protocol::{
-    Decision, Digest, FAULTS, Few, Malformed, Network, Outcome, QUORUM, ReplicaId, Request,
-    RequestKey, ShardId, Signature, SignatureBatch, SignedRequest,
+    Decision, Digest, FAULTS, Few, Header, Malformed, Network, Outcome, QUORUM, ReplicaId, Request,
+    RequestKey, Rules, ShardId, Signature, SignatureBatch, SignedRequest,
 };
 use tokio::sync::oneshot::Sender;
 
@@ -100,13 +100,22 @@ pub struct Part {
     pub evidence: Option<Evidence>,
     pub asked: ReplicaSet,
     pub said_too_old: ReplicaSet,
+    /// Who has said so since the last chase, when that could not be believed.
+    pub doubted: ReplicaSet,
     pub said_never: ReplicaSet,
 }
 
 impl Part {
     pub fn new(shard: ShardId) -> Self {
         let nobody = ReplicaSet::default();
-        Self { shard, evidence: None, asked: nobody, said_too_old: nobody, said_never: nobody }
+        Self {
+            shard,
+            evidence: None,
+            asked: nobody,
+            said_too_old: nobody,
+            doubted: nobody,
+            said_never: nobody,
+        }
     }
 }
 
@@ -150,6 +159,18 @@ impl Wait {
         self.home_decision().filter(|it| self.is_awaited_commit(it) && !self.lacks_body())?;
         let lacking = self.parts.iter().filter(|part| part.evidence.is_none());
         Some(lacking.map(|part| part.shard).collect())
+    }
+
+    /// Whether this header of home shows that `shard` has taken home's decision. If it had not, it
+    /// would be behind by now.
+    pub fn is_delivered(&self, shard: ShardId, tip: &Header, rules: &Rules) -> bool {
+        let home = self.parts.iter().find(|part| part.shard == self.path.home);
+        home.and_then(|home| home.evidence.as_ref()).is_some_and(|decided| {
+            let since_ms = tip.time_ms.abs_diff(decided.finality.header().time_ms);
+            tip.height > decided.finality.header().height
+                && since_ms >= rules.silence_limit_ms.into()
+                && !tip.grant.is_behind(shard)
+        })
     }
 
     /// Whether a shard that must certify the decision has pruned it.
@@ -210,6 +231,7 @@ impl Wait {
         let home_is_missing = self.lacks(self.path.home) || lacks_body;
         for part in self.parts.iter_mut().filter(|part| part.evidence.is_none() || lacks_body) {
             routes.follow(now, part.shard);
+            part.doubted = ReplicaSet::default();
             let is_turn = (part.shard == self.path.home) == home_is_missing;
             if !is_turn || (self.retries > 0 && !routes.may_retry(now, part.shard)) {
                 continue;
