@@ -54,6 +54,11 @@ Neither of the first two was built. The third loses a round trip of its 1.5 s, s
 and cost one block. At full size, where they then cost two, the slowest of 250,384 transfers took 267 ms. The eight shards sent about 190 prepares in a run for their cold start and for payees that do not exist: 191
 under the mishaps, 205 under churn, 307 among liars and 440 among colluders, beside 12,500 to 25,000 credits.
 
+One clock was still too trusting. A lying leader can date its block 2.5 s ahead, after which block time stands still and no lease runs out. After a stall
+it can also date its block back. So each leader now says how far the block's time is ahead of its own date, and a sending is dated by what three leaders in a row
+have seen. Ending every lease when block time stands still would have been simpler, but liars could then send all transfers to the full vote. Voters could
+refuse dates that are ahead of the median, but a shard with skewed clocks and two dead replicas would then stop.
+
 ## What heartbeats cost
 
 Keeping all 1,560 pairs of 40 shards fresh would take 4,000 heartbeats a second, each with a slice, a certificate to check and an
@@ -77,6 +82,8 @@ A giver sends one home nothing new until it has answered. A queue of numbered wi
 - **The window was larger than the stream.** Four blocks' worth of legs, shared among the homes, is 3,360 each on 40 shards and 131,072 on two. And credits
   did not count in a cooperative's share of a crowded stream. So a flood of payrolls got other cooperatives' transfers refused, which
   `attack_22_a_cooperative_floods_a_stream_with_payrolls` found. A window is now at most half of `stream_weight`, and credits count.
+- **A window could still be filled against a neighbour.** A transfer that had waited for a third shard was credited without regard to its cooperative's
+  share, and two cooperatives in league could fill the second half with one payroll each. The share now counts in the block that decides, and each cooperative has a reserve.
 - **Refusing beyond the window would fail a burst** that the full vote carries. Home leaves the id unused instead, and the request stays in its pool.
 - **Heartbeats outlive the traffic.** A shard that loses all seven disks within 6 s of its last transfer has acknowledged something that its backup may lack, and
   [a rebuild](the-way-back.md) is then refused, as it would be under load.

@@ -31,6 +31,9 @@ pub struct Inputs {
     /// How full the leader finds this block, by its own measure of what it could execute in time. Any
     /// figure will do: see [`Grant::new`](crate::allowance::Grant::new).
     pub fullness_percent: u8,
+    /// How far the block's time is [ahead](Header::ahead_of_ms) of its leader's date. Any figure
+    /// will do. It only keeps a liar's date from lengthening a standing vote's lease.
+    pub ahead_ms: u16,
 }
 
 /// A block as it is kept. The proofs of its deliveries travel with the proposal and are then

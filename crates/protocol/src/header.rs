@@ -60,6 +60,11 @@ impl Header {
         if is_correction { date_ms } else { date_ms.max(parent_ms) }
     }
 
+    /// How far a child's time would be ahead of `date_ms`, if that were its leader's date.
+    pub fn ahead_of_ms(&self, date_ms: u64) -> u16 {
+        (Self::child_time_ms(self.time_ms, date_ms) - date_ms) as u16
+    }
+
     /// The block's name.
     pub fn digest(&self) -> Digest {
         HEADER.hash(self)

@@ -90,14 +90,17 @@ impl Execution<'_> {
         let (postings, elsewhere) = self.split(transfer)?;
         self.accounts.check(&postings)?;
         for (shard, postings) in &elsewhere {
-            if !self.has_room(key.submitter, *shard) {
+            if !self.has_room(key.submitter, postings.len(), *shard) {
                 return Err(Refusal { reason: Reason::ShardUnavailable, leg: postings[0].leg });
             }
         }
         self.accounts.hold(&postings);
         let shards = 1 + elsewhere.len() as u16;
         elsewhere.keys().for_each(|&shard| self.keep_warm(shard));
-        if elsewhere.iter().all(|(&it, legs)| !transfer.full_vote && self.can_rely_on(it, legs)) {
+        if elsewhere
+            .iter()
+            .all(|(&it, legs)| !transfer.full_vote && self.can_rely_on(key, it, legs))
+        {
             self.post(&postings, &transfer.reference);
             for (shard, postings) in elsewhere {
                 let reference = transfer.reference.clone();
@@ -127,7 +130,8 @@ impl Execution<'_> {
         let undecided = self.books.undecided.get(&ticket).expect("it is undecided");
         let is_needed = |each: &Participant| {
             each.vote == Vote::Unasked
-                && (undecided.transfer().full_vote || !self.can_rely_on(each.shard, &each.postings))
+                && (undecided.transfer().full_vote
+                    || !self.can_rely_on(undecided.key, each.shard, &each.postings))
         };
         let needed = undecided.participants.iter().enumerate().filter(|(_, each)| is_needed(each));
         let prepares =

@@ -98,6 +98,7 @@ impl Execution<'_> {
         self.prefetch(inputs);
         let rules = self.network.rules();
         let step_ms = self.books.timers.step(parent_ms, self.now_ms, rules);
+        self.books.timers.witness(inputs.ahead_ms);
         self.books.streams.iter_mut().for_each(|stream| stream.wait(step_ms));
         if self.now_ms < parent_ms {
             self.books.begin_era();

@@ -16,8 +16,13 @@ use super::{Execution, Undecided};
 pub(crate) type Shares = BTreeMap<(CooperativeId, ShardId), u64>;
 
 impl Execution<'_> {
-    pub(super) fn has_room(&mut self, submitter: CooperativeId, shard: ShardId) -> bool {
-        let has_window = self.books.has_window(submitter, shard);
+    pub(super) fn has_room(
+        &mut self,
+        submitter: CooperativeId,
+        legs: usize,
+        shard: ShardId,
+    ) -> bool {
+        let has_window = self.books.has_window(submitter, legs, shard);
         let (stream, rules) = (&self.books.streams[shard.index()], self.network.rules());
         let mut is_modest = || {
             let shares = self.shares.get_or_insert_with(|| shares(self.books.undecided.values()));

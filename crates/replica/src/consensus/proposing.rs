@@ -212,6 +212,7 @@ impl Node {
         let mut plan = Plan { view, parent, time_ms, inputs, proofs: Vec::new() };
         let mut left_out = Vec::new();
         chain.on_branch_or(parent, self.rehearsals.draft(parent), |parent| {
+            plan.inputs.ahead_ms = parent.header().ahead_of_ms(time_ms);
             // Half, since the others may have seen less become final than we have.
             if parent.header().height >= chain.tip().height + WORKING_DEPTH / 2
                 || throttle.is_shut()

@@ -5,6 +5,9 @@
 //! No two shards' clocks are compared, and a certificate that a liar kept back renews nothing.
 //! A lapse only sends transfers to the full vote. It never frees the giver.
 //!
+//! Nor can home's leaders stretch a lease by their dates. A sending is dated at most a quarter of a
+//! lease after a time that a correct leader has seen, and a transfer is judged no earlier than its id's time.
+//!
 //! Traffic renews the lease by itself. Where there is a pause, home sends a heartbeat, but only
 //! while the pair is **warm**. Each transfer keeps it warm for one more lease, up to a limit. So a
 //! transfer causes at most four heartbeats, and an idle network sends none.
@@ -13,7 +16,7 @@ use std::collections::VecDeque;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
-use crate::stream::Stream;
+use crate::{stream::Stream, timers::Timers};
 
 /// Heartbeats in one lease. What is left of it after one pause and one round trip outlasts a view
 /// change on each side.
@@ -29,7 +32,7 @@ pub(super) struct Lease {
     /// What an acknowledgement could yet renew it by, oldest first: so many batches had been sent
     /// by a block at that time.
     marks: VecDeque<(u64, u64)>,
-    /// The same for the latest batch.
+    /// How many have been sent, and when the last was.
     sent: (u64, u64),
     warm_until_ms: u64,
 }
@@ -65,12 +68,13 @@ impl Lease {
     }
 
     /// Notes how many batches have been sent by the end of a block.
-    pub fn mark(&mut self, sent: u64, now_ms: u64, lease_ms: u64) {
+    pub fn mark(&mut self, sent: u64, timers: &Timers, lease_ms: u64) {
         if sent > self.sent.0 {
-            self.sent = (sent, now_ms);
+            self.sent = (sent, timers.elapsed_ms());
+            let now_ms = timers.elapsed_ms().min(timers.witnessed_ms() + lease_ms / 4);
             self.marks.retain(|&(_, at_ms)| now_ms < at_ms + lease_ms);
             if self.marks.back().is_none_or(|&(_, at_ms)| at_ms < now_ms) {
-                self.marks.push_back(self.sent);
+                self.marks.push_back((sent, now_ms));
             }
         }
     }

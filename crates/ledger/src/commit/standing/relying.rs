@@ -3,14 +3,15 @@
 //! A giver cannot turn a credit away, so it gives each home a **window**: the legs that may be
 //! committed and unacknowledged. Beyond it a transfer is put off, and then refused. It is not sent to
 //! the full vote, which would triple the load on a shard that is behind. As with a stream's room,
-//! the second half of a window is only for cooperatives that have little in it.
+//! the second half of a window is only for cooperatives that have little in it. A few of them
+//! could still fill it, so each cooperative also has a small **reserve** that nobody else can take.
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    AccountId, CooperativeId, Credit, Message, Network, Posting, Request, ShardId, Side,
-    StandingVote, Transfer,
+    CooperativeId, Credit, Message, Network, Posting, Request, RequestKey, ShardId, Side,
+    StandingVote,
 };
 
 use super::{Covers, lease::Lease};
@@ -64,10 +65,14 @@ impl Outstanding {
 }
 
 impl Books {
-    /// Whether a shard's window has room for another of this cooperative's transfers.
-    pub fn has_window(&self, submitter: CooperativeId, shard: ShardId) -> bool {
+    /// Whether a shard's window has room for this cooperative's transfer with so many legs.
+    /// The reserves add up to a quarter of a window.
+    pub fn has_window(&self, submitter: CooperativeId, legs: usize, shard: ShardId) -> bool {
         let window = self.standing.held[shard.index()].window;
-        self.streams[shard.index()].outstanding().has_room(submitter, window)
+        let outstanding = self.streams[shard.index()].outstanding();
+        let reserve = window as usize / 4 / self.entry_counts.len();
+        outstanding.has_room(submitter, window)
+            || outstanding.of(submitter) as usize + legs <= reserve
     }
 
     /// Whether only cooperatives that have little in a shard's window can still use it.
@@ -79,21 +84,15 @@ impl Books {
     /// Whether a block at this date leaves a request's id unused, to wait for room in the window of
     /// a shard that is up. The wait ends in time for an outcome within the promised 10 s.
     pub fn defers(&self, network: &Network, request: &Request, date_ms: u64) -> bool {
-        let is_busy =
-            |shard: ShardId| !self.has_window(request.key.submitter, shard) && self.is_fresh(shard);
-        let legs = request.transfer().into_iter().flat_map(Transfer::legs);
+        let Some(transfer) = request.transfer() else { return false };
+        let is_busy = |shard: ShardId| {
+            !self.has_window(request.key.submitter, request.weight() as usize, shard)
+                && self.standing.held[shard.index()].lease.is_fresh(self.timers.claimed_ms())
+        };
+        let mut shards =
+            transfer.legs().filter_map(|leg| network.shard_of(leg.account.cooperative));
         date_ms.abs_diff(request.key.id.time_ms()) < u64::from(network.rules().vote_deadline_ms / 2)
-            && legs.filter_map(|leg| network.shard_of(leg.account.cooperative)).any(is_busy)
-    }
-
-    /// Whether a fresh standing vote covers these accounts of its giver.
-    fn is_covered(&self, giver: ShardId, mut ids: impl Iterator<Item = AccountId>) -> bool {
-        let covers = &self.standing.held[giver.index()].covers;
-        self.is_fresh(giver) && ids.all(|id| covers.contains(id))
-    }
-
-    fn is_fresh(&self, shard: ShardId) -> bool {
-        self.standing.held[shard.index()].lease.is_fresh(self.timers.elapsed_ms())
+            && shards.any(is_busy)
     }
 }
 
@@ -107,11 +106,18 @@ impl Execution<'_> {
     }
 
     /// Whether a standing vote says yes to these legs. The answer holds for this block only.
-    pub(in crate::commit) fn can_rely_on(&self, giver: ShardId, postings: &[Posting]) -> bool {
-        let window = self.books.standing.held[giver.index()].window;
-        self.books.is_covered(giver, postings.iter().map(|it| it.account))
-            && self.books.streams[giver.index()].outstanding().legs < window
-            && postings.iter().all(|it| it.side == Side::Credit)
+    pub(in crate::commit) fn can_rely_on(
+        &self,
+        key: RequestKey,
+        giver: ShardId,
+        postings: &[Posting],
+    ) -> bool {
+        let (Held { covers, lease, .. }, timers) =
+            (&self.books.standing.held[giver.index()], &self.books.timers);
+        let sent_ms = (timers.elapsed_ms() + key.id.time_ms()).saturating_sub(self.now_ms);
+        lease.is_fresh(timers.claimed_ms().max(sent_ms))
+            && self.books.has_window(key.submitter, postings.len(), giver)
+            && postings.iter().all(|it| it.side == Side::Credit && covers.contains(it.account))
     }
 
     /// Tells a giver of a commit that [relied](Self::can_rely_on) on it.
@@ -141,7 +147,7 @@ impl Execution<'_> {
                 stream.send(Message::Heartbeat, 0);
             }
             let sent = stream.unacknowledged().end + u64::from(stream.is_being_written());
-            held.lease.mark(sent, now_ms, lease_ms);
+            held.lease.mark(sent, &self.books.timers, lease_ms);
         }
     }
 

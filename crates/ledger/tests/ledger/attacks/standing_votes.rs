@@ -1,15 +1,16 @@
-//! Attacks on standing votes, by those who carry slices and by a shard that has been captured.
+//! Attacks on standing votes: by those who carry slices, by leaders, by cooperatives, and by a shard
+//! that has been captured.
 
 use std::sync::Arc;
 
 use tallyport_protocol::{
-    Amount, Batch, Cover, Credit, Delivery, Digest, Inputs, Message, Posting, ShardId, Side,
-    Verified,
+    Amount, Batch, Cover, Credit, Delivery, Digest, Inputs, Manifest, Message, Opening, Posting,
+    ShardId, Side, Verified,
 };
 
 use crate::{
     harness::World,
-    standing_votes::{introduced, with_standing_votes},
+    standing_votes::{INTRODUCED, introduced, with_standing_votes},
 };
 
 #[test]
@@ -129,6 +130,87 @@ fn a_captured_home_can_neither_debit_by_a_credit_nor_stop_the_giver() {
     for uncovered in ["1:10", "1:4000000000", "2:0", "99:0"] {
         assert_eq!(applied(Side::Credit, uncovered), 0);
     }
+}
+
+#[test]
+fn a_leader_that_dates_its_block_ahead_does_not_stretch_a_lease() {
+    let mut world = introduced();
+    world.play(
+        "
+        wait 2500                   # by the liar's word
+        send a 0:0=5 -> 1:0=5
+        rewind 2500
+        settle                      # and then shard 1 stops
+        ",
+    );
+    (0..10).for_each(|_| _ = world.play("wait 200 \n block 0"));
+    world.play("send b 0:1=7 -> 1:0=7 \n expect b undecided").aftermath();
+}
+
+#[test]
+fn a_leader_that_dates_its_block_back_does_not_stretch_a_lease() {
+    introduced()
+        .play(
+            "
+            wait 2000                   # in which neither shard makes a block
+            sign a 0:0=5 -> 1:0=5
+            rewind 1999
+            submit a
+            expect a undecided
+            ",
+        )
+        .aftermath();
+}
+
+#[test]
+fn leaders_that_keep_the_date_ahead_do_not_keep_a_lease_from_being_renewed() {
+    let mut world = introduced();
+    for round in 0..10 {
+        world.play("wait 2500 \n block 0 \n rewind 2500");
+        for _ in 0..2 {
+            world.play("wait 200 \n send a 0:0=1 -> 1:0=1");
+            assert!(round == 0 || world.outcome(world.named["a"].request.key).is_some());
+            world.play("settle");
+        }
+    }
+    world.aftermath();
+}
+
+/// Shard 0 has four cooperatives and a window of 4,000 legs at shard 1.
+fn with_payrolls() -> World {
+    let mut world = World::among(12, |manifest: &mut Manifest| {
+        with_standing_votes(manifest);
+        (manifest.rules.block_weight, manifest.rules.member_limit) = (2_000, 1_024);
+        manifest.opening =
+            Opening::Generated { accounts_per_cooperative: 1_000, balance: Amount(1_000) };
+    });
+    world.play(INTRODUCED);
+    world
+}
+
+/// Credits of 1 to so many accounts of shard 1.
+fn payees(count: u32) -> String {
+    Vec::from_iter((0..count).map(|member| format!("1:{member}=1"))).join(" ")
+}
+
+#[test]
+fn a_flood_that_waits_for_a_third_shard_takes_no_more_of_a_window_than_any_other() {
+    let mut world = with_payrolls();
+    for payer in 10..15 {
+        world.play(&format!("send p 0:{payer}=899 2:{payer}=1 -> {}", payees(900)));
+    }
+    world.play("settle 0 2");
+    world.play(&format!("send neighbour 3:0=700 -> {} \n expect neighbour committed", payees(700)));
+    world.aftermath();
+}
+
+#[test]
+fn cooperatives_in_league_cannot_fill_a_window_against_a_small_transfer() {
+    let mut world = with_payrolls();
+    for payer in ["0:10", "0:11", "0:12", "6:10", "9:10"] {
+        world.play(&format!("send p {payer}=999 -> {}", payees(999)));
+    }
+    world.play("send neighbour 3:0=1 -> 1:0=1 \n expect neighbour committed").aftermath();
 }
 
 /// How many decisions shard 1 would record if shard 0 certified this message.

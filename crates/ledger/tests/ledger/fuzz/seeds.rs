@@ -158,6 +158,7 @@ fn blocks() -> Vec<Fields> {
         previews: previews(),
         nonces: vec![[7; 16]],
         fullness_percent: 0,
+        ahead_ms: 0,
     };
     vec![fields(&(Block { header, inputs }, proofs))]
 }

@@ -35,13 +35,17 @@ pub fn rng() -> ChaCha8Rng {
 
 /// The usual manifest, with this many shards.
 pub fn manifest(shards: u16) -> (Manifest, Keyring) {
+    manifest_among(shards, 2 * u32::from(shards))
+}
+
+fn manifest_among(shards: u16, cooperatives: u32) -> (Manifest, Keyring) {
     let opening =
         Opening::Generated { accounts_per_cooperative: 10, balance: Amount(OPENING_BALANCE) };
     // Scripts pass time in single leaps, which are not meant as outages.
     let rules = Rules { member_limit: 64, outage_grace_ms: 0, ..Rules::new(shards, 10) };
     // Most tests are about the full vote.
     let rules = Rules { standing_vote_ms: 0, ..rules };
-    Manifest::generate(shards, 2 * u32::from(shards), opening, rules, 20_000, &mut rng())
+    Manifest::generate(shards, cooperatives, opening, rules, 20_000, &mut rng())
 }
 
 /// A whole network and its clock.
@@ -70,7 +74,12 @@ impl World {
 
     /// A world with an edited manifest. Each shard has one empty block, and so a certificate.
     pub fn with(edit: impl FnOnce(&mut Manifest)) -> Self {
-        let (mut manifest, keys) = manifest(3);
+        Self::among(6, edit)
+    }
+
+    /// The same, with this many cooperatives.
+    pub fn among(cooperatives: u32, edit: impl FnOnce(&mut Manifest)) -> Self {
+        let (mut manifest, keys) = manifest_among(3, cooperatives);
         edit(&mut manifest);
         let network = Arc::new(Network::new(manifest).unwrap());
         let genesis = |shard| Ledger::genesis(network.clone(), shard, None).unwrap();
@@ -124,9 +133,11 @@ impl World {
     ) -> Result<Draft, InvalidInputs> {
         let (deliveries, proofs): (_, Vec<_>) =
             slices.iter().map(|slice| (slice.delivery.clone(), slice.proof.clone())).unzip();
-        let inputs = Inputs { deliveries, requests: requests.to_vec(), ..Inputs::default() };
-        let verified = inputs.verify(&self.network, shard, &proofs, &mut rng())?;
         let branch = self.ledgers[shard.index()].after(ancestors);
+        let ahead_ms = branch.header().ahead_of_ms(self.now_ms);
+        let inputs =
+            Inputs { deliveries, requests: requests.to_vec(), ahead_ms, ..Inputs::default() };
+        let verified = inputs.verify(&self.network, shard, &proofs, &mut rng())?;
         Ok(branch.execute(branch.header().view + 1, self.now_ms, verified))
     }
 

@@ -17,8 +17,8 @@ use tallyport_ledger::{
     audit::{AuditError, Position},
 };
 use tallyport_protocol::{
-    AccountId, AccountStatus, Amount, Batch, Certificate, Delivery, Digest, Inputs, Network,
-    Outcome, QUORUM, Request, ShardId, Signature, SignedRequest, Verified,
+    AccountId, AccountStatus, Amount, Batch, Certificate, Delivery, Digest, FAULTS, Inputs,
+    Network, Outcome, QUORUM, Request, ShardId, Signature, SignedRequest, Verified,
 };
 
 use crate::harness::OPENING_BALANCE;
@@ -155,6 +155,13 @@ impl Shards {
                 request.key == decision.key && request.digest(&self.network) == decision.request
             });
             decided.push((number.unwrap(), decision.outcome));
+        }
+        // A timeout lasts until enough leaders have seen the new time. States would otherwise
+        // differ by how many had.
+        for view in (view + 1..).take(if step == Step::Timeout { FAULTS } else { 0 }) {
+            let draft =
+                ledger.settled().execute(view, time_ms, Verified::vouched_by_quorum(&inputs));
+            assert!(ledger.finalize(draft).list.is_empty());
         }
         decided.sort_by_key(|decision| decision.0);
         self.intern(ledger, before.sent.clone(), decided)
