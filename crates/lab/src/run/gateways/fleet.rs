@@ -114,14 +114,16 @@ impl Fleet {
         let mut usage = GatewayUsage { count, cpu_s, ..GatewayUsage::default() };
         let sockets = iter::chain(procfs::net::tcp(), procfs::net::tcp6()).flatten();
         let open = sockets.filter(|socket| socket.state == TcpState::Established);
-        let ports = HashMap::<_, _>::from_iter(open.map(|it| (it.inode, it.local_address.port())));
+        let mut ports =
+            HashMap::<_, _>::from_iter(open.map(|it| (it.inode, it.local_address.port())));
         for gateway in &self.gateways {
             let Some(process) = gateway.process() else { continue };
             let peak_kib = process.status().ok().and_then(|status| status.vmhwm).unwrap_or(0);
             usage.rss_mb_max = usage.rss_mb_max.max(peak_kib as f64 * 1024.0 / 1e6);
             for file in process.fd().into_iter().flatten().flatten() {
                 let FDTarget::Socket(inode) = file.target else { continue };
-                let is_dialled = ports.get(&inode).is_some_and(|&port| port != gateway.port());
+                // A process may have two descriptors for one socket.
+                let is_dialled = ports.remove(&inode).is_some_and(|port| port != gateway.port());
                 usage.replica_connections += usize::from(is_dialled);
             }
         }
