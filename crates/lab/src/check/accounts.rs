@@ -172,11 +172,16 @@ impl Review<'_> {
     fn hold_end(&self, fate: &Fate) -> Option<u64> {
         let Some(decision) = fate.decision else { return Some(u64::MAX) };
         let blamed = decline(fate).and_then(|(abort, _)| fate.transfer.leg(abort.leg?.into()));
-        let voted_no = blamed.is_some_and(|(account, _)| !self.is_elsewhere(account));
-        // A co-payer's shard can have pledged before home started, or before its own later no.
+        let blamed = blamed.map(|(account, _)| account);
+        let refused = blamed.is_some_and(|account| !self.is_elsewhere(account));
+        // A co-payer's shard can have pledged before home started.
         let is_home = fate.transfer.home(self.case.size) == Some(self.shard);
-        if is_home && (voted_no || decision.reason == Some(Reason::Expired)) {
+        if is_home && (refused || decision.reason == Some(Reason::Expired)) {
             return None;
+        }
+        // If it then voted no, its pledge had been released, and it gives no other.
+        if blamed.and_then(|it| self.case.size.shard_of(it.cooperative)) == Some(self.shard) {
+            return Some(*self.vote_window(fate, decision).end());
         }
         decision.height(self.shard).or_else(|| {
             let shards = [self.shard, fate.transfer.home(self.case.size)?];

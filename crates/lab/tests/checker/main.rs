@@ -229,6 +229,21 @@ fn what_expired_may_have_been_pledged_for_a_while_but_was_never_held_at_home() {
 }
 
 #[test]
+fn a_pledge_may_come_before_its_shards_no_but_does_not_outlast_it() {
+    for (height, found) in [(69, &[][..]), (71, &[WrongRead])] {
+        let mut story = Story::new();
+        let op = story.abort("0:0=5 1:0=60 > 2:0=65", InsufficientFunds, (0, 80));
+        story.line(op).leg = Some(1);
+        story.linger(op);
+        story.commit("1:0=50 > 1:3=50", &[(1, 70)]);
+        story.wait(SECOND_US);
+        story.commit("1:3=50 > 1:0=50", &[(1, 71)]);
+        story.read("1:0", 4, height, 100, 60);
+        story.assert_finds(found);
+    }
+}
+
+#[test]
 fn a_read_is_no_older_than_what_its_cooperative_has_seen() {
     // Cooperative 0 has seen its commit at height 7 of shard 1, and cooperative 4 nothing.
     spoiled(|story| _ = story.read("1:3", 0, 7, 100, 0)).assert_finds(&[]);
