@@ -73,21 +73,23 @@ fn an_outage_leaves_in_flight_only_what_is_sent_in_its_first_two_seconds() {
 }
 
 #[test]
-fn each_mishap_takes_replicas_out_of_the_counts_and_fails_no_transfer() {
-    // At this pace the votes to skip a lost replica's turns do not make up for its own fsyncs.
-    let pace = ["block_interval_ms=40", "in_step=false"];
-    let timed = |trouble| {
-        let settings = Settings { set: pace.map(|it| it.parse().unwrap()).into() };
-        timed_with(Conditions { trouble, settings, ..Conditions::default() }, 20, 3.0)
-    };
-    let calm = timed(Trouble::default());
+fn each_mishap_takes_replicas_out_of_their_turns_and_fails_no_transfer() {
+    let calm = timed_under(Trouble::default(), 20, 3.0);
     assert_eq!(calm.costs.connections[&LinkClass::InShard], 2 * 21);
-    for mishap in [Mishap::PowerCut, Mishap::Pause, Mishap::SiteCut] {
+    assert!(calm.lost_turns.is_empty(), "{:?}", calm.lost_turns);
+    // Of fourteen replicas, a machine has one, and a site three or four.
+    for (mishap, victims) in
+        [(Mishap::PowerCut, 1..=1), (Mishap::Pause, 1..=1), (Mishap::SiteCut, 3..=4)]
+    {
         let trouble = Trouble { mishaps: vec![mishap], mishap_ms: 2_000, ..Trouble::default() };
-        let troubled = timed(trouble);
+        let troubled = timed_under(trouble, 20, 3.0);
         assert_eq!(troubled.latency_ms.failed, 0, "{troubled}");
         assert!(troubled.costs.connections[&LinkClass::FromClient] <= 8 * 7, "{troubled}");
-        assert!(troubled.costs.fsyncs < calm.costs.fsyncs * 49 / 50, "{calm}\n{troubled}");
+        assert!(troubled.costs.fsyncs < calm.costs.fsyncs, "{calm}\n{troubled}");
+        // Each victim loses every turn that it would have had, and nobody else loses any.
+        let (lost, turns) = (&troubled.lost_turns, 2_000 / (7 * calm.timing.block_interval_ms));
+        assert!(victims.contains(&lost.len()), "{mishap:?}: {lost:?}");
+        assert!(lost.values().all(|&it| it >= u64::from(turns)), "{mishap:?}: {lost:?}");
     }
 }
 

@@ -38,8 +38,8 @@ use serde::Serialize;
 use tallyport_client::{Client, Config, Credentials};
 use tallyport_net::{ClientId, Peer};
 use tallyport_protocol::{
-    Amount, CooperativeId, Digest, Keyring, Manifest, Network, Opening, Request, RequestId, Rules,
-    Timing,
+    Amount, CooperativeId, Digest, Keyring, Manifest, Network, Opening, ReplicaId, Request,
+    RequestId, Rules, Timing,
 };
 use tracing_subscriber::EnvFilter;
 
@@ -109,6 +109,8 @@ pub struct Timed {
     pub per_second: Vec<Second>,
     /// What a shard's outage did, if there was exactly one.
     pub outage: Option<Outage>,
+    /// How many of each replica's turns to lead ended without a block, if any did.
+    pub lost_turns: BTreeMap<ReplicaId, u64>,
     /// What it cost.
     pub costs: Costs,
     /// The latency of all transfers.
@@ -211,6 +213,7 @@ pub fn time_under(
         reasons,
         per_second,
         outage: Outage::measure(trace, &history, &absences),
+        lost_turns: sightings.lost_turns(),
         costs: Costs { transfers: played.len(), messages: sightings.messages(), ..costs },
         median: at(500, 1),
         cross_shard_median: at(500, 2),

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use tallyport_net::Peer;
 use tallyport_protocol::{
     Batch, Delivery, Digest, Inputs, Message, Network, ReplicaId, ShardId, SignedRequest, Ticket,
-    decode,
+    decode, leaders,
     wire::{ToClient, ToReplica},
 };
 use tallyport_replica::messages::{Channel, PeerMessage};
@@ -122,6 +122,17 @@ impl Sightings {
 
     pub fn has_voted_since(&self, replica: ReplicaId, then: Duration) -> bool {
         self.votes.get(&replica).is_some_and(|&at| at >= then)
+    }
+
+    /// How many of each replica's turns to lead ended without a block.
+    pub fn lost_turns(&self) -> BTreeMap<ReplicaId, u64> {
+        let (mut lost, next) = (BTreeMap::new(), self.blocks.iter().skip(1));
+        for ((&(shard, _), parent), (&(of, _), child)) in self.blocks.iter().zip(next) {
+            for view in (parent.view + 1..child.view).filter(|_| of == shard) {
+                *lost.entry(shard.replica(leaders::leader(shard, view))).or_default() += 1;
+            }
+        }
+        lost
     }
 
     /// Notes a frame as it is sent.
