@@ -60,7 +60,7 @@ impl<'a> Tills<'a> {
     /// Changes race payments to and from an account. Once it is frozen or closed, none may commit.
     ///
     /// A freeze stops a credit on a standing vote only once the payer's shard has been told. So a
-    /// payment that is sent before then asks for the full vote.
+    /// payment that is sent before then asks for the full vote, and another follows it.
     async fn race(&self, all: &[Cooperative<'_>], owner: &Cooperative<'_>, account: AccountId) {
         use AccountChange::{Close, Freeze, Unfreeze};
         let World { time, findings, watch, .. } = self.world;
@@ -71,7 +71,7 @@ impl<'a> Tills<'a> {
             let payer = all.choose(&mut rng).expect("there are some");
             (payer, payment(till(self.world, payer), [account]))
         };
-        let (early, mut late) = (credit(), credit());
+        let (early, (payer, late)) = (credit(), credit());
         let changing = changes.iter().map(|&change| (owner, Action::Account(account, change)));
         let moves = changing.chain([early, (owner, payment(account, [till(self.world, owner)]))]);
         let staggered = moves.map(|(cooperative, action)| {
@@ -88,13 +88,23 @@ impl<'a> Tills<'a> {
             findings.reached(RarePath::AccountClosed);
         }
         let is_shut = is_done(Close) || (is_done(Freeze) && !changes.contains(&Unfreeze));
-        if let Action::Transfer(transfer) = &mut late.1 {
-            let is_untold = watch.lock().chains.is_in_handshake(owner.id, late.0.id);
-            transfer.full_vote = is_untold && !is_done(Close);
+        let is_untold =
+            || !is_done(Close) && watch.lock().chains.is_in_handshake(owner.id, payer.id);
+        let pay = async |full_vote| {
+            let mut late = late.clone();
+            if let Action::Transfer(transfer) = &mut late {
+                transfer.full_vote = full_vote;
+            }
+            if self.commits(payer, late).await && is_shut {
+                findings
+                    .violation(format_args!("{account} was paid after it was frozen or closed"));
+            }
+        };
+        if is_shut && is_untold() {
+            pay(true).await;
         }
-        if self.commits(late.0, late.1).await && is_shut {
-            findings.violation(format_args!("{account} was paid after it was frozen or closed"));
-        }
+        // The full vote's answer has usually outlasted the handshake.
+        pay(is_shut && is_untold()).await;
     }
 
     /// Has each cooperative pay every other, as often as it takes within 10 s.
