@@ -7,13 +7,18 @@ mod seeds;
 mod targets;
 
 use std::{
+    collections::BTreeSet,
     env, panic,
     time::{Duration, Instant},
 };
 
 use rand::{Rng, RngExt, seq::IndexedRandom};
+use tallyport_protocol::{Message, decode, encode};
 
-use self::seeds::{Fields, TARGETS};
+use self::{
+    seeds::{Fields, TARGETS},
+    targets::{VICTIM, WORLD},
+};
 use crate::harness::rng;
 
 const MIN_ROUNDS: u32 = 1_000;
@@ -41,6 +46,16 @@ fn no_input_panics_has_two_encodings_or_proves_what_never_happened() {
         }
         println!("{name}: {rounds} inputs, {accepted} accepted");
     }
+}
+
+#[test]
+fn the_slices_that_are_mutated_have_every_kind_of_message() {
+    let messages = [1, 2].map(|source| WORLD.said(source, VICTIM.0)).concat();
+    let kinds = BTreeSet::from_iter(messages.iter().map(|message| encode(message)[0]));
+    let is_kind = |&tag: &u8| {
+        (0..256).any(|length| decode::<Message>(&[vec![tag], vec![0; length]].concat()).is_ok())
+    };
+    assert_eq!(kinds, (0..32).filter(is_kind).collect(), "{messages:?}");
 }
 
 /// Makes one change. `donor` is a valid input, from which fields may be borrowed.

@@ -16,6 +16,7 @@ use tallyport_protocol::{
 };
 
 use crate::harness::{World, manifest, rng};
+use crate::standing_votes::with_standing_votes;
 
 /// Takes any bytes, and says whether they were accepted.
 pub type Target = fn(&[u8]) -> bool;
@@ -25,7 +26,10 @@ pub const VICTIM: ShardId = ShardId(0);
 
 /// A network caught in the middle of things. Every kind of message is on its way to [`VICTIM`].
 pub static WORLD: LazyLock<World> = LazyLock::new(|| {
-    let mut world = World::with(|manifest| manifest.rules.remembered_ids = 2);
+    let mut world = World::with(|manifest| {
+        manifest.rules.remembered_ids = 2;
+        with_standing_votes(manifest);
+    });
     world.play(
         "
         send paid 0:0=5 1:0=5 -> 2:0=10
@@ -35,14 +39,23 @@ pub static WORLD: LazyLock<World> = LazyLock::new(|| {
         send commits 1:1=10 0:1=10 -> 3:2=20
         send aborts 1:2=10 0:2=10 -> 2:10=20
         deliver 1>0 1>2 0>1 2>1
+        wait 400
+        block 1
         send yes 0:3=10 1:3=10 -> 4:0=20
         send no 3:0=10 -> 2:11=10
+        sign soon 2:5=1 0:6=1 -> 2:6=2
+        preview soon
+        send - freeze 0:8
         deliver 0>1 0>2
         send early 0:5=5 2:4=5 -> 2:5=10
         preview early
         send told 1:5=10 -> 0:30=10
         preview told
-        send asks 2:1=10 -> 0:2=10
+        sign asks 2:1=10 -> 0:2=10
+        insist asks
+        submit asks
+        send draws 2:7=1 0:7=1 -> 2:6=2
+        send - freeze 2:8
         sign unsent 0:4=10 1:4=10 -> 2:4=15 3:4=5
         sign closes close 0:30
         ",
