@@ -18,16 +18,18 @@ fn a_shard_survives_two_deaths_and_a_third_strands_no_money() {
     scratch.json("transfer --timeout 10 --from 0:1=3.00 --to 1:1=1.00 --to 2:1=2.00", 0);
     assert_eq!(scratch.balance("2:1"), (OPENING + 200, 0));
 
+    let doomed = "transfer --timeout 10 --from 0:1=5.00 --to 1:1=1.00 --to 2:1=4.00";
     replicas.kill(replica("2-3")).unwrap();
-    // What is sent sooner than this may be committed on the shard's standing vote.
-    thread::sleep(Duration::from_secs(2));
     thread::scope(|scope| {
-        let doomed = "transfer --timeout 10 --from 0:1=5.00 --to 1:1=1.00 --to 2:1=4.00";
-        let doomed = scope.spawn(|| scratch.json(doomed, 1));
+        let at_once = scope.spawn(|| scratch.json(&format!("{doomed} --full-vote"), 1));
+        // What else is sent sooner than this may be committed on the shard's standing vote.
+        thread::sleep(Duration::from_secs(2));
+        let later = scope.spawn(|| scratch.json(doomed, 1));
         scratch.json("transfer --timeout 10 --from 0:1=7.00 --to 1:2=7.00", 0);
-        let abort = doomed.join().unwrap();
-        assert_eq!(abort["reason"], "shard_unavailable");
-        assert_eq!(abort["account"], "2:1");
+        for abort in [at_once, later].map(|it| it.join().unwrap()) {
+            assert_eq!(abort["reason"], "shard_unavailable");
+            assert_eq!(abort["account"], "2:1");
+        }
     });
     assert_eq!(scratch.balance("0:1"), (OPENING - 1_000, 0));
     scratch.json("transfer --timeout 10 --from 0:1=9990.00 --to 1:2=9990.00", 0);

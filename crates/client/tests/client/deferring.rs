@@ -259,6 +259,18 @@ async fn a_stop_of_two_and_a_half_seconds_costs_no_request_and_the_shard_finds_o
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_shard_that_stops_with_nothing_to_spare_finds_only_a_second_of_work() {
+    for payees in [&[0][..], &[1]] {
+        let mut scene = Scene::used_to(40, payees).await;
+        scene.run(10, (40, payees), 40).await;
+        scene.run(15, (40, payees), 0).await;
+        assert!(scene.queue.len() <= 40 * 11, "{} were sent", scene.queue.len());
+        scene.run(20, (40, payees), usize::MAX).await;
+        assert_eq!(scene.finish(usize::MAX).await, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_shard_that_stops_for_good_has_nothing_refused_for_four_seconds_and_then_nearly_all_at_once()
  {
     let mut scene = Scene::used_to(20, &[0]).await;
@@ -270,7 +282,11 @@ async fn a_shard_that_stops_for_good_has_nothing_refused_for_four_seconds_and_th
     let before = at_once(&scene);
     scene.run(80, (20, &[0]), 0).await;
     assert!(at_once(&scene) - before >= 80 * 20 * 3 / 4);
+    // The rest are refused when their patience ends.
+    scene.run(19, (0, &[]), 0).await;
     assert_eq!(scene.queue.len(), sent);
+    assert!(scene.refusals() >= 129 * 20 - sent, "{} were refused", scene.refusals());
+    assert!(scene.longest_wait() <= Duration::from_millis(2_100), "{:?}", scene.longest_wait());
 }
 
 #[tokio::test(start_paused = true)]

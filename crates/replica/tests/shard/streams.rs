@@ -140,6 +140,27 @@ async fn a_participants_liars_cannot_draw_all_of_a_stream_to_themselves() {
     assert!(took < Duration::from_secs(10), "commit arrived: {has_commit}, after {took:?}");
 }
 
+/// All fourteen replicas are correct, and the other shard pays the real one ten times a second. A
+/// credit needs no answer and every slice has news, so no acknowledgement has a slice to ride on.
+#[tokio::test(start_paused = true)]
+async fn a_one_way_stream_of_credits_is_acknowledged_in_time_to_keep_the_standing_vote_fresh() {
+    let shard = Shard::one_of_two().await;
+    let mut other = Participant::new(&shard.wires);
+    for view in 1..=60 {
+        let slices = mem::take(&mut shard.wires.state().slices);
+        let deliveries = Vec::from_iter(slices.into_iter().last().map(|(_, it)| it.delivery));
+        let requests = vec![transfer(&shard.wires, (1, 0), 1, &mut other.rng)];
+        let inputs = Inputs { deliveries, requests, ..Inputs::default() };
+        let (inputs, now_ms) = (Verified::vouched_by_quorum(&inputs), shard.wires.true_date_ms());
+        let draft = other.ledger.settled().execute(view.into(), now_ms, inputs);
+        let outcomes = other.ledger.finalize(draft).list.into_iter().map(|it| it.outcome);
+        // The first transfers take the full vote.
+        assert!(view < 10 || outcomes.eq([Outcome::Committed]), "block {view} had no fresh vote");
+        other.send_slice(view % 7, view % 5..view % 5 + 1);
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
 /// A liar sends each replica every slice, with tags that are true for that one alone and a false
 /// certificate. A leader that always went by its tags would lose every view from then on.
 #[tokio::test(start_paused = true)]
