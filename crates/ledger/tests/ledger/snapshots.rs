@@ -3,7 +3,7 @@
 use tallyport_ledger::{Ledger, SnapshotError};
 use tallyport_protocol::{PAGE_ACCOUNTS, Page, Ticket, encode};
 
-use crate::harness::World;
+use crate::{harness::World, standing_votes::with_standing_votes};
 
 /// Shard 0 has something of every kind: forgotten and remembered ids, undecided transfers,
 /// promises, acknowledged and unacknowledged batches, and accounts in every state.
@@ -29,35 +29,64 @@ fn busy() -> World {
     world
 }
 
+/// Shard 0 has standing votes that it holds, has given and is withdrawing, a credit that is not
+/// acknowledged, a close that waits, a pledge, and a transfer that waits for one.
+fn busy_with_standing_votes() -> World {
+    let mut world = World::with(with_standing_votes);
+    world.play(
+        "
+        send old 0:0=5 -> 1:0=3 2:0=2
+        send - 1:9=1 -> 0:9=1
+        send - 0:8=100 -> 0:9=100
+        settle
+        wait 400
+        send a 0:0=10 -> 1:0=10
+        expect a committed
+        send b 0:1=10 2:1=10 -> 1:1=20
+        send c 2:2=10 0:2=10 -> 2:3=20
+        preview c
+        expect 0:2 has 100 held 10
+        send d close 0:8
+        expect d undecided
+        ",
+    );
+    world
+}
+
 fn restore(world: &World, snapshot: &[u8]) -> Result<Ledger, SnapshotError> {
     Ledger::restore(world.network.clone(), world.ledgers[0].header().clone(), snapshot)
 }
 
 #[test]
 fn a_restored_ledger_goes_on_exactly_like_the_original() {
-    let (mut original, mut restored) = (busy(), busy());
-    restored.play("restart 0 1 2");
-    for world in [&mut original, &mut restored] {
-        world.play("submit old a b \n settle 0 1 \n wait 60001 \n send - open 0:50").aftermath();
+    for busy in [busy, busy_with_standing_votes] {
+        let (mut original, mut restored) = (busy(), busy());
+        restored.play("restart 0 1 2");
+        for world in [&mut original, &mut restored] {
+            world
+                .play("submit old a b \n settle 0 1 \n wait 60001 \n send - open 0:50")
+                .aftermath();
+        }
+        assert_eq!(original.history, restored.history);
+        assert_eq!(original.ledgers[0].snapshot(), restored.ledgers[0].snapshot());
     }
-    assert_eq!(original.history, restored.history);
-    assert_eq!(original.ledgers[0].snapshot(), restored.ledgers[0].snapshot());
 }
 
 #[test]
 fn a_snapshot_with_any_byte_altered_missing_or_added_is_refused() {
-    let world = busy();
-    let snapshot = world.ledgers[0].snapshot();
-    assert!(restore(&world, &snapshot).is_ok());
-    for at in 0..snapshot.len() {
-        for flip in [0x01, 0x02, 0x80, 0xff] {
-            let mut altered = snapshot.clone();
-            altered[at] ^= flip;
-            assert!(restore(&world, &altered).is_err(), "byte {at} is not checked");
+    for world in [busy(), busy_with_standing_votes()] {
+        let snapshot = world.ledgers[0].snapshot();
+        assert!(restore(&world, &snapshot).is_ok());
+        for at in 0..snapshot.len() {
+            for flip in [0x01, 0x02, 0x80, 0xff] {
+                let mut altered = snapshot.clone();
+                altered[at] ^= flip;
+                assert!(restore(&world, &altered).is_err(), "byte {at} is not checked");
+            }
+            assert!(restore(&world, &snapshot[..at]).is_err());
         }
-        assert!(restore(&world, &snapshot[..at]).is_err());
+        assert!(restore(&world, &[&snapshot[..], &[0]].concat()).is_err());
     }
-    assert!(restore(&world, &[&snapshot[..], &[0]].concat()).is_err());
 }
 
 #[test]

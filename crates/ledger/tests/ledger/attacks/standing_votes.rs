@@ -30,6 +30,21 @@ fn a_replayed_credit_pays_once() {
 }
 
 #[test]
+fn attack_09_a_credit_and_its_request_are_replayed_after_a_restart_and_the_ids_retention() {
+    let mut world = World::with(|manifest| {
+        with_standing_votes(manifest);
+        manifest.rules.remembered_ids = 1;
+    });
+    world.play(INTRODUCED).play("send a 0:0=10 -> 1:0=10 \n expect a committed");
+    world.play("record credit 0>1 \n restart 0 1 \n settle");
+    let forget = "wait 3600000 \n send - open 0:10 \n send - open 0:11";
+    for upheaval in ["restart 0 1", forget, "restart 0 1"] {
+        world.play(upheaval).play(INTRODUCED).play("submit a \n replay credit \n settle");
+    }
+    world.play("expect 0:0 has 90 \n expect 1:0 has 110").aftermath();
+}
+
+#[test]
 fn a_replayed_standing_vote_does_not_undo_its_withdrawal() {
     World::with(with_standing_votes)
         .play(

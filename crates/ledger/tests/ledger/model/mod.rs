@@ -197,12 +197,15 @@ fn check_previewed(
     requests: &[(u64, &str)],
     witnesses: Vec<Property<Scenario>>,
 ) {
-    let scenario = scenario(shards, edit, requests, witnesses);
+    explore(previewed(scenario(shards, edit, requests, witnesses), requests));
+}
+
+fn previewed(scenario: Scenario, requests: &[(u64, &str)]) -> Scenario {
     let previews = requests.iter().enumerate().flat_map(|(number, &(id, text))| {
         let debited = request(0, id, action(text)).co_paying_shards(&scenario.network);
         debited.into_iter().map(move |shard| (shard, number))
     });
-    explore(Scenario { previews: previews.collect(), ..scenario });
+    Scenario { previews: previews.collect(), ..scenario }
 }
 
 fn scenario(

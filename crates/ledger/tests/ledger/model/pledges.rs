@@ -41,6 +41,32 @@ fn a_pledge_races_its_request_and_its_payers_own_spending() {
 }
 
 #[test]
+fn a_close_races_a_pledge_that_credits_its_account() {
+    let requests = [(1, "0:0=60 1:1=60 -> 1:0=120"), (2, "1:0=100 -> 1:2=100"), (3, "close 1:0")];
+    let witnesses = vec![
+        Property::sometimes("the pledge keeps the account open", |_, s: &State| {
+            aborted(s, 2, Reason::AccountInUse) && committed(s, 1) && s[0].sent[1].is_empty()
+        }),
+        Property::sometimes("a release lets it close", |_, s| {
+            has_released(s, 0) && aborted(s, 0, Reason::AccountClosed)
+        }),
+    ];
+    check_previewed(2, |_| (), &requests, witnesses);
+}
+
+#[test]
+fn a_freeze_and_its_end_race_a_pledge() {
+    let requests = [(1, "0:0=60 1:0=60 -> 0:1=120"), (2, "freeze 1:0"), (3, "unfreeze 1:0")];
+    let witnesses = vec![
+        Property::sometimes("the freeze wins", |_, s| aborted(s, 0, Reason::AccountFrozen)),
+        Property::sometimes("the pledge is the only vote", |_, s: &State| {
+            s[1].decided.iter().any(|decision| decision.0 == 0) && !has_voted(s, 1)
+        }),
+    ];
+    check_previewed(2, |_| (), &requests, witnesses);
+}
+
+#[test]
 fn both_bodies_of_one_id_are_pledged() {
     let requests = [(1, "0:0=10 1:0=40 -> 0:1=50"), (1, "0:0=10 1:0=50 -> 0:1=60")];
     let witnesses = vec![

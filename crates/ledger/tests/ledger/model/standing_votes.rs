@@ -3,7 +3,7 @@
 use stateright::Property;
 use tallyport_protocol::Reason;
 
-use super::{Scenario, State, aborted, committed, explore, scenario};
+use super::{Scenario, State, aborted, committed, explore, previewed, scenario};
 use crate::standing_votes::with_standing_votes;
 
 /// The first `prelude` requests have ended before the search begins, and left fresh votes behind.
@@ -88,4 +88,19 @@ fn a_standing_vote_is_withdrawn_while_a_transfer_waits_for_a_third_shard() {
         Property::sometimes("the close wins", |_, s| aborted(s, 2, Reason::AccountClosed)),
     ];
     check(3, 2, &requests, witnesses);
+}
+
+#[test]
+fn a_close_races_a_transfer_that_needs_both_a_standing_vote_and_a_pledge() {
+    let requests =
+        ["0:9=1 -> 1:9=1", "1:0=100 -> 1:1=100", "0:0=60 2:0=60 -> 1:0=120", "close 1:0"];
+    let requests = Vec::from_iter((1..).zip(requests));
+    let witnesses = vec![
+        Property::sometimes("the two commit it with no other vote", |_, s: &State| {
+            credits(s, 0, 1) == 1 && s[2].ledger.settled().received(s[0].id()) == 0
+        }),
+        Property::sometimes("the close wins", |_, s| aborted(s, 2, Reason::AccountClosed)),
+    ];
+    let scenario = previewed(scenario(3, with_standing_votes, &requests, witnesses), &requests);
+    explore(Scenario { prelude: 2, ..scenario });
 }
