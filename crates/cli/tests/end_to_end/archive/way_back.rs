@@ -111,8 +111,8 @@ fn a_shard_that_lost_all_seven_disks_comes_back_with_all_that_it_certified() {
 
     // This time it stalls under load, with transfers undecided on both shards.
     LOST.replicas().take(3).for_each(|id| replicas.kill(id).unwrap());
-    // What is sent sooner than this may be committed on the shard's standing vote.
-    thread::sleep(Duration::from_secs(2));
+    // The full vote's abort takes so long that the shard's standing vote has lapsed by then.
+    assert_eq!(scratch.abort_reason(&format!("{stranded} --full-vote")), "shard_unavailable");
     assert_eq!(scratch.abort_reason(stranded), "shard_unavailable");
     wait_for_backup(&folder, height(&scratch).unwrap());
     lose_every_disk(&scratch, &folder);
