@@ -2,9 +2,13 @@
 
 use std::{process::Command, thread};
 
-use tallyport_lab::sim::{Doors, RarePath, sweep};
+use tallyport_lab::{
+    settings::Settings,
+    sim::{Doors, RarePath, Setup, sweep},
+};
 
 const SEEDS: u64 = 64;
+const DISTANT_SEEDS: u64 = 24;
 const GATEWAY_SEEDS: u64 = 16;
 
 #[test]
@@ -13,6 +17,15 @@ fn the_fixed_seeds_keep_every_promise_and_reach_every_rare_path() {
         sweep(0..SEEDS, Doors::Clients, thread::available_parallelism().unwrap(), |_, _| {});
     assert!(summary.failures.is_empty(), "{summary}");
     assert!(summary.paths.values().all(|reach| reach.times > 0), "{summary}");
+}
+
+#[test]
+fn seeds_with_the_timing_of_distant_sites_keep_every_promise() {
+    let timing = ["round_trip_ms=20", "voting=broadcast", "in_step=true", "send_ahead_ms=5"];
+    let settings = Settings { set: timing.map(|it| it.parse().unwrap()).into() };
+    let (setup, jobs) = (Setup { settings, ..Setup::default() }, thread::available_parallelism());
+    let summary = sweep(SEEDS..SEEDS + DISTANT_SEEDS, setup, jobs.unwrap(), |_, _| {});
+    assert!(summary.failures.is_empty(), "{summary}");
 }
 
 #[test]

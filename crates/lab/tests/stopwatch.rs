@@ -70,6 +70,7 @@ fn an_outage_leaves_in_flight_only_what_is_sent_in_its_first_two_seconds() {
     let outage = timed.outage.as_ref().unwrap();
     assert!(outage.left_waiting > 0 && outage.last_left_waiting_ms < Some(2_000.0), "{timed}");
     assert!(outage.caught_with_healthy_home > outage.left_waiting, "{timed}");
+    assert!(outage.avoiding.during.count > 0 && outage.avoiding.during.failed == 0, "{timed}");
 }
 
 #[test]

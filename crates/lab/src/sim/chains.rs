@@ -16,8 +16,8 @@ use tallyport_ledger::{
     audit::{self, Position},
 };
 use tallyport_protocol::{
-    Block, CooperativeId, Decision, Digest, Header, MAX_LIFETIME_MS, Message, Network, Nonce,
-    Outcome, QUORUM, Reason, ReplicaId, RequestKey, ShardId, Verified,
+    Block, CooperativeId, Decision, Digest, Header, Inputs, MAX_LIFETIME_MS, Message, Network,
+    Nonce, Outcome, QUORUM, Reason, ReplicaId, RequestKey, ShardId, Verified,
 };
 
 use super::{
@@ -122,7 +122,27 @@ impl Chains {
         lineage.iter().rev().try_for_each(|block| self.apply(shard, block))
     }
 
+    /// Notes the rare messages that a final block takes.
+    fn note_messages(&self, shard: ShardId, inputs: &Inputs) {
+        let lease = Duration::from_millis(self.network.rules().standing_vote_ms.into());
+        let is_late = |key| {
+            !self.shards[shard.index()].decided.contains(key)
+                && self.decisions.get(key).is_some_and(|&(_, at)| at + lease < self.time.now())
+        };
+        let batches = inputs.deliveries.iter().flat_map(|delivery| &delivery.batches);
+        for message in batches.flat_map(|batch| &batch.messages) {
+            match message {
+                Message::Credit(it) if is_late(&it.key) => {
+                    self.findings.reached(RarePath::LateCredit)
+                }
+                Message::Release(_) => self.findings.reached(RarePath::PledgeReleased),
+                _ => {}
+            }
+        }
+    }
+
     fn apply(&mut self, shard: ShardId, Block { header, inputs }: &Block) -> Result<(), String> {
+        self.note_messages(shard, inputs);
         let Chain { ledger, finals, .. } = &mut self.shards[shard.index()];
         let &Header { height, view, time_ms, .. } = header;
         tracing::debug!(%shard, height, view, time_ms, requests = inputs.requests.len(), "final");

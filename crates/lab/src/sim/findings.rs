@@ -72,6 +72,10 @@ pub enum RarePath {
     Payroll,
     /// An account was closed while it was being paid.
     AccountClosed,
+    /// A commit on a standing vote was in flight for longer than such a vote stays fresh.
+    LateCredit,
+    /// Home released a pledge.
+    PledgeReleased,
     /// A gateway came back with an empty disk.
     GatewayWiped,
     /// A gateway refused a key because its clock was wrong.
