@@ -226,20 +226,24 @@ impl Slice {
     }
 
     /// Cuts the slice down to start at batch `next` and to weigh at most `room`, keeping its proof
-    /// true. Returns `None` if it does not reach `next`, or starts after it.
+    /// true. Nothing is left of earlier batches, not even their digests. Returns `None` if it starts
+    /// after `next`, or if fewer batches had been sent.
     pub fn trimmed(&self, next: u64, mut room: u32) -> Option<Self> {
         let Self { delivery, proof } = self;
         let stale = usize::try_from(next.checked_sub(delivery.first)?).ok()?;
-        let (stale, fresh) = delivery.batches.split_at_checked(stale)?;
+        let (passed, later) =
+            proof.later.split_at_checked(stale.saturating_sub(delivery.batches.len()))?;
+        let (stale, fresh) = delivery.batches.split_at(stale - passed.len());
         let mut fits = |batch: &Batch| room.checked_sub(batch.weight()).map(|left| room = left);
         let (kept, cut) = fresh.split_at(fresh.iter().map_while(|batch| fits(batch)).count());
         let digest = |batch: &Arc<Batch>| batch.digest();
+        let earlier = stale.iter().map(digest).chain(passed.iter().copied());
         Some(Self {
             delivery: Delivery { first: next, batches: kept.to_vec(), ..*delivery },
             proof: SliceProof {
                 certified: proof.certified.clone(),
-                link: stale.iter().map(digest).fold(proof.link, StreamHead::extend),
-                later: cut.iter().map(digest).chain(proof.later.iter().copied()).collect(),
+                link: earlier.fold(proof.link, StreamHead::extend),
+                later: cut.iter().map(digest).chain(later.iter().copied()).collect(),
                 path: proof.path.clone(),
                 tags: proof.tags.clone(),
             },

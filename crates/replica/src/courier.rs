@@ -25,7 +25,12 @@ use tallyport_protocol::{
     leaders,
 };
 
-use crate::{inbox::is_news, messages::PeerMessage, node::Node, relay::deputies::deputy};
+use crate::{
+    inbox::{is_news, without_past},
+    messages::PeerMessage,
+    node::Node,
+    relay::deputies::deputy,
+};
 
 /// The most weight in a slice.
 const SLICE_WEIGHT: u32 = 8_192;
@@ -277,26 +282,30 @@ impl Node {
             let acknowledgement = Box::new(self.chain.ledger().slice(source, 0, certificate));
             self.post.to_replica(sender, &PeerMessage::Slice(acknowledgement));
         }
-        // So a liar can have us pass on only one slice of each kind for each of its shard's blocks.
-        let is_stale = is_direct && self.inbox.has_as_late(sender, &slice);
-        if is_news(&slice, settled) && !is_stale {
-            let proposers @ [next, _] = self.reachable_proposers();
-            let is_passed_on = is_direct && next != self.me.index;
-            // A forgery passed on in our name would displace a true slice that we passed on.
-            let keys = Some(&self.tag_keys).filter(|_| !is_suspect);
-            if (is_passed_on || is_suspect || frame_bytes > UNCHECKED_BYTES)
-                && !slice.convinces(&self.network, self.me.shard, keys, &mut self.rng)
-            {
-                return self.inbox.suspect(sender, now);
-            }
-            if is_passed_on {
-                // Over a distance, a second try would miss the block after that too.
-                let copies = if self.pace.crossing().is_zero() { 1 } else { 2 };
-                let takers = proposers.into_iter().take(copies);
-                self.post.to_peers(takers, &PeerMessage::Slice(slice.clone()));
-            }
-            self.inbox.insert(sender, *slice);
+        if !is_news(&slice, settled) {
+            return;
         }
+        let slice = without_past(&slice, settled.received(source), SLICE_WEIGHT);
+        // So a liar can have us pass on only one slice of each kind for each of its shard's blocks.
+        if is_direct && self.inbox.has_as_late(sender, &slice) {
+            return;
+        }
+        let proposers @ [next, _] = self.reachable_proposers();
+        let is_passed_on = is_direct && next != self.me.index;
+        // A forgery passed on in our name would displace a true slice that we passed on.
+        let keys = Some(&self.tag_keys).filter(|_| !is_suspect);
+        if (is_passed_on || is_suspect || frame_bytes > UNCHECKED_BYTES)
+            && !slice.convinces(&self.network, self.me.shard, keys, &mut self.rng)
+        {
+            return self.inbox.suspect(sender, now);
+        }
+        if is_passed_on {
+            // Over a distance, a second try would miss the block after that too.
+            let copies = if self.pace.crossing().is_zero() { 1 } else { 2 };
+            let takers = proposers.into_iter().take(copies);
+            self.post.to_peers(takers, &PeerMessage::Slice(Box::new(slice.clone())));
+        }
+        self.inbox.insert(sender, slice);
     }
 }
 

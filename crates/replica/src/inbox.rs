@@ -97,7 +97,7 @@ impl Inbox {
                 usable.clone().filter_map(due).max().filter(|_| mem::take(&mut is_first));
             let share = share.min(room).max(first_batch.unwrap_or(0).min(Batch::MAX_WEIGHT));
             let best = usable.max_by_key(|slice| merit(&slice.delivery, next, share))?;
-            let slice = best.trimmed(next.min(best.delivery.end()), share)?;
+            let slice = without_past(best, next, share);
             room = room.saturating_sub(slice.delivery.weight());
             is_news(&slice, parent).then_some(slice)
         }));
@@ -118,6 +118,13 @@ impl Inbox {
             self.suspects.extend(lies.map(|((sender, _), _)| (sender, now + SUSPICION)));
         }
     }
+}
+
+/// A slice cut down to `room`, and to as little as its proof allows of the batches before `next`.
+/// A liar can pad a true slice with all of its stream's past.
+pub(crate) fn without_past(slice: &Slice, next: u64, room: u32) -> Slice {
+    let reach = slice.delivery.end().saturating_add(slice.proof.later.len() as u64);
+    slice.trimmed(next.clamp(slice.delivery.first, reach), room).expect("it reaches so far")
 }
 
 /// Ranks deliveries that start by batch `next`. Batches count only if the first of them fits, so a

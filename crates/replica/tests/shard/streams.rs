@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    iter::zip,
     mem,
     ops::Range,
     sync::{Arc, Mutex},
@@ -206,4 +207,51 @@ async fn a_liar_that_spoils_the_followers_tags_wastes_one_view_of_each_leader_at
     sleep(Duration::from_secs(1)).await;
     let taken = wires.state().slices.iter().map(|(_, it)| it.delivery.acknowledged).max();
     assert_eq!(taken, Some(other.ledger.unacknowledged(SHARD).end), "a true slice is still taken");
+}
+
+/// A proof stays true if it begins at the stream's first batch, however long ago that was taken. The
+/// liars of nine shards could so make every leader's plan longer than a frame.
+#[tokio::test(start_paused = true)]
+async fn a_slice_that_a_liar_pads_with_the_streams_past_is_neither_proposed_nor_passed_on_so() {
+    // With no room, the past is a list of digests.
+    for room in [0, u32::MAX] {
+        let mut shard = Shard::one_of_two().await;
+        shard.must_pay(Duration::from_secs(5)).await;
+        let (wires, mut other) = (shard.wires.clone(), Participant::new(&shard.wires));
+        for view in 1..=50 {
+            let requests = vec![transfer(&wires, (1, 0), 999, &mut other.rng)];
+            other.finalize(view, wires.true_date_ms(), &Inputs { requests, ..Inputs::default() });
+        }
+        let past = other.slice();
+        other.send_slice(2, ALL);
+        sleep(Duration::from_secs(1)).await;
+        let (_, votes) = wires.state().slices.pop().unwrap();
+        let inputs = Inputs { deliveries: vec![votes.delivery], ..Inputs::default() };
+        other.finalize(51, wires.true_date_ms(), &inputs);
+        let mut padded = other.slice();
+        padded.delivery.batches.splice(..0, past.delivery.batches);
+        (padded.delivery.first, padded.proof.link) = (0, past.proof.link);
+
+        let lengths = Arc::new(Mutex::new((Vec::new(), Vec::new())));
+        let noted = lengths.clone();
+        wires.tap(move |_, _, _, message| {
+            let (proposed, passed_on) = &mut *noted.lock().unwrap();
+            match message {
+                PeerMessage::Plan(plan) => proposed.extend(
+                    zip(&plan.inputs.deliveries, &plan.proofs)
+                        .map(|(delivery, proof)| delivery.batches.len() + proof.later.len()),
+                ),
+                PeerMessage::Slice(slice) => {
+                    passed_on.push(slice.delivery.batches.len() + slice.proof.later.len());
+                }
+                _ => {}
+            }
+            true
+        });
+        other.send(padded.trimmed(0, room).unwrap(), LIARS[0], ALL);
+        sleep(Duration::from_secs(1)).await;
+        let news = other.ledger.unacknowledged(SHARD).count();
+        let (proposed, passed_on) = &*lengths.lock().unwrap();
+        assert_eq!([proposed, passed_on].map(|it| it.iter().max()), [Some(&news); 2]);
+    }
 }
