@@ -1,6 +1,6 @@
 //! The replica's one loop: take an event, then do whatever has become possible.
 
-use std::{future::poll_fn, mem, ops::Range, sync::Arc, task::Poll, time::Duration};
+use std::{future::poll_fn, iter, mem, ops::Range, sync::Arc, task::Poll, time::Duration};
 
 use futures::{
     FutureExt, StreamExt,
@@ -252,8 +252,7 @@ impl Node {
                 },
                 event = events.recv() => {
                     let Some(event) = event else { break };
-                    self.receive(event);
-                    self.take_events(&mut events);
+                    self.take_events(Some(event), &mut events);
                 }
                 () = ready(()), if is_busy => {
                     self.handle_events();
@@ -268,10 +267,9 @@ impl Node {
     }
 
     /// Queues a burst of the events that are waiting, handles some, and returns whether it did.
-    fn take_events(&mut self, events: &mut Events) -> bool {
+    fn take_events(&mut self, first: Option<Event>, events: &mut Events) -> bool {
         let mut bytes = 0;
-        for _ in 0..BURST {
-            let Ok(event) = events.try_recv() else { break };
+        for event in first.into_iter().chain(iter::from_fn(|| events.try_recv().ok())).take(BURST) {
             bytes += if let Event::Frame(_, frame) = &event { frame.len() } else { 0 };
             self.receive(event);
             if bytes >= BURST_BYTES {
@@ -287,7 +285,7 @@ impl Node {
         let mut quiet_turns = 0;
         for _ in 0..GATHERING_TURNS {
             yield_now().await;
-            quiet_turns = if self.take_events(events) { 0 } else { quiet_turns + 1 };
+            quiet_turns = if self.take_events(None, events) { 0 } else { quiet_turns + 1 };
             if quiet_turns == 2 {
                 break;
             }

@@ -56,7 +56,8 @@ impl Account {
     fn replica(me: ReplicaId, sender: ReplicaId, kind: Option<Kind>) -> Self {
         use Kind::*;
         match kind {
-            _ if sender.shard != me.shard => Self::Outsider(sender),
+            Some(Slice) if sender.shard != me.shard => Self::Outsider(sender),
+            _ if sender.shard != me.shard => Self::Agent(sender),
             None | Some(Engine | Plan | Proposal | Tags | Rejoin | Tip | Clock | Pressure) => {
                 Self::Voter(sender.index)
             }
@@ -220,7 +221,10 @@ impl Node {
         work(self);
         self.accounts.is_charging = false;
         *now = self.clock.elapsed();
-        let frame = if let Account::Outsider(_) = account { FRAME_FOR_AN_OUTSIDER } else { FRAME };
+        let frame = match account {
+            Account::Outsider(_) | Account::Agent(_) => FRAME_FOR_AN_OUTSIDER,
+            _ => FRAME,
+        };
         (*now - began).min(SAVINGS) + self.post.sent().since(sent).cost(frame)
     }
 

@@ -38,8 +38,11 @@ pub(crate) enum Account {
     Peer(u8),
     /// A peer, for what it passes on unchecked. Others could otherwise have its votes held back.
     Forwarder(u8),
-    /// A replica of another shard.
+    /// A replica of another shard, for its slices.
     Outsider(ReplicaId),
+    /// The same, for the previews and proofs that cooperatives have it send or ask for. They could
+    /// otherwise have its slices held back.
+    Agent(ReplicaId),
     /// A cooperative, on all its connections together.
     Cooperative(CooperativeId),
     /// Whoever holds the auditor's key and no cooperative's.
@@ -54,7 +57,7 @@ impl Account {
         match self {
             Self::Voter(_) | Self::Peer(_) => (VOTER_PARTS, 4 << 20),
             Self::Forwarder(_) | Self::Cooperative(_) | Self::Auditor => (2, 4 << 20),
-            Self::Outsider(_) | Self::Operator => (10, 256 << 10),
+            Self::Outsider(_) | Self::Agent(_) | Self::Operator => (10, 256 << 10),
         }
     }
 
@@ -69,6 +72,7 @@ impl Account {
             Self::Peer(_) => "peer",
             Self::Forwarder(_) => "forwarder",
             Self::Outsider(_) => "other_shard",
+            Self::Agent(_) => "agent",
             Self::Cooperative(_) => "cooperative",
             Self::Auditor => "auditor",
             Self::Operator => "operator",
@@ -84,6 +88,7 @@ impl fmt::Display for Account {
                 write!(f, "{kind} {peer}")
             }
             Self::Outsider(replica) => write!(f, "replica {replica}"),
+            Self::Agent(replica) => write!(f, "{kind} {replica}"),
             Self::Cooperative(cooperative) => write!(f, "{kind} {cooperative}"),
             Self::Auditor | Self::Operator => f.write_str(kind),
         }

@@ -4,8 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_ledger::Ledger;
 use tallyport_net::Peer;
-use tallyport_protocol::{Batch, Delivery, Digest, Inputs, Message, ShardId, Verified, encode};
-use tallyport_replica::messages::PeerMessage;
+use tallyport_protocol::{
+    Batch, CooperativeId, Decision, DecisionProof, Delivery, Digest, Finality, Header, Inputs,
+    Message, Outcome, RequestId, RequestKey, ShardId, Verified, encode, wire::MAX_ITEMS,
+};
+use tallyport_replica::messages::{PeerMessage, Proofs};
 
 use crate::stage::{ME, Stage};
 
@@ -42,6 +45,44 @@ async fn attack_26_a_liar_of_another_shard_repeats_a_true_slice_without_end() {
     let mut stage = Stage::new().await;
     assert_eq!(passed_on(&mut stage, 2, 1_000).await, 1);
     assert_eq!(passed_on(&mut stage, 3, 1).await, 1, "a correct replica is still heard");
+}
+
+/// The frame in which a source answers a relay that has asked for all that it may.
+fn full_answer(stage: &Stage) -> Vec<u8> {
+    let decisions = Vec::from_iter((0..MAX_ITEMS as u128).map(|number| Decision {
+        key: RequestKey { submitter: CooperativeId(0), id: RequestId(number.to_be_bytes()) },
+        request: Digest::ZERO,
+        outcome: Outcome::Committed,
+        shards: 2,
+    }));
+    let tree = Decision::tree(&decisions);
+    let header =
+        Header { shard: SOURCE, decisions: tree.root(), ..stage.genesis().header().clone() };
+    let finality = Finality { certified: stage.certify(header), ancestors: Vec::new() };
+    let proofs = (0..MAX_ITEMS).map(|at| DecisionProof::new(&decisions, &tree, at)).collect();
+    encode(&PeerMessage::Proofs(vec![Proofs { finality, proofs }]))
+}
+
+/// A cooperative can order one such answer for each block, by looking up its own commits.
+#[tokio::test(start_paused = true)]
+async fn the_proofs_that_a_correct_replica_is_asked_for_do_not_hold_up_its_slices() {
+    let mut stage = Stage::new().await;
+    let (answer, interval_ms) = (full_answer(&stage), stage.network.timing().block_interval_ms);
+    for _ in 0..600 {
+        stage.play(Duration::from_millis(interval_ms.into()), |_, _| None).await;
+        stage.deliver(Peer::Replica(SOURCE.replica(2)), answer.clone());
+    }
+    assert_eq!(passed_on(&mut stage, 2, 1).await, 1);
+}
+
+/// Nobody has subscribed to these proofs, so each frame that is read gets a reply.
+#[tokio::test(start_paused = true)]
+async fn a_long_frame_does_not_crowd_out_the_next_at_a_replica_that_has_time_for_both() {
+    let mut stage = Stage::new().await;
+    stage.play(Duration::from_secs(1), |_, _| None).await;
+    (0..2).for_each(|_| stage.deliver(Peer::Replica(SOURCE.replica(2)), full_answer(&stage)));
+    let sent = stage.sent_to_replicas(Duration::from_millis(10)).await;
+    assert_eq!(sent.iter().filter(|(to, _)| to.shard == SOURCE).count(), 2);
 }
 
 #[tokio::test(start_paused = true)]
