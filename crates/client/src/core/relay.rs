@@ -48,6 +48,8 @@ struct Survey {
     next: Moment,
     /// The first replica to answer that is not barred, and when.
     first: Option<(ReplicaId, Moment)>,
+    /// Whether the relay has answered. Two liars could otherwise change places too often to be deposed.
+    is_over: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -110,18 +112,19 @@ impl Relay {
     pub fn survey(&mut self, now: Moment) -> Option<Serial> {
         let survey = self.survey.as_mut().filter(|survey| survey.next <= now)?;
         let period = if survey.serial == 0 { FIRST_PERIOD } else { SURVEY_PERIOD };
-        *survey = Survey { serial: survey.serial + 1, next: now + period, first: None };
+        *survey = Survey { serial: survey.serial + 1, next: now + period, ..Survey::default() };
         Some(survey.serial)
     }
 
     /// Takes the answer to a ping. Returns a replica that has proved to be nearer than the relay.
     pub fn pong(&mut self, now: Moment, from: ReplicaId, serial: Serial) -> Option<ReplicaId> {
-        let (holder, survey) = (self.holder(), self.survey.as_mut()?);
+        let (holder, survey) = (self.holder(), self.survey.as_mut().filter(|it| !it.is_over)?);
         if from.shard != self.home || serial != survey.serial || self.margin.is_zero() {
             return None;
         }
         if holder == Some(from) {
-            let (first, at) = survey.first.replace((from, now))?;
+            survey.is_over = true;
+            let (first, at) = survey.first?;
             return (first != from && at + self.margin <= now).then_some(first);
         }
         if self.records[usize::from(from.index)].barred_until <= now {

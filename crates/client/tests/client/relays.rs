@@ -179,6 +179,18 @@ async fn the_nearest_replica_becomes_the_relay_unless_it_has_just_been_outdone()
     assert_eq!(survey(4, 20).await, [near]);
 }
 
+/// A new relay cannot be deposed for a while, so two that kept changing places never would be.
+#[tokio::test(start_paused = true)]
+async fn two_liars_cannot_hand_the_relays_place_to_and_fro_by_answering_one_ping_again_and_again() {
+    let (stage, relay, standby) = gateway(Shards::new(16).apart(20)).await;
+    let accomplice = HOME.replicas().find(|it| ![relay, standby].contains(it)).unwrap();
+    for liar in [accomplice, relay].repeat(5) {
+        stage.say(liar, ToClient::Pong(1, 0));
+        pass(20).await;
+    }
+    assert_eq!(appointed(&stage.heard_after(1).await), [accomplice]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_relay_is_told_of_a_false_certificate_and_shunned_for_one_that_it_must_have_checked() {
     let (stage, relay, standby) = gateway(Shards::new(16)).await;
