@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tallyport_ledger::Draft;
-use tallyport_protocol::{Block, Digest, SliceProof};
+use tallyport_protocol::{Block, Digest, FAULTS, SliceProof};
 use tallyport_store::{Log, Position};
 
 use super::{Chain, WORKING_DEPTH};
@@ -71,6 +71,13 @@ impl Chain {
     /// The sighting of the likeliest parent of a block in `view`.
     pub fn newest_before(&self, view: u64) -> Sighting {
         self.proposals.range(..view).next_back().map_or(self.sighting, |(_, d)| self.sighting(d))
+    }
+
+    /// The sightings of the blocks that a correct leader of `view` may build on. The latest f
+    /// proposals may be liars', which nobody has voted for.
+    pub fn possible_parents(&self, view: u64) -> impl Iterator<Item = Sighting> {
+        let proposed = self.proposals.range(..view).rev().map(|(_, digest)| self.sighting(digest));
+        proposed.chain([self.sighting]).take(FAULTS + 1)
     }
 
     /// When a view's proposal arrived, and whether it was found invalid.

@@ -113,16 +113,18 @@ impl Node {
             let wait = if is_invalid { Duration::ZERO } else { self.pace.voting_time(view) };
             return entered.max(arrived) + wait;
         }
-        let parent = self.chain.newest_before(view);
-        let expected = self.pace.expected_after(&parent) + self.pace.vacancy(&parent, view);
-        let wait = if parent.is_busy { expected } else { expected.max(self.pace.heartbeat()) };
+        let due = self.chain.possible_parents(view).map(|parent| {
+            let expected = self.pace.expected_after(&parent) + self.pace.vacancy(&parent, view);
+            let wait = if parent.is_busy { expected } else { expected.max(self.pace.heartbeat()) };
+            parent.arrived + wait
+        });
         // A leader that has sent its plan is alive, and executing what took us until then.
         let planned = self.rehearsals.valid(view).map_or(Duration::ZERO, |plan| plan.ready);
         let patience = match self.views_behind(leaders::leader(self.me.shard, view)) {
             0 => self.pace.patience(),
             _ => self.pace.patience() / 4 + self.pace.crossing(),
         };
-        entered.max(parent.arrived + wait).max(planned) + patience
+        due.fold(entered.max(planned), Duration::max) + patience
     }
 
     /// By how many views the votes of a quorum are newer than this peer's, as far as we can tell. A

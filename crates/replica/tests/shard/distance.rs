@@ -1,11 +1,12 @@
 //! The pace of a busy shard whose replicas are 20 ms apart.
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, Mutex},
     time::Duration,
 };
 
-use tallyport_protocol::{VoteKind, leaders, wire::ToReplica};
+use tallyport_protocol::{Block, Header, Inputs, VoteKind, leaders, wire::ToReplica};
 use tallyport_replica::messages::{Channel, PeerMessage};
 use tokio::time::sleep;
 
@@ -133,4 +134,41 @@ async fn leaders_whose_clocks_differ_keep_one_timetable() {
     let gaps_ms = gaps_ms(&heard);
     assert!(gaps_ms.len() >= 20, "{gaps_ms:?}");
     assert!(gaps_ms.iter().all(|gap_ms| gap_ms.abs_diff(INTERVAL_MS) <= 1), "{gaps_ms:?}");
+}
+
+/// Replica 0 gives up each of its views at once, but first shows a block that claims to have work.
+#[tokio::test(start_paused = true)]
+async fn a_block_that_is_never_notarized_does_not_shorten_the_wait_for_the_next_leader() {
+    const LIAR: u8 = 0;
+    let mut shard = Shard::new(ROUND_TRIP_MS).await;
+    let work = Inputs { requests: vec![shard.transfer(0, 1)], ..Inputs::default() };
+    let given_up = Arc::new(Mutex::new(BTreeSet::new()));
+    let noted = given_up.clone();
+    shard.wires.tap(move |wires, from, to, message| {
+        if let PeerMessage::Proposal(header) = message
+            && to == LIAR
+            && leaders::leader(SHARD, header.view + 1) == LIAR
+        {
+            let (view, height, parent) = (header.view + 1, header.height + 1, header.digest());
+            let header = Header {
+                view,
+                height,
+                parent,
+                beat_ms: 0,
+                inputs: work.digest(),
+                ..(**header).clone()
+            };
+            let bait = PeerMessage::proposal(Block { header, inputs: work.clone() }, Vec::new());
+            for lie in bait.iter().chain([&wires.nullify_vote(LIAR, view)]) {
+                ALL.for_each(|peer| {
+                    wires.say(LIAR, peer, lie, Duration::from_millis(3 * CROSSING_MS))
+                });
+            }
+        }
+        let vote = vote_in(message).filter(|(vote, _)| vote.kind == VoteKind::Nullify);
+        noted.lock().unwrap().extend(vote.map(|(vote, _)| leaders::leader(SHARD, vote.view)));
+        from != LIAR || !matches!(message, PeerMessage::Plan(_) | PeerMessage::Proposal(_))
+    });
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(*given_up.lock().unwrap(), [LIAR].into());
 }
