@@ -201,7 +201,8 @@ mod tests {
         let bare = ledgers[0].slice(ShardId(1), 0, &certificate);
         let mut inbox = Inbox::default();
         inbox.insert(ShardId(0).replica(0), bare.clone());
-        assert_eq!(inbox.select(ledgers[1].settled(), Batch::MAX_WEIGHT, 0), [bare]);
+        let taken = inbox.select(ledgers[1].settled(), Batch::MAX_WEIGHT, 0);
+        assert_eq!(taken, [bare.trimmed(1, 0).unwrap()]);
     }
 
     #[test]
