@@ -221,9 +221,12 @@ impl<'a> Cooperative<'a> {
     async fn abandon(&self, signed: &SignedRequest) -> Result<Decided, Error> {
         let World { time, findings, .. } = self.world;
         findings.reached(RarePath::DatedAhead);
-        self.abandoned.borrow_mut().insert(signed.request.key.id, signed.clone());
         let submitting = self.next_client().await.submit(signed.clone());
         let answer = time.by(time.now() + PROMISE / 5, submitting).await;
+        // What was refused is in the history as never sent, so it must not be taken up again.
+        if !matches!(answer, Some(Err(Error::Refused))) {
+            self.abandoned.borrow_mut().insert(signed.request.key.id, signed.clone());
+        }
         let unknown = Error::Unknown { key: signed.request.key, too_old: false };
         answer.unwrap_or(Err(unknown)).inspect(|decided| self.verify(decided))
     }
