@@ -110,6 +110,12 @@ impl Allowances {
         !self.lines.is_empty()
     }
 
+    /// The homes of the cooperatives that have requests in another shard's line.
+    pub fn homes_that_wait_for_others(&self) -> BTreeSet<ShardId> {
+        let home = |&(of, shard): &Holding| self.network.shard_of(of).filter(|&it| it != shard);
+        self.lines.iter().filter_map(home).collect()
+    }
+
     /// Takes a request out of the line that it has stood in `since` then.
     pub fn withdraw(&mut self, now: Moment, id: WaitId, path: &Path, since: Moment) {
         for holding in path.holdings() {

@@ -5,6 +5,7 @@
 //! | [`waits`] | Which decisions are awaited, and when to ask again |
 //! | [`window`] | Whether a cooperative may have another request |
 //! | [`allowances`] | Whether it is sent, deferred or refused |
+//! | [`enquiries`] | When to ask home for a newer grant |
 //! | [`questions`] | Which reads, status questions and chunks are unanswered |
 //! | [`hearing`] | What to make of each thing that a replica says |
 //! | [`entries`] | Whether an answer has a cooperative's next entries |
@@ -15,6 +16,7 @@
 //! | [`verifier`] | Which headers are final |
 
 mod allowances;
+mod enquiries;
 mod entries;
 mod hearing;
 mod outbox;
@@ -39,6 +41,7 @@ use tokio::sync::oneshot;
 
 pub(crate) use self::{allowances::Path, entries::Reading, outbox::Output, waits::Submission};
 use self::{
+    enquiries::Enquiries,
     questions::{Question, Questions},
     replica_set::ReplicaSet,
     routes::Routes,
@@ -62,6 +65,7 @@ pub(crate) struct Core {
     routes: Routes,
     waits: Waits,
     questions: Questions,
+    enquiries: Enquiries,
     stopped: bool,
 }
 
@@ -79,6 +83,7 @@ impl Core {
             waits: Waits::new(&network, &config),
             heights: config.heights,
             questions: Questions::default(),
+            enquiries: Enquiries::default(),
             stopped: false,
             network,
             rng,
@@ -117,7 +122,7 @@ impl Core {
         path: Path,
     ) -> Result<Option<Answer<()>>, Error> {
         self.check_running(key)?;
-        self.waits.reserve(now, now_ms, key, path)
+        self.waits.reserve(now, now_ms, key, path).inspect(|_| self.enquire(now))
     }
 
     pub fn holdbacks(&self) -> BTreeMap<Holdback, u64> {
@@ -131,7 +136,7 @@ impl Core {
         submission: Submission,
     ) -> Result<Answer<Result<Decided, Error>>, Error> {
         self.check_running(submission.key())?;
-        self.waits.submit(now, now_ms, submission, &mut self.routes)
+        self.waits.submit(now, now_ms, submission, &mut self.routes).inspect(|_| self.enquire(now))
     }
 
     pub fn lookup(
@@ -227,6 +232,7 @@ impl Core {
     pub fn turn(&mut self, now: Moment, events: impl Iterator<Item = Event>) -> Vec<Output> {
         self.hear_all(now, events);
         self.waits.tick(now, &mut self.routes);
+        self.enquire(now);
         self.questions.tick(now, &mut self.routes);
         self.routes.outbox.flush(now)
     }
@@ -234,7 +240,8 @@ impl Core {
     /// When the next turn is needed if nothing happens, unless nothing is outstanding.
     pub fn next_due(&self) -> Option<Moment> {
         let due = [self.waits.next_due(), self.questions.next_due(), self.routes.outbox.next_due()];
-        due.into_iter().chain([self.waits.next_visit(&self.routes)]).flatten().min()
+        let more = [self.waits.next_visit(&self.routes), self.enquiries.next_due()];
+        due.into_iter().chain(more).flatten().min()
     }
 
     /// Whether a turn is needed before `alarm`.

@@ -227,6 +227,11 @@ impl Routes {
         self.shards[shard.index()].tip.as_ref().map(|(tip, _)| tip)
     }
 
+    /// When that came.
+    pub fn tip_seen(&self, shard: ShardId) -> Option<Moment> {
+        self.shards[shard.index()].tip.as_ref().map(|&(_, at)| at)
+    }
+
     /// Notes a verified header.
     pub fn saw(&mut self, now: Moment, header: &Header) {
         let tip = &mut self.shards[header.shard.index()].tip;

@@ -5,8 +5,11 @@ use std::time::Duration;
 use futures::FutureExt;
 use tallyport_client::{Config, Error, Patience};
 use tallyport_protocol::{
-    Outcome, Request, RequestId, SignedRequest, allowance::Grant, wire::ToClient,
+    Outcome, Request, RequestId, ShardId, SignedRequest,
+    allowance::Grant,
+    wire::{Status, ToClient, ToReplica},
 };
+use tokio::time::Instant;
 
 use crate::{
     shards::{Block, Shards},
@@ -63,7 +66,40 @@ async fn requests_that_wait_for_a_stalled_shard_hold_up_none_that_avoid_it() {
     assert!(matches!(stage.client.check_room(&payment(0, &[1])), Err(Error::Refused)));
     for payees in [[0], [2]] {
         stage.client.check_room(&payment(0, &payees)).unwrap();
-        assert!(!is_refused(&stage, &stage.transfer(&payees)));
+        let request = stage.transfer(&payees);
+        assert!(!is_refused(&stage, &request));
+        assert_ne!(stage.heard_after(50).await.submitted(&request), [], "to {payees:?}");
+    }
+}
+
+/// The client has no feed and no other traffic, so it sees no header that it does not ask for.
+#[tokio::test(start_paused = true)]
+async fn a_payroll_that_waits_for_a_stalled_shard_has_no_transfer_to_its_other_shard_refused() {
+    for (is_in_flight, first_liar) in
+        [true, false].into_iter().flat_map(|it| (0..7).map(move |n| (it, n)))
+    {
+        let stage = Stage::on(Shards::new(16).assumed_to_do(500), Config::default(), 0);
+        let payroll = stage.transfer(&[1, 2].repeat(499));
+        let (shards, start) = (stage.shards.clone(), Instant::now());
+        stage.script(move |replica, message| {
+            let (&ToReplica::Status(serial), HOME) = (message, replica.shard) else { return None };
+            // Two liars show headers that are true, and a second old.
+            let lag_ms = if (replica.index + 7 - first_liar) % 7 < 2 { 1_000 } else { 0 };
+            let ms = (start.elapsed().as_millis() as u64).saturating_sub(lag_ms);
+            let grant = Grant::new([0; _], (ms > 1_200).then_some(ShardId(1)));
+            let tip = Some(shards.granting(grant, HOME, 2 + ms, &[]).finality.certified);
+            Some(ToClient::Status(serial, Box::new(Status { tip, ..Status::default() })))
+        });
+        drop(stage.client.submit(payroll.clone()));
+        pass(50).await;
+        for shard in [HOME, ShardId(2)].into_iter().filter(|_| is_in_flight) {
+            stage.say(shard.replica(6), stage.shards.commit(shard, 1, &payroll));
+        }
+        pass(50).await;
+        let request = stage.transfer(&[2]);
+        drop(stage.client.submit(request.clone()));
+        let sent = stage.heard_after(2_000).await.submitted(&request);
+        assert_ne!(sent, [], "in flight: {is_in_flight}, first liar: {first_liar}");
     }
 }
 

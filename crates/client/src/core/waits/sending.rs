@@ -17,7 +17,12 @@ use super::{
 use crate::{
     Decided, Error, Holdback, Patience,
     clock::Moment,
-    core::{Answer, allowances::Path, routes::Routes, window::Window},
+    core::{
+        Answer,
+        allowances::{Allowances, Path},
+        routes::Routes,
+        window::Window,
+    },
 };
 
 /// A request dated this long ago may have been sent by an earlier client.
@@ -27,6 +32,10 @@ impl Waits {
     /// Takes a verified header's grant.
     pub fn grant(&mut self, header: &Header) {
         self.allowances.grant(header);
+    }
+
+    pub fn allowances(&self) -> &Allowances {
+        &self.allowances
     }
 
     /// How often requests have been held back, for each reason.
