@@ -7,7 +7,7 @@ use std::{
 };
 
 use rand::{CryptoRng, SeedableRng, rngs::StdRng};
-use tallyport_net::{Credentials, Events, Links, tcp};
+use tallyport_net::{Credentials, Events, Links, Setbacks, tcp};
 use tallyport_protocol::{
     AccountId, Action, CooperativeId, Few, Malformed, Network, Receipt, ReplicaId, Request,
     RequestKey, SecretKey, ShardId, Signature, SignedRequest, Tagger, wire::Status,
@@ -38,6 +38,7 @@ pub struct Client {
     lifetime_ms: u64,
     bell: mpsc::Sender<()>,
     doze: Option<tcp::Doze>,
+    setbacks: Setbacks,
 }
 
 impl Client {
@@ -93,8 +94,10 @@ impl Client {
         let core = Core::new(network.clone(), only_home, config, StdRng::from_rng(&mut rng));
         let shared = Shared::new(core, clock);
         let (bell, rung) = mpsc::channel(1);
+        let setbacks = links.setbacks();
         let driver = Driver { shared: shared.clone(), links, events, bell: rung };
         let client = Self {
+            setbacks,
             network,
             taggers: Arc::new(
                 credentials.cooperatives.keys().map(|&c| (c, OnceLock::new())).collect(),
@@ -176,6 +179,11 @@ impl Client {
     /// How many requests this client has deferred or refused, for each reason.
     pub fn holdbacks(&self) -> BTreeMap<Holdback, u64> {
         self.shared.with_core(|core, _| core.holdbacks())
+    }
+
+    /// What its links have dropped or deferred. Its user may count its own refusals there too.
+    pub fn setbacks(&self) -> &Setbacks {
+        &self.setbacks
     }
 
     fn path(&self, action: &Action) -> Result<Path, Malformed> {

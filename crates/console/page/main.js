@@ -4,7 +4,7 @@ import { call, takeTokenFromLink, token } from "./api.js";
 import { byId, count, fill, html } from "./dom.js";
 import { drawAudit, drawRates } from "./figures.js";
 import { startForms } from "./money.js";
-import { drawBacklogs, drawShards, drawVerdict } from "./shards.js";
+import { drawBacklogs, drawHeldBack, drawShards, drawVerdict } from "./shards.js";
 
 const PAUSE_MS = 900;
 
@@ -13,10 +13,11 @@ const PATIENCE_MS = 6_000;
 
 async function refresh() {
   try {
-    const { picture, audit, access } = await call("network", null, PATIENCE_MS);
+    const { picture, audit, access, held_back } = await call("network", null, PATIENCE_MS);
     document.body.classList.remove("stale");
     fill(byId("network"), `network ${picture.network.slice(0, 8)}`);
-    drawVerdict(picture, audit);
+    drawVerdict(picture, audit, held_back);
+    drawHeldBack(held_back);
     drawRates(picture);
     drawAudit(audit, picture);
     drawShards(picture);

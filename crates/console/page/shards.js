@@ -14,6 +14,12 @@ const NAMED = 6;
 
 const BY_ANOTHER_CLOCK = "by a clock that is far from this console's";
 
+const HINDRANCES = {
+  blocks_full: "Its requests wait their turn, since the shard's blocks are full.",
+  over_share: "It has had its share of the replicas' time, so its messages wait.",
+  queue_full: "It sends more than its allowance, and the excess is refused.",
+};
+
 /** The shard that was clicked. Until there is one, the sickest is shown. */
 let chosen = null;
 let shown = null;
@@ -24,7 +30,7 @@ const isFull = ({ block }) => block?.spare_percent === 0;
 const severity = (shard) => WORST_FIRST.indexOf(shard.condition);
 const sickest = (shards) => shards.reduce((a, b) => (severity(b) < severity(a) ? b : a));
 
-export function drawVerdict({ shards }, audit) {
+export function drawVerdict({ shards }, audit, heldBack) {
   const replicas = shards.flatMap((shard) => shard.replicas);
   const ofShards = (condition, is, are) =>
     sentence("Shard", shards.filter((s) => s.condition === condition).map((s) => s.shard), is, are);
@@ -40,6 +46,7 @@ export function drawVerdict({ shards }, audit) {
     ofReplicas("down", "is down", "are down"),
     ofReplicas("behind", "is behind", "are behind"),
     sentence("Shard", shards.filter(isFull).map((s) => s.shard), "is full, and holds its cooperatives back", "are full, and hold their cooperatives back"),
+    sentence("Cooperative", heldBack.map((held) => held.cooperative), "is being held back", "are being held back"),
     sentence("Shard", shards.filter(isMistimed).map((s) => s.shard), `dates its blocks ${BY_ANOTHER_CLOCK}`, `date their blocks ${BY_ANOTHER_CLOCK}`),
     sentence("Replica", replicas.filter(isMistimed).map((r) => r.id), `goes ${BY_ANOTHER_CLOCK}`, `go ${BY_ANOTHER_CLOCK}`),
   ].filter(Boolean);
@@ -59,6 +66,12 @@ function sentence(noun, names, is, are) {
   if (names.length === 1) return `${noun} ${names[0]} ${is}.`;
   if (names.length > NAMED) return `${count(names.length, noun.toLowerCase())} ${are}.`;
   return `${noun}s ${list(names)} ${are}.`;
+}
+
+export function drawHeldBack(heldBack) {
+  const rows = heldBack.map(({ cooperative, shard, why }) => [html("b.warn", cooperative), shard, HINDRANCES[why]]);
+  byId("held").hidden = rows.length === 0;
+  fill(byId("held-back"), table(["Cooperative", "Shard", "Why"], rows));
 }
 
 export function drawShards(picture) {

@@ -45,7 +45,9 @@ async fn network(State(console): State<Shared>, Caller(scope): Caller) -> Json<V
         json!({ "spends": spends, "auditor": console.is_auditor, "cooperatives": keys })
     });
     let audit = console.auditor.report(scope.is_some());
-    Json(json!({ "picture": *picture, "audit": audit, "access": access }))
+    let held_back = picture.shards.iter().flat_map(|shard| &shard.held_back);
+    let held_back = Vec::from_iter(held_back.filter(|_| scope.is_some()));
+    Json(json!({ "picture": *picture, "audit": audit, "access": access, "held_back": held_back }))
 }
 
 /// Starts an audit. Its progress and its finding come with the picture.

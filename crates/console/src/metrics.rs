@@ -53,6 +53,9 @@ impl Gauges {
         add("shard_spare_percent", "The room in blocks that it grants as spare", &|shard| {
             Some(shard.block.as_ref()?.spare_percent.into())
         });
+        add("shard_held_back", "Cooperatives that three replicas say they hold back", &|shard| {
+            Some(shard.held_back.len() as u64)
+        });
         add("shard_block_age_seconds", "That block's age, by the console's clock", &|shard| {
             Some(shard.block.as_ref()?.age_ms / 1_000)
         });

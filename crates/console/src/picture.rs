@@ -1,14 +1,20 @@
 //! The network at one moment, as the page and the metrics show it.
 //!
 //! Pulses, heights, block times, leaders, backlogs and equivocations are certified. Whether a replica
-//! votes, its view, its clock, and all [rates](crate::rates) are replicas' words. That one is down is
+//! votes, its view, its clock, whom it holds back, and all [rates](crate::rates) are replicas' words. That one is down is
 //! the console's. No condition depends on a date.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use serde::Serialize;
 use tallyport_client::health::{ShardHealth, is_clock_wrong, is_date_wrong};
-use tallyport_protocol::{Digest, Header, Network, QUORUM, REPLICAS, ReplicaId, ShardId, leaders};
+use tallyport_protocol::{
+    CooperativeId, Digest, FAULTS, Header, Network, QUORUM, REPLICAS, ReplicaId, ShardId, leaders,
+    wire::Hindrance,
+};
 
 use crate::{
     observer::Sample,
@@ -38,6 +44,18 @@ pub struct Shard {
     pub clock: Option<ClockError>,
     rates: Option<Figures>,
     pub replicas: Vec<Replica>,
+    /// Not for strangers.
+    #[serde(skip)]
+    pub held_back: Vec<HeldBack>,
+}
+
+/// A cooperative that more than f replicas say they hold back, so that a correct one does.
+#[derive(Serialize)]
+pub struct HeldBack {
+    cooperative: CooperativeId,
+    shard: ShardId,
+    /// The gravest that so many reach.
+    why: Hindrance,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]
@@ -172,7 +190,22 @@ impl Shard {
             ..=QUORUM => Condition::Fragile,
             _ => Condition::Degraded,
         };
-        Self { shard, condition, block, clock, rates, replicas }
+        Self { shard, condition, block, clock, rates, replicas, held_back: HeldBack::find(health) }
+    }
+}
+
+impl HeldBack {
+    fn find(health: &ShardHealth) -> Vec<Self> {
+        let mut claims = BTreeMap::<_, Vec<_>>::new();
+        for status in health.statuses() {
+            let gravest = BTreeMap::from_iter(BTreeSet::from_iter(status.held_back.clone()));
+            gravest.into_iter().for_each(|(who, why)| claims.entry(who).or_default().push(why));
+        }
+        let believed = claims.into_iter().filter_map(|(cooperative, mut whys)| {
+            whys.sort();
+            Some(Self { cooperative, shard: health.shard, why: *whys.iter().nth_back(FAULTS)? })
+        });
+        believed.collect()
     }
 }
 

@@ -1,6 +1,6 @@
 //! What the gateway counts, for Prometheus. No label is an account, an amount or a caller's text.
 
-use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use prometheus_client::{
     encoding::prometheus_text::encode,
@@ -12,7 +12,7 @@ use prometheus_client::{
     },
     registry::{Metric, Registry},
 };
-use tallyport_client::Holdback;
+use tallyport_client::Client;
 use tallyport_protocol::Outcome;
 
 use crate::desk::{Record, Stage};
@@ -27,7 +27,7 @@ pub struct Metrics {
     outcomes: Family<Labels<1>, Counter>,
     commit_seconds: Family<Labels<1>, Histogram, fn() -> Histogram>,
     pub(crate) refused_for_cpu: Counter,
-    held_back: Family<Labels<2>, Counter>,
+    setbacks: Family<[(&'static str, &'static str); 2], Counter>,
     pub(crate) pursued: Gauge,
     pub(crate) connections: Gauge,
     pub(crate) disk_bytes: Gauge,
@@ -45,10 +45,10 @@ impl Default for Metrics {
             answer_seconds: add(to, "answer_seconds", "Time to answer, by route", timings()),
             outcomes: add(to, "outcomes", "Requests that ended, by outcome", Family::default()),
             commit_seconds: add(to, "commit_seconds", "Time to make writes durable", timings()),
-            held_back: add(
+            setbacks: add(
                 to,
-                "held_back",
-                "Requests deferred or refused, by reason",
+                "setbacks",
+                "What it and its links refused, deferred or dropped",
                 Family::default(),
             ),
             refused_for_cpu: add(
@@ -95,12 +95,14 @@ impl Metrics {
         self.outcomes.get_or_create(&[("outcome", outcome)]).inc();
     }
 
-    /// The text to scrape, given the client's counts of what it has held back.
-    pub(crate) fn to_text(&self, holdbacks: BTreeMap<Holdback, u64>) -> String {
-        for (holdback, count) in holdbacks {
+    /// The text to scrape, with what `client` has counted.
+    pub(crate) fn to_text(&self, client: &Client) -> String {
+        let holdbacks = client.holdbacks().into_iter().map(|(holdback, count)| {
             let fate = if holdback.is_refusal() { "refused" } else { "deferred" };
-            let labels = [("fate", fate.to_owned()), ("reason", holdback.name().to_owned())];
-            self.held_back.get_or_create(&labels).inner().fetch_max(count, Relaxed);
+            ([("fate", fate), ("reason", holdback.name())], count)
+        });
+        for (labels, count) in holdbacks.chain(client.setbacks().counts()) {
+            self.setbacks.get_or_create(&labels).inner().fetch_max(count, Relaxed);
         }
         let mut text = String::new();
         encode(&mut text, &self.registry).expect("writing to memory cannot fail");

@@ -6,6 +6,7 @@
 
 mod clock;
 mod credentials;
+mod setbacks;
 pub mod tcp;
 
 use std::{collections::BTreeSet, time::Duration};
@@ -15,6 +16,7 @@ use tallyport_protocol::{CooperativeId, Network, ReplicaId, ShardId};
 
 pub use clock::{Clock, TokioClock, unix_ms};
 pub use credentials::{Credentials, CredentialsError};
+pub use setbacks::{Setback, Setbacks};
 
 /// The largest frame between replicas of one shard, or from a replica to a client.
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
@@ -95,4 +97,9 @@ pub trait Links: Clone + Send + Sync + 'static {
     /// Says that for this long, or until the next call, only frames from the caller's own shard
     /// are worth waking it for. The others may be late, and are not lost.
     fn doze(&self, _duration: Duration) {}
+
+    /// Where the links count what they drop and defer.
+    fn setbacks(&self) -> Setbacks {
+        Setbacks::default()
+    }
 }

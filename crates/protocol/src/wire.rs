@@ -186,6 +186,31 @@ pub struct Status {
     pub equivocations: Vec<Equivocation>,
     /// What it has seen its shard do.
     pub work: Work,
+    /// The cooperatives that it has lately held back, of those that the asker may read.
+    pub held_back: Vec<(CooperativeId, Hindrance)>,
+}
+
+/// Why a replica holds a cooperative back, mildest first.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserializeBounded,
+    serde::Serialize
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Hindrance {
+    /// Blocks have had no room for some of its requests.
+    BlocksFull,
+    /// It has had its share of the replica's time.
+    OverShare,
+    /// It has sent more than any allowance permits, and has been told "busy".
+    QueueFull,
 }
 
 impl Status {

@@ -266,13 +266,13 @@ impl Node {
         let is_foreign = source != self.me.shard && source.index() < self.network.shards().len();
         if !is_foreign || !(is_direct || sender.shard == self.me.shard) || frame_bytes > SLICE_BYTES
         {
-            return;
+            return self.setbacks.dropped("malformed", 1);
         }
         // A suspect in the source is a liar. One here may have been fooled by tags, and is still heard.
         let now = self.clock.elapsed();
         let is_suspect = self.inbox.suspects(sender, now);
         if is_direct && is_suspect {
-            return;
+            return self.setbacks.dropped("suspect_slice", 1);
         }
         let settled = self.chain.ledger().settled();
         if is_direct
@@ -297,6 +297,7 @@ impl Node {
         if (is_passed_on || is_suspect || frame_bytes > UNCHECKED_BYTES)
             && !slice.convinces(&self.network, self.me.shard, keys, &mut self.rng)
         {
+            self.setbacks.dropped("suspect_slice", 1);
             return self.inbox.suspect(sender, now);
         }
         if is_passed_on {

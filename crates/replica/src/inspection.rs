@@ -3,14 +3,14 @@
 //!
 //! Unasked, it costs one addition to the [`Work`] for each block.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use futures::{
     FutureExt,
     channel::{mpsc, oneshot},
 };
 use tallyport_archive::history::Health;
-use tallyport_net::ClientId;
+use tallyport_net::{ClientId, Rights, Setback};
 use tallyport_protocol::{
     Header, ReplicaId, ShardId, Work, decode,
     wire::{Serial, Status, ToClient},
@@ -56,15 +56,14 @@ pub(crate) struct Vitals {
     /// The last block that its store's backup was known to have.
     pub backup_height: u64,
     pub clients: usize,
-    /// How many requests it has called busy, for each reason.
-    pub busy: [(&'static str, u64); 2],
+    pub setbacks: BTreeMap<Setback, u64>,
     pub archive: Health,
     /// What each account has had of its time, and whether that account is resting.
     pub usage: Vec<(Account, Usage, bool)>,
 }
 
 impl Node {
-    pub(crate) fn status(&self) -> Box<Status> {
+    pub(crate) fn status(&self, asker: &Rights) -> Box<Status> {
         let tip = self.chain.certified();
         Box::new(Status {
             streams: Vec::from_iter(self.chain.ledger().stream_heads().filter(|_| tip.is_some())),
@@ -74,6 +73,7 @@ impl Node {
             clock_ms: self.clock.unix_ms(),
             equivocations: self.watch.caught(),
             work: self.work.clone(),
+            held_back: self.held_back.shown_to(asker, self.clock.elapsed()),
         })
     }
 
@@ -130,7 +130,7 @@ impl Node {
             backup_height: self.shipper.reached(),
             log_backlog_bytes: self.log.backlog_bytes(),
             clients: self.sessions.len(),
-            busy: self.pool.turned_away.by_reason(),
+            setbacks: self.setbacks.counts(),
             archive: self.history.health(),
             usage: self.accounts.usage(self.clock.elapsed()),
         }

@@ -179,8 +179,8 @@ impl Collector for Vitals {
         out.counter("archive_failures", "Operations that its store has failed", failures)?;
         out.counter("decisions", "Decisions that its shard has ever recorded", tip.decided)?;
         out.counter("requests", "Requests in the blocks that it has followed", work.requests)?;
-        let busy = self.busy.map(|(reason, count)| (reason, count as f64));
-        out.counters("busy", "Clients' requests that it has turned away", busy.into())?;
+        let setbacks = self.setbacks.iter().map(|(&labels, &count)| (labels, count as f64));
+        out.counters("setbacks", "What it and its links refused, deferred or dropped", setbacks)?;
         let caught = self.caught.iter().map(|liar| (liar.to_string(), 1));
         out.gauges("caught", "Peers that it can prove to have equivocated", "liar", caught)?;
         let waiting = self.unacknowledged.iter().map(|(to, batches)| (to.to_string(), *batches));
@@ -195,9 +195,9 @@ impl Vitals {
         let by_kind = |figure: fn(&Usage) -> f64| {
             let mut sums = BTreeMap::new();
             for (account, usage, _) in &self.usage {
-                *sums.entry(account.kind()).or_default() += figure(usage);
+                *sums.entry([("kind", account.kind())]).or_default() += figure(usage);
             }
-            sums
+            sums.into_iter()
         };
         let time = by_kind(|usage| usage.time.as_secs_f64());
         out.counters("charged_seconds", "Time that senders' work has taken", time)?;
@@ -236,12 +236,15 @@ impl Exposition<'_> {
         counter.encode_counter::<NoLabelSet, _, u64>(&value, None)
     }
 
-    fn counters(&mut self, name: &str, help: &str, values: BTreeMap<&str, f64>) -> fmt::Result {
+    fn counters<const LABELS: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        mut values: impl Iterator<Item = ([(&'static str, &'static str); LABELS], f64)>,
+    ) -> fmt::Result {
         let mut family = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
-        values.into_iter().try_for_each(|(kind, value)| {
-            family
-                .encode_family(&[("kind", kind)])?
-                .encode_counter::<NoLabelSet, _, f64>(&value, None)
+        values.try_for_each(|(labels, value)| {
+            family.encode_family(&labels)?.encode_counter::<NoLabelSet, _, f64>(&value, None)
         })
     }
 

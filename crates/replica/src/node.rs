@@ -15,7 +15,7 @@ use tallyport_archive::{
     history::{Entries, History, Lookup, Offer, Want, Wants},
 };
 use tallyport_ledger::Admission;
-use tallyport_net::{ClientId, Clock, Event, Events, Links, Peer};
+use tallyport_net::{ClientId, Clock, Event, Events, Links, Peer, Setbacks};
 use tallyport_protocol::{
     Digest, Network, Nonce, REPLICAS, ReplicaId, ShardId, SignedVote, TagKeys, VoteKind, Work,
     decode,
@@ -25,7 +25,7 @@ use tokio::runtime::Handle;
 
 use crate::{
     Error, Limits, Parts, Probes, Proposer, Signer,
-    admission::{Accounts, Metered},
+    admission::{Accounts, HeldBack, Metered},
     chain::{Chain, Finalized},
     checkpoint::Checkpoints,
     consensus::{
@@ -109,6 +109,8 @@ pub(crate) struct Node {
     pub sessions: Sessions,
     pub pulse: Pulse,
     pub accounts: Accounts,
+    pub setbacks: Setbacks,
+    pub held_back: HeldBack,
     pub probes: Probes,
     pub work: Work,
 
@@ -171,6 +173,8 @@ impl Node {
             rejoin: Some(Rejoin::new(logged_view, network.timing(), &mut rng)),
             shipper: Shipper::new(archive, me.index, clock.elapsed()),
             background: parts.background,
+            setbacks: parts.links.setbacks(),
+            held_back: HeldBack::default(),
             post: Post::new(me, parts.links),
             proposer: parts.proposer,
             signer: parts.signer,
@@ -341,13 +345,15 @@ impl Node {
             }
             Event::Frame(Peer::Client(client), frame) => self.on_client(client, &frame),
             Event::Frame(Peer::Replica(sender), frame) if sender.shard != self.me.shard => {
-                if let Some(Ok(message)) = (frame.len() <= SLICE_BYTES).then(|| decode(&frame)) {
-                    self.on_outsider(sender, message, frame.len());
+                match (frame.len() <= SLICE_BYTES).then(|| decode(&frame)) {
+                    Some(Ok(message)) => self.on_outsider(sender, message, frame.len()),
+                    _ => self.setbacks.dropped("malformed", 1),
                 }
             }
             Event::Frame(Peer::Replica(sender), frame) => {
-                if let Some(message) = decode(&frame).ok().filter(|_| sender != self.me) {
-                    self.on_peer(sender.index, message, frame.len());
+                match decode(&frame).ok().filter(|_| sender != self.me) {
+                    Some(message) => self.on_peer(sender.index, message, frame.len()),
+                    None => self.setbacks.dropped("malformed", 1),
                 }
             }
         }
@@ -361,7 +367,7 @@ impl Node {
             PeerMessage::Proofs(blocks) => {
                 self.collector.received(sender, blocks, self.clock.elapsed(), &mut self.rng);
             }
-            _ => {}
+            _ => self.setbacks.dropped("malformed", 1),
         }
     }
 
@@ -382,7 +388,8 @@ impl Node {
                     }
                 }
                 if let Some(engine) = &mut self.consensus.engine {
-                    engine.receive(peer, channel, bytes);
+                    let is_taken = engine.receive(peer, channel, bytes);
+                    self.setbacks.dropped("engine_not_listening", (!is_taken).into());
                 } else if let Some(rejoin) = &mut self.rejoin {
                     rejoin.overhear(peer, channel, bytes);
                 }
@@ -541,10 +548,13 @@ impl Node {
         // A request that the block deferred is still fresh, and waits for another.
         let (settled, time_ms) = (self.chain.ledger().settled(), self.chain.tip().time_ms);
         let requests = inputs.requests.iter().map(|signed| &signed.request);
-        let taken =
-            requests.filter(|it| settled.admission(it.key, time_ms) != Some(Admission::Fresh));
         let now = self.clock.elapsed();
-        taken.for_each(|request| self.pool.remove(request, now));
+        for request in requests {
+            match settled.admission(request.key, time_ms) {
+                Some(Admission::Fresh) => self.setbacks.deferred("window_full", 1),
+                _ => self.pool.remove(request, now),
+            }
+        }
         self.nonces.iter_mut().for_each(|nonce| _ = nonce.take_if(|n| inputs.nonces.contains(n)));
         recovery::record(&self.history, finalized);
     }

@@ -62,21 +62,6 @@ pub(crate) struct Pool {
     /// The operator's bound on a lane, whatever the allowance.
     lane_weight: u32,
     earned: BTreeMap<CooperativeId, Earned>,
-    pub turned_away: TurnedAway,
-}
-
-/// How many of clients' requests have been called busy.
-#[derive(Default)]
-pub(crate) struct TurnedAway {
-    pub queue_full: u64,
-    /// They were dated ahead, or their cooperative was at `id_limit`.
-    pub premature: u64,
-}
-
-impl TurnedAway {
-    pub fn by_reason(&self) -> [(&'static str, u64); 2] {
-        [("queue_full", self.queue_full), ("premature", self.premature)]
-    }
 }
 
 #[derive(Default)]
@@ -103,8 +88,8 @@ pub(crate) type Selection = Vec<(LaneId, SignedRequest)>;
 
 impl Pool {
     pub fn new(network: Arc<Network>, shard: ShardId, lane_weight: u32) -> Self {
-        let (lanes, earned, turned_away) = Default::default();
-        Self { network, shard, lanes, lane_weight, earned, turned_away }
+        let (lanes, earned) = Default::default();
+        Self { network, shard, lanes, lane_weight, earned }
     }
 
     /// The weight at which a lane of this cooperative is full.

@@ -56,13 +56,15 @@ struct Bundle {
 }
 
 impl Outgoing {
-    /// Adds a preview, unless it is more than `shard` would keep.
-    fn push(&mut self, shard: ShardId, preview: SignedRequest) {
+    /// Adds a preview, unless it is more than `shard` would keep. Returns whether it did.
+    fn push(&mut self, shard: ShardId, preview: SignedRequest) -> bool {
         let (bundle, weight) = (self.0.entry(shard).or_default(), self::weight(&preview));
-        if weight <= LANE_WEIGHT && bundle.weight + weight <= FRAME_WEIGHT {
+        let fits = weight <= LANE_WEIGHT && bundle.weight + weight <= FRAME_WEIGHT;
+        if fits {
             bundle.weight += weight;
             bundle.previews.push(preview);
         }
+        fits
     }
 
     /// Takes what may go now.
@@ -108,12 +110,14 @@ impl Lane {
 }
 
 impl Incoming {
-    /// Keeps a preview until `end`. In a full lane it displaces the oldest.
-    fn insert(&mut self, sender: ReplicaId, preview: SignedRequest, end: Duration) {
+    /// Keeps a preview until `end`. In a full lane it displaces the oldest, and returns how many.
+    fn insert(&mut self, sender: ReplicaId, preview: SignedRequest, end: Duration) -> usize {
         let lane = self.lanes.entry((preview.request.key.submitter, sender)).or_default();
         lane.weight += weight(&preview);
         lane.previews.push_back((preview, end));
+        let count = lane.previews.len();
         lane.trim(LANE_WEIGHT, Duration::ZERO);
+        count - lane.previews.len()
     }
 
     /// Drops the previews whose life has ended, and opens the lanes whose closure has.
@@ -184,7 +188,8 @@ impl Node {
     pub(crate) fn preview(&mut self, signed: &SignedRequest) {
         if signed.signatures.len() > 1 {
             for shard in signed.request.co_paying_shards(&self.network) {
-                self.outgoing_previews.push(shard, signed.without_tags());
+                let fits = self.outgoing_previews.push(shard, signed.without_tags());
+                self.setbacks.dropped("too_many_previews", (!fits).into());
             }
         }
     }
@@ -216,7 +221,8 @@ impl Node {
             _ => {
                 let end = self.clock.elapsed() + self.pace.interval() * LIFE_BLOCKS;
                 for preview in previews {
-                    self.previews.insert(sender, preview, end);
+                    let displaced = self.previews.insert(sender, preview, end);
+                    self.setbacks.dropped("too_many_previews", displaced);
                 }
             }
         }

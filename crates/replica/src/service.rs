@@ -9,10 +9,10 @@ mod pulse;
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_ledger::Admission;
-use tallyport_net::{ClientId, Peer, Rights};
+use tallyport_net::{ClientId, Peer, Rights, Setbacks};
 use tallyport_protocol::{
     AccountId, DecisionProof, RequestKey, SignedRequest,
-    wire::{MAX_ITEMS, Serial, ToClient, ToReplica},
+    wire::{Hindrance, MAX_ITEMS, Serial, ToClient, ToReplica},
 };
 
 pub(crate) use self::lookups::Search;
@@ -71,7 +71,9 @@ impl Node {
     pub(crate) fn on_client(&mut self, client: ClientId, frame: &[u8]) {
         let (is_voting, now) = (self.consensus.is_voting(), self.clock.elapsed());
         let Some(session) = self.sessions.get_mut(&client) else { return };
-        let Ok(message) = ToReplica::from_frame(frame) else { return };
+        let Ok(message) = ToReplica::from_frame(frame) else {
+            return self.setbacks.dropped("malformed", 1);
+        };
         match message {
             ToReplica::Follow(follows) => session.follows = follows,
             ToReplica::Relay(true) => self.collector.serve(client, &session.rights.cooperatives),
@@ -94,7 +96,8 @@ impl Node {
                 self.read(client, Read { serial, account, min_height, deadline }, now);
             }
             ToReplica::Status(serial) => {
-                self.post.to_client(client, &ToClient::Status(serial, self.status()));
+                let status = self.status(&self.sessions[&client].rights);
+                self.post.to_client(client, &ToClient::Status(serial, status));
             }
             ToReplica::Lead(serial) => self.pulse.asked(client, serial),
             ToReplica::IsUnused(serial, key)
@@ -114,10 +117,10 @@ impl Node {
                 self.send_block(client, serial, height);
             }
             ToReplica::Snapshot(serial, request) if is_voting && session.rights.auditor => {
-                let chunk = self.exports.chunk(Peer::Client(client), request, &self.chain, now);
-                let answer =
-                    chunk.map_or(ToClient::Unavailable(serial), |c| ToClient::Snapshot(serial, c));
-                self.post.to_client(client, &answer);
+                match self.exports.chunk(Peer::Client(client), request, &self.chain, now) {
+                    Some(chunk) => self.post.to_client(client, &ToClient::Snapshot(serial, chunk)),
+                    None => self.decline(client, serial, "snapshot_unavailable"),
+                }
             }
             ToReplica::Entries(serial, request)
                 if is_voting && session.rights.may_read(request.cooperative) =>
@@ -127,22 +130,31 @@ impl Node {
             ToReplica::Read { serial, .. }
             | ToReplica::Snapshot(serial, _)
             | ToReplica::Entries(serial, _)
-            | ToReplica::IsUnused(serial, _)
             | ToReplica::Block(serial, _) => {
+                self.decline(client, serial, if is_voting { "not_permitted" } else { "not_voting" })
+            }
+            // This is an answer, and no refusal.
+            ToReplica::IsUnused(serial, _) => {
                 self.post.to_client(client, &ToClient::Unavailable(serial));
             }
         }
     }
 
+    /// Tells a client that its question gets no answer here.
+    pub(crate) fn decline(&self, client: ClientId, serial: Serial, reason: &'static str) {
+        self.setbacks.refused(reason, 1);
+        self.post.to_client(client, &ToClient::Unavailable(serial));
+    }
+
     fn read(&mut self, client: ClientId, read: Read, now: Duration) {
         let Some(session) = self.sessions.get_mut(&client) else { return };
-        if !session.rights.may_read(read.account.cooperative)
-            || session.reads.len() == WAITING_READS
-        {
-            self.post.to_client(client, &ToClient::Unavailable(read.serial));
+        let may_read = session.rights.may_read(read.account.cooperative);
+        if !may_read || session.reads.len() == WAITING_READS {
+            let reason = if may_read { "too_many_questions" } else { "not_permitted" };
+            self.decline(client, read.serial, reason);
             return self.charge_for_waste(client, 1);
         }
-        match read.answer(&self.chain, now) {
+        match read.answer(&self.chain, &self.setbacks, now) {
             Some(answer) => self.post.to_client(client, &answer),
             None => session.reads.push(read),
         }
@@ -181,16 +193,17 @@ impl Node {
                     Arrival::Repeated => passed_on.extend(copy),
                     Arrival::RepeatedAgain => {}
                     Arrival::Refused => {
-                        self.pool.turned_away.queue_full += 1;
+                        self.setbacks.refused("queue_full", 1);
+                        self.held_back.note(key.submitter, Hindrance::QueueFull, now);
                         busy.push(key);
                     }
                 },
                 Some(Admission::Premature) => {
-                    self.pool.turned_away.premature += 1;
+                    self.setbacks.refused("premature", 1);
                     busy.push(key);
                 }
                 Some(Admission::Used | Admission::Forgotten) => old.push(key),
-                None => {}
+                None => self.setbacks.dropped("malformed", 1),
             }
         }
         if let Some(proposers) = proposers.filter(|_| !passed_on.is_empty()) {
@@ -216,8 +229,10 @@ impl Node {
     pub(crate) fn on_requests(&mut self, peer: u8, requests: Vec<SignedRequest>) {
         let now = self.clock.elapsed();
         for signed in requests.into_iter().take(MAX_ITEMS) {
-            if self.admission(&signed) == Some(Admission::Fresh) {
-                self.pool.insert(Some(peer), signed, now);
+            if self.admission(&signed) == Some(Admission::Fresh)
+                && let Arrival::Refused = self.pool.insert(Some(peer), signed, now)
+            {
+                self.setbacks.dropped("peers_queue_full", 1);
             }
         }
     }
@@ -268,7 +283,7 @@ impl Node {
         let now = self.clock.elapsed();
         for (&client, session) in &mut self.sessions {
             session.reads.retain(|read| {
-                let answer = read.answer(&self.chain, now);
+                let answer = read.answer(&self.chain, &self.setbacks, now);
                 answer.inspect(|answer| self.post.to_client(client, answer)).is_none()
             });
         }
@@ -276,14 +291,18 @@ impl Node {
 }
 
 impl Read {
-    fn answer(&self, chain: &Chain, now: Duration) -> Option<ToClient> {
-        let refusal = ToClient::Unavailable(self.serial);
+    fn answer(&self, chain: &Chain, setbacks: &Setbacks, now: Duration) -> Option<ToClient> {
+        let refuse = |reason| {
+            setbacks.refused(reason, 1);
+            ToClient::Unavailable(self.serial)
+        };
         match chain.certificate().filter(|_| chain.tip().height >= self.min_height) {
             Some(certificate) => {
                 let proof = chain.ledger().prove(self.account, certificate);
-                Some(proof.map_or(refusal, |proof| ToClient::Balance(self.serial, Box::new(proof))))
+                let balance = proof.map(|proof| ToClient::Balance(self.serial, Box::new(proof)));
+                Some(balance.unwrap_or_else(|| refuse("malformed")))
             }
-            None => (self.deadline <= now).then_some(refusal),
+            None => (self.deadline <= now).then(|| refuse("block_not_reached")),
         }
     }
 }

@@ -64,7 +64,7 @@ impl Node {
         } else if !must_wait {
             self.answer_reader(client, serial, request);
         } else {
-            self.post.to_client(client, &ToClient::Unavailable(serial));
+            self.decline(client, serial, "too_many_questions");
         }
     }
 
@@ -87,7 +87,7 @@ impl Node {
         let Some(session) = self.sessions.get(&client) else { return };
         let asker = Account::client(&session.rights, request.cooperative);
         if !self.metered(asker, |node| node.excerpt(asker, client, serial, request)) {
-            self.post.to_client(client, &ToClient::Unavailable(serial));
+            self.decline(client, serial, "over_share");
         }
     }
 
@@ -101,7 +101,7 @@ impl Node {
         let EntriesRequest { cooperative, after, until, .. } = request;
         let prove = |certificate| self.chain.ledger().prove_entry_count(cooperative, certificate);
         let Some(latest) = self.chain.certificate().and_then(prove) else {
-            return self.post.to_client(client, &ToClient::Unavailable(serial));
+            return self.decline(client, serial, "block_not_reached");
         };
         let wanted = after.saturating_add(1)..latest.count.min(until) + 1;
         let (catalog, reach) = (self.chain.ledger().catalog().clone(), Reach::Memory);
@@ -128,7 +128,9 @@ impl Node {
                 return sequel.into_iter().for_each(|next| self.on_entries(client, serial, next));
             }
             (Entries::Pruned(kept_after), _) => ToClient::EntriesGone(serial, kept_after),
-            (Entries::Unavailable, None) => ToClient::Unavailable(serial),
+            (Entries::Unavailable, None) => {
+                return self.decline(client, serial, "history_out_of_reach");
+            }
             (Entries::Unavailable, Some(reach)) => {
                 readers.reading += usize::from(reach == Reach::Disk);
                 let (history, reading) = (self.history.clone(), Reading { reach, ..reading });

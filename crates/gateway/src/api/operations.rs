@@ -83,10 +83,7 @@ pub async fn get_metrics(gateway: Shared) -> impl IntoResponse {
         gateway.metrics.feed_cursor.set(progress.latest as i64);
         gateway.metrics.uncopied_entries.set(progress.remaining as i64);
     }
-    (
-        [(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)],
-        gateway.metrics.to_text(gateway.desk.client.holdbacks()),
-    )
+    ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], gateway.metrics.to_text(&gateway.desk.client))
 }
 
 async fn shard_decides(gateway: &Gateway) -> bool {

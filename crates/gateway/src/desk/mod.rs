@@ -344,11 +344,13 @@ impl Desk {
         }
         if !Self::is_question(request, now) {
             if self.is_full.load(SeqCst) {
+                self.client.setbacks().refused("disk_full", 1);
                 return Err(Refusal::Full);
             }
             self.client.reserve(request).await.map_err(|_| Refusal::Overloaded)?;
         }
         if self.cases.lock().open_count() >= MAX_OPEN {
+            self.client.setbacks().refused("too_many_open", 1);
             return Err(Refusal::Overloaded);
         }
         let record = Record::new(self.network(), key.clone(), request.clone(), Consents::new());

@@ -25,7 +25,7 @@ use super::{
     limits::{Limits, MAX_CLIENT_BACKLOG_BYTES, MAX_CLIENTS, MAX_CLIENTS_PER_GRANTOR, footprint},
     outbox::Outbox,
 };
-use crate::{ClientId, Event, Peer};
+use crate::{ClientId, Event, Peer, Setbacks};
 
 /// What is kept when room is made. The rest is how much can be sent before the next count.
 const KEPT_BACKLOG_BYTES: usize = MAX_CLIENT_BACKLOG_BYTES / 4 * 3;
@@ -34,7 +34,6 @@ const KEPT_BACKLOG_BYTES: usize = MAX_CLIENT_BACKLOG_BYTES / 4 * 3;
 const SPONSOR_BACKLOG_BYTES: usize = KEPT_BACKLOG_BYTES / 3;
 
 /// The clients that are seated.
-#[derive(Default)]
 pub struct Clients(Mutex<Seats>);
 
 #[derive(Default)]
@@ -47,6 +46,7 @@ struct Seats {
     allowances: BTreeMap<Grantor, Allowance>,
     /// What the queues held when they were last counted, and all that has been sent since.
     most_backlog_bytes: usize,
+    setbacks: Setbacks,
 }
 
 impl Seats {
@@ -60,6 +60,7 @@ impl Seats {
         let own = held.get(&sponsor).map_or(0, |&(count, _)| count);
         let (_, newest) = held.into_values().max().filter(|&(most, _)| most > own + 1)?;
         tracing::debug!("hung up on a client whose sponsor has the most seats");
+        self.setbacks.dropped("client_unseated", 1);
         self.outboxes.remove(&newest).map(|(_, outbox)| outbox.hang_up())
     }
 
@@ -78,6 +79,7 @@ impl Seats {
                 return;
             }
             tracing::debug!(bytes = backlog.bytes, "hung up on a client that is slow to read");
+            self.setbacks.dropped("client_slow_to_read", 1);
             outbox.hang_up();
             self.most_backlog_bytes -= backlog.bytes;
         }
@@ -85,6 +87,10 @@ impl Seats {
 }
 
 impl Clients {
+    pub fn new(setbacks: Setbacks) -> Self {
+        Self(Mutex::new(Seats { setbacks, ..Seats::default() }))
+    }
+
     /// A seated client's queue.
     pub fn outbox(&self, id: ClientId) -> Option<Arc<Outbox>> {
         self.0.lock().outboxes.get(&id).map(|(_, outbox)| outbox.clone())
@@ -93,7 +99,9 @@ impl Clients {
     /// Queues a frame, if the client is seated.
     pub fn send(&self, id: ClientId, frame: Bytes) {
         let seats = &mut *self.0.lock();
-        let Some((_, outbox)) = seats.outboxes.get(&id) else { return };
+        let Some((_, outbox)) = seats.outboxes.get(&id) else {
+            return seats.setbacks.dropped("link_down", 1);
+        };
         seats.most_backlog_bytes += footprint(&frame);
         outbox.push(frame);
         if seats.most_backlog_bytes > MAX_CLIENT_BACKLOG_BYTES {
@@ -125,7 +133,8 @@ impl Clients {
         for &grantor in grantors {
             *seats.taken.entry(grantor).or_default() += 1;
         }
-        let (id, outbox) = (ClientId(seats.next_id), Arc::new(Outbox::new(Limits::TO_CLIENT)));
+        let outbox = Arc::new(Outbox::new(Limits::TO_CLIENT, seats.setbacks.clone()));
+        let id = ClientId(seats.next_id);
         seats.next_id += 1;
         seats.outboxes.insert(id, (sponsor, outbox.clone()));
         let allowance = seats.allowances.entry(sponsor).or_insert_with(|| inbox.allowance());
@@ -145,7 +154,7 @@ impl Clients {
 pub async fn serve(endpoint: Arc<Endpoint>, connection: Box<Connection>, grantors: Grantors) {
     let Some((id, outbox, allowance)) = endpoint.clients.seat(&grantors, &endpoint.inbox) else {
         tracing::debug!("turned a client away: it has its share of the connections");
-        return;
+        return endpoint.inbox.setbacks.refused("client_without_seat", 1);
     };
     if let Ok(connection) = connection.welcome().await {
         let peer = Peer::Client(id);

@@ -106,7 +106,8 @@ pub async fn verify(
 
     let max_bytes = size_of::<u32>() + GRANT_BYTES * network.manifest().cooperatives.len();
     let others: Vec<Grant> =
-        decode(&reader.frame(max_bytes, &Meter::new()).await?).map_err(refused)?;
+        decode(&reader.frame(max_bytes, &Meter::new(Default::default())).await?)
+            .map_err(refused)?;
     let mut batch = SignatureBatch::default();
     for Grant { grantor, signature } in &others {
         batch.push(grantor.key(network, shard)?, grantor.statement(network, session), signature);

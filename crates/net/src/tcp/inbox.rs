@@ -15,7 +15,7 @@ use tokio::{
 };
 
 use super::{limits::footprint, meter::Meter};
-use crate::{Event, Events};
+use crate::{Event, Events, Setbacks};
 
 /// One link's share of the line. A larger frame takes all of it.
 const ALLOWANCE_BYTES: u32 = 128 << 10;
@@ -30,18 +30,22 @@ type Waiting = (Event, OwnedSemaphorePermit);
 pub fn open() -> (Inbox, Pump, Events) {
     let (back, front) = mpsc::unbounded_channel();
     let (channel, events) = mpsc::channel(CHANNEL_EVENTS);
-    (Inbox(back), Pump { line: front, channel }, events)
+    (Inbox { line: back, setbacks: Setbacks::default() }, Pump { line: front, channel }, events)
 }
 
 /// The back of the line, which is bounded by the allowances of those who join it.
 #[derive(Clone)]
-pub struct Inbox(mpsc::UnboundedSender<Waiting>);
+pub struct Inbox {
+    line: mpsc::UnboundedSender<Waiting>,
+    /// Those of all the links.
+    pub setbacks: Setbacks,
+}
 
 impl Inbox {
     /// A new allowance, for one link or for several.
     pub fn allowance(&self) -> Allowance {
         let bytes = Arc::new(Semaphore::new(ALLOWANCE_BYTES as usize));
-        Allowance { inbox: self.clone(), bytes, meter: Meter::new() }
+        Allowance { inbox: self.clone(), bytes, meter: Meter::new(self.setbacks.clone()) }
     }
 }
 
@@ -58,9 +62,11 @@ impl Allowance {
     /// Puts an event in line, once there is room for it.
     pub async fn report(&self, event: Event) {
         let bytes = cost(&event).min(ALLOWANCE_BYTES as usize) as u32;
+        let must_wait = self.bytes.available_permits() < bytes as usize;
+        self.inbox.setbacks.deferred("link_inbox_full", must_wait.into());
         let room = self.bytes.clone().acquire_many_owned(bytes).await.expect("it is never closed");
         // This fails only if nobody is listening, which is no reason to stop sending.
-        _ = self.inbox.0.send((event, room));
+        _ = self.inbox.line.send((event, room));
     }
 }
 

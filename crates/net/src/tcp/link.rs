@@ -63,11 +63,12 @@ pub fn spawn(
     inbox: &Inbox,
     doze: &Doze,
 ) -> LinkHandle {
-    let outbox = Arc::new(Outbox::new(match identity.replica() {
+    let limits = match identity.replica() {
         Some(me) if me.shard == peer.shard => Limits::IN_SHARD,
         Some(_) => Limits::CROSS_SHARD,
         None => Limits::FROM_CLIENT,
-    }));
+    };
+    let outbox = Arc::new(Outbox::new(limits, inbox.setbacks.clone()));
     let (offers, arrivals) = mpsc::channel(MAX_ARRIVALS);
     let (identity, allowance) = (identity.clone(), inbox.allowance());
     let doze = identity.replica().is_none_or(|me| me.shard == peer.shard).then(|| doze.clone());

@@ -82,7 +82,10 @@ impl Listener {
                 self.clients.spawn(clients::serve(self.endpoint.clone(), connection, grantors));
             }
             Ok(None) => {}
-            Err(error) => tracing::debug!(%error, "turned a stranger away"),
+            Err(error) => {
+                tracing::debug!(%error, "turned a stranger away");
+                self.endpoint.inbox.setbacks.refused("stranger_unproved", 1);
+            }
         }
     }
 
@@ -97,6 +100,7 @@ impl Listener {
     fn evict_oldest(&mut self) {
         if let Some((_, greeting)) = self.strangers.pop_first() {
             greeting.abort();
+            self.endpoint.inbox.setbacks.dropped("too_many_strangers", 1);
         }
     }
 }

@@ -13,6 +13,8 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
+use crate::Setbacks;
+
 /// A sender may have one part in this many of the time.
 const PARTS: u32 = 16;
 
@@ -26,11 +28,12 @@ const LONG_READ_BYTES: usize = 64 << 10;
 #[derive(Clone)]
 pub struct Meter {
     spent_until: Arc<Mutex<Instant>>,
+    setbacks: Setbacks,
 }
 
 impl Meter {
-    pub fn new() -> Self {
-        Self { spent_until: Arc::new(Mutex::new(Instant::now())) }
+    pub fn new(setbacks: Setbacks) -> Self {
+        Self { spent_until: Arc::new(Mutex::new(Instant::now())), setbacks }
     }
 
     /// Charges for a read that has just ended, and waits until the sender may have another.
@@ -40,6 +43,7 @@ impl Meter {
         }
         let debt = self.spent_until.lock().saturating_duration_since(began);
         if debt > BURST * PARTS {
+            self.setbacks.deferred("link_over_share", 1);
             // Boxed, or every link would carry a timer for life.
             Box::pin(sleep_until(began + (debt - BURST * PARTS))).await;
         }

@@ -56,7 +56,7 @@ pub use self::{
     doze::Doze,
     hello::{Incompatible, probe},
 };
-use crate::{ClientId, Credentials, Events, Links, Peer};
+use crate::{ClientId, Credentials, Events, Links, Peer, Setbacks};
 
 /// Why a replica cannot listen.
 #[derive(Debug, thiserror::Error)]
@@ -146,7 +146,8 @@ impl Endpoint {
             .filter(|entry| identity.replica() != Some(entry.id))
             .map(|entry| (entry.id, link::spawn(&mut tasks, &identity, entry.id, &inbox, &doze)))
             .collect();
-        let endpoint = Self { identity, inbox, replicas, clients: Clients::default(), doze };
+        let clients = Clients::new(inbox.setbacks.clone());
+        let endpoint = Self { identity, inbox, replicas, clients, doze };
         (Arc::new(endpoint), tasks, pump, events)
     }
 
@@ -208,6 +209,10 @@ impl Links for TcpLinks {
 
     fn doze(&self, duration: Duration) {
         self.endpoint.doze.set(duration);
+    }
+
+    fn setbacks(&self) -> Setbacks {
+        self.endpoint.inbox.setbacks.clone()
     }
 }
 

@@ -10,10 +10,12 @@ use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
 use super::limits::{Limits, footprint};
+use crate::Setbacks;
 
 /// What senders share with a link's task.
 pub struct Outbox {
     limits: Limits,
+    setbacks: Setbacks,
     queue: Mutex<Queue>,
     woken: Notify,
     hung_up: Notify,
@@ -38,8 +40,9 @@ pub struct Backlog {
 }
 
 impl Outbox {
-    pub fn new(limits: Limits) -> Self {
-        Self { limits, queue: Mutex::default(), woken: Notify::new(), hung_up: Notify::new() }
+    pub fn new(limits: Limits, setbacks: Setbacks) -> Self {
+        let (queue, woken, hung_up) = Default::default();
+        Self { limits, setbacks, queue, woken, hung_up }
     }
 
     pub fn limits(&self) -> Limits {
@@ -50,7 +53,7 @@ impl Outbox {
     pub fn push(&self, frame: Bytes) {
         if frame.len() > self.limits.send_bytes {
             tracing::warn!(bytes = frame.len(), "dropped a frame that is too large for its link");
-            return;
+            return self.setbacks.dropped("link_frame_too_large", 1);
         }
         let mut queue = self.queue.lock();
         let waiting =
@@ -59,6 +62,8 @@ impl Outbox {
             waiting.bytes += footprint(&frame);
             queue.frames.push(frame);
             self.want(&mut queue);
+        } else {
+            self.setbacks.dropped("link_queue_full", 1);
         }
     }
 
@@ -81,7 +86,8 @@ impl Outbox {
 
     /// Drops the queue.
     pub fn clear(&self) {
-        *self.queue.lock() = Queue::default();
+        let Queue { frames, .. } = mem::take(&mut *self.queue.lock());
+        self.setbacks.dropped("link_down", frames.len());
     }
 
     /// Empties the queue. Its frames count as held until they are [`written`](Self::written).

@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, future::poll_fn, pin::pin, time::Duration};
 use futures::{FutureExt, future::BoxFuture};
 use tallyport_archive::history::Reach;
 use tallyport_net::{Event, Peer, Rights};
-use tallyport_protocol::{CooperativeId, ReplicaId};
+use tallyport_protocol::{CooperativeId, ReplicaId, wire::Hindrance};
 
 use super::scheduler::{Account, SAVINGS, Scheduler, Usage};
 use crate::{
@@ -131,7 +131,9 @@ impl Node {
                 (Account::session(&session.rights), &frame[..])
             }
             Event::Frame(Peer::Replica(sender), frame) => {
-                let Some(kind) = Kind::of(frame) else { return };
+                let Some(kind) = Kind::of(frame) else {
+                    return self.setbacks.dropped("malformed", 1);
+                };
                 ((Account::replica(self.me, *sender, Some(kind)), 1), &frame[..])
             }
             Event::Left(Peer::Replica(sender)) => {
@@ -144,6 +146,11 @@ impl Node {
             Event::Frame(Peer::Client(client), _) => Some(client),
             _ => None,
         };
+        if let Account::Cooperative(cooperative) = account
+            && self.accounts.scheduler.is_resting(account, now)
+        {
+            self.held_back.note(cooperative, Hindrance::OverShare, now);
+        }
         if !self.accounts.scheduler.push(account, (event, part), bytes, now) {
             client.inspect(|&client| self.charge_for_waste(client, 1 + (bytes >> 10)));
         }

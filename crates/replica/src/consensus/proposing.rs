@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyport_ledger::{Branch, Draft};
 use tallyport_protocol::{
-    Block, Digest, Inputs, MAX_LEGS, REPLICAS, SignedRequest, leaders, wire::MAX_ITEMS,
+    Block, Digest, Inputs, MAX_LEGS, REPLICAS, SignedRequest, leaders,
+    wire::{Hindrance, MAX_ITEMS},
 };
 
 use super::engine::Reply;
@@ -196,7 +197,12 @@ impl Node {
 
     /// Gives the next leader up to a block of the requests that ours had no room for. Each is with only
     /// two replicas, so it could otherwise wait a whole round while other leaders had nothing to propose.
-    fn hand_over(&self, view: u64, left_out: &[SignedRequest]) {
+    fn hand_over(&mut self, view: u64, left_out: &[SignedRequest]) {
+        let now = self.clock.elapsed();
+        self.setbacks.deferred("block_full", left_out.len());
+        for signed in left_out {
+            self.held_back.note(signed.request.key.submitter, Hindrance::BlocksFull, now);
+        }
         let next = leaders::upcoming(self.me.shard, view + 1, self.chain.tip().absent).next();
         for requests in left_out.chunks(MAX_ITEMS) {
             self.post.to_peers(next, &PeerMessage::Requests(requests.to_vec()));

@@ -53,14 +53,19 @@ pub(super) enum Bodies {
 pub(super) struct Waiting(BTreeMap<RequestKey, (Reach, Bodies)>);
 
 impl Waiting {
-    fn add(&mut self, keys: Vec<RequestKey>, reach: Reach, bodies: Bodies) {
+    /// Returns how many had no room.
+    fn add(&mut self, keys: Vec<RequestKey>, reach: Reach, bodies: Bodies) -> usize {
+        let mut dropped = 0;
         for key in keys {
             if let Some(earlier) = self.0.get_mut(&key) {
                 *earlier = (earlier.0.min(reach), earlier.1.min(bodies));
             } else if self.0.len() < MAX_ITEMS {
                 self.0.insert(key, (reach, bodies));
+            } else {
+                dropped += 1;
             }
         }
+        dropped
     }
 
     fn first(&self, reach: Reach) -> Option<RequestKey> {
@@ -89,7 +94,11 @@ pub(crate) struct Search {
 impl Node {
     pub(super) fn look_up(&mut self, client: ClientId, mut keys: Vec<RequestKey>, bodies: Bodies) {
         let Some(session) = self.sessions.get_mut(&client) else { return };
-        keys.retain(|key| self.consensus.is_voting() && session.rights.may_read(key.submitter));
+        if !self.consensus.is_voting() {
+            return self.setbacks.dropped("not_voting", keys.len());
+        }
+        let foreign = keys.extract_if(.., |key| !session.rights.may_read(key.submitter));
+        self.setbacks.dropped("not_permitted", foreign.count());
         let Some(first) = keys.first() else { return };
         let asker = Account::client(&session.rights, first.submitter);
         self.begin_search(client, asker, keys, bodies, Reach::Memory);
@@ -119,7 +128,10 @@ impl Node {
     }
 
     fn put_off(&mut self, client: ClientId, keys: Vec<RequestKey>, reach: Reach, bodies: Bodies) {
-        self.sessions.entry(client).and_modify(|session| session.waiting.add(keys, reach, bodies));
+        let Some(session) = self.sessions.get_mut(&client) else { return };
+        let (count, dropped) = (keys.len(), session.waiting.add(keys, reach, bodies));
+        self.setbacks.deferred("too_many_lookups", count - dropped);
+        self.setbacks.dropped("too_many_lookups", dropped);
     }
 
     fn has_room(&self, client: ClientId, asker: Account, reach: Reach) -> bool {

@@ -161,7 +161,7 @@ impl Node {
             for (peer, certificates) in (0..).zip(overheard) {
                 certificates
                     .into_iter()
-                    .for_each(|it| engine.receive(peer, Channel::Certificates, it));
+                    .for_each(|it| _ = engine.receive(peer, Channel::Certificates, it));
             }
             if self.amnesia {
                 self.checkpoints.owe();

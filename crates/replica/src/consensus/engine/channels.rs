@@ -96,13 +96,13 @@ impl Inbound {
         self.blocker.clone()
     }
 
-    /// Drops the message if its queue is full. The engine repeats what matters.
-    pub fn deliver(&mut self, from: u8, channel: Channel, bytes: Vec<u8>) {
+    /// Drops the message, and says no, if its queue is full. The engine repeats what matters.
+    pub fn deliver(&mut self, from: u8, channel: Channel, bytes: Vec<u8>) -> bool {
         let Blocker { clock, muted_until, .. } = &self.blocker;
         let is_muted = muted_until.lock()[usize::from(from)] > clock.elapsed();
-        if !is_muted && bytes.len() <= MAX_MESSAGE_BYTES {
-            _ = self.queues[channel as usize].try_send((label(from), bytes.into()));
-        }
+        !is_muted
+            && bytes.len() <= MAX_MESSAGE_BYTES
+            && self.queues[channel as usize].try_send((label(from), bytes.into())).is_ok()
     }
 }
 

@@ -119,9 +119,9 @@ impl Engine {
         (Self { inbound, journal, time }, running)
     }
 
-    /// Hands the engine a peer's message.
-    pub fn receive(&mut self, from: u8, channel: Channel, bytes: Vec<u8>) {
-        self.inbound.deliver(from, channel, bytes);
+    /// Hands the engine a peer's message, and returns whether it took it.
+    pub fn receive(&mut self, from: u8, channel: Channel, bytes: Vec<u8>) -> bool {
+        self.inbound.deliver(from, channel, bytes)
     }
 
     /// Makes the engine vote to nullify the view that it is in, if it still may.
