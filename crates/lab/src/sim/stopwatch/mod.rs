@@ -111,6 +111,8 @@ pub struct Timed {
     pub outage: Option<Outage>,
     /// How many of each replica's turns to lead ended without a block, if any did.
     pub lost_turns: BTreeMap<ReplicaId, u64>,
+    /// How long after the last mishap's end everything that was due before then had its answer.
+    pub mended_ms: Option<u64>,
     /// What it cost.
     pub costs: Costs,
     /// The latency of all transfers.
@@ -163,7 +165,7 @@ pub fn time_under(
     let timing = network.timing().clone();
     let blows =
         trouble.blows(&network, geography.sites.into(), measured.clone(), seed, &mut rng)?;
-    let liars = trouble.faults.map(|it| it.liars(size.shards, seed)).unwrap_or_default();
+    let liars = trouble.liars(size.shards, seed);
     let (mut played, costs, sightings) = Time::run(seed, async |time| {
         let _printing = events.map(|filter| print_events(filter, &time));
         trouble.misset_clocks(&time, &mut aside(&rng, 1));
@@ -199,6 +201,11 @@ pub fn time_under(
         Path::at(per_mille, &Vec::from_iter(paths.map(|(_, steps)| &steps[..])))
     };
     let absences = Vec::from_iter(blows.iter().filter_map(|blow| blow.absence()));
+    let end_us = absences.iter().filter_map(|absence| absence.until_us).max();
+    let mended_ms = end_us.filter(|_| !trouble.mishaps.is_empty()).and_then(|end_us| {
+        let outstanding = history.iter().filter(|record| trace.due_us(record.op) < end_us);
+        outstanding.map(|record| record.done_us.saturating_sub(end_us) / 1_000).max()
+    });
     let round_trip_ms = Some(f64::from(geography.round_trip_ms)).filter(|&ms| ms > 0.0);
     Ok(Timed {
         geography,
@@ -214,6 +221,7 @@ pub fn time_under(
         per_second,
         outage: Outage::measure(trace, &history, &absences),
         lost_turns: sightings.lost_turns(),
+        mended_ms,
         costs: Costs { transfers: played.len(), messages: sightings.messages(), ..costs },
         median: at(500, 1),
         cross_shard_median: at(500, 2),
@@ -351,6 +359,9 @@ impl fmt::Display for Timed {
             self.cross_shard_latency_ms.p50.zip(self.cross_shard_round_trips)
         {
             write!(f, "; cross-shard p50 {median_ms:.1} ms, or {round_trips:.1} round trips")?;
+        }
+        if let Some(mended_ms) = self.mended_ms {
+            write!(f, "\nall that was outstanding was answered {mended_ms} ms after the last mishap")?;
         }
         if failed > 0 {
             write!(f, "\n{:.4}% failed; refused or aborted:", 100.0 * self.failed_share)?;

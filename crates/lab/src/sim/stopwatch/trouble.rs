@@ -11,6 +11,8 @@ use tallyport_protocol::Network;
 use super::sites::{Health, place};
 use crate::{
     faults::{Absence, Faults, Harm, REPLICAS, Target},
+    liars::Strategy,
+    puppet::Cast,
     sim::{hosts::Hosts, time::Time},
 };
 
@@ -23,6 +25,9 @@ pub struct Trouble {
     /// What to do to single replicas; any but `amnesia` and `mayhem`, and a liar has no twin
     #[arg(long, value_name = "NAME")]
     pub faults: Option<Faults>,
+    /// The only strategies that colluders follow [default: all]
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    pub strategies: Vec<Strategy>,
     /// What to do to machines, of which a site has four. Each gets an equal part of the run, in turn
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     pub mishaps: Vec<Mishap>,
@@ -44,6 +49,8 @@ pub enum Mishap {
     Pause,
     /// The replicas of one site reach only each other.
     SiteCut,
+    /// Every replica's machine loses power at once.
+    Blackout,
 }
 
 /// One replica's part in the trouble. The fields are those of a [`Strike`](crate::faults::Strike).
@@ -76,6 +83,14 @@ impl Trouble {
         }
     }
 
+    pub(super) fn liars(&self, shards: u16, seed: u64) -> Cast {
+        let mut cast = self.faults.map(|it| it.liars(shards, seed)).unwrap_or_default();
+        for role in cast.values_mut().filter(|_| !self.strategies.is_empty()) {
+            role.plot.strategies.retain(|it| self.strategies.contains(it));
+        }
+        cast
+    }
+
     pub(super) fn blows(
         &self,
         network: &Network,
@@ -104,6 +119,7 @@ impl Trouble {
                 Mishap::PowerCut => (Health::Unpowered, sites * MACHINES_PER_SITE),
                 Mishap::Pause => (Health::Paused, sites * MACHINES_PER_SITE),
                 Mishap::SiteCut => (Health::CutOff, sites),
+                Mishap::Blackout => (Health::Unpowered, 1),
             };
             let group =
                 rng.random_range(0..groups.min(usize::from(shards) * usize::from(REPLICAS)));
