@@ -1,8 +1,8 @@
 //! Snapshots, which let the log be pruned.
 //!
-//! A snapshot is saved after each *stretch* of log, and a restart replays what came after it. The log
-//! is pruned as it grows, down to its newest stretch, so that a peer which was briefly away never needs
-//! a snapshot. So the same few files are written over and over, which disks take far better than new ones.
+//! A restart replays what came after the latest snapshot, so one is saved as soon as that is as long as the
+//! snapshot itself. The log is pruned as it grows, down to its newest *stretch*. That is twice as long, so that a
+//! peer can download a snapshot and still find the blocks after it. So the same few files are written over and over, which disks take far better than new ones.
 
 use futures::FutureExt;
 use rand::{Rng, RngExt};
@@ -84,10 +84,11 @@ impl Node {
         Record::Final { view: header.view, block: header.digest(), certificate }
             .append_to(&self.log);
         let snapshot = save_snapshot(&certified, self.chain.ledger());
-        let stretch_bytes = self.limits.snapshot_interval_bytes.max(2 * snapshot.len() as u64);
+        let (least_bytes, size_bytes) =
+            (self.limits.snapshot_interval_bytes, snapshot.len() as u64);
         self.checkpoints = Checkpoints {
-            stretch_bytes,
-            interval_bytes: stretch_bytes,
+            stretch_bytes: least_bytes.max(2 * size_bytes),
+            interval_bytes: least_bytes.max(size_bytes),
             owed: false,
             saving: true,
             ..self.checkpoints

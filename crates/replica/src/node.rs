@@ -157,13 +157,16 @@ impl Node {
     ) -> Result<(Self, Events, mpsc::UnboundedReceiver<Call>), Error> {
         let Parts { network, id: me, opening, limits, disk, clock, .. } = parts;
         let mut rng = ChaCha20Rng::from_seed(parts.seed);
+        let began = clock.elapsed();
         recovery::claim(&disk, &network, me).await?;
         let archive = Archive::new(parts.store, network.clone(), me.shard);
         let (history, wants) =
             recovery::open_history(&archive, me, &limits, &disk, &clock, &mut rng).await?;
         let Recovered { chain, log, writer, journal, checkpoint, amnesia } =
             recovery::recover(&network, me, opening, &limits, &disk, &history, &mut rng).await?;
-        tracing::info!(height = chain.tip().height, amnesia, "recovered");
+        let replayed_bytes = checkpoint.map(|start| log.end().bytes_since(start));
+        let took_ms = (clock.elapsed() - began).as_millis() as u64;
+        tracing::info!(height = chain.tip().height, amnesia, replayed_bytes, took_ms, "recovered");
 
         let logged_view = chain.latest_final_view().max(journal.latest_view());
         history.follow(chain.ledger().catalog());

@@ -138,8 +138,8 @@ impl Proposer for Honest {}
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// The log that is written between snapshots, or twice a snapshot's size if that is more. The
-    /// newest such stretch is kept.
+    /// The log that is written between snapshots, or a snapshot's size if that is more. So much is
+    /// kept too, or twice a snapshot's size if that is more.
     pub snapshot_interval_bytes: u64,
     /// The size of the log's files. A log keeps the size that it was created with.
     pub log_segment_bytes: u64,

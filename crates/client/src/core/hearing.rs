@@ -160,7 +160,9 @@ impl Core {
             let evidence = Evidence { finality: finality.clone(), proof };
             news = self.waits.record(now, shard, evidence, &mut self.routes).or(news);
         }
-        self.routes.progressed(now, shard);
+        if self.routes.progressed(now, shard) {
+            self.waits.resume(now, shard);
+        }
         self.routes.visits.answered(from);
         if let Some(awaited) = news.filter(|_| !is_relayed && !self.routes.is_abroad(shard)) {
             self.routes.delivered_first(now, from, height, awaited);

@@ -85,6 +85,8 @@ struct Route {
     soundings: Soundings,
     /// When the shard counts as stalled, unless it delivers before.
     stalled_from: Moment,
+    /// When its last stall ended.
+    resumed: Moment,
     /// The probes left, and until when.
     probes: (usize, Moment),
 }
@@ -191,9 +193,20 @@ impl Routes {
         left.checked_sub(1).map(|fewer| *left = fewer).is_some()
     }
 
-    /// Notes that a shard has certified a decision that was awaited.
-    pub fn progressed(&mut self, now: Moment, shard: ShardId) {
-        self.shards[shard.index()].stalled_from = now + STALLED_AFTER;
+    /// Notes that a shard has certified a decision that was awaited. Returns whether that ends a stall.
+    pub fn progressed(&mut self, now: Moment, shard: ShardId) -> bool {
+        let route = &mut self.shards[shard.index()];
+        let stalled_from = mem::replace(&mut route.stalled_from, now + STALLED_AFTER);
+        let was_probed = stalled_from < route.probes.1;
+        if was_probed {
+            route.resumed = now;
+        }
+        was_probed
+    }
+
+    /// When the shard's last stall ended.
+    pub fn resumed(&self, shard: ShardId) -> Moment {
+        self.shards[shard.index()].resumed
     }
 
     /// Picks a replica that is not in `asked` and adds it, starting over when all have been. There
@@ -330,6 +343,7 @@ impl Route {
             tip: None,
             soundings: Soundings::default(),
             stalled_from: Moment::ZERO,
+            resumed: Moment::ZERO,
             probes: (0, Moment::ZERO),
         }
     }

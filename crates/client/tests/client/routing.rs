@@ -278,6 +278,22 @@ async fn a_stalled_shard_is_only_probed_and_gets_its_whole_backlog_when_it_retur
 }
 
 #[tokio::test(start_paused = true)]
+async fn what_a_stall_held_up_is_sent_again_as_soon_as_it_ends() {
+    let stage = Stage::roomy();
+    let mut held_up = Vec::new();
+    for _ in 0..40 {
+        let request = stage.transfer(&[0]);
+        held_up.push((stage.client.submit(request.clone()), request));
+        pass(100).await;
+    }
+    stage.heard_after(1).await;
+    let (_, first) = held_up.remove(0);
+    stage.say(HOME.replica(0), stage.shards.commit(HOME, 10, &first));
+    let heard = stage.heard_after(100).await;
+    assert!(held_up.iter().all(|(_, request)| !heard.submitted(request).is_empty()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn nothing_is_sent_once_a_request_is_decided() {
     let stage = Stage::new();
     let followed = follow_home(&stage).await;

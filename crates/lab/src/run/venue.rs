@@ -62,7 +62,7 @@ pub struct Retention {
     /// The cap on each replica's own history of outcomes, which may be a fraction [default: 256]
     #[arg(long, value_name = "MIB", conflicts_with = "dir", value_parser = mebibytes)]
     pub history_mib: Option<f64>,
-    /// The log between two snapshots, unless twice a snapshot is more [default: 32]
+    /// The log between two snapshots, unless a snapshot is more [default: 16]
     #[arg(long, value_name = "MIB", conflicts_with = "dir", value_parser = mebibytes)]
     pub snapshot_interval_mib: Option<f64>,
     /// The size of a segment of history, which is the unit that replicas archive and drop [default: 1024]

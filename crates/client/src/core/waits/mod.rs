@@ -4,7 +4,10 @@
 //! or is [relayed] by home.
 //! When that is overdue, one more replica is asked, then another, at growing intervals, until the
 //! deadline. A request is not overdue while others like it take as long: it is in a queue, and asking
-//! again would lengthen that. Each call has a wait of its own, so repeats need no special care.
+//! again would lengthen that. A stall is no queue, since the replicas may have lost all that they had. So when
+//! one ends, whatever it held up is asked for again without waiting for its interval.
+//!
+//! Each call has a wait of its own, so repeats need no special care.
 
 mod lookout;
 mod relayed;
@@ -277,6 +280,19 @@ impl Waits {
         witnesses
     }
 
+    /// Brings forward the retries of all that a shard's stall has held up. Its first block may be
+    /// about to be followed by the answers, so they wait for one more.
+    pub fn resume(&mut self, now: Moment, shard: ShardId) {
+        let due = on_tick(now + self.block_time);
+        for (&id, wait) in &mut self.waits {
+            if wait.unsent.is_none() && wait.lacks(shard) && due < wait.due {
+                self.schedule.remove(&(wait.due, id));
+                self.schedule.insert((due, id));
+                (wait.due, wait.retries) = (due, wait.retries.min(1));
+            }
+        }
+    }
+
     pub fn tick(&mut self, now: Moment, routes: &mut Routes) {
         self.release(now, routes);
         while let Some(&(due, id)) = self.schedule.first()
@@ -300,8 +316,8 @@ impl Waits {
                 self.end(now, id).give_up();
                 continue;
             }
-            let usual =
-                if wait.repeat { Duration::ZERO } else { self.allowances.delay(&wait.path) };
+            let may_queue = !wait.repeat && routes.resumed(wait.path.home) <= wait.began;
+            let usual = if may_queue { self.allowances.delay(&wait.path) } else { Duration::ZERO };
             let overdue = wait.began + (usual * 2).min(LONGEST_QUEUE);
             if overdue <= now && wait.dials_from.is_some() {
                 self.chase_abroad(now, id, routes);
@@ -342,8 +358,8 @@ impl Waits {
         self.queue.clear();
     }
 
-    /// Asks newly followed replicas for what their predecessors may have failed to send. This is
-    /// the only scan of all waits, and there is one per failed replica.
+    /// Asks newly followed replicas for what their predecessors may have failed to send. That scans
+    /// all waits, once for each failed replica.
     fn ask_replacements(&self, routes: &mut Routes) {
         for (shard, replicas) in routes.take_replacements() {
             let relay = routes.relay();

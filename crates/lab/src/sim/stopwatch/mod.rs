@@ -361,7 +361,10 @@ impl fmt::Display for Timed {
             write!(f, "; cross-shard p50 {median_ms:.1} ms, or {round_trips:.1} round trips")?;
         }
         if let Some(mended_ms) = self.mended_ms {
-            write!(f, "\nall that was outstanding was answered {mended_ms} ms after the last mishap")?;
+            write!(
+                f,
+                "\nall that was outstanding was answered {mended_ms} ms after the last mishap"
+            )?;
         }
         if failed > 0 {
             write!(f, "\n{:.4}% failed; refused or aborted:", 100.0 * self.failed_share)?;
