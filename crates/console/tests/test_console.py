@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from conftest import BINARY, Network, announcement, running
-from playwright.sync_api import Page, Route, expect
+from playwright.sync_api import Locator, Page, Route, expect
 
 OPENING = 1_000_000
 
@@ -74,6 +74,40 @@ def test_an_abort_shows_the_vote_that_caused_it(network: Network, page: Page) ->
     send(page, "1:8", "2:4000", "1.00")
     expect(page.locator("#sent")).to_contain_text("Aborted: unknown account")
     expect(page.locator("#path")).to_contain_text("Shard 2's no. The decision: abort.")
+
+
+def follow_one_with(event: str, network: Network, page: Page, transfer: Any) -> Locator:
+    """Shows the path of the first such transfer that has this event in it, and returns its rows."""
+    url, spend = network.url, bearer(network.token("spend"))
+    for _ in range(100):
+        signed = json.loads(ask(url, "/api/sign", transfer, **spend)[1])
+        ask(url, "/api/send", signed, **spend)
+        address = f"/api/transfers/{signed['submitter']}/{signed['id']}"
+        if f'"kind":"{event}"' in ask(url, address, **spend)[1]:
+            break
+    page.goto(f"{url}/#token={network.token('spend')}")
+    page.get_by_label("Submitting cooperative").fill(str(signed["submitter"]))
+    page.get_by_label("Transfer id").fill(signed["id"])
+    page.get_by_role("button", name="Follow").click()
+    return page.locator("#path tbody tr")
+
+
+def test_a_standing_vote_leaves_two_blocks_and_one_message(network: Network, page: Page) -> None:
+    rows = follow_one_with("credit", network, page, form("0:20", "2:20"))
+    expect(rows).to_have_count(2)
+    expect(rows.filter(has_text="0 /")).to_contain_text("The signed request. The decision: commit.")
+    expect(rows.filter(has_text="2 /")).to_contain_text("had said yes in advance")
+    expect(page.locator("#path .arrow")).to_have_class(["arrow commit"])
+
+
+def test_a_pledge_is_drawn_from_its_preview(network: Network, page: Page) -> None:
+    debits, credits = [["0:21", "1.00"], ["1:21", "1.00"]], [["0:22", "2.00"]]
+    transfer = {"debits": debits, "credits": credits, "reference": ""}
+    rows = follow_one_with("pledge", network, page, transfer)
+    expect(rows.filter(has_text="A preview")).to_contain_text("1 /")
+    expect(rows.filter(has_text="Shard 1's early yes")).to_contain_text("The decision: commit.")
+    for kind in ("prepare", "vote", "commit"):
+        expect(page.locator(f"#path .arrow.{kind}")).to_have_count(1)
 
 
 def test_a_lost_answer_is_unknown_and_sending_again_pays_once(network: Network, page: Page) -> None:
@@ -144,6 +178,25 @@ def test_the_alert_rules_name_only_metrics_that_exist(network: Network) -> None:
     served = "".join(ask(url, "/metrics")[1] for url in (network.url, monitor, gateway))
     named = set(re.findall(r"tallyport_\w+", rules))
     assert named and named <= set(re.findall(r"tallyport_\w+", served))
+
+
+def test_a_flooder_is_shown_held_back_but_not_to_strangers(
+    network: Network, page: Page, tmp_path: Path
+) -> None:
+    page.goto(f"{network.url}/#token={network.token('read')}")
+    expect(page.locator("#verdict")).to_contain_text("All 3 shards are serving")
+    expect(page.locator("#held")).to_be_hidden()
+    load = "--workload uniform --rate 5 --seconds 40 --flood 20000".split()
+    lab = BINARY.with_name("tallyport-lab")
+    with running("run", "--dir", network.folder, "--out", tmp_path, *load, binary=lab):
+        rows = page.locator("#held-back tbody tr")
+        expect(rows).to_contain_text(["sends more than its allowance"])
+        flooder = rows.locator("b").inner_text()
+        expect(page.locator("#verdict")).to_contain_text(f"Cooperative {flooder} is being held")
+        assert "queue_full" not in ask(network.url, "/api/network")[1]
+        monitor = f"127.0.0.2:{network.first_port + 7 * int(flooder)}"
+        assert 'fate="refused",reason="queue_full"' in ask(monitor, "/metrics")[1]
+    expect(page.locator("#held")).to_be_hidden()
 
 
 def test_a_killed_replica_shows_and_so_does_a_stalled_shard(network: Network, page: Page) -> None:

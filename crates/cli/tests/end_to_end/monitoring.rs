@@ -88,6 +88,8 @@ async fn only_the_auditor_is_given_a_block() {
     for (credentials, height) in [(cooperative, 1), (auditor(), 0), (auditor(), u64::MAX)] {
         assert_eq!(ask(credentials, height).await, ToClient::Unavailable(7));
     }
+    let metrics = get(&format!("127.0.0.2:{}", scratch.port()), "/metrics");
+    assert!(metrics.contains("fate=\"refused\",reason=\"not_permitted\"} 1\n"), "{metrics}");
 }
 
 #[tokio::test]

@@ -138,6 +138,19 @@ async fn a_failed_dial_drops_its_queue_and_a_later_send_dials_again() {
 }
 
 #[tokio::test]
+async fn every_frame_that_is_dropped_is_counted_with_its_reason() {
+    let fixture = Fixture::new();
+    let mut a = fixture.replica(A).await;
+    a.send(FAR, vec![0; MAX_CROSS_SHARD_FRAME_BYTES + 1]);
+    // Two of these fill the queue, and go with it when the dial fails.
+    (0..5).for_each(|_| a.send(FAR, numbered(0, 1 << 20)));
+    assert_eq!(a.left().await, Peer::Replica(FAR));
+    let counts = [("link_down", 2), ("link_frame_too_large", 1), ("link_queue_full", 3)];
+    let counts = counts.map(|(reason, count)| ([("fate", "dropped"), ("reason", reason)], count));
+    assert_eq!(a.links.setbacks().counts(), counts.into());
+}
+
+#[tokio::test]
 async fn a_dead_replica_is_not_dialled_for_every_frame() {
     let fixture = Fixture::new();
     let mut a = fixture.replica(A).await;
