@@ -85,7 +85,9 @@ struct Route {
     soundings: Soundings,
     /// When the shard counts as stalled, unless it delivers before.
     stalled_from: Moment,
-    /// When its last stall ended.
+    /// Whether a link to it has closed since it last delivered.
+    lost_link: bool,
+    /// When its last outage ended.
     resumed: Moment,
     /// The probes left, and until when.
     probes: (usize, Moment),
@@ -193,18 +195,19 @@ impl Routes {
         left.checked_sub(1).map(|fewer| *left = fewer).is_some()
     }
 
-    /// Notes that a shard has certified a decision that was awaited. Returns whether that ends a stall.
+    /// Notes that a shard has certified a decision that was awaited. Returns whether that ends an *outage*: a
+    /// stall in which links closed, so that the replicas may have lost all that they had been sent.
     pub fn progressed(&mut self, now: Moment, shard: ShardId) -> bool {
         let route = &mut self.shards[shard.index()];
         let stalled_from = mem::replace(&mut route.stalled_from, now + STALLED_AFTER);
-        let was_probed = stalled_from < route.probes.1;
-        if was_probed {
+        let was_out = mem::take(&mut route.lost_link) && stalled_from <= now;
+        if was_out {
             route.resumed = now;
         }
-        was_probed
+        was_out
     }
 
-    /// When the shard's last stall ended.
+    /// When the shard's last outage ended.
     pub fn resumed(&self, shard: ShardId) -> Moment {
         self.shards[shard.index()].resumed
     }
@@ -298,6 +301,7 @@ impl Routes {
     /// Notes that a replica's link has closed, which ends any following.
     pub fn left(&mut self, now: Moment, replica: ReplicaId) {
         self.visits.left(replica);
+        self.shards[replica.shard.index()].lost_link = true;
         if let Some(relay) = self.relay.as_mut().filter(|relay| relay.home == replica.shard) {
             relay.left(replica);
             relay.lost(replica);
@@ -343,6 +347,7 @@ impl Route {
             tip: None,
             soundings: Soundings::default(),
             stalled_from: Moment::ZERO,
+            lost_link: false,
             resumed: Moment::ZERO,
             probes: (0, Moment::ZERO),
         }

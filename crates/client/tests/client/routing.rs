@@ -278,7 +278,7 @@ async fn a_stalled_shard_is_only_probed_and_gets_its_whole_backlog_when_it_retur
 }
 
 #[tokio::test(start_paused = true)]
-async fn what_a_stall_held_up_is_sent_again_as_soon_as_it_ends() {
+async fn what_an_outage_held_up_is_sent_again_as_soon_as_it_ends() {
     let stage = Stage::roomy();
     let mut held_up = Vec::new();
     for _ in 0..40 {
@@ -286,7 +286,10 @@ async fn what_a_stall_held_up_is_sent_again_as_soon_as_it_ends() {
         held_up.push((stage.client.submit(request.clone()), request));
         pass(100).await;
     }
-    stage.heard_after(1).await;
+    HOME.replicas().for_each(|replica| stage.kill(replica));
+    pass(100).await;
+    stage.revive_all();
+    stage.heard_after(2_000).await;
     let (_, first) = held_up.remove(0);
     stage.say(HOME.replica(0), stage.shards.commit(HOME, 10, &first));
     let heard = stage.heard_after(100).await;

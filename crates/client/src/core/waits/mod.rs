@@ -4,7 +4,7 @@
 //! or is [relayed] by home.
 //! When that is overdue, one more replica is asked, then another, at growing intervals, until the
 //! deadline. A request is not overdue while others like it take as long: it is in a queue, and asking
-//! again would lengthen that. A stall is no queue, since the replicas may have lost all that they had. So when
+//! again would lengthen that. An [outage](Routes::progressed) is no queue. So when
 //! one ends, whatever it held up is asked for again without waiting for its interval.
 //!
 //! Each call has a wait of its own, so repeats need no special care.
@@ -280,8 +280,8 @@ impl Waits {
         witnesses
     }
 
-    /// Brings forward the retries of all that a shard's stall has held up. Its first block may be
-    /// about to be followed by the answers, so they wait for one more.
+    /// Brings forward the retries of all that a shard's outage has held up. The next block may
+    /// yet have the answers, so they wait for that.
     pub fn resume(&mut self, now: Moment, shard: ShardId) {
         let due = on_tick(now + self.block_time);
         for (&id, wait) in &mut self.waits {
