@@ -10,6 +10,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
 
@@ -41,9 +42,17 @@ def announcement(process: subprocess.Popen[str]) -> Any:
     return next(line for line in lines if line.get("event") == "ready" or "error" in line)
 
 
+def ask(url: str, path: str, body: object = None, **headers: str) -> tuple[int, str]:
+    connection = HTTPConnection(url.removeprefix("http://"))
+    method, sent = ("GET", None) if body is None else ("POST", json.dumps(body))
+    connection.request(method, path, sent, {"Content-Type": "application/json", **headers})
+    answer = connection.getresponse()
+    return answer.status, answer.read().decode()
+
+
 @dataclass
 class Network:
-    """Three shards. Cooperative C is on shard C, and its 50 accounts open with 10,000.00."""
+    """Three cooperatives, each with 50 accounts that open with 10,000.00."""
 
     folder: Path
     first_port: int
@@ -68,8 +77,14 @@ class Network:
 
 
 @pytest.fixture(scope="module")
-def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
-    size = "--shards 3 --cooperatives 3 --accounts-per-cooperative 50 --gateways 1".split()
+def shards() -> int:
+    """Cooperative C is on shard C."""
+    return 3
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory: pytest.TempPathFactory, shards: int) -> Iterator[Network]:
+    size = f"--shards {shards} --cooperatives 3 --accounts-per-cooperative 50 --gateways 1".split()
     for port in random.sample(range(2_048, 7_000, 32), 5):
         folder = tmp_path_factory.mktemp("network")
         with running("dev", "--dir", folder, "--port", port, *size) as dev:

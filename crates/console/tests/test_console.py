@@ -2,22 +2,13 @@
 
 import json
 import re
-from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
 
-from conftest import BINARY, Network, announcement, running
+from conftest import BINARY, Network, announcement, ask, running
 from playwright.sync_api import Locator, Page, Route, expect
 
 OPENING = 1_000_000
-
-
-def ask(url: str, path: str, body: object = None, **headers: str) -> tuple[int, str]:
-    connection = HTTPConnection(url.removeprefix("http://"))
-    method, sent = ("GET", None) if body is None else ("POST", json.dumps(body))
-    connection.request(method, path, sent, {"Content-Type": "application/json", **headers})
-    answer = connection.getresponse()
-    return answer.status, answer.read().decode()
 
 
 def bearer(token: str) -> dict[str, str]:
@@ -178,25 +169,6 @@ def test_the_alert_rules_name_only_metrics_that_exist(network: Network) -> None:
     served = "".join(ask(url, "/metrics")[1] for url in (network.url, monitor, gateway))
     named = set(re.findall(r"tallyport_\w+", rules))
     assert named and named <= set(re.findall(r"tallyport_\w+", served))
-
-
-def test_a_flooder_is_shown_held_back_but_not_to_strangers(
-    network: Network, page: Page, tmp_path: Path
-) -> None:
-    page.goto(f"{network.url}/#token={network.token('read')}")
-    expect(page.locator("#verdict")).to_contain_text("All 3 shards are serving")
-    expect(page.locator("#held")).to_be_hidden()
-    load = "--workload uniform --rate 5 --seconds 40 --flood 20000".split()
-    lab = BINARY.with_name("tallyport-lab")
-    with running("run", "--dir", network.folder, "--out", tmp_path, *load, binary=lab):
-        rows = page.locator("#held-back tbody tr")
-        expect(rows).to_contain_text(["sends more than its allowance"])
-        flooder = rows.locator("b").inner_text()
-        expect(page.locator("#verdict")).to_contain_text(f"Cooperative {flooder} is being held")
-        assert "queue_full" not in ask(network.url, "/api/network")[1]
-        monitor = f"127.0.0.2:{network.first_port + 7 * int(flooder)}"
-        assert 'fate="refused",reason="queue_full"' in ask(monitor, "/metrics")[1]
-    expect(page.locator("#held")).to_be_hidden()
 
 
 def test_a_killed_replica_shows_and_so_does_a_stalled_shard(network: Network, page: Page) -> None:

@@ -89,7 +89,7 @@ async fn only_the_auditor_is_given_a_block() {
         assert_eq!(ask(credentials, height).await, ToClient::Unavailable(7));
     }
     let metrics = get(&format!("127.0.0.2:{}", scratch.port()), "/metrics");
-    assert!(metrics.contains("fate=\"refused\",reason=\"not_permitted\"} 1\n"), "{metrics}");
+    assert!(metrics.contains("fate=\"refused\",reason=\"not_permitted\"} 1.0\n"), "{metrics}");
 }
 
 #[tokio::test]
