@@ -6,8 +6,11 @@ use anyhow::{Result, ensure};
 use tokio_postgres::Client;
 
 use crate::{
-    load::{Answer, Outcome},
+    connection::Outcome,
+    load::Answer,
     server::Server,
+    standbys,
+    stripes::{ACCOUNT_BITS, Stripes},
     trace::{Call, Size, Trace},
 };
 
@@ -26,21 +29,38 @@ const WAL_SEGMENT_BYTES: u64 = 16 << 20;
 /// No more are kept than `min_wal_size`.
 const MAX_WAL_SEGMENTS: u64 = 512;
 
-/// Makes [`DATABASE`] afresh, as it would be on a server that had long been running.
-pub async fn open(server: &Server, trace: &Trace) -> Result<()> {
-    let admin = server.connect("postgres").await?;
-    let template = template(server, &admin, trace.size).await?;
-    discard(server).await?;
-    make_wal_segments(&admin, trace).await?;
-    // This ends with a checkpoint.
+/// Makes [`DATABASE`] afresh, as it would be on servers that had long been running. Returns the standbys.
+pub async fn open(
+    primary: &Server,
+    standbys: u8,
+    trace: &Trace,
+    stripes: &Stripes,
+) -> Result<Vec<Server>> {
+    let admin = primary.connect("postgres").await?;
+    let template = template(primary, &admin, trace.size).await?;
+    discard(primary).await?;
+    let standbys = standbys::start(primary, standbys).await?;
+    for server in standbys.iter().chain([primary]) {
+        make_wal_segments(&admin, server, trace).await?;
+    }
     let copy = format!("CREATE DATABASE {DATABASE} TEMPLATE {template} STRATEGY file_copy");
     admin.batch_execute(&copy).await?;
+    // The copy ended with a checkpoint. With one of its own, a standby frees its segments for reuse too.
+    standbys::catch_up(primary, &standbys).await?;
+    for standby in &standbys {
+        standby.connect("postgres").await?.batch_execute("CHECKPOINT").await?;
+    }
     // The first change to a page after a checkpoint logs all of it. A run is not to pay for that.
     let warm = format!(
         "SELECT pg_prewarm('accounts'), pg_prewarm('accounts_pkey');
          UPDATE accounts SET balance = balance WHERE id % {ACCOUNTS_PER_PAGE} = 0"
     );
-    Ok(server.connect(DATABASE).await?.batch_execute(&warm).await?)
+    let database = primary.connect(DATABASE).await?;
+    database.batch_execute(&warm).await?;
+    let add = "INSERT INTO accounts SELECT unnest($1::bigint[]), 0";
+    database.execute(add, &[&stripes.all()]).await?;
+    standbys::catch_up(primary, &standbys).await?;
+    Ok(standbys)
 }
 
 /// A connection whose process has touched every page. A new one would fault on each.
@@ -87,15 +107,14 @@ async fn template(server: &Server, admin: &Client, size: Size) -> Result<String>
 }
 
 /// A server in use writes its log over old segments. A new one would stall to make each.
-async fn make_wal_segments(admin: &Client, trace: &Trace) -> Result<()> {
+async fn make_wal_segments(primary: &Client, server: &Server, trace: &Trace) -> Result<()> {
     let bytes = trace.calls.len() as u64 * WAL_BYTES_PER_CALL
         + trace.size.accounts() * WAL_BYTES_PER_ACCOUNT;
     let needed = bytes.div_ceil(WAL_SEGMENT_BYTES).min(MAX_WAL_SEGMENTS) as i64;
-    let count = "SELECT count(*) FROM pg_ls_waldir()";
+    let (admin, count) = (server.connect("postgres").await?, "SELECT count(*) FROM pg_ls_waldir()");
     while admin.query_one(count, &[]).await?.get::<_, i64>(0) < needed {
-        admin
-            .batch_execute("SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal()")
-            .await?;
+        let switch = "SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()";
+        primary.batch_execute(switch).await?;
     }
     Ok(())
 }
@@ -105,19 +124,24 @@ async fn make_wal_segments(admin: &Client, trace: &Trace) -> Result<()> {
 pub async fn check(server: &Server, trace: &Trace, answers: &[Answer]) -> Result<()> {
     let (mut committed, mut moved) = (HashSet::new(), 0);
     for answer in answers.iter().filter(|answer| answer.outcome == Outcome::Committed) {
-        if let (_, Call::Transfer { id, accounts, changes }) = &trace.calls[answer.op]
-            && committed.insert(id)
+        if let (_, Call::Transfer(transfer)) = &trace.calls[answer.op]
+            && committed.insert(transfer.id)
         {
-            let legs = accounts.iter().zip(changes);
-            moved += legs.map(|(&id, &change)| i128::from(id) * i128::from(change)).sum::<i128>();
+            let legs = transfer.legs.iter();
+            moved += legs.map(|leg| i128::from(leg.account) * i128::from(leg.change)).sum::<i128>();
         }
     }
     let (accounts, opening) = (trace.size.accounts(), trace.size.opening_balance);
+    // The rows of one account are added up only where there are stripes, as 20 million groups take long.
     let query = format!(
-        "SELECT count(*) = {accounts} AND sum(balance - {opening}) = 0 AND min(balance) >= 0,
-             sum(id::numeric * (balance - {opening})) = {moved},
+        "WITH stripes AS (
+             SELECT id % (1::bigint << {ACCOUNT_BITS}) id, sum(balance)::bigint striped FROM accounts
+             WHERE id >= 1::bigint << {ACCOUNT_BITS} GROUP BY 1)
+         SELECT count(*) = {accounts} AND sum(whole - {opening}) = 0 AND min(whole) >= 0,
+             sum(id::numeric * (whole - {opening})) = {moved},
              (SELECT count(*) FROM outcomes WHERE committed) = {}
-         FROM accounts",
+         FROM (SELECT id, balance + coalesce(striped, 0) whole
+             FROM accounts LEFT JOIN stripes USING (id) WHERE id < 1::bigint << {ACCOUNT_BITS}) wholes",
         committed.len()
     );
     let row = server.connect(DATABASE).await?.query_one(&query, &[]).await?;

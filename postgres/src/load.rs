@@ -1,32 +1,21 @@
-//! Plays a trace open loop: a call goes out when it is due, on whichever connection is free. One
-//! that finds none for two seconds is refused, as the lab's client would refuse it.
+//! Plays a trace open loop. As soon as a connection is free it takes the calls that are due, up to a
+//! batch, and never waits for more. A call that finds none for two seconds is refused, as the lab's
+//! client would refuse it.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
-    time::Duration,
-};
+use std::{iter, ops::Range, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep_until},
 };
-use tokio_postgres::{Client, Statement};
 
-use crate::trace::{Call, Trace};
+use crate::{
+    connection::{Connection, Outcome},
+    trace::Trace,
+};
 
-const STALE: Duration = Duration::from_secs(2);
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Outcome {
-    Committed,
-    Declined,
-    Refused,
-    Read,
-}
+const STALE_US: u64 = 2_000_000;
 
 pub struct Answer {
     pub op: usize,
@@ -35,62 +24,58 @@ pub struct Answer {
     pub done_us: u64,
 }
 
-pub struct Connection {
-    client: Client,
-    transfer: Statement,
-    read: Statement,
-}
-
-impl Connection {
-    pub async fn prepare(client: Client) -> Result<Self> {
-        let transfer = client.prepare("SELECT transfer($1, $2, $3)").await?;
-        let read = client.prepare("SELECT balance FROM accounts WHERE id = $1").await?;
-        Ok(Self { client, transfer, read })
-    }
-
-    /// One round trip, which is one transaction.
-    async fn send(&self, call: &Call) -> Result<Outcome> {
-        Ok(match call {
-            Call::Transfer { id, accounts, changes } => {
-                let row = self.client.query_one(&self.transfer, &[id, accounts, changes]).await?;
-                if row.get(0) { Outcome::Committed } else { Outcome::Declined }
-            }
-            Call::Read { account } => {
-                self.client.query_opt(&self.read, &[account]).await?;
-                Outcome::Read
-            }
-        })
-    }
-
-    async fn take_turns(
-        &self,
-        trace: &Trace,
-        next: &AtomicUsize,
-        start: Instant,
-    ) -> Result<Vec<Answer>> {
-        let mut answers = Vec::new();
-        loop {
-            let op = next.fetch_add(1, Ordering::Relaxed);
-            let Some((at_us, call)) = trace.calls.get(op) else { return Ok(answers) };
-            let due = start + Duration::from_micros(*at_us);
-            // The timer rounds up to a millisecond, which a call that is late must not wait for.
-            if Instant::now() < due {
-                sleep_until(due).await;
-            }
-            let outcome =
-                if due.elapsed() > STALE { Outcome::Refused } else { self.send(call).await? };
-            answers.push(Answer { op, outcome, done_us: start.elapsed().as_micros() as u64 });
+/// Returns every call's answer, in any order, and the connections, still open.
+pub async fn play(
+    trace: Arc<Trace>,
+    mut free: Vec<Connection>,
+    batch: usize,
+) -> Result<(Vec<Answer>, Vec<Connection>)> {
+    let (mut busy, mut answers) = (JoinSet::new(), Vec::with_capacity(trace.calls.len()));
+    let (mut next, start) = (0, Instant::now());
+    while let Some(&(due_us, _)) = trace.calls.get(next) {
+        // The timer rounds up to a millisecond, which a call that is late must not wait for.
+        if us_since(start) < due_us {
+            sleep_until(start + Duration::from_micros(due_us)).await;
         }
+        let first = if free.is_empty() { busy.join_next().await } else { None };
+        for done in first.into_iter().chain(iter::from_fn(|| busy.try_join_next())) {
+            let (answered, connection): (Vec<_>, _) = done??;
+            answers.extend(answered);
+            free.push(connection);
+        }
+        let now_us = us_since(start);
+        if now_us > due_us + STALE_US {
+            answers.push(Answer { op: next, outcome: Outcome::Refused, done_us: now_us });
+            next += 1;
+            continue;
+        }
+        let due =
+            trace.calls[next..].iter().take(batch).take_while(|call| call.0 <= now_us).count();
+        let connection = free.pop().expect("one was waited for");
+        busy.spawn(send(connection, trace.clone(), next..next + due, start));
+        next += due;
     }
+    for done in busy.join_all().await {
+        let (answered, connection) = done?;
+        answers.extend(answered);
+        free.push(connection);
+    }
+    Ok((answers, free))
 }
 
-/// Returns every call's answer, in any order. The connections stay open.
-pub async fn play(trace: &Arc<Trace>, connections: &[Arc<Connection>]) -> Result<Vec<Answer>> {
-    let (next, start) = (Arc::new(AtomicUsize::new(0)), Instant::now());
-    let turns = JoinSet::from_iter(connections.iter().map(|connection| {
-        let (connection, trace, next) = (connection.clone(), trace.clone(), next.clone());
-        async move { connection.take_turns(&trace, &next, start).await }
-    }));
-    let answers: Vec<_> = turns.join_all().await.into_iter().collect::<Result<_>>()?;
-    Ok(answers.into_iter().flatten().collect())
+async fn send(
+    mut connection: Connection,
+    trace: Arc<Trace>,
+    ops: Range<usize>,
+    start: Instant,
+) -> Result<(Vec<Answer>, Connection)> {
+    let calls = Vec::from_iter(trace.calls[ops.clone()].iter().map(|(_, call)| call));
+    let outcomes = connection.send(&calls).await?;
+    let done_us = us_since(start);
+    let answers = ops.zip(outcomes).map(|(op, outcome)| Answer { op, outcome, done_us });
+    Ok((answers.collect(), connection))
+}
+
+fn us_since(start: Instant) -> u64 {
+    start.elapsed().as_micros() as u64
 }

@@ -1,9 +1,13 @@
-//! Plays one of the lab's traces against one PostgreSQL server, and checks and measures the result.
+//! Plays one of the lab's traces against PostgreSQL, and checks and measures the result.
 
+mod batch;
 mod books;
+mod connection;
 mod load;
 mod report;
 mod server;
+mod standbys;
+mod stripes;
 mod trace;
 
 use std::{path::PathBuf, sync::Arc};
@@ -13,7 +17,9 @@ use clap::{Parser, value_parser};
 use futures_util::future::try_join_all;
 use procfs::process::Process;
 
-use crate::{load::Connection, report::Report, server::Server, trace::Trace};
+use crate::{
+    connection::Connection, report::Report, server::Server, stripes::Stripes, trace::Trace,
+};
 
 /// Plays a trace against a PostgreSQL server of its own, with fsync on.
 #[derive(Parser)]
@@ -26,10 +32,21 @@ struct Arguments {
     /// Where the server keeps its data. The opening balances stay there, for the next run
     #[arg(long, value_name = "FOLDER")]
     data: PathBuf,
-    /// How many calls can be outstanding
+    /// How many transactions can be outstanding
     #[arg(long, value_name = "N", default_value_t = 128)]
     #[arg(value_parser = value_parser!(u16).range(1..=1_000))]
     connections: u16,
+    /// The most calls in one transaction. A few connections are then enough
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    #[arg(value_parser = value_parser!(u16).range(1..))]
+    batch: u16,
+    /// Spread each hot account over several rows
+    #[arg(long)]
+    stripes: bool,
+    /// How many other servers, on this machine, must have a commit on disk before it is answered
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    #[arg(value_parser = value_parser!(u8).range(..=6))]
+    standbys: u8,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -37,24 +54,32 @@ struct Arguments {
 
 #[tokio::main(worker_threads = 4)]
 async fn main() -> Result<()> {
-    let Arguments { trace, binaries, data, connections, json } = Arguments::parse();
+    let Arguments { trace, binaries, data, connections, batch, stripes, standbys, json } =
+        Arguments::parse();
     let trace = Arc::new(Trace::read(&trace)?);
-    let server = Server::start(&binaries, &data).await?;
-    books::open(&server, &trace).await?;
-    let connect = async |_| {
-        let client = books::connect_warm(&server, trace.size).await?;
-        Connection::prepare(client).await.map(Arc::new)
+    let stripes = if stripes { Stripes::for_hot_accounts(&trace) } else { Stripes::default() };
+    let stripes = Arc::new(stripes);
+    let primary = Server::start(&binaries, &data, standbys == 0).await?;
+    let standbys = books::open(&primary, standbys, &trace, &stripes).await?;
+    let servers = || standbys.iter().chain([&primary]);
+    let connect = async |number| {
+        let client = books::connect_warm(&primary, trace.size).await?;
+        Connection::prepare(client, number, stripes.clone()).await
     };
-    let pool = try_join_all((0..connections).map(connect)).await?;
+    let pool = try_join_all((0..connections.into()).map(connect)).await?;
 
-    let cpu_s = || anyhow::Ok((server.cpu_s()?, server::cpu_s(Process::myself()?.stat()?)));
+    let cpu_s = || {
+        let servers_s = servers().map(Server::cpu_s).sum::<Result<f64>>()?;
+        anyhow::Ok((servers_s, server::cpu_s(Process::myself()?.stat()?)))
+    };
     let before = cpu_s()?;
-    let answers = load::play(&trace, &pool).await?;
+    let (answers, pool) = tokio::spawn(load::play(trace.clone(), pool, batch.into())).await??;
+    standbys::catch_up(&primary, &standbys).await?;
     let after = cpu_s()?;
     drop(pool);
 
-    books::check(&server, &trace, &answers).await?;
-    books::discard(&server).await?;
+    try_join_all(servers().map(|server| books::check(server, &trace, &answers))).await?;
+    books::discard(&primary).await?;
     let report = Report::new(&trace, &answers, after.0 - before.0, after.1 - before.1);
     println!("{}", if json { serde_json::to_string(&report)? } else { report.to_string() });
     Ok(())

@@ -5,7 +5,8 @@ use std::fmt;
 use serde::Serialize;
 
 use crate::{
-    load::{Answer, Outcome},
+    connection::Outcome,
+    load::Answer,
     trace::{Call, Trace},
 };
 
@@ -34,8 +35,8 @@ impl Report {
         let (mut transfers, mut waits_us, mut commits_us) = (0, Vec::new(), Vec::new());
         for &Answer { op, outcome, done_us } in answers {
             // Reads and retries are not transfers.
-            let (at_us, Call::Transfer { id, .. }) = trace.calls[op] else { continue };
-            if id as u32 == op as u32 {
+            let (at_us, Call::Transfer(transfer)) = &trace.calls[op] else { continue };
+            if transfer.op() == op {
                 transfers += 1;
                 waits_us.extend((outcome != Outcome::Refused).then(|| done_us - at_us));
                 commits_us.extend((outcome == Outcome::Committed).then_some(done_us));

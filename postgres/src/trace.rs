@@ -21,21 +21,39 @@ impl Size {
     pub fn accounts(self) -> u64 {
         u64::from(self.cooperatives) * u64::from(self.accounts_per_cooperative)
     }
+
+    pub fn has(self, account: i64) -> bool {
+        account >> 32 < self.cooperatives.into() && (account as u32) < self.accounts_per_cooperative
+    }
 }
 
 #[derive(Clone)]
 pub enum Call {
-    /// Its id has its submitter in the upper 32 bits, and below them the number of the operation
-    /// that first sent it. With that number alone, all inserts would queue for one page of the index.
-    /// Its accounts are ascending.
-    Transfer {
-        id: i64,
-        accounts: Box<[i64]>,
-        changes: Box<[i64]>,
-    },
-    Read {
-        account: i64,
-    },
+    Transfer(Transfer),
+    Read { account: i64 },
+}
+
+#[derive(Clone)]
+pub struct Transfer {
+    /// It has the submitter in the upper 32 bits, and [`Self::op`] below them. With that number
+    /// alone, all inserts would queue for one page of the index.
+    pub id: i64,
+    /// No two have the same account.
+    pub legs: Box<[Leg]>,
+}
+
+impl Transfer {
+    /// The number of the operation that first sent it.
+    pub fn op(&self) -> usize {
+        self.id as u32 as usize
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Leg {
+    pub account: i64,
+    /// Below zero for a debit.
+    pub change: i64,
 }
 
 pub struct Trace {
@@ -77,7 +95,7 @@ impl Trace {
             return Ok(Call::Read { account: account_id(account)? });
         }
         if let Some(op) = line.retry {
-            let Some((_, call @ Call::Transfer { .. })) = self.calls.get(op) else {
+            let Some((_, call @ Call::Transfer(_))) = self.calls.get(op) else {
                 bail!("a retry names an earlier transfer");
             };
             return Ok(call.clone());
@@ -86,23 +104,20 @@ impl Trace {
         for (side, sign) in [(&line.debits, -1), (&line.credits, 1)] {
             for (account, amount) in side {
                 ensure!(*amount > 0, "an amount must be above 0");
-                legs.push((account_id(account)?, sign * amount));
+                legs.push(Leg { account: account_id(account)?, change: sign * amount });
             }
         }
-        let sum: i128 = legs.iter().map(|leg| i128::from(leg.1)).sum();
+        let sum: i128 = legs.iter().map(|leg| i128::from(leg.change)).sum();
         ensure!(sum == 0 && !legs.is_empty(), "a transfer's debits must equal its credits");
-        let submitter = legs[0].0 >> 32;
-        legs.sort_unstable();
-        Ok(Call::Transfer {
-            id: submitter << 32 | self.calls.len() as i64,
-            accounts: legs.iter().map(|leg| leg.0).collect(),
-            changes: legs.iter().map(|leg| leg.1).collect(),
-        })
+        let id = legs[0].account >> 32 << 32 | self.calls.len() as i64;
+        legs.sort_unstable_by_key(|leg| leg.account);
+        ensure!(legs.is_sorted_by(|a, b| a.account < b.account), "an account has two legs");
+        Ok(Call::Transfer(Transfer { id, legs: legs.into() }))
     }
 }
 
 /// `COOP:MEMBER`, with the cooperative in the upper 32 bits.
 fn account_id(account: &str) -> Result<i64> {
     let (cooperative, member) = account.split_once(':').context("an account is COOP:MEMBER")?;
-    Ok(i64::from(cooperative.parse::<u32>()?) << 32 | i64::from(member.parse::<u32>()?))
+    Ok(i64::from(cooperative.parse::<u16>()?) << 32 | i64::from(member.parse::<u32>()?))
 }
