@@ -6,6 +6,7 @@ An entry says what was true when it was written. One that a later decision repla
 ## Where it stands
 
 - [Where the system stands at full size](measurements.md)
+- [On one machine, in turn with `1a76bef`](one-machine.md)
 - [Separate machines](separate-machines.md)
 - [The README leads with 400 gateways](what-the-figures-hid.md)
 - [The lab calls real gateways](load-through-gateways.md)

@@ -1,5 +1,11 @@
 # A fair PostgreSQL
 
+**Decision.** PostgreSQL gets batches, stripes for a hot account, and synchronous standbys. They are built and tested, but
+**not measured at full size**. At a fifth of the load, batches cut its CPU from 532 to 96 µs a transfer, or 123 µs with two standbys.
+Our replicas take [about 360](one-machine.md) at full load. So expect PostgreSQL to win on CPU by a wide margin.
+
+## One transfer at a time
+
 A comparison is worth nothing if the other side was built carelessly. The first version of
 [`postgres/`](../postgres/README.md) looked right, and committed 27,000 transfers a second at full size
 with the cores far from busy.
@@ -22,9 +28,32 @@ None of these helped: 64 connections (37,800 against 39,900), a `commit_delay` o
 and in runs of 7 s, 256 connections (45,900 against 45,000, for a fifth more CPU) and those with
 `open_datasync` (42,800). What is left is the wait for the one log, which is the design's own limit.
 
-## What is still unfair
+## What was still unfair
 
 All of this tuning was for `clearing`. On `hot-merchant` the harness refuses a third of the load, and we reported that as
 PostgreSQL's failure. But the harness has one pool of 128 connections for all calls. Those that wait for the merchant's row fill it, and
 every other transfer is then refused for want of a connection. Anyone who ran such a merchant would give it a pool of
-its own, or batch its credits. We have tried neither, so those rows say nothing about PostgreSQL.
+its own, or batch its credits. So those rows say nothing about PostgreSQL.
+
+## Batches, stripes and standbys
+
+| Question | Chosen | Instead of | Why |
+|---|---|---|---|
+| How to run a batch | One `UPDATE` of netted changes, then an undo of the declined 1% | Locking the rows first; a loop over `transfer()` | It touches each row once, in one statement. The others were not built. |
+| When to send one | As soon as a connection is free | A timer | A quiet server adds no wait, and a busy one gets larger batches. |
+| The hot row | 32 more rows that take its credits | A pool of its own; a queue of credits to sweep | A pool leaves the credits waiting for each other's fsync. A queue needs a sweeper and vacuuming. |
+| When a commit is answered | When every standby has it on disk | When one has | It is the stricter reading of two synchronous standbys. |
+
+These are single runs of 5 s at 10,000 a second, with 2 million accounts and seed 9111. **Other work overloaded the machine** several times over, so only the
+CPU means much, and it is inflated too. None had a refusal, and every mode declined as many transfers as the first.
+
+| Workload | Flags | Committed/s | p50 ms | p99 ms | Servers' µs | Client's µs |
+|---|---|--:|--:|--:|--:|--:|
+| `clearing` | | 7,793 | 673 | 1,407 | 532 | 58 |
+| | `--batch 1000 --connections 4` | 9,899 | 26 | 112 | 96 | 18 |
+| | `--batch 1000 --connections 2 --standbys 2` | 9,912 | 41 | 74 | 123 | 10 |
+| `hot-merchant` | | 7,507 | 962 | 1,594 | 709 | 76 |
+| | `--stripes` | 7,724 | 844 | 1,421 | 459 | 49 |
+| | `--batch 1000 --connections 4` | 9,832 | 34 | 118 | 80 | 13 |
+| | The same with `--stripes` | 9,832 | 13 | 50 | 99 | 24 |
+| | `--batch 1000 --connections 2 --stripes --standbys 2` | 9,831 | 44 | 91 | 117 | 10 |

@@ -17,7 +17,7 @@ work, and [a slower one](#on-a-full-machine) is full.
 
 Ours and `baseline` ran in turn, for 20 s, on seeds 1941 to 1943. None had a violation or a failure.
 [PostgreSQL](../postgres/README.md) played the same traces straight after. It is one copy with no signatures, and its CPU is its server's.
-Its refusals on `hot-merchant`, here and below, [come from our harness](a-fair-postgres.md#what-is-still-unfair).
+Its refusals on `hot-merchant`, here and below, [come from our harness](a-fair-postgres.md#what-was-still-unfair).
 
 | Run | Version | Committed/s | p50 | p99 | CPU | Client CPU |
 |---|---|---|---|---|---|---|

@@ -1,6 +1,9 @@
 # The price of the archive, and the runs with colluders at full size
 
-**Result.** With the archive, replicas spend 2% more CPU than `1a76bef`, which meets the aim of 5%. Their p99 is 16% longer,
+**Status.** [At `d58d38e`](one-machine.md), archive included, replicas spend 9% less CPU than `1a76bef` and p99 is under a third of its, so both aims
+are met. Other changes paid for that: the archive's own cost was not measured again. One run of `colluders-and-restarts` there failed no transfer.
+
+**Result at the time.** With the archive, replicas spend 2% more CPU than `1a76bef`, which meets the aim of 5%. Their p99 is 16% longer,
 which misses the same aim. [Counted at an equal pace](#what-each-part-costs), the archive costs about 12% of a replica's CPU, so neither aim is met.
 
 Every run has 40 x 7 replicas, 20 million accounts and `clearing` at 50,000 a second, from six pooled clients, all on one 32-core AMD EPYC. That
