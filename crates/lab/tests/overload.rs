@@ -33,6 +33,8 @@ fn three_times_the_sustainable_rate_from_a_cold_start_is_decided_in_time_and_at_
     assert_in_time(&report);
     let is_fast = |second: &Second| second.committed > SUSTAINABLE * 85 / 100;
     assert!(report.refused > 0 && report.seconds[1..4].iter().all(is_fast), "{report}");
+    // The sum of the waits in docs/protocol.md, for a shard that keeps its speed.
+    assert!(report.latency_ms.max < Some(2_000.0 + 1_320.0 + 1_400.0), "{report}");
 }
 
 #[test]
