@@ -9,9 +9,16 @@ use tallyport_lab::{
 /// What two shards of the usual speed can sustain, in transfers a second of `clearing`.
 const SUSTAINABLE: usize = 4_500;
 
+/// The sum of the waits in docs/protocol.md, for shards that keep their speed.
+const LONGEST_STEADY_WAIT_MS: f64 = 2_000.0 + 1_320.0 + 1_400.0;
+
 fn play(flags: &str) -> Report {
+    play_on(2, flags)
+}
+
+fn play_on(shards: u16, flags: &str) -> Report {
     let size = Size {
-        shards: 2,
+        shards,
         cooperatives: 40,
         accounts_per_cooperative: 1_000,
         opening_balance: 1_000_000,
@@ -33,8 +40,7 @@ fn three_times_the_sustainable_rate_from_a_cold_start_is_decided_in_time_and_at_
     assert_in_time(&report);
     let is_fast = |second: &Second| second.committed > SUSTAINABLE * 85 / 100;
     assert!(report.refused > 0 && report.seconds[1..4].iter().all(is_fast), "{report}");
-    // The sum of the waits in docs/protocol.md, for a shard that keeps its speed.
-    assert!(report.latency_ms.max < Some(2_000.0 + 1_320.0 + 1_400.0), "{report}");
+    assert!(report.latency_ms.max < Some(LONGEST_STEADY_WAIT_MS), "{report}");
 }
 
 #[test]
@@ -46,6 +52,12 @@ fn what_was_sent_is_decided_in_time_though_every_replica_falls_to_a_quarter_of_i
 fn transfers_that_all_pay_one_merchant_are_decided_in_time() {
     let flags = "--workload one-merchant --rate 300 --surge 13500 --until 4 --seconds 9";
     assert_in_time(&play(flags));
+
+    // Three homes that each have room must not swamp the merchant's shard together.
+    let report = play_on(4, flags);
+    assert_in_time(&report);
+    assert_eq!(report.latency_ms.failed, report.refused, "some were aborted\n{report}");
+    assert!(report.latency_ms.max < Some(LONGEST_STEADY_WAIT_MS), "{report}");
 }
 
 #[test]
