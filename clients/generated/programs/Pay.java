@@ -22,7 +22,7 @@ public class Pay {
     TransfersApi transfers = new TransfersApi(client);
 
     Request paid = pay(transfers, arguments[4], payer, payee, 1250);
-    Request found = transfers.getTransfer(paid.getId(), null);
+    Request found = transfers.getTransfer(paid.getId(), null, null);
     System.out.println(paid.getStatus() + " " + found.getDebits().get(0).getAmount());
     save(transfers, paid, "committed.receipt");
 
@@ -54,6 +54,6 @@ public class Pay {
   }
 
   static void save(TransfersApi transfers, Request request, String name) throws Exception {
-    Files.move(transfers.getReceipt(request.getId()).toPath(), Path.of(name));
+    Files.move(transfers.getReceipt(request.getId(), null).toPath(), Path.of(name));
   }
 }

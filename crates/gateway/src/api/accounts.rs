@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 
 use super::{
     Shared,
-    fresh::Fresh,
+    fresh::{Fresh, Seen},
     guard::check_own,
     input::Path,
     problem::{Answer, Kind},
@@ -36,7 +36,7 @@ pub struct Account {
 /// It reflects every outcome and every entry that this gateway has shown, even before it lost its disk.
 #[utoipa::path(
     get, path = "/v1/accounts/{account}", tag = "accounts",
-    params(("account" = AccountNumber, Path), Fresh),
+    params(("account" = AccountNumber, Path), Seen),
     responses((status = 200, body = Account, description = "The account.")),
 )]
 pub async fn get_account(

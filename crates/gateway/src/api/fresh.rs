@@ -13,28 +13,38 @@ use crate::Gateway;
 
 const SEEN: &str = "tallyport-seen";
 
-/// Proof that what the handler reads next reflects all that this gateway has ever shown, and all
-/// that its caller has seen at another.
+/// What the caller says that it has seen.
 #[derive(IntoParams)]
 #[into_params(names("Tallyport-Seen"), parameter_in = Header)]
-pub struct Fresh(
+pub struct Seen(
     /// The highest value of this header in any answer that you have had, from any of your gateways.
     #[param(nullable = false, maximum = 9007199254740991_u64)]
-    #[expect(dead_code, reason = "it describes the header")]
-    Option<u64>,
+    pub Option<u64>,
 );
+
+impl FromRequestParts<Arc<Gateway>> for Seen {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Arc<Gateway>) -> Answer<Self> {
+        let seen = parts.headers.get(SEEN).map(|value| {
+            let height = value.to_str().ok().and_then(|text| text.parse().ok());
+            height.ok_or_else(|| Kind::InvalidRequest.because("Tallyport-Seen is not a height"))
+        });
+        seen.transpose().map(Self)
+    }
+}
+
+/// Proof that what the handler reads next reflects all that this gateway has ever shown, and all
+/// that its caller has [`Seen`] at another.
+pub struct Fresh;
 
 impl FromRequestParts<Arc<Gateway>> for Fresh {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Answer<Self> {
-        let seen = parts.headers.get(SEEN).map(|value| {
-            let height = value.to_str().ok().and_then(|text| text.parse().ok());
-            height.ok_or_else(|| Kind::InvalidRequest.because("Tallyport-Seen is not a height"))
-        });
-        let seen = seen.transpose()?;
+        let Seen(seen) = Seen::from_request_parts(parts, gateway).await?;
         gateway.desk.catch_up(seen.unwrap_or(0)).await?;
-        Ok(Self(seen))
+        Ok(Self)
     }
 }
 

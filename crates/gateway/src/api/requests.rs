@@ -14,6 +14,7 @@ use tallyport_protocol::{Action, RequestId, Transfer};
 
 use super::{
     Shared,
+    fresh::Seen,
     guard::check_own,
     input::{Body, IdempotencyKey, Path, Query, Wait},
     problem::{Answer, Kind, Problem},
@@ -23,6 +24,9 @@ use crate::{
     Gateway,
     desk::{Accepted, Record, USUAL_WAIT},
 };
+
+/// How long a download waits for a receipt that is on its way.
+const RECEIPT_WAIT: Duration = Duration::from_secs(5);
 
 /// Make a transfer
 ///
@@ -67,42 +71,47 @@ pub async fn change_account(
 
 /// Look up a transfer
 #[utoipa::path(
-    get, path = "/v1/transfers/{id}", tag = "transfers", params(("id" = Id, Path), Wait),
+    get, path = "/v1/transfers/{id}", tag = "transfers", params(("id" = Id, Path), Wait, Seen),
     responses((status = 200, body = Request, description = "The transfer, whatever its status.")),
 )]
 pub async fn get_transfer(
     gateway: Shared,
     Path(Id(id)): Path<Id>,
     Query(wait): Query<Wait>,
+    seen: Seen,
 ) -> Answer<Json<Request>> {
-    look_up(&gateway, id, wait, |action| matches!(action, Action::Transfer(_))).await
+    look_up(&gateway, id, wait, seen, |action| matches!(action, Action::Transfer(_))).await
 }
 
 /// Look up an account change
 #[utoipa::path(
-    get, path = "/v1/account-changes/{id}", tag = "accounts", params(("id" = Id, Path), Wait),
+    get, path = "/v1/account-changes/{id}", tag = "accounts", params(("id" = Id, Path), Wait, Seen),
     responses((status = 200, body = Request, description = "The change, whatever its status.")),
 )]
 pub async fn get_account_change(
     gateway: Shared,
     Path(Id(id)): Path<Id>,
     Query(wait): Query<Wait>,
+    seen: Seen,
 ) -> Answer<Json<Request>> {
-    look_up(&gateway, id, wait, |action| matches!(action, Action::Account(..))).await
+    look_up(&gateway, id, wait, seen, |action| matches!(action, Action::Account(..))).await
 }
 
 /// Download a receipt
 ///
-/// Anyone who has the network's manifest can check it offline.
+/// Anyone who has the network's manifest can check it offline. If the request is pending, this waits for it.
 #[utoipa::path(
-    get, path = "/v1/receipts/{id}", tag = "transfers", params(("id" = Id, Path)),
+    get, path = "/v1/receipts/{id}", tag = "transfers", params(("id" = Id, Path), Seen),
     responses((
         status = 200, body = inline(File), content_type = "application/octet-stream",
         description = "Its file.",
     )),
 )]
-pub async fn get_receipt(gateway: Shared, Path(Id(id)): Path<Id>) -> Answer<Response> {
-    let record = find(&gateway, id, Duration::ZERO).await?;
+pub async fn get_receipt(gateway: Shared, Path(Id(id)): Path<Id>, seen: Seen) -> Answer<Response> {
+    let record = find(&gateway, id, RECEIPT_WAIT, seen).await?;
+    if record.is_pending() {
+        return Err(Kind::Unavailable.because(format!("request {id} has no outcome yet")));
+    }
     let Some(receipt) = record.receipt() else {
         return Err(Kind::NoReceipt.because(format!("no certified outcome of {id} is known")));
     };
@@ -130,17 +139,23 @@ async fn look_up(
     gateway: &Gateway,
     id: RequestId,
     wait: Wait,
+    seen: Seen,
     is_wanted: fn(&Action) -> bool,
 ) -> Answer<Json<Request>> {
-    let record = find(gateway, id, wait.or(Duration::ZERO)?).await?;
+    let record = find(gateway, id, wait.or(Duration::ZERO)?, seen).await?;
     if !is_wanted(&record.request.action) {
         return Err(Kind::NotFound.because(format!("request {id} is of another kind")));
     }
     Ok(Json(shown(gateway, &record)))
 }
 
-async fn find(gateway: &Gateway, id: RequestId, wait: Duration) -> Answer<Arc<Record>> {
-    gateway.desk.find(id, wait).await?.ok_or_else(|| not_here(id))
+async fn find(
+    gateway: &Gateway,
+    id: RequestId,
+    wait: Duration,
+    Seen(seen): Seen,
+) -> Answer<Arc<Record>> {
+    gateway.desk.find(id, wait, seen).await?.ok_or_else(|| not_here(id))
 }
 
 pub fn not_here(id: RequestId) -> Problem {

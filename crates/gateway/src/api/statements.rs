@@ -22,7 +22,7 @@ use super::{
     Shared,
     entry::{COLUMNS, Entry},
     feed::check_cursor,
-    fresh::Fresh,
+    fresh::{Fresh, Seen},
     guard::check_own,
     input::{Path, Query},
     problem::{Answer, Kind},
@@ -87,7 +87,7 @@ pub struct Statement {
 /// The last page has every transfer that this gateway has shown as committed.
 #[utoipa::path(
     get, path = "/v1/accounts/{account}/statement", tag = "entries",
-    params(("account" = AccountNumber, Path), Paging, Fresh),
+    params(("account" = AccountNumber, Path), Paging, Seen),
     responses((status = 200, body = Statement, description = "A page.")),
 )]
 pub async fn get_statement(
@@ -103,7 +103,7 @@ pub async fn get_statement(
 ///
 /// It has the entries of all of the cooperative's accounts.
 #[utoipa::path(
-    get, path = "/v1/statement", tag = "entries", params(Paging, Fresh),
+    get, path = "/v1/statement", tag = "entries", params(Paging, Seen),
     responses((status = 200, body = Statement, description = "A page.")),
 )]
 pub async fn get_cooperative_statement(
@@ -120,7 +120,7 @@ pub async fn get_cooperative_statement(
 /// be finished, the connection is broken.
 #[utoipa::path(
     get, path = "/v1/accounts/{account}/statement.csv", tag = "entries",
-    params(("account" = AccountNumber, Path), Period, Fresh),
+    params(("account" = AccountNumber, Path), Period, Seen),
     responses((status = 200, body = String, content_type = "text/csv", description = "An entry a line.")),
 )]
 pub async fn export_statement(
@@ -136,7 +136,7 @@ pub async fn export_statement(
 ///
 /// It is written like an account's.
 #[utoipa::path(
-    get, path = "/v1/statement.csv", tag = "entries", params(Period, Fresh),
+    get, path = "/v1/statement.csv", tag = "entries", params(Period, Seen),
     responses((status = 200, body = String, content_type = "text/csv", description = "An entry a line.")),
 )]
 pub async fn export_cooperative_statement(

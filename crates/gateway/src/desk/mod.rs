@@ -67,7 +67,7 @@ const MAX_OPEN: usize = 16_000;
 /// A key may be dated this far ahead of the shard. Its request is held until home would take it.
 const KEY_LEAD_MS: u64 = 60_000;
 
-/// How long a transfer with co-payers may wait to learn that another gateway has completed it.
+/// How long a caller may wait to learn that another gateway has completed its request.
 const COMPLETION_PATIENCE: Duration = Duration::from_secs(3);
 
 /// How often a key that the clocks forbid is judged again, while the ledger is asked about it.
@@ -247,17 +247,31 @@ impl Desk {
         Ok(Accepted { record, is_replay: !is_new || was_decided })
     }
 
-    /// The request with this id, if it is open here or the ledger has decided it.
+    /// The request with this id, if it is open here or the ledger has decided it. If the caller has
+    /// `seen` a block at any gateway, a decision up to that block is found.
     pub async fn find(
         &self,
         id: RequestId,
         wait: Duration,
+        seen: Option<u64>,
     ) -> Result<Option<Arc<Record>>, Refusal> {
+        if let Some(seen) = seen.filter(|&seen| seen > self.seen()) {
+            self.catch_up(seen).await?;
+        }
         let case = self.within(HISTORY_PATIENCE, self.case_of(id)).await;
         let Some(case) = case.ok_or(client::Error::Unavailable(self.shard))?? else {
             return Ok(None);
         };
-        self.show(&case, wait).await.map(Some)
+        let record = self.show(&case, wait).await?;
+        // Another gateway may have had the outcome first. "Pending" stays true if the ledger cannot say.
+        if record.is_open()
+            && seen.is_some()
+            && let Some(Ok(Some(found))) =
+                self.within(COMPLETION_PATIENCE, self.client.find(self.key_of(id))).await
+        {
+            return Ok(Some(Record::decided(record.key.clone(), found.receipt()).into()));
+        }
+        Ok(Some(record))
     }
 
     /// Adds a co-payer's signature to the request with this id. The last one sends it.

@@ -177,6 +177,44 @@ fn a_caller_reads_its_own_writes_at_another_gateway() {
     assert_eq!(other.balance("1:1"), OPENING - 100);
 }
 
+#[test]
+fn a_lookup_reflects_what_its_caller_has_seen_at_another_gateway() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let (caller, (_other, other)) = (Caller::spending(&scratch, 1), new_gateway(&scratch, "other"));
+    let paid = caller.pay("rent", "1:1", "2:1", 100);
+    let seen = paid.head.lines().find_map(|line| line.strip_prefix("tallyport-seen: ")).unwrap();
+    let having_seen = |seen: &str, path: &str| {
+        let flags = vec!["--header".to_owned(), format!("Tallyport-Seen: {seen}")];
+        Caller { flags, ..other.clone() }.get(path)
+    };
+    let id = paid.is(200)["id"].as_str().unwrap().to_owned();
+    assert_eq!(having_seen(seen, &format!("/v1/transfers/{id}")).is(200)["status"], "committed");
+
+    // Nothing is denied from before a block, even one that the shard has yet to make.
+    for kind in ["transfers", "account-changes", "receipts"] {
+        let path = format!("/v1/{kind}/{}", uuid(0));
+        having_seen(seen, &path).is_problem(404, "not_found");
+        having_seen("1000000000", &path).is_problem(400, "invalid_request");
+    }
+}
+
+#[test]
+fn the_receipt_of_a_pending_transfer_is_worth_asking_for_again() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let caller = Caller::spending(&scratch, 1);
+    caller.pay("first", "1:1", "2:1", 100).is(200);
+    let (replicas, silent) = (scratch.replicas(), ["0-0", "0-1", "0-2"].map(replica));
+    silent.iter().for_each(|&id| replicas.pause(id).unwrap());
+    let key = uuid(0);
+    caller.post("/v1/transfers?wait=0", &key, &payment("1:1", "2:1", 100)).is(202);
+    let receipt = format!("/v1/receipts/{key}");
+    caller.get(&receipt).is_problem(503, "unavailable");
+    silent.iter().for_each(|&id| replicas.resume(id).unwrap());
+    eventually("it has the receipt", || caller.get(&receipt).status == 200);
+}
+
 /// The replicas that still answer could all be behind the commit, for all that the gateway can tell.
 #[test]
 fn a_gateway_with_a_new_disk_serves_no_balance_until_its_shard_has_made_a_block() {
