@@ -70,6 +70,9 @@ const KEY_LEAD_MS: u64 = 60_000;
 /// How long a caller may wait to learn that another gateway has completed its request.
 const COMPLETION_PATIENCE: Duration = Duration::from_secs(3);
 
+/// How long a key that may be a repeat is looked up, before it is refused for want of room.
+const REPEAT_PATIENCE: Duration = Duration::from_secs(1);
+
 /// How often a key that the clocks forbid is judged again, while the ledger is asked about it.
 const CLOCK_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -356,6 +359,23 @@ impl Desk {
                 }
             }
         }
+        if let Err(refusal) = self.make_room(request, now).await {
+            // A repeat needs no room if its id has been decided, at another gateway or with another disk.
+            let age = Duration::from_millis(now.shard_ms.saturating_sub(key.id().time_ms()));
+            if age > client::PATIENCE
+                && let Some(Ok(found)) =
+                    self.within(REPEAT_PATIENCE, self.client.lookup(request.key)).await
+            {
+                return Ok((Case::new(Record::decided(key.clone(), found.receipt())), false));
+            }
+            return Err(refusal);
+        }
+        let record = Record::new(self.network(), key.clone(), request.clone(), Consents::new());
+        Ok(self.take_up(record))
+    }
+
+    /// Waits until a request is within the allowance, unless the gateway itself has no room for it.
+    async fn make_room(&self, request: &Request, now: Now) -> Result<(), Refusal> {
         if !Self::is_question(request, now) {
             if self.is_full.load(SeqCst) {
                 self.client.setbacks().refused("disk_full", 1);
@@ -367,8 +387,7 @@ impl Desk {
             self.client.setbacks().refused("too_many_open", 1);
             return Err(Refusal::Overloaded);
         }
-        let record = Record::new(self.network(), key.clone(), request.clone(), Consents::new());
-        Ok(self.take_up(record))
+        Ok(())
     }
 
     /// Gives a request that lacks signatures here a moment to turn out completed elsewhere. A key

@@ -258,6 +258,8 @@ fn a_repeat_of_a_decided_key_does_not_wait_for_room_behind_undecided_ones() {
     let _dev = scratch.dev("--gateways 1");
     let (key, body) = (uuid(-61), payment("1:1", "2:1", 100));
     let expired = Caller::spending(&scratch, 1).post("/v1/transfers", &key, &body).is(402);
+    let (live_key, live_body) = (uuid(-3), payment("1:2", "2:1", 100));
+    let paid = Caller::spending(&scratch, 1).post("/v1/transfers", &live_key, &live_body).is(200);
 
     let (_new, caller) = new_gateway(&scratch, "new");
     assert_eq!(caller.balance("1:1"), OPENING);
@@ -267,6 +269,10 @@ fn a_repeat_of_a_decided_key_does_not_wait_for_room_behind_undecided_ones() {
         caller.post("/v1/transfers?wait=0", &uuid(0), &body).status == 429
     });
     let repeated = caller.post("/v1/transfers?wait=10", &key, &body);
+    // These few tries end long before the key expires, after which it would need no room.
+    let mut tries = (0..5).map(|_| caller.post("/v1/transfers", &live_key, &live_body));
+    let answered = tries.find(|reply| reply.status != 429);
     silent.iter().for_each(|&id| replicas.resume(id).unwrap());
+    assert_eq!(answered.expect("it was refused").is(200), paid);
     assert_eq!(repeated.is(402), expired);
 }
