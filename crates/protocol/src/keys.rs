@@ -79,11 +79,9 @@ impl SecretKey {
         hex::encode(self.0.encode())
     }
 
-    /// The key as TLS takes it (RFC 8410, section 7). What TLS signs begins with 64 spaces, so it is
-    /// never a digest or a vote.
-    pub fn to_pkcs8(&self) -> Vec<u8> {
-        let prefix = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
-        [prefix, &self.0.encode()[..]].concat()
+    /// The key as the handshake takes it.
+    pub fn signing_key(&self) -> &SigningKey {
+        &self.0
     }
 }
 
@@ -119,7 +117,7 @@ impl PublicKey {
         ed25519_dalek::VerifyingKey::from_bytes(&self.0).is_ok_and(|key| key.is_weak())
     }
 
-    /// The key as the consensus engine takes it.
+    /// The key as the handshake takes it.
     pub fn verifying_key(&self) -> VerifyingKey {
         from_bytes(&self.0)
     }

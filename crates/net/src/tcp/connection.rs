@@ -12,9 +12,6 @@ use super::{
 };
 use crate::{Event, Peer};
 
-/// The welcome and the confirmation. TLS would not send an empty note.
-const YES: &[u8] = &[1];
-
 /// A connection whose handshake is done. Dropping it closes it.
 pub struct Connection {
     pub reader: Reader,
@@ -24,15 +21,15 @@ pub struct Connection {
 impl Connection {
     /// The listener's last step: offers to use this connection, and hears that the dialler will.
     pub async fn welcome(mut self: Box<Self>) -> io::Result<Box<Self>> {
-        self.writer.note(YES).await?;
-        timeout(OPENING_TIMEOUT, self.reader.note(YES.len())).await??;
+        self.writer.note(&[]).await?;
+        timeout(OPENING_TIMEOUT, self.reader.note(0)).await??;
         Ok(self)
     }
 
     /// The dialler's last step: waits for the welcome, and confirms it.
     pub async fn confirm(mut self: Box<Self>) -> io::Result<Box<Self>> {
-        self.reader.note(YES.len()).await?;
-        self.writer.note(YES).await?;
+        self.reader.note(0).await?;
+        self.writer.note(&[]).await?;
         Ok(self)
     }
 

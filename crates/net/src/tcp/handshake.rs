@@ -1,28 +1,41 @@
-//! Proving keys and agreeing on ciphers, with [TLS](super::tls).
+//! Proving keys and agreeing on ciphers, with commonware's SAKE.
+//!
+//! The transcript starts from the wire format's version and the network id, so a handshake fails
+//! across either. SAKE's timestamps are always zero, so that a wrong clock cannot stop a link. They
+//! would only limit the replay of a `Syn`, which earns nothing: the listener believes a dialler
+//! after its `Ack`, which answers a fresh key.
 
 use std::{io, sync::Arc};
 
-use tallyport_protocol::{Network, PublicKey, ReplicaId, SecretKey};
-use tokio::{io::AsyncWriteExt, net::TcpStream};
+use commonware_codec::{Copying, DecodeExt, Encode, FixedSize};
+use commonware_cryptography::{
+    handshake::sake::{self, Context, Version},
+    transcript::Transcript,
+};
+use commonware_cryptography_curve25519::signing::{SigningKey, VerifyingKey};
+use tallyport_protocol::{Domain, Network, PublicKey, ReplicaId, SecretKey, WIRE_VERSION};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
 
 use super::{
+    cipher::Cipher,
     connection::Connection,
     grants::Grants,
     hello::{self, Complaints, Incompatible},
-    records, refused, socket,
-    tls::{self, Tls},
+    records::{Reader, Writer},
+    refused, socket,
 };
 
-/// No record of a handshake is longer.
-const MAX_RECORD_BYTES: usize = 1_024;
-
-/// Nor has a handshake more from one end. So a stranger can make a replica hold little.
-const MAX_RECORDS: usize = 8;
+const LINK: Domain = Domain::new("tallyport link");
+const FROM_DIALLER: &[u8] = b"from the dialler";
+const FROM_LISTENER: &[u8] = b"from the listener";
 
 /// Who this end of the links is.
 pub struct Identity {
     pub network: Arc<Network>,
-    tls: Tls,
+    pub key: SecretKey,
     pub role: Role,
     about_replicas: Complaints,
     /// Kept apart, so that strangers cannot drown out the complaints about replicas that we dial.
@@ -40,8 +53,7 @@ pub enum Role {
 impl Identity {
     pub fn new(network: Arc<Network>, key: SecretKey, role: Role) -> Self {
         let (about_replicas, about_strangers) = Default::default();
-        let tls = Tls::new(&key, hello::ours(&network));
-        Self { network, tls, role, about_replicas, about_strangers }
+        Self { network, key, role, about_replicas, about_strangers }
     }
 
     /// This end's name, unless it is a client.
@@ -57,16 +69,15 @@ impl Identity {
         let entry = self.network.replica(to).ok_or_else(|| refused("no such replica"))?;
         let mut stream = socket::dial(&self.network, to).await?;
 
-        let (mut session, mut opening) = (self.tls.dial()?, hello::ours(&self.network));
-        session.write_tls(&mut opening)?;
-        stream.write_all(&opening).await?;
+        let (state, syn) = sake::dial_start(rand::rng(), self.context(&entry.key));
+        let hello = hello::ours(&self.network);
+        stream.write_all(&[&hello, &self.key.public().0[..], &syn.encode()].concat()).await?;
         let heard = hello::hear(&mut stream, &self.network).await;
         heard.inspect_err(|error| self.about_replicas.note(to, error))?;
+        let (ack, secret) = sake::dial_end(state, read(&mut stream).await?).map_err(refused)?;
+        stream.write_all(&ack.encode()).await?;
 
-        let (key, mut connection) = shake_hands(stream, session).await?;
-        if key != entry.key {
-            return Err(refused("the listener has another key"));
-        }
+        let mut connection = encrypt(stream, &secret, FROM_LISTENER, FROM_DIALLER);
         if let Role::Client(grants) = &self.role {
             grants.present(&mut connection.writer).await?;
         }
@@ -84,27 +95,38 @@ impl Identity {
         }
         socket::tune(&stream)?;
         stream.write_all(&hello::ours(&self.network)).await?;
-        shake_hands(stream, self.tls.answer()?).await
+        let dialler = PublicKey(read(&mut stream).await?);
+        let syn = read(&mut stream).await?;
+        let (state, syn_ack) =
+            sake::listen_start(rand::rng(), self.context(&dialler), syn).map_err(refused)?;
+        stream.write_all(&syn_ack.encode()).await?;
+        let secret = sake::listen_end(state, read(&mut stream).await?).map_err(refused)?;
+        Ok((dialler, encrypt(stream, &secret, FROM_DIALLER, FROM_LISTENER)))
+    }
+
+    fn context(&self, other: &PublicKey) -> Context<SigningKey, VerifyingKey> {
+        let namespace = LINK.hash(&(WIRE_VERSION, self.network.id()));
+        let key = self.key.signing_key().clone();
+        Context::new(&namespace.0, 0, 0..1, key, other.verifying_key(), Version::V1)
     }
 }
 
-/// Completes the handshake, reading nothing beyond it, and returns the other end's key.
-async fn shake_hands(
-    mut stream: TcpStream,
-    mut session: rustls::Connection,
-) -> io::Result<(PublicKey, Box<Connection>)> {
-    for _ in 0..MAX_RECORDS {
-        let record = records::read_one(&mut stream, MAX_RECORD_BYTES).await?;
-        session.read_tls(&mut &record[..])?;
-        session.process_new_packets().map_err(refused)?;
-        let mut reply = Vec::new();
-        while session.write_tls(&mut reply)? > 0 {}
-        stream.write_all(&reply).await?;
-        if !session.is_handshaking() {
-            let key = tls::peer_key(&session)?;
-            let (reader, writer) = records::split(stream, session);
-            return Ok((key, Box::new(Connection { reader, writer })));
-        }
-    }
-    Err(refused("the handshake is too long"))
+async fn read<T: FixedSize + DecodeExt<()>>(stream: &mut TcpStream) -> io::Result<T> {
+    let mut bytes = vec![0; T::SIZE];
+    stream.read_exact(&mut bytes).await?;
+    T::decode(Copying(&bytes[..])).map_err(refused)
+}
+
+fn encrypt(
+    stream: TcpStream,
+    secret: &Transcript,
+    incoming: &'static [u8],
+    outgoing: &'static [u8],
+) -> Box<Connection> {
+    let cipher = |direction| Cipher::new(secret.noise(direction));
+    let (read_half, write_half) = stream.into_split();
+    Box::new(Connection {
+        reader: Reader::new(read_half, cipher(incoming)),
+        writer: Writer::new(write_half, cipher(outgoing)),
+    })
 }

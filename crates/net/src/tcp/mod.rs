@@ -6,21 +6,22 @@
 //! ```text
 //! dialler                               listener
 //!    |<- hello: version and network ------->|   hello.rs; the dialler does not wait for it
-//!    |-- ClientHello ---------------------->|   TLS 1.3, in which each end proves its key:
-//!    |<- ServerHello, key, Finished --------|   handshake.rs and tls.rs
-//!    |-- key, Finished -------------------->|   all that follows is in TLS records: records.rs
+//!    |-- its public key, Syn -------------->|   handshake.rs
+//!    |<- SynAck ----------------------------|
+//!    |-- Ack ------------------------------>|   all that follows is encrypted: records.rs
 //!    |-- first grant, other grants -------->|   only from a client: grants.rs
 //!    |<- welcome ---------------------------|   settles simultaneous dials: link.rs
 //!    |-- confirmation --------------------->|
 //! ```
 //!
 //! Each link has one task and one queue, so a peer that stops reading delays nobody else. All that
-//! is queued when the task runs leaves in one write. An open link has no timer, and one small buffer while
+//! is queued when the task runs leaves in one write. An open link has no timer, and no buffer while
 //! it is idle: the kernel's keepalive finds dead machines.
 //!
 //! Every task ends, and the port closes, once the [`Events`] and all clones of the [`TcpLinks`]
 //! have been dropped.
 
+mod cipher;
 mod clients;
 mod connection;
 mod doze;
@@ -35,7 +36,6 @@ mod meter;
 mod outbox;
 mod records;
 mod socket;
-mod tls;
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 

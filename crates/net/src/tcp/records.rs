@@ -1,50 +1,44 @@
-//! Frames over TLS.
+//! Frames over an encrypted byte stream.
 //!
 //! ```text
-//! frame = length: u32, little-endian | body: length bytes
+//! record = length: u16 | ciphertext: length bytes | tag: 16 bytes
+//! frame  = length: u32 | body: length bytes
 //! ```
 //!
-//! The plaintexts of a connection's records, end to end, are a sequence of frames. Many small frames
-//! thus share one record, and a large one is authenticated piece by piece before any memory is given
-//! to it. A record that is altered, replayed or reordered ends the connection.
+//! Lengths are little-endian. Records are sealed with AES-256-GCM under one key per direction
+//! and a counter, so one that is altered, replayed or reordered ends the connection. Their
+//! plaintexts, end to end, are a sequence of frames. Many small frames thus share one seal, and a
+//! large one is authenticated piece by piece before any memory is given to it.
 //!
 //! The few messages that open a connection are *notes*: a record each, and not framed.
-//!
-//! rustls does no I/O here, because by itself it would read 4 KiB with each system call.
 
 use std::{
     cell::RefCell,
     collections::VecDeque,
     future::poll_fn,
-    io::{self, BufRead, IoSlice, Read, Write},
-    mem,
+    io, mem,
     os::fd::{AsFd, BorrowedFd},
     pin::Pin,
-    sync::Arc,
     task::{Context, Poll, ready},
 };
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, ReadBuf},
-    net::{
-        TcpStream,
-        tcp::{OwnedReadHalf, OwnedWriteHalf},
-    },
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf},
+    net::tcp::{OwnedReadHalf, OwnedWriteHalf},
     task::yield_now,
     time::Instant,
 };
 
-use super::{meter::Meter, refused};
+use super::{
+    cipher::{Cipher, TAG_BYTES},
+    meter::Meter,
+    refused,
+};
 
+const RECORD_PREFIX_BYTES: usize = size_of::<u16>();
 const FRAME_PREFIX_BYTES: usize = size_of::<u32>();
-
-/// A record begins with its type, a version and its length (RFC 8446, section 5.2).
-const RECORD_HEADER_BYTES: usize = 5;
-
-/// What encryption adds to a record: the true type, and a tag.
-const SEAL_BYTES: usize = 1 + 16;
+const MAX_PLAINTEXT_BYTES: usize = 16 << 10;
 
 /// About the most that one system call reads or writes.
 const BURST_BYTES: usize = 128 << 10;
@@ -54,71 +48,67 @@ const BURST_BYTES: usize = 128 << 10;
 const UNBROKEN_BYTES: usize = 1 << 20;
 
 thread_local! {
-    /// All connections read into one buffer, so that a quiet one holds only the 4 KiB that rustls keeps.
+    /// All connections read into one buffer, so that a quiet one holds none.
     static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; BURST_BYTES]);
 }
 
-/// Both halves run in one task, so nobody ever waits for this lock.
-type Session = Arc<Mutex<rustls::Connection>>;
-
-/// Makes the two halves of a connection whose handshake is done.
-pub fn split(stream: TcpStream, mut session: rustls::Connection) -> (Reader, Writer) {
-    session.set_buffer_limit(Some(BURST_BYTES));
-    let (session, (read_half, write_half)) = (Arc::new(Mutex::new(session)), stream.into_split());
-    let assembler = Assembler::default();
-    (
-        Reader { socket: read_half, session: session.clone(), assembler },
-        Writer { socket: write_half, session },
-    )
+/// Seals the record that begins at `start` and runs to the end of the buffer.
+fn seal(cipher: &mut Cipher, buffer: &mut Vec<u8>, start: usize) -> io::Result<()> {
+    let (prefix, plaintext) = buffer[start..].split_at_mut(RECORD_PREFIX_BYTES);
+    prefix.copy_from_slice(&(plaintext.len() as u16).to_le_bytes());
+    let tag = cipher.seal(plaintext)?;
+    buffer.extend_from_slice(tag.as_ref());
+    Ok(())
 }
 
-/// Reads a record with a body of at most `max_bytes`, and nothing beyond it.
-pub async fn read_one(
-    socket: &mut (impl AsyncRead + Unpin),
-    max_bytes: usize,
-) -> io::Result<Vec<u8>> {
-    let mut record = vec![0; RECORD_HEADER_BYTES];
-    socket.read_exact(&mut record).await?;
-    let length = usize::from(u16::from_be_bytes([record[3], record[4]]));
-    if length > max_bytes {
-        return Err(refused("a record is too long"));
-    }
-    record.resize(RECORD_HEADER_BYTES + length, 0);
-    socket.read_exact(&mut record[RECORD_HEADER_BYTES..]).await?;
-    Ok(record)
+/// How many bytes follow a record's prefix.
+fn sealed_bytes(prefix: [u8; RECORD_PREFIX_BYTES], max_bytes: usize) -> io::Result<usize> {
+    let length = usize::from(u16::from_le_bytes(prefix));
+    if length <= max_bytes { Ok(length + TAG_BYTES) } else { Err(refused("a record is too long")) }
 }
 
 /// The sending half of a connection. It is of no use after an error or a cancelled call.
 pub struct Writer {
     socket: OwnedWriteHalf,
-    session: Session,
+    cipher: Cipher,
 }
 
 impl Writer {
+    pub fn new(socket: OwnedWriteHalf, cipher: Cipher) -> Self {
+        Self { socket, cipher }
+    }
+
     /// Writes a note.
     pub async fn note(&mut self, note: &[u8]) -> io::Result<()> {
-        self.write(&mut [IoSlice::new(note)]).await
+        let mut buffer = [&[0; RECORD_PREFIX_BYTES], note].concat();
+        seal(&mut self.cipher, &mut buffer, 0)?;
+        self.socket.write_all(&buffer).await
     }
 
     /// Writes frames, with one system call for each burst.
     pub async fn frames(&mut self, frames: &[Bytes]) -> io::Result<()> {
-        let lengths = Vec::from_iter(frames.iter().map(|frame| (frame.len() as u32).to_le_bytes()));
-        let pieces = lengths.iter().zip(frames).flat_map(|(length, frame)| [length, &frame[..]]);
-        self.write(&mut Vec::from_iter(pieces.map(IoSlice::new))).await
-    }
-
-    async fn write(&mut self, mut pieces: &mut [IoSlice<'_>]) -> io::Result<()> {
-        while !pieces.is_empty() {
-            let sealed_bytes = self.session.lock().writer().write_vectored(pieces)?;
-            if sealed_bytes == 0 {
-                return Err(io::ErrorKind::WriteZero.into());
-            }
-            IoSlice::advance_slices(&mut pieces, sealed_bytes);
-            while self.session.lock().wants_write() {
-                self.socket.writable().await?;
-                match self.session.lock().write_tls(&mut Unblocking(&self.socket)) {
-                    Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
-                    _ => {}
+        let total: usize = frames.iter().map(|frame| FRAME_PREFIX_BYTES + frame.len()).sum();
+        let mut buffer = Vec::with_capacity(wire_bytes(total.min(BURST_BYTES)));
+        let mut record = 0;
+        let mut unwritten = total;
+        for frame in frames {
+            for mut rest in [&(frame.len() as u32).to_le_bytes(), &frame[..]] {
+                while !rest.is_empty() {
+                    if buffer.len() == record {
+                        buffer.extend_from_slice(&[0; RECORD_PREFIX_BYTES]);
+                    }
+                    let room = record + RECORD_PREFIX_BYTES + MAX_PLAINTEXT_BYTES - buffer.len();
+                    let piece = take(&mut rest, room);
+                    buffer.extend_from_slice(piece);
+                    unwritten -= piece.len();
+                    if piece.len() == room || unwritten == 0 {
+                        seal(&mut self.cipher, &mut buffer, record)?;
+                        if buffer.len() >= BURST_BYTES || unwritten == 0 {
+                            self.socket.write_all(&buffer).await?;
+                            buffer.clear();
+                        }
+                        record = buffer.len();
+                    }
                 }
             }
         }
@@ -126,25 +116,9 @@ impl Writer {
     }
 }
 
-/// A socket as rustls writes to it.
-struct Unblocking<'a>(&'a OwnedWriteHalf);
-
-impl Write for Unblocking<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.try_write(bytes)
-    }
-
-    fn write_vectored(&mut self, records: &[IoSlice<'_>]) -> io::Result<usize> {
-        match records {
-            // `send` is cheaper than `writev`, and most bursts are one record.
-            [record] => self.0.try_write(record),
-            _ => self.0.try_write_vectored(records),
-        }
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
+fn wire_bytes(plaintext_bytes: usize) -> usize {
+    let records = plaintext_bytes.div_ceil(MAX_PLAINTEXT_BYTES);
+    plaintext_bytes + records * (RECORD_PREFIX_BYTES + TAG_BYTES)
 }
 
 /// Splits off up to `count` bytes.
@@ -157,24 +131,28 @@ fn take<'a>(bytes: &mut &'a [u8], count: usize) -> &'a [u8] {
 /// The receiving half of a connection. It is of no use after an error.
 pub struct Reader {
     socket: OwnedReadHalf,
-    session: Session,
+    cipher: Cipher,
+    /// The start of a record whose end has not arrived.
+    partial_record: Vec<u8>,
     assembler: Assembler,
 }
 
 impl Reader {
+    pub fn new(socket: OwnedReadHalf, cipher: Cipher) -> Self {
+        Self { socket, cipher, partial_record: Vec::new(), assembler: Assembler::default() }
+    }
+
     pub fn socket(&self) -> BorrowedFd<'_> {
         self.socket.as_ref().as_fd()
     }
 
     /// Reads a note of at most `max_bytes`, and nothing beyond it.
     pub async fn note(&mut self, max_bytes: usize) -> io::Result<Vec<u8>> {
-        let record = read_one(&mut self.socket, max_bytes + SEAL_BYTES).await?;
-        let mut session = self.session.lock();
-        session.read_tls(&mut &record[..])?;
-        let bytes = session.process_new_packets().map_err(refused)?.plaintext_bytes_to_read();
-        let mut note = vec![0; bytes];
-        session.reader().read_exact(&mut note)?;
-        Ok(note)
+        let mut prefix = [0; RECORD_PREFIX_BYTES];
+        self.socket.read_exact(&mut prefix).await?;
+        let mut sealed = vec![0; sealed_bytes(prefix, max_bytes)?];
+        self.socket.read_exact(&mut sealed).await?;
+        Ok(self.cipher.open(&mut sealed)?.to_vec())
     }
 
     /// Reads the next frame. One longer than `max_bytes` is an error.
@@ -204,26 +182,27 @@ impl Reader {
         scratch: &mut [u8],
         max_frame_bytes: usize,
     ) -> Poll<io::Result<usize>> {
-        let mut space = ReadBuf::new(scratch);
+        let kept = self.partial_record.len();
+        let mut space = ReadBuf::new(&mut scratch[kept..]);
         ready!(Pin::new(&mut self.socket).poll_read(cx, &mut space))?;
-        let (mut rest, arrived) = (space.filled(), space.filled().len());
+        let arrived = space.filled().len();
         if arrived == 0 {
             return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
         }
-        let mut session = self.session.lock();
-        while !rest.is_empty() {
-            session.read_tls(&mut rest)?;
-            let state = session.process_new_packets().map_err(refused)?;
-            if state.peer_has_closed() {
-                return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
+        scratch[..kept].copy_from_slice(&self.partial_record);
+
+        let mut rest = &mut scratch[..kept + arrived];
+        while let Some(&prefix) = rest.first_chunk() {
+            let length = RECORD_PREFIX_BYTES + sealed_bytes(prefix, MAX_PLAINTEXT_BYTES)?;
+            if rest.len() < length {
+                break;
             }
-            let mut plaintext = session.reader();
-            while let Ok(piece) = plaintext.fill_buf() {
-                let bytes = piece.len();
-                self.assembler.feed(piece, max_frame_bytes)?;
-                plaintext.consume(bytes);
-            }
+            let (record, tail) = rest.split_at_mut(length);
+            let plaintext = self.cipher.open(&mut record[RECORD_PREFIX_BYTES..])?;
+            self.assembler.feed(plaintext, max_frame_bytes)?;
+            rest = tail;
         }
+        self.partial_record = rest.to_vec();
         Poll::Ready(Ok(arrived))
     }
 }

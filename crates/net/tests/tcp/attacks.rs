@@ -41,14 +41,11 @@ async fn claiming_a_replicas_key_or_another_version_fails_the_handshake() {
     let fixture = Fixture::new();
     let _a = fixture.replica(A).await;
     let honest = || Pose::honest(fixture.key(B));
-    let gets_in = async |pose| match Impostor::dial(&fixture, A, pose).await {
-        Some(mut impostor) => impostor.is_welcomed().await,
-        None => false,
-    };
-    assert!(!gets_in(Pose { key: new_key(), ..honest() }).await);
-    assert!(!gets_in(Pose { version: Some(WIRE_VERSION + 1), ..honest() }).await);
-    assert!(!gets_in(Pose { version: None, ..honest() }).await);
-    assert!(gets_in(honest()).await);
+    assert!(Impostor::dial(&fixture, A, honest()).await.is_some());
+    assert!(Impostor::dial(&fixture, A, Pose { key: new_key(), ..honest() }).await.is_none());
+    assert!(
+        Impostor::dial(&fixture, A, Pose { version: WIRE_VERSION + 1, ..honest() }).await.is_none()
+    );
 }
 
 #[tokio::test]
@@ -106,7 +103,7 @@ async fn a_stranger_is_cut_off_at_its_first_grant() {
     closed(&mut forger.stream).await;
 
     let mut boaster = dial().await;
-    boaster.stream.write_all(&[23, 3, 3, 0, 100]).await.unwrap();
+    boaster.stream.write_all(&100u16.to_le_bytes()).await.unwrap();
     closed(&mut boaster.stream).await;
 }
 
@@ -143,7 +140,7 @@ async fn a_record_may_arrive_a_byte_at_a_time_but_not_twice_or_altered() {
         assert_eq!(a.frame().await.1, "pay");
 
         let mut altered = client.seal(&frame(b"pay"));
-        altered[10] ^= 1;
+        altered[7] ^= 1;
         client.stream.write_all(if replay { &record } else { &altered }).await.unwrap();
         assert_eq!(a.left().await, Peer::Client(id));
     }

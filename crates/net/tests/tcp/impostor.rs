@@ -1,17 +1,9 @@
 //! A dialler that speaks the wire format by hand, so that it can say what an honest one would not.
 
-use std::{io::Write, net::Ipv4Addr, sync::Arc};
-
-use rustls::{
-    ClientConfig, ClientConnection, DigitallySignedStruct, Error, SignatureScheme,
-    client::{
-        AlwaysResolvesClientRawPublicKeys,
-        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
-    },
-    crypto::{CryptoProvider, aws_lc_rs},
-    pki_types::{CertificateDer, ServerName, UnixTime},
-    sign::CertifiedKey,
-};
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use commonware_codec::{Copying, DecodeExt, Encode};
+use commonware_cryptography::handshake::sake::{self, Context, Version};
+use rand::RngExt;
 use tallyport_protocol::{Digest, Domain, PublicKey, ReplicaId, SecretKey, WIRE_VERSION, encode};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -21,64 +13,51 @@ use tokio::{
 
 use crate::fixture::{Fixture, PATIENCE};
 
-/// A record of one byte.
-const WELCOME_BYTES: usize = 23;
+const SYN_ACK_BYTES: usize = 136;
+const WELCOME_BYTES: usize = 18;
 
 pub struct Impostor {
     pub stream: TcpStream,
-    session: ClientConnection,
+    key: LessSafeKey,
+    records: u128,
 }
 
 /// What a dialler says and holds.
 pub struct Pose {
     pub claimed: PublicKey,
     pub key: SecretKey,
-    /// What it names in the handshake, if anything.
-    pub version: Option<u8>,
+    pub version: u8,
 }
 
 impl Pose {
     pub fn honest(key: SecretKey) -> Self {
-        Self { claimed: key.public(), key, version: Some(WIRE_VERSION) }
+        Self { claimed: key.public(), key, version: WIRE_VERSION }
     }
 }
 
 impl Impostor {
-    /// Does its part of the handshake, unless the listener hangs up first.
+    /// Runs the handshake, unless the listener hangs up.
     pub async fn dial(fixture: &Fixture, to: ReplicaId, pose: Pose) -> Option<Self> {
-        let prefix = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
-        let claimed = [prefix, &pose.claimed.0[..]].concat();
-        let signer = aws_lc_rs::sign::any_eddsa_type(&pose.key.to_pkcs8().into()).unwrap();
-        let key = Arc::new(CertifiedKey::new(vec![claimed.into()], signer));
-        let kx_groups = vec![aws_lc_rs::kx_group::X25519];
-        let provider = CryptoProvider { kx_groups, ..aws_lc_rs::default_provider() };
-        let mut config = ClientConfig::builder_with_provider(provider.into())
-            .with_protocol_versions(&[&rustls::version::TLS13])
-            .unwrap()
-            .dangerous()
-            .with_custom_certificate_verifier(Arc::new(Credulous))
-            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(key)));
-        config.alpn_protocols.extend(pose.version.map(|it| hello(it, fixture.network.id())));
-        let nobody = ServerName::from(Ipv4Addr::UNSPECIFIED);
-        let session = ClientConnection::new(config.into(), nobody).unwrap();
+        let namespace = Domain::new("tallyport link").hash(&(pose.version, fixture.network.id()));
+        let (ours, theirs) = (pose.key.signing_key().clone(), fixture.key(to).public());
+        let context =
+            Context::new(&namespace.0, 0, 0..1, ours, theirs.verifying_key(), Version::V1);
+        let (state, syn) = sake::dial_start(rand::rng(), context);
 
         let mut stream = TcpStream::connect(fixture.address(to)).await.unwrap();
         stream.set_nodelay(true).unwrap();
         // The hello always fits, so that it is the handshake which has to notice a lie.
         let mut hello = hello(WIRE_VERSION, fixture.network.id());
-        stream.write_all(&hello).await.unwrap();
+        stream.write_all(&[&hello, &pose.claimed.0[..], &syn.encode()].concat()).await.unwrap();
         stream.read_exact(&mut hello).await.ok()?;
-        let mut impostor = Self { stream, session };
-        loop {
-            impostor.record(&[]).await;
-            if !impostor.session.is_handshaking() {
-                return Some(impostor);
-            }
-            let mut heard = [0; 4_096];
-            let count = impostor.stream.read(&mut heard).await.ok().filter(|&count| count > 0)?;
-            impostor.session.read_tls(&mut &heard[..count]).unwrap();
-            impostor.session.process_new_packets().unwrap();
-        }
+        let mut syn_ack = [0; SYN_ACK_BYTES];
+        stream.read_exact(&mut syn_ack).await.ok()?;
+        let syn_ack = DecodeExt::decode(Copying(&syn_ack[..])).unwrap();
+        let (ack, secret) = sake::dial_end(state, syn_ack).unwrap();
+        stream.write_all(&ack.encode()).await.unwrap();
+        let key: [u8; 32] = secret.noise(b"from the dialler").random();
+        let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key).unwrap());
+        Some(Self { stream, key, records: 0 })
     }
 
     /// Dials as a client, and presents these grants.
@@ -107,64 +86,22 @@ impl Impostor {
     /// Waits for the welcome, and confirms it if it comes.
     pub async fn is_welcomed(&mut self) -> bool {
         let welcomed = self.stream.read_exact(&mut [0; WELCOME_BYTES]).await.is_ok();
-        self.record(&[1]).await;
+        self.record(&[]).await;
         welcomed
     }
 
     pub fn seal(&mut self, plaintext: &[u8]) -> Vec<u8> {
-        self.session.writer().write_all(plaintext).unwrap();
-        let mut record = Vec::new();
-        while self.session.write_tls(&mut record).unwrap() > 0 {}
-        record
+        let mut text = plaintext.to_vec();
+        let nonce = Nonce::try_assume_unique_for_key(&self.records.to_le_bytes()[..12]).unwrap();
+        let tag = self.key.seal_in_place_separate_tag(nonce, Aad::empty(), &mut text).unwrap();
+        self.records += 1;
+        [&(text.len() as u16).to_le_bytes(), &text[..], tag.as_ref()].concat()
     }
 
     /// Sends a record, whether or not anyone is still there.
     pub async fn record(&mut self, plaintext: &[u8]) {
         let record = self.seal(plaintext);
         _ = self.stream.write_all(&record).await;
-    }
-}
-
-/// Believes any listener.
-#[derive(Debug)]
-struct Credulous;
-
-impl ServerCertVerifier for Credulous {
-    fn verify_server_cert(
-        &self,
-        _: &CertificateDer<'_>,
-        _: &[CertificateDer<'_>],
-        _: &ServerName<'_>,
-        _: &[u8],
-        _: UnixTime,
-    ) -> Result<ServerCertVerified, Error> {
-        Ok(ServerCertVerified::assertion())
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        _: &[u8],
-        _: &CertificateDer<'_>,
-        _: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        Ok(HandshakeSignatureValid::assertion())
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        _: &[u8],
-        _: &CertificateDer<'_>,
-        _: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        unreachable!("it offers only TLS 1.3")
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        vec![SignatureScheme::ED25519]
-    }
-
-    fn requires_raw_public_keys(&self) -> bool {
-        true
     }
 }
 
