@@ -50,6 +50,7 @@ An entry says what was true when it was written. One that a later decision repla
 - [A stream is overdue by its oldest batch](streams-among-liars.md)
 - [Block time may step back, and forgotten ids are spans of dates](dates-that-step-back.md)
 - [Our own links, not the engine's p2p](links.md)
+- [The links keep their own record layer, since TLS costs more](tls-for-links.md)
 - [Catching equivocation](catching-equivocation.md)
 
 ## Speed
