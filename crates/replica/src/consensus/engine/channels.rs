@@ -79,45 +79,55 @@ impl CheckedSender for Addressed<'_> {
     }
 }
 
+/// How many messages each peer has in one queue.
+type Waiting = Arc<Mutex<[usize; REPLICAS]>>;
+
 pub(super) struct Inbound {
-    queues: [mpsc::Sender<Message<Label>>; 3],
+    queues: [(mpsc::UnboundedSender<Message<Label>>, Waiting); 3],
     blocker: Blocker,
 }
 
 impl Inbound {
     /// Also returns the engine's end of each [`Channel`], in order.
     pub fn new(clock: Arc<dyn Clock>) -> (Self, [Receiver; 3]) {
-        let [a, b, c] = [(); 3].map(|()| mpsc::channel(QUEUE.get()));
+        let [a, b, c] = [(); 3].map(|()| {
+            let ((sender, receiver), waiting) = (mpsc::unbounded(), Waiting::default());
+            ((sender, waiting.clone()), Receiver(receiver, waiting))
+        });
         let blocker = Blocker { clock, muted_until: Arc::default(), subscribers: Arc::default() };
-        (Self { queues: [a.0, b.0, c.0], blocker }, [a.1, b.1, c.1].map(Receiver))
+        (Self { queues: [a.0, b.0, c.0], blocker }, [a.1, b.1, c.1])
     }
 
     pub fn blocker(&self) -> Blocker {
         self.blocker.clone()
     }
 
-    /// Drops the message, and says no, if its queue is full. The engine repeats what matters.
+    /// Drops the message, and says no, if its sender has filled its own part of the queue. The engine
+    /// repeats what matters.
     pub fn deliver(&mut self, from: u8, channel: Channel, bytes: Vec<u8>) -> bool {
         let Blocker { clock, muted_until, .. } = &self.blocker;
         let is_muted = muted_until.lock()[usize::from(from)] > clock.elapsed();
-        !is_muted
-            && bytes.len() <= MAX_MESSAGE_BYTES
-            && self.queues[channel as usize].try_send((label(from), bytes.into())).is_ok()
+        let (queue, waiting) = &self.queues[channel as usize];
+        let waiting = &mut waiting.lock()[usize::from(from)];
+        let has_room = bytes.len() <= MAX_MESSAGE_BYTES && *waiting < QUEUE.get();
+        let is_taken =
+            !is_muted && has_room && queue.unbounded_send((label(from), bytes.into())).is_ok();
+        *waiting += usize::from(is_taken);
+        is_taken
     }
 }
 
 #[derive(Debug)]
-pub(super) struct Receiver(mpsc::Receiver<Message<Label>>);
+pub(super) struct Receiver(mpsc::UnboundedReceiver<Message<Label>>, Waiting);
 
 impl commonware_p2p::Receiver for Receiver {
     type Error = Infallible;
     type PublicKey = Label;
 
     async fn recv(&mut self) -> Result<Message<Label>, Infallible> {
-        match self.0.next().await {
-            Some(message) => Ok(message),
-            None => std::future::pending().await,
-        }
+        let Some(message) = self.0.next().await else { return std::future::pending().await };
+        self.1.lock()[usize::from(index(&message.0))] -= 1;
+        Ok(message)
     }
 
     fn capacity(&self) -> NonZeroUsize {
@@ -146,5 +156,30 @@ impl commonware_p2p::Blocker for Blocker {
         let (subscriber, subscription) = ring::channel(NonZeroUsize::MIN);
         self.subscribers.lock().push(subscriber);
         subscription
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter;
+
+    use commonware_p2p::Receiver as _;
+    use futures::FutureExt;
+    use tallyport_net::TokioClock;
+
+    use super::*;
+
+    /// The engine gets no turn while a leader reads its links before proposing.
+    #[tokio::test]
+    async fn a_liars_flood_drops_only_its_own_votes_and_only_until_they_are_read() {
+        let (mut inbound, [mut votes, ..]) = Inbound::new(Arc::new(TokioClock::default()));
+        for _ in 0..2 {
+            for sender in iter::repeat_n(6, 10 * QUEUE.get()).chain([1]) {
+                inbound.deliver(sender, Channel::Votes, vec![0]);
+            }
+            let heard = iter::from_fn(|| votes.recv().now_or_never());
+            let senders = heard.map(|Ok((sender, _))| index(&sender));
+            assert!(senders.eq(iter::repeat_n(6, QUEUE.get()).chain([1])));
+        }
     }
 }
