@@ -101,3 +101,9 @@
 | A gateway that had just restarted asked for signatures on a transfer that another gateway had completed. | `only_the_ledger_calls_a_transfer_unsigned`, on a busy machine | A repeat waits for the ledger's word, as a first call does. |
 | A slice that a liar swallowed was repeated only after 2 s, and transfers ran out their vote's deadline again and again. Pressure had tripled the interval by which a repeat was timed, although blocks came as fast as ever. | Simulator seed 203543 with gateways, at `ee78c8a` | An idle stream is also repeated after four blocks, if four usual intervals have passed. |
 | A liar that only repeated a vote for a view long past counted as present, so its turns were waited for. | `attack_26_a_liar_floods_its_peer_with_forged_votes`, at 76 blocks against 86, after the changes to pace | Only a recent vote shows that a leader is back. |
+| The liars of nine shards could halt another. They padded true slices with their streams' past, until no leader's plan fitted a frame. | A review as an attacker | A slice is stripped of its past on arrival. |
+| A cooperative's lookups could fill the queue in which another shard's slices wait, with the proofs that they fetched. | The same | Slices have a queue of their own. |
+| Two liars could hand the relay's place to and fro by answering one ping again and again, and so never be deposed. | The same | One survey moves the relay once. |
+| A lying leader's block that claimed to have work shortened the wait for the next leader, who then lost its view. | The same | The wait allows for each possible parent. |
+| A liar's flood could fill the engine's one queue, which then dropped correct replicas' votes. | The same | Each peer has its own part of it. |
+| Two liars could keep a shard from deciding anything for over 10 s. They showed each view's nullification to all but the next leader, who was a vote short because the last leader had never voted. | The same | A replica that has not voted to nullify sends everyone the certificate, and one that gives up on a notarized view is sent that certificate. With the same liars the slowest transfer takes 1 s, 20 ms apart. |

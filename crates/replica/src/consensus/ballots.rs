@@ -11,6 +11,14 @@
 //! Nothing depends on the leader. A replica whose vote brings no certificate in good time
 //! sends it to everyone, along with the certificates that it holds, and so does one that gives up on
 //! a view. In trouble, then, everyone hears everything, as the engine expects.
+//!
+//! Liars can complete a quorum for only some replicas, and so leave the next leader behind. Two rules
+//! bring all correct replicas into a view together:
+//!
+//! | A view that is | Ends for everyone, because |
+//! |---|---|
+//! | Nullified | Each correct replica tells everyone its own vote to nullify, or else the certificate |
+//! | Notarized | A peer that gives up on it is sent the certificate |
 
 use std::{collections::VecDeque, mem, time::Duration};
 
@@ -36,6 +44,8 @@ pub(crate) struct Ballots {
     held: VecDeque<(Stage, PeerMessage)>,
     /// The latest view whose leader did not make its certificates in time.
     let_down: u64,
+    /// The latest view that we have voted to nullify.
+    nullified: u64,
     /// The latest view in which each replica has voted to notarize, and to finalize.
     voted: [[u64; 2]; REPLICAS],
     /// A view of ours, and those parts of its proposal that leave with our vote for it.
@@ -77,7 +87,10 @@ impl Node {
         let message = PeerMessage::Engine(Channel::Votes, bytes);
         let leader = leaders::leader(self.me.shard, vote.view);
         let phase = match vote.kind {
-            VoteKind::Nullify => return self.tell_everyone(&message),
+            VoteKind::Nullify => {
+                self.ballots.nullified = vote.view;
+                return self.tell_everyone(&message);
+            }
             VoteKind::Notarize { .. } => Phase::Notarize,
             VoteKind::Finalize { block, .. } => {
                 self.send_tags(leader, &vote, block);
@@ -140,8 +153,14 @@ impl Node {
             Phase::Nullify => vote.stage.0 != view,
             Phase::Finalize => vote.stage.0 > view,
         });
-        if self.is_collected() && phase != Phase::Nullify && leader == self.me.index {
+        let is_for_everyone = match phase {
+            Phase::Nullify => self.ballots.nullified < view && view + 1 >= self.consensus.view,
+            _ => self.is_collected() && leader == self.me.index,
+        };
+        if is_for_everyone {
             self.post.to_shard(&message);
+        } else if phase == Phase::Notarize {
+            self.post.to_peers(self.timeouts.quitters(view), &message);
         }
         let held = &mut self.ballots.held;
         held.push_back(((view, phase), message));
@@ -168,15 +187,13 @@ impl Node {
     /// next leader from learning that its turn has come.
     pub(crate) fn help_straggler(&mut self, peer: u8, &Vote { view, kind, .. }: &Vote) {
         let phase = match kind {
-            VoteKind::Notarize { .. } => Phase::Notarize,
-            VoteKind::Nullify => return,
+            VoteKind::Notarize { .. } | VoteKind::Nullify => Phase::Notarize,
             VoteKind::Finalize { .. } => Phase::Finalize,
         };
-        let is_repeat = self.ballots.note(peer, (view, phase));
-        let is_unanswered = if self.is_collected() {
-            leaders::leader(self.me.shard, view) != self.me.index
-        } else {
-            is_repeat
+        let is_unanswered = kind == VoteKind::Nullify || {
+            let is_repeat = self.ballots.note(peer, (view, phase));
+            let has_come_round = leaders::leader(self.me.shard, view) != self.me.index;
+            if self.is_collected() { has_come_round } else { is_repeat }
         };
         if is_unanswered && view < self.consensus.view {
             let wanted = self.ballots.held.iter().filter(|(stage, _)| *stage >= (view, phase));

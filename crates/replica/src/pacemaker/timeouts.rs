@@ -55,6 +55,11 @@ impl Timeouts {
         self.hung_up[usize::from(peer)] = false;
     }
 
+    /// The peers whose latest vote to nullify is for this view.
+    pub fn quitters(&self, view: u64) -> impl Iterator<Item = u8> {
+        (0..REPLICAS as u8).filter(move |&peer| self.gave_up[usize::from(peer)] == view)
+    }
+
     pub fn hung_up(&mut self, peer: u8) {
         self.hung_up[usize::from(peer)] = true;
     }
@@ -103,10 +108,10 @@ impl Node {
     }
 
     fn view_deadline(&self, view: u64) -> Duration {
-        let Timeouts { entered, gave_up, .. } = self.timeouts;
+        let entered = self.timeouts.entered;
         // Without these no quorum is left for the view, and they wait for us to say so too. A peer
         // that only seems to be gone does not count: it must have time to vote, or it would stay so.
-        if gave_up.iter().filter(|&&given_up| given_up == view).count() > FAULTS {
+        if self.timeouts.quitters(view).count() > FAULTS {
             return entered;
         }
         if let Some((arrived, is_invalid)) = self.chain.proposal(view) {

@@ -9,5 +9,6 @@ mod restarts;
 mod shard;
 mod spares;
 mod streams;
+mod turns;
 mod waits;
 mod wires;

@@ -1,0 +1,68 @@
+//! Liars that keep each correct leader from learning that its turn has come.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tallyport_net::{ClientId, Event, Peer};
+use tallyport_protocol::{QUORUM, Signature, VoteKind, leaders};
+use tallyport_replica::messages::PeerMessage;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    comebacks::nullification,
+    shard::{ALL, Shard},
+    wires::{SHARD, vote_in},
+};
+
+const LIARS: [u8; 2] = [0, 1];
+
+/// The liars are near everyone. As soon as three correct replicas have given up a view, they show the
+/// quorum to all but the next leader. So the rest never vote, and that leader stays short of a quorum.
+/// They keep their own blocks from the next leader too, and leave the client's requests out of them.
+fn keep_leaders_in_the_dark(shard: &Shard) {
+    let leaves = || Event::Left(Peer::Client(ClientId(0)));
+    LIARS.into_iter().for_each(|liar| shard.wires.deliver(liar, leaves()));
+    let mut votes = BTreeMap::<u64, BTreeMap<u8, Signature>>::new();
+    shard.wires.tap(move |wires, from, to, message| {
+        let is_told =
+            |peer, view| peer != leaders::leader(SHARD, view + 1) || LIARS.contains(&peer);
+        if let Some((vote, signature)) = vote_in(message)
+            && vote.kind == VoteKind::Nullify
+        {
+            let own = |liar| (liar, wires.nullify_signature(liar, vote.view));
+            let signed = votes.entry(vote.view).or_insert_with(|| LIARS.map(own).into());
+            if signed.insert(from, signature).is_none() && signed.len() == QUORUM {
+                let certificate = nullification(vote.view, signed);
+                for peer in ALL.filter(|&peer| is_told(peer, vote.view)) {
+                    let liar = LIARS[usize::from(peer == LIARS[0])];
+                    wires.say(liar, peer, &certificate, Duration::ZERO);
+                }
+            }
+        }
+        // A vote that counts for nothing keeps them from being skipped as silent.
+        if let Some((vote, _)) = vote_in(message).filter(|_| LIARS.contains(&to)) {
+            wires.say(to, from, &wires.nullify_vote(to, vote.view + 1_000), Duration::ZERO);
+        }
+        let is_shown = |view| LIARS.contains(&leaders::leader(SHARD, view)) && is_told(to, view);
+        match message {
+            PeerMessage::Requests(_) => !LIARS.contains(&to),
+            _ if LIARS.contains(&to) || !LIARS.contains(&from) => true,
+            PeerMessage::Plan(plan) => is_shown(plan.view),
+            PeerMessage::Proposal(header) => is_shown(header.view),
+            _ => vote_in(message)
+                .is_some_and(|(vote, _)| vote.kind != VoteKind::Nullify && is_shown(vote.view)),
+        }
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn attack_17_liars_keep_one_leader_after_another_from_seeing_its_view_begin() {
+    for round_trip_ms in [20, 10, 0] {
+        let mut shard = Shard::new(round_trip_ms).await;
+        keep_leaders_in_the_dark(&shard);
+        sleep(Duration::from_secs(5)).await;
+        let end = Instant::now() + Duration::from_secs(60);
+        while Instant::now() < end {
+            assert!(shard.pay().await.is_some(), "no outcome in 10 s, {round_trip_ms} ms apart");
+        }
+    }
+}
