@@ -25,7 +25,10 @@ use tallyport_protocol::{
 };
 
 use super::source::Source;
-use crate::messages::{Proofs, Subscription};
+use crate::{
+    chain::WORKING_DEPTH,
+    messages::{Proofs, Subscription},
+};
 
 /// The most commits whose proofs are awaited. A client asks again for any beyond that.
 const MAX_COMMITS: usize = 65_536;
@@ -40,6 +43,11 @@ const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 /// commits, and for how long.
 const EARLY_ITEMS: usize = 256;
 const EARLY_FOR: Duration = Duration::from_secs(1);
+
+/// The most headers between a relayed proof's block and its certificate. A source can make up any
+/// number, and each client gets a copy. A block that has more above it was under a pile, and its
+/// clients ask its shard themselves.
+const MAX_ANCESTORS: usize = WORKING_DEPTH as usize;
 
 /// How many clients of one cooperative get its proofs here. A further one finds another relay.
 const CLIENTS_PER_COOPERATIVE: usize = 8;
@@ -236,7 +244,7 @@ impl Collector {
     fn take(&mut self, from: ReplicaId, block: Proofs, now: Duration, rng: &mut impl CryptoRng) {
         let (Proofs { finality, proofs }, shard) = (block, from.shard);
         let source = &self.sources[shard.index()];
-        if !source.is_subscribed_to(from) {
+        if !source.is_subscribed_to(from) || finality.ancestors.len() > MAX_ANCESTORS {
             return;
         }
         let proofs = proofs.into_iter().take(MAX_ITEMS);

@@ -318,3 +318,19 @@ fn a_relay_may_ask_only_about_its_own_shards_cooperatives() {
     let ask = |relay| Subscribers::default().subscribe(&scene.network, relay, subscription.clone());
     assert_eq!([ME, ShardId(2).replica(0)].map(ask), [vec![decision.key], vec![]]);
 }
+
+/// The relay checks no certificate, and sends each of its clients a copy. A few such proofs would
+/// fill their links, and a client that is hung up on is forgotten along with its warning.
+#[test]
+fn a_proof_that_a_source_pads_with_made_up_headers_is_not_passed_on() {
+    let mut scene = Scene::new();
+    let (decision, source) = scene.first_commit();
+    let mut padded = scene.proof(ABROAD, decision);
+    let Finality { ancestors, certified } = &mut padded.finality;
+    for _ in 0..8_000 {
+        ancestors.push(certified.header.clone());
+        certified.header.parent = certified.header.digest();
+    }
+    assert_eq!(scene.hear(source, padded).passed_on, []);
+    assert_eq!(scene.prove(source, decision).passed_on, [(CLIENT, ABROAD)]);
+}
