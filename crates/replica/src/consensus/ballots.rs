@@ -40,8 +40,10 @@ type Stage = (u64, Phase);
 pub(crate) struct Ballots {
     /// Votes that only their view's leader has been sent.
     entrusted: Vec<Entrusted>,
-    /// The latest certificates that we have sent to nobody.
+    /// The latest certificates, oldest first.
     held: VecDeque<(Stage, PeerMessage)>,
+    /// How many of them have come since we last told everyone.
+    untold: usize,
     /// The latest view whose leader did not make its certificates in time.
     let_down: u64,
     /// The latest view that we have voted to nullify.
@@ -72,6 +74,18 @@ impl Ballots {
     /// Whether this replica is known to have voted to notarize in this view, or a later one.
     pub fn has_voted(&self, index: u8, view: u64) -> bool {
         self.voted[usize::from(index)][0] >= view
+    }
+
+    fn hold(&mut self, stage: Stage, certificate: PeerMessage) {
+        if self.held.len() == HELD_CERTIFICATES {
+            self.held.pop_front();
+        }
+        self.held.push_back((stage, certificate));
+        self.untold = self.held.len().min(self.untold + 1);
+    }
+
+    fn untold(&self) -> impl Iterator<Item = &(Stage, PeerMessage)> {
+        self.held.range(self.held.len() - self.untold..)
     }
 
     /// Notes a vote for a block, and returns whether its sender had already got so far.
@@ -132,7 +146,7 @@ impl Node {
         // The reading goes first, or it would wait for the block to be executed.
         self.tell_clock();
         if !self.is_collected() {
-            let latest = self.ballots.held.iter().max_by_key(|(stage, _)| *stage);
+            let latest = self.ballots.untold().max_by_key(|(stage, _)| *stage);
             latest.into_iter().for_each(|(_, certificate)| self.post.to_shard(certificate));
         }
         riders.iter().filter(|_| planned == view).for_each(|rider| self.post.to_shard(rider));
@@ -162,11 +176,7 @@ impl Node {
         } else if phase == Phase::Notarize {
             self.post.to_peers(self.timeouts.quitters(view), &message);
         }
-        let held = &mut self.ballots.held;
-        held.push_back(((view, phase), message));
-        if held.len() > HELD_CERTIFICATES {
-            held.pop_front();
-        }
+        self.ballots.hold((view, phase), message);
     }
 
     /// Goes round leaders that are late with a certificate. Returns when to look again.
@@ -202,7 +212,8 @@ impl Node {
     }
 
     fn tell_everyone(&mut self, vote: &PeerMessage) {
-        self.ballots.held.drain(..).for_each(|(_, certificate)| self.post.to_shard(&certificate));
+        self.ballots.untold().for_each(|(_, certificate)| self.post.to_shard(certificate));
+        self.ballots.untold = 0;
         self.post.to_shard(vote);
     }
 }

@@ -3,6 +3,7 @@
 use std::{iter, sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
+use rand::seq::IndexedRandom;
 use tallyport_archive::history::History;
 use tallyport_protocol::{Block, Certificate, Digest, REPLICAS, SignatureBatch, decode};
 
@@ -38,6 +39,10 @@ const MAX_BLOCKS: usize = 2_048;
 /// The most blocks that answer a question about one.
 const MAX_PILED: usize = 64;
 
+/// The most blocks that are asked for at once. A replica that returns to a pile lacks them all, and
+/// each answer brings those below it too.
+const MAX_WANTED: usize = 4;
+
 /// A block, and its certificate if it has one of its own.
 type FinalBlock = (Arc<Block>, Option<Certificate>);
 
@@ -63,7 +68,11 @@ impl Node {
             fetcher.due = None;
         } else if *fetcher.due.get_or_insert(now + GRACE) <= now {
             (fetcher.peer, fetcher.due) = (next_peer(fetcher.peer, self.me), Some(now + PATIENCE));
-            let blocks = fetcher.missing.iter().map(|digest| PeerMessage::WantBlock(*digest));
+            let wanted = match &fetcher.missing[..] {
+                few if few.len() <= MAX_WANTED => few.to_vec(),
+                many => many.sample(&mut self.rng, MAX_WANTED).copied().collect(),
+            };
+            let blocks = wanted.into_iter().map(PeerMessage::WantBlock);
             for question in blocks.chain([PeerMessage::WantChain(self.chain.tip().height)]) {
                 self.post.to_peers([fetcher.peer], &question);
             }
