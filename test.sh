@@ -49,6 +49,7 @@ cargo fmt --all --check
 (cd clients/python && ruff format --check && ruff check && mypy)
 ruff format --check --line-length 100 crates/console/tests clients/generated
 cargo clippy --workspace --all-targets --locked -- -D warnings
+RUSTDOCFLAGS="-D warnings" cargo doc --workspace --locked --no-deps --document-private-items
 cargo test --workspace --locked --no-run
 if [[ -v garage_build ]]; then
   wait "$garage_build" || { cat "$garage/build.log" >&2; exit 1; }

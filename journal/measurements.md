@@ -427,7 +427,7 @@ clients' CPU shows it: 84 µs in a slow minute, and 67 in a quick one. Most of t
   accounts with a stuck transfer. Holds at healthy homes ended within 5.1 s, and all was resolved 0.4 s
   after its return.
 - **The flood** took the neighbours' p99 from 205 to 251 ms. In a slow minute, at `aac751d`, it was 689.
-- **One shard** held 100,000 a second in a quick minute, and 90,000 in a slow one, at `9673e14`.
+- **One shard** held 100,000 a second in a quick minute, and 90,000 in a slow one, on a commit that did not reach the main branch as it was.
 - **Four shards at 100 a second** had a cross-shard median of 43 ms, over 15 s. Three earlier runs side
   by side, at a load average near 50, had 107 to 108.
 - **Idle**, the 280 replicas took 2.2 cores, and 4.1 at that load average.

@@ -68,7 +68,7 @@ The row above, on four cores, for seeds 1 and 2:
 
 | | Commits/s in the worst second | Longest wait |
 |---|---|---|
-| Before (`a4ef7f1`) | 3,600 and 5,100 | 15.6 and 17.4 s |
+| Before | 3,600 and 5,100 | 15.6 and 17.4 s |
 | 1, with the fixed budget | 7,800 and 6,300 | 15.3 and 18.5 s |
 | And 4 | 10,600 and 6,100 | 9.3 and 15.7 s |
 
@@ -76,10 +76,13 @@ At full size, `--rate 50000 --surge 4 --seconds 24`, one run each:
 
 | | Commits/s in the surge | Later than 10 s | Longest wait |
 |---|---|---|---|
-| 1 and 4 (`9673e14`) | 75,000 | 25,301 | 16.9 s |
+| 1 and 4 | 75,000 | 25,301 | 16.9 s |
 | And 2, and the budget that follows the wait | 90,000 | 12,437 | 16.2 s |
 | And 3, and half the room for requests | 99,000 | 3,490 | 14.0 s |
-| And a request that a queue has left behind is passed on (`6edaf5d`, another seed) | 100,000 | 2,207 | 13.6 s |
+| And a request that a queue has left behind is passed on (another seed) | 100,000 | 2,207 | 13.6 s |
+
+The code of the rows in these two tables is lost: the commits that were measured were rewritten before they reached the main branch.
+`a56088c` has the changes that were kept.
 
 ## A shard that is behind, whoever sends to it
 

@@ -14,7 +14,7 @@
 //! commits in its first step. So does one whose participants have all said yes in advance, as most have.
 //!
 //! Nothing is locked. A yes vote reserves amounts, so transfers never wait for each other. Each
-//! [`Message`] arrives exactly once and in order (`../stream.rs`), and names a [`Ticket`] that home
+//! [`Message`] arrives exactly once and in order (`../stream.rs`), and names a [`Ticket`](tallyport_protocol::Ticket) that home
 //! never uses again, so no old message can pass for a new one.
 //!
 //! # Reading order

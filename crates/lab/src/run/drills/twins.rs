@@ -3,7 +3,7 @@
 //! 1. Every transfer goes to both at once, with one key, and is repeated at each until that one has
 //!    answered. Reads take turns, and carry what the other has shown.
 //! 2. Meanwhile one or both are killed every few seconds, and most times lose their disks.
-//! 3. After the load one is wiped once more, and both must [recall](super::recall) the whole past.
+//! 3. After the load one is wiped once more, and both must [recall] the whole past.
 //! 4. Both are asked for the balances of the accounts that moved last.
 
 use std::{collections::BTreeSet, time::Duration};

@@ -1,0 +1,134 @@
+//! The documents' links lead somewhere, and the commits that they cite exist.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+    sync::LazyLock,
+};
+
+use pulldown_cmark::{Event, Options, Parser, Tag, TagEnd};
+
+static ROOT: LazyLock<PathBuf> =
+    LazyLock::new(|| Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").canonicalize().unwrap());
+
+/// The first complete version. A copy of the sources that lacks it has no history to check.
+const BASELINE: &str = "8a362eb";
+
+/// It cites another project's commits.
+const ABOUT_OTHERS: &str = "journal/hyperscale.md";
+
+const BUILT: [&str; 4] = ["node_modules", "out", "tallyport-dev", "target"];
+
+#[derive(Default)]
+struct Document {
+    links: Vec<String>,
+    anchors: BTreeSet<String>,
+    code: Vec<String>,
+}
+
+impl Document {
+    fn read(path: &Path) -> Self {
+        let (text, mut document, mut heading) =
+            (fs::read_to_string(path).unwrap(), Self::default(), None);
+        for event in Parser::new_ext(&text, Options::ENABLE_TABLES) {
+            if let (Some(heading), Event::Text(words) | Event::Code(words)) = (&mut heading, &event)
+            {
+                String::push_str(heading, words);
+            }
+            match event {
+                Event::Start(Tag::Link { dest_url, .. } | Tag::Image { dest_url, .. }) => {
+                    document.links.push(dest_url.into_string());
+                }
+                Event::Start(Tag::Heading { .. }) => heading = Some(String::new()),
+                Event::End(TagEnd::Heading(_)) => {
+                    document.anchors.extend(heading.take().map(anchor))
+                }
+                Event::Code(code) => document.code.push(code.into_string()),
+                _ => {}
+            }
+        }
+        document
+    }
+}
+
+/// The name that GitHub gives a heading.
+fn anchor(heading: String) -> String {
+    let is_kept = |c: &char| c.is_alphanumeric() || "-_ ".contains(*c);
+    heading.to_lowercase().chars().filter(is_kept).collect::<String>().replace(' ', "-")
+}
+
+/// The project's Markdown files, but none that a build or a package manager has brought.
+fn documents() -> Vec<PathBuf> {
+    let (mut unread, mut documents) = (vec![ROOT.clone()], Vec::new());
+    while let Some(folder) = unread.pop() {
+        for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {
+            let name = entry.file_name().into_string().unwrap();
+            if name.ends_with(".md") {
+                documents.push(entry.path());
+            } else if entry.file_type().unwrap().is_dir()
+                && !name.starts_with('.')
+                && !BUILT.contains(&&*name)
+            {
+                unread.push(entry.path());
+            }
+        }
+    }
+    assert!(documents.contains(&ROOT.join("docs/protocol.md")));
+    documents
+}
+
+fn is_in_history(commit: &str) -> bool {
+    let mut git = Command::new("git");
+    git.current_dir(&*ROOT).args(["merge-base", "--is-ancestor", commit, "HEAD"]);
+    git.output().is_ok_and(|output| output.status.success())
+}
+
+#[test]
+fn every_link_leads_to_a_file_and_a_heading_that_exist() {
+    let mut broken = Vec::new();
+    for path in documents() {
+        for link in Document::read(&path).links.into_iter().filter(|link| !link.contains(':')) {
+            let (file, anchor) = link.split_once('#').unwrap_or((&link, ""));
+            let target = if file.is_empty() { path.clone() } else { path.with_file_name(file) };
+            let has_anchor =
+                || anchor.is_empty() || Document::read(&target).anchors.contains(anchor);
+            if !(target.exists() && has_anchor()) {
+                broken.push(format!("{}: {link}", path.display()));
+            }
+        }
+    }
+    assert!(broken.is_empty(), "{broken:#?}");
+}
+
+#[test]
+fn the_journals_index_lists_every_entry() {
+    let (journal, index) = (ROOT.join("journal"), ROOT.join("journal/README.md"));
+    let listed =
+        BTreeSet::from_iter(Document::read(&index).links.iter().map(|it| journal.join(it)));
+    let is_unlisted = |path: &PathBuf| {
+        path.parent() == Some(&journal) && *path != index && !listed.contains(path)
+    };
+    let unlisted = Vec::from_iter(documents().into_iter().filter(is_unlisted));
+    assert!(unlisted.is_empty(), "{unlisted:#?}");
+}
+
+#[test]
+fn every_cited_commit_is_in_the_history() {
+    if !is_in_history(BASELINE) {
+        return eprintln!("NOT CHECKED: this copy of the sources has no history");
+    }
+    let is_commit = |code: &String| {
+        code.len() == BASELINE.len()
+            && code.bytes().all(|c| c.is_ascii_hexdigit())
+            && !code.bytes().all(|c| c.is_ascii_digit())
+    };
+    let mut missing = Vec::new();
+    for path in documents().into_iter().filter(|path| !path.ends_with(ABOUT_OTHERS)) {
+        let cited = BTreeSet::from_iter(Document::read(&path).code.into_iter().filter(is_commit));
+        let absent = cited.into_iter().filter(|commit| !is_in_history(commit));
+        missing.extend(absent.map(|commit| format!("{}: {commit}", path.display())));
+    }
+    assert!(missing.is_empty(), "{missing:#?}");
+}
