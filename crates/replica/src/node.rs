@@ -545,7 +545,8 @@ impl Node {
                 self.announce(&finalized);
                 self.relay_proofs(&finalized);
                 self.count_work(&finalized);
-                self.bench.score(&finalized.block.header);
+                let interval_ms = self.network.timing().block_interval_ms.into();
+                self.bench.score(&finalized.block, self.date_ms(), interval_ms);
             }
         }
         // A request that the block deferred is still fresh, and waits for another.
