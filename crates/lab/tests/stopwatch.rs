@@ -2,6 +2,7 @@
 
 use tallyport_lab::{
     faults::Faults,
+    liars::Strategy,
     settings::Settings,
     sim::stopwatch::{
         Conditions, Geography, LinkClass, Mishap, Path, Stage, Timed, Trouble, time_under,
@@ -91,6 +92,24 @@ fn each_mishap_takes_replicas_out_of_their_turns_and_fails_no_transfer() {
         let (lost, turns) = (&troubled.lost_turns, 2_000 / (7 * calm.timing.block_interval_ms));
         assert!(victims.contains(&lost.len()), "{mishap:?}: {lost:?}");
         assert!(lost.values().all(|&it| it >= u64::from(turns)), "{mishap:?}: {lost:?}");
+    }
+}
+
+#[test]
+fn leaders_of_empty_or_late_blocks_lose_their_turns_and_nobody_else_does() {
+    let size =
+        Size { shards: 1, cooperatives: 4, accounts_per_cooperative: 50, opening_balance: 1 << 30 };
+    let trace = Workload::Clearing.generate(size, 600.0, 4.0, 1).unwrap();
+    let geography =
+        Geography { round_trip_ms: 20, sites: 4, fsync_us: 1_000, block_interval_ms: None };
+    let liars = Vec::from_iter(Faults::Colluders.liars(1, 1).into_keys().map(|(_, index)| index));
+    for strategy in [Strategy::Swallow, Strategy::Dawdle] {
+        let (faults, strategies) = (Some(Faults::Colluders), vec![strategy]);
+        let trouble = Trouble { faults, strategies, ..Trouble::default() };
+        let conditions = Conditions { trouble, run_up_us: 2_000_000, ..Conditions::default() };
+        let lost = time_under(conditions, geography, &trace, 1).unwrap().lost_turns;
+        let benched = lost.iter().filter(|(_, turns)| **turns >= 4).map(|(id, _)| id.index);
+        assert_eq!(Vec::from_iter(benched), liars, "{strategy}: {lost:?}");
     }
 }
 

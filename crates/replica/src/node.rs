@@ -186,7 +186,7 @@ impl Node {
             rehearsals: Rehearsals::default(),
             ballots: Ballots::default(),
             trust: Trust::default(),
-            bench: Bench::default(),
+            bench: Bench::new(network.timing()),
             pace: Pace::new(&network, me.shard),
             clocks: Clocks::default(),
             timeouts: Timeouts::default(),
@@ -545,8 +545,7 @@ impl Node {
                 self.announce(&finalized);
                 self.relay_proofs(&finalized);
                 self.count_work(&finalized);
-                let interval_ms = self.network.timing().block_interval_ms.into();
-                self.bench.score(&finalized.block, self.date_ms(), interval_ms);
+                self.bench.score(&finalized.block.header, inputs.weight(), self.clock.elapsed());
             }
         }
         // A request that the block deferred is still fresh, and waits for another.

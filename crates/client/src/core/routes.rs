@@ -253,13 +253,6 @@ impl Routes {
         let tip = &mut self.shards[header.shard.index()].tip;
         if tip.as_ref().is_none_or(|(tip, _)| tip.height < header.height) {
             *tip = Some((header.clone(), now));
-            if header.absent != 0 {
-                let absent = ReplicaSet(header.absent);
-                let followed = self.followed(header.shard).into_iter().flatten();
-                for replica in followed.filter(|&it| absent.contains(it) && absent.len() <= 2) {
-                    self.dismiss(now, replica, DOWN_FOR);
-                }
-            }
         }
     }
 

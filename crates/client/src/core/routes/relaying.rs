@@ -77,10 +77,8 @@ impl Routes {
             self.shards[from.shard.index()].soundings.answered(from, serial, date_ms);
         }
         let nearer = self.relay.as_mut().and_then(|relay| relay.pong(now, from, serial));
-        if let Some(nearer) = nearer.filter(|it| {
-            self.shards[it.shard.index()].is_usable(now, *it)
-                && self.tip(it.shard).is_none_or(|tip| tip.absent & (1 << it.index) == 0)
-        }) {
+        if let Some(nearer) = nearer.filter(|it| self.shards[it.shard.index()].is_usable(now, *it))
+        {
             self.appoint(now, nearer);
         }
     }

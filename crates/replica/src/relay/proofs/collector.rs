@@ -262,7 +262,6 @@ impl Collector {
         }
         let keys = Vec::from_iter(block.proofs.iter().map(|proof| proof.decision.key));
         self.sources[shard.index()].delivered(from, &keys, now);
-        self.sources[shard.index()].avoid_absent(block.finality.header().absent, now);
         self.hold(shard, block);
     }
 

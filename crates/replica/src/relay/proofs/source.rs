@@ -162,16 +162,6 @@ impl Source {
         self.avoid(replica, now + DOWN_FOR);
     }
 
-    pub fn avoid_absent(&mut self, absent: u8, now: Duration) {
-        if absent.count_ones() <= 2 {
-            for replica in self.candidates.each_ref().map(|it| it.replica) {
-                if absent & (1 << replica.index) != 0 {
-                    self.avoid(replica, now + DOWN_FOR);
-                }
-            }
-        }
-    }
-
     pub fn shun(&mut self, replica: ReplicaId, now: Duration) {
         self.avoid(replica, now + SHUNNED_FOR);
     }
