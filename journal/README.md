@@ -35,6 +35,7 @@ An entry says what was true when it was written. One that a later decision repla
 - [A shard is up if three leaders make new final blocks](a-shards-pulse.md)
 - [One log, in stamped sectors](one-log.md)
 - [A log that goes round](a-log-that-goes-round.md)
+- [After a power cut](after-a-power-cut.md)
 - [History needs no index per decision](history-index.md)
 - [The ledger cuts and indexes the archive](a-catalog-in-the-ledger.md)
 - [Seven replicas write each signed request, in fewer bytes](what-a-segment-costs.md)
@@ -64,6 +65,7 @@ An entry says what was true when it was written. One that a later decision repla
 - [One frame for each block, just in time](just-in-time.md)
 - [One shard's ceiling](one-shards-ceiling.md)
 - [Liars on a full machine](liars-on-a-full-machine.md)
+- [A bench for poor leaders](a-bench-for-poor-leaders.md)
 - [A machine that runs short](a-machine-that-runs-short.md)
 - [Overload](overload.md)
 - [A stumble is not a surge](a-stumble-is-not-a-surge.md)
