@@ -331,12 +331,14 @@ impl Scene<'_> {
         let id = RequestId::new(time.date_ms(0) + (due - time.now()).as_millis() as u64, rng);
         let request = Request::new(CooperativeId(submitter), id, LIFETIME_MS, action(transfer));
         let digest = request.digest(network);
-        let key_of = |payer: CooperativeId| keys.cooperatives.get(payer.0 as usize);
+        let consent = |payer: CooperativeId| (payer, keys.cooperatives[payer.0 as usize].sign(&digest));
+        let co_payers = request.signers(network).into_iter().filter(|it| it.0 != submitter);
+        let (client, consents) = (&clients[submitter as usize], co_payers.map(consent).collect());
         let (signed, time) =
-            (request.sign(network, key_of).expect("all keys are here"), time.clone());
+            (client.sign_request(request, &consents).expect("all have signed"), time.clone());
         async move {
             time.sleep_until(due).await;
-            let answer = clients[submitter as usize].submit(signed).await;
+            let answer = client.submit(signed).await;
             let done_us = (time.now() - WARMING).as_micros() as u64;
             (with_decision(Record::new(op, at_us, done_us, Outcome::Unknown), answer), digest)
         }
