@@ -47,6 +47,21 @@ async fn both_disks_keep_one_contract() {
     keeps_the_contract(MemoryDisk::new()).await.unwrap();
 }
 
+/// The real disk writes zeros ahead, so the later of these writes come up to sectors that are in use.
+#[tokio::test]
+async fn a_write_of_sectors_changes_no_others_and_not_the_length() -> Result<(), StoreError> {
+    let folder = tempfile::tempdir().unwrap();
+    let (disk, mut expected) = (FileDisk::open(folder.path())?, vec![0; 300 * SECTOR_BYTES]);
+    disk.allocate("file", expected.len() as u64).await?;
+    for (fill, sector) in (1..).zip([298, 290, 100, 101, 99, 0, 1, 70, 200]) {
+        let (offset, bytes) = (sector * SECTOR_BYTES, vec![fill; SECTOR_BYTES]);
+        expected[offset..][..SECTOR_BYTES].copy_from_slice(&bytes);
+        disk.write_sectors("file", offset as u64, bytes.into()).await?;
+        assert!(disk.read_sectors("file", 0..u64::MAX).await? == expected, "after sector {sector}");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_second_user_of_a_folder_is_refused_and_changes_nothing() {
     let folder = tempfile::tempdir().unwrap();

@@ -24,7 +24,7 @@ use rustix::{
     process::{Resource, getrlimit},
 };
 
-use super::{Disk, Io, SECTOR_BYTES};
+use super::{Disk, Io, SECTOR_BYTES, zeros::Filled};
 use crate::StoreError;
 
 /// Ends the name of a file that [`Disk::replace`] has not finished.
@@ -49,7 +49,7 @@ struct Folder {
     /// Holds the lock, until the last handle and the last operation are gone.
     handle: File,
     /// The file that last had sectors written, kept open because the next write is likely its too.
-    sector_file: Mutex<Option<(PathBuf, Arc<File>)>>,
+    sector_file: Mutex<Option<(PathBuf, Arc<File>, Filled)>>,
     /// Whether the last such write was quick.
     is_quick: AtomicBool,
 }
@@ -104,32 +104,36 @@ impl Folder {
     }
 
     fn write_sectors(&self, path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let (file, start) = (self.open_for_sectors(path)?, Instant::now());
-        let mut aligned = aligned_buffer(bytes.len());
+        let (file, zeros) = self.open_for_sectors(path, offset..offset + bytes.len() as u64)?;
+        let (mut aligned, start) = (aligned_buffer(bytes.len() + zeros), Instant::now());
         aligned.extend_from_slice(bytes);
+        aligned.resize(bytes.len() + zeros, 0);
         file.write_all_at(&aligned, offset).map_err(|error| {
             // The kernel shortens a direct write to fit the size limit, then calls it misaligned.
             let limit = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX);
-            if offset + bytes.len() as u64 > limit { Errno::FBIG.into() } else { error }
+            if offset + aligned.len() as u64 > limit { Errno::FBIG.into() } else { error }
         })?;
         file.sync_data()?;
         self.is_quick.store(start.elapsed() <= QUICK_WRITE, Ordering::Relaxed);
         Ok(())
     }
 
-    fn open_for_sectors(&self, path: &Path) -> io::Result<Arc<File>> {
+    /// Also returns how many [zeros](super::zeros) are to follow a write of these sectors.
+    fn open_for_sectors(&self, path: &Path, sectors: Range<u64>) -> io::Result<(Arc<File>, usize)> {
         let mut last = self.sector_file.lock();
-        if let Some((_, file)) = last.as_ref().filter(|(last, _)| last == path) {
-            return Ok(file.clone());
-        }
-        let file = Arc::new(open_direct(File::options().write(true), path)?);
-        *last = Some((path.to_owned(), file.clone()));
-        Ok(file)
+        let (_, file, filled) = match &mut *last {
+            Some(open) if open.0 == path => open,
+            other => {
+                let file = open_direct(File::options().write(true), path)?;
+                other.insert((path.to_owned(), Arc::new(file), Filled::default()))
+            }
+        };
+        Ok((file.clone(), filled.zeros_after(file, sectors)))
     }
 
     /// Must precede whatever gives this name to another file, or to none.
     fn close(&self, path: &Path) {
-        self.sector_file.lock().take_if(|(last, _)| last == path);
+        self.sector_file.lock().take_if(|(last, ..)| last == path);
     }
 
     fn list(&self) -> io::Result<Vec<(String, u64)>> {

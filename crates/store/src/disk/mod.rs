@@ -4,6 +4,7 @@
 mod file;
 #[cfg(feature = "memory")]
 mod memory;
+mod zeros;
 
 use std::{ops::Range, sync::Arc};
 
