@@ -99,9 +99,20 @@ impl Tally {
 
 impl Used {
     fn contains(&self, id: RequestId) -> bool {
-        let is_ascending = || self.ascending.binary_search(&id).is_ok();
-        (Some(&id) <= self.ascending.back() && is_ascending())
+        self.is_ascending(id)
             || (Some(&id) <= self.stragglers.last() && self.stragglers.contains(&id))
+    }
+
+    /// Most ids that are asked about are recent, so the search gallops from the back. One that
+    /// began in the middle would miss the cache at every step.
+    fn is_ascending(&self, id: RequestId) -> bool {
+        let (older, newer) = self.ascending.as_slices();
+        let ids = if newer.first().is_some_and(|&first| first <= id) { newer } else { older };
+        let mut count = 1;
+        while count < ids.len() && id < ids[ids.len() - count] {
+            count *= 4;
+        }
+        ids[ids.len().saturating_sub(count)..].binary_search(&id).is_ok()
     }
 
     fn push(&mut self, id: RequestId) {
