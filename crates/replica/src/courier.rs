@@ -12,9 +12,10 @@
 //! shards, and gives each [deputy](crate::relay::deputies) its share. They go in the slices, and spare
 //! the receivers the certificate.
 //!
-//! Acknowledgements ride on slices going the other way. When there are none, the sender's repeat
-//! fetches one: a slice that repeats several batches already taken, or has nothing else, is answered
-//! with an empty slice.
+//! Acknowledgements ride on slices going the other way. When there has been none of those for a
+//! while, a block that has taken batches sends an empty slice, with tags like any other. If that is
+//! lost, the sender's repeat fetches another: a slice that repeats several batches already taken, or
+//! has nothing else, is answered with an empty slice.
 
 use std::{ops::Range, time::Duration};
 
@@ -78,12 +79,14 @@ struct Route {
     /// How many had been sent at some moment, and that moment. It stands until all of those have
     /// been acknowledged, so neither new batches nor a trickle of acknowledgements can renew it.
     awaited: (u64, Duration),
+    /// How many of that shard's batches the last slice acknowledged.
+    answered: u64,
 }
 
 /// Why a block's slice is sent, which decides who gets it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Urgency {
-    /// It has a new batch, and goes to the likely proposer.
+    /// It has a new batch or acknowledgement, and goes to the likely proposer.
     New,
     /// An acknowledgement is late. It goes to anyone, since the guess may be what went wrong.
     Overdue,
@@ -149,6 +152,12 @@ impl Route {
             is_new.then_some(Urgency::New)
         }
     }
+
+    /// Whether an acknowledgement of so many batches is to go by itself. Where batches have lately
+    /// gone the other way, the next is likely to carry it in time.
+    fn owes_acknowledgement(&self, received: u64, now: Duration, patience: Duration) -> bool {
+        received > self.answered && self.sent.1 + patience <= now
+    }
 }
 
 impl Courier {
@@ -199,10 +208,12 @@ impl Node {
         let digest = vote.digest(&self.network);
         let mut shares = <[Vec<(ShardId, Tags)>; REPLICAS]>::default();
         self.chain.on_branch(block, |state| {
-            for shard in self.network.shards().filter(|&it| state.awaits_acknowledgement(it)) {
+            for (shard, route) in self.network.shards().zip(&self.courier.routes) {
+                if !state.awaits_acknowledgement(shard) && state.received(shard) <= route.answered {
+                    continue;
+                }
                 let tags = (shard, self.tag_keys.tag(shard, &digest));
-                let heard = self.courier.routes[shard.index()].heard.as_ref();
-                let deputy = deputy(&self.network, state.header(), heard);
+                let deputy = deputy(&self.network, state.header(), route.heard.as_ref());
                 shares[usize::from(leader)].push(tags);
                 shares[usize::from(deputy)].extend((deputy != leader).then_some(tags));
             }
@@ -234,7 +245,10 @@ impl Node {
             let route = &mut self.courier.routes[receiver.index()];
             // Every proposer repeats what is overdue. A timer could always fall on a liar's turn.
             let urgency = route.urgency(ledger.unacknowledged(receiver), now, patience);
-            let Some(urgency) = urgency else { continue };
+            let received = ledger.settled().received(receiver);
+            let is_owed = route.owes_acknowledgement(received, now, patience[0]);
+            let Some(urgency) = urgency.or(is_owed.then_some(Urgency::New)) else { continue };
+            route.answered = received;
             let deputy = deputy(&self.network, ledger.header(), route.heard.as_ref());
             let is_deputed = urgency == Urgency::New
                 && deputy != leaders::leader(shard, view)

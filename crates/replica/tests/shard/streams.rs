@@ -13,9 +13,9 @@ use rand::{SeedableRng, rngs::StdRng};
 use tallyport_ledger::Ledger;
 use tallyport_net::{Event, Peer};
 use tallyport_protocol::{
-    AccountId, Action, Amount, Certificate, CooperativeId, Delivery, Inputs, Leg, Message, Outcome,
-    REPLICAS, Request, RequestId, ShardId, SignedRequest, Slice, Tagger, Transfer, Verified,
-    VoteKind, encode, leaders, wire::ToReplica,
+    AccountId, Action, Amount, Batch, Certificate, CooperativeId, Delivery, Digest, Inputs, Leg,
+    Message, Outcome, QUORUM, REPLICAS, Request, RequestId, ShardId, SignedRequest, Slice, Tagger,
+    Transfer, Verified, VoteKind, encode, leaders, wire::ToReplica,
 };
 use tallyport_replica::messages::PeerMessage;
 use tokio::time::{Instant, sleep};
@@ -254,4 +254,24 @@ async fn a_slice_that_a_liar_pads_with_the_streams_past_is_neither_proposed_nor_
         let (proposed, passed_on) = &*lengths.lock().unwrap();
         assert_eq!([proposed, passed_on].map(|it| it.iter().max()), [Some(&news); 2]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_with_nothing_to_send_acknowledges_unasked_and_with_a_quorums_tags() {
+    let mut shard = Shard::one_of_two().await;
+    shard.must_pay(Duration::from_secs(5)).await;
+    let (wires, mut other) = (shard.wires.clone(), Participant::new(&shard.wires));
+    // The release of a pledge that was never given calls for no answer.
+    let batch = Batch { messages: vec![Message::Pledge(Digest::ZERO)], paid: 0 };
+    let batches = vec![Arc::new(batch)];
+    let deliveries = vec![Delivery { source: SHARD, first: 0, batches, acknowledged: 0, sent: 1 }];
+    other.finalize(1, wires.true_date_ms(), &Inputs { deliveries, ..Inputs::default() });
+    sleep(Duration::from_secs(1)).await;
+    other.send_slice(2, 0..1);
+    sleep(Duration::from_secs(2)).await;
+
+    let slices = mem::take(&mut wires.state().slices);
+    let [(_, Slice { delivery, proof })] = &slices[..] else { panic!("it sent {slices:?}") };
+    assert_eq!((delivery.acknowledged, delivery.batches.len()), (1, 0));
+    assert!(proof.tags.len() >= QUORUM, "its certificate would have to be checked");
 }

@@ -331,7 +331,8 @@ impl Scene<'_> {
         let id = RequestId::new(time.date_ms(0) + (due - time.now()).as_millis() as u64, rng);
         let request = Request::new(CooperativeId(submitter), id, LIFETIME_MS, action(transfer));
         let digest = request.digest(network);
-        let consent = |payer: CooperativeId| (payer, keys.cooperatives[payer.0 as usize].sign(&digest));
+        let consent =
+            |payer: CooperativeId| (payer, keys.cooperatives[payer.0 as usize].sign(&digest));
         let co_payers = request.signers(network).into_iter().filter(|it| it.0 != submitter);
         let (client, consents) = (&clients[submitter as usize], co_payers.map(consent).collect());
         let (signed, time) =
