@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use tallyport_protocol::{
-    Certified, Equivocation, Header, Network, ReplicaId, SignedVote, VoteKind, leaders,
+    Certified, Equivocation, Header, Network, REPLICAS, ReplicaId, SignedVote, VoteKind, leaders,
 };
 
 use super::engine::Phase;
@@ -20,18 +20,10 @@ const VIEWS: u64 = 16;
 
 #[derive(Default)]
 pub(crate) struct Watch {
-    /// By view, then kind, then signer.
-    votes: BTreeMap<(u64, Phase, u8), SignedVote>,
+    /// By view, then signer, then [`Phase`].
+    votes: BTreeMap<u64, Box<[[Option<SignedVote>; 3]; REPLICAS]>>,
     /// The first proof against each peer.
     caught: BTreeMap<ReplicaId, Equivocation>,
-}
-
-fn phase(signed: &SignedVote) -> Phase {
-    match signed.vote.kind {
-        VoteKind::Notarize { .. } => Phase::Notarize,
-        VoteKind::Nullify => Phase::Nullify,
-        VoteKind::Finalize { .. } => Phase::Finalize,
-    }
 }
 
 impl Watch {
@@ -41,10 +33,9 @@ impl Watch {
 
     /// Holds a vote, from whomever it came, against those that its signer has sent here.
     pub fn compare(&mut self, network: &Network, replica: ReplicaId, signed: SignedVote) {
-        for kind in [Phase::Notarize, Phase::Nullify, Phase::Finalize] {
-            let Some(&held) = self.votes.get(&(signed.vote.view, kind, replica.index)) else {
-                continue;
-            };
+        let view = self.votes.get(&signed.vote.view);
+        let its = view.and_then(|all| all.get(usize::from(replica.index)));
+        for &held in its.into_iter().flatten().flatten() {
             let proof = Equivocation { replica, votes: [held, signed] };
             if !self.caught.contains_key(&replica) && proof.verify(network).is_ok() {
                 tracing::warn!(%replica, view = proof.view(), "a replica equivocated");
@@ -71,26 +62,28 @@ impl Watch {
 
     /// Keeps a vote that its signer sent, unless it has one of that kind that is truly signed.
     fn keep(&mut self, network: &Network, replica: ReplicaId, signed: SignedVote) -> bool {
-        let key = (signed.vote.view, phase(&signed), replica.index);
+        let its = &mut self.votes.entry(signed.vote.view).or_default()[usize::from(replica.index)];
+        let place = &mut its[Phase::of(&signed.vote) as usize];
         let stays = |held: &SignedVote| *held == signed || held.is_by(network, replica);
-        let is_new = !self.votes.get(&key).is_some_and(stays);
+        let is_new = !place.as_ref().is_some_and(stays);
         if is_new {
-            self.votes.insert(key, signed);
+            *place = Some(signed);
         }
         is_new
     }
 
     fn forget_before(&mut self, view: u64) {
-        while let Some(oldest) = self.votes.first_entry().filter(|entry| entry.key().0 < view) {
+        while let Some(oldest) = self.votes.first_entry().filter(|entry| *entry.key() < view) {
             oldest.remove();
         }
     }
 
     /// The leader's vote for its block, and those who voted for another.
     fn dissent(&self, view: u64, leader: u8) -> Option<(SignedVote, impl Iterator<Item = u8>)> {
-        let led = *self.votes.get(&(view, Phase::Notarize, leader))?;
-        let all = self.votes.range((view, Phase::Notarize, 0)..=(view, Phase::Notarize, u8::MAX));
-        Some((led, all.filter(move |(_, other)| other.vote != led.vote).map(|(key, _)| key.2)))
+        let all = self.votes.get(&view)?.each_ref().map(|its| &its[Phase::Notarize as usize]);
+        let led = (*all[usize::from(leader)])?;
+        let differs = move |other: &Option<SignedVote>| other.is_some_and(|it| it.vote != led.vote);
+        Some((led, (0..).zip(all).filter(move |(_, other)| differs(other)).map(|(index, _)| index)))
     }
 }
 
@@ -118,7 +111,7 @@ impl Node {
         watch.compare(network, replica, signed);
         let leader = leaders::leader(me.shard, vote.view);
         if watch.keep(network, replica, signed)
-            && phase(&signed) == Phase::Notarize
+            && Phase::of(&vote) == Phase::Notarize
             && let Some((led, dissenters)) = watch.dissent(vote.view, leader)
         {
             for untold in dissenters.filter(|&dissenter| peer == leader || peer == dissenter) {

@@ -11,7 +11,7 @@ use commonware_consensus::{
 };
 use commonware_utils::channel::oneshot;
 use futures::channel::mpsc;
-use tallyport_protocol::{Certificate, Digest, Vote};
+use tallyport_protocol::{Certificate, Digest, Vote, VoteKind};
 
 use super::scheme::{Label, Payload, Scheme, payload};
 
@@ -40,6 +40,16 @@ pub(crate) enum Phase {
     Notarize,
     Nullify,
     Finalize,
+}
+
+impl Phase {
+    pub fn of(vote: &Vote) -> Self {
+        match vote.kind {
+            VoteKind::Notarize { .. } => Self::Notarize,
+            VoteKind::Nullify => Self::Nullify,
+            VoteKind::Finalize { .. } => Self::Finalize,
+        }
+    }
 }
 
 /// Where an answer goes.
