@@ -17,8 +17,7 @@ use tallyport_archive::{
 use tallyport_ledger::Admission;
 use tallyport_net::{ClientId, Clock, Event, Events, Links, Peer, Setbacks};
 use tallyport_protocol::{
-    Digest, Network, Nonce, REPLICAS, ReplicaId, ShardId, SignedVote, TagKeys, VoteKind, Work,
-    decode,
+    Digest, Network, Nonce, REPLICAS, ReplicaId, ShardId, TagKeys, Work, decode,
 };
 use tallyport_store::{Disk, Log, Position};
 use tokio::runtime::Handle;
@@ -34,7 +33,7 @@ use crate::{
     },
     courier::{Courier, SLICE_BYTES},
     inbox::Inbox,
-    messages::{Channel, PeerMessage, Post, read_vote},
+    messages::{PeerMessage, Post},
     pacemaker::{Bench, Clocks, Pace, Timeouts},
     pool::Pool,
     previews,
@@ -377,26 +376,7 @@ impl Node {
     fn on_peer(&mut self, peer: u8, message: PeerMessage, frame_bytes: usize) {
         let now = self.clock.elapsed();
         match message {
-            PeerMessage::Engine(channel, bytes) => {
-                if channel == Channel::Votes
-                    && let Some((signer, vote, signature)) = read_vote(self.me.shard, &bytes)
-                    && signer == peer
-                {
-                    self.timeouts.heard(peer, &vote, self.consensus.view);
-                    self.time_leader(peer, &vote);
-                    self.help_straggler(peer, &vote);
-                    self.watch_vote(peer, SignedVote { vote, signature });
-                    if vote.kind == VoteKind::Nullify {
-                        self.trust.doubt(vote.view, &self.network, now, &mut self.rng);
-                    }
-                }
-                if let Some(engine) = &mut self.consensus.engine {
-                    let is_taken = engine.receive(peer, channel, bytes);
-                    self.setbacks.dropped("engine_not_listening", (!is_taken).into());
-                } else if let Some(rejoin) = &mut self.rejoin {
-                    rejoin.overhear(peer, channel, bytes);
-                }
-            }
+            PeerMessage::Engine(channel, bytes) => self.on_engine_message(peer, channel, bytes),
             PeerMessage::Plan(plan) => self.on_plan(peer, plan, frame_bytes),
             PeerMessage::Proposal(header) => self.on_proposal(peer, *header),
             PeerMessage::Tags(view, tags) => self.courier.keep_tags(peer, view, tags),

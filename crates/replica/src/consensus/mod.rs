@@ -7,19 +7,21 @@
 mod ballots;
 pub(crate) mod engine;
 mod equivocation;
+mod gate;
 mod proposing;
 mod trust;
 
 use std::{mem, time::Duration};
 
-use tallyport_protocol::{Digest, leaders};
+use tallyport_protocol::{Digest, SignedVote, VoteKind, leaders};
 
 pub(crate) use self::{ballots::Ballots, equivocation::Watch, trust::Trust};
 use self::{
-    engine::{Call, Engine},
+    engine::{Call, Engine, read_vote},
+    gate::Gate,
     proposing::{Built, Turn},
 };
-use crate::{chain::Gap, node::Node};
+use crate::{chain::Gap, messages::Channel, node::Node};
 
 /// This replica's part in consensus.
 #[derive(Default)]
@@ -35,6 +37,7 @@ pub(crate) struct Consensus {
     /// The latest view for which we tried to build ahead of our turn, and what came of it.
     pub ahead: (u64, Option<Built>),
     questions: Vec<Question>,
+    gate: Gate,
 }
 
 /// An open question of the engine's.
@@ -77,10 +80,47 @@ impl From<Gap> for Wait {
 }
 
 impl Node {
+    /// Takes what a peer's engine says to ours.
+    pub(crate) fn on_engine_message(&mut self, peer: u8, channel: Channel, bytes: Vec<u8>) {
+        let read = (channel == Channel::Votes).then(|| read_vote(self.me.shard, &bytes)).flatten();
+        let own = read.filter(|&(signer, ..)| signer == peer);
+        if let Some((_, vote, signature)) = own {
+            self.note_vote(peer, SignedVote { vote, signature });
+        }
+        let Some(engine) = &mut self.consensus.engine else {
+            if let Some(rejoin) = &mut self.rejoin {
+                rejoin.overhear(peer, channel, bytes);
+            }
+            return;
+        };
+        let passed = match own {
+            Some((_, vote, _)) => self.consensus.gate.pass(peer, &vote, bytes),
+            None => vec![(peer, bytes)],
+        };
+        for (peer, bytes) in passed {
+            let is_taken = engine.receive(peer, channel, bytes);
+            self.setbacks.dropped("engine_not_listening", (!is_taken).into());
+        }
+    }
+
+    /// Learns what it can from a vote that a peer has sent as its own, and that is not checked.
+    fn note_vote(&mut self, peer: u8, signed @ SignedVote { vote, .. }: SignedVote) {
+        self.timeouts.heard(peer, &vote, self.consensus.view);
+        self.time_leader(peer, &vote);
+        self.help_straggler(peer, &vote);
+        self.watch_vote(peer, signed);
+        if vote.kind == VoteKind::Nullify {
+            self.trust.doubt(vote.view, &self.network, self.clock.elapsed(), &mut self.rng);
+        }
+    }
+
     pub(crate) fn on_call(&mut self, call: Call) {
         match call {
             Call::Vote { vote, bytes } => self.send_vote(vote, bytes),
-            Call::Certificate { view, phase, bytes } => self.send_certificate(view, phase, bytes),
+            Call::Certificate { view, phase, bytes } => {
+                self.consensus.gate.certified(view, phase);
+                self.send_certificate(view, phase, bytes);
+            }
             Call::Passed { view } => self.enter_view(view + 1),
             Call::Finalized { view, block, certificate } => {
                 if let Some((arrived, _)) = self.chain.proposal(view) {
