@@ -6,11 +6,14 @@
 use std::{sync::Arc, time::Duration};
 
 use tallyport_ledger::Draft;
-use tallyport_protocol::{Block, Digest, FAULTS, SliceProof};
+use tallyport_protocol::{Block, Digest, FAULTS, Message, SliceProof};
 use tallyport_store::{Log, Position};
 
 use super::{Chain, WORKING_DEPTH};
 use crate::{recovery::Record, unvouched::footprint};
+
+/// After a block with this many requests and messages, the next is seldom empty.
+const BUSY: usize = 6;
 
 pub(super) struct Candidate {
     pub block: Arc<Block>,
@@ -40,7 +43,7 @@ pub(crate) struct Sighting {
     pub absent: u8,
     pub time_ms: u64,
     pub beat: Duration,
-    /// Whether it had any work. If so its child follows promptly, with work or without.
+    /// Whether it had [much](BUSY) work. If so its child follows promptly, with work or without.
     pub is_busy: bool,
     /// The weight of its requests and deliveries.
     pub weight: u32,
@@ -190,8 +193,10 @@ impl Candidate {
 
     pub fn sighting(&self) -> Sighting {
         let Block { header, inputs } = &*self.block;
-        let has_batches = || inputs.deliveries.iter().any(|delivery| !delivery.batches.is_empty());
-        let is_busy = !inputs.requests.is_empty() || !inputs.previews.is_empty() || has_batches();
+        let batches = inputs.deliveries.iter().flat_map(|delivery| &delivery.batches);
+        let messages = batches.flat_map(|batch| &batch.messages);
+        let work = messages.filter(|it| **it != Message::Heartbeat).take(BUSY).count();
+        let is_busy = inputs.requests.len() + inputs.previews.len() + work >= BUSY;
         Sighting {
             arrived: self.arrived,
             view: header.view,
