@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use rand::CryptoRng;
 use tallyport_ledger::Branch;
-use tallyport_protocol::{Batch, Delivery, Message, Network, ReplicaId, ShardId, Slice};
+use tallyport_protocol::{Batch, Delivery, Network, ReplicaId, ShardId, Slice};
 
 const SUSPICION: Duration = Duration::from_secs(120);
 
@@ -59,16 +59,13 @@ impl Inbox {
         });
     }
 
-    /// Whether a child of `parent` could take any batch. An acknowledgement or a heartbeat can wait.
+    /// Whether a child of `parent` could take any batch. An acknowledgement can wait.
     pub fn has_batches(&self, parent: Branch<'_>) -> bool {
         self.slices.iter().any(|(&source, slices)| {
             let next = parent.received(source);
-            slices.values().any(|Slice { delivery, .. }| {
-                let due = next
-                    .checked_sub(delivery.first)
-                    .and_then(|it| delivery.batches.get(it as usize..));
-                due.into_iter().flatten().any(|batch| batch.messages != [Message::Heartbeat])
-            })
+            slices
+                .values()
+                .any(|slice| (slice.delivery.first..slice.delivery.end()).contains(&next))
         })
     }
 
@@ -151,7 +148,7 @@ mod tests {
     use tallyport_ledger::Ledger;
     use tallyport_protocol::{
         AccountId, Action, Amount, Certificate, CooperativeId, Digest, Inputs, Leg, Manifest,
-        Opening, Request, RequestId, Rules, SignedRequest, Transfer, Verified,
+        Message, Opening, Request, RequestId, Rules, SignedRequest, Transfer, Verified,
     };
 
     use super::*;
@@ -213,7 +210,7 @@ mod tests {
         let ([home, source], certificate) = two_shards();
         let bare = source.slice(ShardId(0), 0, &certificate);
         let (mut full, mut inbox) = (bare.clone(), Inbox::default());
-        full.delivery.batches.push(Arc::new(Batch { messages: vec![Message::Heeded(1)], paid: 0 }));
+        full.delivery.batches.push(Arc::new(Batch { messages: vec![Message::Heartbeat], paid: 0 }));
         [full, bare].into_iter().for_each(|slice| inbox.insert(ShardId(1).replica(0), slice));
         assert!(inbox.has_batches(home.settled()));
     }

@@ -6,14 +6,11 @@
 use std::{sync::Arc, time::Duration};
 
 use tallyport_ledger::Draft;
-use tallyport_protocol::{Block, Digest, FAULTS, Message, SliceProof};
+use tallyport_protocol::{Block, Digest, FAULTS, SliceProof};
 use tallyport_store::{Log, Position};
 
 use super::{Chain, WORKING_DEPTH};
 use crate::{recovery::Record, unvouched::footprint};
-
-/// After a block with this many requests and messages, the next is seldom empty.
-const BUSY: usize = 6;
 
 pub(super) struct Candidate {
     pub block: Arc<Block>,
@@ -43,7 +40,7 @@ pub(crate) struct Sighting {
     pub absent: u8,
     pub time_ms: u64,
     pub beat: Duration,
-    /// Whether it had [much](BUSY) work. If so its child follows promptly, with work or without.
+    /// Whether it had any work. If so its child follows promptly, with work or without.
     pub is_busy: bool,
     /// The weight of its requests and deliveries.
     pub weight: u32,
@@ -193,10 +190,8 @@ impl Candidate {
 
     pub fn sighting(&self) -> Sighting {
         let Block { header, inputs } = &*self.block;
-        let batches = inputs.deliveries.iter().flat_map(|delivery| &delivery.batches);
-        let messages = batches.flat_map(|batch| &batch.messages);
-        let work = messages.filter(|it| **it != Message::Heartbeat).take(BUSY).count();
-        let is_busy = inputs.requests.len() + inputs.previews.len() + work >= BUSY;
+        let has_batches = || inputs.deliveries.iter().any(|delivery| !delivery.batches.is_empty());
+        let is_busy = !inputs.requests.is_empty() || !inputs.previews.is_empty() || has_batches();
         Sighting {
             arrived: self.arrived,
             view: header.view,

@@ -104,17 +104,10 @@ impl Node {
             !sample.is_empty() || self.inbox.has_batches(parent) || self.previews.any(now)
         };
         let paced = self.due_after(&sighting, view);
-        if now < paced || sighting.is_busy {
-            return paced;
-        }
-        // A slot that had no work stays empty, and later work waits for the next.
-        let (interval, idle) =
-            (self.pace.interval(), self.birth(&sighting) + self.pace.heartbeat());
-        let slot = paced + interval * (now - paced).div_duration_f32(interval) as u32;
-        if now - slot < interval / 8 && self.chain.on_branch(parent, has_work) == Some(true) {
-            slot
+        if now < paced || sighting.is_busy || self.chain.on_branch(parent, has_work) == Some(true) {
+            paced
         } else {
-            (slot + interval).min(paced.max(idle))
+            paced.max(self.birth(&sighting) + self.pace.heartbeat())
         }
     }
 
