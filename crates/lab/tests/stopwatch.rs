@@ -143,3 +143,9 @@ fn a_slice_starts_from_the_site_of_its_proposer_and_is_in_time_for_the_next_bloc
     // A crossing and half an interval to the first block, an interval to the second, and its 33 ms.
     assert!(timed.cross_shard_latency_ms.p50 < Some(115.0), "{timed}");
 }
+
+#[test]
+fn a_liars_proposal_for_a_distant_view_does_not_count_as_turns_lost() {
+    let timed = timed_under(Trouble { faults: Some(Faults::Liars), ..Trouble::default() }, 20, 4.0);
+    assert!(timed.lost_turns.values().sum::<u64>() < 1_000, "{:?}", timed.lost_turns);
+}

@@ -26,6 +26,9 @@ use tallyport_replica::messages::{Channel, PeerMessage};
 
 use super::path::{Stage, Step};
 
+/// A proposal that is further beyond its parent's is a liar's, for a view that never came.
+const MOST_LOST_VIEWS: u64 = 10_000;
+
 /// One frame's way from one process to another.
 #[derive(Clone, Copy)]
 pub struct Passage {
@@ -128,7 +131,10 @@ impl Sightings {
     pub fn lost_turns(&self) -> BTreeMap<ReplicaId, u64> {
         let (mut lost, next) = (BTreeMap::new(), self.blocks.iter().skip(1));
         for ((&(shard, _), parent), (&(of, _), child)) in self.blocks.iter().zip(next) {
-            for view in (parent.view + 1..child.view).filter(|_| of == shard) {
+            if of != shard || child.view.saturating_sub(parent.view) > MOST_LOST_VIEWS {
+                continue;
+            }
+            for view in (parent.view..child.view).skip(1) {
                 *lost.entry(shard.replica(leaders::leader(shard, view))).or_default() += 1;
             }
         }
