@@ -50,7 +50,11 @@ impl Core {
             && !reply.is_closed()
         {
             let sequel = excerpt.sequel(request);
-            let statement = self.verify_excerpt(now, from, request, excerpt)?;
+            let statement = match self.verify_excerpt(now, from, request, excerpt) {
+                // It may be the answer to a sequel, and the link may have lost the one before.
+                Err(Lie::Gap) if request.sequels > 0 => return Ok(()),
+                statement => statement?,
+            };
             let next = sequel.map(|request| {
                 let (reply, answer) = oneshot::channel();
                 let question = Question::Entries { replica: from, request, reply };

@@ -227,6 +227,29 @@ async fn a_relay_sends_each_blocks_entries_unasked_though_others_are_a_little_qu
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_relay_is_not_taken_for_a_liar_when_a_link_loses_one_of_its_answers() {
+    let (stage, relay, _) = gateway(Shards::new(16)).await;
+    let (books, mut feed) = (Books::new(&stage), stage.client.feed(OWN, 0).unwrap());
+    spawn(async move { while feed.next().await.is_ok() {} });
+    let standing_question = async || {
+        for _ in 0..300 {
+            for (replica, message) in stage.heard_after(10).await.0 {
+                let ToReplica::Entries(serial, request) = message else { continue };
+                if request.sequels > 0 {
+                    return Some((replica, serial));
+                }
+                stage.say(replica, entries(serial, books.excerpt(1, request.after, 1)));
+            }
+        }
+        None
+    };
+    let (_, serial) = standing_question().await.unwrap();
+    // The answer with the second entry is lost.
+    stage.say(relay, entries(serial, books.excerpt(3, 2, 1)));
+    assert_eq!(standing_question().await.map(|(replica, _)| replica), Some(relay));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_relay_that_holds_entries_back_is_overtaken() {
     for lag_ms in [None, Some(5_000)] {
         let (_, longest_ms) =
