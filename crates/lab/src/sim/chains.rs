@@ -45,6 +45,7 @@ pub struct Chains {
     nonces: BTreeMap<Nonce, u64>,
     /// The first decision on each id, by any shard, and when it became final.
     decisions: BTreeMap<RequestKey, (Decision, Duration)>,
+    last_start: Duration,
 }
 
 struct Chain {
@@ -82,6 +83,7 @@ impl Chains {
             positions,
             nonces,
             decisions,
+            last_start: Duration::ZERO,
         }
     }
 
@@ -156,6 +158,9 @@ impl Chains {
         let fresh = (inputs.requests.iter().map(|signed| signed.request.key))
             .filter(|&key| ledger.settled().admission(key, time_ms) == Some(Admission::Fresh));
         let fresh = BTreeSet::from_iter(fresh);
+        if !fresh.is_empty() {
+            self.last_start = self.time.now();
+        }
         let decisions = ledger.finalize(draft).list;
         finals.push(header.digest());
         inputs.nonces.iter().for_each(|&nonce| _ = self.nonces.entry(nonce).or_insert(view));
@@ -222,9 +227,9 @@ impl Chains {
         self.nonces.get(nonce).copied()
     }
 
-    /// How many batches each stream has been given.
-    pub fn stream_ends(&self) -> Vec<u64> {
-        self.streams().map(|(ledger, receiver)| ledger.unacknowledged(receiver).end).collect()
+    /// When a shard last took a request whose id was fresh.
+    pub fn last_start(&self) -> Duration {
+        self.last_start
     }
 
     fn streams(&self) -> impl Iterator<Item = (&Ledger, ShardId)> {
@@ -234,18 +239,8 @@ impl Chains {
 
     /// Whether no shard has an undecided transfer, and so no hold, and every stream is empty.
     pub fn is_quiet(&self) -> bool {
-        self.is_quiet_but_for_heartbeats(&self.stream_ends())
-    }
-
-    /// The same, except for heartbeats that were sent after the streams had these
-    /// [`ends`](Self::stream_ends).
-    pub fn is_quiet_but_for_heartbeats(&self, ends: &[u64]) -> bool {
-        let is_drained = |((ledger, receiver), &end): ((&Ledger, ShardId), &u64)| {
-            ledger.unacknowledged(receiver).start >= end
-                && ledger.unacknowledged_messages(receiver).all(|it| *it == Message::Heartbeat)
-        };
         self.positions.iter().all(|position| position.undecided == 0)
-            && self.streams().zip(ends).all(is_drained)
+            && self.streams().all(|(ledger, receiver)| ledger.unacknowledged(receiver).is_empty())
     }
 
     /// Whether a standing vote from the payee's shard to the payer's, or its answer, is under way.

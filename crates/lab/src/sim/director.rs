@@ -201,15 +201,17 @@ impl<'a> Director<'a> {
         retries.map(|retry| trace.push(retry).expect("it is the latest")).collect()
     }
 
-    /// All that has been sent must get through. Then the streams must empty, even of heartbeats.
-    /// One deadline is for both.
+    /// Every hold must end, and the streams must empty, even of heartbeats. A request that was dated
+    /// ahead may start meanwhile, and has as long for that as any other.
     async fn await_quiet(&self) {
-        let World { time, watch, .. } = self.world;
-        let (ends, deadline) = (watch.lock().chains.stream_ends(), time.now() + PROMISE);
-        let stuck = |is_quiet: bool| (!is_quiet).then(|| "a hold or a stream is stuck".to_owned());
-        self.expect(deadline, || stuck(watch.lock().chains.is_quiet_but_for_heartbeats(&ends)))
-            .await;
-        self.expect(deadline, || stuck(watch.lock().chains.is_quiet())).await;
+        let World { time, watch, findings, .. } = self.world;
+        let began = time.now();
+        while !watch.lock().chains.is_quiet() {
+            if time.now() >= began.max(watch.lock().chains.last_start()) + PROMISE {
+                return findings.violation("a hold or a stream is stuck");
+            }
+            time.sleep(POLL).await;
+        }
     }
 
     async fn await_feeds(&self) {

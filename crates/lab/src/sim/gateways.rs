@@ -10,6 +10,7 @@
 use std::{
     cell::{Cell, RefCell},
     collections::BTreeMap,
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
@@ -89,6 +90,8 @@ struct Gateway<'a> {
     running: RefCell<Option<Running>>,
     /// The highest block behind any of its answers, which outlives its disk.
     shown: Cell<u64>,
+    /// When it last ended a key.
+    last_end: Cell<Duration>,
 }
 
 struct Running {
@@ -119,12 +122,13 @@ impl<'a> Gateways<'a> {
         let World { time, scenario, findings, .. } = self.world;
         let payment = self.payment(first, transfer);
         let (id, sent) = (payment.key.id(), time.now());
-        let both = join(self.pair[0].insist(&payment), self.pair[1].insist(&payment));
         // A transfer that nobody co-signs is sent only once its key has expired.
         let unsent_ms =
             payment.collector.map_or(IdempotencyKey::LIFETIME_MS - NEARLY_EXPIRED_MS, |_| 0);
         let due = (sent + Duration::from_millis(unsent_ms)).max(scenario.calm + AFTERMATH);
-        let ended = time.by(due + PROMISE, both).await;
+        let (one, other) =
+            join(self.pair[0].end(&payment, due), self.pair[1].end(&payment, due)).await;
+        let ended = one.zip(other);
         let record = Record::new(op, sent.as_micros() as u64, time.now_us(), Outcome::Unknown);
         let Some((one, other)) = ended else {
             findings.violation(format_args!("key {id}, sent at {sent:.3?}, has no outcome"));
@@ -255,7 +259,8 @@ impl<'a> Gateways<'a> {
 impl<'a> Gateway<'a> {
     fn start(world: &'a World, host: Host) -> Self {
         let disk = RefCell::new(Disk::new(world).into());
-        let gateway = Self { world, host, disk, running: RefCell::default(), shown: Cell::new(0) };
+        let (running, shown, last_end) = Default::default();
+        let gateway = Self { world, host, disk, running, shown, last_end };
         gateway.restart();
         gateway
     }
@@ -310,8 +315,22 @@ impl<'a> Gateway<'a> {
         }
     }
 
+    /// A key's end, if that comes within the 10 s after `due`. A key that is refused as overload has not
+    /// been submitted. Its 10 s begin later, but only as far as the gateway was ending others instead.
+    async fn end(&self, payment: &Payment, due: Duration) -> Option<Arc<desk::Record>> {
+        let (time, due) = (&self.world.time, Cell::new(due));
+        let mut insisting = pin!(self.insist(payment, &due));
+        while time.now() < due.get() + PROMISE {
+            if let Some(record) = time.by(due.get() + PROMISE, &mut insisting).await {
+                self.last_end.set(time.now());
+                return Some(record);
+            }
+        }
+        None
+    }
+
     /// Does what the answers say, until one is an end.
-    async fn insist(&self, payment: &Payment) -> Arc<desk::Record> {
+    async fn insist(&self, payment: &Payment, due: &Cell<Duration>) -> Arc<desk::Record> {
         let World { time, findings, .. } = self.world;
         loop {
             match self.call(async |desk| self.attempt(desk, payment).await).await {
@@ -324,6 +343,7 @@ impl<'a> Gateway<'a> {
                         record.id()
                     ));
                 }
+                Some(Err(Refusal::Overloaded)) => due.set(due.get().max(self.last_end.get())),
                 Some(Err(Refusal::WrongClock(_))) => findings.reached(RarePath::WrongClockRefused),
                 Some(Err(refusal @ (Refusal::KeyReused(_) | Refusal::FalseSignature(_)))) => {
                     findings.violation(refusal);
