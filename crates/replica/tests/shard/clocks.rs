@@ -1,8 +1,9 @@
 //! Wrong clocks cost time only while they are wrong.
 
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::mpsc, time::Duration};
 
 use tallyport_protocol::{Outcome::Committed, wire::ToReplica};
+use tallyport_replica::messages::PeerMessage;
 use tokio::time::sleep;
 
 use crate::shard::{ALL, Shard};
@@ -75,6 +76,27 @@ async fn two_leaders_cannot_take_block_time_back_or_far_ahead() {
             sleep(Duration::from_millis(20)).await;
         }
     }
+}
+
+/// Otherwise a standing vote's lease would stand still for as long as block time does.
+#[tokio::test(start_paused = true)]
+async fn a_correct_leader_says_how_far_a_liar_has_put_block_time_ahead() {
+    let shard = Shard::new(0).await;
+    shard.wires.state().misdating = (vec![0], 2_000);
+    let (plans, heard) = mpsc::channel();
+    shard.wires.tap(move |wires, from, _, message| {
+        if let PeerMessage::Plan(plan) = message
+            && from != 0
+            && plan.inputs.ahead_ms > 0
+        {
+            _ = plans.send((plan.time_ms.abs_diff(wires.true_date_ms()), plan.inputs.ahead_ms));
+        }
+        true
+    });
+    sleep(Duration::from_secs(5)).await;
+    let told = Vec::from_iter(heard.try_iter());
+    assert!(told.iter().all(|&(error_ms, ahead_ms)| error_ms < 100 && ahead_ms <= 2_000));
+    assert!(told.iter().any(|&(_, ahead_ms)| ahead_ms > 1_500), "{told:?}");
 }
 
 /// The cooperative's machines share the replicas' time source. Its payrolls of that moment are
