@@ -88,6 +88,11 @@ impl Ballots {
         self.held.range(self.held.len() - self.untold..)
     }
 
+    /// Whether its latest vote to notarize was in this view, or in the next.
+    pub fn has_just_voted(&self, index: u8, view: u64) -> bool {
+        (view..=view + 1).contains(&self.voted[usize::from(index)][0])
+    }
+
     /// Notes a vote for a block, and returns whether its sender had already got so far.
     fn note(&mut self, sender: u8, (view, phase): Stage) -> bool {
         let latest = &mut self.voted[usize::from(sender)][usize::from(phase == Phase::Finalize)];

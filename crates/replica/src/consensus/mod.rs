@@ -125,7 +125,8 @@ impl Node {
             Call::Finalized { view, block, certificate } => {
                 if let Some((arrived, _)) = self.chain.proposal(view) {
                     let leader = leaders::leader(self.me.shard, view);
-                    self.pace.finalized(leader, self.clock.elapsed() - arrived);
+                    let has_voted = self.ballots.has_just_voted(self.me.index, view);
+                    self.pace.finalized(leader, self.clock.elapsed() - arrived, has_voted);
                 }
                 self.chain.add_certificate(view, block, *certificate);
                 self.consensus.final_view = self.consensus.final_view.max(view);

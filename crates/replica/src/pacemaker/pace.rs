@@ -7,6 +7,7 @@
 //! |---|---|---|
 //! | Votes take longer to come back than they used to | The machines are short of CPU | [Fewer, larger blocks](super::pressure), which cost less |
 //! | Blocks are slow to become final | The network or the disks are slow | Longer waits, and smaller blocks |
+//! | This replica has timed too few blocks to know | They may be slow | Long waits |
 //! | Blocks are slow to execute | This replica gets little of a core | Smaller blocks, or they would be given up on |
 //! | Views pass with no final block | The waits are still too short | More of both, as far as the promised 10 s allow |
 //! | The proposals of f + 1 leaders in a row come late, which liars cannot fake | The shard is too slow for that promise | Waits that are longer still |
@@ -28,6 +29,10 @@ use crate::chain::Sighting;
 
 /// Blocks shrink when they take longer than this to become final.
 const SLOW_BLOCK: Duration = Duration::from_millis(150);
+
+/// What a replica that has just started presumes that a block takes. To wait too long costs nothing while
+/// f + 1 others give up in time. To give up too soon ruins the view, if the shard needs this replica's vote.
+const PRESUMED_LATENCY: Duration = Duration::from_millis(250);
 
 /// A block may take one part in so many of the wait for a leader to execute. Its leader takes twice as long,
 /// for the signatures, and must first execute the parent.
@@ -156,7 +161,8 @@ impl Pace {
 
     /// What the pace of recent blocks adds to every wait.
     fn delay(&self) -> Duration {
-        self.latency.value + self.pressure.wish() / 2
+        let presumed = if self.latency.is_known() { Duration::ZERO } else { PRESUMED_LATENCY };
+        self.latency.value.max(self.latency.latest()).max(presumed) + self.pressure.wish() / 2
     }
 
     /// How long a leader has to turn a vote into a certificate.
@@ -199,8 +205,12 @@ impl Pace {
         self.lateness.add(leader, lateness, LONGEST_PATIENCE);
     }
 
-    pub fn finalized(&mut self, leader: u8, latency: Duration) {
-        self.latency.add(leader, latency, self.slack);
+    /// Notes how long a block took to become final. To a replica that is catching up, blocks seem to
+    /// take no time, so one that it did not vote for as it came can only lengthen the waits.
+    pub fn finalized(&mut self, leader: u8, latency: Duration, has_voted: bool) {
+        if has_voted || latency > self.latency.value {
+            self.latency.add(leader, latency, self.slack + self.latency.latest() * 2);
+        }
         self.stretch = (self.stretch * 0.7).max(1.0);
     }
 

@@ -1,10 +1,10 @@
 //! How long a leader is waited for, after a spell in which blocks were slow or did not come.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, sync::mpsc, time::Duration};
 
-use tallyport_protocol::{Outcome::Committed, REPLICAS, VoteKind, leaders};
+use tallyport_protocol::{Outcome::Committed, REPLICAS, VoteKind, leaders, wire::ToReplica};
 use tallyport_replica::messages::PeerMessage;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{
     shard::{ALL, Shard},
@@ -75,6 +75,64 @@ async fn nor_do_blocks_that_liars_are_slow_to_finalize() {
     finalize_late(&shard, Duration::from_secs(3));
     sleep(Duration::from_secs(60)).await;
     assert_recovers(&mut shard).await;
+}
+
+/// A shard whose disks turned slow 10 s ago. Saving a vote takes two steps.
+async fn slow_shard(step: Duration) -> Shard {
+    let shard = Shard::new(0).await;
+    shard.disks.iter().for_each(|disk| disk.set_delay(move || sleep(step)));
+    sleep(Duration::from_secs(10)).await;
+    shard
+}
+
+/// Kills two others, so that the victim's vote is needed. Counts the live leaders' views that it ruins.
+async fn views_given_up_by_the_victim(shard: &mut Shard) -> usize {
+    let (views, heard) = mpsc::channel();
+    shard.wires.tap(move |_, from, _, message| {
+        let vote = vote_in(message).map(|(vote, _)| vote);
+        let vote = vote.filter(|it| from == VICTIM && it.kind == VoteKind::Nullify);
+        vote.into_iter().for_each(|vote| _ = views.send(vote.view));
+        true
+    });
+    let first = shard.status(2).await.view + 1;
+    LIARS.into_iter().for_each(|index| shard.kill(index));
+    sleep(Duration::from_secs(5)).await;
+    let is_live = |view: &u64| *view > first && !LIARS.contains(&leaders::leader(SHARD, *view));
+    BTreeSet::from_iter(heard.try_iter().filter(is_live)).len()
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_learn_that_their_shard_has_become_fifty_times_slower() {
+    let mut shard = slow_shard(Duration::from_millis(100)).await;
+    assert_eq!(views_given_up_by_the_victim(&mut shard).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_has_just_started_gives_a_slow_shard_its_time() {
+    let mut shard = slow_shard(Duration::from_millis(40)).await;
+    shard.restart(VICTIM).await;
+    shard.wires.state().statuses = Default::default();
+    while !shard.wires.state().statuses[usize::from(VICTIM)].as_ref().is_some_and(|it| it.voting) {
+        shard.ask_all(&ToReplica::Status(0));
+        sleep(Duration::from_millis(10)).await;
+    }
+    assert_eq!(views_given_up_by_the_victim(&mut shard).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_one_that_has_heard_of_many_blocks_at_once() {
+    let mut shard = slow_shard(Duration::from_millis(40)).await;
+    let end = Instant::now() + Duration::from_secs(3);
+    shard.wires.tap(move |wires, from, to, message| {
+        if to == VICTIM {
+            wires.say(from, to, message, end - Instant::now());
+        }
+        to != VICTIM
+    });
+    sleep_until(end).await;
+    shard.wires.untap();
+    sleep(Duration::from_millis(240)).await;
+    assert_eq!(views_given_up_by_the_victim(&mut shard).await, 0);
 }
 
 /// All that these replicas send takes 2 s from now on.
