@@ -55,7 +55,7 @@ and cost one block. At full size, where they then cost two, the slowest of 250,3
 under the mishaps, 205 under churn, 307 among liars and 440 among colluders, beside 12,500 to 25,000 credits.
 
 One clock was still too trusting. A lying leader can date its block 2.5 s ahead, after which block time stands still and no lease runs out. After a stall
-it can also date its block back. So each leader now says how far the block's time is ahead of its own date, and a sending is dated by what three leaders in a row
+it can also date its block back. So each leader now says how far the block's time is ahead of its own date, and a sending is dated by what three different leaders
 have seen. Ending every lease when block time stands still would have been simpler, but liars could then send all transfers to the full vote. Voters could
 refuse dates that are ahead of the median, but a shard with skewed clocks and two dead replicas would then stop.
 

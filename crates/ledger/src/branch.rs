@@ -110,11 +110,11 @@ impl<'a> Branch<'a> {
             daybook: Daybook::new(ledger.network.residents(parent.shard)),
             shares: None,
         };
-        execution.run(parent.time_ms, &inputs);
+        let leader = leaders::leader(parent.shard, view);
+        execution.run(parent.time_ms, leader, &inputs);
 
         let Execution { accounts, ids, mut books, decisions, requests, daybook, .. } = execution;
-        books.fullness_percent[usize::from(leaders::leader(parent.shard, view))] =
-            inputs.fullness_percent;
+        books.fullness_percent[usize::from(leader)] = inputs.fullness_percent;
         let (accounts, ids, heads) = (accounts.seal(), ids.seal(), books.heads());
         let mut entries = daybook.close(&mut books, &decisions);
         books.signatures = SignedRequest::digest_of_signatures(&requests);

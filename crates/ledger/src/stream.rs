@@ -133,6 +133,11 @@ impl Stream {
             && self.counts.silence_ms < rules.silence_limit_ms.into()
     }
 
+    /// By how much its silence has passed the limit, if it has.
+    pub fn overdue_ms(&self, rules: &Rules) -> Option<u64> {
+        self.counts.silence_ms.checked_sub(rules.silence_limit_ms.into())
+    }
+
     /// Whether it is at least half way to being unavailable, by either measure.
     pub fn is_crowded(&self, rules: &Rules) -> bool {
         self.counts.load >= (rules.stream_weight / 2).into() || self.is_quiet(rules)

@@ -4,10 +4,11 @@
 //! the sum of the date's forward steps, and the date itself is only compared with requests' dates.
 //!
 //! A lying leader can put the date a little ahead, and it then stands still until the clocks have
-//! caught up. So each leader says what it makes the time, for those who need to know that it has passed.
+//! caught up. So each leader says what it makes the time. A time is **witnessed** once f + 1 different
+//! leaders have said that it has come. Liars can neither bring that about nor hold it up.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{FAULTS, Rules};
+use tallyport_protocol::{FAULTS, REPLICAS, Rules};
 
 /// A longer step between two blocks is an outage, or a change of the clocks: a shard with a quorum
 /// answers within this.
@@ -21,10 +22,10 @@ pub(crate) struct Timers {
     elapsed_ms: u64,
     /// Until then no id is forgotten.
     grace_ends_ms: u64,
-    /// What the latest leaders made the elapsed time, newest first.
-    claims_ms: [u64; FAULTS + 1],
-    /// The most that so many leaders in a row have all made it.
-    witnessed_ms: u64,
+    /// What this block's leader makes the elapsed time.
+    claimed_ms: u64,
+    /// The most that each leader has made it, or the witnessed time if that is later.
+    claims_ms: [u64; REPLICAS],
 }
 
 impl Timers {
@@ -39,21 +40,23 @@ impl Timers {
     }
 
     /// Notes how far this block's leader finds its date ahead.
-    pub fn witness(&mut self, ahead_ms: u16) {
-        self.claims_ms.rotate_right(1);
-        self.claims_ms[0] = self.elapsed_ms.saturating_sub(ahead_ms.into());
-        self.witnessed_ms =
-            self.witnessed_ms.max(self.claims_ms.into_iter().fold(u64::MAX, u64::min));
+    pub fn witness(&mut self, leader: u8, ahead_ms: u16) {
+        self.claimed_ms = self.elapsed_ms.saturating_sub(ahead_ms.into());
+        let claim_ms = &mut self.claims_ms[usize::from(leader)];
+        *claim_ms = self.claimed_ms.max(*claim_ms);
+        let witnessed_ms = self.witnessed_ms();
+        self.claims_ms = self.claims_ms.map(|claim_ms| claim_ms.max(witnessed_ms));
     }
 
     /// The elapsed time, by the word of this block's leader.
     pub fn claimed_ms(&self) -> u64 {
-        self.claims_ms[0]
+        self.claimed_ms
     }
 
     /// An elapsed time that a correct leader has seen come. It is usually two blocks old.
     pub fn witnessed_ms(&self) -> u64 {
-        self.witnessed_ms
+        let mut claims_ms = self.claims_ms;
+        *claims_ms.select_nth_unstable(REPLICAS - 1 - FAULTS).1
     }
 
     pub fn elapsed_ms(&self) -> u64 {

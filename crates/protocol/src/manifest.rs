@@ -78,7 +78,7 @@ pub struct Rules {
     /// Home aborts a transfer when a vote is this late by block time. Up to half of it may have
     /// passed before home took the request.
     pub vote_deadline_ms: u32,
-    /// Home refuses new transfers to a shard that has acknowledged nothing for this long, or that
+    /// Home starts no transfer to a shard that has acknowledged nothing for this long, or that
     /// stays two thirds of this behind.
     pub silence_limit_ms: u32,
     /// How far ahead of block time an id may be dated.

@@ -67,7 +67,7 @@ impl Execution<'_> {
             let verdict = match self.books.standing.bound_to(account, awaited) {
                 _ if self.is_of_another_era(key) => Err(refusal(Reason::Expired)),
                 None => self.status_after(account, AccountChange::Close),
-                Some(awaited) if self.books.timers.elapsed_ms() < deadline_ms => {
+                Some(awaited) if self.books.timers.witnessed_ms() < deadline_ms => {
                     self.books.closings.push(Closing { awaited, ..closing });
                     continue;
                 }

@@ -173,10 +173,10 @@ impl Execution<'_> {
         }
     }
 
-    /// Gives up on late votes.
+    /// Gives up on late votes. One leader's word for the time is not enough, or a liar could abort any transfer.
     pub(super) fn abort_overdue(&mut self) {
-        let elapsed_ms = self.books.timers.elapsed_ms();
-        let overdue = self.books.undecided.iter().filter(|(_, u)| u.deadline_ms <= elapsed_ms);
+        let now_ms = self.books.timers.witnessed_ms();
+        let overdue = self.books.undecided.iter().filter(|(_, u)| u.deadline_ms <= now_ms);
         let blamed = overdue.map(|(&ticket, undecided)| {
             let silent = undecided.participants.iter().find(|each| each.vote == Vote::Awaited);
             (ticket, silent.expect("all yes would have decided it").postings[0].leg)

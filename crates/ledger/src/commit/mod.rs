@@ -94,11 +94,11 @@ pub(crate) struct Execution<'a> {
 
 impl Execution<'_> {
     /// Executes the block. `parent_ms` is its parent's date.
-    pub fn run(&mut self, parent_ms: u64, inputs: &Inputs) {
+    pub fn run(&mut self, parent_ms: u64, leader: u8, inputs: &Inputs) {
         self.prefetch(inputs);
         let rules = self.network.rules();
         let step_ms = self.books.timers.step(parent_ms, self.now_ms, rules);
-        self.books.timers.witness(inputs.ahead_ms);
+        self.books.timers.witness(leader, inputs.ahead_ms);
         self.books.streams.iter_mut().for_each(|stream| stream.wait(step_ms));
         if self.now_ms < parent_ms {
             self.books.begin_era();

@@ -1,19 +1,37 @@
 //! Whether home has room to start another transfer to a shard.
 //!
 //! This is back-pressure, and no part of why a commit is atomic: a transfer that finds no room is
-//! aborted before anything is held or sent.
+//! aborted before anything is held or sent. If room is likely to come soon, it first waits unstarted.
 //!
 //! A prepare takes room in its stream until its transfer is decided, and a credit until it is
 //! acknowledged. The second half of that room is only for cooperatives that have little in it, so that no flood can fill it against the others.
 
 use std::collections::BTreeMap;
 
-use tallyport_protocol::{CooperativeId, MAX_LEGS, ShardId};
+use tallyport_protocol::{CooperativeId, MAX_LEGS, Network, Request, ShardId};
 
 use super::{Execution, Undecided};
+use crate::books::Books;
 
 /// The weight of each cooperative's undecided prepares to each shard.
 pub(crate) type Shares = BTreeMap<(CooperativeId, ShardId), u64>;
+
+impl Books {
+    /// Whether a block at this date leaves a request's id unused, to wait for room at a shard that is
+    /// busy, or that may only have stalled. The wait ends in time for an outcome within the promised 10 s.
+    pub fn defers(&self, network: &Network, request: &Request, date_ms: u64) -> bool {
+        let Some(transfer) = request.transfer() else { return false };
+        let rules = network.rules();
+        let wait_ms = u64::from(rules.vote_deadline_ms / 2);
+        let may_make_room = |shard: ShardId| {
+            let overdue_ms = self.streams[shard.index()].overdue_ms(rules);
+            overdue_ms.is_some_and(|it| it < wait_ms) || self.awaits_window(request, shard)
+        };
+        let mut shards =
+            transfer.legs().filter_map(|leg| network.shard_of(leg.account.cooperative));
+        date_ms.abs_diff(request.key.id.time_ms()) < wait_ms && shards.any(may_make_room)
+    }
+}
 
 impl Execution<'_> {
     pub(super) fn has_room(

@@ -111,10 +111,10 @@ fn a_vote_is_late_after_its_usual_time_even_if_the_date_has_stepped_back() {
         rewind {MONTH_MS}
         block 0
         wait 4999
-        block 0
+        block 0 0 0
         expect a undecided
         wait 1
-        block 0
+        block 0 0 0
         expect a shard_unavailable at leg 1
         "
     ));

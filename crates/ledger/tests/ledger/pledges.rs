@@ -86,7 +86,7 @@ fn a_release_that_follows_an_abort_frees_nothing_twice() {
         deliver 2>1
         preview a
         wait 5000
-        block 0
+        block 0 0 0
         expect a shard_unavailable at leg 1
         deliver 1>0 0>1                # a draw, an abort and a release
         expect 1:0 has 100 held 30

@@ -7,6 +7,7 @@ use proptest::{
     prelude::*,
     sample::{Index, select, subsequence},
 };
+use tallyport_ledger::Admission;
 use tallyport_protocol::{
     Account, AccountChange, AccountId, AccountStatus, Action, Amount, EntryLink, Leg, Outcome,
     Reason, ShardId, Transfer,
@@ -176,6 +177,7 @@ proptest! {
         });
         let mut sent = [const { Vec::new() }; 3];
         let mut late = sent.clone();
+        let mut deferred = [const { Vec::new() }; 3];
         let mut made = Vec::new();
         for turn in turns {
             let shard = ShardId(turn.shard);
@@ -196,14 +198,20 @@ proptest! {
                 let slice = world.slice(source, shard);
                 slice.trimmed(slice.delivery.first, room?)
             }));
-            let requests = Vec::from_iter(requests.into_iter().map(|r| world.sign(r)));
-            world.block(shard, &requests, &slices);
+            // What a block leaves unstarted is offered to the next, as a leader's pool would.
+            let offered = &mut deferred[shard.index()];
+            offered.extend(requests.into_iter().map(|r| world.sign(r)));
+            world.block(shard, offered, &slices);
+            let state = world.ledgers[shard.index()].settled();
+            offered.retain(|it| state.admission(it.request.key, world.now_ms) == Some(Admission::Fresh));
             let picks = turn.previews.iter().filter(|_| !made.is_empty());
             world.preview(shard, picks.map(|pick| world.sign(pick.get(&made).clone())).collect()).unwrap();
             if turn.restart {
                 world.restart(shard);
             }
         }
+        world.play("settle");
+        world.network.shards().zip(deferred).for_each(|(shard, it)| world.block(shard, &it, &[]));
         world.aftermath();
         prop_assert!(sent.iter().flatten().all(|request| world.outcome(request.key).is_some()));
     }

@@ -172,7 +172,7 @@ fn a_close_that_waits_in_vain_names_the_shard_and_a_lapse_frees_nobody() {
         send c close 1:0
         settle 0 1
         wait 5000
-        block 1
+        block 1 1 1
         expect c shard_unavailable at leg 2
         settle
         expect 1:0 has 5
@@ -228,7 +228,7 @@ fn a_transfer_sent_two_seconds_into_an_outage_aborts_and_moves_nothing() {
         wait 100
         send spared 0:1=7 -> 1:0=7
         wait 5000
-        block 0
+        block 0 0 0
         expect spared shard_unavailable at leg 1
         expect 0:1 has 100
         ",

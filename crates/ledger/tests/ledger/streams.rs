@@ -46,13 +46,44 @@ fn a_shard_silent_for_three_seconds_is_not_asked_until_it_answers() {
         expect second undecided
         wait 1
         send third 0:0=1 -> 1:0=1
-        expect third shard_unavailable at leg 1
+        expect 0:0 has 100 held 2
+        expect third undecided
         deliver 0>1 1>0
-        send fourth 0:0=1 -> 1:0=1
+        submit third
         settle
-        expect fourth committed
+        expect third committed
         ",
     );
+}
+
+#[test]
+fn a_transfer_waits_for_a_silent_shard_only_while_both_are_recent() {
+    let mut world = World::new();
+    world.play("send first 0:0=1 -> 1:0=1");
+    world.play(&"wait 1000 \n block 0 \n".repeat(2)).play(
+        "
+        wait 500
+        sign old 0:1=1 -> 1:0=1
+        wait 500
+        submit old
+        wait 1000
+        block 0
+        wait 999
+        submit old
+        expect old undecided
+        wait 1
+        submit old
+        expect old shard_unavailable at leg 1
+        wait 499
+        send new 0:1=1 -> 1:0=1
+        expect new undecided
+        wait 1
+        submit new
+        expect new shard_unavailable at leg 1
+        expect 0:1 has 100
+        ",
+    );
+    world.aftermath();
 }
 
 #[test]
@@ -98,6 +129,7 @@ fn a_shard_returns_from_an_hour_away_to_a_short_backlog() {
         expect 0:2 has 100 held 10
         submit unsent
         expect unsent expired at leg 0
+        block 1 1
         settle
         expect its_own shard_unavailable at leg 1
         expect 1:1 has 90

@@ -212,13 +212,13 @@ fn home_aborts_when_a_vote_is_five_seconds_late_and_blames_the_silent_shard() {
         send a 0:0=30 -> 1:0=10 2:0=20
         settle 0 1
         wait 4999
-        block 0
+        block 0 0 0
         expect a undecided
         send other 0:0=70 -> 1:1=70    # the same payer's other transfers go on
         settle 0 1
         expect other committed
         wait 1
-        block 0
+        block 0 0 0
         expect a shard_unavailable at leg 2
         expect 0:0 has 30
         ",
@@ -235,17 +235,35 @@ fn the_time_that_a_request_took_to_start_comes_off_the_wait_for_votes_up_to_half
         wait 1000
         submit recent old
         wait 2499
-        block 0
+        block 0 0 0
         expect old undecided
         wait 1
-        block 0
+        block 0 0 0
         expect old shard_unavailable at leg 1
         wait 1499
-        block 0
+        block 0 0 0
         expect recent undecided
         wait 1
-        block 0
+        block 0 0 0
         expect recent shard_unavailable at leg 1
+        ",
+    );
+}
+
+#[test]
+fn two_leaders_that_date_their_blocks_ahead_do_not_make_a_vote_late() {
+    play(
+        "
+        sign old 0:0=30 1:0=30 -> 4:0=60
+        wait 8000
+        submit old
+        wait 2500                      # by the liars' word
+        block 0 0
+        rewind 2400
+        block 0 0 0 0 0
+        expect old undecided
+        settle
+        expect old committed
         ",
     );
 }
@@ -257,6 +275,7 @@ fn a_vote_in_the_block_that_passes_the_deadline_is_not_late() {
         send a 0:0=30 -> 1:0=30
         deliver 0>1
         wait 9000
+        block 0 0
         deliver 1>0
         expect a committed
         ",
@@ -270,7 +289,7 @@ fn a_yes_after_the_timeout_changes_nothing() {
         send a 0:0=30 1:0=30 -> 4:0=60
         deliver 0>1
         wait 5000
-        block 0
+        block 0 0 0
         deliver 1>0
         expect a shard_unavailable at leg 1
         expect 1:0 has 100 held 30

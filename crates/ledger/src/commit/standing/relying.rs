@@ -10,8 +10,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    CooperativeId, Credit, Message, Network, Posting, Request, RequestKey, ShardId, Side,
-    StandingVote,
+    CooperativeId, Credit, Message, Posting, Request, RequestKey, ShardId, Side, StandingVote,
 };
 
 use super::{Covers, lease::Lease};
@@ -81,18 +80,10 @@ impl Books {
             > self.standing.held[shard.index()].window / 2
     }
 
-    /// Whether a block at this date leaves a request's id unused, to wait for room in the window of
-    /// a shard that is up. The wait ends in time for an outcome within the promised 10 s.
-    pub fn defers(&self, network: &Network, request: &Request, date_ms: u64) -> bool {
-        let Some(transfer) = request.transfer() else { return false };
-        let is_busy = |shard: ShardId| {
-            !self.has_window(request.key.submitter, request.weight() as usize, shard)
-                && self.standing.held[shard.index()].lease.is_fresh(self.timers.claimed_ms())
-        };
-        let mut shards =
-            transfer.legs().filter_map(|leg| network.shard_of(leg.account.cooperative));
-        date_ms.abs_diff(request.key.id.time_ms()) < u64::from(network.rules().vote_deadline_ms / 2)
-            && shards.any(is_busy)
+    /// Whether a shard that is known to be up has no room in its window for this request.
+    pub fn awaits_window(&self, request: &Request, shard: ShardId) -> bool {
+        !self.has_window(request.key.submitter, request.weight() as usize, shard)
+            && self.standing.held[shard.index()].lease.is_fresh(self.timers.claimed_ms())
     }
 }
 

@@ -80,7 +80,7 @@ fn attack_05_a_pledge_arrives_after_the_abort() {
         send a 0:0=10 1:0=10 -> 0:1=20
         preview a
         wait 5000
-        block 0
+        block 0 0 0
         settle
         preview a
         expect a shard_unavailable at leg 1

@@ -62,7 +62,7 @@ fn attack_03_an_old_yes_stands_in_for_a_fresh_no() {
         deliver 0>1
         record yes 1>0                 # withheld, so home has never seen it
         wait 5000
-        block 0
+        block 0 0 0
         deliver 0>1
         send - 1:0=100 -> 4:0=100
         send second 0:0=1 1:0=100 -> 3:0=101
@@ -103,7 +103,7 @@ fn attack_05_a_commit_is_replayed_after_an_abort_and_an_abort_after_a_commit() {
         record prepare_failed 0>1
         deliver 0>1
         wait 5000
-        block 0
+        block 0 0 0
         record abort 0>1
         replay commit abort prepare_failed commit prepare_paid commit
         expect 1:0 has 90
@@ -144,7 +144,7 @@ fn attack_07_the_client_vanishes_after_the_first_phase() {
         settle 0 1                     # no more is heard from the client, or from shard 2
         expect a committed
         wait 5000
-        block 0
+        block 0 0 0
         settle 0 1
         expect 0:1 has 100
         expect 1:1 has 100

@@ -149,19 +149,20 @@ impl Shards {
         let mut ledger = before.ledger.clone();
         let view = ledger.header().view + 1;
         let draft = ledger.settled().execute(view, time_ms, Verified::vouched_by_quorum(&inputs));
-        let mut decided = before.decided.clone();
-        for decision in ledger.finalize(draft).list {
-            let number = self.requests.iter().position(|request| {
-                request.key == decision.key && request.digest(&self.network) == decision.request
-            });
-            decided.push((number.unwrap(), decision.outcome));
-        }
+        let mut decisions = ledger.finalize(draft).list;
         // A timeout lasts until enough leaders have seen the new time. States would otherwise
         // differ by how many had.
         for view in (view + 1..).take(if step == Step::Timeout { FAULTS } else { 0 }) {
             let draft =
                 ledger.settled().execute(view, time_ms, Verified::vouched_by_quorum(&inputs));
-            assert!(ledger.finalize(draft).list.is_empty());
+            decisions.extend(ledger.finalize(draft).list);
+        }
+        let mut decided = before.decided.clone();
+        for decision in decisions {
+            let number = self.requests.iter().position(|request| {
+                request.key == decision.key && request.digest(&self.network) == decision.request
+            });
+            decided.push((number.unwrap(), decision.outcome));
         }
         decided.sort_by_key(|decision| decision.0);
         self.intern(ledger, before.sent.clone(), decided)
