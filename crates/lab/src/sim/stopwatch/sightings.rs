@@ -194,7 +194,9 @@ impl Sightings {
                 Ok(PeerMessage::Proposal(header)) => {
                     let place = (from.shard, header.height);
                     let earlier = self.blocks.get(&place).map(|it| it.view);
-                    let proposal = self.plans.remove(&from).filter(|it| Some(it.view) > earlier);
+                    // A liar's latest plan may be for any view at all.
+                    let is_news = |it: &Proposal| it.view == header.view && Some(it.view) > earlier;
+                    let proposal = self.plans.remove(&from).filter(is_news);
                     self.blocks.extend(proposal.map(|it| (place, it)));
                 }
                 _ => {}
