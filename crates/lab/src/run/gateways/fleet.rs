@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
+use futures::future::try_join_all;
 use procfs::{net::TcpState, process::FDTarget};
 use serde::{Deserialize, Serialize};
 use tallyport::ports::Ports;
@@ -91,15 +92,17 @@ impl Fleet {
     /// Waits until each says that it is ready.
     pub async fn wait_ready(&self) -> Result<()> {
         let (deadline, call) = (Instant::now() + READY_TIMEOUT, Call::get("/readyz"));
-        for gateway in &self.gateways {
+        // All at once, since each waits for a new pulse of its shard.
+        let waits = self.gateways.iter().map(async |gateway| {
             let door = Door::new(&gateway.address)?;
             while let Err(error) = door.insist(&call, Duration::from_secs(5)).await {
                 gateway.exit().map_or(Ok(()), |exit| bail!(exit))?;
                 ensure!(Instant::now() < deadline, error);
                 sleep(PAUSE).await;
             }
-        }
-        Ok(())
+            Ok(())
+        });
+        try_join_all(waits).await.map(drop)
     }
 
     /// All the CPU time that they have had.
