@@ -34,8 +34,8 @@ pub struct Evidence {
     pub history: Vec<Record>,
     /// `faults.jsonl`. Without that file, no replica was ever out.
     pub absences: Vec<Absence>,
-    /// `flood.json`. Without that file, nobody flooded.
-    pub flood: Option<Flood>,
+    /// `flood.json`, with a line for each flooder. Without that file, nobody flooded.
+    pub floods: Vec<Flood>,
     /// `clock_error_us`: the most that two clients' clocks differed. Without that file, they had one.
     pub clock_error_us: u64,
     /// `balances.csv`.
@@ -62,7 +62,7 @@ impl Evidence {
         let optional = |name| Some(folder.join(name)).filter(|path| path.exists());
         let opening = optional(OPENING).map(|path| Opening::read(&path)).transpose()?;
         let absences = optional(FAULTS).map(|path| lines::read_json(&path)).transpose()?;
-        let flood = optional(FLOOD).map(|path| lines::read_json(&path)).transpose()?;
+        let floods = optional(FLOOD).map(|path| lines::read_json(&path)).transpose()?;
         let clock_error = optional(CLOCK_ERROR).map(|path| lines::read_json(&path)).transpose()?;
         let only_feed = optional(ONLY_FEED).map(|path| lines::read_json(&path)).transpose()?;
         Ok(Self {
@@ -70,7 +70,7 @@ impl Evidence {
             trace,
             history: history?,
             absences: absences.unwrap_or_default(),
-            flood: flood.and_then(|mut lines| lines.pop()),
+            floods: floods.unwrap_or_default(),
             clock_error_us: clock_error.and_then(|mut lines| lines.pop()).unwrap_or(0),
             balances: balances?,
             entries: optional(ENTRIES).map(|path| Entry::read_all(&path)).transpose()?,
@@ -108,8 +108,8 @@ impl Evidence {
         if let Opening::Recorded(_) = self.opening {
             self.opening.write(&folder.join(OPENING))?;
         }
-        if let Some(flood) = self.flood {
-            lines::write(&folder.join(FLOOD), |file| lines::write_json(file, &[flood]))?;
+        if !self.floods.is_empty() {
+            lines::write(&folder.join(FLOOD), |file| lines::write_json(file, &self.floods))?;
         }
         if let error_us @ 1.. = self.clock_error_us {
             lines::write(&folder.join(CLOCK_ERROR), |file| lines::write_json(file, &[error_us]))?;

@@ -115,9 +115,9 @@ fn a_flood_comes_from_the_busiest_shard_and_is_measured_on_the_others_there() {
         (2_000, "0:0", "4:1", 5_000, Committed, 4),
         (3_000, "4:0", "4:1", 150, Committed, 5),
     ]);
-    let flood = Flood::against(&trace, 4_000_000, 10).unwrap();
+    let [flood] = Flood::against(&trace, 4_000_000, 10, 1).unwrap().try_into().unwrap();
     assert_eq!((flood.cooperative, flood.from_us, flood.until_us), (1, 1_000_000, 3_000_000));
-    let theirs = Neighbours::measure(&trace, &history, &flood).transfers;
+    let theirs = Neighbours::measure(&trace, &history, &[flood]).unwrap().transfers;
     let p99s = [theirs.before, theirs.during, theirs.after].map(|latency| latency.p99.unwrap());
     assert_eq!((p99s, theirs.p99_ratio), ([100.0, 300.0, 150.0], Some(2.0)));
     assert_eq!(theirs.p99_ratio_to_calmer, Some(3.0));

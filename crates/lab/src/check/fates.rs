@@ -30,7 +30,7 @@ pub struct Case<'a> {
     pub trace: &'a Trace,
     pub size: &'a Size,
     pub opening: &'a Opening,
-    flood: Option<Flood>,
+    floods: &'a [Flood],
     records: Vec<Option<&'a Record>>,
     /// Kept under the first operation of each transfer.
     fates: Vec<Option<Fate<'a>>>,
@@ -41,8 +41,8 @@ impl<'a> Case<'a> {
         let Evidence { trace, opening, .. } = evidence;
         let count = trace.operations().len();
         let (records, fates) = (vec![None; count], vec![None; count]);
-        let flood = evidence.flood;
-        let mut case = Self { trace, size: trace.size(), opening, flood, records, fates };
+        let floods = &evidence.floods;
+        let mut case = Self { trace, size: trace.size(), opening, floods, records, fates };
         for record in &evidence.history {
             let mut bad =
                 |why| verdict.add(Kind::BadHistory, format_args!("op {} {why}", record.op));
@@ -90,7 +90,7 @@ impl<'a> Case<'a> {
 
     /// The flood, if this operation's cooperative made one.
     pub fn flood_by(&self, op: Op) -> Option<Flood> {
-        self.flood.filter(|flood| self.trace.cooperative(op) == Some(flood.cooperative))
+        self.floods.iter().copied().find(|it| self.trace.cooperative(op) == Some(it.cooperative))
     }
 
     /// Whether anything but a lack of money stands in a transfer's way.

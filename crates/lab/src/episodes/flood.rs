@@ -21,20 +21,24 @@ pub struct Neighbours {
 }
 
 impl Neighbours {
-    /// Measures them.
-    pub fn measure(trace: &Trace, history: &[Record], flood: &Flood) -> Self {
+    /// Measures them, if there were any floods. Those are all of one shard and one time.
+    pub fn measure(trace: &Trace, history: &[Record], floods: &[Flood]) -> Option<Self> {
+        let flood = floods.first()?;
         let shard_of = |cooperative| trace.size().shard_of(cooperative);
-        let is_neighbour = |c| c != flood.cooperative && shard_of(c) == shard_of(flood.cooperative);
+        let is_neighbour = |c| {
+            floods.iter().all(|it| it.cooperative != c)
+                && shard_of(c) == shard_of(flood.cooperative)
+        };
         let theirs = transfers(trace, history, |_, t| t.submitter().is_some_and(is_neighbour));
         let reads = history.iter().filter(|record| {
             let action = &trace.operations()[record.op as usize].action;
             matches!(*action, Action::Read { by, .. } if is_neighbour(by))
         });
         let event_us = flood.from_us..flood.until_us;
-        Self {
+        Some(Self {
             transfers: Phases::of(trace, &theirs, &event_us),
             reads: Phases::of(trace, &Vec::from_iter(reads), &event_us),
-        }
+        })
     }
 }
 

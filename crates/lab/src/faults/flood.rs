@@ -1,6 +1,6 @@
 //! One cooperative's flood, and the record of it: `flood.json`.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, ops::Range};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -37,9 +37,9 @@ impl Flood {
         self.until_us.saturating_add(Self::LIFETIME_MS * 1_000 + PROMISE_US)
     }
 
-    /// The flood that can do most harm to a trace: by the quietest cooperative of the busiest shard,
-    /// for the middle half of the time.
-    pub fn against(trace: &Trace, duration_us: u64, per_s: u32) -> Result<Self> {
+    /// The floods that can do most harm to a trace: by the `count` quietest cooperatives of the busiest
+    /// shard, for the middle half of the time.
+    pub fn against(trace: &Trace, duration_us: u64, per_s: u32, count: usize) -> Result<Vec<Self>> {
         let size = trace.size();
         ensure!((1..=MAX_PER_S).contains(&per_s), "a flood is 1 to {MAX_PER_S} transfers a second");
         ensure!(size.accounts_per_cooperative >= 2, "a flooder needs two accounts");
@@ -50,13 +50,14 @@ impl Flood {
             loads.get_mut(cooperative as usize).into_iter().for_each(|load| *load += 1);
         }
         let shards = (0..size.shards).map(|shard| size.residents(shard));
-        let shared = shards.filter(|residents| residents.len() > 1);
+        let shared = shards.filter(|residents| residents.len() > count);
         let load = |cooperative: u32| loads[cooperative as usize];
         let busiest =
             shared.min_by_key(|residents| Reverse(residents.clone().map(load).sum::<usize>()));
-        let quietest = busiest.and_then(|residents| residents.min_by_key(|&one| load(one)));
-        let cooperative = quietest.context("a flood needs a shard with two cooperatives")?;
-        let during_us = middle_half(duration_us);
-        Ok(Self { cooperative, from_us: during_us.start, until_us: during_us.end, per_s })
+        let mut residents = Vec::from_iter(busiest.context("flooders need a neighbour")?);
+        residents.sort_by_key(|&one| load(one));
+        let Range { start: from_us, end: until_us } = middle_half(duration_us);
+        let flood = |cooperative| Self { cooperative, from_us, until_us, per_s };
+        Ok(residents.into_iter().take(count).map(flood).collect())
     }
 }

@@ -6,7 +6,7 @@
 //! The transfers that the [`Books`] show as decided join the run's evidence. The others must have
 //! moved no money, and the final balances show whether they did.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{iter::Sum, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -50,11 +50,29 @@ pub struct Toll {
     pub balances: usize,
 }
 
-/// A flood that is over.
+/// A flood that is over, or several.
+#[derive(Default)]
 pub struct Aftermath {
     pub toll: Toll,
     /// Each transfer that was decided, in order.
     pub decided: Vec<(Operation, Record)>,
+}
+
+impl Sum for Aftermath {
+    fn sum<I: Iterator<Item = Self>>(floods: I) -> Self {
+        let mut all = Self::default();
+        for Self { toll: Toll { sent, decided, committed, busy, balances }, decided: own } in floods
+        {
+            all.toll.sent += sent;
+            all.toll.decided += decided;
+            all.toll.committed += committed;
+            all.toll.busy += busy;
+            all.toll.balances += balances;
+            all.decided.extend(own);
+        }
+        all.decided.sort_by_key(|(operation, _)| operation.at_us);
+        all
+    }
 }
 
 pub struct Flooder {

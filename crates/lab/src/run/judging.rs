@@ -35,7 +35,7 @@ pub struct Observed {
     pub verdict: Verdict,
     pub usage: Usage,
     pub gauge: Gauge,
-    pub aftermath: Option<Aftermath>,
+    pub aftermaths: Vec<Aftermath>,
     pub gateways: Option<GatewayUsage>,
     pub drilled: Option<Played>,
     /// Empty for another build.
@@ -48,13 +48,13 @@ pub fn judge(plan: &Plan, trace: Trace, strikes: usize, observed: Observed) -> R
     let gateways = observed.gateways;
     let mut clients = gateways.map_or(histories.len(), |gateways| gateways.count);
     let history = Vec::from_iter(histories.into_iter().flatten());
-    let ((entries, feeds), flood) = (observed.feeds.unzip(), plan.flood);
+    let (entries, feeds) = observed.feeds.unzip();
     let mut evidence = Evidence {
         trace,
         opening,
         history,
         absences,
-        flood,
+        floods: plan.floods.clone(),
         clock_error_us: 0,
         balances,
         entries,
@@ -79,9 +79,10 @@ pub fn judge(plan: &Plan, trace: Trace, strikes: usize, observed: Observed) -> R
         || plan.surges.then(|| Surge::measure(trace, history, &middle_half(plan.duration_us))),
     );
     let mut flooding = None;
-    if let Some((flood, Aftermath { toll, decided })) = plan.flood.zip(observed.aftermath) {
-        let neighbours = Neighbours::measure(&evidence.trace, &evidence.history, &flood);
-        flooding = Some(Flooding { flood, toll, neighbours });
+    if let Some(neighbours) = Neighbours::measure(trace, history, &plan.floods) {
+        let Aftermath { toll, decided } = observed.aftermaths.into_iter().sum();
+        let (flood, flooders) = (plan.floods[0], plan.floods.len());
+        flooding = Some(Flooding { flood, flooders, toll, neighbours });
         evidence.add(decided)?;
     }
     verdict.merge(write_and_check(&evidence, &plan.out)?);

@@ -61,12 +61,12 @@ impl Load {
         heights: &Heights,
         mut followers: Option<&mut Followers>,
     ) -> Result<Self> {
-        let Plan { clients, flood, .. } = *plan;
         let keys = folder.credentials()?;
         let config = Config { deadline: DEADLINE, heights: heights.clone(), ..Config::default() };
         let mut load = Self::default();
-        let mut shares = share_out(trace, clients.map_or_else(|| clients_for(trace), NonZero::get));
-        if let Some(flood) = flood {
+        let mut shares =
+            share_out(trace, plan.clients.map_or_else(|| clients_for(trace), NonZero::get));
+        for flood in &plan.floods {
             set_apart(flood.cooperative, trace, &mut shares);
         }
         for (later, ops) in (0..shares.len()).rev().zip(shares) {

@@ -48,7 +48,7 @@ mod venue;
 use std::{num::NonZero, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, try_join_all};
 use tallyport_client::{Client, Heights};
 use tokio::{task::spawn_blocking, time::sleep_until};
 
@@ -113,8 +113,8 @@ pub struct Plan {
     pub duration_us: u64,
     /// Whether the workload surges for the middle half of that time.
     pub surges: bool,
-    /// What one cooperative sends besides.
-    pub flood: Option<Flood>,
+    /// What some cooperatives send besides.
+    pub floods: Vec<Flood>,
     /// What is done to the replicas meanwhile.
     pub faults: Option<Faults>,
     /// What the faults are drawn from.
@@ -205,7 +205,8 @@ impl Run {
             }
             None => Load::pooled(folder, trace, plan, &heights, followers.as_mut()).await?,
         };
-        let flooder = plan.flood.map(|flood| Flooder::new(folder, size, flood)).transpose()?;
+        let flooders = plan.floods.iter().map(|&flood| Flooder::new(folder, size, flood));
+        let flooders = flooders.collect::<Result<Vec<_>>>()?;
         let drilling =
             drilled.as_ref().map(|part| Drilling::prepare(part, plan, &subject, &auditor));
         let drilling = OptionFuture::from(drilling).await.transpose()?;
@@ -222,14 +223,14 @@ impl Run {
             let gateways = fleet.as_ref().zip(first_cpu_s).map(|(fleet, first)| fleet.usage(first));
             (played, usage, gateways, last_tips)
         };
-        let (played, absences, aftermath, drilled) = tokio::join!(
+        let (played, absences, aftermaths, drilled) = tokio::join!(
             Gauge::during(folder.path(), clock, plan.duration_us, play),
             injector.run(strikes, clock),
-            OptionFuture::from(flooder.map(|flooder| flooder.run(clock))),
+            try_join_all(flooders.into_iter().map(|flooder| flooder.run(clock))),
             OptionFuture::from(drilling.as_ref().map(|drilling| drilling.run(clock, &progress))),
         );
         let ((played, usage, mut gateways, last_tips), mut gauge) = played?;
-        let ((histories, findings), aftermath) = (played?, aftermath.transpose()?);
+        let ((histories, findings), aftermaths) = (played?, aftermaths?);
         drilled.transpose()?;
         let blocks_per_s = last_tips.iter().map(|(shard, height)| {
             (shard.0, height.saturating_sub(first_tips.get(shard)) as f64 / usage.load_window_s)
@@ -264,7 +265,7 @@ impl Run {
             verdict,
             usage,
             gauge,
-            aftermath,
+            aftermaths,
             gateways,
             drilled,
             blocks_per_s,

@@ -114,7 +114,7 @@ impl OtherRun {
             verdict,
             usage,
             gauge,
-            aftermath: None,
+            aftermaths: Vec::new(),
             gateways: Some(gateways),
             drilled: None,
             blocks_per_s: BTreeMap::new(),

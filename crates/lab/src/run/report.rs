@@ -78,10 +78,12 @@ pub struct Report {
 /// What came of a flood.
 #[derive(Clone, Debug, Serialize)]
 pub struct Flooding {
-    /// What was planned.
+    /// What was planned for the first flooder, and for any others alike.
     #[serde(flatten)]
     pub flood: Flood,
-    /// What the flooder did.
+    /// How many there were.
+    pub flooders: usize,
+    /// What they did together.
     #[serde(flatten)]
     pub toll: Toll,
     /// How the others on its shard were served.
@@ -169,8 +171,9 @@ impl fmt::Display for Flooding {
         let per_s = per_s(sent, until_us - from_us);
         writeln!(
             f,
-            "flood       cooperative {cooperative} sent each replica of its shard {per_s:.0} \
-             transfers/s, and as many retries and reads"
+            "flood       cooperative {cooperative} and {} more sent each replica of their shard \
+             {per_s:.0} transfers/s, and as many retries and reads",
+            self.flooders - 1
         )?;
         let answers = format_args!("{busy} answers were \"busy\" and {balances} were balances");
         writeln!(f, "            {decided} of {sent} decided, {committed} committed; {answers}")?;

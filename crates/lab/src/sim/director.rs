@@ -272,7 +272,7 @@ impl<'a> Director<'a> {
         });
         let verdict = check(&Evidence {
             only_feed: None,
-            flood: None,
+            floods: Vec::new(),
             trace: self.trace.into_inner(),
             opening: Opening::Generated(scenario.size),
             history: self.history.into_inner(),

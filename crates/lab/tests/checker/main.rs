@@ -408,7 +408,7 @@ fn only_a_flooder_may_be_kept_waiting_and_only_until_its_flood_has_drained() {
         let op = story.commit("0:0=1 > 3:0=1", &[(0, 5)]);
         story.line(op).done_us += 11 * SECOND_US;
         let (from_us, until_us) = (20 * SECOND_US, 30 * SECOND_US);
-        story.evidence.flood = Some(Flood { cooperative, from_us, until_us, per_s: 1 });
+        story.evidence.floods = vec![Flood { cooperative, from_us, until_us, per_s: 1 }];
         story.assert_finds(found);
     }
 }
@@ -422,7 +422,7 @@ fn a_flooders_read_may_be_older_than_the_floods_commits_and_no_others() {
         let op = story.commit("0:0=1 > 3:0=1", &[(0, 5)]);
         story.line(op).flood = is_floods;
         story.read("0:0", 0, 4, 100, 0);
-        story.evidence.flood = Some(Flood { cooperative, from_us: 0, until_us: 1, per_s: 1 });
+        story.evidence.floods = vec![Flood { cooperative, from_us: 0, until_us: 1, per_s: 1 }];
         story.assert_finds(found);
     }
 }

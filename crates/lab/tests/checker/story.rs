@@ -30,7 +30,7 @@ impl Story {
             opening: Opening::Generated(SIZE),
             history: Vec::new(),
             absences: Vec::new(),
-            flood: None,
+            floods: Vec::new(),
             clock_error_us: 0,
             balances: balances.collect(),
             entries: None,

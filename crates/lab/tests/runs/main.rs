@@ -273,7 +273,7 @@ fn the_money_that_a_flooder_moves_is_accounted_for() {
     let operations = evidence.trace.operations().iter();
     let transfers = operations.filter(|operation| matches!(operation.action, Action::Transfer(_)));
     assert_eq!(transfers.count(), count("/transfers") + count("/flood/decided"));
-    assert!(evidence.flood.is_some());
+    assert_eq!(evidence.floods.len(), 1);
 }
 
 #[test]

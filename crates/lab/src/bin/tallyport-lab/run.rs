@@ -51,6 +51,9 @@ pub struct RunArgs {
     #[arg(long, value_name = "R", num_args = 0..=1, default_missing_value = "20000")]
     #[arg(conflicts_with_all = ["faults", "idle"])]
     flood: Option<u32>,
+    /// How many cooperatives of that shard each do so
+    #[arg(long, value_name = "N", default_value = "1", requires = "flood")]
+    flooders: NonZero<usize>,
     /// Send nothing for `--seconds`, and see what the replicas spend
     #[arg(long, requires = "seconds", conflicts_with_all = ["trace", "workload", "rate", "surge"])]
     idle: bool,
@@ -118,8 +121,8 @@ impl RunArgs {
         let settings = self.settings;
         let venue =
             self.dir.map_or(Venue::Fresh { pace, retention, settings, keep }, Venue::Running);
-        let flood =
-            self.flood.map(|per_s| Flood::against(&trace, duration_us, per_s)).transpose()?;
+        let floods = |per_s| Flood::against(&trace, duration_us, per_s, self.flooders.get());
+        let floods = self.flood.map(floods).transpose()?.unwrap_or_default();
         let surges = self.surge > 1.0;
         let plan = Plan {
             out,
@@ -129,7 +132,7 @@ impl RunArgs {
             workload,
             duration_us,
             surges,
-            flood,
+            floods,
             faults,
             seed,
             clients,

@@ -74,7 +74,7 @@ pub async fn merge(subject: &Subject, merge: &Merge, progress: impl Fn(&str)) ->
         opening,
         history,
         absences,
-        flood: None,
+        floods: Vec::new(),
         clock_error_us,
         balances,
         entries: None,

@@ -19,11 +19,13 @@ use std::{ops::Range, time::Duration};
 
 use anyhow::{Result, ensure};
 use clap::Parser;
+use tracing_subscriber::EnvFilter;
 
 pub use self::report::{Report, Second};
 use self::scene::Scene;
-use super::time::Time;
+use super::{print_events, time::Time};
 use crate::{
+    faults::Flood,
     service::SECOND_US,
     size::Size,
     trace::{Action, Operation, Trace},
@@ -48,6 +50,12 @@ pub struct Scenario {
     /// How many legs a replica would execute in a second, if it did nothing else
     #[arg(long, value_name = "LEGS", default_value_t = 30_000.0)]
     pub speed: f64,
+    /// What it costs a replica to send or receive a short frame
+    #[arg(long, value_name = "LEGS", default_value_t = 1.0)]
+    pub frame_legs: f64,
+    /// How many cores all the replicas share [default: one each]
+    #[arg(long, value_name = "N")]
+    pub cores: Option<f64>,
     /// The round trip between any two processes
     #[arg(long, value_name = "MS", default_value_t = 20)]
     pub round_trip_ms: u16,
@@ -81,12 +89,19 @@ impl Scenario {
     /// Plays it on a new network of this size.
     pub fn play(self, size: Size) -> Result<Report> {
         ensure!(self.speed > 0.0 && self.gateways > 0, "speed and gateways must be above 0");
+        ensure!(self.cores.is_none_or(|cores| cores > 0.0), "cores must be above 0");
+        ensure!(self.frame_legs >= 0.0, "a frame cannot cost less than nothing");
         ensure!(self.from < self.until && self.until <= self.seconds, "the episode must fit");
         let trace = self.trace(size)?;
         let (history, busy_shares) = Time::run(self.seed, async |time| {
+            let _log = EnvFilter::try_from_default_env().map(|it| print_events(it, &time));
             anyhow::Ok(Scene::start(self, size, time)?.play(&trace).await)
         })?;
-        Ok(Report::new(&trace, &history, &busy_shares))
+        let (from_us, until_us, per_s) =
+            (self.from * SECOND_US, self.until * SECOND_US, self.flood_rate);
+        let flood = |cooperative| Flood { cooperative, from_us, until_us, per_s };
+        let floods = Vec::from_iter(self.flooders(&size).into_iter().map(flood));
+        Ok(Report::new(&trace, &history, &busy_shares, &floods))
     }
 
     fn episode(&self) -> Range<Duration> {

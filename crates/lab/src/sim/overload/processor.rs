@@ -3,6 +3,9 @@
 //! Work runs up a debt. The process's own clock and the frames that it sends are later by that debt, and
 //! it does not run again until the debt is paid.
 //!
+//! Processors share a [`Machine`]. While more of them work than it has cores, work takes longer in
+//! proportion, and one that wakes first waits for a core. So an idle replica seems far quicker than it will be.
+//!
 //! Costs are in the proportions of a real replica's, and are counted in legs executed.
 
 use std::{future::poll_fn, pin::pin, sync::Arc, task::ready, time::Duration};
@@ -13,46 +16,77 @@ use tallyport_net::Clock;
 
 use crate::sim::time::Time;
 
-/// What it costs to check a signature in a batch, and to send or receive a frame.
+/// What it costs to check a signature in a batch.
 const SIGNATURE_LEGS: f64 = 2.0;
-const FRAME_LEGS: f64 = 1.0;
 
-/// So many bytes of a frame cost as much as a leg.
-const BYTES_PER_LEG: f64 = 1_000.0;
+/// So many bytes of a frame cost as much as the frame itself.
+const BYTES_PER_FRAME: f64 = 1_000.0;
+
+/// How long a process keeps a core that others wait for.
+const TIME_SLICE: Duration = Duration::from_millis(3);
 
 #[derive(Clone)]
-pub struct Processor {
+pub struct Machine {
     time: Time,
     state: Arc<Mutex<State>>,
 }
 
 struct State {
+    cores: f64,
     legs_per_s: f64,
-    busy_until: Duration,
+    /// When its cores will have done all the work so far. Nobody waits longer than that.
+    idle_at: Duration,
+    /// By processor.
+    debts: Vec<Debt>,
+}
+
+#[derive(Default)]
+struct Debt {
+    paid_at: Duration,
     worked: Duration,
 }
 
-impl Processor {
-    pub fn new(time: Time, legs_per_s: f64) -> Self {
-        let state = State { legs_per_s, busy_until: Duration::ZERO, worked: Duration::ZERO };
+impl Machine {
+    /// Without a number of cores, it has one for each processor.
+    pub fn new(time: Time, cores: Option<f64>, legs_per_s: f64) -> Self {
+        let (cores, idle_at) = (cores.unwrap_or(f64::INFINITY), Duration::ZERO);
+        let state = State { cores, legs_per_s, idle_at, debts: Vec::new() };
         Self { time, state: Arc::new(Mutex::new(state)) }
+    }
+
+    /// Adds one on which sending or receiving a frame costs as much as this many legs.
+    pub fn add_processor(&self, frame_legs: f64) -> Processor {
+        let Self { time, state } = self.clone();
+        let index = state.lock().debts.len();
+        state.lock().debts.push(Debt::default());
+        Processor { time, state, index, frame_legs }
     }
 
     pub fn slow_down(&self, times: f64) {
         self.state.lock().legs_per_s /= times;
     }
+}
 
+#[derive(Clone)]
+pub struct Processor {
+    time: Time,
+    state: Arc<Mutex<State>>,
+    index: usize,
+    frame_legs: f64,
+}
+
+impl Processor {
     pub fn pause(&self, duration: Duration) {
-        self.state.lock().busy_until = self.elapsed() + duration;
+        self.state.lock().debts[self.index].paid_at = self.elapsed() + duration;
     }
 
-    /// All the time that it has spent on work.
+    /// All the time that it has spent on work, or waiting for a core.
     pub fn worked_for(&self) -> Duration {
-        self.state.lock().worked
+        self.state.lock().debts[self.index].worked
     }
 
     pub fn handle_frame(&self, bytes: usize) {
-        self.spend(FRAME_LEGS + bytes as f64 / BYTES_PER_LEG);
+        self.spend(self.frame_legs * (1.0 + bytes as f64 / BYTES_PER_FRAME));
     }
 
     /// Polls `process` only while there is no debt.
@@ -75,9 +109,18 @@ impl Processor {
     }
 
     fn spend(&self, legs: f64) {
-        let (start, state) = (self.elapsed(), &mut *self.state.lock());
-        let took = Duration::from_secs_f64(legs / state.legs_per_s);
-        (state.busy_until, state.worked) = (start + took, state.worked + took);
+        let (now, State { cores, legs_per_s, idle_at, debts }) =
+            (self.time.now(), &mut *self.state.lock());
+        let wakes = debts[self.index].paid_at <= now;
+        let running = debts.iter().filter(|debt| debt.paid_at > now).count() + usize::from(wakes);
+        let crowding = (running as f64 / *cores).max(1.0);
+        let wait = if wakes { TIME_SLICE.mul_f64(crowding - 1.0) } else { Duration::ZERO };
+        let work = Duration::from_secs_f64(legs / *legs_per_s);
+        *idle_at = now.max(*idle_at) + work.div_f64(*cores);
+        let Debt { paid_at, worked } = &mut debts[self.index];
+        let start = now.max(*paid_at);
+        let took = (wait + work.mul_f64(crowding)).min(idle_at.saturating_sub(start)).max(work);
+        (*paid_at, *worked) = (start + took, *worked + took);
     }
 }
 
@@ -87,7 +130,7 @@ impl Clock for Processor {
     }
 
     fn elapsed(&self) -> Duration {
-        self.state.lock().busy_until.max(self.time.now())
+        self.state.lock().debts[self.index].paid_at.max(self.time.now())
     }
 
     fn sleep_until(&self, elapsed: Duration) -> BoxFuture<'static, ()> {

@@ -5,6 +5,8 @@ use std::fmt;
 use serde::Serialize;
 
 use crate::{
+    episodes::Neighbours,
+    faults::Flood,
     history::{Outcome, Record},
     latency::{Latency, Milliseconds},
     service::SECOND_US,
@@ -20,6 +22,8 @@ pub struct Report {
     pub refused: usize,
     /// How many were sent, and never had an outcome.
     pub unknown: usize,
+    /// How the flooders' neighbours were served, if there was a flood.
+    pub neighbours: Option<Neighbours>,
     /// Each second of the load.
     pub seconds: Vec<Second>,
 }
@@ -38,7 +42,12 @@ pub struct Second {
 }
 
 impl Report {
-    pub(super) fn new(trace: &Trace, history: &[Record], busy_shares: &[f64]) -> Self {
+    pub(super) fn new(
+        trace: &Trace,
+        history: &[Record],
+        busy_shares: &[f64],
+        floods: &[Flood],
+    ) -> Self {
         let second = |(second, &busy_share): (u64, &f64)| {
             let due = history.iter().filter(|it| trace.due_us(it.op) / SECOND_US == second);
             let done = history.iter().filter(|it| it.done_us / SECOND_US == second);
@@ -53,6 +62,7 @@ impl Report {
             latency_ms: Latency::of(trace, history.iter()),
             refused: count(history.iter(), Outcome::Refused),
             unknown: count(history.iter(), Outcome::Unknown),
+            neighbours: Neighbours::measure(trace, history, floods),
             seconds: (0..).zip(busy_shares).map(second).collect(),
         }
     }
@@ -73,6 +83,7 @@ impl fmt::Display for Report {
             write!(f, "{number:2} {count:7} {committed:8} {refused:7} {failed:7} ")?;
             writeln!(f, "{:4.0}% {p50:>10} {p99:>10} {max:>10}", busy_share * 100.0)?;
         }
+        self.neighbours.iter().try_for_each(|neighbours| write!(f, "{neighbours}"))?;
         let Self { latency_ms: Latency { count, failed, p99, max, .. }, refused, unknown, .. } =
             *self;
         write!(f, "{count} transfers, {failed} failed: {refused} refused, {unknown} unknown; ")?;

@@ -15,11 +15,12 @@ use tallyport_protocol::{
 };
 use tallyport_replica::{Honest, Limits, Parts, format, serve};
 use tallyport_store::MemoryDisk;
+use tracing::{Instrument, error_span};
 
 use super::{
     Scenario,
     mesh::{Mesh, Party},
-    processor::Processor,
+    processor::{Machine, Processor},
 };
 use crate::{
     history::{Outcome, Record},
@@ -44,6 +45,7 @@ pub struct Scene {
     mesh: Mesh,
     network: Arc<Network>,
     keys: Arc<Keyring>,
+    machine: Machine,
     /// In the manifest's order.
     processors: Vec<Processor>,
     rng: ChaCha8Rng,
@@ -61,11 +63,12 @@ impl Scene {
         let timing = Timing::for_round_trip(shards, scenario.round_trip_ms);
         let mesh = Mesh::new(time.clone(), Duration::from_millis(timing.crossing_ms()));
         let network = Arc::new(Network::new(Manifest { timing, ..manifest })?);
+        let machine = Machine::new(time.clone(), scenario.cores, scenario.speed);
         let mut processors = Vec::new();
         for (id, key) in network.shards().flat_map(ShardId::replicas).zip(&keys.replicas) {
             let (disk, limits) = (Arc::new(MemoryDisk::new()), Limits::default());
             format(disk.clone(), &limits).now_or_never().expect("a new disk does not wait")?;
-            let processor = Processor::new(time.clone(), scenario.speed);
+            let processor = machine.add_processor(scenario.frame_legs);
             let (links, events) = mesh.plug(Peer::Replica(id), Party::Replica(processor.clone()));
             let serving = serve(Parts {
                 network: network.clone(),
@@ -84,11 +87,21 @@ impl Scene {
                 clock: Arc::new(processor.clone()),
                 seed: rng.random(),
             });
-            let serving = processor.clone().run(serving);
+            let serving = processor.clone().run(serving).instrument(error_span!("replica", %id));
             time.spawn(serving.map(move |error| panic!("replica {id} stopped: {error}")));
             processors.push(processor);
         }
-        Ok(Self { scenario, size, time, mesh, network, keys: Arc::new(keys), processors, rng })
+        Ok(Self {
+            scenario,
+            size,
+            time,
+            mesh,
+            network,
+            keys: Arc::new(keys),
+            machine,
+            processors,
+            rng,
+        })
     }
 
     /// Returns each transfer's record, and the busiest replica's share of work in each second.
@@ -173,7 +186,7 @@ impl Scene {
         let episode = self.scenario.episode();
         self.until((episode.start + episode.end) / 2).await;
         if self.scenario.slump {
-            self.processors.iter().for_each(|processor| processor.slow_down(4.0));
+            self.machine.slow_down(4.0);
         }
     }
 
