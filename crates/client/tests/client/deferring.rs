@@ -646,3 +646,22 @@ async fn what_is_accepted_in_a_surge_across_many_shards_is_in_time_though_they_t
     }
     scene.finish_in_time(20).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_queue_that_has_become_slow_is_not_sent_again() {
+    let mut scene = Scene::waiting_for(&[0]).await;
+    let (queued, copies) = (scene.queue.len(), scene.copies);
+    scene.run(30, (0, &[]), 0).await;
+    scene.run(5, (0, &[]), 25).await;
+    let repeats = scene.copies - copies;
+    assert!(scene.queue.is_empty() && repeats < queued, "{repeats} repeats of {queued}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_that_were_all_lost_are_sent_again_once_one_that_followed_them_is_decided() {
+    let mut scene = Scene::waiting_for(&[0]).await;
+    let lost = std::mem::take(&mut scene.queue).len();
+    scene.arrived.clear();
+    scene.run(10, (0, &[]), usize::MAX).await;
+    assert_eq!(scene.ended.len(), lost);
+}

@@ -3,13 +3,14 @@
 //! Once a request is [sent](sending), its decision comes from the followed replicas of each shard involved,
 //! or is [relayed] by home.
 //! When that is overdue, one more replica is asked, then another, at growing intervals, until the
-//! deadline. A request is not overdue while others like it take as long: it is in a queue, and asking
-//! again would lengthen that. An [outage](Routes::progressed) is no queue. So when
-//! one ends, whatever it held up is asked for again without waiting for its interval.
+//! deadline. A request is left alone while others like it take as long, or while nothing suggests that it
+//! is [lost](losses): it is in a queue, and asking again would lengthen that. An [outage](Routes::progressed)
+//! is no queue. So when one ends, whatever it held up is asked for again without waiting for its interval.
 //!
 //! Each call has a wait of its own, so repeats need no special care.
 
 mod lookout;
+mod losses;
 mod relayed;
 mod reserving;
 mod sending;
@@ -25,12 +26,14 @@ use std::{
 
 use rand::CryptoRng;
 use tallyport_protocol::{
-    CooperativeId, Decision, FAULTS, Network, QUORUM, ReplicaId, RequestKey, ShardId, SignedRequest,
+    CooperativeId, Decision, FAULTS, Network, Outcome, QUORUM, ReplicaId, RequestKey, ShardId,
+    SignedRequest,
 };
 use tokio::sync::oneshot;
 
 pub use self::wait::Submission;
 use self::{
+    losses::Losses,
     reserving::Reservation,
     wait::{Body, Call, Part, Wait},
 };
@@ -66,6 +69,7 @@ pub struct Waits {
     schedule: BTreeSet<(Moment, WaitId)>,
     queue: relayed::Queue,
     lookout: lookout::Lookout,
+    losses: Losses,
     shuttle: shuttle::Shuttle,
     calls: u64,
     lookups: usize,
@@ -90,6 +94,7 @@ impl Waits {
             schedule: BTreeSet::new(),
             queue: Vec::new(),
             lookout: Default::default(),
+            losses: Losses::new(network),
             shuttle: Default::default(),
             calls: 0,
             lookups: 0,
@@ -165,6 +170,10 @@ impl Waits {
                 && let Some(part) = wait.missing(shard)
             {
                 part.evidence = Some(evidence.clone());
+                part.place.inspect(|&place| self.losses.answered(shard, place));
+                if shard == wait.path.home && decision.outcome == Outcome::Committed {
+                    wait.take_places(&mut self.losses);
+                }
                 deferred.extend(wait.unsent.is_some().then_some(id));
                 news = news.or((!wait.repeat).then(|| now - wait.began));
                 if shard == wait.path.home && !wait.repeat {
@@ -319,17 +328,20 @@ impl Waits {
             let may_queue = !wait.repeat && routes.resumed(wait.path.home) <= wait.began;
             let usual = if may_queue { self.allowances.delay(&wait.path) } else { Duration::ZERO };
             let overdue = wait.began + (usual * 2).min(LONGEST_QUEUE);
-            if overdue <= now && wait.dials_from.is_some() {
+            let is_chased = overdue <= now && (!may_queue || wait.may_be_lost(now, &self.losses));
+            if is_chased && wait.dials_from.is_some() {
                 self.chase_abroad(now, id, routes);
-            } else if overdue <= now {
+            } else if is_chased {
                 wait.chase(now, routes);
             }
             let wait = self.waits.get_mut(&id).expect("chasing ends no wait");
             let next = if now < overdue {
                 overdue.min(now + LONGEST_INTERVAL)
+            } else if !is_chased {
+                now + INTERVAL_STEP
             } else {
-                wait.retries += 1;
-                now + (INTERVAL_STEP * wait.retries).min(LONGEST_INTERVAL)
+                (wait.retries, wait.asked) = (wait.retries + 1, now);
+                now + (INTERVAL_STEP * wait.retries).max(usual).min(LONGEST_INTERVAL)
             };
             wait.due = on_tick(next).min(wait.deadline);
             self.schedule.pop_first();
@@ -396,6 +408,7 @@ impl Waits {
             dials_from,
             is_old,
             began,
+            asked: began,
             due,
             deadline,
         };

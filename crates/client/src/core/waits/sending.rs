@@ -176,6 +176,7 @@ impl Waits {
         self.window(wait.key.submitter).note_sent(wait.key.id);
         wait.path.shards.iter().for_each(|&shard| routes.follow(now, shard));
         wait.begin(now, self.block_time, [None; 2]);
+        wait.take_places(&mut self.losses);
         self.file(id, wait);
         self.watch(now, id, routes);
         self.dispatch(now, id, routes);

@@ -9,7 +9,11 @@ use tallyport_protocol::{
 };
 use tokio::sync::oneshot::Sender;
 
-use super::on_tick;
+use super::{
+    LONGEST_QUEUE,
+    losses::{Losses, Place},
+    on_tick,
+};
 use crate::{
     Decided, Error, Found, Patience,
     answers::Evidence,
@@ -86,6 +90,8 @@ pub struct Wait {
     pub is_old: bool,
     /// When the request was sent or, until then, submitted.
     pub began: Moment,
+    /// When its decision was last asked for.
+    pub asked: Moment,
     pub due: Moment,
     pub deadline: Moment,
 }
@@ -98,6 +104,8 @@ pub struct Unsent {
 pub struct Part {
     pub shard: ShardId,
     pub evidence: Option<Evidence>,
+    /// From when it is that shard's turn. A repeat has none, since it may have had its turn.
+    pub place: Option<Place>,
     pub asked: ReplicaSet,
     pub said_too_old: ReplicaSet,
     /// Who has said so since the last chase, when that could not be believed.
@@ -111,6 +119,7 @@ impl Part {
         Self {
             shard,
             evidence: None,
+            place: None,
             asked: nobody,
             said_too_old: nobody,
             doubted: nobody,
@@ -124,11 +133,28 @@ impl Wait {
     pub fn begin(&mut self, now: Moment, block_time: Duration, asked: [Option<ReplicaId>; 2]) {
         // One block on one shard and four across shards, after waiting for the first to start.
         let blocks = if self.path.shards.len() == 1 { 2 } else { 5 };
-        self.began = now;
+        (self.began, self.asked) = (now, now);
         self.due = on_tick(now + block_time * blocks + SLACK).min(self.deadline);
         if let Some(home) = self.missing(self.path.home) {
             asked.into_iter().flatten().for_each(|replica| _ = home.asked.insert(replica));
         }
+    }
+
+    /// Takes a place at each shard whose turn it now is: at home, and once that has committed, at the others.
+    pub(super) fn take_places(&mut self, losses: &mut Losses) {
+        let (home, is_at_home) = (self.path.home, self.lacks(self.path.home));
+        for part in self.parts.iter_mut().filter(|part| part.evidence.is_none() && !self.repeat) {
+            part.place = ((part.shard == home) == is_at_home).then(|| losses.expect(part.shard));
+        }
+    }
+
+    /// Whether asking again could bring a decision that is late.
+    pub(super) fn may_be_lost(&self, now: Moment, losses: &Losses) -> bool {
+        let mut lacking = self.parts.iter().filter(|part| part.evidence.is_none());
+        let is_suspect = |part: &Part| {
+            part.place.is_some_and(|place| losses.suspects(part.shard, place, now - self.asked))
+        };
+        lacking.any(is_suspect)
     }
 
     /// The part for `shard`, if that is involved and has not certified anything yet.
@@ -228,12 +254,13 @@ impl Wait {
     /// home's, since until home commits they have nothing to say.
     pub fn chase(&mut self, now: Moment, routes: &mut Routes) {
         let lacks_body = self.lacks_body();
+        let is_prompt = self.retries == 0 && now <= self.began + LONGEST_QUEUE;
         let home_is_missing = self.lacks(self.path.home) || lacks_body;
         for part in self.parts.iter_mut().filter(|part| part.evidence.is_none() || lacks_body) {
             routes.follow(now, part.shard);
             part.doubted = ReplicaSet::default();
             let is_turn = (part.shard == self.path.home) == home_is_missing;
-            if !is_turn || (self.retries > 0 && !routes.may_retry(now, part.shard)) {
+            if !is_turn || (!is_prompt && !routes.may_retry(now, part.shard)) {
                 continue;
             }
             // One at a time, two liars would cost two of the long intervals.
