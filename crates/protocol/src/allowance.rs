@@ -5,15 +5,16 @@
 //! | Part | Is | So that |
 //! |---|---|---|
 //! | [`Earned`] | What the shard has decided for the holder in about the last [`HORIZON`] | All that is outstanding takes about that long, whatever the shard's speed |
-//! | Spare | As much again, plus an equal share of the shard's burst, both times the [spare](Grant::spare_percent) part of its blocks | A load can grow, or start from nothing, while there is room |
+//! | Spare | Three times as much, plus an equal share of the shard's burst, both times the [spare](Grant::spare_percent) part of its blocks | A load can grow, or start from nothing, while there is room |
 //! | Reserve | An eighth of that share | A quiet cooperative is not shut out by busy ones |
 //!
-//! The *burst* is what the slowest shard that the manifest allows for does in a horizon. Each client earns
+//! The *burst* is what the slowest shard that the manifest allows for does in a second. Each client earns
 //! only by the decisions on its own requests, so two gateways of one cooperative divide what it earns.
 //!
 //! A transfer also needs an allowance for each other shard that it visits. That is earned there, and its
 //! share is among all of the network's cooperatives, since all may choose one merchant at once. It is less
-//! than the share at home, so no one shard can take all of that. For a shard that is
+//! than the share at home, so no one shard can take all of that. Home's spare room says little about that
+//! shard's, so only twice what was earned is spare. For a shard that is
 //! [behind](Grant::behind), nothing is spare.
 //!
 //! `docs/protocol.md` derives the promised 10 s from this.
@@ -27,11 +28,23 @@ use crate::{Network, REPLICAS, ShardId};
 /// Within this long, shards that have quorums certify the outcome of every request that is sent.
 pub const PROMISE: Duration = Duration::from_secs(10);
 
+/// What is left of the promise for the blocks that a transfer needs even with no queue.
+pub const BLOCKS: Duration = Duration::from_millis(1_500);
+
 /// How long a request may wait in its client for an allowance.
 pub const PATIENCE: Duration = Duration::from_secs(2);
 
-/// How long a shard takes over all that it has allowed, when it has more work than it can do.
-pub const HORIZON: Duration = Duration::from_secs(1);
+/// How long a shard takes over all that has been earned there, when it has more work than it can do.
+pub const HORIZON: Duration = Duration::from_millis(500);
+
+/// With all of its blocks to spare, a shard allows this many times more than has been earned.
+const GROWTH: u32 = 3;
+
+/// The same for another shard, which may be full before it is known to be behind.
+pub(crate) const GROWTH_ABROAD: u32 = 2;
+
+/// How long the slowest shard takes over a burst.
+const BURST: Duration = Duration::from_secs(1);
 
 /// The promise holds though a shard suddenly decides this many times less. A block has a fixed cost, so
 /// that is what a quarter of the CPU comes to.
@@ -40,19 +53,18 @@ const SLOWDOWN: u128 = 5;
 /// A reserve is one part in so many of a share of the burst.
 const RESERVE_PARTS: u32 = 8;
 
-/// All cooperatives together may send another shard this many bursts unearned. A request is charged its
-/// whole weight, of which at most half is usually on that shard.
+/// All cooperatives together may send another shard this many bursts unearned.
 const BURSTS_ABROAD: u32 = 2;
 
-/// All of a shard's allowances come to at most this many horizons of its work, in percent. With a spare
-/// part `s` they are `(1 + s)(1 - s) + s + (1 - s) / 8`, which is greatest near a half.
-const MOST_ALLOWED_PERCENT: u128 = 132;
+/// All that is allowed for what was earned comes to at most this much of a shard's work. With a spare
+/// part `s` it is `(1 + GROWTH × s)(1 - s)` horizons, and this is the top of that parabola.
+const EARNED_MS: u128 = HORIZON.as_millis() * (GROWTH as u128 + 1).pow(2) / (4 * GROWTH as u128);
 
-/// What is left of the promise for the blocks that a transfer needs even with no queue.
-const BLOCKS_MS: u128 = 1_400;
+/// All that is allowed unearned takes the slowest shard this long.
+const UNEARNED_MS: u128 = BURST.as_millis() * (1 + BURSTS_ABROAD as u128);
 
 const _: () = assert!(
-    PATIENCE.as_millis() + SLOWDOWN * HORIZON.as_millis() * MOST_ALLOWED_PERCENT / 100 + BLOCKS_MS
+    PATIENCE.as_millis() + SLOWDOWN * EARNED_MS + UNEARNED_MS + BLOCKS.as_millis()
         <= PROMISE.as_millis()
 );
 
@@ -100,12 +112,12 @@ impl Grant {
         let common = share_of_burst(network, network.manifest().cooperatives.len());
         let least = common.min(reserve.div_ceil(2));
         let unearned = if shard == home {
-            spare(earned).saturating_add(reserve + spare(share - reserve))
+            spare(earned.saturating_mul(GROWTH)).saturating_add(reserve + spare(share - reserve))
         } else if self.is_behind(shard) {
             least
         } else {
             let share = share.saturating_sub(2 * reserve).min(common.saturating_mul(BURSTS_ABROAD));
-            spare(earned).saturating_add(least.max(spare(share)))
+            spare(earned.saturating_mul(GROWTH_ABROAD)).saturating_add(least.max(spare(share)))
         };
         earned.saturating_add(unearned)
     }
@@ -135,7 +147,7 @@ impl Earned {
     }
 
     fn faded(&self, now: Duration) -> f64 {
-        self.weight * (-now.saturating_sub(self.as_of).div_duration_f64(HORIZON)).exp()
+        self.weight * (1.0 - now.saturating_sub(self.as_of).div_duration_f64(HORIZON)).max(0.0)
     }
 }
 
@@ -145,6 +157,6 @@ fn bit(shard: ShardId) -> u64 {
 
 /// At least 1, so that a request can be sent whenever none is outstanding.
 fn share_of_burst(network: &Network, holders: usize) -> u32 {
-    let burst = f64::from(network.timing().least_legs_per_s) * HORIZON.as_secs_f64();
+    let burst = f64::from(network.timing().least_legs_per_s) * BURST.as_secs_f64();
     (burst as u32 / holders.max(1) as u32).max(1)
 }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Amount, Header, MAX_LEGS, Opening, PAGE_ACCOUNTS, PublicKey, REPLICAS, ReplicaId, SecretKey,
     ShardId, VERSION,
+    allowance::{BLOCKS, GROWTH_ABROAD, HORIZON, PATIENCE, PROMISE},
 };
 
 /// A manifest as written. A [`Network`](crate::Network) is one that has been checked.
@@ -92,6 +93,18 @@ pub struct Rules {
     pub standing_vote_ms: u32,
 }
 
+const VOTE_DEADLINE_MS: u32 = 5_000;
+const _: () = assert!(
+    PATIENCE.as_millis() + VOTE_DEADLINE_MS as u128 + BLOCKS.as_millis() <= PROMISE.as_millis(),
+    "an abort must be in time too"
+);
+
+const STANDING_VOTE_MS: u32 = 1_500;
+const _: () = assert!(
+    (1 + GROWTH_ABROAD as u128) * HORIZON.as_millis() <= STANDING_VOTE_MS as u128,
+    "a vote must outlast the queue that is allowed at its giver"
+);
+
 impl Rules {
     /// Rules that suit a network of this size.
     pub fn new(shards: u16, accounts_per_cooperative: u32) -> Self {
@@ -102,12 +115,12 @@ impl Rules {
             remembered_ids: 16_384,
             id_limit: 1 << 23,
             outage_grace_ms: 60_000,
-            vote_deadline_ms: 5_000,
+            vote_deadline_ms: VOTE_DEADLINE_MS,
             silence_limit_ms: 3_000,
             id_lead_ms: 10_000,
             segment_bytes: 1 << 20,
             retention_days: 3_653,
-            standing_vote_ms: 1_500,
+            standing_vote_ms: STANDING_VOTE_MS,
         }
     }
 
@@ -154,7 +167,7 @@ pub struct Timing {
 }
 
 fn usual_least_legs_per_s() -> u32 {
-    8_000
+    4_000
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {

@@ -50,6 +50,7 @@ use parking_lot::Mutex;
 use tallyport_client::{self as client, Client, Clock, IdempotencyKey, WrongClock};
 use tallyport_protocol::{
     AccountId, Action, CooperativeId, Network, Request, RequestId, RequestKey, ShardId, Signature,
+    allowance::PROMISE,
 };
 
 pub use self::record::{Consents, Record, Stage};
@@ -82,6 +83,9 @@ pub const USUAL_WAIT: Duration = Duration::from_secs(15);
 /// How long a caller waits to hear about an old key or id. The answer may be only in an archive that
 /// is away, so the caller is then told to try again, within the 10 s that the network promises.
 const HISTORY_PATIENCE: Duration = Duration::from_secs(8);
+const _: () = assert!(
+    HISTORY_PATIENCE.as_secs() < PROMISE.as_secs() && PROMISE.as_secs() < USUAL_WAIT.as_secs()
+);
 
 /// How long a read waits for the shard's first pulse.
 const PULSE_PATIENCE: Duration = Duration::from_secs(10);

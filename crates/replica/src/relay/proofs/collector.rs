@@ -21,6 +21,7 @@ use tallyport_net::ClientId;
 use tallyport_protocol::{
     CooperativeId, Decision, DecisionProof, Network, ProofError, ReplicaId, Request, RequestKey,
     ShardId,
+    allowance::PROMISE,
     wire::{MAX_ITEMS, WARY_FOR},
 };
 
@@ -34,7 +35,7 @@ use crate::{
 const MAX_COMMITS: usize = 65_536;
 
 /// For how long they are awaited.
-const LIFETIME: Duration = Duration::from_secs(10);
+const LIFETIME: Duration = PROMISE;
 
 /// How often those that have been awaited for so long are dropped.
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
