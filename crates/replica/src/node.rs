@@ -237,6 +237,7 @@ impl Node {
                 self.on_call(call);
             }
             let wake = self.advance().min(self.accounts.due().unwrap_or(Duration::MAX));
+            self.pace.expect_to_run(wake);
             if let Some(turn) = self.consensus.turn.take().or_else(|| self.turn_ahead()) {
                 self.gather(&mut events).await;
                 self.take_turn(turn).await;
@@ -432,6 +433,7 @@ impl Node {
     /// Does whatever has become possible, and returns when to look again.
     fn advance(&mut self) -> Duration {
         let now = self.clock.elapsed();
+        self.pace.ran(now);
         if self.next_tick <= now {
             self.next_tick = now + TICK;
             self.tick(now);

@@ -105,7 +105,7 @@ impl Node {
 
     /// Learns what it can from a vote that a peer has sent as its own, and that is not checked.
     fn note_vote(&mut self, peer: u8, signed @ SignedVote { vote, .. }: SignedVote) {
-        self.timeouts.heard(peer, &vote, self.consensus.view);
+        self.timeouts.heard(peer, &vote, self.consensus.view, self.clock.elapsed());
         self.time_leader(peer, &vote);
         self.help_straggler(peer, &vote);
         self.watch_vote(peer, signed);

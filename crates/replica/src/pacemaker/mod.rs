@@ -4,12 +4,14 @@
 //! |---|---|
 //! | `pace` | The block interval, and how long each wait is |
 //! | `pressure` | What a shortage of CPU adds to the interval |
+//! | `lag` | How late this replica's own loop runs |
 //! | `timeouts` | Which wait applies to the present view |
 //! | `leader_bench` | Leaders that keep wasting their views |
 //! | `clocks` | The date, when a clock may be wrong |
 //! | `typical` | Measurements that f liars cannot move |
 
 mod clocks;
+mod lag;
 mod leader_bench;
 mod pace;
 mod pressure;

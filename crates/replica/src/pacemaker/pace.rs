@@ -9,6 +9,7 @@
 //! | Blocks are slow to become final | The network or the disks are slow | Longer waits, and smaller blocks |
 //! | This replica has timed too few blocks to know | They may be slow | Long waits |
 //! | Blocks are slow to execute | This replica gets little of a core | Smaller blocks, or they would be given up on |
+//! | This replica's own loop [lags](super::lag) | Leaders may be as slow as it is | Longer waits, at once |
 //! | Views pass with no final block | The waits are still too short | More of both, as far as the promised 10 s allow |
 //! | The proposals of f + 1 leaders in a row come late, which liars cannot fake | The shard is too slow for that promise | Waits that are longer still |
 //!
@@ -19,9 +20,10 @@
 
 use std::time::Duration;
 
-use tallyport_protocol::{FAULTS, Network, REPLICAS, ShardId, Timing, leaders};
+use tallyport_protocol::{FAULTS, Network, REPLICAS, ShardId, Timing, allowance::PROMISE, leaders};
 
 use super::{
+    lag::Lag,
     pressure::{MAX_PRESSURE, Pressure},
     typical::Typical,
 };
@@ -41,6 +43,9 @@ const EXECUTION_PARTS: u32 = 4;
 /// A lighter block that is not full counts as this heavy, since its time is mostly that of any block.
 const LIGHT: u32 = 2_000;
 
+/// How often a proposal waits for somebody's loop: for a certificate, a plan, the disk and the links.
+const WAKE_UPS: u32 = 4;
+
 /// A wait grows by at most this share of the view that has just failed. Liars can make views pass
 /// in no time, so a count of views is no evidence that waits are too short.
 const EARNED_SHARE: f32 = 1.0 / 4.0;
@@ -49,6 +54,7 @@ const EARNED_SHARE: f32 = 1.0 / 4.0;
 /// A lying leader wastes three whole waits, and two may lead in a row just as a quorum comes back.
 /// That must leave half of the promised 10 s for the transfer.
 const LONGEST_PATIENCE: Duration = Duration::from_millis(750);
+const _: () = assert!(3 * FAULTS as u128 * LONGEST_PATIENCE.as_millis() <= PROMISE.as_millis() / 2);
 
 /// While nothing becomes final, blocks only pile up, and whoever comes back must fetch them all.
 const PILED_INTERVAL: Duration = Duration::from_millis(1_500);
@@ -72,6 +78,7 @@ pub(crate) struct Pace {
     /// How long after it was due a leader's proposal came.
     lateness: Typical,
     pub pressure: Pressure,
+    lag: Lag,
     stretch: f32,
     /// Fading sums of the weight that has been executed, and of the time that it took by the clock.
     executed: (f32, Duration),
@@ -91,6 +98,7 @@ impl Pace {
             latency: Typical::default(),
             lateness: Typical::default(),
             pressure: Pressure::new(timing),
+            lag: Lag::default(),
             stretch: 1.0,
             executed: (0.0, Duration::ZERO),
         }
@@ -142,7 +150,12 @@ impl Pace {
 
     /// How late a proposal may be.
     pub fn patience(&self) -> Duration {
-        self.usual_patience().mul_f32(self.stretch.min(self.furthest_stretch()))
+        (self.usual_patience().mul_f32(self.stretch) + self.leeway()).min(self.longest_patience())
+    }
+
+    /// What a leader would lose on the way to its proposal, if it lagged as we do. The slack allows for some.
+    pub fn leeway(&self) -> Duration {
+        (self.lag.value() * WAKE_UPS).saturating_sub(self.slack)
     }
 
     fn furthest_stretch(&self) -> f32 {
@@ -167,7 +180,7 @@ impl Pace {
 
     /// How long a leader has to turn a vote into a certificate.
     pub fn collection_time(&self) -> Duration {
-        (self.slack / 2 + self.delay()).min(self.longest_patience())
+        (self.slack / 2 + self.delay() + self.leeway()).min(self.longest_patience())
     }
 
     /// How long a proposal has to be notarized, even if its leader fails to collect the votes.
@@ -193,6 +206,16 @@ impl Pace {
         // A pause of the process says nothing about the next block.
         let took = took.min(self.usual_patience() * 4);
         self.executed = (weights * 0.75 + weight as f32, times * 3 / 4 + took);
+    }
+
+    /// Notes that the replica's loop runs.
+    pub fn ran(&mut self, now: Duration) {
+        self.lag.ran(now, self.slack);
+    }
+
+    /// Notes when it must run again.
+    pub fn expect_to_run(&mut self, due: Duration) {
+        self.lag.expect(due);
     }
 
     pub fn vote_came_back(&mut self, leader: u8, round_trip: Duration) {

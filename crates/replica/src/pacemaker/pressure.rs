@@ -27,6 +27,10 @@ const DRAIN: f32 = 1.0 / 8.0;
 /// The most that the interval grows.
 pub(crate) const MAX_PRESSURE: Duration = Duration::from_millis(400);
 
+/// The highest wish, in intervals. It saves seven eighths of the blocks' fixed cost. More would save
+/// little, and a wish drains by the block, so it would outlast a surge by many seconds.
+const HIGHEST_WISH: u32 = 7;
+
 /// The highest that a wish jumps, in intervals. It has the evidence of only f + 1 blocks.
 const HIGHEST_JUMP: f32 = 2.0;
 
@@ -99,7 +103,7 @@ impl Pressure {
         let usual = USUAL_QUEUEING + self.best_round_trip / 4 + self.declared_round_trip;
         self.jump = self.called_for(usual).min(MAX_PRESSURE);
         let settled = self.settled(round_trip - self.best_round_trip, usual);
-        self.wish = settled.clamp(self.jump, MAX_PRESSURE);
+        self.wish = settled.clamp(self.jump, (self.interval * HIGHEST_WISH).min(MAX_PRESSURE));
     }
 
     /// What is needed at once. Settling takes seconds, in which a machine that is short of CPU would

@@ -13,7 +13,8 @@
 //! | Any other | For all of the [patience](super::Pace::patience) |
 //!
 //! Only broadcast votes show who is behind. With them, a replica that loses power costs a whole wait
-//! only if it does so between its last vote and its own proposal.
+//! only if it does so between its last vote and its own proposal. While this replica lags, a peer that
+//! has lately voted is neither silent nor behind.
 
 use std::time::Duration;
 
@@ -37,6 +38,8 @@ pub(crate) struct Timeouts {
     timed: u64,
     /// The latest view in which each peer was heard to vote, in that view or the one before.
     heard_in: [u64; REPLICAS],
+    /// When each peer's last vote came, whatever its view.
+    heard_at: [Duration; REPLICAS],
     /// Whether each peer's link has closed since.
     hung_up: [bool; REPLICAS],
     /// The latest view that each peer has given up on.
@@ -45,7 +48,8 @@ pub(crate) struct Timeouts {
 
 impl Timeouts {
     /// Notes a peer's vote, which came while we were in `view`.
-    pub fn heard(&mut self, peer: u8, vote: &Vote, view: u64) {
+    pub fn heard(&mut self, peer: u8, vote: &Vote, view: u64, now: Duration) {
+        self.heard_at[usize::from(peer)] = now;
         if vote.kind == VoteKind::Nullify {
             self.gave_up[usize::from(peer)] = vote.view;
         }
@@ -135,13 +139,20 @@ impl Node {
     /// By how many views the votes of a quorum are newer than this peer's, as far as we can tell. A
     /// replica that has itself been away has heard nobody, and so finds nobody behind.
     fn views_behind(&self, peer: u8) -> u64 {
-        if peer == self.me.index || self.network.timing().voting != Voting::Broadcast {
+        let is_shown = self.network.timing().voting == Voting::Broadcast;
+        if peer == self.me.index || !is_shown || self.may_lag(peer) {
             return 0;
         }
         let mut heard_in = self.timeouts.heard_in;
         heard_in[usize::from(self.me.index)] = self.consensus.view;
         let quorum = *heard_in.select_nth_unstable(REPLICAS - QUORUM).1;
         quorum.saturating_sub(self.timeouts.heard_in[usize::from(peer)])
+    }
+
+    /// Whether a peer has voted so lately that it may only be [lagging](super::lag) as we are. Views
+    /// that are skipped pass in no time, so by them alone each skip would make the next leader seem behind.
+    fn may_lag(&self, peer: u8) -> bool {
+        self.clock.elapsed() < self.timeouts.heard_at[usize::from(peer)] + self.pace.leeway()
     }
 
     fn is_benched(&self, leader: u8, view: u64) -> bool {
@@ -154,7 +165,8 @@ impl Node {
     pub(crate) fn is_gone(&self, peer: u8) -> bool {
         let Timeouts { heard_in, hung_up, .. } = &self.timeouts;
         let is_absent = self.chain.tip().absent & (1 << peer) != 0;
-        let is_silent = heard_in[usize::from(peer)] + SILENT_VIEWS < self.consensus.view;
+        let is_silent =
+            heard_in[usize::from(peer)] + SILENT_VIEWS < self.consensus.view && !self.may_lag(peer);
         let is_behind = self.views_behind(peer) >= SILENT_VIEWS;
         peer != self.me.index
             && (hung_up[usize::from(peer)] || (is_absent && is_silent) || is_behind)

@@ -1,0 +1,68 @@
+//! How late this replica gets round to what is due.
+//!
+//! A replica that waits for a core, or is deep in long jobs, cannot tell a failed leader from one that
+//! is as slow as itself. Its own lateness shows that before any view is lost, and no peer can claim it.
+//! SWIM's Lifeguard uses the same evidence, and calls it local health.
+
+use std::time::Duration;
+
+/// A lag fades to a half in this much time in which the replica is not held up.
+const HALF_LIFE: Duration = Duration::from_secs(1);
+
+/// The longest recent delay, fading.
+#[derive(Debug, Default)]
+pub(crate) struct Lag {
+    value: Duration,
+    /// When the loop last ran, and when it was to run again at the latest.
+    ran: Duration,
+    due: Option<Duration>,
+}
+
+impl Lag {
+    pub fn value(&self) -> Duration {
+        self.value
+    }
+
+    /// Notes when the loop must run again.
+    pub fn expect(&mut self, due: Duration) {
+        self.due = Some(due.max(self.ran));
+    }
+
+    /// Notes that the loop runs. A delay counts for at most twice the lag plus `step`, so that one
+    /// pause of the process leaves no long wait.
+    pub fn ran(&mut self, now: Duration, step: Duration) {
+        let delay = self.due.take().map_or(Duration::ZERO, |due| now.saturating_sub(due));
+        let calm = now.saturating_sub(self.ran + delay);
+        let faded = self.value.mul_f64((-calm.div_duration_f64(HALF_LIFE)).exp2());
+        (self.value, self.ran) = (delay.clamp(faded, faded * 2 + step), now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// The lag after a loop has slept for each first time, and woken late by each second.
+    fn lag_ms(turns_ms: &[(u32, u32)]) -> u128 {
+        let (mut lag, mut now) = (Lag::default(), Duration::ZERO);
+        for &(sleep_ms, late_ms) in turns_ms {
+            lag.expect(now + MS * sleep_ms);
+            now += MS * (sleep_ms + late_ms);
+            lag.ran(now, MS * 50);
+        }
+        lag.value().as_millis()
+    }
+
+    #[test]
+    fn it_is_the_longest_delay_and_halves_in_each_second_without_one() {
+        assert_eq!(lag_ms(&[(500, 0), (0, 40), (0, 10)]), 40);
+        assert_eq!(lag_ms(&[(0, 40), (2_000, 0)]), 10);
+    }
+
+    #[test]
+    fn one_long_pause_counts_for_little_and_several_for_more() {
+        assert_eq!([1, 2, 3].map(|pauses| lag_ms(&vec![(0, 9_000); pauses])), [50, 150, 350]);
+    }
+}
