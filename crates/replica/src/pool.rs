@@ -34,7 +34,7 @@ const SHARE: u32 = 16 * MAX_LEGS as u32;
 /// earned, and clients send again all that they had outstanding.
 const LEAST_LANE: u32 = SHARE / 4;
 
-/// The weight of 500 simple transfers.
+/// A lane with more than this has a queue, however large blocks are. It is 500 simple transfers.
 const BACKLOG: u32 = 1_000;
 
 /// How many of a lane's requests are checked together in the search for a bad one.
@@ -129,9 +129,12 @@ impl Pool {
         }
     }
 
-    /// Whether a cooperative's clients have left more here than a block usually takes of it.
-    pub fn has_backlog(&self, submitter: CooperativeId) -> bool {
-        self.lanes.get(&(submitter, None)).is_some_and(|lane| lane.weight > BACKLOG)
+    /// Whether a request is behind more of its cooperative's than `turn`, the weight that a block takes of them.
+    pub fn must_queue(&self, RequestKey { submitter, id }: RequestKey, turn: u32) -> bool {
+        self.lanes.get(&(submitter, None)).is_some_and(|lane| {
+            let is_oldest = lane.requests.first_key_value().is_none_or(|(first, _)| id <= *first);
+            lane.weight > turn.min(BACKLOG) && !is_oldest
+        })
     }
 
     /// Whether a client has left this request here.

@@ -35,9 +35,6 @@ const READ_PATIENCE: Duration = Duration::from_secs(1);
 /// Once a block has cost this many proofs for one cooperative, its further followers must ask.
 const ANNOUNCED_PROOFS: usize = 8_192;
 
-/// A client keeps its queue shorter than this, so an older request has been left behind.
-const OVERDUE_MS: u64 = 2_500;
-
 /// What a client's links are charged for a request that was not new, and for a request, a read or a
 /// kibibyte that had no room. Each of its cooperatives can waste 10,000 a second before its links are slowed.
 const WASTE: Duration = Duration::from_micros(100);
@@ -174,18 +171,16 @@ impl Node {
         let own = self.sessions.get(&client).map(|session| &session.rights.cooperatives);
         requests.retain(|signed| own.is_some_and(|it| it.contains(&signed.request.key.submitter)));
         let (proposers, now) = (self.better_proposers(), self.clock.elapsed());
-        let now_ms = self.clock.unix_ms();
+        let turn = self.turn_weight();
         let (mut passed_on, mut old, mut busy) = (Vec::new(), Vec::new(), Vec::new());
         let mut wasted = requests.len();
         for signed in requests {
             let key = signed.request.key;
-            // What must queue gains nothing by being with the next proposer too, unless it is older
-            // than that queue.
-            let is_urgent =
-                key.id.time_ms() + OVERDUE_MS < now_ms || !self.pool.has_backlog(key.submitter);
+            // What must queue gains nothing by being with the next proposer too.
+            let is_urgent = !self.pool.must_queue(key, turn);
             let copy = (proposers.is_some() && is_urgent).then(|| signed.clone());
             match self.admission(&signed) {
-                Some(Admission::Fresh) => match self.enqueue(signed, now) {
+                Some(Admission::Fresh) => match self.enqueue(signed, is_urgent, now) {
                     Arrival::New => {
                         wasted -= 1;
                         passed_on.extend(copy);
@@ -217,9 +212,8 @@ impl Node {
     }
 
     /// Puts a client's request in the pool. It is previewed if it is new and need not queue.
-    fn enqueue(&mut self, signed: SignedRequest, now: Duration) -> Arrival {
-        let key = signed.request.key;
-        if !self.pool.has(key) && !self.pool.has_backlog(key.submitter) {
+    fn enqueue(&mut self, signed: SignedRequest, is_urgent: bool, now: Duration) -> Arrival {
+        if is_urgent && !self.pool.has(signed.request.key) {
             self.preview(&signed);
         }
         self.pool.insert(None, signed, now)

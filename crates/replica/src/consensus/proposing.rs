@@ -48,21 +48,38 @@ impl Node {
     }
 
     /// The first two that a message from here can reach before they propose. A busy shard's leader
-    /// proposes on time, and the news of that is itself a crossing late.
+    /// proposes on time, and the news of that is itself a crossing late. The child of a full block is
+    /// [built ahead](Self::turn_ahead), as soon as its leader has executed what we have.
     pub(crate) fn reachable_proposers(&self) -> [u8; 2] {
         let view = self.open_view();
         let parent = self.chain.newest_before(view);
+        let is_built_ahead = self.planned_weight(view - 1).is_some_and(|it| self.is_full(it));
         let mut upcoming = self.upcoming_leaders().peekable();
         upcoming.next_if(|&leader| {
             let way_ms = self.network.way_ms(self.me, self.me.shard.replica(leader));
             let arrival = self.clock.elapsed() + Duration::from_millis(way_ms);
-            way_ms > 0 && parent.is_busy && self.due_after(&parent, view) <= arrival
+            (is_built_ahead && leader != self.me.index)
+                || (way_ms > 0 && parent.is_busy && self.due_after(&parent, view) <= arrival)
         });
         [(); 2].map(|()| upcoming.next().expect("the rotation has no end"))
     }
 
+    /// The first view whose block is not known to have been chosen.
     fn open_view(&self) -> u64 {
-        self.chain.next_open_view(self.consensus.view.max(self.chain.tip().view + 1))
+        let mut view =
+            self.chain.next_open_view(self.consensus.view.max(self.chain.tip().view + 1));
+        while self.planned_weight(view).is_some() {
+            view = self.chain.next_open_view(view + 1);
+        }
+        view
+    }
+
+    /// The weight of a view's block, from the moment at which it has been executed here.
+    fn planned_weight(&self, view: u64) -> Option<u32> {
+        let built = self.consensus.ahead.1.as_ref().filter(|it| it.block.header.view == view);
+        (self.chain.executed_proposal(view).map(|digest| self.chain.sighting(&digest).weight))
+            .or_else(|| self.rehearsals.valid(view).map(|plan| plan.weight))
+            .or_else(|| built.map(|it| it.block.inputs.weight()))
     }
 
     /// Without those that missed their last turn, or will be skipped in their next.
@@ -123,6 +140,14 @@ impl Node {
         room.clamp(LEAST_ROOM, self.network.rules().block_weight)
     }
 
+    /// The weight that each cooperative can count on in a block. While blocks have room, that is all of it.
+    pub(crate) fn turn_weight(&self) -> u32 {
+        // A shortage shows in this replica's own lag long before it does in a header.
+        let is_short = self.chain.tip().grant.spare_percent == 0 || !self.pace.leeway().is_zero();
+        let takers = if is_short { self.network.residents(self.me.shard).len() } else { 1 };
+        self.room() / takers.max(1) as u32
+    }
+
     /// Our turn, if it is next and the present view's block is full. Ours can then be built while
     /// the others vote on that one, which will nearly always be its parent.
     pub(crate) fn turn_ahead(&mut self) -> Option<Turn> {
@@ -153,7 +178,9 @@ impl Node {
         match (reply, built) {
             (None, built) => self.consensus.ahead = (view, built),
             (Some(reply), Some(Built { block, draft, unsent })) => {
-                tracing::debug!(view, beat_ms = block.header.beat_ms, pace = ?self.pace, "proposing");
+                let (weight, requests, room) =
+                    (block.inputs.weight(), block.inputs.requests.len(), self.room());
+                tracing::debug!(view, beat_ms = block.header.beat_ms, weight, requests, room, spare = block.header.grant.spare_percent, pace = ?self.pace, "proposing");
                 let header = PeerMessage::Proposal(Box::new(block.header.clone()));
                 match unsent.map(PeerMessage::Plan) {
                     Some(plan) => self.ballots.send_with_vote(view, vec![plan, header]),

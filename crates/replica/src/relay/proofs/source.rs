@@ -178,7 +178,9 @@ impl Source {
         if self.next_due().is_none_or(|due| now < due) {
             return Vec::new();
         }
-        self.spacing.1 = now + self.spacing.0;
+        // The longer proofs take, the busier the shard may be, and the more keys share a frame.
+        let waited = self.oldest.map_or(Duration::ZERO, |oldest| now.saturating_sub(oldest));
+        self.spacing.1 = now + (waited.min(LONGEST_PATIENCE) / 4).max(self.spacing.0);
         let is_trial = mem::take(&mut self.is_trial_due);
         let recruits = if self.widens_at().is_some_and(|due| due <= now) {
             self.widened = now;
