@@ -1,8 +1,8 @@
 # A fair PostgreSQL
 
-**Decision.** PostgreSQL gets batches, stripes for a hot account, and synchronous standbys. They are built and tested, but
-**not measured at full size**. At a fifth of the load, batches cut its CPU from 532 to 96 µs a transfer, or 123 µs with two standbys.
-Our replicas take [about 360](one-machine.md) at full load. So expect PostgreSQL to win on CPU by a wide margin.
+**Decision.** PostgreSQL gets batches, stripes for a hot account, and synchronous standbys. [At full size](#at-full-size), batches cut its CPU from 305 to 33 µs a transfer,
+or 54 µs with two standbys. Our replicas take [about 360](one-machine.md), so PostgreSQL wins on CPU by a wide margin. With batches of 1,000
+it did not keep up with 50,000 a second. With stripes it carries `hot-merchant` in full.
 
 ## One transfer at a time
 
@@ -57,3 +57,22 @@ CPU means much, and it is inflated too. None had a refusal, and every mode decli
 | | `--batch 1000 --connections 4` | 9,832 | 34 | 118 | 80 | 13 |
 | | The same with `--stripes` | 9,832 | 13 | 50 | 99 | 24 |
 | | `--batch 1000 --connections 2 --stripes --standbys 2` | 9,831 | 44 | 91 | 117 | 10 |
+
+## At full size
+
+These are single runs of 20 s at 50,000 a second, with 20 million accounts, on a 32-core AMD EPYC that ran nothing else. Every run's books balanced.
+*Never* means that the percentile lands on a refusal.
+
+    postgres/run WORKLOAD 50000 20 9205 FLAGS
+
+| Workload | Flags | Commit | Committed/s | p50 ms | p99 ms | Refused | Servers' µs | Client's µs |
+|---|---|---|--:|--:|--:|--:|--:|--:|
+| `clearing` | | `8efc0ce` | 46,061 | 579 | 1,725 | 0 | 305 | 49 |
+| | `--batch 1000 --connections 4` | `8efc0ce` | 42,718 | 1,500 | never | 5.8% | 33 | 3 |
+| | The same with `--standbys 2` | `8efc0ce` | 32,713 | 2,112 | never | 27.8% | 54 | 2 |
+| `hot-merchant` | `--stripes` | `8efc0ce` | 48,721 | 454 | 529 | 0 | 284 | 46 |
+| | `--batch 1000 --connections 4` | `8efc0ce` | 36,256 | 2,078 | never | 19.9% | 35 | 2 |
+| | The same with `--stripes` | `8efc0ce` | 41,633 | 1,767 | never | 8.0% | 30 | 2 |
+| | The same with `--stripes --standbys 2` | `8efc0ce` | 36,192 | 2,071 | never | 20.1% | 50 | 2 |
+
+Batches of 1,000 keep fewer than two cores busy. Probably any two of them share a row, and so run one after the other.

@@ -1,7 +1,8 @@
 # On one machine, in turn with `1a76bef`
 
 **Result, at `d58d38e`.** A healthy network's p99 is under a third of `1a76bef`'s, and its replicas spend 9% less CPU. The bars for CPU and for
-a bad day are missed. One run at 180,000 a second **broke the promise of ten seconds**. The highest rates were not measured.
+a bad day are missed. One run at 180,000 a second **broke the promise of ten seconds**.
+At `8efc0ce` the [highest rate](#the-highest-rates) is a third above `1a76bef`'s, and [both drills](#the-drills) pass.
 
 Each figure is the median of three runs.
 
@@ -81,11 +82,39 @@ Each offered its load for 12 s from a cold start, with no faults. They were mean
 |---|---|---|---|
 | 180,000/s, pooled | 9102 | `d58d38e` | **99 transfers were certified late**, and the longest wait was 12.5 s. It committed 58,515 a second at 4.3 blocks a second, refused 1.23 million, and aborted 59,295 as `shard_unavailable`. 23 cores were busy. |
 | 15,000/s, 400 gateways | 9103 | `1a76bef` | 3 transfers were certified late, and the longest wait was 12.5 s. It committed 9,283 a second with a median of 5.6 s, and 1.1% failed. A transfer cost replicas 1,229 µs and gateways 1,524. |
-| 30,000/s, 400 gateways | 9103 | `d58d38e` | **No result.** The command was stopped after 170 s, and we do not know which step it had reached. |
+| 30,000/s, 400 gateways | 9103 | `d58d38e` | **No result.** The command was stopped after 170 s. The lab was waiting for its gateways one after another, which `73ad3d0` fixed. |
 
-## Not measured
+## The highest rates
 
-- The highest rate with p99 under 1 s, pooled or through 400 gateways. `scripts/measure NAME --rate R --step S` searches for it.
-- The two [drills](../docs/measuring.md#losing-gateways) at full size, since [`da80705` and `a4fc11a`](the-price-of-remembering.md#a-lost-gateway-and-twin-gateways).
-- [PostgreSQL's new modes](a-fair-postgres.md#batches-stripes-and-standbys) at full size.
-- Any commit after `d58d38e`.
+Each run offered its load for 15 s from a cold start, with no faults, and none had a violation. The rates that keep p99 under 1 s are in bold.
+Both commits' gateways were loaded by the newer lab.
+
+    scripts/measure pooled --seed S --seconds 15 --rate 100000 --step 20000
+    scripts/measure gateways --seed S --seconds 15 --rate 10000 --step 5000 --gateways
+
+| Clients | Seed | Commit | Offered/s | Committed/s | p50 | p99 | Longest | Failed | Replica µs | Gateway µs | Replica cores | Busy | Stolen |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Pooled | 9202 | `1a76bef` | **60,000** | 59,061 | 196 | 999 | 2,853 | 0.002% | 354 | | 20.2 | 25.2 | 0.0 |
+| | | | 80,000 | 74,423 | 544 | never | 5,175 | 2.2% | 276 | | 19.8 | 25.5 | 0.1 |
+| | | | 100,000 | 83,317 | 881 | never | 7,039 | 9.5% | 240 | | 19.0 | 25.5 | 0.7 |
+| | | `8efc0ce` | **80,000** | 78,858 | 124 | 583 | 1,756 | 0 | 250 | | 19.3 | 25.6 | 0.1 |
+| | | | 100,000 | 81,165 | 1,086 | never | 8,636 | 9.6% | 256 | | 20.2 | 25.9 | 0.1 |
+| 400 gateways | 9201 | `1a76bef` | 2,500 | 2,476 | 360 | 1,536 | 2,210 | 0 | 4,980 | 3,880 | 12.1 | 21.6 | 0.6 |
+| | | | 5,000 | 4,726 | 682 | 2,342 | 3,470 | 0 | 2,628 | 2,661 | 11.9 | 24.6 | 0.2 |
+| | | | 7,500 | 6,492 | 3,686 | 6,709 | 9,594 | 0 | 1,867 | 2,041 | 11.6 | 24.8 | 0.2 |
+| | | `8efc0ce` | **10,000** | 9,911 | 79 | 248 | 610 | 0 | 1,462 | 895 | 14.4 | 23.9 | 0.0 |
+
+`8efc0ce` was not tried higher through gateways. At 100,000 a second it aborted 3,656 transfers as `shard_unavailable`, and `1a76bef` aborted 3.
+The [130,000 a second](measurements.md#earlier-at-c006061) of an earlier day does not hold here for either commit.
+
+## The drills
+
+Each [drill](../docs/measuring.md#losing-gateways) ran once at `8efc0ce`, at 50,000 a second with `--faults liars`. Neither had a violation.
+
+| Drill | Seed | What was done | What came back | p50 | p99 | Failed |
+|---|---|---|---|--:|--:|--:|
+| `lost-gateway`, 150 s | 9203 | The gateway was wiped, and away for 49 s while history turned over ten times | A first payment in 0.7 s, 118,285 entries in 9.3 s, and 28,174 outcomes with their receipts in 48 s | 158 | 836 | 0.013% |
+| `twin-gateways`, 60 s | 9204 | 29 kills, 20 of them with the disk | 131,247 entries in 21 s, and 114,152 outcomes with their receipts in 41 s | 159 | 816 | 0 |
+
+The first run's failures were 499 refusals and 476 aborts as `shard_unavailable`. Its longest wait was 51.6 s: a transfer that is under way when its only
+gateway dies has its ten seconds from the new one's start. The second run's was 2.6 s.
