@@ -109,3 +109,4 @@
 | Two liars could keep a shard from deciding anything for over 10 s. They showed each view's nullification to all but the next leader, who was a vote short because the last leader had never voted. | The same | A replica that has not voted to nullify sends everyone the certificate, and one that gives up on a notarized view is sent that certificate. With the same liars the slowest transfer takes 1 s, 20 ms apart. |
 | A replica that returned to a pile of notarized blocks asked for hundreds at once, and each answer had 64. Its peers spent over 10 s on a million copies. | `a_pile_of_notarized_blocks_does_not_hold_up_the_replica_that_missed_it`, after the last fix had changed its timing | It asks for four at a time, and is back in 1.5 s. Its peers keep their latest certificates for it, even once they have told everyone. |
 | A lying source could pad a proof with 2 MB of made-up headers, which the relay copied to each of its clients. | The review as an attacker | A relayed proof has at most 64. |
+| A liar could switch off the hand-over between leaders. It filled a block with forgeries, the leader handed on the rest unchecked, and the next closed that leader's lanes for a minute. | The review as an attacker | Second-hand copies have lanes of their own. Not handing them on at all was tried first: 3% fewer transfers committed under overload, and one waited 4.9 s where 4.7 s is the bound. |

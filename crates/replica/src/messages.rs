@@ -91,6 +91,8 @@ pub enum PeerMessage {
     Subscribe(Subscription),
     /// Some of those proofs.
     Proofs(Vec<Proofs>),
+    /// Requests that a full block has left out, and that its leader had from peers.
+    SecondHand(Vec<SignedRequest>),
 }
 
 /// Which of a shard's proofs a relay wants.

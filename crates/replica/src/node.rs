@@ -35,7 +35,7 @@ use crate::{
     inbox::Inbox,
     messages::{PeerMessage, Post},
     pacemaker::{Bench, Clocks, Pace, Timeouts},
-    pool::Pool,
+    pool::{Pool, Via},
     previews,
     recovery::{self, Recovered},
     rehearsal::Rehearsals,
@@ -381,7 +381,8 @@ impl Node {
             PeerMessage::Plan(plan) => self.on_plan(peer, plan, frame_bytes),
             PeerMessage::Proposal(header) => self.on_proposal(peer, *header),
             PeerMessage::Tags(view, tags) => self.courier.keep_tags(peer, view, tags),
-            PeerMessage::Requests(requests) => self.on_requests(peer, requests),
+            PeerMessage::Requests(requests) => self.on_requests(Via::Peer(peer), requests),
+            PeerMessage::SecondHand(requests) => self.on_requests(Via::SecondHand(peer), requests),
             PeerMessage::Rejoin(nonce) => {
                 self.nonces[usize::from(peer)] = Some(nonce);
                 self.post.to_peers([peer], &PeerMessage::Tip(self.chain.tip().view));

@@ -18,8 +18,8 @@ use itertools::{Itertools, kmerge_by};
 use rand::CryptoRng;
 use tallyport_ledger::{Admission, Branch};
 use tallyport_protocol::{
-    CooperativeId, MAX_LEGS, Network, REPLICAS, Request, RequestId, RequestKey, ShardId,
-    SignatureBatch, SignedRequest,
+    CooperativeId, MAX_LEGS, Network, Request, RequestId, RequestKey, ShardId, SignatureBatch,
+    SignedRequest,
     allowance::{Earned, Grant},
 };
 
@@ -50,8 +50,17 @@ const CLOSURE: Duration = Duration::from_secs(60);
 /// A correct client repeats a request to one replica no more often than this.
 const ECHO: Duration = Duration::from_secs(1);
 
-/// A cooperative, and the peer that passed its requests on, if any.
-type LaneId = (CooperativeId, Option<u8>);
+/// The way by which a request has come.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Via {
+    Client,
+    /// From the peer with this index, which had it from a client.
+    Peer(u8),
+    /// From a peer that had it from another. That one may have forged it, so these have lanes of their own.
+    SecondHand(u8),
+}
+
+type LaneId = (CooperativeId, Via);
 
 type Queued<'a> = (LaneId, &'a SignedRequest);
 
@@ -101,11 +110,11 @@ impl Pool {
     }
 
     /// Adds a well-formed request whose home is this shard, unless its lane is full or closed.
-    pub fn insert(&mut self, via: Option<u8>, signed: SignedRequest, now: Duration) -> Arrival {
+    pub fn insert(&mut self, via: Via, signed: SignedRequest, now: Duration) -> Arrival {
         let (RequestKey { submitter, id }, weight) = (signed.request.key, signed.request.weight());
         let bound = self.bound(submitter, now);
         let lane = self.lanes.entry((submitter, via)).or_default();
-        if via.is_some() && now < lane.suspect_until {
+        if via != Via::Client && now < lane.suspect_until {
             return Arrival::Refused;
         }
         match lane.requests.entry(id) {
@@ -131,7 +140,7 @@ impl Pool {
 
     /// Whether a request is behind more of its cooperative's than `turn`, the weight that a block takes of them.
     pub fn must_queue(&self, RequestKey { submitter, id }: RequestKey, turn: u32) -> bool {
-        self.lanes.get(&(submitter, None)).is_some_and(|lane| {
+        self.lanes.get(&(submitter, Via::Client)).is_some_and(|lane| {
             let is_oldest = lane.requests.first_key_value().is_none_or(|(first, _)| id <= *first);
             lane.weight > turn.min(BACKLOG) && !is_oldest
         })
@@ -139,14 +148,17 @@ impl Pool {
 
     /// Whether a client has left this request here.
     pub fn has(&self, RequestKey { submitter, id }: RequestKey) -> bool {
-        self.lanes.get(&(submitter, None)).is_some_and(|lane| lane.requests.contains_key(&id))
+        self.lanes
+            .get(&(submitter, Via::Client))
+            .is_some_and(|lane| lane.requests.contains_key(&id))
     }
 
     /// Drops every copy of a request that is in a final block, and counts what it has earned.
     pub fn remove(&mut self, request: &Request, now: Duration) {
         let RequestKey { submitter, id } = request.key;
         self.earned.entry(submitter).or_default().add(now, request.weight());
-        let lanes = self.lanes.range_mut((submitter, None)..=(submitter, Some(REPLICAS as u8)));
+        let lanes =
+            self.lanes.range_mut((submitter, Via::Client)..=(submitter, Via::SecondHand(u8::MAX)));
         lanes.for_each(|(_, lane)| lane.remove(&id));
     }
 
@@ -263,13 +275,15 @@ impl Pool {
         selection.retain(|(id, _)| !guilty.contains(id));
 
         let is_involved = |&(cooperative, via): &LaneId| {
-            guilty.iter().any(|other| other.0 == cooperative || (via.is_some() && other.1 == via))
+            guilty
+                .iter()
+                .any(|other| other.0 == cooperative || (via != Via::Client && other.1 == via))
         };
         for (id, lane) in self.lanes.iter_mut().filter(|(id, _)| is_involved(id)) {
             if guilty.contains(id) || !all_signed(lane.oldest_first().take(HANDFUL), network, rng) {
                 match id.1 {
-                    None => lane.suspect_until = now + PROBATION,
-                    Some(_) => *lane = Lane { suspect_until: now + CLOSURE, ..Lane::default() },
+                    Via::Client => lane.suspect_until = now + PROBATION,
+                    _ => *lane = Lane { suspect_until: now + CLOSURE, ..Lane::default() },
                 }
             }
         }
@@ -289,7 +303,7 @@ impl Lane {
 }
 
 /// Oldest first, and a client's own copy before a peer's.
-fn order(&((_, via), signed): &Queued<'_>) -> (RequestId, Option<u8>) {
+fn order(&((_, via), signed): &Queued<'_>) -> (RequestId, Via) {
     (signed.request.key.id, via)
 }
 

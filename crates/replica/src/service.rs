@@ -22,7 +22,7 @@ use crate::{
     chain::{Chain, Finalized},
     messages::PeerMessage,
     node::Node,
-    pool::Arrival,
+    pool::{Arrival, Via},
     statements::Readers,
 };
 
@@ -216,15 +216,15 @@ impl Node {
         if is_urgent && !self.pool.has(signed.request.key) {
             self.preview(&signed);
         }
-        self.pool.insert(None, signed, now)
+        self.pool.insert(Via::Client, signed, now)
     }
 
     /// Takes requests that a peer has passed on.
-    pub(crate) fn on_requests(&mut self, peer: u8, requests: Vec<SignedRequest>) {
+    pub(crate) fn on_requests(&mut self, via: Via, requests: Vec<SignedRequest>) {
         let now = self.clock.elapsed();
         for signed in requests.into_iter().take(MAX_ITEMS) {
             if self.admission(&signed) == Some(Admission::Fresh)
-                && let Arrival::Refused = self.pool.insert(Some(peer), signed, now)
+                && let Arrival::Refused = self.pool.insert(via, signed, now)
             {
                 self.setbacks.dropped("peers_queue_full", 1);
             }

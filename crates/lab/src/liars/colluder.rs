@@ -129,7 +129,7 @@ impl Liar {
                     if to.shard == self.me.shard { slice.delivery.source } else { to.shard };
                 if self.chokes(other) { Fate::Dropped } else { self.dawdle(heartbeat) }
             }
-            PeerMessage::Requests(requests) => {
+            PeerMessage::Requests(requests) | PeerMessage::SecondHand(requests) => {
                 self.leave_out(requests);
                 self.dawdle(heartbeat)
             }

@@ -282,7 +282,9 @@ impl Liar {
             }
             PeerMessage::Slice(slice) => self.send_slice(to, slice),
             PeerMessage::Previews(previews) => self.send_previews(to, previews),
-            PeerMessage::Requests(requests) => self.pass_on(to, requests),
+            PeerMessage::Requests(requests) | PeerMessage::SecondHand(requests) => {
+                self.pass_on(to, requests)
+            }
             PeerMessage::Proofs(mut blocks) => {
                 blocks.retain_mut(|block| self.mishandle(&mut block.finality, &mut block.proofs));
                 self.send(to, &PeerMessage::Proofs(blocks));
@@ -313,7 +315,9 @@ impl Liar {
                 true
             }
             PeerMessage::Slice(_) => !self.tells(Lie::SwallowSlices),
-            PeerMessage::Requests(requests) => self.hear_requests(&requests),
+            PeerMessage::Requests(requests) | PeerMessage::SecondHand(requests) => {
+                self.hear_requests(&requests)
+            }
             message => self.hear_pupil(from, message),
         }
     }

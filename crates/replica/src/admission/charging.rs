@@ -61,7 +61,7 @@ impl Account {
             None | Some(Engine | Plan | Proposal | Tags | Rejoin | Tip | Clock | Pressure) => {
                 Self::Voter(sender.index)
             }
-            Some(Requests | Previews) => Self::Forwarder(sender.index),
+            Some(Requests | SecondHand | Previews) => Self::Forwarder(sender.index),
             Some(_) => Self::Peer(sender.index),
         }
     }

@@ -2,9 +2,10 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use itertools::{Either, Itertools};
 use tallyport_ledger::{Branch, Draft};
 use tallyport_protocol::{
-    Block, Digest, Inputs, MAX_LEGS, REPLICAS, SignedRequest, leaders,
+    Block, Digest, Inputs, MAX_LEGS, REPLICAS, leaders,
     wire::{Hindrance, MAX_ITEMS},
 };
 
@@ -15,6 +16,7 @@ use crate::{
     chain::{Sighting, WORKING_DEPTH},
     messages::PeerMessage,
     node::{Node, yield_now},
+    pool::{Selection, Via},
 };
 
 /// Smaller blocks would be mostly overhead. A request or a batch that is heavier goes in by itself.
@@ -224,16 +226,20 @@ impl Node {
 
     /// Gives the next leader up to a block of the requests that ours had no room for. Each is with only
     /// two replicas, so it could otherwise wait a whole round while other leaders had nothing to propose.
-    fn hand_over(&mut self, view: u64, left_out: &[SignedRequest]) {
+    fn hand_over(&mut self, view: u64, left_out: Selection) {
         let now = self.clock.elapsed();
         self.setbacks.deferred("block_full", left_out.len());
-        for signed in left_out {
-            self.held_back.note(signed.request.key.submitter, Hindrance::BlocksFull, now);
+        for ((submitter, _), _) in &left_out {
+            self.held_back.note(*submitter, Hindrance::BlocksFull, now);
         }
         let next = leaders::upcoming(self.me.shard, view + 1, self.chain.tip().absent).next();
-        for requests in left_out.chunks(MAX_ITEMS) {
-            self.post.to_peers(next, &PeerMessage::Requests(requests.to_vec()));
-        }
+        let (own, copies): (Vec<_>, Vec<_>) =
+            left_out.into_iter().partition_map(|((_, via), it)| {
+                if via == Via::Client { Either::Left(it) } else { Either::Right(it) }
+            });
+        let own = own.chunks(MAX_ITEMS).map(|it| PeerMessage::Requests(it.to_vec()));
+        let copies = copies.chunks(MAX_ITEMS).map(|it| PeerMessage::SecondHand(it.to_vec()));
+        copies.chain(own).for_each(|message| self.post.to_peers(next, &message));
     }
 
     fn plan(&mut self, view: u64, parent: Digest, is_wary: bool) -> Option<Plan> {
@@ -280,11 +286,11 @@ impl Node {
                 let taken =
                     BTreeSet::from_iter(plan.inputs.requests.iter().map(|it| it.request.key));
                 next.retain(|(_, signed)| !taken.contains(&signed.request.key));
-                left_out = Vec::from_iter(next.into_iter().map(|(_, signed)| signed));
+                left_out = next;
             }
             previews.select(network, parent, now, &mut plan);
         })?;
-        self.hand_over(view, &left_out);
+        self.hand_over(view, left_out);
         self.pulse.planning(view);
         self.proposer.amend(&mut plan);
         Some(plan)

@@ -4,6 +4,7 @@ mod archiving;
 mod clocks;
 mod comebacks;
 mod distance;
+mod forgeries;
 mod leapfrog;
 mod restarts;
 mod shard;

@@ -161,7 +161,9 @@ impl Sightings {
                 }
             }
             (Peer::Replica(from), Peer::Replica(to)) => match decode(frame) {
-                Ok(PeerMessage::Requests(requests)) => self.note_requests(passage, &requests),
+                Ok(PeerMessage::Requests(requests) | PeerMessage::SecondHand(requests)) => {
+                    self.note_requests(passage, &requests)
+                }
                 Ok(PeerMessage::Previews(previews)) => previews.iter().for_each(|preview| {
                     let digest = preview.request.digest(&self.network);
                     self.note_parcel(passage, Parcel::Preview(digest), None, |_| {
