@@ -58,6 +58,7 @@ An entry says what was true when it was written. One that a later decision repla
 
 - [What a block costs, and what a pair of shards costs](cost-of-a-block.md)
 - [What a block costs a replica](execution-cost.md)
+- [Blocks keep their pace, and their fixed cost stays](the-fixed-cost.md)
 - [How long to wait for a leader, and how fast to cut blocks](waiting-for-leaders.md)
 - [A new leader for each block, or terms](leaders-in-terms.md)
 - [Distant shards propose in step, and every vote goes to everyone](blocks-in-step.md)

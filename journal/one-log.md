@@ -1,5 +1,7 @@
 # One log, in stamped sectors
 
+**Partly superseded.** The log now [writes zeros ahead](the-fixed-cost.md#zeros-ahead-of-the-log).
+
 ## The problem
 
 Every fsync of the log is on the path of a vote, and at full size 280 replicas share one disk at over
