@@ -5,7 +5,8 @@
 //!
 //! A lying leader can put the date a little ahead, and it then stands still until the clocks have
 //! caught up. So each leader says what it makes the time. A time is **witnessed** once f + 1 different
-//! leaders have said that it has come. Liars can neither bring that about nor hold it up.
+//! leaders have said that it has come. Liars cannot bring that about, and can hold it up only while
+//! they make most correct leaders lose their turns.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{FAULTS, REPLICAS, Rules};
