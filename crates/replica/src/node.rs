@@ -170,12 +170,12 @@ impl Node {
         let logged_view = chain.latest_final_view().max(journal.latest_view());
         history.follow(chain.ledger().catalog());
         let (calls, called) = mpsc::unbounded();
+        let setbacks = parts.links.setbacks();
         let mut node = Self {
             checkpoints: Checkpoints::new(checkpoint, &limits, &mut rng),
             rejoin: Some(Rejoin::new(logged_view, network.timing(), &mut rng)),
             shipper: Shipper::new(archive, me.index, clock.elapsed()),
             background: parts.background,
-            setbacks: parts.links.setbacks(),
             held_back: HeldBack::default(),
             post: Post::new(me, parts.links),
             proposer: parts.proposer,
@@ -196,7 +196,7 @@ impl Node {
             inbox: Inbox::default(),
             nonces: [None; REPLICAS],
             courier: Courier::new(&network, me),
-            collector: Collector::new(&network, me),
+            collector: Collector::new(&network, me, setbacks.clone()),
             subscribers: Subscribers::default(),
             sessions: Sessions::new(),
             pulse: Pulse::new(me.index),
@@ -222,6 +222,7 @@ impl Node {
             amnesia,
             chain,
             calls,
+            setbacks,
         };
         node.chores.push(writer.run().map(|error| Err(error.into())).boxed());
         node.in_background(node.history.clone().keep().map(|error| Err(error.into())).boxed());

@@ -273,10 +273,12 @@ impl Node {
             let delivered = plan.inputs.delivery_weight();
             let left = throttle.of(room.saturating_sub(delivered).max(room / 2));
             let mut selection = pool.select(parent, (time_ms, now), left, view);
+            let selected = selection.len();
             pool.screen(&mut selection, network, now, rng);
             if is_wary {
                 pool.blame(&mut selection, network, now, rng);
             }
+            self.setbacks.dropped("bad_signature", selected - selection.len());
             plan.inputs.requests = selection.into_iter().map(|(_, signed)| signed).collect();
             let weight = plan.inputs.weight();
             plan.inputs.fullness_percent =

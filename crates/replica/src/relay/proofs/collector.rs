@@ -17,7 +17,7 @@ use std::{
 };
 
 use rand::CryptoRng;
-use tallyport_net::ClientId;
+use tallyport_net::{ClientId, Setbacks};
 use tallyport_protocol::{
     CooperativeId, Decision, DecisionProof, Network, ProofError, ReplicaId, Request, RequestKey,
     ShardId,
@@ -62,6 +62,7 @@ pub(crate) enum Effect {
 pub(crate) struct Collector {
     network: Arc<Network>,
     home: ShardId,
+    setbacks: Setbacks,
     /// By shard.
     sources: Vec<Source>,
     early: Vec<Vec<Early>>,
@@ -93,10 +94,11 @@ struct Early {
 }
 
 impl Collector {
-    pub fn new(network: &Arc<Network>, me: ReplicaId) -> Self {
+    pub fn new(network: &Arc<Network>, me: ReplicaId, setbacks: Setbacks) -> Self {
         Self {
             network: network.clone(),
             home: me.shard,
+            setbacks,
             sources: network.shards().map(|shard| Source::new(network, me, shard)).collect(),
             early: network.shards().map(|_| Vec::new()).collect(),
             relayed: BTreeMap::new(),
@@ -226,8 +228,11 @@ impl Collector {
         may_exist: bool,
         now: Duration,
     ) {
-        if decision.shards == 1 || clients.is_empty() || self.commits.len() == MAX_COMMITS {
+        if decision.shards == 1 || clients.is_empty() {
             return;
+        }
+        if self.commits.len() == MAX_COMMITS {
+            return self.setbacks.dropped("too_many_commits", 1);
         }
         let mut others = request.shards(&self.network);
         others.retain(|&shard| shard != self.home);
