@@ -102,9 +102,14 @@ async fn views_given_up_by_the_victim(shard: &mut Shard) -> usize {
 }
 
 #[tokio::test(start_paused = true)]
-async fn replicas_learn_that_their_shard_has_become_fifty_times_slower() {
-    let mut shard = slow_shard(Duration::from_millis(100)).await;
-    assert_eq!(views_given_up_by_the_victim(&mut shard).await, 0);
+async fn replicas_learn_that_their_shard_has_become_far_slower() {
+    let mut ruined = Vec::new();
+    for step_ms in (50..=110).step_by(10) {
+        let mut shard = slow_shard(Duration::from_millis(step_ms)).await;
+        ruined.push(views_given_up_by_the_victim(&mut shard).await);
+        (2..REPLICAS as u8).for_each(|index| shard.kill(index));
+    }
+    assert_eq!(ruined, [0; 7]);
 }
 
 #[tokio::test(start_paused = true)]
