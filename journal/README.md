@@ -45,6 +45,7 @@ An entry says what was true when it was written. One that a later decision repla
 - [A replica rejoins when its nonce is in a final block](rejoining-by-nonce.md)
 - [A restarted replica waits a fixed time for its nonce](rejoining-among-liars.md)
 - [No wait may grow beyond what the 10 s allow](waits-that-liars-cannot-grow.md)
+- [A slow shard is not a dead one](a-slow-shard-is-not-gone.md)
 - [Who keeps a block that others jump over](custody-before-a-jump.md)
 - [The price of the archive, and the runs with colluders at full size](the-price-of-remembering.md)
 - [A refill asks its peers what is safe to skip, and a lookup keeps its place](what-the-archive-still-got-wrong.md)

@@ -67,7 +67,8 @@ At 100/s on 8 shards, near the worst case, there were 1.2 for each credited shar
 
 A cold pair first took four blocks, because notices were off wherever standing votes were on. That was the p99 of a light load: 278 ms at 100/s.
 Now home's replica sends a notice whenever its state has no fresh vote for the payees. That made it 231 ms, and the p99 of the first second at full size 239 ms, where it was 267.
-Notices were [removed](a-vote-on-each-transfer.md) later, which gave that gain back.
+Notices were [removed](a-vote-on-each-transfer.md) later, which gave that gain back. So the first second after a cold start has a p99 of 263 ms, and the next 168: 655 of the 660 prepares
+are in that second (`latency --shards 8 --cooperatives 80 --rate 10000 --seconds 2 --round-trip-ms 20 --seed 4`, and `--seconds 1`). At full size it has 269 ms.
 
 ## What a vote covers
 
@@ -86,7 +87,8 @@ A giver sends one home nothing new until it has answered. A queue of numbered wi
   share, and two cooperatives in league could fill the second half with one payroll each. The share now counts in the block that decides, and each cooperative has a reserve.
 - **Refusing beyond the window would fail a burst** that the full vote carries. Home leaves the id unused instead, and the request stays in its pool.
 - **Heartbeats outlive the traffic.** A shard that loses all seven disks within 6 s of its last transfer has acknowledged something that its backup may lack, and
-  [a rebuild](the-way-back.md) is then refused, as it would be under load.
+  [a rebuild](the-way-back.md) is then refused, as it would be under load. That is still so. A heartbeat is a numbered batch, and a shard cannot go back on one of those.
+  Two counters in each stream's head, one of heartbeats sent and one of those heard, would mend it, since a counter can be repeated. That was not built.
 
 ## Checks
 
