@@ -315,8 +315,8 @@ impl<'a> Gateway<'a> {
         }
     }
 
-    /// A key's end, if that comes within the 10 s after `due`. A key that is refused as overload has not
-    /// been submitted. Its 10 s begin later, but only as far as the gateway was ending others instead.
+    /// A key's end, if that comes within the 10 s after `due`. They begin later for an undecided key that is
+    /// refused as overload, but only as far as the gateway was ending others instead.
     async fn end(&self, payment: &Payment, due: Duration) -> Option<Arc<desk::Record>> {
         let (time, due) = (&self.world.time, Cell::new(due));
         let mut insisting = pin!(self.insist(payment, &due));
@@ -331,7 +331,8 @@ impl<'a> Gateway<'a> {
 
     /// Does what the answers say, until one is an end.
     async fn insist(&self, payment: &Payment, due: &Cell<Duration>) -> Arc<desk::Record> {
-        let World { time, findings, .. } = self.world;
+        let World { time, watch, findings, .. } = self.world;
+        let key = RequestKey { submitter: COOPERATIVE, id: payment.key.id() };
         loop {
             match self.call(async |desk| self.attempt(desk, payment).await).await {
                 Some(Ok(record)) if !record.is_open() => return record,
@@ -343,7 +344,9 @@ impl<'a> Gateway<'a> {
                         record.id()
                     ));
                 }
-                Some(Err(Refusal::Overloaded)) => due.set(due.get().max(self.last_end.get())),
+                Some(Err(Refusal::Overloaded)) if watch.lock().chains.outcome(key).is_none() => {
+                    due.set(due.get().max(self.last_end.get()));
+                }
                 Some(Err(Refusal::WrongClock(_))) => findings.reached(RarePath::WrongClockRefused),
                 Some(Err(refusal @ (Refusal::KeyReused(_) | Refusal::FalseSignature(_)))) => {
                     findings.violation(refusal);

@@ -116,7 +116,7 @@ fn a_pledge_waits_an_hour_for_home_and_outlives_a_restart_and_a_freeze() {
         expect a committed
         send stop freeze 1:0
         wait 3600000
-        block 1
+        block 1 1 1 1 1 1 1 1
         restart 1
         expect 1:0 has 100 held 60 frozen
         deliver 0>1
