@@ -9,8 +9,8 @@ use tallyport_lab::{
 /// What two shards of the usual speed can sustain, in transfers a second of `clearing`.
 const SUSTAINABLE: usize = 4_500;
 
-/// The sum of the waits in docs/protocol.md, for shards that keep their speed.
-const LONGEST_STEADY_WAIT_MS: f64 = 2_000.0 + 1_320.0 + 1_400.0;
+/// While shards keep their speed, the client's line, the queues and the blocks take under half of the 10 s.
+const LONGEST_STEADY_WAIT_MS: f64 = 4_720.0;
 
 fn play(flags: &str) -> Report {
     play_on(2, flags)
