@@ -84,6 +84,9 @@ We had assumed that refusing is free. It is not, and thousands of refusals made 
 seconds. With 1% of a core a gateway cannot even refuse 500 calls a second. Its 429s then took up to 13 s, and
 with 4% they took 0.6 s at the median.
 
+A refusal costs about 22 µs, so eight in a round were too few: they queued while 64 new calls were taken. A round now takes 16 calls and
+answers 64 refusals. [The figures](allowances.md#a-gateway-that-is-short-of-cpu) are with the other cases of overload.
+
 ## The lab's player
 
 It spent 58 to 97 µs on a transfer, so 4,200 a second take a third of one core. With 34 gateways at that rate it

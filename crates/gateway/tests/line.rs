@@ -5,7 +5,7 @@ use std::{pin::pin, time::Duration};
 use futures::{future::join_all, poll};
 use tallyport_client::TokioClock;
 use tallyport_gateway::desk::line::{Behind, Line};
-use tokio::time::advance;
+use tokio::{task::unconstrained, time::advance};
 
 const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -66,7 +66,7 @@ async fn a_caller_that_has_left_holds_nobody_up() {
 #[tokio::test(start_paused = true)]
 async fn one_round_of_the_thread_takes_only_so_much_new_work() {
     let ((line, moving), clock) = (Line::open(), TokioClock::default());
-    let mut calls = Vec::from_iter((0..100).map(|_| Box::pin(line.pass(&clock))));
+    let mut calls = Vec::from_iter((0..25).map(|_| Box::pin(line.pass(&clock))));
     let mut round = async || {
         let mut passed = 0;
         for mut call in std::mem::take(&mut calls) {
@@ -78,7 +78,7 @@ async fn one_round_of_the_thread_takes_only_so_much_new_work() {
         passed
     };
     let mut moving = pin!(moving);
-    for due in [0, 64, 36] {
+    for due in [0, 16, 9] {
         assert_eq!(round().await, due);
         assert!(poll!(&mut moving).is_pending());
     }
@@ -87,8 +87,9 @@ async fn one_round_of_the_thread_takes_only_so_much_new_work() {
 #[tokio::test(start_paused = true)]
 async fn one_round_of_the_thread_answers_only_so_many_refusals() {
     let ((line, _), clock) = (Line::open(), TokioClock::default());
-    let mut refusals = Vec::from_iter((0..20).map(|_| Box::pin(line.refuse(&clock))));
-    for due in [20, 12, 4, 0] {
+    let mut refusals =
+        Vec::from_iter((0..160).map(|_| Box::pin(unconstrained(line.refuse(&clock)))));
+    for due in [160, 96, 32, 0] {
         for mut refusal in std::mem::take(&mut refusals) {
             if poll!(&mut refusal).is_pending() {
                 refusals.push(refusal);

@@ -26,11 +26,11 @@ use parking_lot::Mutex;
 use tallyport_client::Clock;
 use tokio::{sync::Semaphore, task::yield_now};
 
-/// How many calls leave the line in one round of the thread.
-const TURNS: usize = 64;
+/// How many calls leave the line in one round of the thread. A refusal waits for a round or two, so rounds are short.
+const TURNS: usize = 16;
 
-/// How many refused calls are answered in one round.
-const REFUSALS: usize = 8;
+/// How many refused calls are answered in one round. They cost about as much as those that are taken.
+const REFUSALS: usize = 64;
 
 const BEHIND: Duration = Duration::from_millis(250);
 const TOO_LATE: Duration = Duration::from_millis(500);
