@@ -5,14 +5,15 @@ An entry says what was true when it was written. One that a later decision repla
 
 ## Where it stands
 
-- [Where the system stands at full size](measurements.md)
+- [Where the system stands at full size](runs/measurements.md)
 - [On one machine, in turn with `1a76bef`](one-machine.md)
-- [Separate machines](separate-machines.md)
+- [Separate machines](runs/separate-machines.md)
+- [The old address of those runs](measurements.md)
 - [The README leads with 400 gateways](what-the-figures-hid.md)
 - [The lab calls real gateways](load-through-gateways.md)
 - [Where the time goes, in the simulator](where-the-time-goes.md)
 - [A thousand shards, on paper](a-thousand-shards.md)
-- [The baseline](baseline.md)
+- [The baseline](runs/baseline.md)
 - [A fair PostgreSQL](a-fair-postgres.md)
 - [What really limits Hyperscale](hyperscale.md)
 
@@ -94,7 +95,7 @@ An entry says what was true when it was written. One that a later decision repla
 - [A verifier from the document](a-verifier-from-the-document.md)
 - [The console believes no replica](the-console.md)
 - [Deploying without a dealer](deploying-without-a-dealer.md)
-- [Rehearsing four sites on one machine](rehearsing-four-sites.md)
+- [Rehearsing four sites on one machine](runs/rehearsing-four-sites.md)
 - [Statements follow certified links, and the gateway only caches them](statements-by-links.md)
 - [No more money than a double can count](money-below-2-53.md)
 

@@ -17,7 +17,7 @@ nothing limited reads. All of that is work before any block is chosen, and votes
   leads within seven blocks, so the copies bought nothing.
 
 In one run each, at full size, the neighbours' p99 during the flood went from 2,139 ms to 689. The first
-run had a profiler on. [measurements.md](measurements.md) has the final figures.
+run had a profiler on. [measurements.md](runs/measurements.md) has the final figures.
 
 **Not chosen: a smaller share.** The flooder still commits about 14,000 transfers a second, and the
 machine pays for them. But nothing tells a flood of valid transfers from a big cooperative's busy hour,
@@ -38,6 +38,6 @@ rest. A client that heeds "busy" and retries as ours does stays under the 10,000
 | Refusing (`f743f99`), in a slow minute | 270, 651 | 223,245 | 140 MB |
 | Not reading, in a quick minute | 198, 199 | 41,000 | 86 MB |
 
-[measurements.md](measurements.md) has more runs. A flood with no waste in it is not slowed: it is a big
+[measurements.md](runs/measurements.md) has more runs. A flood with no waste in it is not slowed: it is a big
 cooperative's busy hour, and gets its share of each block. We thought of shrinking the share of a
 cooperative whose lane has overflowed, and did not, since what is already in that lane is promised an answer in 10 s.

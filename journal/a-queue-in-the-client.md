@@ -167,12 +167,12 @@ the one before it 0, 0 and 306. The limit still has three rules, each added for 
 
 ## What it gained besides
 
-On 18 cores, that is: on [a slower machine of 32](measurements.md#on-the-slower-machine) only the gain under liars is clear.
+On 18 cores, that is: on [a slower machine of 32](runs/measurements.md#on-the-slower-machine) only the gain under liars is clear.
 We expected to pay for the shorter waits, and instead more commits in a surge, for less CPU each.
 We take that to be the lost views and the retries, but did not count them.
 
 `liars` at 50,000 a second for 10 s on 20 cores, on seeds 2 and 3 in turn, failed 3.0 and 3.8% with the old client, and 0.29 and 0.19% with
-an early form of the new. [measurements.md](measurements.md) has the full-size runs.
+an early form of the new. [measurements.md](runs/measurements.md) has the full-size runs.
 
 Over a distance it changed little. On 12 shards of separate machines, one run each, `29135a8` had a p99 of 460 ms against 474 at a
 round trip of 20 ms. At 100 ms it had 2,627 against 2,478, and 0.74% refused against 0.59%, in the first 4 s.

@@ -42,4 +42,4 @@ and 4% of what was due there was refused, from 0.9 s on. All of that crossed sha
 cooperative's. A backlog on several shards still forgets its rate when it is empty, since there are too
 many such sets to keep, and we take that to be the cause. [A queue in the client](a-queue-in-the-client.md) has since replaced all of this.
 
-[measurements.md](measurements.md) has the runs under liars. This and the tally were not measured apart.
+[measurements.md](runs/measurements.md) has the runs under liars. This and the tally were not measured apart.

@@ -1,6 +1,6 @@
 # A thousand shards, on paper
 
-Nothing here was run beyond 142 shards. It extends [the three runs of growth](separate-machines.md#growth):
+Nothing here was run beyond 142 shards. It extends [the three runs of growth](runs/separate-machines.md#growth):
 each shard has 500,000 accounts, `uniform` at 1,250 a second, and a block every 150 ms.
 
 **What grows.** A shard's own work is the same in any network. What changes is how many slices it

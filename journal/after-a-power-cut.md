@@ -6,7 +6,7 @@ answered 1.1 to 2.2 s after the power returns, where it was 1.9 to 3.2.
 
 ## The problem
 
-On [52 small machines](separate-machines.md#again-with-later-code) it took 10.1 s, and the bar is 7. We took it for replay alone. It has three parts.
+On [52 small machines](runs/separate-machines.md#again-with-later-code) it took 10.1 s, and the bar is 7. We took it for replay alone. It has three parts.
 
 | Part | Before | After | How it was measured |
 |---|---|---|---|

@@ -40,4 +40,4 @@ pacing then stood in line instead.
 
 **What is left** is a chain of choosing, sealing and sending six copies, decoding and executing, with
 each replica's other duties in between. Sending from other threads, or choosing from a plan's ids before
-it is executed, would shorten it. [measurements.md](measurements.md) has the final figures.
+it is executed, would shorten it. [measurements.md](runs/measurements.md) has the final figures.

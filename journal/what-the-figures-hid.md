@@ -40,6 +40,6 @@ That machine's host takes anything from none to a third of its cores. While it t
 
 | We said | What was wrong |
 |---|---|
-| 220,000 a second commit | That is in overload, with waits of 7 s. The [sustainable rate](measurements.md#earlier-at-c006061) is about 130,000. |
-| 700,000 a second stayed under 1 s | Only with [the round trip misdeclared](separate-machines.md#the-ceiling), and on one of two sets of machines. |
+| 220,000 a second commit | That is in overload, with waits of 7 s. The [sustainable rate](runs/measurements.md#earlier-at-c006061) is about 130,000. |
+| 700,000 a second stayed under 1 s | Only with [the round trip misdeclared](runs/separate-machines.md#the-ceiling), and on one of two sets of machines. |
 | PostgreSQL refuses a third of `hot-merchant` | [Our harness's one untuned pool](a-fair-postgres.md#what-was-still-unfair) does. |

@@ -14,9 +14,9 @@ others, who took up to 40% of a machine's time, and their speed differs by up to
 traffic went through a tunnel on the machine's own cores, which also made the delay between sites.
 "Busy" counts all of a machine's work, and the tunnel is 15 to 30% of it.
 
-Networks were [deployed](../docs/deploying.md) without a dealer, and [loaded](../docs/load.md) by
+Networks were [deployed](../../docs/deploying.md) without a dealer, and [loaded](../../docs/load.md) by
 `tallyport-lab play` with seed 1 and the code of `d0cd7a7`, unless others are named. Each player pools many cooperatives and bypasses the gateway, which
-[flatters every figure](what-the-figures-hid.md). Fsync and all verification were on. Each row is one run, and [its summary](separate-machines/summaries.txt) is kept. Times are in ms.
+[flatters every figure](../what-the-figures-hid.md). Fsync and all verification were on. Each row is one run, and [its summary](separate-machines/summaries.txt) is kept. Times are in ms.
 
 ## Four sites
 
@@ -154,7 +154,7 @@ of its replicas' cores against 15. One run of each cannot say which was the caus
   round trip rose from 2.3 ms to 6.5, and to 14 on the machine whose host took most. An fsync took 1 ms, and
   no replica used over 0.42 of a core in any run.
 - **Replicas took that for a lack of CPU.** Votes came back in 10 ms where the manifest said 3, so
-  they [added](../crates/replica/src/pacemaker/pressure.rs) 130 ms to the beat, and blocks went only when they were full. Declaring
+  they [added](../../crates/replica/src/pacemaker/pressure.rs) 130 ms to the beat, and blocks went only when they were full. Declaring
   the round trip that the network has under load took the addition to nothing, and p99 from 1,170 ms to 744.
   We had first guessed the clients' packets, and then short timeouts. Neither change helped.
 - **At 850,000** the beat held, and 847,900 a second were committed, but the tail did not. Blocks took 43 ms to become
@@ -192,7 +192,7 @@ and there was no violation.
 
 **With half the cores, 142 shards failed.** On 94 cores, before the last fix below, 56% of transfers failed and
 53,405 took over the promised 10 s, up to 23 s. After it, at half the rate, 4.9% failed and none was late.
-[A thousand shards](a-thousand-shards.md) goes on from here.
+[A thousand shards](../a-thousand-shards.md) goes on from here.
 
 ## What broke
 
@@ -207,7 +207,7 @@ The fixes were not measured one by one.
   client gets it. Senders now allow for that. Even so, under load only a fifth of slices reached the
   replica that took itself to be next, so over a distance a stray one is passed on to two.
 - **A clock that was ahead stopped block time.** Tightening the tolerance would have silenced that
-  replica, and made a wrong clock a fault. Instead a leader goes by [the median](../crates/replica/src/pacemaker/clocks.rs)
+  replica, and made a wrong clock a fault. Instead a leader goes by [the median](../../crates/replica/src/pacemaker/clocks.rs)
   of its shard. It does so only beyond a heartbeat, and smaller errors still cost: with clocks up to 170 ms
   apart, p99 was 500 ms where it was later 380. A liar can still date its own blocks ahead.
 - **994 replicas have half a million links.** The first load dialled them all at once, and each was then
@@ -215,6 +215,6 @@ The fixes were not measured one by one.
 
 ## Under systemd
 
-[The unit](../deploy/tallyport.service) ran unchanged under systemd 252, in namespaces of its own, with
+[The unit](../../deploy/tallyport.service) ran unchanged under systemd 252, in namespaces of its own, with
 its sandbox in force. A transfer committed. A killed replica and a killed supervisor both came back,
 `deploy restart` worked, and `systemctl stop` left no process.
