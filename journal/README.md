@@ -77,6 +77,7 @@ An entry says what was true when it was written. One that a later decision repla
 - [A flood at the door](a-flood-at-the-door.md)
 - [Charging by the clock](charging-by-the-clock.md)
 - [One scheduler shares a replica's time](one-scheduler.md)
+- [The size of overload control](the-size-of-overload-control.md)
 
 ## Clients and operators
 

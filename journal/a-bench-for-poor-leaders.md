@@ -35,9 +35,13 @@ These are p99s in ms with all strategies, of 4 shards for 30 or 40 s at 1,400 or
 
 The last two gained nothing, and were removed. p99.9 is no better on seed 2, at 716 ms against 533, where the colluders start to swallow just after they have pushed block time ahead.
 
+At `4fa1de8`, two new seeds of `colluders` had 294 and 276 ms, and 150 and 179 on one site. `liars` fell from 323 and 331 ms to 256 and 277, and on one site from 189 and 197 to 124 and 156.
+
 ## What it costs, and what it leaves
 
 - **Correct leaders are sometimes benched.** On real processes, on a machine with a load of 56 on 32 cores, four shards benched six in 40 s. That costs a nullified view in each
   rotation for a few seconds. Since then no turn counts as poor while a shard's blocks take over one and a half intervals.
+- **`leader-churn` may be a little worse:** 506, 415 and 490 ms against 475, 393 and 491, with four leaders of 4 shards struck each second.
+- **`colluders-and-restarts` is no better**, at 0.8 to 1.8 s against 0.8 to 1.4. A shard that needs the restarted replica stops for 0.7 s, and ignores its bench until it finalizes again.
 - **It judges only what every replica can see.** Liars that pad their blocks and dawdle a little less keep their turns, and then the first table still holds.
 - **It does nothing for a machine that is full.** [On 20 cores](one-machine.md), replicas and clients need more CPU than there is.

@@ -16,6 +16,9 @@ On [52 small machines](runs/separate-machines.md#again-with-later-code) it took 
 
 With 40 shards and 400 clients at 6,000 a second, the last two parts now take 2.5 s together after a cut of 3 s. A replica that has half a core needs about 1 s for the first.
 
+On real processes at `4fa1de8`, 14 replicas and their client had 6 cores that other work shared, and `--faults blackout` killed all of them after 45 s at 2,500 a second.
+They replayed up to 13 MB in 0.5 to 1.9 s, all voted 2.4 s after their start, and the last outstanding transfer was certified after 3.0 s. That is one run, and a kill closes connections, which a power cut does not.
+
 - **Replay checks no signature**, and nothing in it stands out. Hashing the accounts is about a fifth, clearing new memory up to a third, and writing history again a sixth. Loading the snapshot takes 0.15 s.
 - **A client took the outage for a queue.** The first answers had taken seconds, so it gave every other request up to 3 s before it asked again. But the replicas had lost those.
   What remains is TCP's own wait before it finds that a connection is dead, and the second for which a client avoids a replica after that.
