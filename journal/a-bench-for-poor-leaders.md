@@ -1,8 +1,12 @@
 # A bench for poor leaders
 
 **Decision.** A leader whose blocks are nearly empty or late goes on the [bench](../crates/replica/src/pacemaker/leader_bench.rs), like one that
-wastes its views. One that wastes its chances there gets them ever more rarely. In the simulator, p99 with `colluders` fell from a median of 360 to 266 ms
-at a round trip of 20 ms, where a healthy network has 168. On one site it fell from 334 to 167 ms, against 107. It has not been timed at full size.
+wastes its views. One that wastes its chances there gets them ever more rarely.
+
+**Status.** In force. It has not been timed at full size.
+
+**Key numbers.** In the simulator, p99 with `colluders` fell from a median of 360 to 266 ms
+at a round trip of 20 ms, where a healthy network has 168. On one site it fell from 334 to 167 ms, against 107.
 
 ## The problem
 

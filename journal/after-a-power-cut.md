@@ -1,7 +1,10 @@
 # After a power cut
 
-**Decision.** A snapshot is saved after 16 MiB of log, where it was 28 MB at full size, so a restart replays for at most 0.5 s of CPU where it took 0.6 to 1.0.
-A client sends everything again as soon as an outage ends, where it waited for its timers. In the simulator, in which replaying takes no time, the last outstanding transfer is
+**Decision.** A snapshot is saved after 16 MiB of log, where it was 28 MB at full size. A client sends everything again as soon as an outage ends, where it waited for its timers.
+
+**Status.** In force.
+
+**Key numbers.** The longest replay takes 0.5 s of CPU, where it took 0.6 to 1.0. In the simulator, in which replaying takes no time, the last outstanding transfer is
 answered 1.1 to 2.2 s after the power returns, where it was 1.9 to 3.2.
 
 ## The problem

@@ -1,7 +1,10 @@
 # The size of overload control
 
-**Result: the bar is missed.** [Allowances](allowances.md) and [one scheduler](one-scheduler.md) were to make overload control smaller. It has grown from
-2,306 lines and 76 constants at `1a76bef` to 3,189 and 85 at `67ce951`.
+**Decision.** The older rules that [allowances](allowances.md) and [one scheduler](one-scheduler.md) have left all stay, since each still has a job.
+
+**Status.** The aim was to make overload control smaller, and that is **missed**.
+
+**Key numbers.** It has grown from 2,306 lines and 76 constants at `1a76bef` to 3,189 and 85 at `67ce951`.
 
 ## How it was counted
 
