@@ -1,111 +1,206 @@
 # The journal
 
-One entry for each design decision: the problem, the options with their numbers, and the wrong guesses.
-An entry says what was true when it was written. One that a later decision replaced says so at its top.
+Why Tallyport is built as it is. Each entry is one decision, with the problem, the options and their numbers, what failed, and our
+wrong guesses. It opens with the **decision** or finding, its **status** today, its **key numbers**, and any **words** of our own that
+it uses. The rest of an entry was written at the time, so its "now" and its file names are of that time.
+[docs/protocol.md](../docs/protocol.md) says what is true today. Logs of runs are kept apart, in [runs/](runs).
 
-## Where it stands
+## Start here
 
-- [Where the system stands at full size](runs/measurements.md)
-- [On one machine, in turn with `1a76bef`](one-machine.md)
-- [Separate machines](runs/separate-machines.md)
-- [The old address of those runs](measurements.md)
-- [The README leads with 400 gateways](what-the-figures-hid.md)
-- [The lab calls real gateways](load-through-gateways.md)
-- [Where the time goes, in the simulator](where-the-time-goes.md)
-- [A thousand shards, on paper](a-thousand-shards.md)
-- [The baseline](runs/baseline.md)
-- [A fair PostgreSQL](a-fair-postgres.md)
-- [What really limits Hyperscale](hyperscale.md)
+These twelve entries explain today's design, in reading order.
 
-## The commit
+1. [One shard decides](s-bac.md). The two-phase commit between shards, and the replay attacks that it closes.
+2. [Streams are hash chains](streams-as-hash-chains.md). How one shard's messages reach another, once and in order.
+3. [Where the time went](where-the-time-goes.md). Latency is blocks in a row, and hardly distance.
+4. [Standing votes](standing-votes.md). A payee's shard votes in advance, so a transfer takes two blocks.
+5. [Pledges](pledges.md). Payers on several shards take three.
+6. [Blocks in step](blocks-in-step.md). All shards propose together, so that one block's messages just make the next.
+7. [What a block costs](cost-of-a-block.md). Why blocks come every 60 ms, and no faster.
+8. [The caller's key is the id](the-key-is-the-id.md). Why a retry never pays twice, at any gateway.
+9. [A gateway talks only to its own shard](only-home.md). How 400 gateways get every shard's proofs.
+10. [Allowances](allowances.md). How the promise of an answer within 10 s survives overload.
+11. [The archive's index is certified](a-catalog-in-the-ledger.md). How ten years of history are kept and searched.
+12. [Liars that collude](an-adversary-that-aims.md). How all of it is tested, and what the tests excuse.
 
-- [S-BAC, its flaws, and what closes them](s-bac.md)
-- [Who decides, and in how many blocks](who-decides.md)
-- [Standing votes beat a vote on each transfer](a-vote-on-each-transfer.md)
-- [A co-payer's shard pledges before it is asked](pledges.md)
-- [Standing votes: two blocks, and no hold](standing-votes.md)
-- [Streams are hash chains, and a slice repeats all that is unacknowledged](streams-as-hash-chains.md)
-- [Sharing a stream](sharing-a-stream.md)
-- [Unfinalized blocks are drafts over a flat table](drafts-over-a-flat-table.md)
-- [Entries are kept beside their block's decisions](entries-beside-decisions.md)
+## What the entries take for granted
 
-## A replica
+| Phrase | Meaning |
+|---|---|
+| Full size, 40 x 7 | 40 shards of 7 replicas, with 400 cooperatives and 20 million accounts, at 50,000 transfers a second |
+| The 10 s | The promise of a certified outcome within 10 s, once every shard involved has a quorum |
+| Liar, f | A Byzantine replica. Each shard tolerates f = 2 faulty replicas, and a quorum is 5 |
+| The lab | `tallyport-lab`, which has the workloads, the faults, the simulator and the checker ([how to run it](../docs/measuring.md)) |
+| `clearing` | The usual workload, in which 30% of transfers cross shards |
+| `leader-churn`, `liars`, `colluders` | Faults: leaders are killed and paused; two replicas of every shard lie; they lie in concert |
+| A p99 of "never" | At least 1% of transfers failed, and a failure counts as an endless wait |
+| Replica µs | The CPU time of all replicas together, for one transfer |
+| In turn | Two versions took turns on one machine, since a machine's speed varies |
+| `baseline`, `1a76bef` | The first complete version, and the last before the archive, standing votes and allowances |
 
-- [The engine runs inside the replica's one future, on two fsyncs a block](the-engine-in-one-future.md)
-- [Every decoding has a room in memory](a-room-for-every-decoding.md)
-- [A shard is up if three leaders make new final blocks](a-shards-pulse.md)
-- [One log, in stamped sectors](one-log.md)
-- [A log that goes round](a-log-that-goes-round.md)
-- [After a power cut](after-a-power-cut.md)
-- [History needs no index per decision](history-index.md)
-- [The ledger cuts and indexes the archive](a-catalog-in-the-ledger.md)
-- [Seven replicas write each signed request, in fewer bytes](what-a-segment-costs.md)
-- [The way back ships blocks, refuses on any trace, and names what it cannot know](the-way-back.md)
-- [History is pruned by the time that later history shows](pruning-without-a-clock.md)
-- [The S3 tests run Garage](a-real-s3-server.md)
-- [A replica rejoins when its nonce is in a final block](rejoining-by-nonce.md)
-- [A restarted replica waits a fixed time for its nonce](rejoining-among-liars.md)
-- [No wait may grow beyond what the 10 s allow](waits-that-liars-cannot-grow.md)
-- [A slow shard is not a dead one](a-slow-shard-is-not-gone.md)
-- [Who keeps a block that others jump over](custody-before-a-jump.md)
-- [The price of the archive, and the runs with colluders at full size](the-price-of-remembering.md)
-- [A refill asks its peers what is safe to skip, and a lookup keeps its place](what-the-archive-still-got-wrong.md)
-- [A stream is overdue by its oldest batch](streams-among-liars.md)
-- [Block time may step back, and forgotten ids are spans of dates](dates-that-step-back.md)
-- [Our own links, not the engine's p2p](links.md)
-- [The links keep their own record layer, since TLS costs more](tls-for-links.md)
-- [Catching equivocation](catching-equivocation.md)
+The [glossary](../docs/glossary.md) has the other words.
 
-## Speed
+## Every entry
 
-- [What a block costs, and what a pair of shards costs](cost-of-a-block.md)
-- [What a block costs a replica](execution-cost.md)
-- [Blocks keep their pace, and their fixed cost stays](the-fixed-cost.md)
-- [How long to wait for a leader, and how fast to cut blocks](waiting-for-leaders.md)
-- [A new leader for each block, or terms](leaders-in-terms.md)
-- [Distant shards propose in step, and every vote goes to everyone](blocks-in-step.md)
-- [A block mostly waited for a core](waiting-for-a-core.md)
-- [One frame for each block, just in time](just-in-time.md)
-- [One shard's ceiling](one-shards-ceiling.md)
-- [Liars on a full machine](liars-on-a-full-machine.md)
-- [A bench for poor leaders](a-bench-for-poor-leaders.md)
-- [A machine that runs short](a-machine-that-runs-short.md)
-- [Overload](overload.md)
-- [A stumble is not a surge](a-stumble-is-not-a-surge.md)
-- [A queue in the client](a-queue-in-the-client.md)
-- [Allowances](allowances.md)
-- [A flood at the door](a-flood-at-the-door.md)
-- [Charging by the clock](charging-by-the-clock.md)
-- [One scheduler shares a replica's time](one-scheduler.md)
-- [The size of overload control](the-size-of-overload-control.md)
+A status is *in force*, *partly superseded* or *superseded*, and the entry links to what replaced it. A *record* holds
+measurements or bugs, and decides nothing.
 
-## Clients and operators
+### Committing across shards
 
-- [The client follows two replicas and sends to two](client-redundancy.md)
-- [A gateway talks only to its home](only-home.md)
-- [A client that falls behind](a-client-that-falls-behind.md)
-- [A command that may die at any moment](a-command-that-may-die.md)
-- [A payroll that can be run again](payroll-from-a-file.md)
-- [A gateway has one thread, dozes between frames, and refuses what it has no CPU for](a-gateways-cpu.md)
-- [What a gateway keeps, and what that costs](the-gateway.md)
-- [The caller's key is the id, and a gateway is a cache](the-key-is-the-id.md)
-- [A payroll finds its earlier runs in the ledger](a-payroll-without-a-record.md)
-- [Ids that are bound to an era](ids-bound-to-an-era.md)
-- [Repeats of old keys](repeats-of-old-keys.md)
-- [One verdict in two languages](one-verdict-in-two-languages.md)
-- [A verifier from the document](a-verifier-from-the-document.md)
-- [The console believes no replica](the-console.md)
-- [Deploying without a dealer](deploying-without-a-dealer.md)
-- [Rehearsing four sites on one machine](runs/rehearsing-four-sites.md)
-- [Statements follow certified links, and the gateway only caches them](statements-by-links.md)
-- [No more money than a double can count](money-below-2-53.md)
+| Entry | Status |
+|---|---|
+| [One shard decides, on numbered streams, which closes the replay attacks on S-BAC](s-bac.md) | In force |
+| [The payer's shard decides, and early votes cut four blocks to three](who-decides.md) | Partly superseded |
+| [A shard votes in advance on credits, so a cross-shard transfer takes two blocks](standing-votes.md) | In force |
+| [Early votes are removed, because standing votes beat them](a-vote-on-each-transfer.md) | In force |
+| [A co-payer's shard pledges before it is asked, and home answers every pledge](pledges.md) | In force |
+| [A deadline passes only when three different leaders say so](deadlines-need-three-leaders.md) | In force |
+| [A slow shard is waited for, and not taken for a dead one](a-slow-shard-is-not-gone.md) | In force |
+| [Streams are hash chains, and a slice repeats all that is unacknowledged](streams-as-hash-chains.md) | In force |
+| [A stream is repeated to a random replica once its oldest batch is overdue](streams-among-liars.md) | In force |
+| [A shard with nothing to send acknowledges messages unasked](acknowledging-unasked.md) | In force |
+| [The second half of a stream is reserved for cooperatives that use little of it](sharing-a-stream.md) | In force |
 
-## Testing
+### The ledger
 
-- [The checker rebuilds each account from heights, and searches for no order](checker.md)
-- [The simulator](simulator.md)
-- [A lost gateway is a drill inside an ordinary run](losing-gateways.md)
-- [An adversary that aims](an-adversary-that-aims.md)
-- [The workload generator keeps its own books](workload-amounts.md)
-- [Bugs found in the first review of the ledger](ledger-bugs.md)
-- [Bugs](bugs.md)
+| Entry | Status |
+|---|---|
+| [A block that is not final is an overlay on a flat table of accounts](drafts-over-a-flat-table.md) | In force |
+| [Execution uses flat tables and hashes in SIMD batches, since it mostly waits for memory](execution-cost.md) | In force |
+| [Block time may step back, and forgotten ids are spans of dates](dates-that-step-back.md) | In force |
+| [Each cooperative's entries are numbered, and certified in one leaf for each block](entries-beside-decisions.md) | Partly superseded |
+| [A network holds at most 2⁵³ − 1 minor units, so that JSON numbers are exact](money-below-2-53.md) | In force |
+
+### Consensus and the pacemaker
+
+| Entry | Status |
+|---|---|
+| [The consensus library runs on our own runtime, with two fsyncs a block](the-engine-in-one-future.md) | Partly superseded |
+| [Between sites, all shards propose at the same moments, and every vote goes to everyone](blocks-in-step.md) | In force |
+| [The leader changes with every block, and serves no longer term](leaders-in-terms.md) | In force |
+| [Our own pacemaker decides when a view ends, and slows blocks when CPU is short](waiting-for-leaders.md) | Partly superseded |
+| [No timeout may back off beyond what the promise of 10 s allows](waits-that-liars-cannot-grow.md) | In force |
+| [Leaders whose blocks are nearly empty or late lose most of their turns](a-bench-for-poor-leaders.md) | In force |
+| [The block interval jumps when CPU runs short, and leaders agree on it by a median](a-machine-that-runs-short.md) | In force |
+| [A leader's vote is passed on only when peers disagree, which catches equivocation for free](catching-equivocation.md) | In force |
+
+### What a block costs
+
+| Entry | Status |
+|---|---|
+| [Blocks are made cheaper by collected votes, MACs and fewer wake-ups](cost-of-a-block.md) | Partly superseded |
+| [Shards on one machine take turns, since a block mostly waited for a core](waiting-for-a-core.md) | In force |
+| [All seven replicas execute a block at once, to raise one shard's ceiling](one-shards-ceiling.md) | In force |
+| [A sender of false signatures is remembered, so that it cannot spoil every batch](liars-on-a-full-machine.md) | In force |
+| [A shard makes a block in every slot, and bears each block's fixed cost](the-fixed-cost.md) | In force |
+| [A thousand shards would be limited by connections, and not by CPU](a-thousand-shards.md) | Record |
+
+### The log, and recovery
+
+| Entry | Status |
+|---|---|
+| [Votes and blocks share one write-ahead log, with a header on every sector](one-log.md) | In force |
+| [The write-ahead log writes zeros ahead of itself](zeros-ahead-of-the-log.md) | In force |
+| [The log is pruned as it grows and snapshots are compressed, to write fewer new disk blocks](a-log-that-goes-round.md) | In force |
+| [Snapshots are closer together and clients resend at once, to recover sooner from a power cut](after-a-power-cut.md) | In force |
+| [A restarted replica votes again once a fresh nonce of its own is in a final block](rejoining-by-nonce.md) | Partly superseded |
+| [A restarted replica waits a fixed time for its nonce, whatever the shard is doing](rejoining-among-liars.md) | In force |
+| [A replica skips a logged block only if three peers hold its history](custody-before-a-jump.md) | In force |
+
+### The archive
+
+| Entry | Status |
+|---|---|
+| [All history goes to an archive, whose index is part of the certified state](a-catalog-in-the-ledger.md) | In force |
+| [History was pages of whole blocks, with no index for each decision](history-index.md) | Superseded |
+| [Every replica writes whole segments of history, in a compact encoding](what-a-segment-costs.md) | In force |
+| [The archive costs about 12% of a replica's CPU](the-price-of-remembering.md) | Record |
+| [A replica copies from its peers all history that three of them have not archived](refilling-history.md) | In force |
+| [Lookups of old ids share their reads of history](repeats-of-old-keys.md) | In force |
+| [A long lookup keeps a bookmark, so that it ends](lookup-bookmarks.md) | In force |
+| [A shard restarts from its backup only if nothing shows a later block](the-way-back.md) | In force |
+| [History is pruned by an age that wrong clocks cannot inflate](pruning-without-a-clock.md) | In force |
+
+### Connections
+
+| Entry | Status |
+|---|---|
+| [All connections use our own links, and not the consensus library's p2p layer](links.md) | In force |
+| [The links keep their own record layer, since TLS costs more](tls-for-links.md) | In force |
+| [Every decoding has a memory budget](a-room-for-every-decoding.md) | In force |
+
+### Overload and floods
+
+| Entry | Status |
+|---|---|
+| [Allowances](allowances.md) | In force |
+| [The first rules for overload: refuse by measured delay, and protect the busiest shard](overload.md) | Partly superseded |
+| [A client kept its last known rate for 2 s, so that a short stall was not taken for overload](a-stumble-is-not-a-surge.md) | Superseded |
+| [A client defers a request for up to 2 s, before it either sends or refuses it](a-queue-in-the-client.md) | Partly superseded |
+| [One fair-queueing scheduler shares a replica's time among all senders](one-scheduler.md) | In force |
+| [Each cooperative had a quota of reads, and a flooder's connections are read more slowly](a-flood-at-the-door.md) | Partly superseded |
+| [Senders were rate-limited by the time that their work took](charging-by-the-clock.md) | Partly superseded |
+| [The older rules for overload stay, and overload control has grown](the-size-of-overload-control.md) | In force |
+
+### Gateways and clients
+
+| Entry | Status |
+|---|---|
+| [The caller's idempotency key is the request's id, so a gateway is only a cache](the-key-is-the-id.md) | In force |
+| [The first gateway stored every key and outcome on its own disk](the-gateway.md) | Partly superseded |
+| [A gateway talks only to its own shard, which relays the other shards' proofs](only-home.md) | In force |
+| [The client follows two replicas and sends to two](client-redundancy.md) | Partly superseded |
+| [A gateway sends its requests in one packet for each block, just in time](just-in-time.md) | In force |
+| [A gateway has one thread, dozes between frames, and refuses what it has no CPU for](a-gateways-cpu.md) | In force |
+| [A client that is short of CPU asks again less often, and reads answers first](a-client-that-falls-behind.md) | In force |
+| [Each entry points to its account's previous one, so that a statement is provably complete](statements-by-links.md) | In force |
+| [The API's schemas are flat, so that generated clients can read them](flat-schemas.md) | In force |
+| [The Python verifier checks signatures by ZIP-215, as replicas do](one-verdict-in-two-languages.md) | In force |
+| [A verifier was written from the receipt's specification alone, to test that specification](a-verifier-from-the-document.md) | In force |
+
+### Commands and operations
+
+| Entry | Status |
+|---|---|
+| [The command saves a signed request before it sends it](a-command-that-may-die.md) | Partly superseded |
+| [A payroll has a name and a record on disk, so that it can be run again](payroll-from-a-file.md) | Partly superseded |
+| [A payroll finds its earlier runs in the ledger](a-payroll-without-a-record.md) | In force |
+| [A payroll's ids are valid only until block time next steps back](ids-bound-to-an-era.md) | In force |
+| [A network is deployed with no trusted dealer of keys](deploying-without-a-dealer.md) | In force |
+| [A shard is up if three leaders make new final blocks](a-shards-pulse.md) | In force |
+| [The console believes no replica](the-console.md) | In force |
+
+### Testing and measuring
+
+| Entry | Status |
+|---|---|
+| [The history checker rebuilds each account from block heights, and searches for no order](checker.md) | In force |
+| [Real replicas and clients run in a deterministic simulator](simulator.md) | In force |
+| [Simulated liars collude, and the 10 s are checked during faults](an-adversary-that-aims.md) | In force |
+| [A lost gateway is a drill inside an ordinary run](losing-gateways.md) | In force |
+| [The archive is tested against a real S3 server, Garage](a-real-s3-server.md) | In force |
+| [The workload generator tracks balances, so that the share of declines stays constant](workload-amounts.md) | In force |
+| [The lab plays its load through real gateways, over HTTP](load-through-gateways.md) | In force |
+| [Headline figures are measured through 400 gateways, since pooled clients flattered them](what-the-figures-hid.md) | In force |
+| [A transfer's latency is traced backwards from the frames of a simulated run](where-the-time-goes.md) | In force |
+| [Every bug that was found, what found it, and its fix](bugs.md) | Record |
+| [Five bugs that the first review of the ledger found](ledger-bugs.md) | Record |
+
+### Other systems
+
+| Entry | Status |
+|---|---|
+| [Hyperscale is limited by a timer, cryptography and locks, and not by its threads](hyperscale.md) | In force |
+| [A fair PostgreSQL](a-fair-postgres.md) | In force |
+
+### Runs, newest first
+
+| Entry | Status |
+|---|---|
+| [On one machine, in turn with `1a76bef`](one-machine.md) | Record |
+| [Drills, colluders and sweeps of the simulator, after the archive was added](runs/after-the-archive.md) | Record |
+| [Runs on separate machines, from pooled clients](runs/separate-machines.md) | Record |
+| [Runs at full size on one machine, from `a73090f` to `f7c1861`](runs/measurements.md) | Record |
+| [A rehearsal of four sites on one machine](runs/rehearsing-four-sites.md) | Record |
+| [Runs of the first complete version, the baseline](runs/baseline.md) | Record |
+
+[measurements.md](measurements.md) only points to the new place of those runs.

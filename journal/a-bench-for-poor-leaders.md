@@ -1,12 +1,15 @@
-# A bench for poor leaders
+# Leaders whose blocks are nearly empty or late lose most of their turns
 
-**Decision.** A leader whose blocks are nearly empty or late goes on the [bench](../crates/replica/src/pacemaker/leader_bench.rs), like one that
-wastes its views. One that wastes its chances there gets them ever more rarely.
+**Decision.** Each replica keeps a reputation score for every leader, and skips one whose score is bad: that leader is on the
+[*bench*](../crates/replica/src/pacemaker/leader_bench.rs). Blocks that are nearly empty or late now count against their leader,
+as wasted views already did. A benched leader that wastes its turns gets them ever more rarely.
 
 **Status.** In force. It has not been timed at full size.
 
-**Key numbers.** In the simulator, p99 with `colluders` fell from a median of 360 to 266 ms
-at a round trip of 20 ms, where a healthy network has 168. On one site it fell from 334 to 167 ms, against 107.
+**Key numbers.** In the simulator, with two colluding liars in each shard and a round trip of 20 ms, p99 fell from a median of
+360 to 266 ms, where a healthy network has 168 ms. On one site it fell from 334 to 167 ms, against 107 ms.
+
+**Words.** *Slice*: messages from one shard to another, with their certificate.
 
 ## The problem
 
@@ -17,15 +20,15 @@ at a round trip of 20 ms, where a healthy network has 168. On one site it fell f
 | 0 | 107 | **428** | **317** | 202 | 213 | 196 | 121 to 160 |
 | 20 ms | 168 | **551** | **453** | 383 | 303 | 289 | 168 to 251 |
 
-- **The worst strategies never wasted a view**, so they kept their turns. A slice needs a correct sender and a correct receiver, and with two leaders
-  in seven swallowing it has both only half of the time. Two swallowers in a row also took both copies of a request.
+- **The worst strategies never wasted a view**, so they kept their turns. A slice needs a correct sender and a correct receiver, and when two leaders in seven
+  drop, or *swallow*, what they are sent, it has both only half of the time. Two swallowers in a row also took both copies of a request.
 - **With `liars` the tail was the bench itself.** Each got a turn in one rotation of 16, and wasted 100 to 250 ms with it. So p99 went to and fro between 112 and 220 ms from one second to the next.
 
 A leader that is skipped costs almost nothing, since every header says so and all senders already aim past it.
 
 ## Options
 
-Sending each slice from three replicas to three was not built. It would triple the dearest messages just when a machine is short of CPU.
+Sending each slice from three replicas to three was not built. It would triple the costliest messages just when a machine is short of CPU.
 
 These are p99s in ms with all strategies, of 4 shards for 30 or 40 s at 1,400 or 1,600 a second. The first row is of `d9191ac`, and the others are variants of `59ff7fc`.
 

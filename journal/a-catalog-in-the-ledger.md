@@ -1,7 +1,16 @@
-# The ledger cuts and indexes the archive
+# All history goes to an archive, whose index is part of the certified state
 
-**The decision.** The state machine decides where each segment of history ends, and keeps the top of the segments' index
-in its certified state. A replica's local history is the same segments, as files.
+**Decision.** A shard's history is cut into *segments*, which go to an object store. The state machine decides where each
+segment ends, and keeps the top of their index, the *catalog*, in its certified state. So "this id was never decided" rests on a
+quorum's certificate, and on no single disk or store. A replica's local history is the same segments, as files.
+
+**Status.** In force. It replaced [a capped ring of pages](history-index.md). [docs/archive.md](../docs/archive.md) describes
+the archive as it is.
+
+**Key numbers.** The ring lasted 3 to 20 minutes at full load, and the archive must hold ten years. Under a catalog of 16.7
+million segments a receipt took 13 reads and 24 ms. The catalog takes under 0.2% of the replica's main loop.
+
+**Words.** *Tag*: a MAC authenticator that stands in for a signature.
 
 ## The problem
 
@@ -21,11 +30,10 @@ None of the first three was built.
 | **Part of the ledger's state** | It puts a little work on the commit path: under 0.2% of the loop's samples. |
 
 With the index in the state, every snapshot carries its root, and a quorum has certified it. A replica knows exactly which segments could
-hold an id, so it never has to know whether its history is "complete". It reads those, or says nothing. That removed the floor of time, the
-polling of peers for what they had dropped, and the rule that three of them must agree.
+hold an id, so it never has to know whether its history is "complete". It reads those, or says nothing. That removed the lower bound on history's dates, the polling of peers for what they had dropped, and the rule that three of them must agree.
 
-The cut had the same problem. A rule on headers alone, such as every 8,192 decisions, makes segments of 160 MB out of payrolls. A rule by size needs
-to know where the last cut was, which a replica that jumps does not. The ledger knows.
+Choosing where a segment ends had the same problem. A rule on headers alone, such as every 8,192 decisions, makes segments of 160 MB out of payrolls. A rule by size needs
+to know where the last cut was, which a replica that has skipped blocks by a snapshot does not. The ledger knows.
 
 ## What the index holds
 
@@ -43,7 +51,7 @@ in the page cache. The other segments were summaries only.
 
 ## Fragments
 
-Peers were first to repair each other by whole segments. But a block is executed by only three correct replicas for sure, and the others may jump over it.
+At first peers were to repair each other by whole segments. But a block is executed by only three correct replicas for sure, and the others may jump over it.
 So no replica need have all of a segment. A replica therefore keeps its fragments until the whole is safe, and peers ask each other for blocks.
 
 That needs each block to prove all of its own bytes. A payer's signature did not, since a lying leader can spoil one that a tag stood in for. So a header now

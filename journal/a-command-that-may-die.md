@@ -1,10 +1,22 @@
-# A command that may die at any moment
+# The command saves a signed request before it sends it
 
-**Partly superseded.** An id alone now gets a receipt from [the archive](a-catalog-in-the-ledger.md), and [a key](the-key-is-the-id.md) makes a repeat safe.
+**Decision.** `tallyport transfer` writes the signed request to disk before sending it, so that a command which dies can be
+looked up or retried without paying twice. Exit code 2 always means that nothing was sent.
+
+**Status.** Partly superseded. The saved request, the two commands and the exit codes stand. An id alone now gets a receipt from
+[the archive](a-catalog-in-the-ledger.md), and [an idempotency key](the-key-is-the-id.md) makes a repeat safe.
+
+**Key numbers.** Saving costs two fsyncs a call, and the latest 10,000 requests are kept. Nothing here was measured.
+
+**Words.** *Home*: the payer's shard, which coordinates the two-phase commit.
+
+## The problem
 
 A `tallyport transfer` can time out, be interrupted or be killed after its request has left. Whoever
 then runs it again makes a new id, and pays twice. This is reasoned from the promises; nothing here
 was measured.
+
+## Choices
 
 **The signed request is on disk before it is sent**, in `DIR/client/sent/`. Printing only the id was
 the alternative. An id is enough to ask home for its decision, but not to send the request again if

@@ -1,16 +1,29 @@
-# A flood at the door
+# Each cooperative had a quota of reads, and a flooder's connections are read more slowly
 
-**Superseded** by [one scheduler](one-scheduler.md), but for the links' own meter and the charge for waste.
+**Decision.** Each replica rate-limited a cooperative's reads to 4,000 a second. A cooperative whose requests are repeats, or
+find no room, has its connections read more slowly, so that TCP holds the flood back.
 
-**The problem.** One cooperative sends each replica of the busiest shard 20,000 transfers, as many
+**Status.** Partly superseded. Reading a wasteful sender more slowly stands. The quotas were replaced by
+[one scheduler](one-scheduler.md).
+
+**Key numbers.** During one cooperative's flood its neighbours' p99 fell from 2,139 ms to 689 ms with the quota. With slower
+reading it was 199 ms, against 198 ms before the flood. Each figure is one run, on a machine whose speed varied.
+
+**Words.** *Lane*: one cooperative's queue in the mempool.
+
+## The problem
+
+One cooperative sends each replica of the busiest shard 20,000 transfers, as many
 retries and as many reads a second (`--flood`). Lanes and shares kept it out of the others' place in a
 block, and their p99 still went from about 300 ms to 2,100.
 
-**How we knew.** The profile had 0.6 of a core in proving retried ids again from history, and reading
+## How we knew
+
+The profile had 0.6 of a core in proving retried ids again from history, and reading
 the code gave the rest. Five of the seven replicas passed every copy on to the next two proposers, and
 nothing limited reads. All of that is work before any block is chosen, and votes queue behind it.
 
-**What changed.**
+## What changed
 
 - A cooperative's reads and lookups have a quota of 4,000 a second at each replica (`quotas.rs`).
 - Requests are not passed on while their lane holds more than a block usually takes. Every replica
@@ -19,9 +32,9 @@ nothing limited reads. All of that is work before any block is chosen, and votes
 In one run each, at full size, the neighbours' p99 during the flood went from 2,139 ms to 689. The first
 run had a profiler on. [measurements.md](runs/measurements.md) has the final figures.
 
-**Not chosen: a smaller share.** The flooder still commits about 14,000 transfers a second, and the
+**Not chosen: a smaller share of each block for the flooder.** The flooder still commits about 14,000 transfers a second, and the
 machine pays for them. But nothing tells a flood of valid transfers from a big cooperative's busy hour,
-and [one shard at its ceiling](one-shards-ceiling.md) needs 2,000 a block for its largest.
+and [one shard at its ceiling](one-shards-ceiling.md) needs 2,000 transfers a block for its largest cooperative.
 
 ## Refusing is not free
 

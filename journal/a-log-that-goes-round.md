@@ -1,9 +1,21 @@
-# A log that goes round
+# The log is pruned as it grows and snapshots are compressed, to write fewer new disk blocks
 
-**The problem.** After four surges of six, latency was not back to normal within 10 s. It did come back, and then
+**Decision.** The write-ahead log is pruned a little at a time and reuses its files, and snapshots are compressed with zstd. The
+disk slowed down after a surge because of how many new disk blocks had been written, and not how many bytes.
+
+**Status.** In force. Snapshots have since been put [closer together](after-a-power-cut.md).
+
+**Key numbers.** Before, latency was not back to normal within 10 s after four surges of six. Afterwards it was normal 4 s after
+each of three. A surge leaves 10 GB of log on the machine, where it left 17 GB.
+
+## The problem
+
+After four surges of six, latency was not back to normal within 10 s. It did come back, and then
 went again some seconds later, with a third of the cores idle.
 
-**How we knew.** We sampled the disk each second. In the slow seconds a write took 1 to 9 ms instead of 0.2, though
+## How we knew
+
+We sampled the disk each second. In the slow seconds a write took 1 to 9 ms instead of 0.2, though
 the replicas were writing no more than before the surge. Discards and the kernel's dirty pages did not change. So
 we took Tallyport away: a throwaway C program had 280 threads write and sync as the logs do, 175 MB a second for 15 s, then
 716 for 30 s, then 175 again. One run each:
@@ -13,14 +25,15 @@ we took Tallyport away: a throwaway C program had 280 threads write and sync as 
 | 140 MB, so that nearly every block is new | Falls to 400 MB a second after 17 GB | 1 to 15 ms, to the end of the run 27 s later |
 | 16 MB | Keeps up | 0.3 ms, at once |
 
-The same bytes, and only the second leaves the disk well. **What it minds is new blocks.** It is a virtual disk, and
+Both wrote the same bytes, and only the second left the disk quick. **New disk blocks are what slow it.** It is a virtual disk, and
 we suppose that its host has a cache which it empties at about 400 MB a second. Flash has a write cache that behaves
 much the same. A surge left 28 GB on the disk, and 17 of them were log.
 
 ## Options
 
-The log was pruned at each snapshot, back to the one before. So it swung between one stretch and two, and had files for two.
-But only the first of those was ever promised to a peer that lags. Pruning a little at a time, always to the newest stretch, makes the
+The log was pruned at each snapshot, back to the one before. Call the log between two snapshots a *stretch*. The log swung between one stretch and two,
+and had files for two.
+But only one stretch was ever promised to a peer that lags. Pruning a little at a time, always to the newest stretch, makes the
 same promise with half the files.
 
 Surges of 60 s at full size, each on its own seed:
@@ -34,7 +47,7 @@ Surges of 60 s at full size, each on its own seed:
 
 Less than 16 MiB would change nothing at this size, since a snapshot has 8.5 MB.
 
-We thought that it was mended after the first two of those runs, and it was not. Twice the snapshots are twice the new blocks, too, and a surge now
+We thought that it was mended after the first two of those runs, and it was not. Saving snapshots twice as often also writes twice as many new blocks for them, and a surge now
 wrote more than before. So a snapshot is compressed with zstd, on the thread that writes it. The first two rows ran in turn:
 
 | | MB written a second in the surge | Slowest second's writes from 40 s on, ms | Normal for good after, s |
@@ -49,7 +62,7 @@ it would barely manage. Six good runs in a row would happen by luck one time in 
 A plain snapshot is still read, but an older version cannot read a compressed one.
 
 **The price.** Snapshots are saved twice as often. A peer needs a
-snapshot once it is 17 MB behind, where it was 32 to 64. And a replica whose snapshot alone is rolled back can no longer replay
+snapshot once it is 17 MB behind, where it was 32 to 64 MB. And a replica whose snapshot alone is rolled back can no longer replay
 its way forward, so it asks its peers. In return a restart replays half as much.
 
 **One trap.** A snapshot begins by logging again all that the replica still needs from before, such as its latest votes. After a restart

@@ -1,10 +1,28 @@
-# A machine that runs short
+# The block interval jumps when CPU runs short, and leaders agree on it by a median
 
-**The problem.** On a machine with no cores to spare, p99 was 0.7 to 1.7 s, and up to 11% failed under liars.
-Held to 17 cores, ours showed why. Once the beat had slowed to about 100 ms, a second's p99 was near 500 ms.
+**Decision.** When three round trips of votes in a row are slow, a replica lengthens the block interval at once, and not a
+little with each block. Leaders tell each other the interval that they want, and go by the median. Fewer and larger blocks cost
+less CPU.
+
+**Status.** In force. The surges that are left open at the end were handled by
+[a queue in the client](a-queue-in-the-client.md), and now by [allowances](allowances.md).
+
+**Key numbers.** At 50,000 transfers a second on 17 cores, failures fell from 2.8 and 2.4% to 0.02 and 0.5%, in two runs each.
+An interval of 50 ms in place of 60 would shorten p99 by a tenth, for a sixth more CPU.
+
+**Words.** *Home*: the payer's shard, which coordinates the two-phase commit. *Beat*: the block interval. *Pressure*: the time
+added to the block interval when CPU is short. *Patience*: a timeout. *Bench*: leader reputation, by which poor leaders are
+skipped. *Player*: a load generator.
+
+## The problem
+
+On a machine with no cores to spare, p99 was 0.7 to 1.7 s, and up to 11% failed under liars.
+Holding our own machine to 17 cores showed why. Once the beat had slowed to about 100 ms, a second's p99 was near 500 ms.
 All the damage was done in the two or three seconds that it took to get there.
 
-**How we knew.** We logged each leader's pressure, and counted timeouts. For the first second of a load the
+## How we knew
+
+We logged each leader's pressure, and counted timeouts. For the first second of a load the
 pressure was zero, while replicas gave up on a view 400 times and sent 930 late votes to everyone, which
 costs CPU as well. The evidence was the third least of seven round trips, so it took five slow blocks to
 move, and then added about 5 ms a block.
@@ -22,13 +40,13 @@ to a multiple of their least excess. `clearing` at 50,000 a second for 8 s on 17
 | 6 times the excess, up to one interval | 1.2 and 0.8% | 2,452 and 2,076 |
 | 12 times, up to two | 0.02 and 0.5% | 1,275 and 1,804 |
 
-On 18 cores 25 times was no better than 12. We took 16, as a share of the usual queueing, so that jitter
+On 18 cores 25 times was no better than 12. We took 16 times, as a share of the usual queueing, so that jitter
 over a distance does not set it off.
 
 ## Agreeing
 
-The jumps cost a tenth on a machine that was only busy. Each replica jumped by itself, on noise, and a shard's
-beats ran 63, 82, 68, 86, 71, 54, 75. A transfer waits for three blocks, and is likeliest to meet the long
+The jumps lengthened p99 by a tenth on a machine that was only busy. Each replica jumped by itself, on noise, and a shard's
+beats ran 63, 82, 68, 86, 71, 54 and 75 ms. A transfer waits for three blocks, and is likeliest to meet the long
 ones. So leaders now tell each other their pressure, and go by the median. `leader-churn` for 12 s on all 32
 cores, in a slow quarter of an hour, seeds 3 to 5 in turn:
 
@@ -45,14 +63,14 @@ We kept the third row, and a leader now skips the median only for a jump of half
 
 ## Coming down
 
-After a surge p99 stayed doubled for up to 12 s. Most shards were back at 60 ms in three, but a few replicas
-still had 150 ms of pressure after seven. The pressure drained only while queueing was well under the usual, and otherwise
+After a surge p99 stayed doubled for up to 12 s. Most shards were back at 60 ms in 3 s, but a few replicas
+still had 150 ms of pressure after 7 s. The pressure drained only while queueing was well under the usual, and otherwise
 leaked by 1/64 of itself with each block, when blocks were few. It now drains whenever there is less queueing than
 would sustain it.
 
 ## A shorter interval, again
 
-With a quicker brake we tried a faster beat. `leader-churn` for 15 s on seeds 1 and 2, in a quick minute:
+Now that the interval could grow quickly, we tried a shorter one. `leader-churn` for 15 s on seeds 1 and 2, in a quick minute:
 
 | Interval | p99, ms | Replica µs |
 |---|---|---|
@@ -60,7 +78,7 @@ With a quicker brake we tried a faster beat. `leader-churn` for 15 s on seeds 1 
 | 50 | 185, 186 | 353, 350 |
 | 40 | 180, 185 | 424, 417 |
 
-A tenth of the wait would cost a sixth more CPU, and all of the margin that a slow minute needs.
+Saving a tenth of the wait would cost a sixth more CPU, and all of the margin that a slow minute needs.
 
 ## What is left
 
@@ -79,7 +97,8 @@ Patience grows by half of the pressure, so we tried twice the pressure. That sur
 | **Half of the pressure** | 7, 27, 15 | 8.5, 7.8, 7.9 | 102, 110, 101 |
 | Twice | 4, 4, 4 | 7.5, 8.1, 8.3 | 100, 99, 100 |
 
-It saves the views and not the wait, so we left it. Lost views may have tipped that one run over, but about 8 s are there
+The longer timeout saves views and does not shorten the wait, so we did not take it.
+Lost views may have tipped that one run over, but about 8 s are there
 without them. We take those to be what [clients admit](overload.md#a-cold-start) in the half second before they first
 refuse, and the player's own lateness of up to 2 s. A bound on how fast a backlog may outgrow its known rate was the
 next thing to try, and [it worked](a-queue-in-the-client.md).

@@ -1,7 +1,17 @@
 # A payroll finds its earlier runs in the ledger
 
-**A payroll's ids spell out its name, the line and the attempt, and each run reads the cooperative's feed to
-see which have paid.** The [record on disk](payroll-from-a-file.md) is now a cache.
+**Decision.** A payroll's request ids encode its name, the line and the attempt. Each run reads the cooperative's certified
+entries, its *feed*, to see which lines have been paid. So any machine can finish a payroll, and the
+[record on disk](payroll-from-a-file.md) is only a cache.
+
+**Status.** In force. Its first form could pay twice after block time had stepped back, which [eras](ids-bound-to-an-era.md)
+fixed.
+
+**Key numbers.** Finding earlier runs takes one pass over the feed, where looking up every earlier id would take 1,440 lookups
+for each line and day. Nothing here was timed.
+
+**Words.** *Home*: the payer's shard, which coordinates the two-phase commit. *Era*: a shard's blocks between two steps back of
+its block time.
 
 ## The problem
 
@@ -20,7 +30,8 @@ run that knows nothing of the second.
 | A key in a file beside the payroll, or the file's date | Neither survives a copy. |
 | **An id for each minute, and the feed for the earlier ones** | One pass over the entries. The feed has no gaps, so it proves who was not paid. |
 
-The feed settles the minutes that are over. For the one or two that are not, a run sends the oldest attempt that
+The feed settles the attempts of minutes that have passed. For the one or two minutes that have not,
+a run sends the oldest attempt that
 could still pay, and goes on only after home's abort. The abort's reason picks the next attempt. So there is one
 chain for each line, and two runs at once send the same requests.
 

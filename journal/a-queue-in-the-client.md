@@ -1,15 +1,30 @@
-# A queue in the client
+# A client defers a request for up to 2 s, before it either sends or refuses it
 
-The queue has stayed. The rules below for its limits have since been replaced by [allowances](allowances.md).
+**Decision.** A request that its shard has no room for waits in the client, unsent, for up to 2 s. It is sent if the shard had
+only stalled, and can still be refused if the shard is overloaded. The client guessed the shard's room from the rate and the
+delay of its own decisions.
 
-**The problem.** A client had two choices, to send or to refuse, and it had to choose before it could know.
+**Status.** Partly superseded. The queue stands. Every rule below for guessing its limit was replaced by
+[allowances](allowances.md), which the shard grants. This entry is the record of why guessing failed.
+
+**Key numbers.** In a surge on 18 cores the longest wait fell from 9.0 s to between 5.1 and 6.1 s, and commits rose from 81,000
+to between 90,000 and 100,000 a second. With liars on 20 cores, failures fell from 3.0 and 3.8% to 0.29 and 0.19%. The limit
+still needed three rules, each added for one case.
+
+**Words.** *Home*: the payer's shard, which coordinates the two-phase commit. *Player*: a load generator.
+
+## The problem
+
+A client had two choices, to send or to refuse, and it had to choose before it could know.
 Refusing early failed the usual load whenever the network stumbled: under `liars`, 0.2 to 1% of it. Refusing late let
 [the first moments of a surge](a-machine-that-runs-short.md#what-is-left) in, and one surge of three broke the
 10 s promise. We had [moved that line](overload.md#a-cold-start) [both ways](a-stumble-is-not-a-surge.md), and each gain
 was the other's loss.
 
-**How we knew.** We sorted a surge's transfers by when they were due. The longest waits were those of its first half
-second, of which 261,000 a second were sent to a network that committed 76,000. Even transfers from just *before* it
+## How we knew
+
+We sorted a surge's transfers by when they were due. The longest waits were those of its first half
+second, in which 261,000 transfers a second were sent to a network that committed 76,000 a second. Even transfers from just *before* it
 waited 6 s. The busiest shards' logs said why: their leaders took up to a second over a block, lost eight views in a row,
 and each lost block was executed seven times for nothing.
 
@@ -50,11 +65,10 @@ The first versions were no better than the old client. One run for each figure, 
 | Only a stumble may have a long line; a surge is refused at once | 118, 114, 115, 110 | 8.2, 7.2, 7.5, 9.4 |
 | **What a transfer has waited in the player comes off its 2 s** | 114, 118, 116, 120 | 6.1, 6.5, 6.6, 6.2 |
 
-- **Floors add up.** 400 cooperatives with 16 each are 6,400 at one shard, whatever its state. The lab's clients host many
+- **Floors add up.** 400 cooperatives that may each send 16 requests put 6,400 at one shard, whatever its state. The lab's clients host many
   cooperatives, and those of one home now share a backlog. A gateway hosts one, so 400 gateways will do less well in a
   surge than these figures: with a backlog for each cooperative and a floor of 4, a run had 81,000 a second and 7.9 s.
-- **Queues add up.** A player that was 2 s behind handed a transfer to a client that deferred it for 2 s more. It is now one
-  allowance (`submit_with_patience`).
+- **Queues add up.** A player that was 2 s behind handed a transfer to a client that deferred it for 2 s more. The two now share one budget of 2 s (`submit_with_patience`).
 - **Slow start is slow.** One shard offered 102,000 a second had 0.24% refused while its clients worked up to that. A
   client with no rate yet now sends freely until something has waited three blocks.
 
@@ -88,13 +102,13 @@ An outside check then paused whole shards for 1.5 s, and up to 185 transfers wer
 line holds all of a cooperative's requests, but its limit was 2 s of those that stay on that shard, which is 1.4 s of them all.
 It now counts them all. That seed had 92 refused on a quiet machine, and has none.
 
-## A gateway cannot take its word back
+## A gateway cannot refuse what it has accepted
 
-A gateway has filed a request, and perhaps answered 202, before its client sees it. So at first it simply had endless patience.
+A gateway has filed a request, and perhaps answered 202, before its client sees it. So at first its requests could be deferred without limit.
 A second review showed that this broke the 10 s promise on healthy shards, where the old client kept it. The queue's
 safety had rested on expiry, without our noticing. Against scripted shards, at six times their speed:
 
-| | Longest wait with endless patience | With the fix |
+| | Longest wait with no limit | With the fix |
 |---|---|---|
 | 95% of the load crosses shards. A request moves from line to line until all are open at once | 13.1 s | 5.7 s |
 | The client has just begun, and takes 2 s of whatever comes | 1,220 over 10 s | 3.0 s |
@@ -118,7 +132,7 @@ that nearly all crossed them had 5.7 s of work waiting. A backlog whose own quic
 So the old client was better where shards slow down in mid-surge, and far worse in the commoner case. A new gateway is also
 quicker to answer 429 than it was: 54 of 1,200 in a pause of 0.8 s, against none.
 
-## Good manners lose to a flood
+## A client that backs off loses to a flood
 
 On a full machine, the client that had passed all those reviews (`ecb0101`) was worse than the old one under `--flood`: of 53,000
 transfers of the flooder's neighbours, 1,819, 30 and 8,433 failed, against 0, 33 and 0. It is TCP Vegas's old trouble. The flood makes most
@@ -132,7 +146,7 @@ On the full machine the same seeds failed 709, 0 and 14, against the old client'
 
 ## Overtaking
 
-What tells that shard from a slow one is that its quick requests *overtake* the others. A request that has been overtaken is in no
+What tells a flooded shard from a slow one is that its quick requests *overtake* the others. A request that has been overtaken is in no
 queue that the next would join, so at the usual load it need not count. TCP's selective acknowledgements do the same for its window.
 
 | Scripted, of 15,000 | Refused |
@@ -148,7 +162,7 @@ that had just slowed, and the real one then passed for a surge.
 
 We ran the third row against the last on the real system, with too few cores. Under `--flood` on 14 and 16 cores, ten seeds, the neighbours
 had 9,356 and 7,529 refusals in all, and each was ahead on about half of the seeds. Under `liars` on 20 cores they failed 0.27, 0.13 and 0.04%
-against 0.02, 0.10 and 0.00%. The host's moods are larger than that, so the rule of three times went.
+against 0.02, 0.10 and 0.00%. The machine's own speed varies by more than that, so we removed the rule of three times the average delay.
 
 A reviewer then found two faults, and each got a test that failed. One request that jumps the queue, by a liar's choice or by an abort at home, excused
 *any* backlog, and transfers to a shard at a tenth of its speed waited over 15 s. Now each decision excuses at most three: two leaves 108 refused
@@ -167,7 +181,7 @@ the one before it 0, 0 and 306. The limit still has three rules, each added for 
 
 ## What it gained besides
 
-On 18 cores, that is: on [a slower machine of 32](runs/measurements.md#on-the-slower-machine) only the gain under liars is clear.
+These gains are from 18 cores. On [a slower machine of 32](runs/measurements.md#on-the-slower-machine) only the gain under liars is clear.
 We expected to pay for the shorter waits, and instead more commits in a surge, for less CPU each.
 We take that to be the lost views and the retries, but did not count them.
 

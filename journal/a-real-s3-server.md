@@ -1,7 +1,14 @@
-# The S3 tests run Garage
+# The archive is tested against a real S3 server, Garage
 
-**The decision.** `./test.sh` builds Garage 2.5.0 from crates.io, unoptimized, once for each machine. The
-build goes on beside the lints, and is kept in `~/.cache/tallyport`.
+**Decision.** `./test.sh` builds Garage 2.5.0 from crates.io, unoptimized, once for each machine, and runs the archive's tests
+against it. The build goes on beside the lints, and is kept in `~/.cache/tallyport`.
+
+**Status.** In force.
+
+**Key numbers.** Garage takes 103 s to build on six cores. It exposed two bugs: a damaged object that was never repaired, and
+feeds that failed on a slow store.
+
+## Options
 
 | Option | To install | |
 |---|---|---|
@@ -12,9 +19,11 @@ build goes on beside the lints, and is kept in `~/.cache/tallyport`.
 Garage is under the AGPL. The tests only run it, and nothing links to it or ships it. It has no conditional
 put, which suits us: the archive must work on the plainest store.
 
-**What it found.** We flipped a bit in Garage's own files. It answers a read of such an object with `200`, and then
+## What it found
+
+We flipped a bit in Garage's own files. It answers a read of such an object with `200`, and then
 hangs up. Replicas took that for an outage, and never repaired the object. Now an object is spoiled if the store fails two reads of
-it, and says after each that it has it. A wrong guess costs little, since a repair looks in the store again first.
+it, and says after each that it has it. Wrongly calling an object spoiled costs little, since a repair looks in the store again first.
 
 On two busy cores the server was slow for real, and feeds failed as unavailable. An answer read 16 segments one after another,
 which took longer than the 10 s that a feed waits, so every answer was dropped and asked for again. An answer now ends with the

@@ -1,11 +1,17 @@
-# Every decoding has a room in memory
+# Every decoding has a memory budget
 
-A decoded value may take twice its encoding plus 32 MiB. Borsh's bounded decoder charges every allocation to that room, and our
-types have no other decoder. So a new message is bounded without anyone's thinking of it.
+**Decision.** A decoded value may take twice its encoding plus 32 MiB of memory. Borsh's bounded decoder charges every
+allocation to that budget, called its *room* below, and our types have no other decoder. So a new kind of message is bounded by
+default.
+
+**Status.** In force.
+
+**Key numbers.** A false snapshot of 60 MiB took 3,036 MiB to decode, and now takes 271 MiB. The accounting costs 9 ns a
+request.
 
 ## The problem
 
-One liar offered a restarted replica a 60 MiB snapshot of empty lists of ids, and it took 1.5 GB. We had a bound already, but
+One liar offered a restarted replica a 60 MiB snapshot of empty lists of ids, and decoding it took 1.5 GB. We had a bound already, but
 only for three lists that we had thought bulky, and only in replicas' frames.
 
 [A test](../crates/replica/tests/memory.rs) now finds the lists in a true encoding by trial, and pads each in turn with its shortest items. It counts

@@ -1,14 +1,22 @@
 # A shard is up if three leaders make new final blocks
 
-`status`, `dev`, the rolling restart, the gateway's `/readyz`, the console and the alerts all ask each replica for the next block that it proposes and that becomes
-final. Three certified answers from three leaders are the shard's *pulse*. A replica's own `/readyz` counts the leaders of the blocks that it has just
-applied, on its monotonic clock.
+**Decision.** A health check asks each replica for the next block that it proposes and that becomes final. Three certified
+answers from three leaders are the shard's *pulse*: one of the three is correct, so the shard would decide a request. `status`,
+`dev`, the rolling restart, the gateway's `/readyz`, the console and the alerts all use it. A replica's own `/readyz` counts the
+leaders of the blocks that it has just applied, on its monotonic clock.
+
+**Status.** In force. A leader that its peers skip now [gets a turn more rarely](a-bench-for-poor-leaders.md) than is said
+below.
+
+**Key numbers.** Before, two kinds of halt deceived all five health checks that were tried. The pulse makes `status` about 0.6 s
+slower, and calls a shard stalled after 5 s.
 
 ## The problem
 
-We called a shard up if five replicas said that they voted, and in places if its latest block had a recent date. Both [halts](bugs.md) passed. A block
+We called a shard up if five replicas said that they voted, and in places if its latest block had a recent date. Two halts passed those checks: one caused by [wrong clocks](dates-that-step-back.md), and one by [liars after a restart](rejoining-among-liars.md).
+A block
 dated a month ahead looked recent for a month, and two liars' empty blocks really were recent. [The tests](../crates/cli/tests/end_to_end/halts.rs)
-play both symptoms with six faulty replicas. All five judges that they try were deceived by each.
+play both symptoms with six faulty replicas. Each symptom deceived all five health checks that the tests try.
 
 ## The options
 

@@ -1,9 +1,21 @@
-# A stumble is not a surge
+# A client kept its last known rate for 2 s, so that a short stall was not taken for overload
 
-**The problem.** Under `liars` 0.1 to 0.5% of transfers failed, against a bar of 0.1%. None was late: they
+**Decision.** A client limited its requests by the rate at which its shard had lately decided them. It went on trusting the last
+good rate for about 2 s, so that a short stall, or *stumble*, cost time and no refusals.
+
+**Status.** Superseded by [a queue in the client](a-queue-in-the-client.md), and then by [allowances](allowances.md).
+
+**Key numbers.** Stalls of the disk had 0.1 to 0.5% of transfers refused in runs with liars. Trusting the old rate for 2.1 s
+took the longest wait from 6.1 to 8.4 s when a shard fell to a fifth of its speed. A pause of 1.5 s still had 4% refused.
+
+## The problem
+
+Under `liars` 0.1 to 0.5% of transfers failed, against a bar of 0.1%. None was late: they
 were refused by their own clients, nearly all in one or two spells of about 2 s, on every shard at once.
 
-**How we knew.** We sampled the disk ten times a second, and the kernel stacks of whoever waited for it.
+## How we knew
+
+We sampled the disk ten times a second, and the kernel stacks of whoever waited for it.
 In a spell a write took 6 to 17 ms instead of 0.4, and a flush up to 10 ms instead of 0.2. The disk also took 470
 discards a second, even with no load, and the stacks showed where from. Each of the 80 liars replaced a
 small file with its tally five times a second. So the lab's own bookkeeping was the likeliest reason that
@@ -15,7 +27,7 @@ time and not transfers. Nine in ten refusals were of cross-shard transfers, by t
 committed in the last 2 s, and in a stall that number falls just as the queue grows. They met after a second.
 Worse, a backlog forgot its rate whenever it was empty, which for most cooperatives is several times a second.
 
-**Options.**
+## Options
 
 - *More patience for everyone*, as we had before. A surge is then admitted in full for that long, and
   [that broke the 10 s promise](overload.md#a-cold-start).
@@ -27,19 +39,19 @@ Worse, a backlog forgot its rate whenever it was empty, which for most cooperati
 **The price** is in a lasting loss of speed, which at first looks the same. We began with 3 s, and reckoned
 that a fall to a third would mean waits of 6 s. A reviewer played it against the real client:
 
-| Speed falls to | Longest wait with no allowance | With 3 s | With 2.1 s |
+| Speed falls to | Longest wait if the old rate is not kept | With 3 s | With 2.1 s |
 |---|---|---|---|
 | A third | 3.8 s | 7.4 s | 5.2 s |
 | A fifth | 6.1 s | **12.0 s** | 8.4 s |
 | 15% | 8.0 s | **16.4 s** | **11.5 s** |
 
 No client can keep the 10 s promise through any fall at all, but 3 s gave away too much of the margin. With exactly 2 s
-(`58fb586`, where the full-size figures were taken) our test of a stop of 2 s failed, and we wrongly eased it to 1.8.
-A reviewer showed that a twentieth more meets both tests, so it has its old limit again.
+(`58fb586`, where the full-size figures were taken) our test of a stop of 2 s failed, and we wrongly eased that test to 1.8 s.
+A reviewer showed that 2.1 s meets both tests, so the test has its old limit again.
 
-**It is not whole.** The [outside check](../docs/promises.md#what-earlier-checks-found) paused each of 4 shards for 1.5 s,
+**The fix was incomplete.** The [outside check](../docs/promises.md#what-earlier-checks-found) paused each of 4 shards for 1.5 s,
 and 4% of what was due there was refused, from 0.9 s on. All of that crossed shards, and most was one
 cooperative's. A backlog on several shards still forgets its rate when it is empty, since there are too
 many such sets to keep, and we take that to be the cause. [A queue in the client](a-queue-in-the-client.md) has since replaced all of this.
 
-[measurements.md](runs/measurements.md) has the runs under liars. This and the tally were not measured apart.
+[measurements.md](runs/measurements.md) has the runs under liars. This rule and the change to the liars' file were not measured apart.

@@ -1,4 +1,19 @@
-# A thousand shards, on paper
+# A thousand shards would be limited by connections, and not by CPU
+
+**Finding.** On paper, the CPU for a transfer levels off as shards are added, because a block never sends more slices than it
+has messages. What would break first is that every replica has a connection to every other. Routing through a grid of shards
+would fix that, and was not built.
+
+**Status.** A record of an estimate, from runs of the three-block commit. Since then a credit
+[takes one message](standing-votes.md) and not three, and a gateway [talks only to its own shard](only-home.md).
+[Newer counts](the-fixed-cost.md#growth) go up to 142 shards.
+
+**Key numbers.** A transfer was measured at 400 µs of CPU with 40 shards and 495 µs with 142. The estimate for 1,000 shards is
+670 µs, and 24 million connections.
+
+**Words.** *Slice*: messages from one shard to another, with their certificate.
+
+## The estimate
 
 Nothing here was run beyond 142 shards. It extends [the three runs of growth](runs/separate-machines.md#growth):
 each shard has 500,000 accounts, `uniform` at 1,250 a second, and a block every 150 ms.
@@ -35,7 +50,7 @@ So 1.25 million transfers a second would keep about 830 cores busy, of 1,400 at 
 3. **Clients.** One follows two replicas of each shard that it pays into, and checks a certificate for
    nearly every leg.
 
-**The change that we would make** is [relays](cost-of-a-block.md). Put the shards in a square of 32 by
+**The change that we would make** is [relaying between shards](cost-of-a-block.md#options-on-paper-only). Put the shards in a square of 32 by
 32. A proposer sends one packet to each column's shard in its own row, which passes the slices down its
 column. A replica then needs links to 62 shards, hears from each in every block, and so guesses well.
 Slices prove themselves, so a relay is not trusted, and a repeat can go direct. It adds one crossing of

@@ -1,13 +1,25 @@
-# A verifier from the document
+# A verifier was written from the receipt's specification alone, to test that specification
+
+**Finding.** [docs/receipt.md](../docs/receipt.md) is enough to write a correct verifier. The Python one was deleted and written
+again from that page and the test vectors, with no Rust read.
+
+**Status.** In force. The page now fills every gap that is listed below.
+
+**Key numbers.** The new verifier gave the stated verdict on all 16 manifests and 123 receipts at its first run. The page left
+nine questions open, and disagreed with the code in one place.
+
+## The problem
 
 The first Python verifier was written with knowledge of the Rust one. It could not show that
 `docs/receipt.md` is enough, since whatever the page left out could be filled in from memory.
 
 So its four modules were deleted unread, and written again from the page and `vectors/receipts.json`,
-with no Rust read. Known of the old ones were their docstrings, imports, top-level signatures and public
+with no Rust read. All that was known of the old modules was their docstrings, imports, top-level signatures and public
 members, and their callers and tests. That is why the files, the public API and the libraries are the same.
 
-The new one gave the stated verdict on all 16 manifests and 123 receipts at its first run. Nothing
+## What it showed
+
+The new verifier gave the stated verdict on all 16 manifests and 123 receipts at its first run. Nothing
 was wrong or missing in the bytes, the hashes or the order of the steps. The page's claim that no bit
 can be changed held for all 307,640 bits of 41 valid receipts, which is all but the longest.
 

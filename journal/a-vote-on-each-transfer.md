@@ -1,8 +1,19 @@
-# Standing votes beat a vote on each transfer
+# Early votes are removed, because standing votes beat them
 
-Under load, standing votes take a third off the cross-shard median and two fifths off p99, with a third to a half fewer writes. The price is
-that more transfers stay in flight when a shard stops. On a nearly idle network they gain nothing.
-Notices and early votes are removed. A pair of shards with no fresh standing vote therefore takes four blocks.
+**Decision.** There were two ways to shorten a cross-shard commit: an early vote on each transfer, prompted by an unsigned
+notice, and [standing votes](standing-votes.md). Both were built and tuned, and only standing votes are kept. A pair of shards
+with no fresh standing vote therefore takes four blocks.
+
+**Status.** In force. The counts of replicas' signatures below are [about six too high](the-fixed-cost.md#wrong-guesses) at full
+load.
+
+**Key numbers.** In simulated time at 50,000 transfers a second, standing votes take a third off the cross-shard median (145 ms
+against 212) and two fifths off p99 (178 ms against 292), with a third to a half fewer socket writes. On a nearly idle network
+they gain nothing. When a shard stops they leave 227 transfers in flight, against 16.
+
+**Words.** *Home*: the payer's shard, which coordinates the two-phase commit. *Standing vote*: a shard's yes vote, given in
+advance, on credits to its open accounts. *Full vote*: the ordinary two-phase commit. *Notice*: an unsigned hint that let a
+credited shard vote before it was asked, since removed. *Pledge*: a debited shard's hold and yes vote, ahead of the prepare.
 
 ## The rival, made as quick as we could
 
@@ -23,7 +34,7 @@ With `--rate 50000 --seconds 3 --run-up 1`:
 | Notices, with `--set send_ahead_ms=0` | 212 | 292 | 294 | 5.0 | 4.3 | 1.9 | 10.3 | 3.6 |
 | Notices, and one frame a block from each gateway | 263 | 295 | 298 | 4.6 | 3.4 | 2.3 | 10.3 | 2.1 |
 
-A notice must cross twice, to home and onward, to make the same slot as its request. So some always miss, and p99 is four blocks even when
+A notice must cross the network twice, to home and onward, to make the same slot as its request. So some always miss, and p99 is four blocks even when
 the median is three. A gateway that holds requests until just before home's slot makes nearly all of them miss. Batching cannot save the packets:
 a pair of shards has about one notice a block.
 

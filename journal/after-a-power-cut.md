@@ -1,20 +1,22 @@
-# After a power cut
+# Snapshots are closer together and clients resend at once, to recover sooner from a power cut
 
-**Decision.** A snapshot is saved after 16 MiB of log, where it was 28 MB at full size. A client sends everything again as soon as an outage ends, where it waited for its timers.
+**Decision.** A snapshot is saved after 16 MiB of log, where it was 28 MB at full size, so a restart replays less. A client
+sends everything again as soon as an outage ends, where it waited for its timers.
 
 **Status.** In force.
 
-**Key numbers.** The longest replay takes 0.5 s of CPU, where it took 0.6 to 1.0. In the simulator, in which replaying takes no time, the last outstanding transfer is
-answered 1.1 to 2.2 s after the power returns, where it was 1.9 to 3.2.
+**Key numbers.** The longest replay takes 0.5 s of CPU, where it took 0.6 to 1.0 s. In the simulator, in which replaying takes
+no time, the last outstanding transfer is answered 1.1 to 2.2 s after the power returns, where it was 1.9 to 3.2 s.
 
 ## The problem
 
-On [52 small machines](runs/separate-machines.md#again-with-later-code) it took 10.1 s, and the bar is 7. We took it for replay alone. It has three parts.
+On [52 small machines](runs/separate-machines.md#again-with-later-code) the last transfer was certified 10.1 s after the power returned, and the
+target is 7 s. We first blamed replaying the log alone, but the delay has three parts.
 
 | Part | Before | After | How it was measured |
 |---|---|---|---|
 | Loading and replaying, with the longest log | 0.55 to 0.98 s of CPU | 0.45 to 0.51 s | Starting one replica by itself, of a shard with 500,000 accounts that had made 1,250 transfers a second |
-| Waiting for a nonce that cannot come | 0.7 s | The same | `tallyport-lab latency --mishaps blackout` |
+| Waiting for a [nonce](rejoining-by-nonce.md) that cannot come | 0.7 s | The same | `tallyport-lab latency --mishaps blackout` |
 | Clients finding out, after 3, 6 and 15 s without power | 2.4, 2.4 and 1.2 s | 1.4, 0.4 and 0.4 s | The same, with 4 shards |
 
 With 40 shards and 400 clients at 6,000 a second, the last two parts now take 2.5 s together after a cut of 3 s. A replica that has half a core needs about 1 s for the first.

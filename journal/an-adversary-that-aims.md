@@ -1,9 +1,22 @@
-# An adversary that aims
+# Simulated liars collude, and the 10 s are checked during faults
 
-**Decision.** Liars collude by a shared seed and clock, and answer what they see. The simulator works out from
-the storm alone when the 10 s are due, and asks no replica whether it feels well.
+**Decision.** Lying replicas follow shared strategies, coordinated by a common seed and clock, and react to what they see. The
+simulator works out from its own schedule of faults when the promise of an outcome within 10 s applies, and asks no replica
+whether it is healthy.
 
-**The problem.** Ten thousand seeds and every fault schedule passed on code with two ways to halt a shard for good.
+**Status.** In force. Junk notices went [with notices](a-vote-on-each-transfer.md). Work has a cost in the simulator's later
+[`overload` mode](allowances.md).
+
+**Key numbers.** Ten thousand seeds had passed on code with two ways to halt a shard for good. The new simulator found those
+halts in 30 of 200 seeds, and then a third bug in 10 of 30.
+
+**Words.** *Home*: the payer's shard, which coordinates the two-phase commit. *Notice*: an unsigned hint that let a credited
+shard vote before it was asked, since removed. *Engine*: the consensus library, commonware's Simplex. *Storm*: a simulated run's
+schedule of faults.
+
+## The problem
+
+Ten thousand seeds and every fault schedule passed on code with two ways to halt a shard for good.
 
 | Why the halts were missed | Now |
 |---|---|
@@ -31,8 +44,8 @@ On real processes, `tallyport-lab run --workload clearing --rate 1000 --seconds 
 late transfers of 39,829. Both halts are now [planted bugs](../docs/planted-bugs.md).
 The first survived the 64 fixed seeds while only some colluders answered a restart with `filibuster`. Now all do.
 
-With those fixed, 500 seeds passed. The next bug came from asking what liars can *teach* correct replicas while their shard
-needs them: that waits are too short. It took the strategy `stall`, and outages of a minute. With every seed
+With those fixed, 500 seeds passed. The next bug came from asking how liars can make correct replicas lengthen their timeouts, while their shard
+needs the liars' votes. Finding it took the strategy `stall`, and outages of a minute. With every seed
 given both, 10 of 30 failed. With [waits bounded](waits-that-liars-cannot-grow.md), 1 of 70 still did, by a second way to grow them, and then none. The summary of a sweep now names its longest wait, so that a
 near miss shows.
 
@@ -41,7 +54,7 @@ moving block time. And it timed a replica's wait to rejoin by true time, althoug
 
 ## What is excused
 
-Removed: the four above, and these.
+The four excuses in the first table were removed, and so were these gaps.
 
 | Was left out | Now |
 |---|---|

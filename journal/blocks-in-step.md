@@ -1,15 +1,26 @@
-# Distant shards propose in step, and every vote goes to everyone
+# Between sites, all shards propose at the same moments, and every vote goes to everyone
 
-**Decision.** From a declared round trip of 8 ms, all shards propose at the same moments, one block every two round trips
-and 20 ms. All votes go to everyone, and a slice is sent from the site of the proposer that needs it. Leaders still change
-with every block. On one machine each shard keeps its own slot, and votes go through the leader.
+**Decision.** From a declared round trip of 8 ms, all shards propose *in step*: at the same moments, with one block every two
+round trips and 20 ms. One shard's messages then arrive just before the next shard's block. All votes go to everyone, and
+messages are sent from the site of the proposer that needs them. Leaders still change with every block. On one machine each
+shard keeps its own slot, and votes go through the leader.
+
+**Status.** In force. The counts of replicas' signatures below are [about six too high](the-fixed-cost.md#wrong-guesses).
+
+**Key numbers.** In the simulator, with 60 ms blocks and sites 20 ms apart, p99 falls from 239 to 172 ms. On separate machines,
+through 400 gateways at 50,000 transfers a second, it was 240 ms, against 493 ms without this change and standing votes.
+Broadcasting all votes costs about 50 µs a transfer.
+
+**Words.** *Slice*: messages from one shard to another, with their certificate. *Standing vote*: a shard's yes vote, given in
+advance, on credits to its open accounts. *Beat*: the block interval. *Plan*: a block's inputs, sent ahead for speculative
+execution. *Engine*: the consensus library, commonware's Simplex.
 
 ## The problem
 
 With sites 20 ms apart, each block cost a transfer 45 ms of waiting for its turn and 45 ms of consensus
 ([where the time goes](where-the-time-goes.md)). More blocks would shorten the wait, but a block costs each replica about
-2 ms of CPU whatever is in it, and a profile of that has no peak. At 50,000 transfers a second the blocks alone cost
-187 µs a transfer at 60 ms, and 280 at 40.
+2 ms of CPU whatever is in it, and no one function dominates that cost. At 50,000 transfers a second the blocks alone cost
+187 µs a transfer at 60 ms, and 280 µs at 40 ms.
 
 ## Options
 
@@ -29,7 +40,7 @@ commit. Times are in ms. The first table is at `--rate 10000 --seconds 4`, and i
 | **All votes to everyone (`broadcast`), in step** | **60** | 88 | 138 | 172 | 1.14 | 0.19 | 8.3 |
 | The same | 40 | 74 | 108 | 143 | 1.71 | 0.28 | 8.9 |
 
-The second has p99 at `--rate 2000`: for 21 s under `--mishaps power-cut,pause,site-cut`, and for 12 s under each `--faults`. No transfer failed.
+The second table has p99 at `--rate 2000`: for 21 s under `--mishaps power-cut,pause,site-cut`, and for 12 s under each `--faults`. No transfer failed.
 
 | Pace | Interval | Mishaps | `leader-churn` | `liars` | `colluders` |
 |---|---|---|---|---|---|
@@ -45,7 +56,8 @@ The second has p99 at `--rate 2000`: for 21 s under `--mishaps power-cut,pause,s
 
 The rows without `broadcast` were taken with 9ecb261's change, on a base a few commits older. That commit has the pipelined
 handoff (`--set voting=pipelined`) and terms (`--set extra_views=7`). The `broadcast` rows are from 2e61427, likewise, and the healthy ones ran for 3 s. There
-transfers with several payers had become quicker, and `direct` in step at 60 ms gave 181 when healthy, and 232, 313, 393 and 408.
+transfers with several payers had become quicker, and `direct` in step at 60 ms gave a p99 of 181 when healthy,
+and 232, 313, 393 and 408 in the second table's four columns.
 
 On separate machines, 40 x 7 through 400 gateways at 50,000 a second, one run each:
 
@@ -78,7 +90,7 @@ The second and third rows are of 4af679e. `direct` was removed after these runs,
   when that one fails. Liars also hold the lead for longer. With terms of four, 7 of 100 seeds of the simulator
   left a request or a stream waiting too long, though a term had only one view's allowance for lateness. We did not look for the cause.
 
-Both of the last two let a replica vote ahead of the view that it is in, so [rejoining by nonce](rejoining-by-nonce.md) had to wait
+The pipelined handoff and terms both let a replica vote ahead of the view that it is in, so [rejoining by nonce](rejoining-by-nonce.md) had to wait
 for more final blocks. Without them that argument stands as it was.
 
 A light block now leaves in one packet with its leader's vote, where its plan, its header and the vote took three. That holds on one machine too.
@@ -86,7 +98,7 @@ A light block now leaves in one packet with its leader's vote, where its plan, i
 ## Wrong guesses
 
 - We first made `direct` at 40 ms the default. The simulator counts no time for computing, so it could not say whether a slice would
-  make its slot, and we feared that shards would jam their machines by proposing at once. On real machines 40 ms was both slower and dearer.
+  make its slot, and we feared that shards would jam their machines by proposing at once. On real machines 40 ms was slower, and cost more CPU.
 - A sender took one late block's gap for the shard's beat, and multiplied it. It now does the leaders' own arithmetic (`leaders::turns`).
 - We hoped to chain votes, so that each packet carried one block's vote to finalize and the next one's vote to notarize. That needs a block
   every round trip, and the blocks cost more than the packets. It was not built.

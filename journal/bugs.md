@@ -1,4 +1,22 @@
-# Bugs
+# Every bug that was found, what found it, and its fix
+
+**Finding.** The simulator, attack tests, runs at full size, checks from outside and plain reading all found bugs.
+They are listed roughly in the order in which they were fixed.
+
+**Status.** A record. Each row gives the fix as it was made, and later designs have replaced some: quotas by
+[one scheduler](one-scheduler.md), the client's limits by [allowances](allowances.md), early votes by
+[standing votes](standing-votes.md), and capped history by [the archive](a-catalog-in-the-ledger.md).
+[SECURITY.md](../SECURITY.md#known-limits) lists what is still open.
+
+**Key numbers.** There are over a hundred rows. The [first review of the ledger](ledger-bugs.md) found five more.
+
+**Words.** *Home*: the payer's shard, which coordinates the two-phase commit. *Slice*: messages from one shard to another, with
+their certificate. *Notice*: an unsigned hint that let a credited shard vote before it was asked, since removed. *Early vote*: a
+vote on an unsigned hint, ahead of the prepare, since removed. *Tag*: a MAC authenticator that stands in for a signature.
+*Lane*: one cooperative's queue in the mempool. *Beat*: the block interval. *Pressure*: the time added to the block interval
+when CPU is short. *Dozing*: wake-up coalescing. *Engine*: the consensus library, commonware's Simplex.
+
+## The bugs
 
 | What was wrong | What found it | The fix |
 |---|---|---|
@@ -111,6 +129,6 @@
 | A lying source could pad a proof with 2 MB of made-up headers, which the relay copied to each of its clients. | The review as an attacker | A relayed proof has at most 64. |
 | A liar could switch off the hand-over between leaders. It filled a block with forgeries, the leader handed on the rest unchecked, and the next closed that leader's lanes for a minute. | The review as an attacker | Second-hand copies have lanes of their own. Not handing them on at all was tried first: 3% fewer transfers committed under overload, and one waited 4.9 s where 4.7 s is the bound. |
 | A client shunned a correct relay for 10 s when a link lost one answer of a feed, since the next seemed to leave entries out. With two replicas faulty, it then had no quorum to say "never decided". | Simulator seed 524071 with gateways, at `cda43f4`. The false accusation was in 43 of 300 seeds | A gap among the answers to a standing question only ends that question. |
-| One leader that dated its block ahead could abort a healthy transfer with an old key. | A review of the leases | [A vote is late only on three leaders' word](a-slow-shard-is-not-gone.md#nor-can-a-liar-make-a-vote-late). |
+| One leader that dated its block ahead could abort a healthy transfer with an old key. | A review of the leases | [A vote is late only on three leaders' word](deadlines-need-three-leaders.md). |
 | A slow shard with its quorum had transfers aborted as `shard_unavailable`. | `replicas_come_back_from_empty_old_and_corrupted_disks`, on a crowded machine | [Patience after an absence, and a wait before the abort](a-slow-shard-is-not-gone.md). |
 | The simulator blamed the network for its own impatience. A request that a wrong clock had dated ahead committed during the inquest or the wait for quiet. That wait began while gateways were still sending. Keys that a full gateway had refused were counted as late. | Seeds 302745, and 404417 and 404114 with gateways, at `5029001`; seed 508011 at `cda43f4` | It settles such requests first, and times each hold from its start. A refused key's 10 s begin later, but only while its gateway is ending others. |

@@ -1,4 +1,17 @@
-# The checker rebuilds each account from heights, and searches for no order
+# The history checker rebuilds each account from block heights, and searches for no order
+
+**Decision.** The checker judges a run by what clients sent and got back. Every commit names its block on each shard, and
+amounts commute, so it computes each account's balance after each block as a sum. It needs no search for a linearization, and
+none of the ledger's code.
+
+**Status.** In force. Since [pledges](pledges.md#the-price-and-a-wrong-guess), it allows that another shard held money for a
+transfer that had expired.
+
+**Key numbers.** It must judge three million operations on twenty million accounts. Two searches are cut short in the network's
+favour: beyond twelve open holds, and beyond twenty million steps.
+
+**Words.** *Home*: the payer's shard, which coordinates the two-phase commit. *Pledge*: a debited shard's hold and yes vote,
+ahead of the prepare.
 
 ## The problem
 

@@ -1,7 +1,13 @@
 # The client follows two replicas and sends to two
 
-**Partly superseded.** This now holds only for a client of several homes. A gateway [talks only to its home](only-home.md), and
-sends [one frame for each block](just-in-time.md).
+**Decision.** A client sends each request to the next two proposers of the payer's shard, and subscribes to, or *follows*, two
+replicas of every shard for decisions. It replaces a followed replica that falls behind the others.
+
+**Status.** Partly superseded. It holds for the auditor, and for a client whose cooperatives are on several shards. A gateway
+[talks only to its own shard](only-home.md), and sends [one frame for each block](just-in-time.md).
+
+**Key numbers.** With two bad replicas in seven, one replica chosen blindly is bad 29% of the time, and two are both bad 4.8% of
+the time. These figures are counted, and not measured.
 
 ## The problem
 
@@ -47,7 +53,7 @@ the choice is not made afresh and blindly each time.
 - *Reads go to one.* A read takes a round trip and no block, so its timer can be short: a second
   replica is asked after 100 ms.
 
-## Behind the two
+## Retries
 
 An overdue request goes to one more replica, then another, backing off to a second. Alone, that
 would send a stalled shard its whole backlog every second, just when it can least use it. So a
@@ -64,7 +70,7 @@ now two seconds.
 If the `liars` schedule shows p99 following the retry timer, send to three proposers, which no two
 liars can cover.
 
-## Two liars that pay their debts
+## Two followed liars that were never replaced
 
 One run of `liars` at full size had 35 refusals a second and waits of 5 s from start to end. Its seed did not repeat it, and we first
 blamed [the client's queue](a-queue-in-the-client.md). But only transfers across shards were slow, about as many as one client sends to one

@@ -1,18 +1,34 @@
-# What a block costs, and what a pair of shards costs
+# Blocks are made cheaper by collected votes, MACs and fewer wake-ups
 
-**Partly superseded.** Between sites, votes [now go to everyone](blocks-in-step.md).
+**Decision.** Latency is a multiple of the block interval, and the interval is limited by what a block costs in CPU. Five
+changes cut that cost: votes go only to the leader, followers check MACs in place of signatures, messages to another shard are
+sent once, proposers sleep until their turn, and the log is written on the main thread. The interval went from 160 ms to 60 ms.
 
-**The problem.** A cross-shard commit is three or four blocks in a row, so the tail of the latency is
+**Status.** Partly superseded. Between sites votes [now go to everyone](blocks-in-step.md), and a leader now
+[trusts MACs on other shards' messages too](the-fixed-cost.md#what-was-kept). The rest stands.
+
+**Key numbers.** A block first cost each replica 6.7 ms, against a budget of 2.2 ms. At 40 shards and equal intervals, replica
+CPU fell from about 2,020 µs a transfer to 624 to 713 µs. The MACs saved most: 801 µs with them, and 1,045 µs without.
+
+**Words.** *Slice*: messages from one shard to another, with their certificate. *Notice*: an unsigned hint that let a credited
+shard vote before it was asked, since removed. *Tag*: a MAC authenticator that stands in for a signature. *Dozing*: wake-up
+coalescing.
+
+## The problem
+
+A cross-shard commit is three or four blocks in a row, so the tail of the latency is
 a multiple of the block interval, and the interval is set by what a block costs. The budget assumed
 2.2 ms for each replica and block. The first full-size run, at only 10,000 transfers a second with
 80 ms blocks, took 23 cores: 6.7 ms. The baseline had to cut blocks every 160 ms.
 
-**How we knew what it was.** In that run's profile signatures took 6.1 cores, nearly all on other
+## How we knew what it was
+
+In that run's profile signatures took 6.1 cores, nearly all on other
 shards' certificates, and the kernel 4.5. The rest was flat, and everything in it was slow: taking one
 uncontended lock showed as 12 µs a block. With 280 processes on 32 cores, each wakes to cold caches
 and a cold TLB. So the cost is in wake-ups and packets, and a hot benchmark says little.
 
-**What was built.**
+## What was built
 
 | Change | Before | After |
 |---|---|---|
@@ -33,9 +49,9 @@ Each was then switched off alone, in a build of `333c672` with temporary switche
 | Without dozing | 873 | 347 |
 | Writes on another thread | 842 | 370 |
 
-The paths that lost are all in `baseline`. The single copy was not measured by itself.
+The code that lost is all in the commit tagged `baseline`. The single copy was not measured by itself.
 
-**Options on paper only.**
+## Options on paper only
 
 - *Only some replicas check each certificate.* Every quorum must hold a correct checker, so it takes
   five of the seven, and saves 28%.
@@ -45,7 +61,7 @@ The paths that lost are all in `baseline`. The single copy was not measured by i
 - *The leader trusts tags too.* It would save the last seventh, but a lying sender could then waste a
   correct leader's view.
 
-**Wrong guesses.**
+## Wrong guesses
 
 - We expected about 100 µs a wake-up, and so a far larger gain from dozing than 8%.
 - Dozing first made latency *worse*. A proposer that woke late found its block due, and proposed
@@ -54,7 +70,9 @@ The paths that lost are all in `baseline`. The single copy was not measured by i
 - Load generators were starved by the replicas beside them, and that looked like the network
   collapsing: operations went out up to 6 s late. Local replicas now run at a lower priority.
 
-**As shards are added.** `baseline`, in which every replica verifies every slice, against `aac751d`.
+## As shards are added
+
+`baseline`, in which every replica verifies every slice, against `aac751d`.
 They ran in turn, three times each, on a slower 32-core machine with no other work: `clearing` at 300 a
 second for each shard, for 10 s, with 160 ms blocks for both (`--block-interval-ms 160 --heartbeat-ms 160
 --leader-timeout-ms 320`), seeds 7100 to 7102. The segments are TCP's count for the whole command,
@@ -66,10 +84,12 @@ start-up included. The two commits differ in more than their slices.
 | 20 | 1,452, 1,327, 1,487 | 552, 530, 570 | 13.9, 12.9, 12.6 | 9.1, 9.1, 9.0 |
 | 40 | 2,022, 1,949, 2,019 | 651, 624, 713 | 22.0, 18.7, 18.7 | 16.1, 16.1, 16.2 |
 
-From 10 shards to 40 the pairs add about 900 µs to a transfer in `baseline`, and 180 now. Packets still
+From 10 shards to 40 the pairs add about 900 µs to a transfer in `baseline`, and 180 µs in `aac751d`. Packets still
 grow about as fast as they did.
 
-**The interval.** `leader-churn` at 50,000 a second for 15 s, one seed, one run each. Other load on
+## The interval
+
+`leader-churn` at 50,000 a second for 15 s, one seed, one run each. Other load on
 the machine varied, and was least in the run at 60 ms.
 
 | Interval | Replica CPU per transfer | p50 | p99 |
@@ -82,6 +102,8 @@ the machine varied, and was least in the run at 60 ms.
 
 Below 60 ms the machine is too full for blocks to be quick, and the cost passes 450 µs.
 
-**What is left** has no peak: the kernel 22%, signatures 13%, the allocator 9%, and nothing else over
+## What is left
+
+The profile has no peak: the kernel 22%, signatures 13%, the allocator 9%, and nothing else over
 7%. A block takes 5 ms to become final on an idle machine and 15 to 20 at full load, nearly all of it
 waiting for a core.

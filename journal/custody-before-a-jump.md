@@ -1,6 +1,12 @@
-# Who keeps a block that others jump over
+# A replica skips a logged block only if three peers hold its history
 
-**Decision.** A replica does not install a snapshot over a block that it has logged, unless three peers say that they have that block's history.
+**Decision.** A replica that catches up from a snapshot *jumps* over blocks. It does not jump over a block that it has logged,
+unless three peers say that they have that block's history.
+
+**Status.** In force.
+
+**Key numbers.** Before, two liars could use three snapshots to make all five correct replicas drop one block, whose transfers
+could then never be proved. The rule was not timed.
 
 ## The problem
 

@@ -1,7 +1,17 @@
 # Block time may step back, and forgotten ids are spans of dates
 
 **Decision.** A block may be dated before its parent if its voters' clocks contradict the parent. Deadlines go by a timer that
-only adds up forward steps. Home covers a cooperative's forgotten ids with up to 16 spans, in place of one watermark.
+only adds up forward steps. A shard records which of a cooperative's request ids it has forgotten as up to 16 spans of dates, in
+place of one watermark. So wrong clocks do no lasting harm.
+
+**Status.** In force. Two later rules build on it: [eras](ids-bound-to-an-era.md), and
+[deadlines on three leaders' word](deadlines-need-three-leaders.md).
+
+**Key numbers.** Before, five clocks that were a month ahead for 2 s stopped a shard for that month. Now an error that lasts
+under 60 s makes a shard forget no id.
+
+**Words.** *Home*: the payer's shard, which coordinates the two-phase commit. *Era*: a shard's blocks between two steps back of
+its block time.
 
 ## The problem
 
@@ -41,7 +51,7 @@ that its voters agree with it although their clocks differ a little.
 With more than 16 spans one gap must close. Closing the narrowest fails: a cooperative that is quiet every night soon has 16 gaps wider than an
 hour's error. So it is the narrowest for its distance from the present date. A test has a year of such nights.
 
-That alone trusted the date, which may be wrong again. Seen from a year ahead, the seven hours that an earlier error had left
+That rule by itself trusted the present date, which may be wrong again. Seen from a year ahead, the seven hours that an earlier error had left
 open were the least valuable gap, and closing it refused the cooperative's ids for those seven hours. So the eight gaps that were made
 last are spared, and no date can change which those are. Always closing the oldest fails too: a cooperative that pauses for
 a minute makes a gap, and sixteen such pauses would close a month's error. Many more spans would be copied and hashed in every block.

@@ -1,13 +1,27 @@
-# Deploying without a dealer
+# A network is deployed with no trusted dealer of keys
+
+**Decision.** Each operator makes its own keys, and the manifest is assembled from public parts. Every party checks that its own
+keys are in it, and all compare the network's id. A replica's empty log is only ever made together with a new key, so that a
+lost disk cannot pass for a new replica.
+
+**Status.** In force.
+
+**Key numbers.** Nothing here was measured. [The runs on separate machines](runs/separate-machines.md) were deployed this way.
+
+**Words.** *Player*: a load generator.
+
+## The problem
 
 `tallyport dev` makes every key in one place, so whoever runs it can sign as any replica. Operators
 who distrust each other need a manifest that is made from public parts.
-[docs/deploying.md](../docs/deploying.md) has the steps. These were the choices.
+[docs/deploying.md](../docs/deploying.md) has the steps. 
+
+## Choices
 
 **Who vouches for a part.** Operators could sign their parts with long-lived identity keys, but those
 would have to be exchanged first, which is the same problem again. Instead each party finds its own
 keys in the manifest, and all compare the network id. A swapped key fails one check or the other.
-Each key also signs the plan and its place in it, so nobody can list a key that they do not hold.
+Each key also signs the deployment's plan and its place in it, so nobody can list a key that they do not hold.
 
 **New, or lost.** A new replica has an empty log and may vote. A replica whose disk was lost looks
 the same, unless something says otherwise. An `init --fresh` flag was the obvious way, and would be
@@ -21,7 +35,7 @@ one shard that were merely moved to new disks would then never vote again.
 **How an operator knows that a replica votes.** Only cooperatives and the auditor could ask, and an
 operator has neither key. Connecting as the replica would have replaced that replica's own links. So
 its key can now vouch for a session that has no rights, at its own shard only: the liars of all
-shards together could otherwise take every seat.
+shards together could otherwise take every one of a replica's connections.
 
 **Versions.** The handshake already failed across versions, exactly as it does for a forged key, and
 nobody could tell which. Each end now first says its version and network in 37 plain bytes. The wire

@@ -1,6 +1,17 @@
-# Unfinalized blocks are drafts over a flat table
+# A block that is not final is an overlay on a flat table of accounts
 
-**The problem.** A replica executes a block before voting, on a parent that may never become final,
+**Decision.** Final state is one flat table of accounts. Executing a block returns a *draft*, an overlay of what the block
+changed, which is applied to the table only when the block is final. Reads and forks then need no undo log and no persistent
+tree.
+
+**Status.** In force.
+
+**Key numbers.** The options were compared on paper only. A persistent tree would allocate about nine nodes for each write.
+[The cost of execution](execution-cost.md) was measured later.
+
+## The problem
+
+A replica executes a block before voting, on a parent that may never become final,
 while it serves proofs from the last final state.
 
 **Options**, compared on paper only.

@@ -1,12 +1,21 @@
-# Entries are kept beside their block's decisions
+# Each cooperative's entries are numbered, and certified in one leaf for each block
 
-**Partly superseded.** Entries no longer share a cap with outcomes: both are [archived](a-catalog-in-the-ledger.md).
+**Decision.** Every applied debit or credit is an *entry* with its cooperative's next number. The state keeps only each
+cooperative's count, and a block certifies each cooperative's new entries in one Merkle leaf. A reader can therefore tell when a
+replica leaves an entry out. Entries are stored beside their block's decisions.
+
+**Status.** Partly superseded. The numbers and the leaves stand. Entries and outcomes no longer share a cap on disk, since both
+are [archived](a-catalog-in-the-ledger.md). A feed that is up to date now gets its entries
+[with the decisions](only-home.md#smaller-choices).
+
+**Key numbers.** Entries cost about 7 µs a transfer over seven replicas, against an aim of 10 µs. Readers verified them 14 ms
+after their block's time at the median, and 26 ms at p99.
 
 ## The problem
 
 A cooperative must learn of every debit and credit, certified, and be able to tell when a replica
 leaves one out. A transfer has about 2.4 applied legs, and seven replicas apply each. All replicas
-together had 450 µs for a transfer and used 430, so the aim was 10 µs more at most.
+together had a budget of 450 µs of CPU for a transfer and used 430 µs, so the aim was 10 µs more at most.
 
 ## The options
 

@@ -1,4 +1,17 @@
-# What a block costs a replica
+# Execution uses flat tables and hashes in SIMD batches, since it mostly waits for memory
+
+**Decision.** The ledger hashes 16 values at once with vector instructions, keeps no persistent collections, and gathers its
+cache misses into short loops. Other allocators and memory layouts gained nothing.
+
+**Status.** In force. Two options that did not pay in this benchmark did pay on real processes:
+[huge pages](waiting-for-a-core.md#huge-pages) and [link-time optimization](the-fixed-cost.md#what-was-kept).
+
+**Key numbers.** With 280 replicas sharing one machine's caches, a transfer went from 26.4 to 16.6 µs for each replica. The aim
+of 8 µs was missed. On one shard alone it went from 8.6 to 4.5 µs.
+
+**Words.** *Slice*: messages from one shard to another, with their certificate. *Notice*: an unsigned hint that let a credited
+shard vote before it was asked, since removed. *Early vote*: a vote on an unsigned hint, ahead of the prepare, since removed.
+*Tag*: a MAC authenticator that stands in for a signature.
 
 ## The problem, and how we knew
 
@@ -30,13 +43,13 @@ at the same time compare**, and each row below is such a pair. All are us per tr
 The later rows do other work: notices, early votes and tags arrived in between, and the earlier rows
 gathered signatures without checking them. One shard needs under 10 us to do 100,000 a second on a
 thread. The benchmark forgets ids after 1.5 s, so its sets of ids are far smaller than real ones.
-No run on real processes has confirmed these figures yet.
+These figures were not confirmed on real processes.
 
 ## What paid
 
 | Change | Before | After |
 |---|---|---|
-| Hashing in lanes; ids as a table; undecided transfers without pointers; prefetching (`8455630`) | 21.6 | 14.7 |
+| Hashing in SIMD lanes; ids as a table; undecided transfers without pointers; prefetching (`8455630`) | 21.6 | 14.7 |
 | A `Roster` for a `BTreeMap` of undecided transfers | 24.8, 25.3 | 23.3, 23.5 |
 | Notices without an `Arc`, and payees compared and not hashed | 23.6, 23.8 | 23.0, 23.3 |
 
@@ -62,7 +75,7 @@ No run on real processes has confirmed these figures yet.
 
 We guessed that the allocator was slow. But three of them cost about the same, which suggests that
 its share is the first miss on each cold block. glibc's 8% is one run, and is worth a try on real
-processes. We also guessed that the tree was bound by address translation; the tiles say otherwise.
+processes. We also guessed that the tree was bound by address translation; the last row of the table says otherwise.
 
 Not tried: SHA-256 in lanes, whose padding makes two compressions of each inner node; a wider tree,
 which reads no fewer lines on a lone path; and chaining ids by block, since the chain's hashing is

@@ -1,6 +1,13 @@
-# History needs no index per decision
+# History was pages of whole blocks, with no index for each decision
 
-**Superseded.** History is no longer a capped set of pages. It is [segments with a catalog](a-catalog-in-the-ledger.md), kept in an archive.
+**Decision.** A replica kept recent decisions as pages of whole blocks, and found an id by each page's range of times and a
+Bloom filter. It used no embedded key-value store.
+
+**Status.** Superseded by [segments with a catalog](a-catalog-in-the-ledger.md), kept in an archive. Those have no index for
+each decision either.
+
+**Key numbers.** Recording a decision took 0.15 µs of CPU and 57 bytes, against 1.83 µs and 186 bytes in fjall, and 1.81 µs and
+116 bytes in redb.
 
 ## The problem
 

@@ -1,4 +1,17 @@
-# What really limits Hyperscale
+# Hyperscale is limited by a timer, cryptography and locks, and not by its threads
+
+**Finding.** Hyperscale, an earlier sharded ledger, was suspected of being capped by its blocking threads and one gossip lock.
+Measured, its limits were a gossip timer, cryptography in pure Java, and locks that are held over three blocks. So Tallyport has
+no gossip, one certificate a block, and holds on amounts in place of locks.
+
+**Status.** In force. The figures are of two other projects, and the commits cited are theirs.
+
+**Key numbers.** Hyperscale did 713 transfers a second, and 1,482 with only that timer shortened. With one hot payee, 3 of 500
+transfers committed. hyperscale-rs did 1,299 a second, with a p99 of 4.3 s.
+
+**Words.** *Home*: the payer's shard, which coordinates the two-phase commit.
+
+## The suspicion
 
 The suspicion was that Hyperscale is capped by blocking threads per connection and by one global
 gossip lock. Both are in its code, and neither was the limit. Had we believed it, we would have built

@@ -1,13 +1,19 @@
-# Ids that are bound to an era
+# A payroll's ids are valid only until block time next steps back
 
-**The ledger counts the steps back of block time. A payroll's ids carry that count, and home commits them only while
-it is the present one.**
+**Decision.** The ledger counts the times that its block time has stepped back, and calls the blocks between two such steps an
+*era*. A payroll's request ids carry that count, and commit only in their own era. So an attempt that was made under wrong
+clocks cannot be replayed when its date comes.
+
+**Status.** In force.
+
+**Key numbers.** Before, a payee on a real network got 200 for a payroll of 100. The count takes 12 bits of the id and two bytes
+of one proof, and wraps at 4,096.
 
 ## The problem
 
 A [payroll without its record](a-payroll-without-a-record.md) took an attempt to be over once the date had passed it.
 But [dates step back](dates-that-step-back.md). We knew that an expired attempt could come alive, and thought it remote,
-since the clocks had to be set back to its very minute. An audit found the mirror, which needs only one error:
+since the clocks had to be set back to its very minute. An audit found the opposite case, which needs only one error:
 
 1. Every clock is ahead. A run sends an attempt of that future, and ends with an unknown outcome.
 2. The clocks are put right. Another machine, which cannot know of that attempt, pays the payroll.
@@ -32,3 +38,10 @@ since the clocks had to be set back to its very minute. An audit found the mirro
   new era had read the feed.
 - A run replaces an attempt on its record whose era has ended. Before, one from a wrong future held the payroll up until its date.
 - The count wraps at 4,096, so eras are compared only for equality. A run that reads an old era sends an attempt that is dead, which is harmless.
+
+## A date that steps back during a payroll
+
+Nobody was paid twice. But a wave that was dated by the wrong clocks was never answered, and the run stopped at its timeout with 512 of 6,000 lines paid.
+An unanswered wave now looks every 2 s whether its era has ended, and replaces its attempts as a new run would.
+
+The same test showed that `faketime` fails one start in a hundred here, on a semaphore that a killed process left. Tests of wrong clocks then ran with right ones.

@@ -1,20 +1,29 @@
-# One frame for each block, just in time
+# A gateway sends its requests in one packet for each block, just in time
 
-**Decision.** At a distance a gateway keeps its requests, and sends each proposer of its home one frame that arrives 5 ms
-before that proposer's slot. A request rides in up to three such frames, until it is decided. A replica passes work on only
-to proposers that it can still reach in time.
+**Decision.** Between sites a gateway holds its requests back, and sends each proposer of its shard one frame that arrives 5 ms
+before that proposer's slot. A request rides in up to three such frames, until it is decided. A replica passes work on only to
+proposers that it can still reach in time.
+
+**Status.** In force. Unasked acknowledgements, which lost here, [came back](acknowledging-unasked.md) for quiet pairs of shards
+only.
+
+**Key numbers.** In the simulator, packets of requests fall from 0.99 to 0.15 a transfer, and the client's wake-ups from 1.80 to
+0.60. p99 rises from 165 to 168 ms.
+
+**Words.** *Slice*: messages from one shard to another, with their certificate. *Dozing*: wake-up coalescing. *Pooled client*:
+one client that acts for many cooperatives, with no gateway.
 
 ## The problem
 
 A gateway sent each request at once to the next proposer, and half a block later to the one after. That was one packet for each
-transfer. A packet costs 125 to 300 µs of CPU on real machines, and the whole gateway may cost 250. Yet a request that
+transfer. A packet costs 125 to 300 µs of CPU on real machines, and the gateway's whole budget is 250 µs a transfer. Yet a request that
 reaches its proposer early only waits there.
 
 ## Options for requests
 
 | Option | Verdict |
 |---|---|
-| At once, to two proposers (`send_ahead_ms = 0`) | The quickest, and the dearest. It stays for pooled clients, idle shards, bursts and one machine. |
+| At once, to two proposers (`send_ahead_ms = 0`) | The quickest, and the most CPU. It stays for pooled clients, idle shards, bursts and one machine. |
 | Just in time by the gateway's own clock | Not built. The test machines' clocks differ by up to 15 ms, and a late frame costs a whole block. |
 | To the nearest replica, which passes it on | Not built. It adds a packet, and that replica must still guess. |
 | **Just in time by each proposer's clock** | Chosen. The answer to a ping has the replica's date, so one number covers distance and clock error. |

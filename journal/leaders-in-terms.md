@@ -1,12 +1,23 @@
-# A new leader for each block, or terms
+# The leader changes with every block, and serves no longer term
 
-Terms were [tried again at a distance](blocks-in-step.md), and lost again.
+**Decision.** Each block has a new leader. Stable leaders, with terms of four views, were built, measured and removed.
 
-**The problem.** Clients and other shards must guess who proposes next, and a wrong guess costs a hop.
+**Status.** In force. Terms were [tried again between sites](blocks-in-step.md), and lost again.
+
+**Key numbers.** Terms save 5% of the CPU when nothing fails. While leaders are killed and paused they lengthen p99 by a quarter
+to a third: 293 ms against 217 at 50,000 transfers a second. With liars, shards stalled.
+
+**Words.** *Engine*: the consensus library, commonware's Simplex.
+
+## The problem
+
+Clients and other shards must guess who proposes next, and a wrong guess costs a hop.
 A leader that stays for a term makes the guess nearly always right, and the engine supports that. But a
 view that fails ends the term, and a liar leads for longer.
 
-**Built:** terms of four views, in `7f5a1a8`. The runs are of that change on top of `aac751d`, at 40 shards.
+## The runs
+
+Terms of four views are in `7f5a1a8`. The runs are of that change on top of `aac751d`, at 40 shards.
 
 On a slower machine with no other work, in turn, at 20,000 a second for 30 s, seeds 7106 to 7108:
 
@@ -26,7 +37,9 @@ On the usual machine, at 50,000 a second for 20 s, seed 904, one run each:
 | | Replica µs per transfer | 342 | 339 |
 | `liars` | p99, ms | 362 | Stopped: some shards had cut only 40 blocks in half a minute |
 
-**Chosen: a new leader each block.** Terms save 5% of the CPU when nothing fails. Under churn they cost
+## Why
+
+Terms save 5% of the CPU when nothing fails. Under churn they cost
 a quarter to a third of the p99, which is the number that matters.
 
 We did not find why shards stalled under liars. Our timeouts were written for single views, and the

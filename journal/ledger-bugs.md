@@ -1,7 +1,14 @@
-# Bugs found in the first review of the ledger
+# Five bugs that the first review of the ledger found
 
-None moved money wrongly. All five were found by reading, and each was confirmed by a test that
-failed before its fix.
+**Finding.** Reading the ledger found five bugs that its tests had missed. None moved money wrongly, but two let a lying leader
+stop a replica.
+
+**Status.** A record. All five are fixed. [Later bugs](bugs.md) have a list of their own.
+
+**Key numbers.** Each of the five was confirmed by a test that failed before its fix. Scripts, random schedules, the model check
+and the fuzzers found no more.
+
+## The bugs
 
 | Bug | Fix | Test |
 |---|---|---|
@@ -11,7 +18,7 @@ failed before its fix.
 | Maps decoded in any order, so a snapshot had many encodings. | Borsh's `de_strict_order`. | `a_snapshot_with_its_undecided_transfers_out_of_order_is_refused` |
 | A setting above the manifest's first table was silently ignored, because serde's `flatten` bypasses the inner type's `deny_unknown_fields`. | The outer type denies them too. | `an_edited_rule_or_an_unknown_setting_in_the_file_is_noticed` |
 
-For the first, a vote could have named the request's digest instead. That would add 32 bytes to a vote
+For the first bug, a vote could have named the request's digest instead. That would add 32 bytes to a vote
 of 10, to protect a block that is thrown away in any case.
 
 The scripts, the random schedules, the model check and the fuzzers found nothing further. The model's

@@ -1,4 +1,14 @@
-# Our own links, not the engine's p2p
+# All connections use our own links, and not the consensus library's p2p layer
+
+**Decision.** Replicas and clients use one kind of authenticated TCP connection, built from commonware's handshake, AES-256-GCM
+and framing of our own. The consensus library's p2p layer is not used.
+
+**Status.** In force. TLS, which this entry dismisses unmeasured, was [built and measured later](tls-for-links.md), and lost.
+
+**Key numbers.** A frame of 200 bytes costs 14 to 23 µs of CPU when it is written alone, and 2.2 to 2.9 µs when ten share a
+write. Opening a connection costs 0.6 to 0.9 ms.
+
+**Words.** *Engine*: the consensus library, commonware's Simplex.
 
 ## The problem
 
@@ -12,7 +22,7 @@ question was whether to keep the engine's beside them, and what to build ours fr
 
 1. **The engine's p2p in the shard, ours for the rest.** Two ports, two handshakes and two sets of
    bounds to defend, and a vote can never share a write with one of our frames to the same peer.
-2. **Ours for everything, on commonware-stream.** This was the plan, until we read its record layer.
+2. **Ours for everything, on commonware-stream.** This was our intention, until we read its record layer.
    It seals each message separately (twice, in its current version), and authenticates none of a
    message until all of it has arrived. Its size limit is set before the handshake, when we do not yet
    know whether the dialler is owed 70 bytes or 16 MiB.

@@ -1,7 +1,13 @@
-# The lab calls real gateways, and reaches another build only through its commands
+# The lab plays its load through real gateways, over HTTP
 
-With `--gateways` every cooperative is a gateway process, and the lab plays its banking system over HTTP.
-The lab knows the gateway's JSON and nothing else, so the same load can drive an older build.
+**Decision.** With `--gateways` every cooperative is a gateway process, and the lab plays its banking system over HTTP. The lab
+knows the gateway's JSON and nothing else, so the same load can drive an older build.
+
+**Status.** In force. A gateway [no longer dials every shard](only-home.md), which was the reason for the warm-up below.
+
+**Key numbers.** The path matters: at `1a76bef`, p99 was 705 ms through 400 gateways and 413 ms through pooled clients.
+
+**Words.** *Player*: a load generator. *Pooled client*: one client that acts for many cooperatives, with no gateway.
 
 ## The problem
 

@@ -1,7 +1,15 @@
 # A lost gateway is a drill inside an ordinary run
 
-`run --drill` gives the busiest cooperative real gateways, and kills and wipes them while pooled clients carry
-the rest of the load. Whatever the drill sends joins the run's trace and history, so the one checker judges it.
+**Decision.** `run --drill` gives the busiest cooperative real gateways, and kills and wipes them while pooled clients carry the
+rest of the load. Whatever the drill sends joins the run's trace and history, so the one checker judges it.
+
+**Status.** In force. Old transfers [now come back faster](repeats-of-old-keys.md#ids-one-after-another), and both drills have
+[passed at full size](one-machine.md#the-drills).
+
+**Key numbers.** The two drills found 3,984 and 53,532 violations in the first gateway. In later runs they found none, and a new
+gateway committed a payment within 383 ms of its start.
+
+**Words.** *Pooled client*: one client that acts for many cooperatives, with no gateway.
 
 ## The problem
 
@@ -27,7 +35,7 @@ segment in the store, and keeps the file until then. So ten turnovers take half 
 ## Figures
 
 All are single runs in the dev profile on a busy 32-core machine, with `--workload clearing`. The first row ran
-at 1a76bef, and the second at 89527d8. Both are before keys were ids and before replicas used the archive.
+at 1a76bef, and the second at 89527d8. Both of those are before keys were ids and before replicas used the archive.
 
 | Drill | Load | Violations |
 |---|---|---|

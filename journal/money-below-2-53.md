@@ -1,8 +1,12 @@
-# No more money than a double can count
+# A network holds at most 2⁵³ − 1 minor units, so that JSON numbers are exact
 
-A network has at most 2⁵³ − 1 minor units, and a transfer of more is malformed. The manifest, the ledger
-and both verifiers enforce that. So every amount in the API is a plain JSON number that JavaScript reads
-exactly.
+**Decision.** A network has at most 2⁵³ − 1 minor units, and a transfer of more is malformed. The manifest, the ledger and both
+verifiers enforce that. So every amount in the API is a plain JSON number that JavaScript reads exactly.
+
+**Status.** In force.
+
+**Key numbers.** The bound is 90 million million units of a currency that has cents. Before, a TypeScript client changed an
+amount by one unit, and the gateway signed it.
 
 ## The problem
 
@@ -22,13 +26,3 @@ because 2⁵³ + 1 rounds to 2⁵³. An amount that a caller's own program has r
 
 The API's other integers cannot get there. Heights and cursors count up by one. An id's time has 48 bits, an
 expiry is within 60 s of it, and a block's time is what a quorum's clocks say.
-
-## Generated clients
-
-The same tests found that a schema must be flat. `Request` was an `allOf` of a `oneOf`, and the generated Python
-client threw on reading it, after the money had moved. Any optional object also became a `oneOf` with null. The
-receipt had no schema, so the Java and TypeScript clients returned nothing for it. A test now refuses any
-`oneOf`, `anyOf` or `allOf` in the document.
-
-`promtool check metrics` reads Prometheus's own text format, in which a counter's help line ends in `_total`.
-We served OpenMetrics, in which it does not. Every scraper reads the older format, so we serve that.

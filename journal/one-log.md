@@ -1,6 +1,15 @@
-# One log, in stamped sectors
+# Votes and blocks share one write-ahead log, with a header on every sector
 
-**Partly superseded.** The log now [writes zeros ahead](the-fixed-cost.md#zeros-ahead-of-the-log).
+**Decision.** The consensus library's records and our blocks go into one write-ahead log, with direct I/O and two syncs a block.
+Every 4 KiB sector has a header, so that recovery can tell a torn last write from damage, whatever an attacker puts in the
+payload.
+
+**Status.** In force, but for one detail: the log now [writes zeros ahead](zeros-ahead-of-the-log.md) of itself.
+
+**Key numbers.** With 280 writers on one disk, a direct write and sync of a prewritten file takes 0.34 to 0.39 ms at the median,
+against 0.79 to 1.63 ms for an append. The headers take 24 bytes in 4,096.
+
+**Words.** *Engine*: the consensus library, commonware's Simplex.
 
 ## The problem
 

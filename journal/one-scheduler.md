@@ -1,7 +1,17 @@
-# One scheduler shares a replica's time
+# One fair-queueing scheduler shares a replica's time among all senders
 
-**Decision.** Every sender has one account of measured time and one queue. Consensus is served first, and then the account that has had least.
-An account over its share waits. This replaces five kinds of quota and four kinds of meter.
+**Decision.** Every sender has one queue at a replica, and one account of the time that its work has taken. Consensus is served
+first, and then the sender that has had least. A sender that is over its share waits.
+
+**Status.** In force. It replaced five kinds of [quota](a-flood-at-the-door.md) and four kinds of
+[meter](charging-by-the-clock.md), which were rate limits by count and by time. [docs/limits.md](../docs/limits.md) has the
+shares.
+
+**Key numbers.** In its own tests four floods get 25% of the time each, whatever their jobs cost, and a vote goes ahead of a
+hundred floods. It has 9 constants where the old limits had 16, and no fewer lines.
+
+**Words.** *Home*: the payer's shard, which coordinates the two-phase commit. *Slice*: messages from one shard to another, with
+their certificate. *Notice*: an unsigned hint that let a credited shard vote before it was asked, since removed.
 
 ## The problem
 

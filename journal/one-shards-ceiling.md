@@ -1,13 +1,28 @@
-# One shard's ceiling
+# All seven replicas execute a block at once, to raise one shard's ceiling
 
-**The problem.** A cooperative cannot be split, so one shard should carry 100,000 transfers a second.
+**Decision.** A leader sends a block's inputs, its *plan*, before it checks or executes them, so that followers execute
+speculatively while it does. When blocks are nearly full, the next leader builds on one without waiting for its votes. Large
+batches of signatures are checked on four threads.
+
+**Status.** In force. A light block now [leaves in one packet](blocks-in-step.md#why) with its header.
+
+**Key numbers.** One shard went from 51,000 to 87,000 transfers a second. The machine's speed varied so much that the old code
+once did 83,000. [Later runs](runs/measurements.md) committed 101,012 a second, against an aim of 100,000.
+
+**Words.** *Engine*: the consensus library, commonware's Simplex.
+
+## The problem
+
+A cooperative cannot be split, so one shard should carry 100,000 transfers a second.
 It carried 51,000 to 54,000, with each replica idle half the time.
 
-**How we knew why.** A full block has 6,144 transfers. By the wall clock its leader took 6 ms to choose
-them, 7 to check them, 7 to send them and 14 to execute them. Then the others took 3 to decode them and
-14 to execute them, and 25 went on two disks in a row, the votes and the pacing. Each waited for the last.
+## How we knew why
 
-**What changed.**
+A full block has 6,144 transfers. By the wall clock its leader took 6 ms to choose
+them, 7 to check them, 7 to send them and 14 to execute them. Then the others took 3 to decode them and
+14 to execute them, and 25 ms went on two disks in a row, the votes and the pacing. Each step waited for the one before.
+
+## What changed
 
 1. A leader sends its *plan* before it checks or executes it, and the header afterwards
    (`rehearsal.rs`). All seven execute at once. If a signature turns out false it sends another plan,
@@ -34,7 +49,9 @@ shows, and cooperatives' entries were added to the ledger after the second row.
 | Fewer allocations and trees | 41 | 83,000 |
 | The plan before checking it; building ahead before the header (`aac751d`) | 41 | 87,000 |
 
-**Wrong guesses.** Threads started for each batch spent three fifths of their time on page faults.
+## Wrong guesses
+
+Threads started for each batch spent three fifths of their time on page faults.
 And we expected the first change alone to give a third: the leader's disk, the followers' disks and the
 pacing then stood in line instead.
 

@@ -1,13 +1,22 @@
-# A gateway talks only to its home
+# A gateway talks only to its own shard, which relays the other shards' proofs
 
-A gateway makes the nearest replica of its home its *relay*. The relay subscribes to one replica of every other shard, in
-its own site, and passes their proofs on. 400 gateways then hold 2,800 connections where they held 112,000, and
-wait no longer. [The protocol](../docs/protocol.md#relayed-proofs) has the rules.
+**Decision.** A gateway makes the nearest replica of its own shard its *relay*. The relay subscribes to one replica of every
+other shard, its *source* there, in its own site, and passes their proofs on. The gateway still checks every certificate.
+[The protocol](../docs/protocol.md#relayed-proofs) has the rules.
+
+**Status.** In force. It replaced [following two replicas of every shard](client-redundancy.md).
+
+**Key numbers.** 400 gateways hold 2,800 connections where they held 112,000. In the simulator they receive 0.37 packets a
+transfer where they received 1.44, and p99 is 176 ms against 184.
+
+**Words.** *Home*: the payer's shard, which coordinates the two-phase commit. *Slice*: messages from one shard to another, with
+their certificate. *Notice*: an unsigned hint that let a credited shard vote before it was asked, since removed. *Tag*: a MAC
+authenticator that stands in for a signature. *Dozing*: wake-up coalescing.
 
 ## The problem
 
 A gateway followed two replicas of every shard that it had ever paid, and sent notices to whoever led them. On real
-machines 400 gateways held 110,000 connections, and each cost more CPU for a transfer than seven replicas did. A gateway
+machines 400 gateways held 110,000 connections, and a gateway cost more CPU for a transfer than seven replicas did. A gateway
 has 125 transfers a second, so almost every frame was a packet and a wake-up of its own.
 
 ## Options
@@ -52,11 +61,11 @@ p99 and p99.9 under faults, on 8 shards for 21 s, at about 6f800d0. No transfer 
 | `--rate 3000 --faults liars` | 358, 546 | 354, 486 |
 | `--rate 3000 --faults colluders` | 381, 876 | 414, 888 |
 
-One copy is as good as two at p99, because a replica that fails also costs its shard a view, and the race for
+One copy of each proof is as good as two at p99, because a replica that fails also costs its shard a view, and the race for
 a new source ends at about the same time. It is a little worse at p99.9. In none of these runs did the 80 gateways hold
 more than their usual 560 connections. With one of the eight shards out, in an earlier run of `--faults shard-outage`, they held at most 702.
 
-The two were not run in turn on real machines. There, 400 gateways now hold 2,800 connections.
+The two designs were not run in turn on real machines. There, 400 gateways now hold 2,800 connections.
 
 ## Smaller choices
 

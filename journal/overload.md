@@ -1,13 +1,27 @@
-# Overload
+# The first rules for overload: refuse by measured delay, and protect the busiest shard
+
+**Decision.** A client refused new requests once those outstanding were both old and more than its shard had lately decided.
+Replicas fitted a block's size to their own speed, sent a slow shard only a window of messages, and stopped feeding a shard that
+was far behind.
+
+**Status.** Partly superseded. The [rules for replicas](#the-busiest-shard) and the
+[one deadline](#one-deadline-for-the-whole-path) stand, with other constants. The client's rules were replaced by
+[a queue](a-queue-in-the-client.md), and then by [allowances](allowances.md).
+
+**Key numbers.** With a fixed window, a surge left waits of 36.7 s. In surges at full size, transfers later than 10 s fell from
+25,301 to none, and the longest wait from 16.9 s to 4.6 s. Each figure is one run, and their seeds differ.
+
+**Words.** *Home*: the payer's shard, which coordinates the two-phase commit. *Slice*: messages from one shard to another, with
+their certificate. *Player*: a load generator.
+
+## The problem
 
 The client had a fixed window of 12,000 requests for each cooperative. With 60 cooperatives that is
 720,000, so a surge went into the replicas' queues and stayed there long after it had ended.
 
-The client's rules below have since been replaced by [a queue](a-queue-in-the-client.md).
-
 ## What the client does first
 
-It refuses a request when 16 like it have waited 1.5 s (now [1 s](#a-cold-start)) *and* more are outstanding than were decided
+The client refuses a request when 16 like it have waited 1.5 s (now [1 s](#a-cold-start)) *and* more are outstanding than were decided
 in the last 2 s (`crates/client/src/core/backlog.rs`). Each test alone is wrong. Age alone stops all
 sending until the queue is empty, and leaves the shard idle. Little's law alone refuses a burst from
 an idle client, unless it has a floor, and a floor of 1,000 for each of 400 cooperatives is the old
@@ -64,7 +78,7 @@ core as any other, and we found four ways in which that went wrong.
 We also let deliveries take a block's room before requests. That starved the shard's own cooperatives
 for 13 s, so requests keep half.
 
-The row above, on four cores, for seeds 1 and 2:
+The next table repeats the run with `leader-churn` on four cores, for seeds 1 and 2. Its numbered steps are the four above.
 
 | | Commits/s in the worst second | Longest wait |
 |---|---|---|
@@ -130,7 +144,7 @@ in a minute when the host took 18% of the machine, failed 6.0% over 15 s with al
 
 ## What is left
 
-- **Nothing bounds the wait in home's queue but the clients' manners.** With the host taking 28% of the
+- **Nothing bounds the wait in home's queue but the clients' own restraint.** With the host taking 28% of the
   machine, and before the last two changes, two cold starts at 150,000 a second had thousands of transfers
   late, the longest after 18.7 s. A starved shard cannot shed them either: even an abort takes a block.
 - After a surge p99 can still stay at twice the usual for over 10 s. [We later found why](a-machine-that-runs-short.md#coming-down).

@@ -1,9 +1,19 @@
-# A payroll that can be run again
+# A payroll has a name and a record on disk, so that it can be run again
 
-**Partly superseded.** The ids are [now derived](a-payroll-without-a-record.md), and the record is only a cache.
+**Decision.** A payroll is known by its name, its contents are checked against that name, and every request is recorded on disk
+before it is sent. Running the same payroll again pays nobody twice.
+
+**Status.** Partly superseded. The name and its check stand. Request ids are [now derived](a-payroll-without-a-record.md), and
+the record is only a cache.
+
+**Key numbers.** Requests are recorded and sent in waves of 256. Nothing here was measured.
+
+## The problem
 
 Whoever sees a payroll die halfway runs it again, perhaps after editing or renaming the file. This is
 reasoned from the promises; nothing here was measured.
+
+## Choices
 
 **Requests are recorded, not derived.** Ids derived from the file would need no record, but an id
 carries its time and a request expires within a minute of it. A run an hour later needs new ids for

@@ -1,12 +1,21 @@
 # A co-payer's shard pledges before it is asked, and home answers every pledge
 
-A shard that is debited for another home's transfer checks the signed request itself, holds, and votes while home
-makes its first block. Home counts that pledge or releases it, in the block that takes it.
-[docs/protocol.md](../docs/protocol.md#payers-on-several-shards) has the rules.
+**Decision.** A shard that is debited for another shard's transfer checks the signed request itself, holds the money, and votes
+yes while the coordinator makes its first block. The coordinator counts that *pledge* or releases it, in the block that takes
+it. A transfer with several payers then takes three blocks and not four.
+[The protocol](../docs/protocol.md#payers-on-several-shards) has the rules.
+
+**Status.** In force.
+
+**Key numbers.** In simulated time at 50,000 transfers a second, 1,509 of 1,602 prepares for a debited shard were answered by a
+pledge. p99.9 is 229 ms and the longest wait is 244 ms, where four blocks take up to 298 ms.
+
+**Words.** *Home*: the payer's shard, which coordinates the two-phase commit. *Early vote*: a vote on an unsigned hint, ahead of
+the prepare, since removed. *Preview*: a copy of a signed request, sent ahead to a debited shard. *Dozing*: wake-up coalescing.
 
 ## The problem
 
-Transfers with payers on several shards are 0.9% of `clearing`, so they use up most of the 1% above p99. No standing
+Transfers with payers on several shards are 0.9% of `clearing`, so they are most of the slowest 1% of transfers. No standing
 vote can cover a debit. On separate machines, with four blocks and co-signing, their median was 341 ms, against 178 ms
 for one payer across shards.
 
@@ -17,7 +26,7 @@ for one payer across shards.
 | Home holds, and hands the decision to the last payer's shard | 3, with two payers' shards | Home could no longer time out, so another shard's outage would strand its payer's money |
 | The pledge carries the request, and home starts the transfer from it | 3 | It is a second way for a request to start, with an answer needed for each state of the id. It gains only when the pledge overtakes the request, and home released just 4 of 1,509 pledges for any reason |
 | The hold ends with home's acknowledgement, as an early vote's binding does | 3 | It needs no new message. But the shard must know which batches home had sent by then, and when to vote again |
-| **Home sends a draw or a release, and keeps no record** | 3 | Chosen. The order of one stream is the whole argument, and home need not know why it has no such transfer |
+| **Home sends a *draw* (the prepare for a debited shard) or a release, and keeps no record** | 3 | Chosen. The order of one stream is the whole argument, and home need not know why it has no such transfer |
 
 A replayed preview must not hold twice, so the shard needs a memory of requests. It reuses the queues that remember ids,
 which already survive wrong clocks and outages in bounded room. With that memory in place, the check was one more step for every

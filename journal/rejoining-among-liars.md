@@ -1,8 +1,16 @@
 # A restarted replica waits a fixed time for its nonce, whatever the shard is doing
 
-**Decision.** A replica with an intact log votes once four peers have each named their latest final block twice, two
-leader timeouts apart, and it has those blocks. It no longer asks that the shard stand still. In return it looks for its own signature in the
-certificates that it fetches, and never trusts a log that lacks such a vote.
+**Decision.** A restarted replica normally votes once its nonce is in a final block, which liars can prevent. So a replica with
+an intact log also votes once four peers have each named their latest final block twice, two leader timeouts apart, and it has
+those blocks. It no longer asks that the shard stand still. In return it looks for its own signature in the certificates that it
+fetches, and never trusts a log that lacks such a vote.
+
+**Status.** In force. Waits have since been given [a fixed bound](waits-that-liars-cannot-grow.md).
+
+**Key numbers.** Before, two liars kept a shard from deciding anything for 600 s. The first fix still left 271 and 251 transfers
+later than 10 s in two full-size runs. Three more changes took the longest wait on ten shards from 10.4 s to 6.6 s.
+
+**Words.** *Engine*: the consensus library, commonware's Simplex.
 
 ## The problem
 
@@ -39,7 +47,7 @@ its latest block, and R keeps that one target until it has reached it.
 ## How long a restart stalls a shard
 
 The first version waited four timeouts, and passed every test. At 40 x 7 and 50,000 transfers a second, `colluders-and-restarts` then had 271 and 251
-transfers late, with waits of up to 15 s, and 22% refused. A transfer across shards can meet several stalls in a row. The logs of one, on ten shards, showed 4.1 s:
+transfers late, with waits of up to 15 s, and 22% refused. A transfer across shards can meet several stalls in a row. The logs of one stall, on ten shards, showed 4.1 s:
 
 | Part | Cause | Change |
 |---|---|---|
@@ -51,7 +59,7 @@ On ten shards the longest wait fell from 10.4 s to 6.6, and refusals from 13% to
 
 ## What it does to rolled-back disks
 
-It looks like a wider rule, and it gives an adversary nothing new. R starts above the latest final block that it has.
+The new rule looks more permissive than the old, but it gives an adversary nothing new. R starts above the latest final block that it has.
 
 - If a block became final beyond R's lost votes, and R has it, R is safe. Any correct peer that has the block passes it on.
 - If none did, R can contradict itself. Two liars could always arrange that under the old rule, by falling silent.

@@ -1,12 +1,22 @@
-# A replica rejoins when its nonce is in a final block
+# A restarted replica votes again once a fresh nonce of its own is in a final block
 
-**Partly superseded.** The nonce stands. The rule for a shard that cannot finalize it [was replaced](rejoining-among-liars.md).
+**Decision.** On every start a replica assumes that it may have forgotten votes. It asks its peers to put a fresh random number
+in a block, and votes only in the views after that block. So a wiped or rolled-back disk cannot make it vote twice in one view.
 
-**The problem.** A disk that was rolled back looks like a good one, and the engine does not guard
+**Status.** Partly superseded. The nonce stands. The rule for a shard that cannot finalize the nonce
+[was replaced](rejoining-among-liars.md).
+
+**Key numbers.** Rejoining costs one block of delay. Without the rule, a wiped replica voted again within a second.
+
+**Words.** *Engine*: the consensus library, commonware's Simplex.
+
+## The problem
+
+A disk that was rolled back looks like a good one, and the engine does not guard
 against it: in the trials before the first commit, a wiped replica voted again within a second. A
-second vote in one view makes it a third liar.
+second vote in one view makes it a third faulty replica, where a shard tolerates two.
 
-**Options.**
+## Options
 
 1. Ask five other replicas for their highest certified view, and have the signer refuse through that
    view plus two. This was the starting sketch. It needs an argument about stragglers and inflated

@@ -1,7 +1,13 @@
-# Repeats of old keys
+# Lookups of old ids share their reads of history
 
-A replica remembers which ids each segment that it has read holds. Ids that it has no room or time for wait
-and go on together. A gateway that has no room to send a request looks its id up meanwhile.
+**Decision.** A replica keeps an in-memory index, a *roster*, of the ids in each segment of history that it has read. Lookups
+that it has no room or time for wait in a queue, and are then served together. A gateway that has no room to send a repeated
+request looks its id up meanwhile.
+
+**Status.** In force. A cooperative's share of a replica's time is now set by [one scheduler](one-scheduler.md).
+
+**Key numbers.** Repeating 1,200 old idempotency keys at a new gateway took 51 s, and 334 waited over 10 s. It now takes 1.8 s.
+The index costs 8 bytes an id.
 
 ## The problem
 
@@ -10,7 +16,7 @@ segments of 128 KiB and 64 remembered ids. Then 300 callers repeated them at a n
 waited for over 10 s, with no fault at all. A `GET` of one of those ids took 0.1 s. There were three causes.
 
 - Keys that are old when sent stretch every segment's span of ids, so all 61 segments could hold any of them. Only
-  eight were cached. So each lookup fetched and proved the same ones again, and used up its cooperative's fifth of the replica.
+  eight were cached. So each lookup fetched and proved the same ones again, and used up its cooperative's fifth of the replica's time.
 - A lookup that found no room or no time was dropped, and so were the ids beyond its sixteenth segment. The client
   asked again after up to a second, and "never" needs five replicas' answers.
 - Those slow ids filled the client's window, which was 48 here. The others tried for a place every 250 ms, in no order.

@@ -1,4 +1,16 @@
-# S-BAC, its flaws, and what closes them
+# One shard decides, on numbered streams, which closes the replay attacks on S-BAC
+
+**Decision.** A transfer across shards is a two-phase commit with one coordinator, the payer's shard. Each attempt has a number
+that is never used again, and each pair of shards takes messages once and in order. That closes the published replay attacks on
+S-BAC, Chainspace's atomic commit.
+
+**Status.** In force. A shard that is only credited now [votes in advance](standing-votes.md), so most transfers take two blocks
+and not the four counted below.
+
+**Key numbers.** Estimated on paper with 50 ms blocks, one coordinator costs a p99 of 223 ms, against 128 ms for all-to-all
+votes. In return the coordinator can safely abort after 5 s.
+
+**Words.** *Home*: the payer's shard, which coordinates the two-phase commit.
 
 ## What it is
 
@@ -31,7 +43,7 @@ one counter per pair of shards covers every kind of message, and costs nothing p
 
 Deciding at home takes four blocks in a row where all-to-all votes take two. On paper, before the
 first commit (40 shards, 50,000 transfers/s, no queueing), p99 with 50 ms blocks was 223 ms against
-128 ms, and 178 ms if all shards prepared at once. We pay that because with one decider a timeout is
+128 ms, and 178 ms if all shards prepared at once. We accept the longer wait because with one decider a timeout is
 safe, so a dead shard cannot strand the money of a payer on the home shard. What remains is that a
 stalled home keeps its co-payers' amounts held until it returns.
 

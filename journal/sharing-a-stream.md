@@ -1,27 +1,45 @@
-# Sharing a stream
+# The second half of a stream is reserved for cooperatives that use little of it
+
+**Decision.** Any cooperative may fill the first half of the queue of messages from one shard to another, its *stream*. The
+second half is only for cooperatives that have less than an eighth of the stream. So one cooperative's flood cannot get its
+neighbours' transfers aborted.
+
+**Status.** In force. Credits on [standing votes](standing-votes.md#what-went-wrong) now count in a cooperative's share too. The
+last paragraph is about notices, which were removed.
+
+**Key numbers.** A stream of a 40-shard network holds 16,384 legs, which one cooperative's payrolls filled within one block. The
+rule protects against one or two flooders, and not against several that collude.
+
+**Words.** *Standing vote*: a shard's yes vote, given in advance, on credits to its open accounts. *Notice*: an unsigned hint
+that let a credited shard vote before it was asked, since removed. *Early vote*: a vote on an unsigned hint, ahead of the
+prepare, since removed. *Lane*: one cooperative's queue in the mempool.
+
+## The problem
 
 Lanes share a block fairly, but a stream was first come, first served. With the streams of a
 40-shard network, which hold a weight of 16,384, a cooperative that sent payrolls of 1,000 legs
 filled one within a block, and its neighbour's transfers to that shard ended in `shard_unavailable`.
 `attack_22_a_cooperative_floods_a_stream_with_payrolls` failed in its first run.
 
-The options:
+## Options
 
 1. **Leaders hold a heavy cooperative's requests back.** Nothing aborts, but a lying leader need not
    comply, and one block may weigh 32,768.
-2. **A fixed share for each cooperative.** With ten on a shard that is 1,638, less than one payroll
+2. **A fixed share for each cooperative.** With ten cooperatives on a shard that is a weight of 1,638, less than one payroll
    counts for, and most of the stream would always be idle.
 3. **Share only under pressure.** Anyone may use the first half. The second is only for a cooperative
    whose undecided prepares there weigh less than an eighth of the stream.
 
-The third is a rule of the ledger, so it binds every leader. It needs no new state: shares are
+The third was chosen. It is a rule of the ledger, so it binds every leader. It needs no new state: shares are
 counted from the undecided transfers, and only in a block in which a request meets a stream that is
 half full.
 
-It protects against one flooder, or two. Several that act together can still fill a stream, and the
+## What is left
+
+The rule protects against one flooder, or two. Several that act together can still fill a stream, and the
 others' transfers to that shard then abort at once.
 
-That was left so. A last eighth of the stream could be kept for small shares, divided among the
+We left that weakness. A last eighth of the stream could be kept for small shares, divided among the
 shard's cooperatives, but it would promise nothing. A share counts undecided prepares, while a stream
 also holds those that a third shard has refused already, and the votes on what the other shard's
 cooperatives send. Colluders can fill the eighth with either. A true guarantee needs every message in

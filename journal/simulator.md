@@ -1,4 +1,19 @@
-# The simulator
+# Real replicas and clients run in a deterministic simulator
+
+**Decision.** `tallyport-lab sim` runs the real replica and client on one thread, with the network, clocks and disks drawn from
+a seed. It watches replicas only from outside, through their keys, links and disks.
+
+**Status.** In force. This entry describes its first form, which missed two ways to halt a shard.
+[Colluding liars](an-adversary-that-aims.md) were added for those, and [the rule for trusting a log](rejoining-among-liars.md)
+has changed.
+
+**Key numbers.** 10,000 seeds take 16 minutes on 32 cores, for 140,884 simulated seconds. All nine planted bugs were caught. Six
+seeds of the sweeps failed: three by real bugs, and three by the simulator's own mistakes.
+
+**Words.** *Notice*: an unsigned hint that let a credited shard vote before it was asked, since removed. *Engine*: the consensus
+library, commonware's Simplex.
+
+## The problem
 
 Faults on real processes reach few interleavings, and a failure there seldom happens twice. So
 `tallyport-lab sim` runs the real replica and client on one thread, with the network, clocks and

@@ -1,13 +1,25 @@
-# Standing votes: two blocks, and no hold
+# A shard votes in advance on credits, so a cross-shard transfer takes two blocks
 
-**A shard votes in advance on credits to its open accounts, and home commits on that in its first block.** At full size, in simulated
-time, that takes p99 from 290 ms to 179, and a third of all frames away. The vote on each transfer stays for whatever is not covered.
-[docs/protocol.md](../docs/protocol.md#standing-votes) has the rules and the argument.
+**Decision.** Each shard tells the others in advance which of its accounts may be credited. This *standing vote* lets the
+payer's shard commit in its first block, with no hold, and the payee's shard applies the credit in its next. Whatever is not
+covered takes the ordinary two-phase commit. [The protocol](../docs/protocol.md#standing-votes) has the rules and the argument.
+
+**Status.** In force. The rival measured below [was removed](a-vote-on-each-transfer.md). The counts of replicas' signatures are
+[about six too high](the-fixed-cost.md#wrong-guesses).
+
+**Key numbers.** In simulated time, with 40 shards at 50,000 transfers a second in sites 20 ms apart, p99 falls from 290 to
+179 ms, and frames for each transfer from 6.19 to 3.98. The price is that a shard's outage leaves more transfers waiting for its
+return: 56 of about 840, against 8.
+
+**Words.** *Home*: the payer's shard, which coordinates the two-phase commit. *Slice*: messages from one shard to another, with
+their certificate. *Giver*: the shard that gave a standing vote. *Full vote*: the ordinary two-phase commit. *Notice*: an
+unsigned hint that let a credited shard vote before it was asked, since removed. *Pledge*: a debited shard's hold and yes vote,
+ahead of the prepare.
 
 ## The problem
 
-[The simulator](where-the-time-goes.md) showed that a transfer's time is blocks in a row, and three transfers in ten took three or four.
-Of those, 97% only credit the other shards, whose answer depends on nothing but an account's status.
+[The simulator](where-the-time-goes.md) showed that a transfer's time is blocks in a row, and three transfers in ten took three or four blocks.
+Of the transfers that cross shards, 97% only credit the other shards, whose answer depends on nothing but an account's status.
 
 ## Against a vote on each transfer
 
@@ -38,7 +50,7 @@ figure is one run of commit `bc9e012`, with four sites 20 ms apart. Times are in
 | The same with `colluders` | 484 | 582 |
 | `--rate 1000 --seconds 36 --faults shard-outage`: other transfers, during it and outside it | 173, 171 | 281, 281 |
 | Left waiting by that outage, of about 840 transfers with a healthy home | 56 | 8 |
-| How far into it the last of those was sent | 1,224 | 0 |
+| How far into the outage the last of those was sent, ms | 1,224 | 0 |
 
 The last two rows are the price. The rival leaves waiting only what was under way when the shard stopped.
 
@@ -50,7 +62,7 @@ The last two rows are the price. The rival leaves waiting only what was under wa
 | While the giver's header has a date near home's | Three clocks that are ahead keep a dead shard fresh, and three that are behind make a live one stale. |
 | **For 1.5 s after home sent a batch that the giver has acknowledged** | Chosen. It needs one clock, and no new field in any slice. |
 
-Neither of the first two was built. The third loses a round trip of its 1.5 s, so it is about 1.2 s from the giver's last word. Lapses are rare,
+Neither of the first two was built. The third loses a round trip of its 1.5 s, so a vote lapses about 1.2 s after the giver's last message. Lapses are rare,
 and cost one block. At full size, where they then cost two, the slowest of 250,384 transfers took 267 ms. The eight shards sent about 190 prepares in a run for their cold start and for payees that do not exist: 191
 under the mishaps, 205 under churn, 307 among liars and 440 among colluders, beside 12,500 to 25,000 credits.
 
@@ -66,7 +78,7 @@ acknowledgement, on a network that is otherwise idle. So each transfer buys its 
 At 100/s on 8 shards, near the worst case, there were 1.2 for each credited shard, and 4% more frames than the rival sends.
 
 A cold pair first took four blocks, because notices were off wherever standing votes were on. That was the p99 of a light load: 278 ms at 100/s.
-Now home's replica sends a notice whenever its state has no fresh vote for the payees. That made it 231 ms, and the p99 of the first second at full size 239 ms, where it was 267.
+We then had home's replica send a notice whenever its state had no fresh vote for the payees. That made the p99 231 ms, and the p99 of the first second at full size 239 ms, where it was 267.
 Notices were [removed](a-vote-on-each-transfer.md) later, which gave that gain back. So the first second after a cold start has a p99 of 263 ms, and the next 168: 655 of the 660 prepares
 are in that second (`latency --shards 8 --cooperatives 80 --rate 10000 --seconds 2 --round-trip-ms 20 --seed 4`, and `--seconds 1`). At full size it has 269 ms.
 
@@ -92,5 +104,5 @@ A giver sends one home nothing new until it has answered. A queue of numbered wi
 
 ## Checks
 
-The model check has five scenarios, of 4,518 to 1,193,452 states, in which closes, freezes and lapses race credits. Its broken twins are planted bugs:
+The model check has five scenarios, of 4,518 to 1,193,452 states, in which closes, freezes and lapses race credits. Five deliberately broken variants are planted bugs:
 `withdraw-without-handshake`, `unheeded-vote-does-not-bind`, `close-after-one-home`, `close-after-deadline` and `rely-on-an-old-standing-vote` each fail one.

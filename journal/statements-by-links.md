@@ -1,8 +1,15 @@
-# Statements follow certified links, and the gateway only caches them
+# Each entry points to its account's previous one, so that a statement is provably complete
 
-Each entry names its account's previous entry, and says how far back entries are in order of date. With those
-two numbers a client finds an account's entries, or a period's, by asking for entries by number, and knows that
-none is missing. Replicas keep no index for it. A gateway's store is a cache that may have any holes.
+**Decision.** Each entry has a certified *link* to its account's previous entry, and says how far back entries are in order of
+date. With those two numbers a client finds an account's entries, or a period's, and knows that none is missing. Replicas keep
+no index for it, and a gateway's store is a cache that may have any holes.
+
+**Status.** In force.
+
+**Key numbers.** A link adds 7 bytes to an account in a snapshot, and no memory. A gateway whose disk was deleted after 499,800
+entries gave a member's whole statement 0.8 s after it was started. Its syncs fell from 600 to 6 in 30 s.
+
+**Words.** *Extract*: the batch of entries that one block gave one cooperative.
 
 ## The problem
 

@@ -1,7 +1,17 @@
-# A stream is overdue by its oldest batch
+# A stream is repeated to a random replica once its oldest batch is overdue
 
-**Decision.** A slice goes to a replica chosen at random once a batch has waited twice the usual time for its acknowledgement.
-If nothing at all was acknowledged in that time, it goes to the likely proposer as well. New batches renew neither wait.
+**Decision.** When a batch of messages to another shard has waited twice the usual time for its acknowledgement, it is sent to a
+replica of that shard chosen at random. If nothing at all was acknowledged in that time, it also goes to that shard's likely
+proposer. New batches renew neither wait, so liars cannot put the repeat off.
+
+**Status.** In force. Early votes, which exposed the flaw in acknowledgements, were removed. A quiet shard now also
+[acknowledges unasked](acknowledging-unasked.md).
+
+**Key numbers.** Before, two liars kept a commit from arriving for over 30 s. The rule adds no slices on one site, and takes
+them from 67,250 to 68,900 in a simulated run with sites 20 ms apart.
+
+**Words.** *Slice*: messages from one shard to another, with their certificate. *Early vote*: a vote on an unsigned hint, ahead
+of the prepare, since removed.
 
 ## The problem
 
@@ -35,7 +45,7 @@ acknowledgement.
 
 A counter, added for the purpose, gave the slices that were sent or passed on, bare acknowledgements included, to the nearest 50.
 
-| Round trip, ms | Transfers a second | Seconds | Before | After |
+| Round trip, ms | Transfers a second | Seconds | Slices before | Slices after |
 |---|---|---|---|---|
 | 0 | 20,000 | 3 | 56,600 | 56,600 |
 | 0 | 3,000 | 4 | 27,450 | 27,450 |

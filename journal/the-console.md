@@ -1,7 +1,21 @@
 # The console believes no replica
 
+**Decision.** The operators' console is one more client. It verifies what can be verified, and marks each figure as certified or
+as the replicas' word. It rebuilds a transfer's path from certified blocks, so replicas trace nothing.
+
+**Status.** In force.
+
+**Key numbers.** With a page open on 40 shards, the console takes 6% of a core in a debug build. In a trial of the runbook, 210
+of 219 transfers were seen to commit, 9 timed out during stalls, and the payee got exactly 219.
+
+**Words.** *Early vote*: a vote on an unsigned hint, ahead of the prepare, since removed.
+
+## The problem
+
 An operator needs a picture most when replicas fail or lie, which is when their own metrics are worth
 least. So the console is one more client, and marks each figure as certified or as replicas' word.
+
+## Choices
 
 **Backlogs.** A replica could report them. But every header already has a root over the shard's
 stream heads, so a status now carries those leaves, 48 bytes a shard. One shard's `sent` less
@@ -16,7 +30,7 @@ requests in final blocks, and the console takes the median of a shard's answers.
 times one decision in each block, and weights it by the block's decisions. That is the time to one
 shard's decision, by two machines' clocks, and so less than a client's wait for all its certificates.
 The first histogram went from 5 s straight to 10 s, and showed aborts at the 5 s vote deadline as
-9.3 s. It has more classes now, and is still an estimate.
+9.3 s. It has more buckets now, and is still an estimate.
 
 **A transfer's path.** The options:
 
@@ -30,11 +44,15 @@ The third costs nothing until someone asks, and shows what really happened, such
 that came too late to save a block. It reaches only as far back as the logs, and needs the auditor's
 key, because a block holds everyone's requests.
 
-**What it costs.** The console asks replicas only when it is asked, and shares one round among all
+## What it costs
+
+The console asks replicas only when it is asked, and shares one round among all
 viewers. With a page open on 40 shards it took 6% of a core in a debug build, by `/proc`. A replica's
 HTTP port is a task on its one thread. The loop answers it on a tick that it has anyway, so the
 simulator runs the same code, and an answer shows that the loop is alive. The port's default is the
 replica's own at `127.0.0.2`, so that a local network needs no second range of ports.
+
+## Access
 
 **Tokens, not cookies.** A link carries the token in its fragment, and the page sends it as a header,
 so another site has nothing to ride on. The form signs in one call and sends in another. With a single

@@ -1,10 +1,25 @@
-# The engine runs inside the replica's one future, on two fsyncs a block
+# The consensus library runs on our own runtime, with two fsyncs a block
 
-**The problem.** Measured before the first commit, with 280 processes on one disk: the engine's stock
+**Decision.** Consensus is commonware's Simplex, but its tasks, journal, signatures and clock are ours. It is polled inside the
+replica's one future, and its journal goes into the replica's write-ahead log only when a vote is about to leave.
+
+**Status.** Partly superseded. The tasks, the journal and the signatures stand. Votes now go [to the leader](cost-of-a-block.md)
+on one site and [to everyone](blocks-in-step.md) between sites, and [timeouts are our own](waiting-for-leaders.md).
+
+**Key numbers.** A block costs two fsyncs. The library's stock storage took 19, and managed 3 blocks a second with 280 processes
+on one disk.
+
+**Words.** *Engine*: the consensus library, commonware's Simplex.
+
+## The problem
+
+Measured before the first commit, with 280 processes on one disk: the engine's stock
 storage takes 19 fsyncs a block and manages 3 blocks a second; its runtime calls `syncfs` at start;
 its timeouts never back off; and each replica sends each peer four packets a block.
 
-**What was tried on paper, and chosen.** The engine is generic over its runtime, signatures and
+## What was chosen
+
+The options were compared on paper. The engine is generic over its runtime, signatures and
 links, so each is ours (`replica/src/consensus/engine/`):
 
 | Part | Stock | Ours | Why |
@@ -26,6 +41,4 @@ appending it. The flag is now cleared when the vote is sent.
 One fsync a block would need the finalize vote to go unrecorded. A restarted replica would then have
 to behave as if it might have sent it, and could never give up on that view.
 
-**Since then.** The rows for certificates and time describe the `baseline` commit. Votes now go to the
-leader ([cost-of-a-block.md](cost-of-a-block.md)), and the engine's clock leaps instead of stretching
-([waiting-for-leaders.md](waiting-for-leaders.md)).
+The table's rows for certificates and time describe the commit tagged `baseline`. The engine's clock now leaps instead of stretching.

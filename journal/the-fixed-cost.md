@@ -1,9 +1,18 @@
-# Blocks keep their pace, and their fixed cost stays
+# A shard makes a block in every slot, and bears each block's fixed cost
 
-**Decision.** A shard with any work goes on making a block in every slot, with the library's engine. We removed the work that
-could go without costing any wait, and that is little. **The aims for CPU are missed.** Against `1a76bef` on one machine,
-replicas take 0.91 of the CPU at 50,000 transfers a second, where the aim was 0.6, and 0.92 at 500 a second, where it was 0.5.
-Those are of `d58d38e`. The later changes below save 1 to 6% more, and were not timed at full size.
+**Decision.** A shard with any work goes on making a block in every slot, with the library's consensus engine. Leaving slots
+empty saved few blocks, and lengthened the tail. We removed only the work that could go without adding any wait, and that is
+little.
+
+**Status.** In force. **The aims for CPU are missed.**
+
+**Key numbers.** Each replica pays a fixed 2.4 ms for each block, which is three fifths of all CPU at full load. Against
+`1a76bef` on one machine, replicas at `d58d38e` take 0.91 of the CPU at 50,000 transfers a second, where the aim was 0.6, and
+0.92 at 500 a second, where it was 0.5. The later changes below save 1 to 6% more, and were not timed at full size.
+
+**Words.** *Slice*: messages from one shard to another, with their certificate. *Full vote*: the ordinary two-phase commit.
+*Tag*: a MAC authenticator that stands in for a signature. *Engine*: the consensus library, commonware's Simplex. *Deputy*: a
+peer that sends a leader's slices from the receiver's site.
 
 ## The problem, and how we knew
 
@@ -32,8 +41,8 @@ No function has 4%. Each replica wakes to cold caches, about seven times a block
 | A leader takes slices on their tags, and no replica checks its own vote | `16a82e2` | Five signatures fewer for each slice, and up to two for each block. Not timed alone |
 | The allocator keeps freed memory for 10 s | `84fc04c` | Not timed alone |
 | Tag keys are agreed once for both directions. A stored segment is checked only where it differs | `5bea668` | Not timed alone |
-| A shard that has nothing to send [acknowledges unasked](#acknowledgements), with tags | `efe8b87` | At 500 a second, two fifths fewer signatures, and a third to three fifths fewer slices |
-| The log [writes zeros ahead](#zeros-ahead-of-the-log) | `c9977a0` | With a journal, a sync takes 1.3 ms and not 2.9 |
+| A shard that has nothing to send [acknowledges unasked](acknowledging-unasked.md), with tags | `efe8b87` | At 500 a second, two fifths fewer signatures, and a third to three fifths fewer slices |
+| The log [writes zeros ahead](zeros-ahead-of-the-log.md) | `c9977a0` | On a file system with a journal, a sync takes 1.3 ms and not 2.9 |
 | The engine gets [only votes that could make a quorum](../crates/replica/src/consensus/gate.rs) | `3212667` | Up to a third fewer votes, in fewer turns |
 | Ids are searched from the newest. Watched votes are in one table for each view | `3cfecaf`, `f46f851` | Together they had been 1.6% of the second profile |
 
@@ -57,38 +66,12 @@ The tail under faults is as it was, within what seeds differ by. These are means
 | `liars` at 0 ms, the same seeds | 172 | 176 |
 | `leader-churn` at 0 ms, the same seeds | 208 | 210 |
 
-### Acknowledgements
-
-An acknowledgement rode on the next slice in the other direction. In a quiet network there is none, so the sender repeated its slice after four blocks,
-and the answer had no tags. All seven replicas then checked its five signatures. Now a shard that has sent the source nothing for four intervals
-acknowledges in the block that takes the batch. A busy pair still waits for the ride, or it would send nearly half as many slices again.
-
-    tallyport-lab latency --shards 40 --cooperatives 400 --accounts-per-cooperative 1000 --round-trip-ms MS --rate RATE ...
-
-| Round trip, ms | Transfers a second | Slices a second, those passed on included | Signatures checked a second | p99, ms |
-|---:|---:|---|---|---|
-| 0 | 500 | 3,998, and now 2,689 | 72,322, and now 42,244 | 221, and now 221 |
-| 20 | 500 | 7,371, and now 2,874 | 72,369, and now 39,551 | 281, and now 281 |
-| 20 | 50,000 | 17,126, and now 17,447 | 98,826, and now 97,416 | 168, and now 168 |
-
-### Zeros ahead of the log
-
-[The log's first design](one-log.md) only allocated its files, and was measured only on a file system without a journal. A throwaway C program wrote and synced 20 KiB
-and 4 KiB in turn, 1,200 times, as a replica does.
-
-| µs for each sync | Allocated only | With 256 KiB of zeros ahead |
-|---|---|---|
-| ext4 without a journal | 695, and 176 of CPU | 662, and 154 |
-| ext4 with one, on a loop device | 2,921, and 226 of CPU | 1,276, and 129 |
-
-The price is that a new log's bytes are written twice, until it first goes round. Filling a whole file at once would have every replica of a machine write
-megabytes at the same moment.
-
 ## What lost
 
-**Leaving slots empty.** In `8a94e27` a block with fewer than six requests and messages had no prompt child, and a heartbeat was not work.
+**Leaving slots empty.** In `8a94e27` a block with fewer than six requests and messages was not followed by another in the next slot,
+and a heartbeat did not count as work.
 We had guessed that this would save two fifths of the blocks at 500 a second. But half of the cross-shard transfers then take the full vote, so most slots have work.
-Senders could no longer tell who leads, and a failed leader was waited for as long as an idle one. The command is that above, with `--rate 500 --seconds 16 --run-up 8`.
+Senders could no longer tell who leads, and a failed leader was waited for as long as an idle one. The command is [that for acknowledgements](acknowledging-unasked.md#what-changed), with `--rate 500 --seconds 16 --run-up 8`.
 
 | | Every slot | Empty slots |
 |---|---:|---:|

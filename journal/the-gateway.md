@@ -1,11 +1,20 @@
-# What a gateway keeps, and what that costs
+# The first gateway stored every key and outcome on its own disk
 
-**Superseded**, but for the status codes and what co-payers sign. A gateway now [stores no keys or outcomes](the-key-is-the-id.md), and its
-entries are [only a cache](statements-by-links.md). The figures are of the old design.
+**Decision.** The first gateway made its own request ids, and stored each caller's idempotency key and each outcome in an
+embedded database, with two syncs for each transfer.
+
+**Status.** Partly superseded. Only the status codes, and what co-payers sign, stand. A gateway now
+[stores no keys or outcomes](the-key-is-the-id.md), and its entries are [only a cache](statements-by-links.md). All figures are
+of the old design.
+
+**Key numbers.** It carried 10,000 transfers a second. With the machine to itself it added 4.9 to 6.5 ms at p99, against a
+target of 20 ms, for about 200 µs of CPU a transfer.
+
+## The problem
 
 A gateway must pay once for a key whatever crashes, carry 10,000 transfers/s, and add at most 20 ms
-at p99 to the Rust client. **It carries the rate. It met the 20 ms in two of the three quietest
-runs, so that target is not yet shown.**
+at p99 to the Rust client. On a shared machine it met the 20 ms in only two of the three quietest
+runs. It later met that target with the machine to itself.
 
 ## Decisions
 
@@ -49,7 +58,7 @@ stayed without them and went when the folder left the disk. So we cut the bytes,
 and left syncs unpaced. Two more runs, with 1,000 and 2 MiB memtables, ended in a 429, which means
 a stall of 1.5 s or more. We did not find its cause.
 
-## As it stands
+## The final figures
 
 `gateway_cost --seed N`, three times over, at a later commit. Every run committed all that was
 offered, 9,962 to 10,046 a second. *Sync* is the p99 and the longest of a 4 KiB sync made every 20 ms

@@ -1,8 +1,17 @@
-# The caller's key is the id, and a gateway is a cache
+# The caller's idempotency key is the request's id, so a gateway is only a cache
 
-**A key carries a time, and the key and the body decide the whole signed request.** A gateway keeps no key,
-outcome or receipt on disk, and syncs only before a 202. This replaces the first three decisions, and the
-fifth and sixth, of [the first gateway](the-gateway.md).
+**Decision.** An idempotency key carries a time, and the key and the body decide the whole signed request. The ledger decides
+each id once, so any number of gateways can serve one cooperative. A gateway keeps no key, outcome or receipt on disk, and syncs
+only before it answers 202.
+
+**Status.** In force. It replaced most of [the first gateway](the-gateway.md). A gateway has since gone from four threads
+[to one](a-gateways-cpu.md).
+
+**Key numbers.** Before, one key paid three times at three gateways. Now 200 of 200 simulated seeds pass, with 405 wipes of a
+gateway's disk. The price is that a key must first be sent within a minute of its time.
+
+**Words.** *Home*: the payer's shard, which coordinates the two-phase commit. *Pulse*: new final blocks from three different
+leaders, as proof of liveness. *Storm*: a simulated run's schedule of faults. *Desk*: a gateway's request dispatcher.
 
 ## The problem
 

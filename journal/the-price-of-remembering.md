@@ -1,13 +1,24 @@
-# The price of the archive, and the runs with colluders at full size
+# The archive costs about 12% of a replica's CPU
 
-**Status.** [At `d58d38e`](one-machine.md), archive included, replicas spend 9% less CPU than `1a76bef` and p99 is under a third of its, so both aims
-are met. Other changes paid for that: the archive's own cost was not measured again. One run of `colluders-and-restarts` there failed no transfer.
+**Finding.** The archive was allowed 5% more CPU and 5% more p99 than `1a76bef`, and missed both aims when it was added. On a
+full machine the added work showed as fewer blocks and a longer wait, and hardly as CPU. Two thirds of it is on threads other
+than the replica's main loop.
 
-**Result at the time.** With the archive, replicas spend 2% more CPU than `1a76bef`, which meets the aim of 5%. Their p99 is 16% longer,
-which misses the same aim. [Counted at an equal pace](#what-each-part-costs), the archive costs about 12% of a replica's CPU, so neither aim is met.
+**Status.** A record of a cost. [At `d58d38e`](one-machine.md), archive included, replicas spend 9% less CPU than `1a76bef` and
+p99 is under a third of that version's, so both aims are now met. Other changes paid for that, and the archive's own cost was
+not measured again. The same period's [drills and runs with colluders](runs/after-the-archive.md) are recorded apart.
+
+**Key numbers.** At full size replicas spent 2% more CPU, and p99 was 16% longer.
+[At an equal rate of blocks](#what-each-part-costs) the archive costs about 12% of a replica's CPU. One copy of it takes 197 to
+211 bytes a transfer.
+
+**Words.** *Era*: a shard's blocks between two steps back of its block time. *Pooled client*: one client that acts for many
+cooperatives, with no gateway.
+
+## How it was measured
 
 Every run has 40 x 7 replicas, 20 million accounts and `clearing` at 50,000 a second, from six pooled clients, all on one 32-core AMD EPYC. That
-load keeps 25 of its cores busy, so these times are longer than the README's. The command is in [docs/measuring.md](../docs/measuring.md).
+load keeps 25 of its cores busy, so these times are longer than [earlier ones](runs/measurements.md). The command is in [docs/measuring.md](../docs/measuring.md).
 
 ## In turn with `1a76bef`
 
@@ -23,7 +34,7 @@ Each run lasted 30 s, and none had a violation. *Waited* is how long the machine
 | `a4fc11a` | 633 | 423, 433 | 524, 580 | 13.2, 11.5 | 1, 1 |
 | `a4fc11a` | 634 | 423, 434 | 639, 673 | 12.2, 11.0 | 2, 1 |
 
-The result above compares the medians of the last four. The first new run also had five transfers refused.
+The 2% and the 16% compare the medians of the last four rows. The first new run also had five transfers refused.
 
 **The 2% flatters us.** On a full machine the pace slows until the work fits, so added work shows as fewer blocks and a longer wait, and hardly as CPU.
 The new code made a tenth fewer blocks, and wrote 248 MB a second against 207. The comparison also includes every other change since `1a76bef`: links between
@@ -65,47 +76,8 @@ The rest of the loop's 4.5% is spread thinly, over copying, decoding with bounds
 them back from the disk. Old blocks are freed outside the lock that the loop needs. In a second run side by side, the history's threads fell from 14.0 to 12.7 µs,
 and from 0.130 to 0.089 turns on a core. With that change alone, `fe37b11` still took 172 µs against the 153 of `1a76bef`.
 
-The history's threads also run five steps nicer than the loop. They then waited 60% longer for a core. The loop waited no less, on a machine whose
+The history's threads also run with a `nice` value five above the loop's. They then waited 60% longer for a core. The loop waited no less, on a machine whose
 load was mostly other programs', so that gain is unproved.
 
 **What we did not do.** Direct writes of segments would spare the page cache, but would put a megabyte ahead of a vote's fsync. Keeping signed requests at
 fewer replicas would make their segments differ. A scrub that skips what is still on the disk would gain only in a short run.
-
-## A lost gateway, and twin gateways
-
-`--drill lost-gateway --history-mib 1 --segment-kib 256` stops one cooperative's gateway until every replica of its shard has turned its history over
-ten times, and deletes its disk. No run had a violation.
-
-| Faults | Commit | The new gateway's first payment | Past entries | Old keys repeated | Failed, of all transfers |
-|---|---|---|---|---|---|
-| `liars`, 150 s | `da80705` | 0.8 s | 118,410 in 9.8 s | 28,152 in 100 s | 0.16% |
-| `amnesia`, 110 s | `a4fc11a` | 1.2 s | 98,205 in 7.1 s | 20,744 in 42 s | 10.1% |
-
-The second run lost 1,100 disks, and filled the machine. Nearly all of its failures were refusals. `--drill twin-gateways --faults liars` at `da80705`
-sent 56,672 keys to two gateways that were killed 14 times and wiped 10 times. Each key had one outcome, and 0.76% of all transfers were refused.
-
-## `colluders-and-restarts`
-
-Each run lasted 40 s, and restarted 200 correct replicas.
-
-| Commit | What it had | Over 10 s | Longest wait | Failed |
-|---|---|---|---|---|
-| `fcf5852` | The [first fix for rejoining](rejoining-among-liars.md) | 271, 251 | 15.1, 13.1 s | 22%, 21% |
-| `ef90d05` | A shorter stall after a restart | None | 9.6, 9.4, 8.3 s | 11%, 8.0%, 6.8% |
-| `da80705`, `a4fc11a` | [Bounded waits](waits-that-liars-cannot-grow.md), and [streams that go round liars](streams-among-liars.md) | None | 6.5, 6.6 s | 3.5%, 2.1% |
-| `34e4666` | An idle stream repeated sooner | None | 8.1, 6.5, 7.3 s | 6.1%, 2.7%, 3.3% |
-
-The last row is worse than the one before. Its seeds differ, and its cores waited 6 to 27 s for their host against 1 to 14, so we cannot say why.
-
-Nearly every failure is a transfer that its client refused unsent, while its shard had five correct replicas. The client's limit takes a short stall for overload.
-
-## The simulator
-
-| Commit | `sim --seed 100000 --seeds 20000` | `sim --gateways --seed 200000` |
-|---|---|---|
-| `514f0b0` | 8 failed | 7 of 2,000 failed |
-| `ee78c8a` | None failed | 2 of 4,000 failed |
-| `73dbb20` | None failed | None of 4,000 failed |
-
-One failure was the check's own mistake, and [bugs.md](bugs.md) has the causes of the rest. The last to be fixed, gateway seed 203543, passes partly
-because the fix changed its traffic. Under liars and pressure together, a vote can still be late often enough to abort several transfers in a row.

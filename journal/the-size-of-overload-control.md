@@ -1,10 +1,14 @@
-# The size of overload control
+# The older rules for overload stay, and overload control has grown
 
-**Decision.** The older rules that [allowances](allowances.md) and [one scheduler](one-scheduler.md) have left all stay, since each still has a job.
+**Decision.** The older rules for overload that [allowances](allowances.md) and [one scheduler](one-scheduler.md) did not
+replace all stay, since each still has a job.
 
-**Status.** The aim was to make overload control smaller, and that is **missed**.
+**Status.** In force. The aim was to make overload control smaller, and that is **missed**.
 
-**Key numbers.** It has grown from 2,306 lines and 76 constants at `1a76bef` to 3,189 and 85 at `67ce951`.
+**Key numbers.** Overload control has grown from 2,306 lines and 76 constants at `1a76bef` to 3,189 lines and 85 constants at
+`67ce951`.
+
+**Words.** *Pressure*: the time added to the block interval when CPU is short.
 
 ## How it was counted
 

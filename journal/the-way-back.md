@@ -1,10 +1,20 @@
-# The way back ships blocks, refuses on any trace, and names what it cannot know
+# A shard restarts from its backup only if nothing shows a later block
 
-**The decision.** A store holds two snapshots of a shard and every final block since the older. One replica may
-always be seeded from that. A whole shard may go on from it only if nothing shows a later block, and only once each
-operator has typed the height after which loss is accepted.
+**Decision.** An object store holds two snapshots of a shard and every final block since the older. One replica may always be
+seeded from that backup. A whole shard may go on from it only if nothing shows a later block, and only once each operator has
+typed the height after which loss is accepted.
 
-**The problem.** A snapshot in a store looks like a backup, and is a trap. A shard that restarts from an older
+**Status.** In force. [Heartbeats](standing-votes.md#what-went-wrong) between shards now keep a shard busy for up to 6 s after
+its last transfer, and a rebuild is refused for that time too.
+
+**Key numbers.** The backup is 1 to 7 s behind the shard, and its blocks take 296 bytes a transfer. A busy shard that loses all
+seven disks in one second cannot be rebuilt.
+
+**Words.** *Notice*: an unsigned hint that let a credited shard vote before it was asked, since removed.
+
+## The problem
+
+A snapshot in a store looks like a backup, and is a trap. A shard that restarts from an older
 block than one that it certified reverses commits whose receipts people hold. It also sends other shards different
 batches under numbers that they have taken, and waits for batches that they have dropped. The audit would then fail, or worse, pass.
 
@@ -38,8 +48,7 @@ block would leave:
 - **A transfer inside the shard, in its last seconds,** leaves no trace but at its cooperative. So the command prints
   each cooperative's last entry for it to compare, and `resume` takes the height as an argument.
 
-So a busy shard that loses seven disks in the same second is lost, and the command says so. Disks that fail one after another
-stall the shard at the third, and the four that are left ship its last block.
+So a busy shard that loses seven disks in the same second is lost, and the command says so. When disks fail one after another, the third stalls the shard, and the four that are left ship its last block.
 
 **What is left open.** Certificates of the lost empty blocks stay valid, since a shard has one epoch. When a
 shard can change epoch, resuming should begin a new one.

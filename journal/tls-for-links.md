@@ -1,8 +1,12 @@
 # The links keep their own record layer, since TLS costs more
 
-**Decision.** Links between replicas, and from clients, keep commonware's handshake and our own AES-GCM records.
-TLS 1.3 through rustls was built in `9c82920`, and removed. It made a small frame a quarter dearer and a transfer about 4% dearer
-(5 and 14% on the two machines that had cores to spare), and it needed 110 more lines of our own.
+**Decision.** Connections between replicas, and from clients, keep commonware's handshake and our own AES-GCM records. TLS 1.3
+through rustls was built in `9c82920`, measured, and removed.
+
+**Status.** In force.
+
+**Key numbers.** With TLS a small frame cost a quarter more CPU, and a transfer about 4% more (5 and 14% on the two machines
+that had cores to spare). It also needed 110 more lines of our own.
 
 ## The problem
 

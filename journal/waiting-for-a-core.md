@@ -1,10 +1,27 @@
-# A block mostly waited for a core
+# Shards on one machine take turns, since a block mostly waited for a core
 
-**The problem.** At 50,000 transfers a second a block was final 26 ms after its leader dated it, and
+**Decision.** Each shard has its own slot in the block interval, and keeps to that timetable. Replicas of a local network run
+without preemption on waking, and use huge pages only while their accounts are loaded. The time that a block took had been
+waiting for a core, and not work.
+
+**Status.** In force on one machine. Between sites all shards [propose at the same moment](blocks-in-step.md). The two options
+that did not pay here [were taken later](the-fixed-cost.md#what-was-kept): link-time optimization, and keeping freed memory for
+10 s.
+
+**Key numbers.** At 50,000 transfers a second, the median time from a block's date to its finality fell from 22 to 10 ms, and
+p99 of a transfer from 326 to 214 ms. Each figure is one run, on a machine whose speed varies by half.
+
+**Words.** *Beat*: the block interval.
+
+## The problem
+
+At 50,000 transfers a second a block was final 26 ms after its leader dated it, and
 47 ms one time in ten. A cross-shard commit pays that three times. The work on that path is about
 5 ms, and the profile was flat, so it was not going to be found by making anything cheaper.
 
-**How we knew.** We timed a leader's steps by the wall clock. Handing a block to six sockets took
+## How we knew
+
+We timed a leader's steps by the wall clock. Handing a block to six sockets took
 1.1 ms at the median, and 9.7 ms one time in ten. The peers that the leader woke took its core, and
 having just run for milliseconds it was the last to get it back.
 
@@ -24,8 +41,7 @@ their CPU per transfer is given as a yardstick. Only rows of one table compare.
 
 Real-time scheduling fills every core before anyone waits, and gained nothing. So we guessed that
 shards bunch like buses, since a late block delayed all of its shard's later ones. Each shard now has
-a slot in the interval, and returns to it (`pace.rs`). The beat went from 61 ms at the median and 93
-at worst in a hundred, to 60 and 69. But the bunching itself was mild: 3 to 10 proposals in each 10 ms,
+a slot in the interval, and returns to it (`pace.rs`). The beat went from 61 ms at the median and 93 ms at p99, to 60 and 69 ms. But the bunching itself was mild: 3 to 10 proposals in each 10 ms,
 around a mean of 6.7. Some of the last row's gain is that of a quieter minute.
 
 ## Huge pages

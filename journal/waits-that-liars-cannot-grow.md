@@ -1,7 +1,14 @@
-# No wait may grow beyond what the 10 s allow
+# No timeout may back off beyond what the promise of 10 s allows
 
-**Decision.** A replica waits at most 750 ms for a late leader, however long its shard has been stalled. It counts as giving up on a
-view only peers that have said so. It keeps one sample of pace for each leader. It fetches a snapshot from up to three peers at once.
+**Decision.** A replica waits at most 750 ms for a late leader, however long its shard has been stalled. It counts as giving up
+on a view only peers that have said so. It keeps one timing sample for each leader, and fetches a snapshot from up to three
+peers at once. So nothing that grew during a fault is left for liars to spend afterwards.
+
+**Status.** In force. A replica now also waits longer while
+[its own loop runs late](../docs/protocol.md#ten-seconds-under-overload), and [after an absence](a-slow-shard-is-not-gone.md).
+
+**Key numbers.** Five attacks by two liars delayed a shard's recovery by 26.5 to 34 s, or prevented it for the 30 s of the test.
+All five now end within 10 s.
 
 ## The problem
 
@@ -45,10 +52,10 @@ A shard that needs a voter which is slower than 3 s still makes no blocks. It co
 
 ## One sample for each leader
 
-The pace went by the third least of the latest seven samples, which two liars cannot move if each leader gives one. While liars nullify all
+The block interval went by the third least of the latest seven samples, which two liars cannot move if each leader gives one. While liars nullify all
 other views, all seven are theirs. Under `colluders-and-restarts` on ten shards, keeping one for each leader took refusals from 4.6% to 2.4%, in one run each.
 
 ## What is left
 
-Empty blocks and nullified views still pile up, at about one a second, while liars keep a shard without a quorum turning. Every rule that we
+Empty blocks and nullified views still pile up, at about one a second, while liars keep the views turning in a shard that has no quorum. Every rule that we
 found to stop that either let liars restart it, or could leave a returning replica unheard.

@@ -1,11 +1,18 @@
-# Seven replicas write each signed request, in fewer bytes
+# Every replica writes whole segments of history, in a compact encoding
 
-**The decision.** Every replica writes whole segments to its own disk, signed requests included, in a compact encoding of our own.
-The store gets the same bytes, so verifying an upload is a comparison.
+**Decision.** Every replica writes whole segments of history to its own disk, signed requests included, in a compact encoding of
+our own. The object store gets the same bytes, so verifying an upload is a comparison.
+
+**Status.** In force. [The archive's CPU](the-price-of-remembering.md) was measured later.
+
+**Key numbers.** A transfer takes 1,490 bytes on all replicas' disks together, where the old format with requests added would
+take 2,200. One copy of the archive takes 214 bytes a transfer.
+
+**Words.** *Home*: the payer's shard, which coordinates the two-phase commit.
 
 ## The problem
 
-The archive may cost 5% more CPU, on one machine whose disk [minds new blocks](a-log-that-goes-round.md). History was 1,200 bytes a transfer on all replicas
+The archive may cost 5% more CPU, on one machine whose disk [is slowed by new blocks](a-log-that-goes-round.md). History was 1,200 bytes a transfer on all replicas
 together. A signed request is about 145 bytes as it is sent, so seven copies would nearly double that.
 
 ## Options
@@ -31,5 +38,6 @@ differs, that one is checked by its signatures. So verifying costs two reads and
 
 ## Wrong guess
 
-That a scrub of 1 MiB a second would not show. In a development build the history's thread took 6% of a replica's CPU, with files being dropped as fast as they were made. The kernel's copying and
+That a scrub, which reads the archive to find damage, at 1 MiB a second
+would not show. In a development build the history's thread took 6% of a replica's CPU, with files being dropped as fast as they were made. The kernel's copying and
 page faults were the largest part, and half of the bytes read were the scrub's. It now reads a quarter as fast.

@@ -1,6 +1,17 @@
-# The README leads with 400 gateways
+# Headline figures are measured through 400 gateways, since pooled clients flattered them
 
-The README's first figures are now those that a cooperative would see, and every other says how many clients it had.
+**Decision.** The README's first figures are those that a cooperative would see, through a gateway of its own. Every other
+figure says how many clients it had.
+
+**Status.** In force. The figures below are of `1a76bef`, and they prompted the redesign of the commit, the gateway and the
+rules for overload.
+
+**Key numbers.** At 50,000 transfers a second in sites 20 ms apart, p99 was 413 ms from 12 pooled clients and 705 ms through 400
+gateways. A gateway spent 830 µs of CPU on a transfer, and all replicas together 490 µs.
+
+**Words.** *Pooled client*: one client that acts for many cooperatives, with no gateway.
+
+## The problem
 
 Until `1a76bef` all our load came from 6 to 42 clients. Each acted for many cooperatives, shared its connections and verified certificates
 among them, and bypassed the gateway. The README did not say so. Real cooperatives share nothing, so we measured again.
@@ -36,7 +47,7 @@ The refusals came with the bursts. They began before any fault, while the machin
 That machine's host takes anything from none to a third of its cores. While it took 6 or 7, pooled clients had a p99 of 0.9 to 1.0 s under
 `leader-churn` and 1.6 to 1.9 s under `liars`, in three runs each. Two earlier runs, in which we did not record what the host took, had 3.2 and 4.2 s.
 
-## Three more claims that went
+## Three more claims that we withdrew
 
 | We said | What was wrong |
 |---|---|

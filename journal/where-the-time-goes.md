@@ -1,7 +1,16 @@
-# A transfer's path is traced backwards from its frames
+# A transfer's latency is traced backwards from the frames of a simulated run
 
-`tallyport-lab latency` runs real replicas and clients in simulated time, and says where each millisecond of
-a transfer went. It reads only the frames between them, so the product has no code for it.
+**Decision.** `tallyport-lab latency` runs real replicas and clients in simulated time, and says where each millisecond of a
+transfer went. It reads only the frames between them, so the product has no code for it.
+
+**Status.** In force. The figures are of `1a76bef`, whose commit took three or four blocks. They led to
+[standing votes](standing-votes.md) and [blocks in step](blocks-in-step.md).
+
+**Key numbers.** With sites 20 ms apart, each block cost a transfer about 45 ms of waiting for its turn and 45 ms of consensus,
+and travel was a tenth of the whole. The simulated p99 was 400 ms, against 413 ms on real machines.
+
+**Words.** *Standing vote*: a shard's yes vote, given in advance, on credits to its open accounts. *Full vote*: the ordinary
+two-phase commit. *Pooled client*: one client that acts for many cooperatives, with no gateway.
 
 ## The problem
 
@@ -17,7 +26,7 @@ more than most changes of design would, and no figure said which wait was the lo
   transfer, which a client or an earlier block sent. That holds for two blocks or four. The steps add up to the
   latency by construction, and time that no frame explains is shown as such.
 
-## How true it is
+## How well it matches real machines
 
 `clearing`, 40 x 7, four sites 20 ms apart, with the commit of 1a76bef. Times are in ms. The simulated rows are
 `latency --shards 40 --cooperatives 400` with `--rate 500 --seconds 6`, and with `--rate 50000 --seconds 2`,

@@ -1,4 +1,13 @@
-# The workload generator keeps its own books
+# The workload generator tracks balances, so that the share of declines stays constant
+
+**Decision.** The generator applies each transfer to a table of its own, and chooses amounts so that no account drains. Every
+decline is planted, so a run of any length has the same mix.
+
+**Status.** In force.
+
+**Key numbers.** 0.8% of transfers are planted overdrafts, and 0.2% have unknown payees. The table costs eight bytes an account.
+
+**Words.** *Home*: the payer's shard, which coordinates the two-phase commit.
 
 ## The problem
 

@@ -1,4 +1,14 @@
-# The baseline
+# Runs of the first complete version, the baseline
+
+**Finding.** The first complete version held 50,000 transfers a second on the development machine, and far fewer on a second
+machine of the same size. So two versions compare only when they run in turn on one machine.
+
+**Status.** A record of runs, of the commit tagged `baseline`.
+
+**Key numbers.** With leaders killed and paused, p99 was 804 to 867 ms at 50,000 transfers a second. The second machine held
+only 15,000 a second, with a p99 of 840 ms.
+
+## The development machine
 
 Later measurements are compared with the first complete version: commit
 `8a362ebdbdee5bfc10c3d85275801b3d44adad18`, tagged `baseline`.

@@ -1,4 +1,18 @@
-# Where the system stands at full size
+# Runs at full size on one machine, from `a73090f` to `f7c1861`
+
+**Finding.** With 280 replicas on one 32-core machine, p99 fell to under a third of the first version's, for the same replica
+CPU. The aim for CPU was missed. The series are newest first, and each ends with the targets that it missed.
+
+**Status.** A record of runs. They are from before the archive, standing votes and allowances. [Later runs](../one-machine.md)
+did not reproduce the sustainable rate of 130,000 transfers a second.
+
+**Key numbers.** At `f7c1861` and 50,000 transfers a second, p99 was 201 to 206 ms when healthy and 223 to 227 ms with leaders
+killed and paused. Replicas took 347 to 365 µs a transfer, against an aim of 290 µs.
+
+**Words.** *Home*: the payer's shard, which coordinates the two-phase commit. *Standing vote*: a shard's yes vote, given in
+advance, on credits to its open accounts. *Beat*: the block interval. *Player*: a load generator.
+
+## How they were measured
 
 All of these are 40 shards of 7 replicas with 20 million accounts, offered 50,000 transfers a second.
 The 280 replicas and the load shared one virtual machine with 32 cores and one ext4 disk: Intel Xeon for the

@@ -1,4 +1,17 @@
-# Rehearsing four sites on one machine
+# A rehearsal of four sites on one machine
+
+**Finding.** With sites simulated by network namespaces, a cross-shard commit took about 18 round trips, where we had guessed 8,
+and one wrong clock nearly doubled p99.
+
+**Status.** A record of runs, of `7ffffa2`. [The runs on separate machines](separate-machines.md#what-broke) found the causes,
+and the wrong clock has been fixed since.
+
+**Key numbers.** With 4 shards 20 ms apart at 2,000 transfers a second, p99 was 773 ms when healthy and 1,065 ms under faults,
+against a target of 1 s.
+
+**Words.** *Slice*: messages from one shard to another, with their certificate. *Player*: a load generator.
+
+## The runs
 
 Separate machines could not be had at first, so this is a rehearsal of the procedure, at a
 twenty-fifth of the rate. [The real runs](separate-machines.md) came later, and found the causes of

@@ -1,4 +1,19 @@
-# Separate machines
+# Runs on separate machines, from pooled clients
+
+**Finding.** On real machines the system kept its promises through 20 minutes of faults and through the loss of all power, and
+reached 500,000 transfers a second and 142 shards.
+
+**Status.** A record of runs, from `d0cd7a7` to `58fb586`. They are of the three-block commit, and their clients bypass the
+gateway, which [flatters every figure](../what-the-figures-hid.md).
+
+**Key numbers.** At 50,000 transfers a second in four sites 20 ms apart, under faults, p99 was 607 ms and 0.002% failed. After a
+power cut of every machine, the last transfer was certified within 5.9 to 10.1 s.
+
+**Words.** *Home*: the payer's shard, which coordinates the two-phase commit. *Slice*: messages from one shard to another, with
+their certificate. *Notice*: an unsigned hint that let a credited shard vote before it was asked, since removed. *Beat*: the
+block interval. *Player*: a load generator.
+
+## Targets and results
 
 | What was to be shown | Bar | Result |
 |---|---|---|
