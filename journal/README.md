@@ -35,6 +35,7 @@ These twelve entries explain today's design, in reading order.
 | A p99 of "never" | At least 1% of transfers failed, and a failure counts as an endless wait |
 | Replica µs | The CPU time of all replicas together, for one transfer |
 | In turn | Two versions took turns on one machine, since a machine's speed varies |
+| A slow or quick minute | A time when other tenants of the test machine's host took much or little of its CPU |
 | `baseline`, `1a76bef` | The first complete version, and the last before the archive, standing votes and allowances |
 
 The [glossary](../docs/glossary.md) has the other words.
@@ -76,7 +77,7 @@ measurements or bugs, and decides nothing.
 |---|---|
 | [The consensus library runs on our own runtime, with two fsyncs a block](the-engine-in-one-future.md) | Partly superseded |
 | [Between sites, all shards propose at the same moments, and every vote goes to everyone](blocks-in-step.md) | In force |
-| [The leader changes with every block, and serves no longer term](leaders-in-terms.md) | In force |
+| [The leader changes with every block, since stable leaders lengthen the tail](leaders-in-terms.md) | In force |
 | [Our own pacemaker decides when a view ends, and slows blocks when CPU is short](waiting-for-leaders.md) | Partly superseded |
 | [No timeout may back off beyond what the promise of 10 s allows](waits-that-liars-cannot-grow.md) | In force |
 | [Leaders whose blocks are nearly empty or late lose most of their turns](a-bench-for-poor-leaders.md) | In force |

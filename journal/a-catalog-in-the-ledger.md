@@ -16,9 +16,9 @@ million segments a receipt took 13 reads and 24 ms. The catalog takes under 0.2%
 
 History was a ring of 256 MiB, which lasted 3 to 20 minutes at full load. An archive must hold ten years: about 80 million segments
 and 600 billion decisions for an average shard. Finding a decision there is the easy half, since it proves itself. The hard half is
-"this id was never decided". That rests on an index, and an index that leaves one segment out gives a wrong answer about money.
+"this id was never decided". That rests on an index, and an index that leaves one segment of history out gives a wrong answer about money.
 
-## Whose word the index is
+## Options for the index
 
 None of the first three was built.
 
@@ -26,11 +26,11 @@ None of the first three was built.
 |---|---|
 | Rebuilt from the segments by whoever needs it | Proving a segment takes about 20 ms in a development build, so ten years take weeks. Every lost disk would pay that. |
 | Kept on the replica's disk, or its root is | A lost disk then needs a vote among peers on what the root was, and seven lost disks have no way back. |
-| Kept in the store, signed by the replica that checked it | Seven signatures in a shared store, and a replica that jumps by a snapshot cannot extend an index whose end it has not seen. |
+| Kept in the store, signed by the replica that checked it | It puts seven signatures in a shared store. And a replica that catches up from a snapshot cannot extend an index whose end it has not seen. |
 | **Part of the ledger's state** | It puts a little work on the commit path: under 0.2% of the loop's samples. |
 
 With the index in the state, every snapshot carries its root, and a quorum has certified it. A replica knows exactly which segments could
-hold an id, so it never has to know whether its history is "complete". It reads those, or says nothing. That removed the lower bound on history's dates, the polling of peers for what they had dropped, and the rule that three of them must agree.
+hold an id, so it never has to know whether its history is "complete". It reads those segments, or gives no answer. That removed the lower bound on history's dates, the polling of peers for what they had dropped, and the rule that three of them must agree.
 
 Choosing where a segment ends had the same problem. A rule on headers alone, such as every 8,192 decisions, makes segments of 160 MB out of payrolls. A rule by size needs
 to know where the last cut was, which a replica that has skipped blocks by a snapshot does not. The ledger knows.
@@ -42,7 +42,7 @@ node is stored inside the segment that completes it. So there is one kind of obj
 a filter that the ledger certified would be copied for every block, and any other could not be believed.
 
 Spans of time have one weakness, which is that a client chooses its ids. So each of a shard's cooperatives has a span of its own, and a second
-for ids that come after any expiry. Without the second, a hundred honest repeats of last year's unused keys would make a hundred candidates for every
+for ids that come after any expiry. Without that second span, a hundred honest repeats of last year's unused keys would make a hundred candidate segments for every
 lookup in that year. Candidates are read oldest first, which finds a timely id at once however wide later spans are.
 
 One real segment under a catalog of 16.7 million, which is two years of an average shard, gave its receipt from a folder in 24 ms, in 13 reads.
@@ -54,12 +54,12 @@ in the page cache. The other segments were summaries only.
 At first peers were to repair each other by whole segments. But a block is executed by only three correct replicas for sure, and the others may jump over it.
 So no replica need have all of a segment. A replica therefore keeps its fragments until the whole is safe, and peers ask each other for blocks.
 
-That needs each block to prove all of its own bytes. A payer's signature did not, since a lying leader can spoil one that a tag stood in for. So a header now
+Repairing by blocks needs each block to prove all of its own bytes. A payer's signature was not proved, since a lying leader can spoil one that a tag stood in for. So a header now
 commits to the signatures that its block leaves to history, and an undecided transfer keeps its signed request in the state.
 
 ## Wrong guesses
 
-- That a file could go as soon as it was verified and the disk was over its limit. Replicas take turns, so a newer file is often verified before an older one,
+- That a segment's local file could be deleted as soon as it was verified and the disk was over its limit. Replicas take turns at verifying, so a newer file is often verified before an older one,
   and a test found the newest segments gone and old ones kept.
 - That a replica could wait for its store before asking peers. Seven disks lost one after another during an outage of the store would then have lost everything.
 - That one pool of slots would do for a client's lookups. Eight lookups in a store that hangs would have blocked the retries of new transfers for 20 s.

@@ -17,9 +17,9 @@ The [check from outside](../docs/promises.md) found 1,462 transfers later than 1
 
 ## How we knew
 
-We repeated its seed and looked at the sockets. The load's clients were getting half a
-core each, and all seven links to their home shards had a megabyte unread. Only two of those are
-followed, so the rest could only be answers to questions. One client given twice what a core can do
+We repeated that check's seed and looked at the sockets. The load's clients were getting half a
+core each, and all seven links to their home shards had a megabyte unread. A client subscribes to
+only two of those replicas, so the other links could only hold answers to questions. One client given twice what a core can do
 collapsed altogether, and we counted the bytes that it read in five seconds of that:
 
 | | Awaited | Copies, or too late |
@@ -30,12 +30,12 @@ collapsed altogether, and we counted the bytes that it read in five seconds of t
 
 A client that is slow to read takes that for the replicas' slowness, and asks again. A read went to six
 more replicas every second. A feed gave up on each answer after 4 s, threw it away when it came, and
-asked for the same page again. We had [seen to this](overload.md) for transfers, and for nothing else.
+asked for the same page again. We had [prevented such repeats](overload.md) for transfers, but not for reads or feeds.
 
 ## What changed
 
 1. A read goes to three replicas quickly, since one of those is correct, and then to one every 2 s.
-2. A feed waits 10 s for an answer, and asks another replica less often while news is slow.
+2. A feed waits 10 s for an answer, and asks another replica less often while entries are slow to come.
 3. The task that hands frames to the client no longer yields after 64 of them. That was the runtime's
    fairness, and it gave new requests a larger share of a full thread than their answers.
 
@@ -53,7 +53,7 @@ Only the first two changes have tests. The third is about speed alone.
 ## Not chosen
 
 A client could notice that it is behind, and then refuse requests or stop asking. But a
-liar can put it behind at will, so that would hand two replicas a way to silence it. Scaling the pause
+liar can overload a client at will, so that rule would let two replicas silence it. Scaling the pause
 by how long reads lately took has a like flaw: a liar that always answers just in time lengthens it.
 
 ## Wrong guesses

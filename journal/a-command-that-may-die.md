@@ -32,8 +32,8 @@ included, is checked first. If the receipt or the heights cannot be written afte
 warning and the exit code still tells the outcome, because a script that took a commit for a failure
 would pay again.
 
-**Replicas die with `dev`.** Each watches a pipe whose other end only `dev` holds. Linux's
+**Replicas die with `dev`.** Each replica watches a pipe whose other end only `dev` holds. Linux's
 parent-death signal was the alternative, but it fires when the *thread* that started the child ends,
 and replicas are restarted from whichever thread injects a fault. A paused replica cannot watch
-anything. Each is therefore in a process group of its own, which the kernel hangs up on when it is
+anything. Each replica is therefore also in a process group of its own, which the kernel hangs up on when it is
 orphaned.

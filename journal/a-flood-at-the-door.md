@@ -14,8 +14,8 @@ reading it was 199 ms, against 198 ms before the flood. Each figure is one run, 
 ## The problem
 
 One cooperative sends each replica of the busiest shard 20,000 transfers, as many
-retries and as many reads a second (`--flood`). Lanes and shares kept it out of the others' place in a
-block, and their p99 still went from about 300 ms to 2,100.
+retries and as many reads a second (`--flood`). Separate queues kept the flood from taking other
+cooperatives' room in a block, but their p99 still went from about 300 ms to 2,100 ms.
 
 ## How we knew
 
@@ -30,7 +30,7 @@ nothing limited reads. All of that is work before any block is chosen, and votes
   leads within seven blocks, so the copies bought nothing.
 
 In one run each, at full size, the neighbours' p99 during the flood went from 2,139 ms to 689. The first
-run had a profiler on. [measurements.md](runs/measurements.md) has the final figures.
+run had a profiler on. [The runs at full size](runs/measurements.md) have the final figures.
 
 **Not chosen: a smaller share of each block for the flooder.** The flooder still commits about 14,000 transfers a second, and the
 machine pays for them. But nothing tells a flood of valid transfers from a big cooperative's busy hour,
@@ -43,7 +43,7 @@ replicas each had a third of a core, which is all that a crowded machine gives a
 "busy" 1.7 million times, each time after reading, decrypting and decoding the request.
 
 So a replica now stops reading. A request that is not new or has no room, and a read beyond its quota, cost
-their sender 100 µs on [the meter](charging-by-the-clock.md) that its links already had, and TCP does the
+their sender 100 µs on [the rate limit](charging-by-the-clock.md) that its links already had, and TCP does the
 rest. A client that heeds "busy" and retries as ours does stays under the 10,000 a second that this allows.
 
 | Seed 1303, 30 s, one run each | Neighbours' p99 before and during, ms | The flooder's commits | Peak RSS |
@@ -51,6 +51,6 @@ rest. A client that heeds "busy" and retries as ours does stays under the 10,000
 | Refusing (`f743f99`), in a slow minute | 270, 651 | 223,245 | 140 MB |
 | Not reading, in a quick minute | 198, 199 | 41,000 | 86 MB |
 
-[measurements.md](runs/measurements.md) has more runs. A flood with no waste in it is not slowed: it is a big
+There are [more runs](runs/measurements.md). A flood of new, valid requests that all find room is not slowed: it is a big
 cooperative's busy hour, and gets its share of each block. We thought of shrinking the share of a
 cooperative whose lane has overflowed, and did not, since what is already in that lane is promised an answer in 10 s.

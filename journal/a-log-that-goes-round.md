@@ -27,7 +27,7 @@ we took Tallyport away: a throwaway C program had 280 threads write and sync as 
 
 Both wrote the same bytes, and only the second left the disk quick. **New disk blocks are what slow it.** It is a virtual disk, and
 we suppose that its host has a cache which it empties at about 400 MB a second. Flash has a write cache that behaves
-much the same. A surge left 28 GB on the disk, and 17 of them were log.
+much the same. A surge left 28 GB on the disk, of which 17 GB were log.
 
 ## Options
 
@@ -38,7 +38,7 @@ same promise with half the files.
 
 Surges of 60 s at full size, each on its own seed:
 
-| | GB of log at the end | Normal for good after, s |
+| | GB of log at the end | Seconds until latency stayed normal |
 |---|---|---|
 | Two stretches of 32 MiB (`981ef4c`) | 17.0 | 14; and earlier 13, 6, never, 13, never, 2 |
 | Two of 8 MiB, which twice a snapshot's size raises to 17 MB or more | 13.9 | 3 |
@@ -47,18 +47,18 @@ Surges of 60 s at full size, each on its own seed:
 
 Less than 16 MiB would change nothing at this size, since a snapshot has 8.5 MB.
 
-We thought that it was mended after the first two of those runs, and it was not. Saving snapshots twice as often also writes twice as many new blocks for them, and a surge now
-wrote more than before. So a snapshot is compressed with zstd, on the thread that writes it. The first two rows ran in turn:
+The first two runs of the last row made us think that the problem was fixed, and it was not. Saving snapshots twice as often also writes twice as many new blocks for them, and a surge now
+wrote more than before. So each snapshot is compressed with zstd, on the thread that writes it. The first two rows ran in turn:
 
-| | MB written a second in the surge | Slowest second's writes from 40 s on, ms | Normal for good after, s |
+| | MB written a second in the surge | Slowest second's writes from 40 s on, ms | Seconds until latency stayed normal |
 |---|---|---|---|
 | Plain (`8f33bc8`) | 823, 849, 909 | 3.3, 1.4, 1.9 | 3, 3, **14** |
 | Compressed, with a stretch of one snapshot's size (`d2fd27b`) | 605, 711, 704 | 0.8, 0.7, 0.9 | 5, 4, 4 |
 | **Compressed, with a stretch of two** (`f7c1861`) | 631, 663, 645 | 0.6, 0.9, 0.8 | 4, 4, 4 |
 
-The second row's log is 2 GB smaller. But a peer must download a snapshot before the log after it is pruned, and at one shard's ceiling we reckoned that
-it would barely manage. Six good runs in a row would happen by luck one time in six at the plain version's rate, so the middle columns are the better evidence.
-**The lab flatters compression**: most of its accounts still have their opening balance, and 3.3 GB became 0.8. Real balances will shrink less.
+The second row's log is 2 GB smaller. But a peer must download a snapshot before the log after it is pruned, and at one shard's ceiling we estimated that
+it would barely manage that with the smaller log. Six good runs in a row would happen by luck one time in six at the plain version's rate, so the middle columns are the better evidence.
+**The lab flatters compression**: most of its accounts still have their opening balance, and 3.3 GB of snapshots became 0.8 GB. Real balances will shrink less.
 A plain snapshot is still read, but an older version cannot read a compressed one.
 
 **The price.** Snapshots are saved twice as often. A peer needs a
@@ -66,7 +66,7 @@ snapshot once it is 17 MB behind, where it was 32 to 64 MB. And a replica whose 
 its way forward, so it asks its peers. In return a restart replays half as much.
 
 **One trap.** A snapshot begins by logging again all that the replica still needs from before, such as its latest votes. After a restart
-it does not know where that was, so it prunes nothing until it has saved a snapshot of its own.
+the replica does not know where in the log that was, so it prunes nothing until it has saved a snapshot of its own.
 
 **Not built:** shorter history, which is 8 of the 19 GB that are left. About half of it is ids and digests, which do not compress.
 

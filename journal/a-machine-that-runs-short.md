@@ -24,15 +24,15 @@ All the damage was done in the two or three seconds that it took to get there.
 
 We logged each leader's pressure, and counted timeouts. For the first second of a load the
 pressure was zero, while replicas gave up on a view 400 times and sent 930 late votes to everyone, which
-costs CPU as well. The evidence was the third least of seven round trips, so it took five slow blocks to
+costs CPU as well. The pressure went by the third shortest of the latest seven round trips of votes, so it took five slow blocks to
 move, and then added about 5 ms a block.
 
-We first guessed at handshakes. But the links were already open, and dialling sooner changed nothing.
+We first blamed the handshakes of new connections. But the links were already open, and dialling sooner changed nothing.
 
-## Jumping
+## Lengthening the interval at once
 
 Three slow round trips in a row come from three leaders, so one of them is correct. The pressure now jumps
-to a multiple of their least excess. `clearing` at 50,000 a second for 8 s on 17 cores, seed 2, in turn:
+to a multiple of the least of their three excess delays. `clearing` at 50,000 a second for 8 s on 17 cores, seed 2, in turn:
 
 | The jump, and its limit | Failed | Longest wait, ms |
 |---|---|---|
@@ -43,7 +43,7 @@ to a multiple of their least excess. `clearing` at 50,000 a second for 8 s on 17
 On 18 cores 25 times was no better than 12. We took 16 times, as a share of the usual queueing, so that jitter
 over a distance does not set it off.
 
-## Agreeing
+## Agreeing on the interval
 
 The jumps lengthened p99 by a tenth on a machine that was only busy. Each replica jumped by itself, on noise, and a shard's
 beats ran 63, 82, 68, 86, 71, 54 and 75 ms. A transfer waits for three blocks, and is likeliest to meet the long
@@ -57,9 +57,9 @@ cores, in a slow quarter of an hour, seeds 3 to 5 in turn:
 | The median, or none if it is under 6 ms | 276, 252, 802 |
 | The median, or none if it is under 15 ms | 280, 255, 296 |
 
-The 751 and the 802 look like the host's doing, but we did not trace them. On 22 cores the median made no
+The runs with 751 and 802 ms were probably slowed by the machine's host, but we did not trace them. On 22 cores the median made no
 difference that two runs could show. Jumping only on a larger excess was worse there, in three pairs of four.
-We kept the third row, and a leader now skips the median only for a jump of half an interval (`pressure.rs`).
+We kept the third row, and a leader now ignores the median only when its own pressure jumps by half an interval (`pressure.rs`).
 
 ## Coming down
 
@@ -78,19 +78,19 @@ Now that the interval could grow quickly, we tried a shorter one. `leader-churn`
 | 50 | 185, 186 | 353, 350 |
 | 40 | 180, 185 | 424, 417 |
 
-Saving a tenth of the wait would cost a sixth more CPU, and all of the margin that a slow minute needs.
+Saving a tenth of the wait would cost a sixth more CPU, and all of the spare CPU that is needed when the machine's host is busy.
 
 ## What is left
 
 The first seconds of a steep rise still do harm on a machine that was full before it. Of three surges to
 280,000 a second, the one in the slowest minute had 13 transfers later than 10 s. All had one home, and were sent in
-the surge's first moments. Its clients heard of two blocks of that shard in 3.6 s.
+the surge's first moments. Their clients heard of only two blocks of that shard in 3.6 s.
 
 That run had no logs of views. In a surge on 18 cores that had, the worst shards lost 14 views each. Most of those that we
 read were lost narrowly: the leader was alive and short of a core, and its proposal left up to 150 ms after its peers
 had given up. Each such view wastes a block's work, and counts towards [the bench](waiting-for-leaders.md).
 
-Patience grows by half of the pressure, so we tried twice the pressure. That surge, for 8 s on 18 cores, on seeds 1402, 1404 and 1405 in turn:
+A leader's timeout grows by half of the pressure, so we tried twice the pressure. This is the same surge, for 8 s on 18 cores, on seeds 1402, 1404 and 1405 in turn:
 
 | Patience grows by | Views that the worst shard lost | Longest wait, s | Thousands committed a second |
 |---|---|---|---|
@@ -98,7 +98,7 @@ Patience grows by half of the pressure, so we tried twice the pressure. That sur
 | Twice | 4, 4, 4 | 7.5, 8.1, 8.3 | 100, 99, 100 |
 
 The longer timeout saves views and does not shorten the wait, so we did not take it.
-Lost views may have tipped that one run over, but about 8 s are there
-without them. We take those to be what [clients admit](overload.md#a-cold-start) in the half second before they first
+Lost views may have tipped that one run over, but the longest wait is
+about 8 s without them. We put that down to what [clients admit](overload.md#a-cold-start) in the half second before they first
 refuse, and the player's own lateness of up to 2 s. A bound on how fast a backlog may outgrow its known rate was the
 next thing to try, and [it worked](a-queue-in-the-client.md).

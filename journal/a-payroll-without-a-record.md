@@ -16,7 +16,7 @@ its block time.
 ## The problem
 
 The record was all that prevented a second payment. With it deleted, or on another machine, the same command
-paid everyone again. A [key](the-key-is-the-id.md) alone does not help: its ids expire after a minute, and a
+paid everyone again. An [idempotency key](the-key-is-the-id.md) alone does not help: its ids expire after a minute, and a
 payroll of 50,000 lines may be killed, and finished three days later. Those later ids must be found by a third
 run that knows nothing of the second.
 
@@ -32,8 +32,8 @@ run that knows nothing of the second.
 
 The feed settles the attempts of minutes that have passed. For the one or two minutes that have not,
 a run sends the oldest attempt that
-could still pay, and goes on only after home's abort. The abort's reason picks the next attempt. So there is one
-chain for each line, and two runs at once send the same requests.
+could still pay, and makes a new attempt only after home has aborted that one. The abort's reason picks the next attempt. So each line has
+one chain of attempts, and two runs at once send the same requests.
 
 ## What it costs
 
@@ -42,4 +42,4 @@ chain for each line, and two runs at once send the same requests.
 - A payroll needs its shard to answer a read before it sends anything.
 - An attempt is up to 65 s old when it is sent. One run in twelve begins with a round that has expired.
 - A minute is over when both the shard's date and the machine's have passed it. This design first assumed
-  that the date never returns to such a minute, and could pay twice. [Eras](ids-bound-to-an-era.md) ended that.
+  that the date never returns to such a minute, and could pay twice. [Eras](ids-bound-to-an-era.md) fixed that.

@@ -16,10 +16,10 @@ still needed three rules, each added for one case.
 ## The problem
 
 A client had two choices, to send or to refuse, and it had to choose before it could know.
-Refusing early failed the usual load whenever the network stumbled: under `liars`, 0.2 to 1% of it. Refusing late let
+Refusing early failed some of the usual load whenever the network stalled briefly: 0.2 to 1% of it under `liars`. Refusing late let
 [the first moments of a surge](a-machine-that-runs-short.md#what-is-left) in, and one surge of three broke the
 10 s promise. We had [moved that line](overload.md#a-cold-start) [both ways](a-stumble-is-not-a-surge.md), and each gain
-was the other's loss.
+in one case was a loss in the other.
 
 ## How we knew
 
@@ -28,7 +28,7 @@ second, in which 261,000 transfers a second were sent to a network that committe
 waited 6 s. The busiest shards' logs said why: their leaders took up to a second over a block, lost eight views in a row,
 and each lost block was executed seven times for nothing.
 
-## First, is it worth having?
+## Does refusing sooner help?
 
 All surges here are `--rate 50000 --surge 5.6 --seconds 16` on 18 cores, which is far more than they can do.
 We began with throwaway switches that just refused sooner: no more outstanding than were decided in the last second.
@@ -42,16 +42,16 @@ Seed 1402, one run each:
 | Both | 87, and 90 in a later run | 5.9 and 5.6 |
 | Both, with no limit for the shards that a transfer only visits | 70 | 6.6 |
 
-So the gain was the client's. But that client refused a tenth of the ordinary load in its first two seconds.
+So the gain came from the client, and not from the replicas. But that client refused a tenth of the ordinary load in its first two seconds.
 
 ## The design
 
 There is a third choice, which is to wait. A request that a shard has no use for yet is *deferred*: it stays in the
-client, unsent, for up to 2 s. If the shard was only stumbling it is then sent, and if not it can still be refused. So the
+client, unsent, for up to 2 s. If the shard had only stalled, the request is then sent, and if not it can still be refused. So the
 limit on what is sent can be tight, at 0.75 s of the recent rate (`client/core/rate.rs`), and the queue is where it
 costs the replicas nothing. It is TCP's congestion window, with a send buffer that expires.
 
-It replaced the backlog for each set of shards and the client's list of slow shards (both are in `b6859b9`).
+The queue replaced the count of outstanding requests, or *backlog*, for each set of shards, and the client's list of slow shards (both are in `b6859b9`).
 
 ## What did not work at first
 
@@ -60,9 +60,9 @@ The first versions were no better than the old client. One run for each figure, 
 | Step | Thousands a second | Longest wait, s |
 |---|---|---|
 | The old client | 76, 69 | 9.6, 9.0 |
-| A backlog for each cooperative and shard, at least 16 in each | 60, 64 | 10.4, 10.3 |
-| One for each home and shard, at least 8 | 107 | 8.0 |
-| Only a stumble may have a long line; a surge is refused at once | 118, 114, 115, 110 | 8.2, 7.2, 7.5, 9.4 |
+| A backlog for each cooperative and shard, whose limit has a floor of 16 requests | 60, 64 | 10.4, 10.3 |
+| One for each home and shard, with a floor of 8 | 107 | 8.0 |
+| Only a short stall may have a long queue; a surge is refused at once | 118, 114, 115, 110 | 8.2, 7.2, 7.5, 9.4 |
 | **What a transfer has waited in the player comes off its 2 s** | 114, 118, 116, 120 | 6.1, 6.5, 6.6, 6.2 |
 
 - **Floors add up.** 400 cooperatives that may each send 16 requests put 6,400 at one shard, whatever its state. The lab's clients host many
@@ -79,11 +79,12 @@ A reviewer played the first whole version (`29135a8`) against scripted shards. N
 - **A slow path is not a queue.** With a latency of 1.5 s and no queue at all, 0.75 s of the rate cannot carry the load.
   The limit now grows with the time that even the quickest decision takes, as BBR's does. It learns that slowly, or a surge's
   own queue would pass for distance, so a sudden step from 0.3 to 1.5 s still had 12% refused while it did. The old client had 0.5%.
-- **A burst on top of a trickle** was dribbled out. Nothing is deferred now until eight requests have waited 120 ms.
-- **A shard that crawls** held up transfers that avoid it, since only a silent one was overlooked. Now any that is behind is.
+- **A burst on top of a light load** was sent out slowly. Nothing is deferred now until eight requests have waited 120 ms.
+- **A shard that crawls** held up transfers that avoid it, since only a silent shard's requests were left out of the count, or *overlooked*.
+  Now any shard that is behind is overlooked.
 
-Those three fixes took away the whole gain in a surge. We guessed wrongly at a fourth change, which lets more wait, and then
-turned each off in turn. On seed 1404 and another machine, one run each:
+Those three fixes took away the whole gain in a surge. We wrongly blamed a fourth change, which lets more requests wait, and
+then turned each of the four off in turn. On seed 1404 and another machine, one run each:
 
 | | Thousands a second | Of them across shards | Longest wait, s |
 |---|---|---|---|
@@ -114,12 +115,12 @@ safety had rested on expiry, without our noticing. Against scripted shards, at s
 | The client has just begun, and takes 2 s of whatever comes | 1,220 over 10 s | 3.0 s |
 | It has just begun, and the shard is already behind with another's load | 5,076 over 10 s | 7.5 s |
 
-Now a *promised* request is sent when its 2 s end, into the replicas' queues, which are fair. And a promise is
-made on a known rate or not at all, once requests are half a second late (`client/patience.rs`). The price is that a gateway
+Now a request that a gateway has accepted is sent when its 2 s end, into the replicas' queues, which are fair. And once requests
+are half a second late, a gateway accepts more only if it knows the shard's rate (`client/patience.rs`). The price is that a gateway
 that accepts 2 s of load for a shard which then falls to a tenth of its speed cannot keep the 10 s, as before.
 
 A third review found that overlooking even two shards was too much in a small network. With 8 shards, a surge
-that nearly all crossed them had 5.7 s of work waiting. A backlog whose own quickest decisions are late now excuses only a few. Longest waits, in s:
+that nearly all crossed them had 5.7 s of work waiting. A backlog whose own quickest decisions are late now has only a few requests overlooked. Longest waits, in s:
 
 | Scripted, through a gateway's calls | The old client | Before this change | With it |
 |---|---|---|---|
@@ -139,9 +140,9 @@ transfers of the flooder's neighbours, 1,819, 30 and 8,433 failed, against 0, 33
 requests slow and leaves a few quick, so the client took the delay for its own queue and sent less, which shortened nothing.
 A scripted shard on which four requests of five took 1.1 to 1.4 s had 46% refused.
 
-The client knows one thing that tells the cases apart: whether it is being offered more than usual. If not, it was made to send three
-times what the average delay has on its way. The scripted shard then had 2.4% refused, all in the first seconds, when it
-looks like a shard that has lost most of its speed. We had wanted none: gains of 1.5, 2, 3 and 4 gave 3.2, 2.8, 2.4 and 1.7%.
+The client knows one thing that tells the cases apart: whether it is being offered more than usual. If not, we let it keep three times
+as many requests outstanding as its rate and the average delay imply. The scripted shard then had 2.4% refused, all in the first seconds, when it
+looks like a shard that has lost most of its speed. We had wanted none: factors of 1.5, 2, 3 and 4 gave 3.2, 2.8, 2.4 and 1.7%.
 On the full machine the same seeds failed 709, 0 and 14, against the old client's 97, 0 and 0 in that series.
 
 ## Overtaking
@@ -157,16 +158,16 @@ queue that the next would join, so at the usual load it need not count. TCP's se
 | The same without overtaking | 224 |
 | The same with it, and without the three times | 0 |
 
-The second row was a surprise. With no line, each quick decision said that all was well, so the usual load was learned anew from a shard
-that had just slowed, and the real one then passed for a surge.
+The second row was a surprise. With nothing deferred, each quick decision marked the shard as healthy, or "well", so the usual load was learned anew from a shard
+that had just slowed, and the true usual load then looked like a surge.
 
 We ran the third row against the last on the real system, with too few cores. Under `--flood` on 14 and 16 cores, ten seeds, the neighbours
 had 9,356 and 7,529 refusals in all, and each was ahead on about half of the seeds. Under `liars` on 20 cores they failed 0.27, 0.13 and 0.04%
 against 0.02, 0.10 and 0.00%. The machine's own speed varies by more than that, so we removed the rule of three times the average delay.
 
 A reviewer then found two faults, and each got a test that failed. One request that jumps the queue, by a liar's choice or by an abort at home, excused
-*any* backlog, and transfers to a shard at a tenth of its speed waited over 15 s. Now each decision excuses at most three: two leaves 108 refused
-above, and three, four and five let those transfers wait 8.1, 8.8 and 9.5 s. And requests that were stuck on a dead shard kept a healthy one from
+*any* backlog, and transfers to a shard at a tenth of its speed waited over 15 s. Now each decision takes at most three requests out of the count. A limit of two leaves 108 refused in the table above,
+and limits of three, four and five let those transfers wait 8.1, 8.8 and 9.5 s. And requests that were stuck on a dead shard kept a healthy one from
 ever being well, so only those of the last 2 s count.
 
 **On the real system this is no clear gain.** Under the flood on 16 cores the final client had 21, 159 and 0 of the neighbours' transfers refused, and
@@ -186,7 +187,7 @@ We expected to pay for the shorter waits, and instead more commits in a surge, f
 We take that to be the lost views and the retries, but did not count them.
 
 `liars` at 50,000 a second for 10 s on 20 cores, on seeds 2 and 3 in turn, failed 3.0 and 3.8% with the old client, and 0.29 and 0.19% with
-an early form of the new. [measurements.md](runs/measurements.md) has the full-size runs.
+an early form of the new. There are also [runs at full size](runs/measurements.md).
 
 Over a distance it changed little. On 12 shards of separate machines, one run each, `29135a8` had a p99 of 460 ms against 474 at a
 round trip of 20 ms. At 100 ms it had 2,627 against 2,478, and 0.74% refused against 0.59%, in the first 4 s.

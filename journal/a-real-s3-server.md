@@ -22,10 +22,10 @@ put, which suits us: the archive must work on the plainest store.
 ## What it found
 
 We flipped a bit in Garage's own files. It answers a read of such an object with `200`, and then
-hangs up. Replicas took that for an outage, and never repaired the object. Now an object is spoiled if the store fails two reads of
+closes the connection. Replicas took that for an outage, and never repaired the object. Now an object is spoiled if the store fails two reads of
 it, and says after each that it has it. Wrongly calling an object spoiled costs little, since a repair looks in the store again first.
 
-On two busy cores the server was slow for real, and feeds failed as unavailable. An answer read 16 segments one after another,
+On two busy cores Garage was really slow, and feeds failed as unavailable. An answer read 16 segments one after another,
 which took longer than the 10 s that a feed waits, so every answer was dropped and asked for again. An answer now ends with the
 first segment after 500 ms.
 

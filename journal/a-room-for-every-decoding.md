@@ -33,10 +33,10 @@ Decoding a block of 100 requests and 150 messages went from 36.5 to 37.4 µs in 
 
 | | For | Against |
 |---|---|---|
-| Mark more lists as bulky | No change elsewhere | It is how we missed this one |
+| Mark more lists as bulky | No change elsewhere | That is how we missed the lists of ids |
 | Count in a global allocator | Sees everything | Unsafe code, and a cost on every allocation |
-| A fixed ratio | One number | True commit messages take 13 times their bytes, so it could be no less |
-| **Borsh's budget** | The compiler insists on it, and we deleted our own | Its API is not stable, so the version is pinned |
+| A fixed ratio | One number | True commit messages take 13 times their bytes, so the ratio could be no less than 13 |
+| **Borsh's budget** | The compiler insists on it, and we could delete our own accounting | Its API is not stable, so the version is pinned |
 
 ## What the room does not cover
 

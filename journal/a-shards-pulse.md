@@ -28,9 +28,9 @@ play both symptoms with six faulty replicas. Each symptom deceived all five heal
 | The asker's nonce in a final block | Liars can carry nonces and drop requests. Proving one input without showing the others also needs a new block format |
 | **New final blocks of f + 1 leaders** | |
 
-We first designed the nonce, under a Merkle root of its own, and then saw that it would need three leaders as well. With three it adds nothing. One of them is
-correct, and that one answers only with a block that it planned after the question. So the highest of the three blocks is newer than anything that was final before,
-which is also what a gateway needs when it starts. No block changes, and an idle shard makes no extra ones.
+We first designed the nonce, under a Merkle root of its own, and then saw that it would need three leaders as well. With three leaders the nonce adds nothing.
+One of the three is correct, and that one answers only with a block that it planned after the question. So the highest of the three blocks is newer than anything that was final before,
+which is also what a gateway needs when it starts. The format of blocks does not change, and an idle shard makes no extra blocks.
 
 ## The price
 

@@ -24,17 +24,17 @@ spells came under liars and seldom otherwise. It now overwrites that file in pla
 That left the product's part: a disk that is slow for a second or two is an ordinary event, and should cost
 time and not transfers. Nine in ten refusals were of cross-shard transfers, by the client's
 [count for each shard](overload.md#a-shard-that-is-behind-whoever-sends-to-it). It allowed as many as had
-committed in the last 2 s, and in a stall that number falls just as the queue grows. They met after a second.
+committed in the last 2 s, and in a stall that number falls just as the queue grows. The queue reached the limit after a second.
 Worse, a backlog forgot its rate whenever it was empty, which for most cooperatives is several times a second.
 
 ## Options
 
-- *More patience for everyone*, as we had before. A surge is then admitted in full for that long, and
+- *Waiting longer before any refusal*, as we did before. A surge is then admitted in full for that long, and
   [that broke the 10 s promise](overload.md#a-cold-start).
 - *The highest rate of the last few seconds*, as BBR does. Decisions come a block at a time, so a maximum
   overstates the rate most when blocks are slow, which is in overload. Not built.
-- **The count at the last quick decision holds for 2 s** (`client/core/rate.rs`). A stumble at the usual
-  load is then mostly refused nothing for nearly that long. A surge gains little, since the old count is small beside it.
+- **The limit as it was at the last quick decision holds for 2 s** (`client/core/rate.rs`). A stall at the usual
+  load then has almost nothing refused for nearly that long. A surge gains little, since the old count is small beside it.
 
 **The price** is in a lasting loss of speed, which at first looks the same. We began with 3 s, and reckoned
 that a fall to a third would mean waits of 6 s. A reviewer played it against the real client:
@@ -45,7 +45,7 @@ that a fall to a third would mean waits of 6 s. A reviewer played it against the
 | A fifth | 6.1 s | **12.0 s** | 8.4 s |
 | 15% | 8.0 s | **16.4 s** | **11.5 s** |
 
-No client can keep the 10 s promise through any fall at all, but 3 s gave away too much of the margin. With exactly 2 s
+No client can keep the 10 s promise through every possible fall in speed, but 3 s gave away too much of the margin. With exactly 2 s
 (`58fb586`, where the full-size figures were taken) our test of a stop of 2 s failed, and we wrongly eased that test to 1.8 s.
 A reviewer showed that 2.1 s meets both tests, so the test has its old limit again.
 
@@ -54,4 +54,4 @@ and 4% of what was due there was refused, from 0.9 s on. All of that crossed sha
 cooperative's. A backlog on several shards still forgets its rate when it is empty, since there are too
 many such sets to keep, and we take that to be the cause. [A queue in the client](a-queue-in-the-client.md) has since replaced all of this.
 
-[measurements.md](runs/measurements.md) has the runs under liars. This rule and the change to the liars' file were not measured apart.
+[The runs at full size](runs/measurements.md) include those under liars. This rule and the change to the liars' file were not measured apart.

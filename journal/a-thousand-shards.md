@@ -34,7 +34,7 @@ itself, more shards add nothing.
 
 The slices are computed, and the rows in italics follow the line through 40 and 142 shards, on which
 a slice costs 200 µs and 6.5 KB. That line gives 368 µs for 10 shards, which ran on smaller machines.
-Two points from single runs make a poor line, and it leaves out the repeats that fetch an
+Two points from single runs make a poor estimate, and this one leaves out the repeats that fetch an
 acknowledgement, which quiet pairs need more often.
 
 So 1.25 million transfers a second would keep about 830 cores busy, of 1,400 at five replicas a core.
@@ -47,12 +47,12 @@ So 1.25 million transfers a second would keep about 830 cores busy, of 1,400 at 
 2. **The tail.** A sender guesses who leads from the last header that it saw of that shard, and a wrong
    guess costs up to a block. We take that to be why p99 rose by 290 ms from 40 shards to 142, but did
    not show it. At 1,000 a pair talks in under a third of blocks, so the headers are older still.
-3. **Clients.** One follows two replicas of each shard that it pays into, and checks a certificate for
+3. **Clients.** A client follows two replicas of each shard that it pays into, and checks a certificate for
    nearly every leg.
 
 **The change that we would make** is [relaying between shards](cost-of-a-block.md#options-on-paper-only). Put the shards in a square of 32 by
 32. A proposer sends one packet to each column's shard in its own row, which passes the slices down its
 column. A replica then needs links to 62 shards, hears from each in every block, and so guesses well.
 Slices prove themselves, so a relay is not trusted, and a repeat can go direct. It adds one crossing of
-the network to each of a commit's hops, and saves no signatures. At 142 shards the bar was met without it,
+the network to each of a commit's hops, and saves no signatures. At 142 shards the target was met without it,
 so it was not built.

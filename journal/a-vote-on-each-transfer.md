@@ -15,10 +15,10 @@ they gain nothing. When a shard stops they leave 227 transfers in flight, agains
 advance, on credits to its open accounts. *Full vote*: the ordinary two-phase commit. *Notice*: an unsigned hint that let a
 credited shard vote before it was asked, since removed. *Pledge*: a debited shard's hold and yes vote, ahead of the prepare.
 
-## The rival, made as quick as we could
+## Early votes, made as quick as we could
 
 A credited shard votes on an unsigned *notice* while home makes its first block, so a commit takes three blocks. The replica of home
-that gets a request sends its notices at once, to two likely proposers, and a wrong receiver passes them on. Co-payers
+that gets a request sends its notices at once, to two likely proposers, and a receiver that is not the next proposer passes them on. Co-payers
 [pledge](pledges.md) in both designs. The rival is commit 9511e54 with `--set standing_vote_ms=0`.
 
 ## Simulated
@@ -58,4 +58,4 @@ healthy homes need the stopped shard. Most abort, or are refused.
 | Standing votes | 227 | 1.3 s into the outage | 1.00 |
 | Notices | 16 | Before it | 1.00 |
 
-Those that wait are committed at home, and hold nothing there. A caller who cannot accept that asks for the full vote.
+The transfers that wait are committed at home, and hold nothing there. A caller who cannot accept that asks for the full vote.

@@ -42,11 +42,12 @@ On the code of `937e385`, which has both halts, the first version of this simula
 Their traces show a date that stayed ahead in 23, and a replica that was kept out in 9; two have both.
 On real processes, `tallyport-lab run --workload clearing --rate 1000 --seconds 40 --faults colluders-and-restarts` had 2,085
 late transfers of 39,829. Both halts are now [planted bugs](../docs/planted-bugs.md).
-The first survived the 64 fixed seeds while only some colluders answered a restart with `filibuster`. Now all do.
+The planted halt that needs two liars survived the 64 fixed seeds as long as only some colluders answered a restart with `filibuster`.
+Now all colluders do.
 
 With those fixed, 500 seeds passed. The next bug came from asking how liars can make correct replicas lengthen their timeouts, while their shard
-needs the liars' votes. Finding it took the strategy `stall`, and outages of a minute. With every seed
-given both, 10 of 30 failed. With [waits bounded](waits-that-liars-cannot-grow.md), 1 of 70 still did, by a second way to grow them, and then none. The summary of a sweep now names its longest wait, so that a
+needs the liars' votes. Finding it took the strategy `stall`, and outages of a minute. With that strategy and such an outage in every seed, 10 of 30 seeds failed. With [waits bounded](waits-that-liars-cannot-grow.md), 1 of 70 still
+failed, because liars had a second way to lengthen the waits. With that fixed, none did. The summary of a sweep now names its longest wait, so that a
 near miss shows.
 
 The simulator was itself wrong twice. It demanded a last commit under a vote deadline of 700 ms, which liars can use up by
@@ -65,9 +66,9 @@ The four excuses in the first table were removed, and so were these gaps.
 | Account changes | Opened, frozen, thawed and closed while other shards pay them, in every seed |
 | Snapshots of several chunks | 50,000 accounts a cooperative, in a twelfth of seeds |
 | A killed replica's peers never saw its links close | They do |
-| Liars had the same links as everyone | Colluders have the shortest |
+| Liars had the same links as everyone | Colluders have the quickest links |
 
-What remains, in the simulator (S) and the checker (C). The promise is an outcome within 10 s once every involved shard
+The next table has what the simulator (S) and the checker (C) still excuse. The promise is an outcome within 10 s once every involved shard
 has five correct, connected replicas. Before that, a transfer may be delayed or refused.
 
 | | Excused | Why |

@@ -76,11 +76,11 @@ The second and third rows are of 4af679e. `direct` was removed after these runs,
 
 - **In step, the second wait is nearly free.** With slots of their own, a slice waits half an interval for the receiver's
   block. In step it arrives just before that block. So 60 ms in step is as quick as 40 ms out of step, with two thirds of the blocks.
-- **The price is a cliff.** A slice that misses its slot waits a whole interval. On real machines at least a quarter of the
+- **A small delay can cost a whole block.** A slice that misses its slot waits a whole interval. On real machines at least a quarter of the
   cross-shard transfers missed one under `direct`, and most did while a site was cut off. `broadcast` takes a crossing out of that
   path, and another out of a proof's way to its gateway. It costs 84 packets a block against 54, and on real machines about 50 µs a transfer.
 - **Clocks must agree.** With clocks 15 ms apart, 50 ms in step had a p99 of 309 ms under the three-block commit. Going by
-  each shard's median clock made that 262.
+  each shard's median clock made that 262 ms.
 - **Everyone sees who has stopped voting.** So a replica that falls silent usually costs one empty slot, and at worst a gap
   of 180 ms between two blocks. Letting the next leader take that slot left senders one leader behind for three blocks: p99 under `site-cut`
   was 227 to 240 ms, and is 221 to 224 with the slot left empty. Under `leader-churn` three seeds showed no difference.
@@ -91,7 +91,7 @@ The second and third rows are of 4af679e. `direct` was removed after these runs,
   left a request or a stream waiting too long, though a term had only one view's allowance for lateness. We did not look for the cause.
 
 The pipelined handoff and terms both let a replica vote ahead of the view that it is in, so [rejoining by nonce](rejoining-by-nonce.md) had to wait
-for more final blocks. Without them that argument stands as it was.
+for more final blocks. Since neither was kept, the argument for rejoining stands as it was.
 
 A light block now leaves in one packet with its leader's vote, where its plan, its header and the vote took three. That holds on one machine too.
 

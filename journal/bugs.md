@@ -36,7 +36,7 @@ when CPU is short. *Dozing*: wake-up coalescing. *Engine*: the consensus library
 | A forged slice that a correct replica passed on displaced a true one that it had passed on before. | Reading, while writing the liars | A slice is checked before it is passed on. |
 | A liar could keep a replica busy sending snapshots and blocks, and keep others on an old snapshot. | The same | Each peer has a ration of answers, and a snapshot of its own. |
 | `lookup` with only an id asked home alone, and reported a commit that the other shards had not certified. | Review | A decision says how many shards record it, and a lookup asks every shard until that many have. |
-| Overload broke the 10 s promise. A window of 12,000 for each cooperative let half a minute of work in. | `tallyport-lab run --surge` | The client refuses by measured delay ([overload.md](overload.md)). |
+| Overload broke the 10 s promise. A window of 12,000 for each cooperative let half a minute of work in. | `tallyport-lab run --surge` | The client refuses by measured delay ([the first rules for overload](overload.md)). |
 | A request that was only queueing was sent again every second or sooner, and each copy was passed on to two more replicas. | Reading, after the same runs | It is not overdue until it has taken twice as long as others like it. |
 | A followed replica could owe a decision that it would never send, having been followed after that block, and was dismissed for it. Each dismissal looks up every outstanding request. | The same | Any block as new pays the debt, and the time allowed grows with the delay. |
 | A liar could keep a replica that needed a snapshot out for good, by serving one true, old snapshot after another. Only a failure ended a peer's turn. | Review | Success ends it too, so every third download is from a correct peer. |

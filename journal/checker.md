@@ -46,6 +46,6 @@ Two questions are subset sums, and are cut short in the network's favour: a read
 than twelve holds may be open (it is then checked against their total), and unknown outcomes whose
 search takes over twenty million steps.
 
-The checker knows two things of the protocol. Home casts its own vote in the block that aborts, and a
+The checker assumes two things about the protocol: home casts its own vote in the block that aborts, and a
 single-shard transfer takes one block. A commit protocol without them needs wider windows in
 `crates/lab/src/check/accounts.rs`.

@@ -35,13 +35,13 @@ the alternatives have not been run against each other under faults.
 touches the failed replica until it is noticed, and a four-shard transfer has five chances to.
 
 **All seven, or f + 1.** No timer is ever needed, but the copies are paid for all the time, and
-packets are the system's dearest resource. A third copy also buys less than the table says, because
+packets are the system's costliest resource. A third copy also buys less than the table says, because
 the choice is not made afresh and blindly each time.
 
 **Two, chosen with what the client knows.** This is what was built.
 
 - *Following is sticky, and heals.* When any replica is first with a decision, the followed ones
-  owe it, and one that is 250 ms in debt is replaced. So the 1 in 21 is paid once per failure, not
+  owe it too, and one that has owed it for 250 ms is replaced. So the 1-in-21 chance of two bad replicas is paid once per failure, not
   per transfer, and the client settles on two correct replicas. Silence alone would not do as the
   sign, since a replica with nothing for this client is rightly silent. Nor would a height, which a
   liar can claim in a message that nobody needs to verify.

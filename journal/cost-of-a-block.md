@@ -19,7 +19,7 @@ coalescing.
 A cross-shard commit is three or four blocks in a row, so the tail of the latency is
 a multiple of the block interval, and the interval is set by what a block costs. The budget assumed
 2.2 ms for each replica and block. The first full-size run, at only 10,000 transfers a second with
-80 ms blocks, took 23 cores: 6.7 ms. The baseline had to cut blocks every 160 ms.
+80 ms blocks, took 23 cores, which is 6.7 ms for each replica and block. The baseline had to cut blocks every 160 ms.
 
 ## How we knew what it was
 
@@ -56,9 +56,9 @@ The code that lost is all in the commit tagged `baseline`. The single copy was n
 - *Only some replicas check each certificate.* Every quorum must hold a correct checker, so it takes
   five of the seven, and saves 28%.
 - *Relays.* Each shard sends all its slices in one packet to a relay, and each proposer collects
-  one packet. That removes the pair from the packet count, and should matter where a packet costs
-  hundreds of microseconds. On one machine, dozing gets most of the gain with no new role to fail.
-- *The leader trusts tags too.* It would save the last seventh, but a lying sender could then waste a
+  one packet. The number of packets then no longer grows with the pairs of shards, which should matter where
+  a packet costs hundreds of microseconds. On one machine, dozing gets most of the gain with no new role to fail.
+- *The leader trusts tags too.* It would save the one check in seven that is left, but a lying sender could then waste a
   correct leader's view.
 
 ## Wrong guesses

@@ -10,11 +10,11 @@ could then never be proved. The rule was not timed.
 
 ## The problem
 
-A snapshot has balances and no outcomes. We had argued that the voters of any two snapshots have a correct replica in common, so that someone always
+A snapshot has balances, but not the outcomes of transfers. We had argued that the voters of any two snapshots have a correct replica in common, so that someone always
 executes each block. A review showed that executing is not keeping: a replica records a block's history only when it sees the block final.
 
-Two liars kept every certificate to themselves while the five correct replicas were cut off from each other. They then offered three snapshots, to two, two
-and one of them. Each dropped the blocks that it had voted for. The transfer was applied, and no correct replica could ever prove it.
+Two liars kept every certificate to themselves while the five correct replicas were cut off from each other. The liars then offered three different snapshots,
+to groups of two, two and one of them. Each correct replica dropped the blocks that it had voted for. The transfer was applied, and no correct replica could ever prove it.
 `crates/replica/tests/shard/leapfrog.rs` does this.
 
 ## Options
@@ -32,4 +32,4 @@ One of three peers is correct, so the history is safe. If no correct replica has
 needs the vote of one of them, who therefore holds the whole chain, and needs only a certificate. A replica that has logged no decision, such as
 one with a new disk, asks for nobody's word.
 
-A peer vouches for a stretch, and not for all of its history. Otherwise one old segment that a shared store had lost would stop every jump for ever.
+A peer vouches for a range of blocks, and not for all of its history. Otherwise one old segment that a shared store had lost would stop every jump for ever.

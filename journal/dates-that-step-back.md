@@ -20,8 +20,8 @@ made one block final with that date. Every later block inherited it and got no v
 `crates/replica/tests/shard/clocks.rs` now tries eight sizes of error on one to seven clocks.
 
 The same mistake was in the ids. Ids carry their date, and a cooperative's machines often share a time source with the replicas. One id
-from a month ahead, at the front of the queue, would have stopped all forgetting until the cooperative hit `id_limit`. Once forgotten, it would have
-raised the watermark by a month. Either way the cooperative could not pay.
+from a month ahead, at the front of the queue, would have stopped all forgetting until the cooperative hit `id_limit`. Once forgotten, that id would
+have raised the watermark, below which all ids are refused, by a month. Either way the cooperative could not pay.
 
 ## Options for block time
 
@@ -48,8 +48,8 @@ that its voters agree with it although their clocks differ a little.
 | Under `outage_grace_ms` (60 s) | Nothing is forgotten. Ids from the future go to the back of the queue until their date has come. |
 | Longer | Ids are forgotten as usual, into a span of their own. The true date is in the gap before it, and stays open. |
 
-With more than 16 spans one gap must close. Closing the narrowest fails: a cooperative that is quiet every night soon has 16 gaps wider than an
-hour's error. So it is the narrowest for its distance from the present date. A test has a year of such nights.
+With more than 16 spans, the gap between two of them must close, and ids in it are then refused. Closing the narrowest fails: a cooperative that is quiet every night soon has 16 gaps wider than an
+hour's error. So home closes the gap that is narrowest for its distance from the present date. A test has a year of such nights.
 
 That rule by itself trusted the present date, which may be wrong again. Seen from a year ahead, the seven hours that an earlier error had left
 open were the least valuable gap, and closing it refused the cooperative's ids for those seven hours. So the eight gaps that were made

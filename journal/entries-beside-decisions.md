@@ -23,12 +23,12 @@ Only the last was built. The others fell to arithmetic, or to earlier measuremen
 
 | Option | Why not |
 |---|---|
-| A Merkle path and an index key for each entry | An embedded store took [1.8 µs a record](history-index.md). At 17 records a transfer that is three times the budget. |
+| A Merkle path and an index key for each entry | An embedded store took [1.8 µs a record](history-index.md). At 17 records a transfer, over seven replicas, that is three times the budget. |
 | A hash chain for each cooperative, as streams have | Any later certificate proves everything before it, but only to a reader who has everything in between. One who is far behind can verify nothing until the end, unless certificates are stored along the way. History stores one for each block already. |
 | A new root in the header | The header would grow from four BLAKE3 blocks to five, and every block carries 39 other shards' headers. It would also have changed the receipt. |
 | **A count in the state, and one leaf for each cooperative in each block** | |
 
-Numbers do what the chain would have done: a reader that holds entry `n` takes only `n + 1`. The two
+Numbering does what the hash chain would have done: a reader that holds entry `n` takes only `n + 1`. The two
 new roots lie under `books`, and only proofs of entries carry them.
 
 An entry is stored as 27 bytes that point at its decision for the id and the digest. So it needs no

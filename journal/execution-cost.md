@@ -20,7 +20,7 @@ A profile of 280 replicas on one machine, at 40,000 transfers a second and 150 m
 compressing one block at a time), the allocator 1.5, the ledger 1.2, `memmove` 1.1, Borsh 0.7. The
 aim was 8 us, with blocks three times as frequent. **We got a little over a third off, not two thirds.**
 
-A replica shares its caches with 279 others, so a benchmark of one ledger flatters it.
+A replica shares the machine's CPU caches with 279 others, so a benchmark of one ledger flatters it.
 [`examples/cold`](../crates/ledger/examples/cold/main.rs) records 40 shards of 500,000 accounts at
 48,000 transfers a second (Zipf 0.9, 50 ms blocks), and replays them on 280 threads:
 
@@ -53,14 +53,14 @@ These figures were not confirmed on real processes.
 | A `Roster` for a `BTreeMap` of undecided transfers | 24.8, 25.3 | 23.3, 23.5 |
 | Notices without an `Arc`, and payees compared and not hashed | 23.6, 23.8 | 23.0, 23.3 |
 
-- **Lanes.** BLAKE3 uses its vector registers only for inputs of several KiB, and ours are 64 to 400
+- **SIMD lanes.** BLAKE3 uses its vector registers only for inputs of several KiB, and ours are 64 to 400
   bytes. `Domain::hash_each` hashes 16 values at once. That takes whole blocks, so every encoding is
   now padded with zeros to 64 bytes; the result is still plain keyed BLAKE3. The entry point,
   `Platform::hash_many`, is safe but undocumented, so the crate is pinned and a test compares it with
   `keyed_hash`. A block's slice proofs are checked side by side too; we did not time that alone.
 - **No persistent collections.** Copying one costs a reference count on each child, and each is a
   cache miss. Ids now work like accounts: one table, and a delta for each draft.
-- **Misses together.** A block reads all of its accounts in one short loop before it executes, and
+- **Cache misses together.** A block reads all of its accounts in one short loop before it executes, and
   gathers each level's siblings in another. Drafts keep changed accounts, not whole pages.
 
 ## What did not

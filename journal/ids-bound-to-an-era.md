@@ -30,10 +30,10 @@ since the clocks had to be set back to its very minute. An audit found the oppos
 
 ## Details
 
-- The count is in the leaf of that proof, and not beside the roots, which history keeps for every block. One proof gives a
-  run the era, the date and how far to read the feed.
+- The era's number is in the leaf that proves a cooperative's count of entries, and not beside the roots, which history keeps for every block. One proof gives a
+  run of the payroll the era, the date and how far to read the feed.
 - The id had no bits to spare, and a shorter hash of the name would collide sooner. So the era has the 12 bits that the
-  attempt's number had, and the number became the milliseconds of the id's time. A minute now has 1,000 attempts, not 4,096.
+  attempt's number had, and the attempt's number became the milliseconds of the id's time. A minute now has 1,000 attempts, not 4,096.
 - The block that steps back aborts the bound transfers that are undecided. Otherwise one could commit after a run of the
   new era had read the feed.
 - A run replaces an attempt on its record whose era has ended. Before, one from a wrong future held the payroll up until its date.
@@ -41,7 +41,7 @@ since the clocks had to be set back to its very minute. An audit found the oppos
 
 ## A date that steps back during a payroll
 
-Nobody was paid twice. But a wave that was dated by the wrong clocks was never answered, and the run stopped at its timeout with 512 of 6,000 lines paid.
+A later test stepped the date back in the middle of a payroll. Nobody was paid twice. But a wave, or batch of requests, that was dated by the wrong clocks was never answered, and the run stopped at its timeout with 512 of 6,000 lines paid.
 An unanswered wave now looks every 2 s whether its era has ended, and replaces its attempts as a new run would.
 
-The same test showed that `faketime` fails one start in a hundred here, on a semaphore that a killed process left. Tests of wrong clocks then ran with right ones.
+The same test showed that `faketime` failed one start in a hundred on the test machine, on a semaphore that a killed process left. Tests of wrong clocks then ran with right ones.

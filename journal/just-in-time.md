@@ -17,7 +17,7 @@ one client that acts for many cooperatives, with no gateway.
 
 A gateway sent each request at once to the next proposer, and half a block later to the one after. That was one packet for each
 transfer. A packet costs 125 to 300 µs of CPU on real machines, and the gateway's whole budget is 250 µs a transfer. Yet a request that
-reaches its proposer early only waits there.
+reaches its proposer early gains nothing, since it waits there for the block.
 
 ## Options for requests
 
@@ -55,8 +55,8 @@ Three proposers include a correct one. So two liars in a row no longer cost a re
 
 ## Slices
 
-Once leaders kept a timetable, a slice nearly always reached the right replica. But one in three was still passed on. The receiver
-had not yet heard the last proposal, which was a crossing away, and so thought itself second. It now goes by the timetable too.
+Once leaders kept a timetable, a slice nearly always reached the right replica. But one in three was still passed on to another. The receiver
+had not yet heard the last proposal, which was a crossing away, and so took itself for the proposer after next. It now goes by the timetable too.
 
     tallyport-lab latency --shards 16 --cooperatives 160 --accounts-per-cooperative 2000 --rate 8000 --seconds 6
 
@@ -75,7 +75,7 @@ had not yet heard the last proposal, which was a crossing away, and so thought i
 - **That the tail under faults was in the client's timers, or in TCP's backoff.** The paths at p99 show neither. They show a lost frame or a
   wrong proposer, at one block each. Only at p99.9 of a site cut's first seconds does a lost slice wait four blocks for its repeat.
 
-## Two defects in the inbox
+## Two defects in the queue of incoming slices
 
 A bare acknowledgement was never put in a block if its source had missed our own. It also displaced the batches that its sender had
 brought earlier. Both lengthen the wait for an acknowledgement where blocks are slow and repeats are common.

@@ -1,4 +1,4 @@
-# The leader changes with every block, and serves no longer term
+# The leader changes with every block, since stable leaders lengthen the tail
 
 **Decision.** Each block has a new leader. Stable leaders, with terms of four views, were built, measured and removed.
 
@@ -39,8 +39,8 @@ On the usual machine, at 50,000 a second for 20 s, seed 904, one run each:
 
 ## Why
 
-Terms save 5% of the CPU when nothing fails. Under churn they cost
-a quarter to a third of the p99, which is the number that matters.
+We chose a new leader for each block. Terms save 5% of the CPU when
+nothing fails, but under churn they add a quarter to a third to p99, which is the number that matters.
 
 We did not find why shards stalled under liars. Our timeouts were written for single views, and the
 engine's own limit on a term that finalizes nothing was in effect off. So that row says that terms need

@@ -20,7 +20,7 @@ to 7% failed. We thought that the liars were wasting too many views.
 ## How we knew otherwise
 
 The same liars at a quarter of the size, with the same load on each shard,
-gave a p99 of 441 ms and no failure. So the protocol was sound, and the machine was running out. A
+gave a p99 of 441 ms and no failure. So the protocol was sound, and the machine was running out of CPU. A
 profile of the first three seconds had 8 cores [clearing huge pages](waiting-for-a-core.md), and 2 cores in the search for a bad signature.
 
 That search was meant to be rare. But a liar sends its forgeries to every replica, each claiming more
@@ -30,8 +30,8 @@ slices, and of spoiled requests only for 2 s.
 
 ## What changed
 
-- The sender of a false slice is a suspect for two minutes (`inbox.rs`). If it is in the source shard
-  it is a liar, and is ignored. One in our own shard may have been fooled by tags that were true for it,
+- The sender of a false slice is a suspect for two minutes (`inbox.rs`). If that sender is in the shard
+  that the slice comes from, it is a liar, and is ignored. A sender in the receiver's own shard may have been fooled by tags that were true for it,
   so what it passes on is still taken, once its signatures have been checked.
 - A peer's lane of copies that held a bad signature is closed for a minute (`pool.rs`). It is not the
   whole peer that is shut out: an honest one passes on a dishonest cooperative's requests unchecked.

@@ -25,7 +25,7 @@ question was whether to keep the engine's beside them, and what to build ours fr
 2. **Ours for everything, on commonware-stream.** This was our intention, until we read its record layer.
    It seals each message separately (twice, in its current version), and authenticates none of a
    message until all of it has arrived. Its size limit is set before the handshake, when we do not yet
-   know whether the dialler is owed 70 bytes or 16 MiB.
+   know whether the dialler may send 70 bytes or 16 MiB.
 3. **Ours for everything, on the parts under commonware-stream:** the SAKE handshake and a
    cipher, neither of which does I/O. We add only framing: records of at most 16 KiB
    that carry a stream of frames. The manifest's Ed25519 keys serve as they are, where Noise would need
@@ -68,11 +68,11 @@ link and on a busy one.
 
 ## Two smaller choices
 
-**An extra round trip when opening.** "The newest connection wins" is right for a restarted peer and
+**An extra round trip when opening a connection.** "The newest connection wins" is right for a restarted peer and
 wrong for simultaneous dials: each end can keep the one that the other closes. Keeping both reorders
 frames. So no frame is sent until the listener has welcomed the connection and the dialler has
 confirmed, and until then either end may abandon it without loss.
 
-**Bytes count as unread until they leave the queue, not until they are freed.** Tying a link's allowance
+**Bytes count as unread until they leave the queue, not until they are freed.** Tying a link's flow control
 to the life of its frames would bound memory more tightly. But then a reader that kept a frame, in a
 cache say, would silence that link for good.

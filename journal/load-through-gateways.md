@@ -21,7 +21,7 @@ the lab's workload, its checker was not ours, and its generator once ran out of 
 |---|---|---|---|
 | How to read an older network | Its own `tallyport dev`, `tallyport verify` and `tallyport-lab survey` | Old decoders in the lab; reading balances over HTTP | Formats change freely until the first release. 20 million reads would take longer than the run, and prove nothing. |
 | When to verify receipts | A sample, afterwards | Each, before it counts | The gateway has verified it. A second call for each transfer would load the gateway as no caller does. The checker still holds every answer to the certified balances. |
-| How a player finds a co-payer | `--hosts`, a port for each cooperative, and a token derived from its key | Signing in the player; players that talk to each other | Transfers with several payers are 0.9% of `clearing`, so their path sets p99, with its crossing to another site. |
+| How a player finds a co-payer | `--hosts`, a port for each cooperative, and a token derived from its key | Signing in the player; players that talk to each other | Transfers with several payers are 0.9% of `clearing`, so their path sets p99, and it includes a call to another site. |
 | Sockets | One for each outstanding call, never closed, and at most 16,000 for a process | Polling with `wait=0`; closing idle ones | Polling adds latency, and closed sockets use up ports. Each cooperative has its share, so a stuck gateway starves no other. |
 | Warming up | One transfer to every shard from an account that does not exist | Dropping the first seconds | A gateway dials a shard when it first needs to. The transfer moves nothing, so the checker need not know of it. |
 

@@ -14,20 +14,20 @@ gateway committed a payment within 383 ms of its start.
 ## The problem
 
 At 1a76bef one key paid three times at three gateways, and a gateway that was long away never learned of its
-entries. Showing that both are mended takes full load, since only that turns history over. One machine cannot
+entries. Showing that both are mended takes full load, since only that replaces all the history on replicas' disks, which we call a *turnover*. One machine cannot
 carry 400 gateways at 50,000 transfers a second.
 
 ## Choices
 
-- **One cooperative has gateways, and the lab signs for its co-payers.** Their own gateways would be nearly all 400.
-- **A repeat is a `retry` in the trace.** A checker of its own would compare the two answers, and miss a payment
+- **One cooperative has gateways, and the lab signs for its co-payers.** Giving those co-payers gateways would take nearly all 400.
+- **A repeat is a `retry` in the trace.** A separate checker for the drill would compare the two answers, and miss a payment
   that neither of them shows. The final balances show it.
 - **The checker learned two things.** A gateway's "never paid" forbids any other outcome and any movement of money.
   The 10 s of a transfer that was under way when its only gateway died start again with the new gateway. Twin
   gateways get no such allowance.
 - **Turnover is counted in files that left each replica's disk,** and the lowest count of any running replica is
   the one reported. Bytes written over the cap would pass even if no replica ever dropped anything.
-- **The key, the id and the receipt take turns at being asked first,** since only the first finds the gateway empty.
+- **The key, the id and the receipt take turns at being asked first,** since only the first question finds the gateway's cache empty.
 
 A wrong guess: that a tiny cap would make the test quick. A replica waits up to 3 s for its turn to verify a
 segment in the store, and keeps the file until then. So ten turnovers take half a minute at any cap.

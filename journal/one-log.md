@@ -64,8 +64,8 @@ needs no new name, and a lost first or last segment is noticed.
 
 ## What it cannot see
 
-Nothing vouches for the last write. If that alone is corrupted after its sync, replay takes it for a
-tear. Closing the gap would take a second fsync for every sync, and would still miss a disk that was
+No later sector proves that the last write was complete. If that write alone is corrupted after its
+sync, replay takes it for a torn write. Closing the gap would take a second fsync for every sync, and would still miss a disk that was
 rolled back, which the replica has to survive in any case.
 
 ## Without direct I/O

@@ -18,7 +18,7 @@ their certificate. *Notice*: an unsigned hint that let a credited shard vote bef
 [Quotas](a-flood-at-the-door.md) counted questions and [meters](charging-by-the-clock.md) timed them, and both dropped what was over.
 
 - Each new message needed a price. Relaying notices and proofs through home added two quotas and a meter within a day.
-- They refused while there was room. A cooperative had 4,000 reads a second from an idle replica.
+- They refused work while the replica had time. A cooperative got only 4,000 reads a second from an idle replica.
 - They did not order anything. Frames were handled as they came, so ten cooperatives within their quotas could still put all their work ahead of a vote.
 - Nothing counted what they dropped.
 
@@ -34,9 +34,9 @@ These were weighed by reading, and only the last was built.
 | Leaving frames unread in their links | One link carries both a peer's votes and what it passes on for others, so a client could silence it. |
 | **Start-time fair queueing, with a ceiling by the wall clock** | Chosen. It keeps two numbers for each account. |
 
-## What did not reduce to time
+## The limits that remain
 
-Three rules remain, because their harm is not to this replica's thread.
+Three other limits remain, because the scheduler sees only the time of this replica's own loop.
 
 - **Passing on.** A repeated request or slice costs its peers more than it costs this replica. A repeat is now passed on once a second, and a slice once for
   each block of its source. A replica of another shard pays 400 µs for each frame that it causes.

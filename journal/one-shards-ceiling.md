@@ -52,9 +52,9 @@ shows, and cooperatives' entries were added to the ledger after the second row.
 ## Wrong guesses
 
 Threads started for each batch spent three fifths of their time on page faults.
-And we expected the first change alone to give a third: the leader's disk, the followers' disks and the
-pacing then stood in line instead.
+And we expected the first change alone to gain a third. It did not, because the leader's disk, the
+followers' disks and the pacing then ran one after another instead.
 
 **What is left** is a chain of choosing, sealing and sending six copies, decoding and executing, with
 each replica's other duties in between. Sending from other threads, or choosing from a plan's ids before
-it is executed, would shorten it. [measurements.md](runs/measurements.md) has the final figures.
+it is executed, would shorten it. [The runs at full size](runs/measurements.md) have the final figures.

@@ -28,8 +28,8 @@ has 125 transfers a second, so almost every frame was a packet and a wake-up of 
 | The leader sends them to a replica of home in its own site | 1 | One for each proof | The same. Only five disjoint paths are sure to deliver |
 | **The gateway's relay subscribes in its own site** | 0 | One for each transfer, at most | A liar is replaced when it is first caught |
 
-The two middle ways were not built. Their path changes with every leader, so it keeps meeting liars, and the only
-cure is copies. A subscription keeps one path until that fails. It also brings all of a gateway's proofs to one replica, which
+The second and third ways were not built. Their path changes with every leader, so it keeps meeting liars, and the
+only cure is to send more copies. A subscription keeps one path until that fails. It also brings all of a gateway's proofs to one replica, which
 knows from home's commit what is missing, and so can wait for a whole receipt and chase the rest.
 
 A source sends its own certificates, never those that came inside slices, which most replicas take on tags. A relay
@@ -73,8 +73,8 @@ The first two were measured with a block every 40 ms, at 10,000 transfers a seco
 
 - **The second followed replica sleeps** until a decision is late. That took a gateway's packets from 0.60 to 0.42 a
   transfer on 8 shards, and p99 under the mishaps, at 8,000 a second, stayed at 246.
-- **The feed rides with the decisions.** Its packets, both ways, fell from 0.34 to 0.02 a transfer.
-- **Letting proofs linger lost** (4f8552b). Keeping a quick transfer's proofs for 4 ms saved the gateways 0.11 wake-ups a
+- **A feed's entries travel with the decisions.** Its packets, both ways, fell from 0.34 to 0.02 a transfer.
+- **Delaying proofs to batch them lost** (4f8552b). Keeping a quick transfer's proofs for 4 ms saved the gateways 0.11 wake-ups a
   transfer on 16 shards, cost the replicas 0.10 in timers, and added 3 ms to p99.
 
 ## Wrong guesses

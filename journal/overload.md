@@ -19,15 +19,15 @@ their certificate. *Player*: a load generator.
 The client had a fixed window of 12,000 requests for each cooperative. With 60 cooperatives that is
 720,000, so a surge went into the replicas' queues and stayed there long after it had ended.
 
-## What the client does first
+## The client's first rule
 
 The client refuses a request when 16 like it have waited 1.5 s (now [1 s](#a-cold-start)) *and* more are outstanding than were decided
-in the last 2 s (`crates/client/src/core/backlog.rs`). Each test alone is wrong. Age alone stops all
+in the last 2 s (`crates/client/src/core/backlog.rs`). Either condition alone would be wrong. Age alone stops all
 sending until the queue is empty, and leaves the shard idle. Little's law alone refuses a burst from
 an idle client, unless it has a floor, and a floor of 1,000 for each of 400 cooperatives is the old
-problem again. A backlog under 64 is never full: without that, a cooperative sending 20 a second was
+problem again. A backlog, or count of outstanding requests, under 64 is never full. Without that floor, a cooperative sending 20 a second was
 refused because of its neighbour's flood (`attack_22_a_cooperative_floods_transfers`). The figures
-below were taken before that floor, and some with 8 for the 16.
+below were taken before that floor, and some with 8 slow requests in place of 16.
 
 "Like it" means on exactly the same shards, or on home alone. A count for each shard would be
 simpler, but a transfer that waits for a stalled shard would then count against its healthy ones.
@@ -68,14 +68,14 @@ core as any other, and we found four ways in which that went wrong.
 
 1. **Its blocks were given up on.** A full one took a second to build, and the shard cut none for 2 to
    3 s at a time. A block's room now follows how long blocks lately took to execute (`pace.rs`). A fixed
-   budget of 30 ms was too mean, so it is half of the wait for a leader.
-2. **It read more than it could take.** Every block of every other shard sent it that stream's whole
+   budget of 30 ms was too small, so it is half of the wait for a leader.
+2. **It was sent more than it could take.** Every block of every other shard sent it that stream's whole
    backlog. A slice now has a window, which follows the acknowledgements (`courier.rs`).
 3. **Nobody stopped sending.** Any acknowledgement made it count as available, however far behind it
    was. A lag of 2 s now counts as silence does (`ledger/stream.rs`).
-4. **Clients were too patient.** One that knows its rate now refuses after 0.5 s, and not 1.5.
+4. **Clients waited too long to refuse.** One that knows its rate now refuses after 0.5 s, and not 1.5 s.
 
-We also let deliveries take a block's room before requests. That starved the shard's own cooperatives
+We also tried letting other shards' messages take a block's room before requests. That starved the shard's own cooperatives
 for 13 s, so requests keep half.
 
 The next table repeats the run with `leader-churn` on four cores, for seeds 1 and 2. Its numbered steps are the four above.
@@ -105,10 +105,10 @@ and not refused unsent. Both had one cause. A backlog is for one cooperative and
 nearly every set is too rare to measure. So no client could tell that the busiest shard was behind, and
 39 shards went on feeding it until their streams filled.
 
-A slow transfer does not say which of its shards was slow, but a quick one clears them all. So the
+A slow transfer does not say which of its shards was slow, but a quick one shows that none of its shards is. So the
 client now also counts each request at every shard that it visits. When 16 commits in a row there were
 slow, that shard gets only as many requests as it has lately committed (`congestion.rs`). A stalled
-shard commits nothing, and so taints no other.
+shard commits nothing, and so makes no other shard look slow.
 
 | | Commits/s in the surge | Later than 10 s | Longest wait | `shard_unavailable` |
 |---|---|---|---|---|
@@ -137,7 +137,7 @@ for the bound that it gives, and not for a measured gain.
 ## A cold start
 
 A client that has had no decision knows no rate, and admitted all that was offered for 1.5 s. Offered
-200,000 a second from its first moment, the busiest shard then had 8 s of work. With 1 s of patience, on
+200,000 a second from its first moment, the busiest shard then had 8 s of work. When it began to refuse after 1 s, on
 seed 22, the transfers on that shard alone that took over 6.5 s fell from 9,608 to 741. The longest wait
 hardly moved, from 9.3 to 9.1 s, of which up to 2 s is the player's own lateness. It has a price: `liars`,
 in a minute when the host took 18% of the machine, failed 6.0% over 15 s with all of these changes, and 4.6% with none.

@@ -29,4 +29,4 @@ alternative, but that command, killed and repeated, would itself pay twice.
 forgets a request. A wave of 256 requests is one file, replaced before they are sent and again when
 they are decided. The price is that a wave waits for its slowest transfer.
 
-**A decline is not retried unasked.** Its payee may since have been paid some other way.
+**A declined line is not retried unasked.** Its payee may since have been paid some other way.

@@ -15,8 +15,8 @@ the prepare, since removed. *Preview*: a copy of a signed request, sent ahead to
 
 ## The problem
 
-Transfers with payers on several shards are 0.9% of `clearing`, so they are most of the slowest 1% of transfers. No standing
-vote can cover a debit. On separate machines, with four blocks and co-signing, their median was 341 ms, against 178 ms
+Transfers with payers on several shards are 0.9% of `clearing`, so they are most of the slowest 1% of transfers. No [standing
+vote](standing-votes.md) can cover a debit. On separate machines, with four blocks and co-signing, their median was 341 ms, against 178 ms
 for one payer across shards.
 
 ## Options
@@ -29,8 +29,8 @@ for one payer across shards.
 | **Home sends a *draw* (the prepare for a debited shard) or a release, and keeps no record** | 3 | Chosen. The order of one stream is the whole argument, and home need not know why it has no such transfer |
 
 A replayed preview must not hold twice, so the shard needs a memory of requests. It reuses the queues that remember ids,
-which already survive wrong clocks and outages in bounded room. With that memory in place, the check was one more step for every
-debit, so the prepare for a debited shard now carries the signed request. Five liars in one shard can no longer spend
+which already survive wrong clocks and outages in bounded room. With that memory in place, checking the payer's signature on every
+debit was a small step more, so the prepare for a debited shard now carries the signed request. Five liars in one shard can no longer spend
 another shard's accounts.
 
 Signatures are checked inside the state machine, one at a time. A false one then spoils no block and blocks no stream.
@@ -44,7 +44,7 @@ Four blocks take up to 298 ms.
 
 ## The waits around the ledger
 
-The simulator shows none of these. They were found by reading the path from the first HTTP call.
+The simulator shows none of these waits. They were found by reading the path from the first HTTP call.
 
 | Wait | Up to | Now |
 |---|---|---|

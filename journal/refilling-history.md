@@ -10,7 +10,9 @@ good. The defect was found by reading, and then shown by a test.
 
 ## The problem
 
-A replica whose store was down refilled only a quarter of its room for history. In a test, five disks were lost in turn, and 15 of 20 segments were gone for good.
+A replica whose object store was down refilled only a quarter of its room for history. In a test, five disks were lost in turn, and 15 of 20 segments were gone for good.
+
+## Options
 
 | Option | Why not, or why |
 |---|---|

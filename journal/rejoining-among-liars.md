@@ -40,8 +40,8 @@ Only the chosen one was built. The others fell to an attack on paper.
 | Ask peers for their views, and wait for a final block beyond four of them. | Keep certificates back, and release one whenever the wait is nearly over. It needs a deadline too, and is then the chosen rule with more messages. |
 | **A wait that nothing restarts.** | Nothing: four correct peers end it. |
 
-We made the same mistake once more. The first version counted a peer when its answer with blocks was short, and so had to be all
-that it had. In a review, liars padded their blocks to 520 KiB, and released one just before each question. Now a peer names
+We made the same mistake once more. The first version took a short answer with blocks as proof that a peer had no more, and counted
+only such peers. In a review, liars padded their blocks to 520 KiB, and released one just before each question, so that no answer was short. Now a peer names
 its latest block, and R keeps that one target until it has reached it.
 
 ## How long a restart stalls a shard
@@ -61,7 +61,7 @@ On ten shards the longest wait fell from 10.4 s to 6.6, and refusals from 13% to
 
 The new rule looks more permissive than the old, but it gives an adversary nothing new. R starts above the latest final block that it has.
 
-- If a block became final beyond R's lost votes, and R has it, R is safe. Any correct peer that has the block passes it on.
+- If a block became final beyond R's lost votes, and R has it, R is safe. Any correct peer that has that block passes it on to R.
 - If none did, R can contradict itself. Two liars could always arrange that under the old rule, by falling silent.
 
 The new check makes the second case rarer than it was. An old copy of a disk used to be trusted whenever the shard needed it. Now it

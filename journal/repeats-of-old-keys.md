@@ -18,8 +18,8 @@ waited for over 10 s, with no fault at all. A `GET` of one of those ids took 0.1
 - Keys that are old when sent stretch every segment's span of ids, so all 61 segments could hold any of them. Only
   eight were cached. So each lookup fetched and proved the same ones again, and used up its cooperative's fifth of the replica's time.
 - A lookup that found no room or no time was dropped, and so were the ids beyond its sixteenth segment. The client
-  asked again after up to a second, and "never" needs five replicas' answers.
-- Those slow ids filled the client's window, which was 48 here. The others tried for a place every 250 ms, in no order.
+  asked again after up to a second, and "never decided" needs five replicas' answers.
+- Those slow ids filled the client's window of outstanding requests, which was 48 here. The other repeats tried for a place every 250 ms, in no order.
   A `GET` needs no place, which is why it was quick.
 
 ## The options
@@ -35,7 +35,7 @@ waited for over 10 s, with no fault at all. A `GET` of one of those ids took 0.1
 With all three changes the same check took 1.8 s, and the longest wait was 1.5 s, in a development build on a busy
 machine. They were not timed apart.
 
-The first guess was that ids from months ago were to blame. The check was as slow without any.
+The first guess was that ids from months ago were to blame. The check was as slow without any such ids.
 
 ## Ids one after another
 

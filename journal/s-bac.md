@@ -12,7 +12,7 @@ votes. In return the coordinator can safely abort after 5 s.
 
 **Words.** *Home*: the payer's shard, which coordinates the two-phase commit.
 
-## What it is
+## What S-BAC is
 
 S-BAC is Chainspace's atomic commit. It is two-phase commit in which each participant is a BFT
 shard. The client sends a transaction to every shard that has one of its inputs. Each orders it,
@@ -47,5 +47,5 @@ first commit (40 shards, 50,000 transfers/s, no queueing), p99 with 50 ms blocks
 safe, so a dead shard cannot strand the money of a payer on the home shard. What remains is that a
 stalled home keeps its co-payers' amounts held until it returns.
 
-S-BAC's locks are gone as well; see [Hyperscale](hyperscale.md). [docs/attacks.md](../docs/attacks.md)
+We have no locks either, since [they starved a hot account in Hyperscale](hyperscale.md). [docs/attacks.md](../docs/attacks.md)
 names the test of each attack.

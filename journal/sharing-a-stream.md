@@ -40,7 +40,7 @@ The rule protects against one flooder, or two. Several that act together can sti
 others' transfers to that shard then abort at once.
 
 We left that weakness. A last eighth of the stream could be kept for small shares, divided among the
-shard's cooperatives, but it would promise nothing. A share counts undecided prepares, while a stream
+shard's cooperatives, but that would guarantee nothing. A share counts undecided prepares, while a stream
 also holds those that a third shard has refused already, and the votes on what the other shard's
 cooperatives send. Colluders can fill the eighth with either. A true guarantee needs every message in
 a stream charged to a cooperative, which is new state and a step for each transfer. The harm is an

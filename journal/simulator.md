@@ -19,7 +19,7 @@ Faults on real processes reach few interleavings, and a failure there seldom hap
 `tallyport-lab sim` runs the real replica and client on one thread, with the network, clocks and
 disks drawn from a seed. [Its module](../crates/lab/src/sim/mod.rs) lists what is checked.
 
-## The scheduler
+## The simulator's runtime
 
 The choice was commonware's deterministic runtime, or an event loop of our own. The guess was that
 the runtime would be too slow, since the engine sets new timers at every step. It was not. In a
@@ -29,7 +29,7 @@ so none was written. Only `time.rs` knows the runtime.
 
 The first 300 seeds took 1.7 s of CPU each, for 13 simulated seconds and 180 blocks. Blocks are the
 cost, so the simulated manifest cuts one every 100 to 180 ms. Timeouts stay near the real ones, or
-the 10 s would prove nothing.
+meeting the promise of 10 s would prove nothing.
 
 ## Watching from outside
 
@@ -66,7 +66,7 @@ read in 2 of the first 64.
 
 A later one, trusting the log on three peers' word, was caught in 19 of the first 128 seeds.
 
-The real bugs that it found are in [bugs.md](bugs.md). Twice, early on, it was itself wrong. It took a wiped
+The real bugs that it found are in [the list of bugs](bugs.md). Twice, early on, the simulator was itself wrong. It took a wiped
 replica for one that had not rejoined, because it died before it had anything to sign. And it
 called the network quiet while the prepare of an aborted transfer was still in a stream.
 

@@ -56,17 +56,19 @@ The last two rows are the price. The rival leaves waiting only what was under wa
 
 ## What "fresh" means
 
-| Option | Why not |
+A standing vote may be used only while it is fresh, so that a dead shard is not credited for long.
+
+| A vote is fresh | Why not |
 |---|---|
 | For 1 s after home takes a new header of the giver | A liar can keep headers back, and show one an hour into the outage. |
 | While the giver's header has a date near home's | Three clocks that are ahead keep a dead shard fresh, and three that are behind make a live one stale. |
 | **For 1.5 s after home sent a batch that the giver has acknowledged** | Chosen. It needs one clock, and no new field in any slice. |
 
 Neither of the first two was built. The third loses a round trip of its 1.5 s, so a vote lapses about 1.2 s after the giver's last message. Lapses are rare,
-and cost one block. At full size, where they then cost two, the slowest of 250,384 transfers took 267 ms. The eight shards sent about 190 prepares in a run for their cold start and for payees that do not exist: 191
+and cost one block. At full size, when a lapse still cost two blocks, the slowest of 250,384 transfers took 267 ms. The eight shards sent about 190 prepares in a run for their cold start and for payees that do not exist: 191
 under the mishaps, 205 under churn, 307 among liars and 440 among colluders, beside 12,500 to 25,000 credits.
 
-One clock was still too trusting. A lying leader can date its block 2.5 s ahead, after which block time stands still and no lease runs out. After a stall
+Going by home's block time alone was still too trusting. A lying leader can date its block 2.5 s ahead, after which block time stands still and no lease runs out. After a stall
 it can also date its block back. So each leader now says how far the block's time is ahead of its own date, and a sending is dated by what three different leaders
 have seen. Ending every lease when block time stands still would have been simpler, but liars could then send all transfers to the full vote. Voters could
 refuse dates that are ahead of the median, but a shard with skewed clocks and two dead replicas would then stop.
@@ -74,10 +76,10 @@ refuse dates that are ahead of the median, but a shard with skewed clocks and tw
 ## What heartbeats cost
 
 Keeping all 1,560 pairs of 40 shards fresh would take 4,000 heartbeats a second, each with a slice, a certificate to check and an
-acknowledgement, on a network that is otherwise idle. So each transfer buys its pair 1.5 s of heartbeats, up to 6 s. At 50,000/s there were 625 in 6 s.
+acknowledgement, on a network that is otherwise idle. So a pair of shards sends heartbeats only for 1.5 s after each transfer, which adds up to at most 6 s. At 50,000/s there were 625 in 6 s.
 At 100/s on 8 shards, near the worst case, there were 1.2 for each credited shard, and 4% more frames than the rival sends.
 
-A cold pair first took four blocks, because notices were off wherever standing votes were on. That was the p99 of a light load: 278 ms at 100/s.
+At first a transfer between a *cold* pair of shards, which has no fresh vote, took four blocks, because notices were off wherever standing votes were on. That was the p99 of a light load: 278 ms at 100/s.
 We then had home's replica send a notice whenever its state had no fresh vote for the payees. That made the p99 231 ms, and the p99 of the first second at full size 239 ms, where it was 267.
 Notices were [removed](a-vote-on-each-transfer.md) later, which gave that gain back. So the first second after a cold start has a p99 of 263 ms, and the next 168: 655 of the 660 prepares
 are in that second (`latency --shards 8 --cooperatives 80 --rate 10000 --seconds 2 --round-trip-ms 20 --seed 4`, and `--seconds 1`). At full size it has 269 ms.
@@ -88,11 +90,12 @@ The first idea was "members below N, but for a bounded list". A cooperative whos
 does not fit, and sparse imported numbers do not fit at all. Runs of numbers are as small in the usual case, and drop only the shortest runs. A cooperative with far more
 than 1,024 closed accounts scattered among its open ones loses much of its cover. A compressed bitmap with changes sent as differences would mend that, and was not built.
 
-A giver sends one home nothing new until it has answered. A queue of numbered withdrawals would grow with every freeze during an outage.
+A giver sends a home no new vote until that home has acknowledged the last. A queue of numbered withdrawals would grow with every freeze during an outage.
 
 ## What went wrong
 
-- **The window was larger than the stream.** Four blocks' worth of legs, shared among the homes, is 3,360 each on 40 shards and 131,072 on two. And credits
+- **The window was larger than the stream.** A vote's *window* is how many legs home may credit without an acknowledgement.
+ Four blocks' worth of legs, shared among the homes, is 3,360 each on 40 shards and 131,072 on two. And credits
   did not count in a cooperative's share of a crowded stream. So a flood of payrolls got other cooperatives' transfers refused, which
   `attack_22_a_cooperative_floods_a_stream_with_payrolls` found. A window is now at most half of `stream_weight`, and credits count.
 - **A window could still be filled against a neighbour.** A transfer that had waited for a third shard was credited without regard to its cooperative's

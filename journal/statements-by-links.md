@@ -15,7 +15,7 @@ entries gave a member's whole statement 0.8 s after it was started. Its syncs fe
 
 A gateway copied its cooperative's feed from entry 1, and answered statements from that copy. With a new disk
 it began at the oldest entry that replicas still had, and an account's statement was a 200 with no entries.
-The archive alone would not have mended that. At 300 entries a second a year has 9 billion, so a new gateway
+An archive alone would not have fixed that. At 300 entries a second a year has 9 billion, so a new gateway
 would have answered nothing for days. The command read all of a cooperative's entries to find one account's.
 
 ## By account
@@ -32,12 +32,12 @@ memory, and a page of eight was padded from 136 to 192 for its hash. So a number
 memory, and no more hashing of accounts. It adds 7 bytes to an account in a snapshot before compression, 7 to
 each entry's hash, and up to 5 to an entry in the archive.
 
-Links lead back, and pages go forward. For a busy account's old month, following every link from today would
+Links lead back in time, but a statement's pages go forward. For a busy account's old month, following every link from today would
 read more than the month itself. So the reader takes turns: 32 links back, then one read forward through the
 cooperative's entries. It needs no guess of how busy the account is.
 
-The links also simplified the cache. It once listed its gaps, and every page had to stop at one. Now a broken
-link is the only sign of a gap that a statement needs, wherever the entries came from.
+The links also simplified the cache. It once listed its gaps, and every page had to stop at one. Now a statement
+detects a gap by a broken link alone, wherever the entries came from.
 
 ## By date
 

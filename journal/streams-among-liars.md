@@ -17,9 +17,9 @@ of the prepare, since removed.
 
 A slice with a new batch went to one replica, the receiver's likely next proposer. Only a stream that had fallen idle was repeated at random.
 Liars control both conditions. A header that is dated ahead fixes the guess on the second liar, and one hostile transfer in each of the
-first liar's blocks keeps the stream new. In `crates/replica/tests/shard/streams.rs` a commit had not arrived after 30 s.
+first liar's blocks keeps the stream from falling idle. In `crates/replica/tests/shard/streams.rs` a commit had not arrived after 30 s.
 
-Acknowledgements had the same flaw. Only a slice with nothing new fetched one, so a stream of early votes, which need no answer, was
+Acknowledgements had the same flaw. Only a slice with nothing new was answered with an acknowledgement, so a stream of early votes, which need no answer, was
 never acknowledged, and its healthy receiver was called unavailable.
 
 ## Options

@@ -17,7 +17,7 @@ least. So the console is one more client, and marks each figure as certified or 
 
 ## Choices
 
-**Backlogs.** A replica could report them. But every header already has a root over the shard's
+**Backlogs between shards.** A replica could report them. But every header already has a root over the shard's
 stream heads, so a status now carries those leaves, 48 bytes a shard. One shard's `sent` less
 another's `received` is then certified. A count alone did not tell a busy stream from a stuck one, so
 a batch turns red when it was already sent two seconds earlier.
@@ -27,8 +27,8 @@ shards. A new header field would change every receipt for the sake of a graph. S
 requests in final blocks, and the console takes the median of a shard's answers.
 
 **Latency.** Timing every decision would add a step for each transfer on each replica. A replica
-times one decision in each block, and weights it by the block's decisions. That is the time to one
-shard's decision, by two machines' clocks, and so less than a client's wait for all its certificates.
+times one decision in each block, and weights it by the block's decisions. That figure is the time
+to one shard's decision, by two machines' clocks, and so less than a client's wait for all its certificates.
 The first histogram went from 5 s straight to 10 s, and showed aborts at the 5 s vote deadline as
 9.3 s. It has more buckets now, and is still an estimate.
 
@@ -40,7 +40,7 @@ The first histogram went from 5 s straight to 10 s, and showed aborts at the 5 s
 3. **Walk back from the receipt.** Each header names its parent, and commits to its inputs. So the
    auditor can fetch earlier blocks from any replica's log and check them by hash alone.
 
-The third costs nothing until someone asks, and shows what really happened, such as an early vote
+The third was chosen. It costs nothing until someone asks, and shows what really happened, such as an early vote
 that came too late to save a block. It reaches only as far back as the logs, and needs the auditor's
 key, because a block holds everyone's requests.
 
@@ -55,7 +55,7 @@ replica's own at `127.0.0.2`, so that a local network needs no second range of p
 ## Access
 
 **Tokens, not cookies.** A link carries the token in its fragment, and the page sends it as a header,
-so another site has nothing to ride on. The form signs in one call and sends in another. With a single
+so another site cannot forge a request with it. The form signs in one call and sends in another. With a single
 call, a lost answer would leave the user with no id, and the choice of paying twice or not at all.
 
 ## Trying the runbook

@@ -38,7 +38,7 @@ No function has 4%. Each replica wakes to cold caches, about seven times a block
 | Change | Commit | Evidence |
 |---|---|---|
 | Link-time optimization | `cda43f4` | A tenth less CPU |
-| A leader takes slices on their tags, and no replica checks its own vote | `16a82e2` | Five signatures fewer for each slice, and up to two for each block. Not timed alone |
+| A leader accepts slices by their tags, without checking signatures, and no replica checks its own vote | `16a82e2` | Five signatures fewer for each slice, and up to two for each block. Not timed alone |
 | The allocator keeps freed memory for 10 s | `84fc04c` | Not timed alone |
 | Tag keys are agreed once for both directions. A stored segment is checked only where it differs | `5bea668` | Not timed alone |
 | A shard that has nothing to send [acknowledges unasked](acknowledging-unasked.md), with tags | `efe8b87` | At 500 a second, two fifths fewer signatures, and a third to three fifths fewer slices |
@@ -81,7 +81,7 @@ Senders could no longer tell who leads, and a failed leader was waited for as lo
 | p99 at 20 ms: the same | 282, 497 | 331, 499 |
 
 **Keeping freed memory for two minutes** (`MIMALLOC_PURGE_DELAY=120000`). Over 135 s a replica took 20,000 page faults and not 36,000, and 221 µs a transfer and not 226.
-But it held 25 MB more. It may pay on machines where a new page is dear: on separate virtual machines, new pages were about an eighth of a replica's CPU.
+But it held 25 MB more. It may pay on machines where a new page is costly: on separate virtual machines, new pages were about an eighth of a replica's CPU.
 
 ## Not built
 
@@ -113,5 +113,5 @@ of its own, and many have an acknowledgement too, so further shards would add li
 
 ## Wrong guesses
 
-- That replicas checked eight signatures for each transfer, as `latency` said. Its clients did not tag their requests, as real ones do (`a54b8d9`). It is two.
+- We believed that replicas checked eight signatures for each transfer, as `latency` said. Its clients did not tag their requests, as real ones do (`a54b8d9`). The true figure is two.
   The counts of replicas' signatures in earlier entries are too high by about six.

@@ -53,8 +53,8 @@ tests ran beside them. Times are in ms. These are single runs, of 6 to 15 s, wit
 | That, and 2 ms between syncs | 35 | 81 |
 | 4 MiB memtables, and 2, 1 or 0 ms between syncs | 33, 36, 31 | 76, 92, 75 |
 
-We had guessed that the two syncs were the cost. They are about 4 ms of the median, but the tail
-stayed without them and went when the folder left the disk. So we cut the bytes, made flushes small,
+We had guessed that the two syncs were the cost. They are about 4 ms of the median, but the long
+tail stayed without the syncs, and went only when the gateway's folder was in memory. So we cut the bytes, made flushes small,
 and left syncs unpaced. Two more runs, with 1,000 and 2 MiB memtables, ended in a 429, which means
 a stall of 1.5 s or more. We did not find its cause.
 
@@ -92,5 +92,5 @@ With the machine to itself, at `8f78e7f` (`--seconds 10`), each run again commit
 ## The tests can fail
 
 Five bugs were planted by hand: heights not restored, a read token that spends, a cursor one short,
-keys not filed, and unsettled requests not taken up. The last survived, because the request in its
+keys not filed, and unsettled requests not taken up. The last of those survived the tests, because the request in its
 test had been sent before the kill. A test now kills the gateway before there is any network.

@@ -26,7 +26,7 @@ end-to-end tests, fail on 1a76bef in those ways.
 |---|---|---|
 | Who remembers a key? | A store that the gateways share | A second consensus system, which a cooperative must run and never lose. |
 | | The ledger, for any text | Every key for ever in each replica's memory: 4.3 billion a day at 50,000 a second. |
-| | **The ledger, as an id** | It does that already. The price is that a key must be sent within a minute of its time. |
+| | **The ledger, as an id** | It already remembers ids. The price is that a key must be sent within a minute of its time. |
 | Where is a key's time? | In a second header, or the body | A caller that sends the present time with each repeat has an unchanged key, and pays twice. |
 | | **In the key** | One string is the whole identity. |
 | Who ends an unsigned transfer? | The gateway's timer | It says `unsigned` while another gateway, which has the signatures, pays. |
@@ -36,7 +36,7 @@ end-to-end tests, fail on 1a76bef in those ways.
 | | A request with a random id | It works, and leaves a decision in the archive for every start. |
 | | **The shard's pulse** | A block made after the question. It also dates the shard, and a halted shard has none. |
 | What does a 202 promise? | Nothing | No disk at all, but callers of the first gateway rely on the promise. |
-| | **That it goes on** | A sync for the few requests that outlast their caller's wait. |
+| | **That the request will be pursued** | A sync for the few requests that outlast their caller's wait. |
 
 ## What it costs
 
@@ -58,13 +58,13 @@ with builds. The new rows are of the dev profile.
 | Now, with its four worker threads | 926 and 1,051 |
 | Now, with one | 742 and 788 |
 
-So the syncs were the smaller part. The gateway keeps its four threads, since we did not measure how many
-transfers a second one carries.
+So the syncs were the smaller part. The gateway kept its four threads then, since we had not measured how
+many transfers a second one thread carries.
 
 ## Traps
 
-- The usual comparison is not enough to expire a withdrawal. Block time can step back, and at a date of 0 it
-  would debit co-payers who never signed. So home tests for a withdrawal by name.
+- Comparing a withdrawal's expiry of 0 with the date is not enough to abort it. Block time can step back, and at a date of 0 it
+  would debit co-payers who never signed. So home tests for a withdrawal explicitly.
 - Python's `uuid6` keeps its keys in order by adding a millisecond to each. 50,000 keys made at once were dated
   50 s ahead. The client now makes its own.
 - A lookup of an unused id gets no answer. We first took 3 s of silence for a 404, which a slow archive would have

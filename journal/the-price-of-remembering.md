@@ -57,7 +57,7 @@ The figures are for one transfer, from each thread's `schedstat` and `io`. The m
 | Bytes that other threads write | 1,136 | 1,979 |
 | Fsyncs | 0.16 | 0.20 |
 
-Two thirds of the added CPU are off the loop already. The 2% above was an artefact of the full machine, and the tenth fewer blocks were the true price.
+Two thirds of the added CPU are already on other threads than the replica's main loop. The 2% above was an artefact of the full machine, and the tenth fewer blocks were the true price.
 
 | Part | Costs | Known from |
 |---|---|---|

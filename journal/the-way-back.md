@@ -27,13 +27,13 @@ batches under numbers that they have taken, and waits for batches that they have
 | **Snapshots, and the log after them** | 1 to 7 s | The blocks, 370 KB/s, and an eighth more | One rule. A stalled shard's last block is shipped like any other. |
 | Blocks in the store before each vote | Nothing | A round trip to S3 in every block | The archive would be on the commit path. |
 
-The costs are estimates, but for the third. Its blocks took 296 bytes a transfer, and a snapshot 12 MB, which is one snapshot in
+The costs are estimates, except in the third row, which was chosen. Its blocks took 296 bytes a transfer, and a snapshot 12 MB, which is one snapshot in
 four minutes (`tallyport-lab run --workload clearing --shards 2 --cooperatives 20 --accounts-per-cooperative 50000 --rate 2500 --seconds 45 --keep`).
-We began with the second option, and dropped it on finding the empty blocks. Segments
+We began with the second option, and dropped it when we saw that an idle shard still makes blocks. Segments
 cannot stand in for the log: they have what blocks decided, and not the messages and notices that went in.
 
 Replicas that share a store agree through one small object, `head`, and not by listing, because a folder of a thousand shipments
-would be listed 40 times a second at full size. A race ships some blocks twice. No conditional put is needed, and Garage has none.
+would be listed 40 times a second at full size. When two replicas race, some blocks are uploaded twice. No conditional put is needed, and Garage has none.
 
 ## What may be promised
 

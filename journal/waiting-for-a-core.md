@@ -40,14 +40,14 @@ their CPU per transfer is given as a yardstick. Only rows of one table compare.
 | That, and a timetable | 73 | 375 | 10 / 17 | 214 |
 
 Real-time scheduling fills every core before anyone waits, and gained nothing. So we guessed that
-shards bunch like buses, since a late block delayed all of its shard's later ones. Each shard now has
+different shards' blocks bunch together in time, since a late block delayed all of its shard's later ones. Each shard now has
 a slot in the interval, and returns to it (`pace.rs`). The beat went from 61 ms at the median and 93 ms at p99, to 60 and 69 ms. But the bunching itself was mild: 3 to 10 proposals in each 10 ms,
 around a mean of 6.7. Some of the last row's gain is that of a quieter minute.
 
 ## Huge pages
 
 In the first seconds of a load a leader could take 400 to 900 ms to build a block. Under `liars` a
-quarter of the machine was in the kernel, clearing pages. The allocator asks for huge ones, so each
+quarter of the machine was in the kernel, clearing pages. The allocator asks for huge pages, so each
 replica that grew by a few kilobytes here and there cleared 2 MB at a time, all 280 at once.
 
 | Huge pages | Client µs | Replica µs | Blocks a second | p99 ms | Peak RSS |
@@ -58,7 +58,7 @@ replica that grew by a few kilobytes here and there cleared 2 MB at a time, all 
 | **Only for the first two seconds, in which the accounts are loaded** | 86 | 454 | 16.2 | 286 | 68 MB |
 
 We first turned them off altogether, trusting [a benchmark](execution-cost.md) in which they were worth
-2%. Its threads shared one address space. In real processes writing a block's accounts cost twice as
+2%. That benchmark's threads shared one address space. In real processes writing a block's accounts cost twice as
 much without them.
 
 ## Slowing down smoothly
@@ -72,5 +72,5 @@ second it settles at 9 blocks a second, with a p99 of 410 ms.
 
 - **Fat LTO, one codegen unit, and code aligned for huge pages**: 308 µs against 322 with frame
   pointers. The build takes several times as long, and the kernel gave the code no huge pages. We
-  nearly believed in a gain of 30%, which was the host falling quiet between two runs.
+  nearly believed in a gain of 30%, which came from the machine's host being less busy in the second run.
 - **Never giving memory back** (`MIMALLOC_PURGE_DELAY=-1`): 450 µs against 455.

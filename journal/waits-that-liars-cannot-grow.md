@@ -17,7 +17,7 @@ Each case is a test in `crates/replica/tests/shard/comebacks.rs`. The times are 
 
 | What the liars did | Before | Why it worked |
 |---|---|---|
-| Voted first to nullify every view, over shorter links | No decision in 30 s | Two liars and one peer that seemed gone counted as three quitters. So every view ended at once, and the peer never got to vote and stop seeming gone. |
+| Voted first to nullify every view, over shorter links | No decision in 30 s | Two liars and one peer that seemed gone counted as three replicas that had given up. So every view ended at once, and the peer never got to vote and stop seeming gone. |
 | The same, while the replica was down for 25 s | 26.5 s | Views passed as fast as the links allowed, and it had to fetch the certificate of each. |
 | Seconded every vote to nullify, for 20 s to 5 minutes | Up to 29 s | Waits had grown 64-fold, and each liar's view cost three of them. |
 | Helped to notarize blocks, and never to finalize one | Up to 34 s | The same. The leaders' own back-off had grown too, so the replica that came back gave up on them. |
@@ -35,7 +35,7 @@ Only the last was built.
 | Bound it by a measured round trip to the fourth-fastest peer. | It needs new messages, and must also measure slow disks. Liars can answer pings and withhold votes. |
 | **Bound it by the promise.** | Chosen. |
 
-Two liars in a row can waste six waits, so 750 ms leaves over half of the 10 s. The wait is never less than the manifest's.
+Two liars that lead in a row can waste six waits, so a bound of 750 ms leaves over half of the 10 s. The wait is never less than the manifest's.
 
 At first the latency that the shard had measured was added beyond that bound. Liars can grow that too, by voting late to finalize: in the
 simulator one view then took 7.8 s. The bound now covers it.
@@ -52,8 +52,8 @@ A shard that needs a voter which is slower than 3 s still makes no blocks. It co
 
 ## One sample for each leader
 
-The block interval went by the third least of the latest seven samples, which two liars cannot move if each leader gives one. While liars nullify all
-other views, all seven are theirs. Under `colluders-and-restarts` on ten shards, keeping one for each leader took refusals from 4.6% to 2.4%, in one run each.
+The block interval went by the third least of the latest seven samples, which two liars cannot move if each leader gives one. But while liars nullify
+all other views, all seven samples are theirs. Under `colluders-and-restarts` on ten shards, keeping one for each leader took refusals from 4.6% to 2.4%, in one run each.
 
 ## What is left
 

@@ -32,9 +32,9 @@ for a second word from home: a third block. This option was ruled out by that ar
 
 Home still decides, and still times out by itself. But a shard that is only credited holds nothing, so
 it needs no authority to vote, and can do so on the client's unsigned word while home starts.
-Early votes have since [lost](a-vote-on-each-transfer.md) to standing votes. What shaped them:
+Early votes have since [lost](a-vote-on-each-transfer.md) to standing votes. These points shaped their rules:
 
-- **An acknowledgement does not free the voter.** A slice that is cut short acknowledges the early vote
+- **An acknowledgement does not release the shard that voted.** A slice that is cut short acknowledges the early vote
   and leaves out the prepare, and the payee could close in between. So a delivery says how many batches
   had been sent, and the vote binds until that many are taken.
 - **The prepare does not say that a vote was counted.** It has usually left before the vote arrives.
@@ -42,7 +42,7 @@ Early votes have since [lost](a-vote-on-each-transfer.md) to standing votes. Wha
   closing. So the voter looks in its own stream, which also tells it when a second vote is needless.
 - **Early votes have their own room**, and not a share of the prepares', so junk causes no refusal.
 - **Shards with debits do not vote early.** A hold on a replayed request would decline honest transfers.
-  In `clearing` they are 0.9% of transfers, so they alone nearly fill the last percentile.
+  In `clearing` they are 0.9% of transfers, so they alone are nearly all of the slowest 1%.
 
 Twelve faults were put into these rules, one at a time. The scripted tests caught all twelve. The model
 check caught ten: it has no proofs to forge, and never fills a stream's room.

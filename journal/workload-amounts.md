@@ -15,7 +15,7 @@ decline is planted, so a run of any length has the same mix.
 shard pays more cross-shard transfers than it receives, since a transfer's other shards cannot be its
 home. Its hottest accounts therefore drain at a steady pace. `hot-payer` is worse: in ten minutes at
 50,000 a second its account pays 1,500,000 times, and opens with 1,000,000 minor units. No amount is
-small enough.
+small enough to keep that account from draining.
 
 ## The options
 

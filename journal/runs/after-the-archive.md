@@ -53,5 +53,5 @@ Nearly every failure is a transfer that its client refused unsent, while its sha
 | `ee78c8a` | None failed | 2 of 4,000 failed |
 | `73dbb20` | None failed | None of 4,000 failed |
 
-One failure was the check's own mistake, and [bugs.md](../bugs.md) has the causes of the rest. The last to be fixed, gateway seed 203543, passes partly
+One failure was the check's own mistake, and [the list of bugs](../bugs.md) has the causes of the rest. The last to be fixed, gateway seed 203543, passes partly
 because the fix changed its traffic. Under liars and pressure together, a vote can still be late often enough to abort several transfers in a row.
