@@ -46,8 +46,7 @@ pub(crate) const GROWTH_ABROAD: u32 = 2;
 /// How long the slowest shard takes over a burst.
 const BURST: Duration = Duration::from_secs(1);
 
-/// The promise holds though a shard suddenly decides this many times less. A block has a fixed cost, so
-/// that is what a quarter of the CPU comes to.
+/// The promise holds though a shard suddenly decides this many times less.
 const SLOWDOWN: u128 = 5;
 
 /// A reserve is one part in so many of a share of the burst.
