@@ -140,6 +140,7 @@ measurements or bugs, and decides nothing.
 | [One fair-queueing scheduler shares a replica's time among all senders](one-scheduler.md) | In force |
 | [Each cooperative had a quota of reads, and a flooder's connections are read more slowly](a-flood-at-the-door.md) | Partly superseded |
 | [Senders were rate-limited by the time that their work took](charging-by-the-clock.md) | Partly superseded |
+| [A gateway refuses new calls once its own queue is too slow](a-gateway-sheds-load.md) | In force |
 | [The older rules for overload stay, and overload control has grown](the-size-of-overload-control.md) | In force |
 
 ### Gateways and clients
@@ -151,7 +152,7 @@ measurements or bugs, and decides nothing.
 | [A gateway talks only to its own shard, which relays the other shards' proofs](only-home.md) | In force |
 | [The client follows two replicas and sends to two](client-redundancy.md) | Partly superseded |
 | [A gateway sends its requests in one packet for each block, just in time](just-in-time.md) | In force |
-| [A gateway has one thread, dozes between frames, and refuses what it has no CPU for](a-gateways-cpu.md) | In force |
+| [A gateway runs on one thread, and sleeps between its packets](a-gateways-cpu.md) | In force |
 | [A client that is short of CPU asks again less often, and reads answers first](a-client-that-falls-behind.md) | In force |
 | [Each entry points to its account's previous one, so that a statement is provably complete](statements-by-links.md) | In force |
 | [The API's schemas are flat, so that generated clients can read them](flat-schemas.md) | In force |

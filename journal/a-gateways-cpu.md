@@ -1,8 +1,16 @@
-# A gateway has one thread, dozes between frames, and refuses what it has no CPU for
+# A gateway runs on one thread, and sleeps between its packets
 
-A gateway does all of a transfer's work on one thread, and starts more only for a crowd of callers. At a
-distance it sleeps through new calls until just before its next frame leaves. New work waits in one line,
-and that line's delay decides what is refused.
+**Decision.** A gateway does all of a transfer's work on one thread, and starts more only when it has very many callers. Between
+sites it sleeps through new calls until just before its next packet of requests leaves. At its usual load, its CPU had gone on
+waking up with cold caches.
+
+**Status.** In force. [What a gateway does when it is short of CPU](a-gateway-sheds-load.md) is a separate decision.
+
+**Key numbers.** For each transfer, context switches fell from 6.3 to 0.7, and system calls from 19.0 to 3.9. On separate
+machines, 400 gateways went from 754 to 377 µs a transfer before they slept. In a later comparison on one machine, sleeping took
+333 µs to 271 µs.
+
+**Words.** *Dozing*: wake-up coalescing. *Player*: a load generator.
 
 ## The problem
 
@@ -36,7 +44,8 @@ not measured, because the machine had no cores to spare.
 
 ## Certificates
 
-They are a fifth of what is left. Microseconds on one core with AVX-512, hot, and after 5 ms of sleep:
+Checking certificates is a fifth of the CPU that is left. Each cell is microseconds on one core with AVX-512: first with
+warm caches, and then after 5 ms of sleep.
 
 | Signatures | One by one | commonware's batch | ed25519-dalek's batch, keys decompressed once |
 |---|---|---|---|
@@ -52,43 +61,13 @@ wait for each other, and the wait matters more.
 
 - **A nap before every wait** delays answers as well as calls. In separate runs it saved 6% at 5 ms and 26% at 15 ms.
 - **Keeping freed memory** (`MIMALLOC_PURGE_DELAY=-1`) removed the page faults, and saved 2%.
-- **Moving the floor's write off the path.** It costs under 1% and is never synced. A floor that lagged
+- **Writing the *floor*, the heights that the gateway has shown, in the background.** That write costs under 1% and is never synced.
+  A floor that lagged
   would let a gateway that is killed show a height that it then forgets.
 - We guessed that the kernel was most of the cost. With one thread it was a quarter.
 
-## A shortage of CPU
-
-A gateway that lost its cores kept taking calls, and they waited up to 16 s.
-
-| Rule | Why not |
-|---|---|
-| The thread has not been idle for a while | An export or a stranger's flood keeps it busy, and delays nobody. |
-| A timer rings late | It needs a tick, and sees no queue that lets the timer pass. |
-| The age of open requests | An outage of a shard looks the same. |
-| **The wait in a line that is the narrowest point** | Chosen. It needs no timer, and the simulator runs it. |
-
-Eight gateways at 500 calls a second each were pinned to one core for 22 s, beside three or ten busy loops. That
-left each about 4% or 1% of a core. Each cell is one run on a busy machine, and has the longest wait of an accepted
-call in seconds, and how many accepted calls waited over 10 s.
-
-| Version | Three loops | Ten loops |
-|---|---|---|
-| Before, whose four threads get more of the core | 3.1, 0 | 20.3, over 5,400 |
-| The line (`c325c42`) | 8.8, 0 | 23.2, 506 |
-| Waiting connections stand in it, and accepting cannot hold the thread | 10.2, 15 | 15.6, 68 |
-| A call that has itself waited 500 ms is refused, not 1 s | 3.2, 0 | 21.5, 1,314 |
-| A round answers only eight refusals, and starts only 32 connections | 2.3, 0 | 18.5, 104 |
-| Refusals stand in the line, and a new connection until its call is read | 5.4, 0 | 4.5, 0 |
-
-We had assumed that refusing is free. It is not, and thousands of refusals made each round of the thread take
-seconds. With 1% of a core a gateway cannot even refuse 500 calls a second. Its 429s then took up to 13 s, and
-with 4% they took 0.6 s at the median.
-
-A refusal costs about 22 µs, so eight in a round were too few: they queued while 64 new calls were taken. A round now takes 16 calls and
-answers 64 refusals. [The figures](allowances.md#a-gateway-that-is-short-of-cpu) are with the other cases of overload.
-
 ## The lab's player
 
-It spent 58 to 97 µs on a transfer, so 4,200 a second take a third of one core. With 34 gateways at that rate it
+The player spent 58 to 97 µs on a transfer, so 4,200 a second take a third of one core. With 34 gateways at that rate it
 sent 1.2 ms late at the median, which is its timer's resolution. Its p99 was 200 ms late, on a machine with no idle
 core. We did not change it.
