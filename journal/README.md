@@ -133,7 +133,8 @@ measurements or bugs, and decides nothing.
 
 | Entry | Status |
 |---|---|
-| [Allowances](allowances.md) | In force |
+| [A shard grants each cooperative an allowance, and clients send within it](allowances.md) | In force |
+| [A queue of requests must not slow the shard that drains it](a-queue-must-not-slow-the-shard.md) | In force |
 | [The first rules for overload: refuse by measured delay, and protect the busiest shard](overload.md) | Partly superseded |
 | [A client kept its last known rate for 2 s, so that a short stall was not taken for overload](a-stumble-is-not-a-surge.md) | Superseded |
 | [A client defers a request for up to 2 s, before it either sends or refuses it](a-queue-in-the-client.md) | Partly superseded |

@@ -3,10 +3,11 @@
 **Decision.** All new work at a gateway waits in one queue, called its *line*, and the delay in that queue decides what is
 refused. So a gateway that is short of CPU answers 429, and does not accept calls that it would answer late.
 
-**Status.** In force. **A refusal is still not prompt** when a gateway has only 1% of a core.
+**Status.** In force. **A refusal is still not prompt.**
 
 **Key numbers.** With about 1% of a core for each gateway, the longest wait of an accepted call fell from 20.3 s to 4.5 s. Over
-5,400 accepted calls had waited for more than 10 s, and now none does. Refusals then take up to 17 s.
+5,400 accepted calls had waited for more than 10 s, and now none does. In the final runs no accepted call waited over 6.4 s. Refusals took 60 to 450 ms at the median, and up to 17 s
+with 1% of a core.
 
 ## The problem
 
@@ -41,4 +42,24 @@ seconds. With 1% of a core a gateway cannot even refuse 500 calls a second. Its 
 with 4% they took 0.6 s at the median.
 
 A refusal costs about 22 µs, so eight in a round were too few: they queued while 64 new calls were taken. A round now takes 16 calls and
-answers 64 refusals. [The figures](allowances.md#a-gateway-that-is-short-of-cpu) are with the other cases of overload.
+answers 64 refusals. The next section has its figures.
+
+## The final figures
+
+These are of the same build as [the other cases of overload](allowances.md#figures), and by [`scripts/overload`](../scripts/overload).
+
+Eight gateways at 500 calls a second each share one core with busy loops, by `--gateways --workload uniform --shards 1 --cooperatives 8 --rate 4000 --starve-gateways N`.
+No call that was taken waited over 6.4 s. **A refusal is still not at once.** Each cell has the median wait of refusals, for each second but the first two of the shortage.
+
+| Loops | 64 calls and 8 refusals in a round | 16 and 64, as now |
+|---|---|---|
+| 24 | 4 to 480 ms | 60 to 270 ms |
+| 36 | 270 to 710 ms | 110 to 400 ms |
+| 24, on a machine half as quick | | 130 to 450 ms |
+| 80 | Up to 13 s | Up to 17 s |
+
+With 1% of a core a gateway cannot even read 500 calls a second. Refusing once the line is 100 ms long, and not 250 ms, gave 40 to 180 ms with 36 loops. We
+did not take that, because every pause of 100 ms would then refuse calls for which there is room.
+
+One gateway that is offered 20,000 calls a second on 7% of a core has late transfers in the lab's check. Its listening socket's queue of 4,096 was full, and the kernel
+dropped 37,549 attempts to connect. A caller's kernel repeats those for 11 s and more, and the lab counts from the first. No answer was wrong.

@@ -1,25 +1,39 @@
-# Allowances
+# A shard grants each cooperative an allowance, and clients send within it
 
-**Decision.** Home grants each cooperative an allowance in its headers, and a client sends within it
-([`allowance.rs`](../crates/protocol/src/allowance.rs); [the argument](../docs/protocol.md#ten-seconds-under-overload)). A request beyond it waits
-2 s, and nothing is refused until one has waited that long. This replaced [the client's guesses](a-queue-in-the-client.md), which are in `596128d`.
-At three times a shard's rate nothing waits over 10 s, and latency is normal within 2 s of the end. **The 10 s still break** when a full shard falls to
-a tenth of its rate or less, and on the most starved machines. A flood that fills a shard gets its neighbours refused. [The figures](#figures) have each case.
+**Decision.** Every block header says how much room its shard has to spare. From that, and from what the shard has lately
+decided for it, a client computes its *allowance*: how much work it may have outstanding. This is flow control by the receiver's
+grant. A request beyond the allowance waits in the client for up to 2 s, and nothing is refused until one has waited that long.
+[`allowance.rs`](../crates/protocol/src/allowance.rs) has the rule, and
+[the protocol](../docs/protocol.md#ten-seconds-under-overload) the argument.
 
-**The problem.** A client could not tell a stall from a surge, or a slow path from a queue, and had a rule for each case. Through 400 gateways
+**Status.** In force. It replaced [the client's guesses](a-queue-in-the-client.md), which are in `596128d`. **The promise of
+10 s still breaks** when a full shard falls to a tenth of its rate or less, and on the most starved machines. A flood that fills
+a shard gets its neighbours refused.
+
+**Key numbers.** At three times a shard's rate nothing waits over 10 s, and latency is normal within 2 s of the surge's end.
+When full shards fall from four cores to one, transfers wait for up to 22.2 s. [The figures](#figures) have each case.
+
+**Words.** *Home*: the payer's shard, which coordinates the two-phase commit. *Standing vote*: a shard's yes vote, given in
+advance, on credits to its open accounts.
+
+## The problem
+
+A client could not tell a stall from a surge, or a slow path from a queue, and had a rule for each case. Through 400 gateways
 it refused 0.15% under bursts and 1.6% under lopsided traffic, with the machines half idle. It also admitted more than a slowed shard could decide in 10 s.
 
-**How we knew more.** Work took no time in the simulator, so overload could only be studied on real machines, one noisy run at a time.
+## How we studied it
+
+Work took no time in the simulator, so overload could only be studied on real machines, one noisy run at a time.
 [`tallyport-lab overload`](../docs/measuring.md#overload-from-a-seed) gives each replica a speed, and reproduced both failures from a seed.
 
 ## Options
 
-Only the last was built.
+Of these ways to grant room, only the last was built.
 
 - *One number for every cooperative.* It must suit the busiest, so the sum can be ten times what the shard can do.
 - *A number for each, under a Merkle root.* It needs a path in every message, a rule for liars that leave it out, and another for two gateways.
 - *Speed measured while idle.* On a shared machine an idle replica seems fifty times as quick as it will be in a surge.
-- **The header says how much room is spare, and each client's own certified decisions say how much of the shard is its.** That is nine bytes a
+- **The header says how much room is spare, and each client's own certified decisions say how much of the shard it may use.** That is nine bytes a
   header and no packet. Two gateways divide an allowance without knowing of each other, and no receipt shows a cooperative's volume.
 
 ## The first version
@@ -42,43 +56,17 @@ The old rules were 622 lines and 17 constants. The new ones are about 580 lines 
 
 It committed less than the old client, and waited longer. Each cause was in the replica, where the old client's caution had hidden it.
 
-- **The mempool was not a queue.** A request is with two replicas, and each way by which it came took turns by itself. The median wait was as designed,
-  1.3 s, but a tenth took over 2.1 s. A cooperative's oldest now go first, and a leader hands what it left out to the next. That tenth fell to 1.35 s.
+- **The mempool was not a queue.** A request is sent to two replicas, and each route by which it came had a queue of its own. The median wait was as designed,
+  1.3 s, but a tenth took over 2.1 s. A cooperative's oldest now go first, and a leader hands what it left out to the next. The wait of that slowest tenth fell to 1.35 s.
 - **Turns of 16 requests** served only some of 50 cooperatives in a small block, and the rotation moved by one a block. Turns are now of one request.
   With 400 clients the longest wait in the fall to a quarter went from 14.3 to 10.0 s, together with the next change.
 - **Bursts to one merchant added up**, since each cooperative had most of its home's share for any destination. Transfers waited 12.9 s. With that share
   among all cooperatives, 3 bursts gave 9.8 s and 2 gave 7.4 s. Healthy p99 did not move, and p99 of `sale` rose from 267 to 302 ms.
 - **Slow shards lost their views.** A block could take half of the wait for a leader to execute, and its leader takes twice that. It may now take a quarter, and
-  be as small as 500 legs. Deliveries no longer get twice the room of requests.
+  be as small as 500 legs. Other shards' messages no longer get twice the room of requests.
 - **An allowance that faded during a stall** was smallest just when the shard came back. It now fades only with the next decision.
 
-## Why a burst stopped a starved shard
-
-We ran `run --workload clearing --rate 2500 --surge 12 --seconds 16 --shards 4 --cooperatives 40 --clients 40` in a debug build, on four cores that much
-other work shared. The old rules kept the 10 s in 5 runs of 5. The first version broke it in 8 of 10, at worst with almost no commits until the surge ended.
-
-The simulator did not show that until its replicas shared cores (`--cores`). It then had two seconds without a commit, and waits of 12.3 s. In a
-profile of real replicas, signatures were under 2%, and most of the time went to copies of requests. The queue was slowing down the shard that had to drain it.
-
-| Cause | Change | Evidence, from the simulator unless it says otherwise |
-|---|---|---|
-| Everything became late at once, and was all sent again | A client [goes by order](../crates/client/src/core/waits/losses.rs), and not by time (`240566e`) | 12.3 to 11.2 s |
-| Leaders were given up on for being as slow as their followers | Waits grow with the replica's [own lag](../crates/replica/src/pacemaker/lag.rs) (`ebf9703`) | 12.3 to 10.1 s, and 9.3 s with both |
-| A second of queue outlasted leases and deadlines once the shard slowed | A full shard allows half a second (`ad14839`) | In a fall to a quarter 10.8 to 8.1 s, and 428 aborts to 8. On real processes 29.0 to 13.0 s, with the next row |
-| The interval between blocks rose to 415 ms, and drained by the block | At most eight intervals (`ebf9703`) | p99 7 s after a surge: 554 to 49 ms |
-| Each copy of a request was passed on to two more replicas | What must queue is not passed on (`f2591a4`) | 11 copies of each request before. 9.1 to 7.7 s |
-| `least_legs_per_s` was 8,000, which is more than 40 shards on 32 cores can be sure of | 4,000 (`ad14839`) | 9.3 to 7.5 s. Healthy p99 at 20 ms went from 194.9 to 195.5 ms |
-| Requests were passed to leaders that had already built their blocks | They go one further (`f2591a4`) | A flood's neighbours: p99 555 to 417 ms |
-
-The first argument was also wrong. It left out the bursts that other homes may send, and applied home's spare room to another shard's speed.
-
-These were tried in a working copy, and lost:
-
-- *Larger blocks while a replica lags*, to spread their fixed cost: 8.6 to 10.3 s.
-- *Three quarters of a full block for other shards' messages*: fewer aborts, but 9.8 to 10.6 s, and 8.5 to 9.1 s on real processes.
-- *`least_legs_per_s` of 2,000 or 1,000*: no better than 4,000 in six real runs each. What is earned grows too, until four blocks have said that the shard is full.
-- *Probation for a cooperative that overflows its queue.* In the simulator its neighbours were back to normal 2 s into the flood. On real processes a fifth of all
-  transfers were still refused, against a quarter, since reading and refusing the flood takes the machine. It could also catch an honest client after an outage.
+On a starved machine the first version was also worse than the old rules, because [its queue slowed the shard](a-queue-must-not-slow-the-shard.md).
 
 ## Figures
 
@@ -123,26 +111,11 @@ The starved run, in turn with `4af6d52` on five seeds each, with everything on f
 
 Those machines can hardly carry the 2,500 a second from before the surge, which is half of `least_legs_per_s`.
 
-### A gateway that is short of CPU
-
-Eight gateways at 500 calls a second each share one core with busy loops, by `--gateways --workload uniform --shards 1 --cooperatives 8 --rate 4000 --starve-gateways N`.
-No call that was taken waited over 6.4 s. **A refusal is still not at once.** Each cell has the median wait of refusals, for each second but the first two of the shortage.
-
-| Loops | 64 calls and 8 refusals in a round | 16 and 64, as now |
-|---|---|---|
-| 24 | 4 to 480 ms | 60 to 270 ms |
-| 36 | 270 to 710 ms | 110 to 400 ms |
-| 24, on a machine half as quick | | 130 to 450 ms |
-| 80 | Up to 13 s | Up to 17 s |
-
-With 1% of a core a gateway cannot even read 500 calls a second. Refusing once the line is 100 ms long, and not 250 ms, gave 40 to 180 ms with 36 loops. We
-did not take that, because every pause of 100 ms would then refuse calls for which there is room.
-
-One gateway that is offered 20,000 calls a second on 7% of a core has late transfers in the lab's check. Its listening socket's queue of 4,096 was full, and the kernel
-dropped 37,549 attempts to connect. A caller's kernel repeats those for 11 s and more, and the lab counts from the first. No answer was wrong.
+[A gateway that is short of CPU](a-gateway-sheds-load.md#the-final-figures) has figures of its own.
 
 ## What is left
 
-- Cooperatives that ignore their allowances keep `s` at 0, which leaves their neighbours half a second of what they earned. A shard that takes longer than that refuses them.
+- Cooperatives that ignore their allowances keep the shard's spare room at 0, so each neighbour may have outstanding only what was decided for it
+  in the last half second. A shard that takes longer than that refuses them.
   The header would have to say how much each cooperative is owed.
 - Nothing makes a block smaller until one has been slow, so the first blocks after a sudden shortage lose their views.
