@@ -3,7 +3,7 @@
 //!
 //! Home votes on its own legs in the block that aborts. Another shard's vote is dated only by the
 //! [`Chronology`]. So is the end of its holds after an abort, which is allowed the same 10 s as the
-//! outcome itself.
+//! outcome itself. A transfer that never started holds what one that expired may: a co-payer's pledge.
 
 use std::ops::RangeInclusive;
 
@@ -54,7 +54,7 @@ pub fn check(
     quorums: &Quorums,
     verdict: &mut Verdict,
 ) -> Vec<(Account, i128)> {
-    let legs = case.fates().flat_map(|(op, fate)| {
+    let legs = case.fates().chain(case.voids()).flat_map(|(op, fate)| {
         (0..).zip(fate.transfer.legs()).map(move |(leg, (account, _))| Touch { account, op, leg })
     });
     let reads = case.reads().map(|(record, account)| Touch { account, op: record.op, leg: 0 });
@@ -112,7 +112,7 @@ impl Review<'_> {
         let Self { case, account, .. } = self;
         let mut entries = Entries::default();
         for touch in touches {
-            if let Some(fate) = case.fate(touch.op) {
+            if let Some(fate) = case.fate(touch.op).or_else(|| case.void(touch.op)) {
                 self.enter(touch, &fate, &mut entries);
             }
         }

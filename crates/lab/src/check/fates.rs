@@ -3,6 +3,8 @@
 //! A transfer and its retries share one fate. Any of them may be the one that was really sent, and
 //! any may be the one that heard the outcome.
 
+use std::collections::BTreeMap;
+
 use super::{Kind, Verdict};
 use crate::{
     balances::{Opening, Status},
@@ -34,6 +36,8 @@ pub struct Case<'a> {
     records: Vec<Option<&'a Record>>,
     /// Kept under the first operation of each transfer.
     fates: Vec<Option<Fate<'a>>>,
+    /// Likewise, the transfers that never started. The first word of that stands for a decision.
+    voids: BTreeMap<Op, Fate<'a>>,
 }
 
 impl<'a> Case<'a> {
@@ -41,8 +45,8 @@ impl<'a> Case<'a> {
         let Evidence { trace, opening, .. } = evidence;
         let count = trace.operations().len();
         let (records, fates) = (vec![None; count], vec![None; count]);
-        let floods = &evidence.floods;
-        let mut case = Self { trace, size: trace.size(), opening, floods, records, fates };
+        let (floods, voids) = (&evidence.floods, BTreeMap::new());
+        let mut case = Self { trace, size: trace.size(), opening, floods, records, fates, voids };
         for record in &evidence.history {
             let mut bad =
                 |why| verdict.add(Kind::BadHistory, format_args!("op {} {why}", record.op));
@@ -59,7 +63,7 @@ impl<'a> Case<'a> {
             case.add_attempt(op, verdict);
         }
         let voids = evidence.history.iter().filter(|record| record.is_void());
-        voids.for_each(|record| case.void(record.op, verdict));
+        voids.for_each(|record| case.add_void(record, verdict));
         case
     }
 
@@ -77,6 +81,15 @@ impl<'a> Case<'a> {
 
     pub fn fates(&self) -> impl Iterator<Item = (Op, Fate<'a>)> {
         (0..).zip(&self.fates).filter_map(|(op, fate)| Some((op, (*fate)?)))
+    }
+
+    /// A transfer that never started, and never will. It has no fate, but may have been pledged.
+    pub fn void(&self, op: Op) -> Option<Fate<'a>> {
+        self.voids.get(&op).copied()
+    }
+
+    pub fn voids(&self) -> impl Iterator<Item = (Op, Fate<'a>)> {
+        self.voids.iter().map(|(&op, &void)| (op, void))
     }
 
     /// Each read that was answered, and its account.
@@ -199,16 +212,18 @@ impl<'a> Case<'a> {
     }
 
     /// Holds a transfer to the word that it would never have an outcome, whatever else was heard.
-    fn void(&mut self, op: Op, verdict: &mut Verdict) {
-        let Some((first, _)) = self.trace.transfer(op) else { return };
-        match self.fate(first).and_then(|fate| fate.decision) {
-            Some(known) => {
-                let detail =
-                    format!("op {} has an outcome, and op {op} says it never will", known.op);
-                verdict.add(Kind::TwoOutcomes, detail);
-            }
-            None => self.fates[first as usize] = None,
+    fn add_void(&mut self, record: &'a Record, verdict: &mut Verdict) {
+        let Record { op, sent_us, done_us, .. } = *record;
+        let Some((first, transfer)) = self.trace.transfer(op) else { return };
+        if let Some(known) = self.fate(first).and_then(|fate| fate.decision) {
+            let detail = format!("op {} has an outcome, and op {op} says it never will", known.op);
+            return verdict.add(Kind::TwoOutcomes, detail);
         }
+        let unknown = self.fates[first as usize].take();
+        let unknown = unknown.unwrap_or(Fate { transfer, sent_us, decision: None });
+        let void = self.voids.entry(first).or_insert(unknown);
+        void.sent_us = void.sent_us.min(sent_us);
+        void.decision = void.decision.filter(|known| known.done_us <= done_us).or(Some(record));
     }
 }
 
