@@ -126,8 +126,20 @@ impl<'a> Gateways<'a> {
         let unsent_ms =
             payment.collector.map_or(IdempotencyKey::LIFETIME_MS - NEARLY_EXPIRED_MS, |_| 0);
         let due = (sent + Duration::from_millis(unsent_ms)).max(scenario.calm + AFTERMATH);
-        let (one, other) =
-            join(self.pair[0].end(&payment, due), self.pair[1].end(&payment, due)).await;
+        let dues = [due, due].map(Cell::new);
+        // Co-payers' signatures go to one gateway. Nothing is submitted while that one refuses the key.
+        let is_joint = payment
+            .key
+            .request(COOPERATIVE, payment.action.clone())
+            .signers(&scenario.network)
+            .len()
+            > 1;
+        let collector =
+            self.pair.iter().position(|it| is_joint && payment.collector == Some(it.host));
+        let end = |place: usize| {
+            self.pair[place].end(&payment, &dues[place], &dues[collector.unwrap_or(place)])
+        };
+        let (one, other) = join(end(0), end(1)).await;
         let ended = one.zip(other);
         let record = Record::new(op, sent.as_micros() as u64, time.now_us(), Outcome::Unknown);
         let Some((one, other)) = ended else {
@@ -316,12 +328,18 @@ impl<'a> Gateway<'a> {
     }
 
     /// A key's end, if that comes within the 10 s after `due`. They begin later for an undecided key that is
-    /// refused as overload, but only as far as the gateway was ending others instead.
-    async fn end(&self, payment: &Payment, due: Duration) -> Option<Arc<desk::Record>> {
-        let (time, due) = (&self.world.time, Cell::new(due));
-        let mut insisting = pin!(self.insist(payment, &due));
-        while time.now() < due.get() + PROMISE {
-            if let Some(record) = time.by(due.get() + PROMISE, &mut insisting).await {
+    /// refused as overload, but only as far as the gateway was ending others instead. They begin no
+    /// earlier than those of the gateway that can send the request, at `senders_due`.
+    async fn end(
+        &self,
+        payment: &Payment,
+        due: &Cell<Duration>,
+        senders_due: &Cell<Duration>,
+    ) -> Option<Arc<desk::Record>> {
+        let (time, deadline) = (&self.world.time, || due.get().max(senders_due.get()) + PROMISE);
+        let mut insisting = pin!(self.insist(payment, due));
+        while time.now() < deadline() {
+            if let Some(record) = time.by(deadline(), &mut insisting).await {
                 self.last_end.set(time.now());
                 return Some(record);
             }
