@@ -1,7 +1,7 @@
 # Leaders whose blocks are nearly empty or late lose most of their turns
 
 **Decision.** Each replica keeps a reputation score for every leader, and skips one whose score is bad: that leader is on the
-[*bench*](../crates/replica/src/pacemaker/leader_bench.rs). Blocks that are nearly empty or late now count against their leader,
+[*bench*](../crates/replica/src/pacemaker/reputation.rs). Blocks that are nearly empty or late now count against their leader,
 as wasted views already did. A benched leader that wastes its turns gets them ever more rarely.
 
 **Status.** In force. It has not been timed at full size.

@@ -46,7 +46,7 @@ The largest replica had 72.6 MB with TLS, and 70.0 without. At 40 shards it has 
 - **It saves no code.** It replaces a 53-line cipher and the sealing of records. It adds 160 lines of settings, mostly two traits
   that must each be told to take a raw key.
 - **It gives a peer more to ask for.** A key update costs its receiver a key derivation for 27 bytes, and
-  [the links' meter](../crates/net/src/tcp/meter.rs) charges only long reads. That would have needed a new rule.
+  [the links' meter](../crates/net/src/tcp/rate_limit.rs) charges only long reads. That would have needed a new rule.
 
 What we give up is a protocol that others have proved and fuzzed. Ours has one cipher, a counter for its nonce, and no negotiation.
 

@@ -37,7 +37,7 @@ pub struct Client {
     taggers: Arc<BTreeMap<CooperativeId, OnceLock<Tagger>>>,
     lifetime_ms: u64,
     bell: mpsc::Sender<()>,
-    doze: Option<tcp::Doze>,
+    coalescer: Option<tcp::Coalescer>,
     setbacks: Setbacks,
 }
 
@@ -72,10 +72,11 @@ impl Client {
         (links, events): (tcp::TcpLinks, Events),
     ) -> Self {
         let (clock, rng) = (TokioClock::default(), rand::rng());
-        let doze = (config.dozes && network.timing().read_ahead_ms > 0).then(|| links.dozer());
+        let coalescer = (config.coalesces_wakeups && network.timing().read_ahead_ms > 0)
+            .then(|| links.coalescer());
         let (client, driver) = Self::over(network, credentials, config, links, events, clock, rng);
         tokio::spawn(driver);
-        Self { runtime: Some(Handle::current()), doze, ..client }
+        Self { runtime: Some(Handle::current()), coalescer, ..client }
     }
 
     /// Makes a client over any links and clock, and the future that drives it. That future ends
@@ -108,7 +109,7 @@ impl Client {
             runtime: None,
             lifetime_ms: lifetime.as_millis().try_into().unwrap_or(u64::MAX),
             bell,
-            doze: None,
+            coalescer: None,
         };
         (client, driver.run())
     }
@@ -126,12 +127,12 @@ impl Client {
 
     /// Blocks the thread until the [lull](Self::lull) is over or a replica has sent something. Call it
     /// only on the one thread that runs the client, when that has nothing else to do. It needs
-    /// [`Config::dozes`].
-    pub fn doze(&self, home: ShardId) {
-        if let Some(doze) = &self.doze
+    /// [`Config::coalesces_wakeups`].
+    pub fn coalesce_wakeups(&self, home: ShardId) {
+        if let Some(coalescer) = &self.coalescer
             && let Some(lull) = self.lull(home)
         {
-            doze.wait_for(lull);
+            coalescer.wait_for(lull);
         }
     }
 

@@ -18,8 +18,8 @@ pub struct Config {
     pub window: usize,
     /// What an earlier client had seen: its [`Client::heights`](crate::Client::heights).
     pub heights: Heights,
-    /// Whether [`Client::doze`](crate::Client::doze) has any effect. It takes a second file for each link.
-    pub dozes: bool,
+    /// Whether [`Client::coalesce_wakeups`](crate::Client::coalesce_wakeups) has any effect. It takes a second file for each link.
+    pub coalesces_wakeups: bool,
 }
 
 impl Default for Config {
@@ -30,7 +30,7 @@ impl Default for Config {
             // Room for 10,000 requests a second that take over a second each.
             window: 12_000,
             heights: Heights::default(),
-            dozes: false,
+            coalesces_wakeups: false,
         }
     }
 }

@@ -18,11 +18,11 @@ use tokio::{net::TcpListener, time::sleep};
 use crate::{
     Error, Tls, Tokens,
     api::{self, Readiness},
-    desk::{Desk, Parts},
+    dispatcher::{Dispatcher, Parts},
     entries::Entries,
     floor::Floor,
     metrics::Metrics,
-    register::DiskRegister,
+    request_store::DiskRequestStore,
     server,
 };
 
@@ -54,7 +54,7 @@ pub struct Limits {
 
 /// One cooperative's gateway.
 pub struct Gateway {
-    pub(crate) desk: Arc<Desk>,
+    pub(crate) dispatcher: Arc<Dispatcher>,
     pub(crate) entries: Entries,
     pub(crate) shard: ShardId,
     pub(crate) metrics: Arc<Metrics>,
@@ -63,8 +63,8 @@ pub struct Gateway {
     pub(crate) floor: Floor,
     /// For co-payers' proposals.
     pub(crate) key: SecretKey,
-    register: Arc<DiskRegister>,
-    /// The desk's work, until [`Self::serve`] takes it.
+    request_store: Arc<DiskRequestStore>,
+    /// The dispatcher's work, until [`Self::serve`] takes it.
     work: Mutex<Option<BoxFuture<'static, Infallible>>>,
     limits: Limits,
 }
@@ -81,30 +81,35 @@ impl Gateway {
         let metrics = Arc::new(Metrics::default());
         let (path, owner) = (folder.join("data/requests"), (network.id(), cooperative.0));
         let timer = metrics.commit_seconds("requests");
-        let register = Arc::new(DiskRegister::open(&path, owner, timer).await?);
+        let request_store = Arc::new(DiskRequestStore::open(&path, owner, timer).await?);
         let floor = Floor::open(&folder.join("data/height"))?;
         let tokens = Tokens::open(&folder)?;
 
         let heights = [(shard, floor.height())].into_iter().collect();
         let cooperatives = [(cooperative, key.clone())].into();
         let credentials = Credentials { cooperatives, auditor: None };
-        let config = Config { heights, dozes: true, ..Config::default() };
-        let (desk, work) = Desk::open(Parts {
+        let config = Config { heights, coalesces_wakeups: true, ..Config::default() };
+        let (dispatcher, work) = Dispatcher::open(Parts {
             cooperative,
-            unsettled: register.unsettled(&network).await?,
+            unsettled: request_store.unsettled(&network).await?,
             client: Client::connect(network, credentials, config)?,
             clock: Box::new(TokioClock::default()),
-            register: register.clone(),
+            request_store: request_store.clone(),
             metrics: metrics.clone(),
         })?;
         // A store of its own, so that no request waits for a batch of entries to be written.
         let (path, timer) = (folder.join("data/entries"), metrics.commit_seconds("entries"));
-        let entries =
-            Entries::open(&path, desk.client.clone(), cooperative, limits.cached_entries, timer)
-                .await?;
+        let entries = Entries::open(
+            &path,
+            dispatcher.client.clone(),
+            cooperative,
+            limits.cached_entries,
+            timer,
+        )
+        .await?;
         let (readiness, work) = (Readiness::default(), Mutex::new(Some(work.boxed())));
         Ok(Self {
-            desk,
+            dispatcher,
             entries,
             shard,
             metrics,
@@ -112,7 +117,7 @@ impl Gateway {
             tokens,
             floor,
             key,
-            register,
+            request_store,
             work,
             limits,
         })
@@ -125,9 +130,11 @@ impl Gateway {
 
     /// What a thread that runs only this gateway should call whenever it has nothing to do. It may
     /// block for as long as one block takes.
-    pub fn dozer(&self) -> impl Fn() + Send + Sync + use<> {
-        let desk = Arc::downgrade(&self.desk);
-        move || desk.upgrade().into_iter().for_each(|desk| desk.doze())
+    pub fn idle_hook(&self) -> impl Fn() + Send + Sync + use<> {
+        let dispatcher = Arc::downgrade(&self.dispatcher);
+        move || {
+            dispatcher.upgrade().into_iter().for_each(|dispatcher| dispatcher.coalesce_wakeups())
+        }
     }
 
     /// Answers callers until its disk fails. Its tasks end with the runtime.
@@ -140,19 +147,19 @@ impl Gateway {
         let follower = gateway.clone();
         let following = tokio::spawn(async move { follower.entries.run().await });
         tokio::select! {
-            never = server::serve(listener, tls, router, tokens, connections, || gateway.desk.stand_in_line()) => Ok(never),
+            never = server::serve(listener, tls, router, tokens, connections, || gateway.dispatcher.stand_in_line()) => Ok(never),
             failure = gateway.sweep() => failure,
             _ = following => Err(Error::Stopped),
             _ = work => Err(Error::Stopped),
-            () = gateway.register.store.stopped() => Err(Error::Stopped),
+            () = gateway.request_store.store.stopped() => Err(Error::Stopped),
         }
     }
 
     async fn sweep(&self) -> Result<Infallible, Error> {
         loop {
-            let bytes = self.register.store.disk_bytes()?;
+            let bytes = self.request_store.store.disk_bytes()?;
             self.metrics.disk_bytes.set(bytes as i64);
-            self.desk.is_full.store(bytes > self.limits.disk_bytes, Relaxed);
+            self.dispatcher.is_full.store(bytes > self.limits.disk_bytes, Relaxed);
             sleep(SWEEP_INTERVAL).await;
         }
     }

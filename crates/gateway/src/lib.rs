@@ -11,19 +11,19 @@
 //! - No balance is older than an answer that this gateway has given, even with another disk.
 //! - The feed and the statements leave out no entry without saying so.
 //!
-//! The [`desk`] takes requests in and pursues them, the `register` keeps the open ones on disk, and
+//! The [`dispatcher`] takes requests in and pursues them, the `request_store` keeps the open ones on disk, and
 //! `entries` follows and caches the cooperative's entries. `api` has the routes.
 //!
 //! Stopping is the same as crashing. `docs/gateway.md` describes the routes.
 
 mod api;
-pub mod desk;
+pub mod dispatcher;
 mod error;
 mod floor;
 mod gateway;
 mod metrics;
 mod places;
-mod register;
+mod request_store;
 mod server;
 mod store;
 mod tokens;

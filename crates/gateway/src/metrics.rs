@@ -15,7 +15,7 @@ use prometheus_client::{
 use tallyport_client::Client;
 use tallyport_protocol::Outcome;
 
-use crate::desk::{Record, Stage};
+use crate::dispatcher::{Record, Stage};
 
 type Labels<const N: usize> = [(&'static str, String); N];
 

@@ -1,7 +1,7 @@
 //! More threads, for a gateway that has more callers than one thread can serve.
 //!
 //! Waking another thread costs more than any step of a transfer, so most gateways never start these.
-//! They take over whole connections: TLS, HTTP and JSON. The desk and the client stay where they are.
+//! They take over whole connections: TLS, HTTP and JSON. The dispatcher and the client stay where they are.
 
 use std::{num::NonZero, sync::OnceLock, thread};
 

@@ -4,7 +4,7 @@ use std::{pin::pin, time::Duration};
 
 use futures::{future::join_all, poll};
 use tallyport_client::TokioClock;
-use tallyport_gateway::desk::line::{Behind, Line};
+use tallyport_gateway::dispatcher::line::{Behind, Line};
 use tokio::{task::unconstrained, time::advance};
 
 const fn millis(count: u64) -> Duration {

@@ -96,7 +96,7 @@ pub trait Links: Clone + Send + Sync + 'static {
 
     /// Says that for this long, or until the next call, only frames from the caller's own shard
     /// are worth waking it for. The others may be late, and are not lost.
-    fn doze(&self, _duration: Duration) {}
+    fn coalesce_wakeups(&self, _duration: Duration) {}
 
     /// Where the links count what they drop and defer.
     fn setbacks(&self) -> Setbacks {

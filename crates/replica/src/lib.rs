@@ -5,55 +5,45 @@
 //! dropping the future is a crash.
 //!
 //! ```text
-//!  clients ──▶ service ──▶ pool ──┐                 ┌──▶ service ──▶ clients
-//!                                 ├─▶ chain ─final─▶├──▶ courier ──▶ other shards
-//!  other shards ─────────▶ inbox ─┘   ▲  ▲          └──▶ history
-//!                              engine ┘  └ sync (blocks and snapshots from peers)
+//!  clients ──▶ service ──┐                          ┌──▶ service ──▶ clients
+//!                        ├─▶ mempool ─▶ chain ─final┼──▶ relay ────▶ other shards
+//!  other shards ─▶ relay ┘              ▲   ▲       └──▶ storage
+//!                             consensus ┘   └ sync (blocks and snapshots from peers)
 //! ```
 //!
-//! | Modules | Are about |
+//! | Folder | Is about |
 //! |---|---|
-//! | `node`, `parts`, `process`, `messages` | The one loop, what it is given, and what replicas say |
-//! | `pool`, `previews`, `inbox` | Inputs that wait for a block |
-//! | `rehearsal`, `chain`, `unvouched` | Executing and keeping blocks |
+//! | `node` | The one loop |
+//! | `host` | What the replica is given, what it sends, and what it says about itself |
+//! | `mempool` | Inputs that wait for a block |
+//! | `chain` | Executing and keeping blocks |
 //! | `consensus` | Proposing them, and voting on them |
 //! | `pacemaker` | When to propose, and when to give up |
-//! | `courier`, `relay`, `service`, `statements` | Telling other shards and clients |
-//! | `recovery`, `checkpoint`, `storage`, `sync` | The disk, the backup, and catching up |
+//! | `relay` | Carrying streams and proofs between shards |
+//! | `service` | Answering clients |
 //! | `admission` | Sharing the replica's time and disk |
-//! | `inspection`, `monitor` | What it says about itself |
+//! | `storage` | The write-ahead log, snapshots, and the backup |
+//! | `sync` | Catching up |
 
 #![warn(clippy::disallowed_methods)]
 
 mod admission;
 mod chain;
-mod checkpoint;
 mod consensus;
-mod courier;
-mod inbox;
-mod inspection;
-pub mod messages;
-#[expect(clippy::disallowed_methods, reason = "only a real process has a monitor")]
-mod monitor;
+mod host;
+mod mempool;
 mod node;
 mod pacemaker;
-mod parts;
-mod pool;
-mod previews;
-#[expect(clippy::disallowed_methods, reason = "this plugs the real world in")]
-mod process;
-mod recovery;
-mod rehearsal;
 mod relay;
 mod service;
-mod statements;
 mod storage;
 mod sync;
-mod unvouched;
 
-pub use inspection::Probes;
+pub use host::{
+    inspection::Probes,
+    messages,
+    parts::{Error, Honest, Limits, Parts, Plan, Proposer, Signer},
+    process::{Folder, archive_location, default_monitor, provision, run},
+};
 pub use node::serve;
-pub use parts::{Error, Honest, Limits, Parts, Plan, Proposer, Signer};
-pub use process::{Folder, archive_location, default_monitor, provision, run};
-pub use recovery::format;
-pub use storage::backup;
+pub use storage::{backup, recovery::format};

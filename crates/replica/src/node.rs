@@ -25,24 +25,24 @@ use tokio::runtime::Handle;
 use crate::{
     Error, Limits, Parts, Probes, Proposer, Signer,
     admission::{Accounts, HeldBack, Metered},
+    chain::speculation::Speculations,
     chain::{Chain, Finalized},
-    checkpoint::Checkpoints,
     consensus::{
         Ballots, Consensus, Trust, Watch,
         engine::{self, Call, Engine, Journal},
     },
-    courier::{Courier, SLICE_BYTES},
-    inbox::Inbox,
+    mempool::inbox::Inbox,
+    mempool::previews,
+    mempool::{RequestQueues, Via},
     messages::{PeerMessage, Post},
-    pacemaker::{Bench, Clocks, Pace, Timeouts},
-    pool::{Pool, Via},
-    previews,
-    recovery::{self, Recovered},
-    rehearsal::Rehearsals,
+    pacemaker::{Clocks, Pace, Reputation, Timeouts},
     relay::proofs::{Collector, Subscribers},
+    relay::relayer::{Relayer, SLICE_BYTES},
+    service::statements::Reading,
     service::{Pulse, Search, Session, Sessions},
-    statements::Reading,
     storage::backup::{Shipper, Step},
+    storage::checkpoint::Checkpoints,
+    storage::recovery::{self, Recovered},
     sync::{Downloads, Exports, Fetcher, Refill, Rejoin},
 };
 
@@ -88,21 +88,21 @@ pub(crate) struct Node {
 
     pub chain: Chain,
     pub consensus: Consensus,
-    pub rehearsals: Rehearsals,
+    pub speculations: Speculations,
     pub ballots: Ballots,
     pub trust: Trust,
-    pub bench: Bench,
+    pub reputation: Reputation,
     pub pace: Pace,
     pub clocks: Clocks,
     pub timeouts: Timeouts,
     pub watch: Watch,
-    pub pool: Pool,
+    pub mempool: RequestQueues,
     pub previews: previews::Incoming,
     pub outgoing_previews: previews::Outgoing,
     pub inbox: Inbox,
     /// The nonce of each peer that waits to rejoin.
     pub nonces: [Option<Nonce>; REPLICAS],
-    pub courier: Courier,
+    pub relayer: Relayer,
     pub collector: Collector,
     pub subscribers: Subscribers,
     pub sessions: Sessions,
@@ -182,20 +182,20 @@ impl Node {
             signer: parts.signer,
             consensus: Consensus::default(),
             tag_keys: parts.tag_keys,
-            rehearsals: Rehearsals::default(),
+            speculations: Speculations::default(),
             ballots: Ballots::default(),
             trust: Trust::default(),
-            bench: Bench::new(network.timing()),
+            reputation: Reputation::new(network.timing()),
             pace: Pace::new(&network, me.shard),
             clocks: Clocks::default(),
             timeouts: Timeouts::default(),
             watch: Watch::default(),
-            pool: Pool::new(network.clone(), me.shard, limits.queue_weight),
+            mempool: RequestQueues::new(network.clone(), me.shard, limits.queue_weight),
             previews: Default::default(),
             outgoing_previews: Default::default(),
             inbox: Inbox::default(),
             nonces: [None; REPLICAS],
-            courier: Courier::new(&network, me),
+            relayer: Relayer::new(&network, me),
             collector: Collector::new(&network, me, setbacks.clone()),
             subscribers: Subscribers::default(),
             sessions: Sessions::new(),
@@ -248,8 +248,8 @@ impl Node {
                 alarm = (wake, self.clock.sleep_until(wake));
             }
             let now = self.clock.elapsed();
-            let doze = self.doze_time().unwrap_or_default().min(wake).saturating_sub(now);
-            self.post.doze(doze.min(self.longest_doze()));
+            let quiet = self.coalesce_until().unwrap_or_default().min(wake).saturating_sub(now);
+            self.post.coalesce_wakeups(quiet.min(self.longest_coalescing()));
             let is_busy = self.accounts.due().is_some_and(|due| due <= now);
             tokio::select! {
                 biased;
@@ -288,7 +288,7 @@ impl Node {
     }
 
     /// Lets the links hand over what has reached the machine, until they have twice had nothing. A
-    /// proposer that woke late would otherwise leave all that it dozed through out of its block.
+    /// proposer that woke late would otherwise leave all that it slept through out of its block.
     async fn gather(&mut self, events: &mut Events) {
         let mut quiet_turns = 0;
         for _ in 0..GATHERING_TURNS {
@@ -381,7 +381,7 @@ impl Node {
             PeerMessage::Engine(channel, bytes) => self.on_engine_message(peer, channel, bytes),
             PeerMessage::Plan(plan) => self.on_plan(peer, plan, frame_bytes),
             PeerMessage::Proposal(header) => self.on_proposal(peer, *header),
-            PeerMessage::Tags(view, tags) => self.courier.keep_tags(peer, view, tags),
+            PeerMessage::Tags(view, tags) => self.relayer.keep_tags(peer, view, tags),
             PeerMessage::Requests(requests) => self.on_requests(Via::Peer(peer), requests),
             PeerMessage::SecondHand(requests) => self.on_requests(Via::SecondHand(peer), requests),
             PeerMessage::Rejoin(nonce) => {
@@ -514,7 +514,7 @@ impl Node {
             self.answer_waiting_reads();
             self.answer_waiting_readers();
             let latest_ms = self.date_ms().saturating_add(self.network.rules().id_lead_ms.into());
-            self.pool.sweep(self.chain.ledger().settled(), latest_ms, self.clock.elapsed());
+            self.mempool.sweep(self.chain.ledger().settled(), latest_ms, self.clock.elapsed());
             self.inbox.sweep(self.chain.ledger().settled());
         }
         missing
@@ -529,7 +529,11 @@ impl Node {
                 self.announce(&finalized);
                 self.relay_proofs(&finalized);
                 self.count_work(&finalized);
-                self.bench.score(&finalized.block.header, inputs.weight(), self.clock.elapsed());
+                self.reputation.score(
+                    &finalized.block.header,
+                    inputs.weight(),
+                    self.clock.elapsed(),
+                );
             }
         }
         // A request that the block deferred is still fresh, and waits for another.
@@ -539,7 +543,7 @@ impl Node {
         for request in requests {
             match settled.admission(request.key, time_ms) {
                 Some(Admission::Fresh) => self.setbacks.deferred("window_full", 1),
-                _ => self.pool.remove(request, now),
+                _ => self.mempool.remove(request, now),
             }
         }
         self.nonces.iter_mut().for_each(|nonce| _ = nonce.take_if(|n| inputs.nonces.contains(n)));

@@ -14,7 +14,7 @@ use super::{
     problem::{Answer, Kind},
     shapes::AccountNumber,
 };
-use crate::desk::Refusal;
+use crate::dispatcher::Refusal;
 
 /// An account, as of a certified block.
 #[derive(Serialize, ToSchema)]
@@ -45,7 +45,7 @@ pub async fn get_account(
     _: Fresh,
 ) -> Answer<Json<Account>> {
     check_own(&gateway, account.0)?;
-    let balance = gateway.desk.client.balance(account.0).await.map_err(Refusal::from)?;
+    let balance = gateway.dispatcher.client.balance(account.0).await.map_err(Refusal::from)?;
     let Balance { account: state, shard, height, .. } = balance;
     let protocol::Account { balance, held, status, .. } = state;
     if status == AccountStatus::Unknown {

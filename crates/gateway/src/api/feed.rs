@@ -106,8 +106,8 @@ pub async fn check_cursor(gateway: &Gateway, cursor: u64) -> Answer<()> {
     if cursor <= latest(gateway).await? {
         return Ok(());
     }
-    let client = &gateway.desk.client;
-    let count = || client.statement(gateway.desk.cooperative, u64::MAX);
+    let client = &gateway.dispatcher.client;
+    let count = || client.statement(gateway.dispatcher.cooperative, u64::MAX);
     if cursor <= count().await?.latest {
         return Ok(());
     }

@@ -43,13 +43,13 @@ impl FromRequestParts<Arc<Gateway>> for Fresh {
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Answer<Self> {
         let Seen(seen) = Seen::from_request_parts(parts, gateway).await?;
-        gateway.desk.catch_up(seen.unwrap_or(0)).await?;
+        gateway.dispatcher.catch_up(seen.unwrap_or(0)).await?;
         Ok(Self)
     }
 }
 
 pub fn stamp(gateway: &Gateway, mut response: Response) -> Response {
-    let seen = gateway.desk.seen();
+    let seen = gateway.dispatcher.seen();
     gateway.floor.raise(seen);
     response.headers_mut().insert(SEEN, seen.into());
     response

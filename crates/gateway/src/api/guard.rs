@@ -21,7 +21,8 @@ pub fn check_token(gateway: &Gateway, request: &Request) -> Answer<()> {
 
 /// Refuses another cooperative's account, and a member number that can have none.
 pub fn check_own(gateway: &Gateway, account: AccountId) -> Answer<()> {
-    let (own, limit) = (gateway.desk.cooperative, gateway.desk.network().rules().member_limit);
+    let (own, limit) =
+        (gateway.dispatcher.cooperative, gateway.dispatcher.network().rules().member_limit);
     if account.cooperative != own {
         let detail = format!("this gateway acts for cooperative {own}, and {account} is another's");
         return Err(Kind::ForeignAccount.because(detail));

@@ -13,7 +13,7 @@ use super::{
     Shared,
     problem::{Answer, Document, Kind, MEDIA_TYPE},
 };
-use crate::{Gateway, desk::Refusal};
+use crate::{Gateway, dispatcher::Refusal};
 
 /// Whether the cooperative's shard decides. Anyone may ask, so asking must not load the network.
 #[derive(Default)]
@@ -36,10 +36,10 @@ pub struct Network {
     responses((status = 200, body = Network, description = "The network.")),
 )]
 pub async fn get_network(gateway: Shared) -> Json<Network> {
-    let network = gateway.desk.network();
+    let network = gateway.dispatcher.network();
     Json(Network {
         network: network.id().to_string(),
-        cooperative: gateway.desk.cooperative.0,
+        cooperative: gateway.dispatcher.cooperative.0,
         shard: gateway.shard.0,
         manifest: network.to_toml(),
     })
@@ -63,13 +63,13 @@ pub async fn get_health() -> &'static str {
     ),
 )]
 pub async fn get_readiness(gateway: Shared) -> Answer<&'static str> {
-    if gateway.desk.is_full.load(Relaxed) {
+    if gateway.dispatcher.is_full.load(Relaxed) {
         return Err(Refusal::Full.into());
     }
     if !shard_decides(&gateway).await {
         return Err(Kind::Unavailable.because(format!("shard {} decides nothing", gateway.shard)));
     }
-    gateway.desk.date_ms().await?;
+    gateway.dispatcher.date_ms().await?;
     Ok("ok\n")
 }
 
@@ -83,10 +83,13 @@ pub async fn get_metrics(gateway: Shared) -> impl IntoResponse {
         gateway.metrics.feed_cursor.set(progress.latest as i64);
         gateway.metrics.uncopied_entries.set(progress.remaining as i64);
     }
-    ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], gateway.metrics.to_text(&gateway.desk.client))
+    (
+        [(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)],
+        gateway.metrics.to_text(&gateway.dispatcher.client),
+    )
 }
 
 async fn shard_decides(gateway: &Gateway) -> bool {
     let mut watch = gateway.readiness.0.lock().await;
-    watch.read(&gateway.desk.client, gateway.shard).await.is_some()
+    watch.read(&gateway.dispatcher.client, gateway.shard).await.is_some()
 }

@@ -19,7 +19,7 @@ use tallyport_protocol::{Malformed, Reason};
 use utoipa::ToSchema;
 
 use super::shapes::{AbortReason, Request};
-use crate::{Error, desk::Refusal};
+use crate::{Error, dispatcher::Refusal};
 
 pub const MEDIA_TYPE: &str = "application/problem+json";
 

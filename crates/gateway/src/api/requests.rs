@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     Gateway,
-    desk::{Accepted, Record, USUAL_WAIT},
+    dispatcher::{Accepted, Record, USUAL_WAIT},
 };
 
 /// How long a download waits for a receipt that is on its way.
@@ -127,7 +127,7 @@ async fn submit(
     wait: Wait,
 ) -> Answer<Response> {
     let wait = wait.or(USUAL_WAIT)?;
-    let Accepted { record, is_replay } = gateway.desk.submit(key, action, wait).await?;
+    let Accepted { record, is_replay } = gateway.dispatcher.submit(key, action, wait).await?;
     let mut response = report(gateway, &record);
     if is_replay {
         response.headers_mut().insert("idempotent-replayed", HeaderValue::from_static("true"));
@@ -155,7 +155,7 @@ async fn find(
     wait: Duration,
     Seen(seen): Seen,
 ) -> Answer<Arc<Record>> {
-    gateway.desk.find(id, wait, seen).await?.ok_or_else(|| not_here(id))
+    gateway.dispatcher.find(id, wait, seen).await?.ok_or_else(|| not_here(id))
 }
 
 pub fn not_here(id: RequestId) -> Problem {
@@ -164,8 +164,8 @@ pub fn not_here(id: RequestId) -> Problem {
 }
 
 fn shown(gateway: &Gateway, record: &Record) -> Request {
-    let mut request = Request::new(gateway.desk.network(), record);
-    let awaited = gateway.desk.in_flight_to(record);
+    let mut request = Request::new(gateway.dispatcher.network(), record);
+    let awaited = gateway.dispatcher.in_flight_to(record);
     request.in_flight_to = awaited.map(|shards| shards.iter().map(|shard| shard.0).collect());
     request
 }

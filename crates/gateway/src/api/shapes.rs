@@ -11,7 +11,7 @@ use tallyport_protocol::{
 };
 use utoipa::ToSchema;
 
-use crate::desk::{Record, Stage};
+use crate::dispatcher::{Record, Stage};
 
 /// `COOP:MEMBER`.
 #[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]

@@ -16,7 +16,7 @@ use super::{
     requests::{not_here, report},
     shapes::{self, Id, NewTransfer, Proposal},
 };
-use crate::desk::USUAL_WAIT;
+use crate::dispatcher::USUAL_WAIT;
 
 /// A signature that could be used later than this would be a standing order. It allows for clocks.
 const MAX_VALIDITY_MS: u64 = 2 * MAX_LIFETIME_MS;
@@ -45,24 +45,24 @@ pub async fn sign_proposal(
 ) -> Answer<Json<Consent>> {
     let Proposal { id: Id(id), expires_ms, debits, credits, reference, full_vote } = proposal;
     let transfer = Transfer::try_from(NewTransfer { debits, credits, reference, full_vote })?;
-    let (desk, submitter) = (&gateway.desk, transfer.debits[0].account.cooperative);
+    let (dispatcher, submitter) = (&gateway.dispatcher, transfer.debits[0].account.cooperative);
     let request = Request::new(submitter, id, 0, Action::Transfer(transfer));
     let request = Request { expires_ms, ..request };
-    request.check(desk.network())?;
+    request.check(dispatcher.network())?;
 
-    let own = desk.cooperative;
-    // Its own requests are made only by the desk, from their keys.
-    if submitter == own || !request.signers(desk.network()).contains(&own) {
+    let own = dispatcher.cooperative;
+    // Its own requests are made only by the dispatcher, from their keys.
+    if submitter == own || !request.signers(dispatcher.network()).contains(&own) {
         let detail = format!("cooperative {own} is not a co-payer of this proposal");
         return Err(Kind::ForeignAccount.because(detail));
     }
-    if expires_ms > desk.date_ms().await? + MAX_VALIDITY_MS {
+    if expires_ms > dispatcher.date_ms().await? + MAX_VALIDITY_MS {
         return Err(Kind::InvalidRequest.because("the proposal is dated in the future"));
     }
     tracing::info!(%id, %submitter, "signed a proposal");
     Ok(Json(Consent {
         cooperative: own.0,
-        signature: gateway.key.sign(&request.digest(desk.network())).0,
+        signature: gateway.key.sign(&request.digest(dispatcher.network())).0,
     }))
 }
 
@@ -85,6 +85,6 @@ pub async fn add_signature(
     Body(consent): Body<Consent>,
 ) -> Answer<Response> {
     let consent = (CooperativeId(consent.cooperative), Signature(consent.signature));
-    let record = gateway.desk.add_signature(id, consent, wait.or(USUAL_WAIT)?).await?;
+    let record = gateway.dispatcher.add_signature(id, consent, wait.or(USUAL_WAIT)?).await?;
     Ok(report(&gateway, &*record.ok_or_else(|| not_here(id))?))
 }

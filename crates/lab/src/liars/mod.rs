@@ -17,24 +17,24 @@
 //! | `voter` | In consensus votes |
 //! | `carrier` | In the slices, requests and proofs that it passes on |
 //! | `tagger` | In tags |
-//! | `teller` | To clients, about outcomes and balances |
-//! | `clerk` | To clients, about entries |
-//! | `tutor` | To a peer that is catching up |
+//! | `outcomes` | To clients, about outcomes and balances |
+//! | `entries` | To clients, about entries |
+//! | `catch_up` | To a peer that is catching up |
 //! | `noise` | Garbage, to anyone |
 //! | `colluder` | Whatever the strategy in force calls for, which `plot` decides |
 
 mod carrier;
-mod clerk;
+mod catch_up;
 mod colluder;
+mod entries;
 mod leader;
 mod lie;
 mod noise;
+mod outcomes;
 mod planner;
 mod plot;
 mod strategy;
 mod tagger;
-mod teller;
-mod tutor;
 mod voter;
 
 use std::{
@@ -166,8 +166,8 @@ impl<L: Links> Links for LyingLinks<L> {
         self.links.slow(client, by);
     }
 
-    fn doze(&self, duration: Duration) {
-        self.links.doze(duration);
+    fn coalesce_wakeups(&self, duration: Duration) {
+        self.links.coalesce_wakeups(duration);
     }
 }
 
@@ -194,9 +194,9 @@ struct Liar {
     leader: leader::Memory,
     planner: planner::Memory,
     voter: voter::Memory,
-    teller: teller::Memory,
-    clerk: clerk::Memory,
-    tutor: tutor::Memory,
+    outcomes: outcomes::Memory,
+    entries: entries::Memory,
+    catch_up: catch_up::Memory,
 }
 
 impl Liar {
@@ -221,9 +221,9 @@ impl Liar {
             leader: leader::Memory::default(),
             planner: planner::Memory::default(),
             voter: voter::Memory::default(),
-            teller: teller::Memory::default(),
-            clerk: clerk::Memory::default(),
-            tutor: tutor::Memory::default(),
+            outcomes: outcomes::Memory::default(),
+            entries: entries::Memory::default(),
+            catch_up: catch_up::Memory::default(),
         }
     }
 

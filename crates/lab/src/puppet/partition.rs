@@ -93,8 +93,8 @@ impl<L: Links> Links for CutLinks<L> {
         self.links.slow(client, by);
     }
 
-    fn doze(&self, duration: Duration) {
-        self.links.doze(duration);
+    fn coalesce_wakeups(&self, duration: Duration) {
+        self.links.coalesce_wakeups(duration);
     }
 }
 

@@ -22,7 +22,9 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::{clock::RunClock, damage, meter::Meter, stage::Stage, survey, troupe::partition_file};
+use super::{
+    adversary::partition_file, clock::RunClock, damage, meter::Meter, stage::Stage, survey,
+};
 use crate::{
     check::{Kind, Verdict},
     faults::{Absence, Harm, Strike, Target},
@@ -63,7 +65,7 @@ impl<'a> Injector<'a> {
     pub fn new(stage: &'a Stage, client: &'a Client, meter: &'a Meter<'a>) -> Self {
         let replicas = stage.folder().replicas();
         let missing = replicas.filter(|&id| stage.replicas.pid(id).is_none()).collect();
-        let (liars, (out, recoveries)) = (stage.troupe.liars().collect(), Default::default());
+        let (liars, (out, recoveries)) = (stage.adversary.liars().collect(), Default::default());
         Self { stage, client, meter, missing, liars, out, recoveries }
     }
 
@@ -100,7 +102,7 @@ impl<'a> Injector<'a> {
         if !self.stage.is_fresh() {
             let out = self.out.borrow().clone();
             join_all(out.into_iter().map(|(victim, harm)| self.bring_back(victim, harm))).await;
-            let played = self.stage.dismiss_troupe();
+            let played = self.stage.dismiss_adversary();
             join_all(played.into_iter().map(|replica| self.voting_again(replica))).await;
         }
     }

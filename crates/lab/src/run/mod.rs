@@ -7,7 +7,7 @@
 //!
 //! | Files | Are about |
 //! |---|---|
-//! | `venue`, `stage`, `troupe` | The network, its processes, and those of them that lie |
+//! | `venue`, `stage`, `adversary` | The network, its processes, and those of them that lie |
 //! | `build`, `other_build` | Whose binaries those are, and a run on another build's |
 //! | `load`, `cues`, `player`, `followers` | The clients: their transfers, reads and feeds |
 //! | `gateways/`, `tether` | The same through real gateways, over HTTP |
@@ -18,6 +18,7 @@
 //! | `judging`, `report`, `page`, `output` | What is made of it |
 //! | [`shares`] | The same with clients on many machines |
 
+mod adversary;
 mod bookkeeper;
 mod build;
 mod census;
@@ -42,7 +43,6 @@ pub mod shares;
 mod stage;
 mod survey;
 mod tether;
-mod troupe;
 mod venue;
 
 use std::{num::NonZero, path::PathBuf, sync::Arc, time::Duration};
@@ -52,22 +52,8 @@ use futures::future::{OptionFuture, try_join_all};
 use tallyport_client::{Client, Heights};
 use tokio::{task::spawn_blocking, time::sleep_until};
 
-pub use self::{
-    build::{Build, Subject},
-    drills::{Drill, Drilled},
-    flooder::Toll,
-    followers::Following,
-    footprint::{Footprint, Sample, Sizes, Trend},
-    gateways::{GatewayUsage, Sampling},
-    injector::Recovery,
-    meter::Usage,
-    other_build::OtherRun,
-    report::{FaultCount, Flooding, Report},
-    tether::Tethered,
-    troupe::Lying,
-    venue::{Pace, Retention, Venue},
-};
 use self::{
+    adversary::Adversary,
     clock::RunClock,
     drills::{Drilling, Part},
     flooder::Flooder,
@@ -79,7 +65,21 @@ use self::{
     load::Load,
     meter::Meter,
     stage::Stage,
-    troupe::Troupe,
+};
+pub use self::{
+    adversary::Lying,
+    build::{Build, Subject},
+    drills::{Drill, Drilled},
+    flooder::Toll,
+    followers::Following,
+    footprint::{Footprint, Sample, Sizes, Trend},
+    gateways::{GatewayUsage, Sampling},
+    injector::Recovery,
+    meter::Usage,
+    other_build::OtherRun,
+    report::{FaultCount, Flooding, Report},
+    tether::Tethered,
+    venue::{Pace, Retention, Venue},
 };
 use crate::{
     balances::{Balance, Opening},
@@ -160,9 +160,9 @@ impl Run {
         let Plan { out, build, venue, .. } = &plan;
         plan.check(&trace)?;
         let drilled = plan.drill.map(|drill| Part::take(drill, &mut trace)).transpose()?;
-        let cast = |faults| Troupe::new(&plan.lab, faults, trace.size().shards, plan.seed);
-        let troupe = plan.faults.map(cast).unwrap_or_default();
-        let stage = Stage::set(venue, &build.tallyport(), out, trace.size(), troupe)?;
+        let cast = |faults| Adversary::new(&plan.lab, faults, trace.size().shards, plan.seed);
+        let adversary = plan.faults.map(cast).unwrap_or_default();
+        let stage = Stage::set(venue, &build.tallyport(), out, trace.size(), adversary)?;
         output::prepare(out)?;
         let schedule = |f: Faults| f.schedule(trace.size().shards, plan.duration_us, plan.seed);
         let strikes = plan.faults.map(schedule).unwrap_or_default();
@@ -249,7 +249,7 @@ impl Run {
             progress("verifying receipts");
             fleet.review(&subject, findings, usage, &mut verdict).await?;
         }
-        let lying = stage.troupe.review(stage, &auditor, &absences, &mut verdict).await;
+        let lying = stage.adversary.review(stage, &auditor, &absences, &mut verdict).await;
         let recoveries = injector.review(&mut verdict);
         injector.make_amends().await;
         gauge.look_at_archive(folder.path());

@@ -6,8 +6,8 @@ use serde::Serialize;
 use tallyport_protocol::Timing;
 
 use super::{
-    drills::Drilled, flooder::Toll, followers::Following, footprint::Footprint,
-    gateways::GatewayUsage, injector::Recovery, meter::Usage, troupe::Lying,
+    adversary::Lying, drills::Drilled, flooder::Toll, followers::Following, footprint::Footprint,
+    gateways::GatewayUsage, injector::Recovery, meter::Usage,
 };
 use crate::{
     check::Verdict,

@@ -12,8 +12,8 @@ use tallyport::{
 use tallyport_protocol::{CooperativeId, ReplicaId, ShardId};
 
 use super::{
+    adversary::{Adversary, partition_file},
     census,
-    troupe::{Troupe, partition_file},
     venue::Venue,
 };
 use crate::{puppet, size::Size};
@@ -21,7 +21,7 @@ use crate::{puppet, size::Size};
 /// A network's replicas. When this is dropped a fresh network's are gone, and another's are honest.
 pub struct Stage {
     pub replicas: Arc<LocalNetwork>,
-    pub troupe: Troupe,
+    pub adversary: Adversary,
     fresh: Option<Fresh>,
 }
 
@@ -36,10 +36,10 @@ impl Stage {
         binary: &Path,
         out: &Path,
         size: &Size,
-        troupe: Troupe,
+        adversary: Adversary,
     ) -> Result<Self> {
         let (pace, retention, settings, keep) = match *venue {
-            Venue::Running(ref path) => return Self::attach(binary, path, size, troupe),
+            Venue::Running(ref path) => return Self::attach(binary, path, size, adversary),
             Venue::Fresh { pace, retention, ref settings, keep } => {
                 (pace, retention, settings, keep)
             }
@@ -55,24 +55,28 @@ impl Stage {
         clear_earlier(&path)?;
         let folder = genesis.write(&path)?;
         folder.replicas().try_for_each(|id| retention.impose_on(&folder.replica_path(id)))?;
-        let replicas = LocalNetwork::start_with(binary, &folder, troupe.stand_ins(&folder))?;
-        Ok(Self { replicas: replicas.into(), troupe, fresh: Some(Fresh { _ports: ports, keep }) })
+        let replicas = LocalNetwork::start_with(binary, &folder, adversary.stand_ins(&folder))?;
+        Ok(Self {
+            replicas: replicas.into(),
+            adversary,
+            fresh: Some(Fresh { _ports: ports, keep }),
+        })
     }
 
-    fn attach(binary: &Path, path: &Path, size: &Size, troupe: Troupe) -> Result<Self> {
+    fn attach(binary: &Path, path: &Path, size: &Size, adversary: Adversary) -> Result<Self> {
         let folder = NetworkFolder::open(path)?;
         check_fits(size, &folder)?;
         let replicas = Arc::new(LocalNetwork::attach(binary, &folder));
-        let mut stand_ins = troupe.stand_ins(&folder);
+        let mut stand_ins = adversary.stand_ins(&folder);
         stand_ins.retain(|&id, _| replicas.pid(id).is_some());
-        let stage = Self { replicas, troupe, fresh: None };
+        let stage = Self { replicas, adversary, fresh: None };
         stage.replicas.replace_stand_ins(stand_ins.clone());
         stand_ins.into_keys().try_for_each(|id| stage.replicas.restart(id))?;
         Ok(stage)
     }
 
     /// Starts the usual command again for each replica that the lab has played, and returns those.
-    pub fn dismiss_troupe(&self) -> Vec<ReplicaId> {
+    pub fn dismiss_adversary(&self) -> Vec<ReplicaId> {
         let played = self.replicas.replace_stand_ins(BTreeMap::new());
         for &id in &played {
             _ = self.replicas.restart(id);
@@ -93,7 +97,7 @@ impl Stage {
 
 impl Drop for Stage {
     fn drop(&mut self) {
-        let Some(Fresh { keep, .. }) = self.fresh else { return drop(self.dismiss_troupe()) };
+        let Some(Fresh { keep, .. }) = self.fresh else { return drop(self.dismiss_adversary()) };
         self.replicas.stop();
         if !keep {
             clear_data(self.folder().path());

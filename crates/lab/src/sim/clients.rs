@@ -125,7 +125,7 @@ impl<'a> Cooperative<'a> {
     }
 
     /// Takes up again the oldest request that it has abandoned, if its date is near. A queue or a liar
-    /// may still have a copy, which could otherwise commit in the middle of the inquest. Returns
+    /// may still have a copy, which could otherwise commit in the middle of the final audit. Returns
     /// whether there was one.
     pub async fn settle_abandoned(&self) -> bool {
         let is_near = |id: &RequestId| self.until_admissible(*id) <= 2 * PROMISE;

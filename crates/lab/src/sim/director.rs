@@ -12,10 +12,10 @@ use rand::{RngExt, seq::IteratorRandom};
 use super::{
     Doors, PROMISE,
     clients::Cooperative,
+    final_audit,
     findings::RarePath,
     gateways::{self, Gateways},
     hosts::{Host, Hosts},
-    inquest,
     readers::Reader,
     replicas::Replica,
     scenario::AFTERMATH,
@@ -97,11 +97,11 @@ impl<'a> Director<'a> {
         select(pin!(traffic), pin!(join(feeds, pending::<()>()))).await;
         together(readers.map(|(reader, whose)| reader.reread(self.world, whose))).await;
 
-        inquest::roll_call(self.world).await;
-        inquest::look_back(self.world).await;
+        final_audit::roll_call(self.world).await;
+        final_audit::look_back(self.world).await;
         self.check_disks().await;
         self.world.watch.lock().chains.count_uncertified();
-        match inquest::balances(self.world).await {
+        match final_audit::balances(self.world).await {
             Ok(balances) => self.judge(balances),
             Err(error) => self.world.findings.violation(error),
         }

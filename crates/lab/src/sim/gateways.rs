@@ -1,6 +1,6 @@
 //! One cooperative whose every request goes to both of its two gateways.
 //!
-//! Each gateway is the real [`Desk`] on a real client. They are killed, wiped and given wrong clocks
+//! Each gateway is the real [`Dispatcher`] on a real client. They are killed, wiped and given wrong clocks
 //! all through the storm. A co-payer's signature goes to only one of them, or to neither, and some
 //! keys are old when they are first sent.
 //!
@@ -23,7 +23,7 @@ use futures::{
 use parking_lot::Mutex;
 use rand::RngExt;
 use tallyport_client::{Client, Config, Credentials, IdempotencyKey};
-use tallyport_gateway::desk::{self, Desk, Parts, Refusal, Register, Stage};
+use tallyport_gateway::dispatcher::{self, Dispatcher, Parts, Refusal, RequestStore, Stage};
 use tallyport_protocol::{
     Action, CooperativeId, Outcome as Verdict, RequestId, RequestKey, ShardId,
 };
@@ -95,7 +95,7 @@ struct Gateway<'a> {
 }
 
 struct Running {
-    desk: Arc<Desk>,
+    dispatcher: Arc<Dispatcher>,
     /// Resolves when this is dropped, which breaks every call.
     ended: Shared<oneshot::Receiver<()>>,
     _life: (oneshot::Sender<()>, Process),
@@ -103,7 +103,7 @@ struct Running {
 
 struct Disk {
     time: Time,
-    records: Mutex<BTreeMap<RequestId, desk::Record>>,
+    records: Mutex<BTreeMap<RequestId, dispatcher::Record>>,
 }
 
 impl<'a> Gateways<'a> {
@@ -176,9 +176,9 @@ impl<'a> Gateways<'a> {
         let sent_us = time.now_us();
         let seen = self.pair.iter().map(|each| each.shown.get()).max();
         let seen = seen.filter(|&seen| seen > gateway.shown.get()).unwrap_or(0);
-        let read = gateway.call(async |desk| {
-            desk.catch_up(seen).await?;
-            Ok(desk.client.balance(account_id(account)).await?)
+        let read = gateway.call(async |dispatcher| {
+            dispatcher.catch_up(seen).await?;
+            Ok(dispatcher.client.balance(account_id(account)).await?)
         });
         let answer = read.await;
         let record = Record::new(op, sent_us, time.now_us(), Outcome::Unknown);
@@ -225,7 +225,7 @@ impl<'a> Gateways<'a> {
     }
 
     /// Checks any receipt as a stranger would, and against what the shards did.
-    fn end_of(&self, payment: &Payment, record: &desk::Record) -> End {
+    fn end_of(&self, payment: &Payment, record: &dispatcher::Record) -> End {
         let World { scenario, watch, findings, .. } = self.world;
         let receipt = match &record.stage {
             Stage::Decided(receipt) => receipt,
@@ -259,7 +259,8 @@ impl<'a> Gateways<'a> {
         };
         other.reference.push('?');
         let other = Action::Transfer(other);
-        let asked = self.pair[0].call(async |desk| desk.submit(key.clone(), other, PAUSE).await);
+        let asked = self.pair[0]
+            .call(async |dispatcher| dispatcher.submit(key.clone(), other, PAUSE).await);
         if let Some(Ok(answer)) = asked.await
             && !answer.record.is_open()
         {
@@ -289,13 +290,23 @@ impl<'a> Gateway<'a> {
         let disk = self.disk.borrow().clone();
         let unsettled = disk.records.lock().values().cloned().collect();
         let (clock, metrics) = (Box::new(clock()), Arc::default());
-        let parts =
-            Parts { cooperative: COOPERATIVE, client, clock, register: disk, unsettled, metrics };
-        let (desk, work) = Desk::open(parts).expect("the cooperative exists");
+        let parts = Parts {
+            cooperative: COOPERATIVE,
+            client,
+            clock,
+            request_store: disk,
+            unsettled,
+            metrics,
+        };
+        let (dispatcher, work) = Dispatcher::open(parts).expect("the cooperative exists");
         let span = tracing::error_span!("gateway", host);
         let process = self.world.spawn(host, span, join(driver, work).map(drop));
         let (life, ended) = oneshot::channel();
-        self.running.replace(Some(Running { desk, ended: ended.shared(), _life: (life, process) }));
+        self.running.replace(Some(Running {
+            dispatcher,
+            ended: ended.shared(),
+            _life: (life, process),
+        }));
     }
 
     async fn suffer(&self) {
@@ -335,7 +346,7 @@ impl<'a> Gateway<'a> {
         payment: &Payment,
         due: &Cell<Duration>,
         senders_due: &Cell<Duration>,
-    ) -> Option<Arc<desk::Record>> {
+    ) -> Option<Arc<dispatcher::Record>> {
         let (time, deadline) = (&self.world.time, || due.get().max(senders_due.get()) + PROMISE);
         let mut insisting = pin!(self.insist(payment, due));
         while time.now() < deadline() {
@@ -348,11 +359,11 @@ impl<'a> Gateway<'a> {
     }
 
     /// Does what the answers say, until one is an end.
-    async fn insist(&self, payment: &Payment, due: &Cell<Duration>) -> Arc<desk::Record> {
+    async fn insist(&self, payment: &Payment, due: &Cell<Duration>) -> Arc<dispatcher::Record> {
         let World { time, watch, findings, .. } = self.world;
         let key = RequestKey { submitter: COOPERATIVE, id: payment.key.id() };
         loop {
-            match self.call(async |desk| self.attempt(desk, payment).await).await {
+            match self.call(async |dispatcher| self.attempt(dispatcher, payment).await).await {
                 Some(Ok(record)) if !record.is_open() => return record,
                 Some(Ok(record))
                     if !self.disk.borrow().records.lock().contains_key(&record.id()) =>
@@ -375,10 +386,14 @@ impl<'a> Gateway<'a> {
         }
     }
 
-    async fn attempt(&self, desk: &Desk, payment: &Payment) -> Result<Arc<desk::Record>, Refusal> {
+    async fn attempt(
+        &self,
+        dispatcher: &Dispatcher,
+        payment: &Payment,
+    ) -> Result<Arc<dispatcher::Record>, Refusal> {
         let (scenario, Payment { key, action, collector, .. }) = (&self.world.scenario, payment);
         let wait = pick(&mut self.world.rng(), [Duration::ZERO, PAUSE, PROMISE]);
-        let record = desk.submit(key.clone(), action.clone(), wait).await?.record;
+        let record = dispatcher.submit(key.clone(), action.clone(), wait).await?.record;
         let payer = record.missing(&scenario.network).next();
         let Some(payer) = payer.filter(|_| record.is_collecting() && *collector == Some(self.host))
         else {
@@ -386,22 +401,23 @@ impl<'a> Gateway<'a> {
         };
         let digest = record.request.digest(&scenario.network);
         let consent = (payer, scenario.keys.cooperatives[payer.0 as usize].sign(&digest));
-        Ok(desk.add_signature(key.id(), consent, wait).await?.unwrap_or(record))
+        Ok(dispatcher.add_signature(key.id(), consent, wait).await?.unwrap_or(record))
     }
 
     /// `None` if the gateway is down, or dies before it has answered.
     async fn call<T>(
         &self,
-        ask: impl AsyncFnOnce(&Desk) -> Result<T, Refusal>,
+        ask: impl AsyncFnOnce(&Dispatcher) -> Result<T, Refusal>,
     ) -> Option<Result<T, Refusal>> {
-        let running = self.running.borrow().as_ref().map(|it| (it.desk.clone(), it.ended.clone()));
-        let (desk, ended) = running?;
+        let running =
+            self.running.borrow().as_ref().map(|it| (it.dispatcher.clone(), it.ended.clone()));
+        let (dispatcher, ended) = running?;
         let answer = tokio::select! {
             biased;
             _ = ended => return None,
-            answer = ask(&desk) => answer,
+            answer = ask(&dispatcher) => answer,
         };
-        self.shown.set(self.shown.get().max(desk.seen()));
+        self.shown.set(self.shown.get().max(dispatcher.seen()));
         Some(answer)
     }
 }
@@ -412,10 +428,10 @@ impl Disk {
     }
 }
 
-impl Register for Disk {
+impl RequestStore for Disk {
     fn keep(
         &self,
-        record: Arc<desk::Record>,
+        record: Arc<dispatcher::Record>,
     ) -> BoxFuture<'_, Result<(), tallyport_gateway::Error>> {
         let write = move |()| {
             let mut records = self.records.lock();

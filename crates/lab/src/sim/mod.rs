@@ -2,8 +2,8 @@
 //! simulated clocks, disks and object stores, all on one thread. A seed decides everything, so it replays exactly.
 //!
 //! A seed draws a `scenario` (shards, rules, limits, traffic, and up to two faulty replicas in each
-//! shard, which may collude) and a `storm` of faults. The `director` plays both, lets the faults heal, and holds an
-//! `inquest`.
+//! shard, which may collude) and a `storm` of faults. The `director` plays both, lets the faults heal, and holds the
+//! `final_audit`.
 //!
 //! | When | What must hold | Checked in |
 //! |---|---|---|
@@ -17,7 +17,7 @@
 //! | Healed | Every cooperative can pay all the others within 10 s | `tills` |
 //! | Healed | Every hold ends, even without its client; streams empty; disks are within limits | `director` |
 //! | Healed | Every feed reaches its latest entry within 10 s | `director` |
-//! | Healed | Every correct replica votes, and proves every decision, request and entry, however old | `inquest` |
+//! | Healed | Every correct replica votes, and proves every decision, request and entry, however old | `final_audit` |
 //! | Healed | Its store has every segment | `director` |
 //! | With gateways | Two gateways end every key alike, as the shards did | `gateways` |
 //! | At the end | All that clients saw passes the [history checker](crate::check) | `director` |
@@ -25,10 +25,10 @@
 mod chains;
 mod clients;
 mod director;
+mod final_audit;
 mod findings;
 mod gateways;
 mod hosts;
-mod inquest;
 pub mod overload;
 mod quorums;
 mod readers;

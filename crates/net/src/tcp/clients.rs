@@ -113,7 +113,7 @@ impl Clients {
     pub fn slow(&self, id: ClientId, by: Duration) {
         let seats = self.0.lock();
         if let Some((sponsor, _)) = seats.outboxes.get(&id) {
-            seats.allowances[sponsor].meter.defer(by);
+            seats.allowances[sponsor].rate_limit.defer(by);
         }
     }
 

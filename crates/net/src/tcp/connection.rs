@@ -52,7 +52,7 @@ async fn receive(
     allowance: &Allowance,
 ) -> io::Result<Infallible> {
     loop {
-        let frame = reader.frame(max_bytes, &allowance.meter).await?;
+        let frame = reader.frame(max_bytes, &allowance.rate_limit).await?;
         allowance.report(Event::Frame(peer, frame)).await;
     }
 }

@@ -18,7 +18,7 @@ use tallyport_protocol::{
 };
 
 use super::{
-    meter::Meter,
+    rate_limit::RateLimit,
     records::{Reader, Writer},
     refused,
 };
@@ -106,7 +106,7 @@ pub async fn verify(
 
     let max_bytes = size_of::<u32>() + GRANT_BYTES * network.manifest().cooperatives.len();
     let others: Vec<Grant> =
-        decode(&reader.frame(max_bytes, &Meter::new(Default::default())).await?)
+        decode(&reader.frame(max_bytes, &RateLimit::new(Default::default())).await?)
             .map_err(refused)?;
     let mut batch = SignatureBatch::default();
     for Grant { grantor, signature } in &others {

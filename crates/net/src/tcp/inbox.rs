@@ -14,7 +14,7 @@ use tokio::{
     task::coop,
 };
 
-use super::{limits::footprint, meter::Meter};
+use super::{limits::footprint, rate_limit::RateLimit};
 use crate::{Event, Events, Setbacks};
 
 /// One link's share of the line. A larger frame takes all of it.
@@ -45,7 +45,7 @@ impl Inbox {
     /// A new allowance, for one link or for several.
     pub fn allowance(&self) -> Allowance {
         let bytes = Arc::new(Semaphore::new(ALLOWANCE_BYTES as usize));
-        Allowance { inbox: self.clone(), bytes, meter: Meter::new(self.setbacks.clone()) }
+        Allowance { inbox: self.clone(), bytes, rate_limit: RateLimit::new(self.setbacks.clone()) }
     }
 }
 
@@ -55,7 +55,7 @@ pub struct Allowance {
     inbox: Inbox,
     bytes: Arc<Semaphore>,
     /// The time that reading for it has taken.
-    pub meter: Meter,
+    pub rate_limit: RateLimit,
 }
 
 impl Allowance {

@@ -22,8 +22,8 @@ use tokio::{
 };
 
 use super::{
+    coalescing::Coalescer,
     connection::Connection,
-    doze::Doze,
     handshake::Identity,
     inbox::{Allowance, Inbox},
     limits::{Limits, OPENING_TIMEOUT},
@@ -61,7 +61,7 @@ pub fn spawn(
     identity: &Arc<Identity>,
     peer: ReplicaId,
     inbox: &Inbox,
-    doze: &Doze,
+    coalescer: &Coalescer,
 ) -> LinkHandle {
     let limits = match identity.replica() {
         Some(me) if me.shard == peer.shard => Limits::IN_SHARD,
@@ -71,8 +71,10 @@ pub fn spawn(
     let outbox = Arc::new(Outbox::new(limits, inbox.setbacks.clone()));
     let (offers, arrivals) = mpsc::channel(MAX_ARRIVALS);
     let (identity, allowance) = (identity.clone(), inbox.allowance());
-    let doze = identity.replica().is_none_or(|me| me.shard == peer.shard).then(|| doze.clone());
-    tasks.spawn(Link { identity, peer, outbox: outbox.clone(), allowance, doze }.run(arrivals));
+    let coalescer =
+        identity.replica().is_none_or(|me| me.shard == peer.shard).then(|| coalescer.clone());
+    tasks
+        .spawn(Link { identity, peer, outbox: outbox.clone(), allowance, coalescer }.run(arrivals));
     LinkHandle { outbox, arrivals: offers }
 }
 
@@ -81,8 +83,8 @@ struct Link {
     peer: ReplicaId,
     outbox: Arc<Outbox>,
     allowance: Allowance,
-    /// Present if this link's frames end a doze.
-    doze: Option<Doze>,
+    /// Present if this link's frames wake a thread that coalesces its wake-ups.
+    coalescer: Option<Coalescer>,
 }
 
 type Arrivals = mpsc::Receiver<Box<Connection>>;
@@ -181,7 +183,8 @@ impl Link {
                 // Failing that, it is only probed too often.
                 _ = probe_rarely(socket);
             }
-            let _urgent = self.doze.as_ref().and_then(|doze| doze.watch(self.peer, socket));
+            let _urgent =
+                self.coalescer.as_ref().and_then(|coalescer| coalescer.watch(self.peer, socket));
             connection.carry(peer, &self.outbox, &self.allowance).await;
             self.outbox.clear();
         });

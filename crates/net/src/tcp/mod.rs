@@ -23,8 +23,8 @@
 
 mod cipher;
 mod clients;
+mod coalescing;
 mod connection;
-mod doze;
 mod grants;
 mod handshake;
 mod hello;
@@ -32,8 +32,8 @@ mod inbox;
 mod limits;
 mod link;
 mod listener;
-mod meter;
 mod outbox;
+mod rate_limit;
 mod records;
 mod socket;
 
@@ -53,7 +53,7 @@ use self::{
     outbox::Outbox,
 };
 pub use self::{
-    doze::Doze,
+    coalescing::Coalescer,
     hello::{Incompatible, probe},
 };
 use crate::{ClientId, Credentials, Events, Links, Peer, Setbacks};
@@ -88,7 +88,7 @@ pub async fn listen(
     let role = Role::Replica(entry.id);
 
     let (endpoint, mut tasks, pump, events) = Endpoint::new(Identity::new(network, key, role));
-    endpoint.doze.want();
+    endpoint.coalescer.want();
     tasks.spawn(Listener::new(socket, endpoint.clone()).run());
     Ok((TcpLinks::new(endpoint, tasks, pump), events))
 }
@@ -133,7 +133,7 @@ struct Endpoint {
     inbox: Inbox,
     replicas: BTreeMap<ReplicaId, LinkHandle>,
     clients: Clients,
-    doze: Doze,
+    coalescer: Coalescer,
 }
 
 impl Endpoint {
@@ -141,13 +141,15 @@ impl Endpoint {
         socket::raise_file_limit();
         let identity = Arc::new(identity);
         let (inbox, pump, events) = inbox::open();
-        let (mut tasks, doze) = (JoinSet::new(), Doze::default());
+        let (mut tasks, coalescer) = (JoinSet::new(), Coalescer::default());
         let replicas = (identity.network.manifest().replicas.iter())
             .filter(|entry| identity.replica() != Some(entry.id))
-            .map(|entry| (entry.id, link::spawn(&mut tasks, &identity, entry.id, &inbox, &doze)))
+            .map(|entry| {
+                (entry.id, link::spawn(&mut tasks, &identity, entry.id, &inbox, &coalescer))
+            })
             .collect();
         let clients = Clients::new(inbox.setbacks.clone());
-        let endpoint = Self { identity, inbox, replicas, clients, doze };
+        let endpoint = Self { identity, inbox, replicas, clients, coalescer };
         (Arc::new(endpoint), tasks, pump, events)
     }
 
@@ -179,11 +181,11 @@ impl TcpLinks {
         Self { endpoint, _in_use: in_use }
     }
 
-    /// What the runtime's thread must wait on for [`Links::doze`] to have any effect. A client must
+    /// What the runtime's thread must wait on for [`Links::coalesce_wakeups`] to have any effect. A client must
     /// ask for it before it dials.
-    pub fn dozer(&self) -> Doze {
-        self.endpoint.doze.want();
-        self.endpoint.doze.clone()
+    pub fn coalescer(&self) -> Coalescer {
+        self.endpoint.coalescer.want();
+        self.endpoint.coalescer.clone()
     }
 }
 
@@ -207,8 +209,8 @@ impl Links for TcpLinks {
         self.endpoint.clients.slow(client, by);
     }
 
-    fn doze(&self, duration: Duration) {
-        self.endpoint.doze.set(duration);
+    fn coalesce_wakeups(&self, duration: Duration) {
+        self.endpoint.coalescer.set(duration);
     }
 
     fn setbacks(&self) -> Setbacks {

@@ -32,7 +32,7 @@ use tokio::{
 
 use super::{
     cipher::{Cipher, TAG_BYTES},
-    meter::Meter,
+    rate_limit::RateLimit,
     refused,
 };
 
@@ -156,7 +156,7 @@ impl Reader {
     }
 
     /// Reads the next frame. One longer than `max_bytes` is an error.
-    pub async fn frame(&mut self, max_bytes: usize, meter: &Meter) -> io::Result<Bytes> {
+    pub async fn frame(&mut self, max_bytes: usize, rate_limit: &RateLimit) -> io::Result<Bytes> {
         loop {
             if let Some(frame) = self.assembler.pop() {
                 return Ok(frame);
@@ -171,7 +171,7 @@ impl Reader {
                 read.map_ok(|bytes| (bytes, began))
             });
             let (bytes, began) = read.await?;
-            meter.pay(bytes, began).await;
+            rate_limit.pay(bytes, began).await;
         }
     }
 

@@ -2,7 +2,7 @@
 
 mod attacks;
 mod clients;
-mod doze;
+mod coalescing;
 mod fixture;
 mod floods;
 mod hello;

@@ -1,7 +1,7 @@
 //! Blocks that are not final yet: taking them in, and what is known of each.
 //!
 //! A view has at most one proposal, the first that its leader sent. Until a proposal is in the log
-//! it has only the [room](crate::unvouched) for those that nobody has voted for.
+//! it has only the [room](crate::chain::pending) for those that nobody has voted for.
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,7 +10,7 @@ use tallyport_protocol::{Block, Digest, FAULTS, SliceProof};
 use tallyport_store::{Log, Position};
 
 use super::{Chain, WORKING_DEPTH};
-use crate::{recovery::Record, unvouched::footprint};
+use crate::{chain::pending::footprint, storage::recovery::Record};
 
 pub(super) struct Candidate {
     pub block: Arc<Block>,
@@ -24,11 +24,11 @@ pub(super) struct Candidate {
 }
 
 pub(super) enum Standing {
-    /// Its leader sent it with these proofs, and it has not been examined.
+    /// Its leader sent it with these proofs, and it has not been validated.
     Proposed(Vec<SliceProof>),
     Valid,
     Invalid,
-    /// It came without proofs, so it cannot be examined.
+    /// It came without proofs, so it cannot be validated.
     Bare,
 }
 
@@ -105,7 +105,7 @@ impl Chain {
     }
 
     /// Takes in a block that its view's leader sent, unless that leader has sent another. `draft` is
-    /// what [came of](Self::rehearse) these inputs and proofs.
+    /// what [came of](Self::speculate) these inputs and proofs.
     pub fn add_proposal(
         &mut self,
         block: Arc<Block>,
@@ -115,7 +115,7 @@ impl Chain {
         now: Duration,
     ) -> Option<Digest> {
         let view = block.header.view;
-        if self.proposals.contains_key(&view) || !self.unvouched.admits(self.tip().shard, view) {
+        if self.proposals.contains_key(&view) || !self.pending.admits(self.tip().shard, view) {
             return None;
         }
         let memory_bytes = footprint(&block.inputs, &proofs, bytes);
@@ -165,12 +165,12 @@ impl Chain {
 
     /// Counts a new proposal among those that are not in the log, and drops what then has no room.
     fn make_room(&mut self, view: u64, bytes: usize) {
-        self.unvouched.insert(self.tip().shard, view, bytes);
-        self.unvouched.retain(|view| {
+        self.pending.insert(self.tip().shard, view, bytes);
+        self.pending.retain(|view| {
             let candidate = self.proposals.get(&view).and_then(|d| self.candidates.get(d));
             candidate.is_some_and(|candidate| candidate.logged.is_none())
         });
-        while let Some(view) = self.unvouched.evict() {
+        while let Some(view) = self.pending.evict() {
             self.proposals.remove(&view).and_then(|digest| self.candidates.remove(&digest));
         }
     }

@@ -1,8 +1,8 @@
 //! Executing candidates.
 //!
 //! A candidate is executed before anyone votes for it, in one of two ways. A leader's proposal is
-//! *examined*: every proof and signature is checked. A block that a quorum has voted for, or an
-//! ancestor of one, is *realized* on that quorum's word.
+//! *validated*: every proof and signature is checked. A block that a quorum has voted for, or an
+//! ancestor of one, is just *executed*, on that quorum's word.
 
 use rand::CryptoRng;
 use tallyport_ledger::{Branch, Draft};
@@ -18,7 +18,7 @@ use crate::Plan;
 impl Chain {
     /// Whether a proposal is valid, once that can be told. `overhear` is shown its proofs if they
     /// are true. It reads no clock.
-    pub fn examine(
+    pub fn validate(
         &mut self,
         digest: Digest,
         keys: &TagKeys,
@@ -35,7 +35,7 @@ impl Chain {
         let Block { header, inputs } = &**block;
         let draft = self.on_branch(header.parent, |parent| {
             let inputs = self.verify(inputs, proofs, keys, rng, overhear)?;
-            execute(parent, header.view, header.time_ms, inputs)
+            execute_child(parent, header.view, header.time_ms, inputs)
         })?;
         let draft = draft.filter(|draft| draft.header() == header);
         let candidate = self.candidates.get_mut(&digest)?;
@@ -44,17 +44,22 @@ impl Chain {
         Some(candidate.draft.is_some())
     }
 
-    /// Examines a block that has no header yet. `None` if it is invalid, or its parent not at hand.
-    pub fn rehearse(
+    /// Validates a block that has no header yet. `None` if it is invalid, or its parent not at hand.
+    pub fn speculate(
         &self,
         Plan { view, parent, time_ms, inputs, proofs }: &Plan,
-        rehearsed: Option<&Draft>,
+        speculated: Option<&Draft>,
         keys: &TagKeys,
         rng: &mut impl CryptoRng,
         overhear: impl FnOnce(&[SliceProof]),
     ) -> Option<Draft> {
-        self.on_branch_or(*parent, rehearsed, |parent| {
-            execute(parent, *view, *time_ms, self.verify(inputs, proofs, keys, rng, overhear)?)
+        self.on_branch_or(*parent, speculated, |parent| {
+            execute_child(
+                parent,
+                *view,
+                *time_ms,
+                self.verify(inputs, proofs, keys, rng, overhear)?,
+            )
         })?
     }
 
@@ -71,9 +76,9 @@ impl Chain {
         verified.ok().inspect(|_| overhear(proofs))
     }
 
-    /// Executes and logs a block and its ancestors, all of which must be valid: examined here, or
+    /// Executes and logs a block and its ancestors, all of which must be valid: validated here, or
     /// vouched for by a quorum. There is no log while it is being replayed.
-    pub fn realize(&mut self, digest: Digest, log: Option<&Log>) -> Result<Vec<Digest>, Gap> {
+    pub fn execute(&mut self, digest: Digest, log: Option<&Log>) -> Result<Vec<Digest>, Gap> {
         let lineage = self.lineage(digest)?;
         for digest in &lineage {
             let Candidate { block, draft, .. } = &self.candidates[digest];
@@ -97,7 +102,7 @@ impl Chain {
 }
 
 /// A block's view must be after its parent's.
-fn execute(
+fn execute_child(
     parent: Branch<'_>,
     view: u64,
     time_ms: u64,

@@ -12,7 +12,7 @@ use tallyport_protocol::{
 use tallyport_store::{Log, Position};
 
 use super::{Candidate, Chain, Gap};
-use crate::recovery::Record;
+use crate::storage::recovery::Record;
 
 /// How many certificates may wait for their blocks. The newest implies the rest.
 const WAITING_CERTIFICATES: usize = 4_096;
@@ -58,7 +58,7 @@ impl Chain {
     /// no certificate waits. The error names a block that is needed first.
     pub fn finalize(&mut self, log: Option<&Log>) -> Result<Vec<Finalized>, Digest> {
         let Some((_, &(digest, _))) = self.waiting.first_key_value() else { return Ok(Vec::new()) };
-        let lineage = self.realize(digest, log).map_err(|gap| match gap {
+        let lineage = self.execute(digest, log).map_err(|gap| match gap {
             Gap::Missing(digest) => digest,
             Gap::Forked => panic!("two blocks are final at one height: more than f replicas lied"),
         })?;
@@ -76,11 +76,11 @@ impl Chain {
             self.sighting = candidate.sighting();
             let Candidate { block, bytes, draft, logged, .. } = candidate;
             self.logged.push_back(Logged {
-                position: logged.expect("it was realized"),
+                position: logged.expect("it was executed"),
                 bytes,
                 certificate: (index == ancestors.len()).then(|| certificate.clone()),
             });
-            let decisions = self.ledger.finalize(draft.expect("it was realized"));
+            let decisions = self.ledger.finalize(draft.expect("it was executed"));
             let finality = || Finality {
                 ancestors: ancestors[index..].to_vec(),
                 certified: certified.clone(),

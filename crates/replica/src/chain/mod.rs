@@ -3,12 +3,16 @@
 //! | File | A block |
 //! |---|---|
 //! | [`candidates`] | Comes from its leader, from a peer, or from the log |
+//! | [`pending`] | Waits for a first vote, in a room of bounded size |
+//! | [`speculation`] | Is executed from its plan, before its header has come |
 //! | [`execution`] | Is executed on top of its unfinalized ancestors, and logged |
 //! | [`finality`] | Gets its certificate, and becomes part of the final state |
 
 mod candidates;
 mod execution;
 mod finality;
+pub(crate) mod pending;
+pub(crate) mod speculation;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -23,7 +27,7 @@ pub(crate) use self::{
     candidates::Sighting,
     finality::{Finalized, Logged},
 };
-use crate::unvouched::Unvouched;
+use crate::chain::pending::PendingProposals;
 
 /// How far beyond the final tip a block with any work in it may be. While more than f replicas fail,
 /// blocks can be notarized and not finalized, and the proof of each needs the headers of all after it.
@@ -41,7 +45,7 @@ pub(crate) struct Chain {
     candidates: BTreeMap<Digest, Candidate>,
     /// The first proposal of each view.
     proposals: BTreeMap<u64, Digest>,
-    unvouched: Unvouched,
+    pending: PendingProposals,
     /// Certificates of blocks that are final and not yet applied, by view.
     waiting: BTreeMap<u64, (Digest, Certificate)>,
     /// Where the log has the latest final blocks, the tip last.
@@ -67,7 +71,7 @@ impl Chain {
             sighting: Sighting::default(),
             candidates: BTreeMap::new(),
             proposals: BTreeMap::new(),
-            unvouched: Unvouched::default(),
+            pending: PendingProposals::default(),
             waiting: BTreeMap::new(),
             logged: VecDeque::new(),
         }
@@ -128,18 +132,19 @@ impl Chain {
         self.on_branch_or(digest, None, look)
     }
 
-    /// The same, but the block may be one that has only been `rehearsed`, as this draft.
+    /// The same, but the block may be one that has only been executed speculatively, as the draft `speculated`.
     pub fn on_branch_or<T>(
         &self,
         digest: Digest,
-        rehearsed: Option<&Draft>,
+        speculated: Option<&Draft>,
         look: impl FnOnce(Branch<'_>) -> T,
     ) -> Option<T> {
         // It may have become final without its header ever coming.
-        let rehearsed = rehearsed.filter(|_| digest != self.tip);
-        let lineage = self.lineage(rehearsed.map_or(digest, |draft| draft.header().parent)).ok()?;
+        let speculated = speculated.filter(|_| digest != self.tip);
+        let lineage =
+            self.lineage(speculated.map_or(digest, |draft| draft.header().parent)).ok()?;
         let drafts = lineage.iter().map(|digest| self.candidates[digest].draft.as_ref());
-        let drafts = drafts.chain(rehearsed.map(Some)).collect::<Option<Vec<_>>>()?;
+        let drafts = drafts.chain(speculated.map(Some)).collect::<Option<Vec<_>>>()?;
         Some(look(self.ledger.after(&drafts)))
     }
 }

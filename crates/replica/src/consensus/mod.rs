@@ -188,7 +188,7 @@ impl Node {
                 Ok(verdict) => reply.send(verdict),
                 Err(wait) => return Some((Call::Verify { view, parent, block, reply }, wait)),
             },
-            Call::Certify { block, reply } => match self.chain.realize(block, Some(&self.log)) {
+            Call::Certify { block, reply } => match self.chain.execute(block, Some(&self.log)) {
                 Ok(_) => reply.send(true),
                 Err(gap) => return Some((Call::Certify { block, reply }, gap.into())),
             },
@@ -198,33 +198,33 @@ impl Node {
     }
 
     fn await_turn(&mut self, view: u64, parent: Digest, asked: Duration) -> Result<(), Wait> {
-        self.chain.realize(parent, Some(&self.log))?;
+        self.chain.execute(parent, Some(&self.log))?;
         let time = self.proposal_time(parent, view).max(asked + self.proposer.delay(view));
         if time > self.clock.elapsed() { Err(Wait::Time(time)) } else { Ok(()) }
     }
 
     fn verify(&mut self, view: u64, parent: Digest, digest: Digest) -> Result<bool, Wait> {
-        self.chain.realize(parent, Some(&self.log))?;
+        self.chain.execute(parent, Some(&self.log))?;
         let header = &self.chain.candidate(&digest).ok_or(Wait::Event)?.header;
         if (header.view, header.parent) != (view, parent) {
             return Ok(false);
         }
-        let is_valid = self.examine(digest).ok_or(Wait::Event)?;
+        let is_valid = self.validate(digest).ok_or(Wait::Event)?;
         if is_valid {
-            self.chain.realize(digest, Some(&self.log))?;
+            self.chain.execute(digest, Some(&self.log))?;
         }
         Ok(is_valid)
     }
 
     /// A block whose date is not acceptable may yet become so, so it is not refused. One that
     /// is too deep waits likewise.
-    pub(crate) fn examine(&mut self, digest: Digest) -> Option<bool> {
+    pub(crate) fn validate(&mut self, digest: Digest) -> Option<bool> {
         let block = self.chain.candidate(&digest)?;
         let parent_ms = self.chain.on_branch(block.header.parent, |it| it.header().time_ms)?;
         if !self.accepts_date(parent_ms, block.header.time_ms) || self.chain.is_too_deep(block) {
             return None;
         }
-        let overhear = |proofs: &[_]| self.courier.overhear(proofs);
-        self.chain.examine(digest, &self.tag_keys, &mut self.rng, overhear)
+        let overhear = |proofs: &[_]| self.relayer.overhear(proofs);
+        self.chain.validate(digest, &self.tag_keys, &mut self.rng, overhear)
     }
 }

@@ -14,9 +14,9 @@ use crate::{
     Plan,
     admission::Throttle,
     chain::{Sighting, WORKING_DEPTH},
+    mempool::{Selection, Via},
     messages::PeerMessage,
     node::{Node, yield_now},
-    pool::{Selection, Via},
 };
 
 /// Smaller blocks would be mostly overhead. A request or a batch that is heavier goes in by itself.
@@ -80,7 +80,7 @@ impl Node {
     fn planned_weight(&self, view: u64) -> Option<u32> {
         let built = self.consensus.ahead.1.as_ref().filter(|it| it.block.header.view == view);
         (self.chain.executed_proposal(view).map(|digest| self.chain.sighting(&digest).weight))
-            .or_else(|| self.rehearsals.valid(view).map(|plan| plan.weight))
+            .or_else(|| self.speculations.valid(view).map(|plan| plan.weight))
             .or_else(|| built.map(|it| it.block.inputs.weight()))
     }
 
@@ -119,7 +119,7 @@ impl Node {
     pub(crate) fn proposal_time(&self, parent: Digest, view: u64) -> Duration {
         let (now, sighting) = (self.clock.elapsed(), self.chain.sighting(&parent));
         let has_work = |parent: Branch<'_>| {
-            let sample = self.pool.select(parent, (self.date_ms(), now), MAX_LEGS as u32, 0);
+            let sample = self.mempool.select(parent, (self.date_ms(), now), MAX_LEGS as u32, 0);
             !sample.is_empty() || self.inbox.has_batches(parent) || self.previews.any(now)
         };
         let paced = self.due_after(&sighting, view);
@@ -159,7 +159,7 @@ impl Node {
         }
         let (parent, weight) = match self.chain.executed_proposal(view - 1) {
             Some(digest) => (digest, self.chain.sighting(&digest).weight),
-            None => self.rehearsals.valid(view - 1).map(|plan| (plan.digest, plan.weight))?,
+            None => self.speculations.valid(view - 1).map(|plan| (plan.digest, plan.weight))?,
         };
         (self.consensus.is_voting() && self.is_full(weight)).then_some(Turn {
             view,
@@ -211,9 +211,10 @@ impl Node {
             let inputs = plan.inputs.verify_as_leader(network, me.shard, &plan.proofs, keys, rng);
             let Ok(inputs) = inputs else { continue };
             let execute = |parent: Branch<'_>| parent.execute(view, plan.time_ms, inputs);
-            let draft = self.chain.on_branch_or(parent, self.rehearsals.draft(parent), execute)?;
+            let draft =
+                self.chain.on_branch_or(parent, self.speculations.draft(parent), execute)?;
             self.clock.worked(plan.inputs.weight(), plan.inputs.requests.len());
-            self.courier.overhear(&plan.proofs);
+            self.relayer.overhear(&plan.proofs);
             let (header, Plan { inputs, proofs, .. }) =
                 (draft.header().clone(), Arc::unwrap_or_clone(plan));
             if takes_tags {
@@ -245,12 +246,12 @@ impl Node {
     fn plan(&mut self, view: u64, parent: Digest, is_wary: bool) -> Option<Plan> {
         let (room, now, time_ms) = (self.room(), self.clock.elapsed(), self.date_ms());
         let throttle = Throttle::new(self.history.health());
-        let Self { network, chain, pool, previews, inbox, rng, me, .. } = self;
+        let Self { network, chain, mempool, previews, inbox, rng, me, .. } = self;
         let nonces = self.nonces.iter().flatten().copied().collect();
         let inputs = Inputs { nonces, fullness_percent: 100, ..Inputs::default() };
         let mut plan = Plan { view, parent, time_ms, inputs, proofs: Vec::new() };
         let mut left_out = Vec::new();
-        chain.on_branch_or(parent, self.rehearsals.draft(parent), |parent| {
+        chain.on_branch_or(parent, self.speculations.draft(parent), |parent| {
             plan.inputs.ahead_ms = parent.header().ahead_of_ms(time_ms);
             // Half, since the others may have seen less become final than we have.
             if parent.header().height >= chain.tip().height + WORKING_DEPTH / 2
@@ -264,7 +265,7 @@ impl Node {
             // Deliveries and requests each have half of the room, and whatever the other leaves.
             let mut slices = inbox.select(parent, room, view);
             if slices.iter().map(|slice| slice.delivery.weight()).sum::<u32>() > room / 2 {
-                let waiting = pool.select(parent, (time_ms, now), room / 2, view);
+                let waiting = mempool.select(parent, (time_ms, now), room / 2, view);
                 let weight = waiting.iter().map(|(_, signed)| signed.request.weight()).sum();
                 slices = inbox.select(parent, room.saturating_sub(weight), view);
             }
@@ -272,11 +273,11 @@ impl Node {
                 slices.into_iter().map(|slice| (slice.delivery, slice.proof)).unzip();
             let delivered = plan.inputs.delivery_weight();
             let left = throttle.of(room.saturating_sub(delivered).max(room / 2));
-            let mut selection = pool.select(parent, (time_ms, now), left, view);
+            let mut selection = mempool.select(parent, (time_ms, now), left, view);
             let selected = selection.len();
-            pool.screen(&mut selection, network, now, rng);
+            mempool.screen(&mut selection, network, now, rng);
             if is_wary {
-                pool.blame(&mut selection, network, now, rng);
+                mempool.blame(&mut selection, network, now, rng);
             }
             self.setbacks.dropped("bad_signature", selected - selection.len());
             plan.inputs.requests = selection.into_iter().map(|(_, signed)| signed).collect();
@@ -284,7 +285,7 @@ impl Node {
             plan.inputs.fullness_percent =
                 fullness_percent(weight, room).max(fullness_percent(weight - delivered, left));
             if plan.inputs.fullness_percent == 100 {
-                let mut next = pool.select(parent, (time_ms, now), 2 * left, view);
+                let mut next = mempool.select(parent, (time_ms, now), 2 * left, view);
                 let taken =
                     BTreeSet::from_iter(plan.inputs.requests.iter().map(|it| it.request.key));
                 next.retain(|(_, signed)| !taken.contains(&signed.request.key));

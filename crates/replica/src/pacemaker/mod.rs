@@ -6,16 +6,16 @@
 //! | `pressure` | What a shortage of CPU adds to the interval |
 //! | `lag` | How late this replica's own loop runs |
 //! | `timeouts` | Which wait applies to the present view |
-//! | `leader_bench` | Leaders that keep wasting their views |
+//! | `reputation` | Leaders that keep wasting their views |
 //! | `clocks` | The date, when a clock may be wrong |
 //! | `typical` | Measurements that f liars cannot move |
 
 mod clocks;
 mod lag;
-mod leader_bench;
 mod pace;
 mod pressure;
+mod reputation;
 mod timeouts;
 mod typical;
 
-pub(crate) use self::{clocks::Clocks, leader_bench::Bench, pace::Pace, timeouts::Timeouts};
+pub(crate) use self::{clocks::Clocks, pace::Pace, reputation::Reputation, timeouts::Timeouts};

@@ -6,7 +6,7 @@
 //!
 //! | The leader | Is waited for |
 //! |---|---|
-//! | Has closed its link, or is on the [bench](super::leader_bench) | Not at all |
+//! | Has closed its link, or has a bad [reputation](super::reputation) | Not at all |
 //! | Missed its last turn, and has been silent for two views | Not at all |
 //! | Is two views behind a quorum with its votes | Not at all |
 //! | Is one view behind | Until its block is a little late |
@@ -25,7 +25,7 @@ use crate::node::Node;
 /// A replica that is not heard for this many views may be gone.
 const SILENT_VIEWS: u64 = 2;
 
-/// How long before its proposal is due a proposer stops dozing and reads what has come.
+/// How long before its proposal is due a proposer stops coalescing its wake-ups, and reads what has come.
 const WAKE_AHEAD: Duration = Duration::from_millis(3);
 
 #[derive(Default)]
@@ -90,7 +90,7 @@ impl Node {
         }
         let leader = leaders::leader(self.me.shard, view);
         let has_no_chance = self.chain.proposal(view).is_none()
-            && (self.is_gone(leader) || self.is_benched(leader, view));
+            && (self.is_gone(leader) || self.is_excluded(leader, view));
         let deadline = match self.timeouts.abandoned {
             // An engine that was still starting did not hear us. One that did just repeats its vote.
             (abandoned, when) if abandoned == view => {
@@ -106,7 +106,7 @@ impl Node {
         engine.give_up();
         self.timeouts.abandoned = (view, now);
         if has_no_chance {
-            self.bench.pass_over(leader, view);
+            self.reputation.pass_over(leader, view);
         }
         None
     }
@@ -128,7 +128,7 @@ impl Node {
             parent.arrived + wait
         });
         // A leader that has sent its plan is alive, and executing what took us until then.
-        let planned = self.rehearsals.valid(view).map_or(Duration::ZERO, |plan| plan.ready);
+        let planned = self.speculations.valid(view).map_or(Duration::ZERO, |plan| plan.ready);
         let patience = match self.views_behind(leaders::leader(self.me.shard, view)) {
             0 => self.pace.patience(),
             _ => self.pace.patience() / 4 + self.pace.crossing(),
@@ -155,11 +155,13 @@ impl Node {
         self.clock.elapsed() < self.timeouts.heard_at[usize::from(peer)] + self.pace.leeway()
     }
 
-    fn is_benched(&self, leader: u8, view: u64) -> bool {
+    fn is_excluded(&self, leader: u8, view: u64) -> bool {
         let present = (0..REPLICAS as u8).filter(|&index| !self.is_gone(index));
         let seats = (present.clone().count() + FAULTS).saturating_sub(REPLICAS);
         let is_finalizing = view <= self.chain.tip().view + FAULTS as u64 + 1;
-        leader != self.me.index && is_finalizing && self.bench.holds(leader, view, present, seats)
+        leader != self.me.index
+            && is_finalizing
+            && self.reputation.excludes(leader, view, present, seats)
     }
 
     pub(crate) fn is_gone(&self, peer: u8) -> bool {
@@ -174,7 +176,7 @@ impl Node {
 
     /// Until when frames from outside the shard can wait: if we are one of the next two proposers,
     /// until just before the next proposal.
-    pub(crate) fn doze_time(&self) -> Option<Duration> {
+    pub(crate) fn coalesce_until(&self) -> Option<Duration> {
         let (engine, view) = (self.consensus.engine.as_ref()?, self.consensus.view);
         let is_quiet = !engine.is_saving_vote() && self.chain.proposal(view).is_none();
         let parent = self.chain.newest_before(view);

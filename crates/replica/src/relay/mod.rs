@@ -2,3 +2,4 @@
 
 pub(crate) mod deputies;
 pub(crate) mod proofs;
+pub(crate) mod relayer;

@@ -11,10 +11,10 @@ use super::next_peer;
 use crate::{
     admission::Account,
     chain::WORKING_DEPTH,
+    chain::pending,
     messages::{PeerMessage, Post},
     node::{Done, Node},
-    recovery::Record,
-    unvouched,
+    storage::recovery::Record,
 };
 
 /// How long a block may be missing before it is asked for. Usually it is on its way.
@@ -171,10 +171,10 @@ impl Node {
         let (post, history) = (self.post.clone(), self.history.clone());
         let answer = async move {
             // The asker decodes nothing that takes more memory than this.
-            let mut room = unvouched::BYTES;
+            let mut room = pending::BYTES;
             let blocks = records.await?.into_iter().zip(wanted).map(|(bytes, logged)| {
                 let Ok(Record::Block(block)) = decode(&bytes?) else { return None };
-                room = room.checked_sub(unvouched::footprint(&block.inputs, &[], logged.bytes))?;
+                room = room.checked_sub(pending::footprint(&block.inputs, &[], logged.bytes))?;
                 Some((block, logged.certificate))
             });
             match blocks.collect() {

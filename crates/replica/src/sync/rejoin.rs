@@ -17,7 +17,7 @@
 //!
 //! A replica never trusts a log that it knows to be incomplete:
 //!
-//! - It has [amnesia](crate::recovery), because the log was lost or damaged.
+//! - It has [amnesia](crate::storage::recovery), because the log was lost or damaged.
 //! - A certificate has its own signature, in a view later than any that the log has. That gives it
 //!   amnesia too. Liars cannot forge this evidence, so they cannot use it to keep a replica out.
 //! - It has yet to reach a block that its log calls final. It has then lost its snapshot, and the
@@ -34,7 +34,7 @@ use crate::{
     consensus::engine::MAX_MESSAGE_BYTES,
     messages::{Channel, PeerMessage},
     node::{Done, Node},
-    recovery::AMNESIA,
+    storage::recovery::AMNESIA,
 };
 
 /// How many leader timeouts a nonce is given: a faulty leader's, and a correct one's. With a second

@@ -78,7 +78,7 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
     let address = args.listen.unwrap_or(usual_address(id));
     let tls = args.encryption.for_address(address)?;
 
-    let thread = Thread::start(Some(Dozer::default()))?;
+    let thread = Thread::start(Some(IdleHook::default()))?;
     let (Door { url, .. }, serving) = thread.open(settings, address, None, tls).await?;
     let text = format!(
         "The gateway of cooperative {id} is {} at {url}. Its tokens are in {}.",
@@ -145,7 +145,7 @@ struct Door {
 
 type Serving = JoinHandle<Result<Infallible, Error>>;
 
-type Dozer = Arc<OnceLock<Box<dyn Fn() + Send + Sync>>>;
+type IdleHook = Arc<OnceLock<Box<dyn Fn() + Send + Sync>>>;
 
 /// The thread on which gateways run. Dropping it stops them, which for a gateway is the same as a crash.
 ///
@@ -154,15 +154,15 @@ type Dozer = Arc<OnceLock<Box<dyn Fn() + Send + Sync>>>;
 struct Thread {
     runtime: Handle,
     /// What it does when it has nothing to do, if it is one gateway's alone.
-    dozer: Option<Dozer>,
+    idle_hook: Option<IdleHook>,
     _alive: oneshot::Sender<()>,
 }
 
 impl Thread {
-    fn start(dozer: Option<Dozer>) -> io::Result<Self> {
+    fn start(idle_hook: Option<IdleHook>) -> io::Result<Self> {
         let mut builder = runtime::Builder::new_current_thread();
-        if let Some(dozer) = dozer.clone() {
-            builder.on_thread_park(move || dozer.get().into_iter().for_each(|doze| doze()));
+        if let Some(idle_hook) = idle_hook.clone() {
+            builder.on_thread_park(move || idle_hook.get().into_iter().for_each(|wait| wait()));
         }
         let runtime = builder.enable_all().build()?;
         let (handle, (_alive, dropped)) = (runtime.handle().clone(), oneshot::channel());
@@ -170,7 +170,7 @@ impl Thread {
             let _ = runtime.block_on(dropped);
             runtime.shutdown_background();
         })?;
-        Ok(Self { runtime: handle, dozer, _alive })
+        Ok(Self { runtime: handle, idle_hook, _alive })
     }
 
     /// Starts a gateway at `address`, or failing that at `fallback`, and puts its URL on file.
@@ -181,12 +181,12 @@ impl Thread {
         fallback: Option<SocketAddr>,
         tls: Option<Tls>,
     ) -> Result<(Door, Serving)> {
-        let dozer = self.dozer.clone();
+        let idle_hook = self.idle_hook.clone();
         let open = async move {
             let (cooperative, file) = (settings.cooperative, settings.folder.join("url"));
             let gateway = Gateway::open(settings).await?;
-            if let Some(dozer) = dozer {
-                dozer.get_or_init(|| Box::new(gateway.dozer()));
+            if let Some(idle_hook) = idle_hook {
+                idle_hook.get_or_init(|| Box::new(gateway.idle_hook()));
             }
             let listener = listen(address).or_else(|error| fallback.map_or(Err(error), listen))?;
             let url = web::url(&listener, tls.as_ref())?;

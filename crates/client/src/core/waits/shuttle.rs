@@ -79,11 +79,11 @@ impl Waits {
             wait.send_to(now, next.to, routes);
         }
         if has_other_payers {
-            // The next two proposers doze until their block is due, and may be far away.
-            let dozing =
+            // The next two proposers coalesce their wake-ups until their block is due, and may be far away.
+            let asleep =
                 Vec::from_iter(routes.departures(now, wait.path.home).take(2).map(|it| it.to));
             let mut near = routes.relay().into_iter().chain(routes.ranked(now, wait.path.home));
-            if let Some(awake) = near.find(|it| !dozing.contains(it)) {
+            if let Some(awake) = near.find(|it| !asleep.contains(it)) {
                 wait.send_to(now, awake, routes);
             }
         }

@@ -16,7 +16,7 @@ use commonware_runtime::{Blob, Error, Handle, IoBufs, IoBufsMut, ReadOptions, Wr
 use commonware_utils::sync::Mutex;
 use tallyport_store::Log;
 
-use crate::recovery::Record;
+use crate::storage::recovery::Record;
 
 /// The journal's files, by name. A name is a view, big-endian.
 pub(crate) type Sections = BTreeMap<Vec<u8>, Vec<u8>>;

@@ -33,7 +33,7 @@ use crate::{
     node::Node,
 };
 
-/// A replica that owes proofs dozes no longer than this.
+/// A replica that owes proofs leaves frames unread for no longer than this.
 const NAP: Duration = Duration::from_millis(3);
 
 impl Node {
@@ -83,7 +83,7 @@ impl Node {
     }
 
     /// How long frames from other shards may be left unread.
-    pub(crate) fn longest_doze(&self) -> Duration {
+    pub(crate) fn longest_coalescing(&self) -> Duration {
         if self.collector.owes_anything() { NAP } else { Duration::MAX }
     }
 }

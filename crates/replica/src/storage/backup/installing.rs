@@ -14,7 +14,7 @@ use tallyport_store::Disk;
 use super::Backup;
 use crate::{
     Error, Limits,
-    recovery::{self, AMNESIA, SNAPSHOT, load_snapshot, save_snapshot},
+    storage::recovery::{self, AMNESIA, SNAPSHOT, load_snapshot, save_snapshot},
 };
 
 /// Why a replica is given a backup.

@@ -22,7 +22,7 @@ use tallyport_store::Position;
 use super::{Head, Object, Shipped};
 use crate::{
     chain::{Chain, Finalized},
-    recovery::{OWN_ROOM_BYTES, Record, load_snapshot},
+    storage::recovery::{OWN_ROOM_BYTES, Record, load_snapshot},
 };
 
 const MAGIC: &[u8] = b"tallyport backup 1\n";

@@ -24,7 +24,7 @@ use tallyport_store::Log;
 use super::{Base, Head, Object, Shipped};
 use crate::{
     chain::{Chain, Logged},
-    recovery::save_snapshot,
+    storage::recovery::save_snapshot,
 };
 
 /// The time from one of a replica's turns to its next.

@@ -65,7 +65,7 @@ impl Liar {
         match &mut message {
             ToClient::Decisions { finality, proofs } => {
                 if finality.header().shard == self.me.shard {
-                    self.teller.finality = Some(finality.clone());
+                    self.outcomes.finality = Some(finality.clone());
                 } else if !self.mishandle(finality, proofs) {
                     return;
                 }
@@ -82,8 +82,8 @@ impl Liar {
                 }
             }
             ToClient::Balance(serial, proof) => {
-                if let Some(account) = self.teller.asked.remove(&(*serial, client)) {
-                    remember(&mut self.teller.proofs, account, proof.clone(), READS);
+                if let Some(account) = self.outcomes.asked.remove(&(*serial, client)) {
+                    remember(&mut self.outcomes.proofs, account, proof.clone(), READS);
                 }
                 if self.tells(Lie::FalseBalances) {
                     proof.page.0.iter_mut().for_each(|account| account.balance.0 |= 1 << 60);
@@ -111,7 +111,7 @@ impl Liar {
 
     /// Answers before any honest replica can, with true paths to a header that nobody signed.
     fn invent_decisions(&mut self, client: ClientId, requests: &[SignedRequest]) {
-        let Some(Finality { mut certified, .. }) = self.teller.finality.clone() else { return };
+        let Some(Finality { mut certified, .. }) = self.outcomes.finality.clone() else { return };
         if !self.tells(Lie::FalseReceipts) {
             return;
         }
@@ -134,13 +134,13 @@ impl Liar {
     }
 
     fn hear_read(&mut self, client: ClientId, serial: Serial, account: AccountId) -> bool {
-        match self.teller.proofs.get(&account).cloned() {
+        match self.outcomes.proofs.get(&account).cloned() {
             Some(proof) if self.tells(Lie::StaleBalances) => {
                 self.answer(client, &ToClient::Balance(serial, proof));
                 return false;
             }
             Some(_) => {}
-            None => remember(&mut self.teller.asked, (serial, client), account, READS),
+            None => remember(&mut self.outcomes.asked, (serial, client), account, READS),
         }
         true
     }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tallyport_archive::{Archive, Location, Store, open_store};
 use tallyport_net::{
     Links, TokioClock,
-    tcp::{self, Doze, TcpLinks},
+    tcp::{self, Coalescer, TcpLinks},
 };
 use tallyport_protocol::{Network, Opening, OpeningBalances, ReplicaId, SecretKey, TagKeys};
 use tallyport_store::FileDisk;
@@ -25,7 +25,7 @@ use crate::{
     Error, Honest, Limits, Parts, Probes,
     backup::{Installer, Purpose},
     format,
-    monitor::Monitor,
+    host::monitor::Monitor,
     serve,
 };
 
@@ -160,18 +160,18 @@ impl Folder {
         let store = self.store()?;
         let Self { path, network, id, key, opening, monitor, limits, .. } = self;
         let disk = Arc::new(FileDisk::open(path.join("data"))?);
-        let dozer = Arc::new(OnceLock::<Doze>::new());
-        let idle = dozer.clone();
+        let coalescer = Arc::new(OnceLock::<Coalescer>::new());
+        let idle = coalescer.clone();
         let background = background()?;
         let ended = runtime()
-            .on_thread_park(move || idle.get().into_iter().for_each(Doze::wait))
+            .on_thread_park(move || idle.get().into_iter().for_each(Coalescer::wait))
             .build()?
             .block_on(async {
                 let mut interrupt = signal(SignalKind::interrupt())?;
                 let mut terminate = signal(SignalKind::terminate())?;
                 let (links, events) = tcp::listen(network.clone(), key.clone()).await?;
                 fs::write(path.join("pid"), format!("{}\n", std::process::id()))?;
-                _ = dozer.set(links.dozer());
+                _ = coalescer.set(links.coalescer());
                 let tag_keys = TagKeys::new(network.clone(), id, key.clone());
                 tokio::spawn(end_huge_pages());
                 tokio::spawn(dial_ahead(network.clone(), id, links.clone()));

@@ -5,6 +5,7 @@
 
 mod lookups;
 mod pulse;
+pub(crate) mod statements;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -20,10 +21,10 @@ use self::lookups::{Bodies, LOOKUPS, Waiting};
 pub(crate) use self::pulse::Pulse;
 use crate::{
     chain::{Chain, Finalized},
+    mempool::{Arrival, Via},
     messages::PeerMessage,
     node::Node,
-    pool::{Arrival, Via},
-    statements::Readers,
+    service::statements::Readers,
 };
 
 /// How many of one client's reads may wait for a block.
@@ -177,7 +178,7 @@ impl Node {
         for signed in requests {
             let key = signed.request.key;
             // What must queue gains nothing by being with the next proposer too.
-            let is_urgent = !self.pool.must_queue(key, turn);
+            let is_urgent = !self.mempool.must_queue(key, turn);
             let copy = (proposers.is_some() && is_urgent).then(|| signed.clone());
             match self.admission(&signed) {
                 Some(Admission::Fresh) => match self.enqueue(signed, is_urgent, now) {
@@ -211,12 +212,12 @@ impl Node {
         old
     }
 
-    /// Puts a client's request in the pool. It is previewed if it is new and need not queue.
+    /// Puts a client's request in the mempool. It is previewed if it is new and need not queue.
     fn enqueue(&mut self, signed: SignedRequest, is_urgent: bool, now: Duration) -> Arrival {
-        if is_urgent && !self.pool.has(signed.request.key) {
+        if is_urgent && !self.mempool.has(signed.request.key) {
             self.preview(&signed);
         }
-        self.pool.insert(Via::Client, signed, now)
+        self.mempool.insert(Via::Client, signed, now)
     }
 
     /// Takes requests that a peer has passed on.
@@ -224,7 +225,7 @@ impl Node {
         let now = self.clock.elapsed();
         for signed in requests.into_iter().take(MAX_ITEMS) {
             if self.admission(&signed) == Some(Admission::Fresh)
-                && let Arrival::Refused = self.pool.insert(via, signed, now)
+                && let Arrival::Refused = self.mempool.insert(via, signed, now)
             {
                 self.setbacks.dropped("peers_queue_full", 1);
             }

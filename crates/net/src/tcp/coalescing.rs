@@ -1,10 +1,10 @@
-//! Sleeping through frames that can wait.
+//! Wake-up coalescing: sleeping through frames that can wait, and then reading them together.
 //!
 //! Waking a process costs several times what reading a frame does, and a proposer gets dozens of
-//! frames that it has no use for until it proposes. While it dozes, its thread waits on the sockets
+//! frames that it has no use for until it proposes. While it sleeps, its thread waits on the sockets
 //! of its own shard alone. All other frames gather in the kernel, and are read together.
 //!
-//! A client's thread dozes on its links to replicas alone, through whatever else it has to read.
+//! A client's thread waits on its links to replicas alone, through whatever else it has to read.
 
 use std::{
     collections::BTreeMap,
@@ -17,24 +17,24 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tallyport_protocol::ReplicaId;
 
-/// What lets a thread doze. Clones share one state.
+/// What lets a thread coalesce its wake-ups. Clones share one state.
 #[derive(Clone, Default)]
-pub struct Doze(Arc<Mutex<State>>);
+pub struct Coalescer(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
-    /// An urgent socket takes a second file, so there are none until someone means to doze.
+    /// An urgent socket takes a second file, so there are none until someone means to coalesce.
     is_wanted: bool,
     until: Option<Instant>,
-    /// The sockets that end a doze.
+    /// The sockets that end the sleep.
     urgent: BTreeMap<ReplicaId, OwnedFd>,
 }
 
 /// Keeps a socket urgent until it is dropped.
-pub(super) struct Urgent(Doze, ReplicaId);
+pub(super) struct Urgent(Coalescer, ReplicaId);
 
-impl Doze {
-    /// Blocks until the doze is over or an urgent link has brought something. Call it whenever
+impl Coalescer {
+    /// Blocks until the sleep is over or an urgent link has brought something. Call it whenever
     /// the one thread that runs the links has nothing else to do.
     pub fn wait(&self) {
         let state = self.0.lock();
@@ -46,7 +46,7 @@ impl Doze {
         }
     }
 
-    /// Starts a doze, or with no time ends it, and [waits](Self::wait).
+    /// Starts a sleep, or with no time ends it, and [waits](Self::wait).
     pub fn wait_for(&self, duration: Duration) {
         self.set(duration);
         self.wait();

@@ -1,4 +1,4 @@
-//! Leaders that keep wasting their turns sit most of them out.
+//! Leader reputation: leaders that keep wasting their turns sit most of them out.
 //!
 //! A crashed leader is skipped because it is silent. A liar is not silent, and would cost time in every
 //! rotation. So each replica keeps score from the final chain, and gives up at once on a leader whose
@@ -12,7 +12,7 @@
 //! *Usual* is what the latest blocks of f + 1 leaders reach, so f liars cannot raise it. No turn is poor in a shard
 //! that is idle or short of CPU, since its blocks differ by themselves.
 //!
-//! All of this is advice: no more than f are ever passed over, none is for good, and the bench is ignored
+//! All of this is advice: no more than f are ever passed over, none is for good, and reputation is ignored
 //! whenever the shard is not finalizing.
 
 use std::{cmp::Reverse, mem, time::Duration};
@@ -28,14 +28,14 @@ const BAD: u8 = WASTE + 1;
 
 const WORST: u8 = 4 * WASTE;
 
-/// A leader on the bench gets its turn in one of this many rotations. That doubles with each turn that it
-/// wastes there, up to the [`WORST`] score, until it has a good one.
+/// A leader with a bad score gets its turn in one of this many rotations. That doubles with each turn that it
+/// then wastes, up to the [`WORST`] score, until it has a good one.
 const ROTATIONS: u64 = 32;
 
 /// A shard whose blocks are usually lighter than this counts as idle.
 const BUSY_WEIGHT: u32 = 32;
 
-pub(crate) struct Bench {
+pub(crate) struct Reputation {
     interval: Duration,
     scores: [u8; REPLICAS],
     /// The latest view in which we gave each leader no chance, which is not held against it.
@@ -53,7 +53,7 @@ struct Turn {
     took: Duration,
 }
 
-impl Bench {
+impl Reputation {
     pub fn new(timing: &Timing) -> Self {
         let interval = Duration::from_millis(timing.block_interval_ms.into());
         let (scores, passed_over, turns, previous) = Default::default();
@@ -83,7 +83,7 @@ impl Bench {
     }
 
     /// Whether the leader of `view` sits it out, if only the `seats` worst of `present` may.
-    pub fn holds(
+    pub fn excludes(
         &self,
         leader: u8,
         view: u64,

@@ -1,4 +1,4 @@
-//! The register on disk: the requests that were shown without an outcome, until they have one.
+//! The request store on disk: the requests that were shown without an outcome, until they have one.
 //!
 //! Losing it loses no money and no outcome. Such a request then goes on only when it is repeated.
 
@@ -11,11 +11,11 @@ use tallyport_protocol::{Digest, Network, Request, RequestId};
 
 use crate::{
     Error,
-    desk::{Consents, Record, Register},
+    dispatcher::{Consents, Record, RequestStore},
     store::{Keeping, Store, Table, Transaction},
 };
 
-pub struct DiskRegister {
+pub struct DiskRequestStore {
     pub store: Store,
     /// By id.
     open: Arc<Table<Filed>>,
@@ -28,8 +28,8 @@ struct Filed {
     consents: Consents,
 }
 
-impl DiskRegister {
-    /// Opens a cooperative's register. `owner` names it and its network.
+impl DiskRequestStore {
+    /// Opens a cooperative's request store. `owner` names it and its network.
     pub async fn open(
         path: &Path,
         owner: (Digest, u32),
@@ -60,7 +60,7 @@ impl DiskRegister {
     }
 }
 
-impl Register for DiskRegister {
+impl RequestStore for DiskRequestStore {
     fn keep(&self, record: Arc<Record>) -> BoxFuture<'_, Result<(), Error>> {
         let open = self.open.clone();
         let file = move |transaction: &mut Transaction| {

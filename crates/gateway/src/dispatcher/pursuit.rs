@@ -12,7 +12,7 @@ use futures::{
 use tallyport_client::{self as client, Found, Patience};
 use tallyport_protocol::Receipt;
 
-use super::{Desk, Record, Stage, cases::Case};
+use super::{Dispatcher, Record, Stage, cases::Case};
 
 /// The pause before a request that the client had no room for, or gave up on, is sent again.
 const RESEND_PAUSE: Duration = Duration::from_millis(250);
@@ -20,7 +20,7 @@ const RESEND_PAUSE: Duration = Duration::from_millis(250);
 /// Dates step when clocks are put right, so a wait for one looks again this often.
 const LONGEST_SLEEP: Duration = Duration::from_secs(2);
 
-impl Desk {
+impl Dispatcher {
     pub(super) async fn pursue(self: Arc<Self>, case: Arc<Case>) {
         let (mut lookup, mut pause) = (Fuse::terminated(), None);
         let ended = loop {
@@ -56,7 +56,7 @@ impl Desk {
         self.cases.lock().close(&ended);
         case.record.update(|record| *record = ended.into());
         if case.filed.load(SeqCst) > 0 {
-            self.register.remove(id).await;
+            self.request_store.remove(id).await;
         }
     }
 

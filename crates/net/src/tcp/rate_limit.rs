@@ -1,4 +1,4 @@
-//! How much of a thread's time a sender may take by sheer volume.
+//! A rate limit: how much of a thread's time a sender may take by sheer volume.
 //!
 //! A frame is read and decrypted before anyone can decide to drop it, so a sender that never pauses
 //! could keep the thread busy with frames that all go unheard. Long reads are therefore timed, and a
@@ -26,12 +26,12 @@ const LONG_READ_BYTES: usize = 64 << 10;
 
 /// The time that one sender has had. Clones share it.
 #[derive(Clone)]
-pub struct Meter {
+pub struct RateLimit {
     spent_until: Arc<Mutex<Instant>>,
     setbacks: Setbacks,
 }
 
-impl Meter {
+impl RateLimit {
     pub fn new(setbacks: Setbacks) -> Self {
         Self { spent_until: Arc::new(Mutex::new(Instant::now())), setbacks }
     }

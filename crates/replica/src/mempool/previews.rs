@@ -4,11 +4,11 @@
 //! proposers of each such shard. A receiver that is not about to propose passes them on.
 //!
 //! A preview is worth something only if it is in a block before its transfer's draw, and losing it
-//! costs only that block. So none is retried or kept for long. Each cooperative has a small lane for each
-//! way that its previews can come, and lanes take turns: a flood crowds out only its own.
+//! costs only that block. So none is retried or kept for long. Each cooperative has a small queue for each
+//! way that its previews can come, and queues take turns: a flood crowds out only its own.
 //!
 //! The ledger ignores a preview with a false signature, but every replica would have checked it. So a
-//! leader checks first, and closes the lane that brought one.
+//! leader checks first, and closes the queue that brought one.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -27,17 +27,17 @@ const LIFE_BLOCKS: u32 = 2;
 /// The least time between two frames of previews to one shard.
 pub(crate) const SPACING: Duration = Duration::from_millis(4);
 
-/// For how long a lane that brought a false signature takes no previews.
+/// For how long a queue that brought a false signature takes no previews.
 const CLOSURE: Duration = Duration::from_secs(60);
 
-/// A leader looks at few more previews than this for one block, however many lanes liars have filled.
+/// A leader looks at few more previews than this for one block, however many queues liars have filled.
 const MOST_CONSIDERED: usize = 8_192;
 
-/// The most weight in a lane: some twenty previews of the usual size.
-const LANE_WEIGHT: u32 = 128;
+/// The most weight in a queue: some twenty previews of the usual size.
+const QUEUE_WEIGHT: u32 = 128;
 
 /// The most weight in a frame.
-const FRAME_WEIGHT: u32 = 8 * LANE_WEIGHT;
+const FRAME_WEIGHT: u32 = 8 * QUEUE_WEIGHT;
 
 /// A malformed preview may have no legs, and must still take room.
 fn weight(preview: &SignedRequest) -> u32 {
@@ -59,7 +59,7 @@ impl Outgoing {
     /// Adds a preview, unless it is more than `shard` would keep. Returns whether it did.
     fn push(&mut self, shard: ShardId, preview: SignedRequest) -> bool {
         let (bundle, weight) = (self.0.entry(shard).or_default(), self::weight(&preview));
-        let fits = weight <= LANE_WEIGHT && bundle.weight + weight <= FRAME_WEIGHT;
+        let fits = weight <= QUEUE_WEIGHT && bundle.weight + weight <= FRAME_WEIGHT;
         if fits {
             bundle.weight += weight;
             bundle.previews.push(preview);
@@ -81,24 +81,24 @@ impl Outgoing {
 }
 
 /// A submitter, and the replica that its previews came from.
-type LaneId = (CooperativeId, ReplicaId);
+type QueueId = (CooperativeId, ReplicaId);
 
 /// The previews that wait for a block of this shard.
 #[derive(Default)]
 pub(crate) struct Incoming {
-    lanes: BTreeMap<LaneId, Lane>,
-    /// Until when each lane that brought a false signature takes no previews.
-    closed: BTreeMap<LaneId, Duration>,
+    queues: BTreeMap<QueueId, Queue>,
+    /// Until when each queue that brought a false signature takes no previews.
+    closed: BTreeMap<QueueId, Duration>,
 }
 
 #[derive(Default)]
-struct Lane {
+struct Queue {
     /// Oldest first, each with the end of its life.
     previews: VecDeque<(SignedRequest, Duration)>,
     weight: u32,
 }
 
-impl Lane {
+impl Queue {
     fn trim(&mut self, room: u32, now: Duration) {
         while let Some((oldest, end)) = self.previews.front()
             && (*end <= now || self.weight > room)
@@ -110,28 +110,28 @@ impl Lane {
 }
 
 impl Incoming {
-    /// Keeps a preview until `end`. In a full lane it displaces the oldest, and returns how many.
+    /// Keeps a preview until `end`. In a full queue it displaces the oldest, and returns how many.
     fn insert(&mut self, sender: ReplicaId, preview: SignedRequest, end: Duration) -> usize {
-        let lane = self.lanes.entry((preview.request.key.submitter, sender)).or_default();
-        lane.weight += weight(&preview);
-        lane.previews.push_back((preview, end));
-        let count = lane.previews.len();
-        lane.trim(LANE_WEIGHT, Duration::ZERO);
-        count - lane.previews.len()
+        let queue = self.queues.entry((preview.request.key.submitter, sender)).or_default();
+        queue.weight += weight(&preview);
+        queue.previews.push_back((preview, end));
+        let count = queue.previews.len();
+        queue.trim(QUEUE_WEIGHT, Duration::ZERO);
+        count - queue.previews.len()
     }
 
-    /// Drops the previews whose life has ended, and opens the lanes whose closure has.
+    /// Drops the previews whose life has ended, and opens the queues whose closure has.
     pub fn expire(&mut self, now: Duration) {
         self.closed.retain(|_, until| now < *until);
-        self.lanes.retain(|_, lane| {
-            lane.trim(u32::MAX, now);
-            !lane.previews.is_empty()
+        self.queues.retain(|_, queue| {
+            queue.trim(u32::MAX, now);
+            !queue.previews.is_empty()
         });
     }
 
     /// Whether any is alive.
     pub fn any(&self, now: Duration) -> bool {
-        self.lanes.values().any(|lane| lane.previews.back().is_some_and(|(_, end)| now < *end))
+        self.queues.values().any(|queue| queue.previews.back().is_some_and(|(_, end)| now < *end))
     }
 
     /// Adds to the plan for a child of `parent` the previews that no earlier block has acted on.
@@ -143,13 +143,13 @@ impl Incoming {
         plan: &mut Plan,
     ) {
         self.expire(now);
-        if self.lanes.is_empty() {
+        if self.queues.is_empty() {
             return;
         }
         let (mut chosen, mut room) = (BTreeSet::new(), Inputs::preview_limit(network));
-        for (lane, preview) in in_turns(&self.lanes, plan.view) {
+        for (queue, preview) in in_turns(&self.queues, plan.view) {
             let digest = preview.request.digest(network);
-            if self.closed.contains_key(&lane)
+            if self.closed.contains_key(&queue)
                 || chosen.contains(&digest)
                 || !parent.wants_preview(preview, plan.time_ms)
                 || !take(&mut room, Inputs::preview_cost(preview))
@@ -160,20 +160,19 @@ impl Incoming {
                 chosen.insert(digest);
                 plan.inputs.previews.push(preview.without_tags());
             } else {
-                self.closed.insert(lane, now + CLOSURE);
+                self.closed.insert(queue, now + CLOSURE);
             }
         }
     }
 }
 
-/// The first preview of each lane, then the second of each, and so on. `turn` says which lane goes first.
-fn in_turns(lanes: &BTreeMap<LaneId, Lane>, turn: u64) -> Vec<(LaneId, &SignedRequest)> {
-    let mut queues = Vec::from_iter(lanes.iter().map(|(&id, lane)| (id, lane.previews.iter())));
-    queues.rotate_left((turn % lanes.len() as u64) as usize);
+/// The first preview of each queue, then the second of each, and so on. `turn` says which queue goes first.
+fn in_turns(queues: &BTreeMap<QueueId, Queue>, turn: u64) -> Vec<(QueueId, &SignedRequest)> {
+    let mut unread = Vec::from_iter(queues.iter().map(|(&id, queue)| (id, queue.previews.iter())));
+    unread.rotate_left((turn % queues.len() as u64) as usize);
     let mut previews = Vec::new();
-    while !queues.is_empty() && previews.len() < MOST_CONSIDERED {
-        queues
-            .retain_mut(|(id, queue)| queue.next().map(|it| previews.push((*id, &it.0))).is_some());
+    while !unread.is_empty() && previews.len() < MOST_CONSIDERED {
+        unread.retain_mut(|(id, rest)| rest.next().map(|it| previews.push((*id, &it.0))).is_some());
     }
     previews
 }
@@ -198,7 +197,7 @@ impl Node {
     pub(crate) fn send_previews(&mut self, now: Duration) -> Option<Duration> {
         for (shard, previews) in self.outgoing_previews.take(now) {
             let message = PeerMessage::Previews(previews);
-            for index in self.courier.likely_proposers(shard, self.date_ms(), &self.network) {
+            for index in self.relayer.likely_proposers(shard, self.date_ms(), &self.network) {
                 self.post.to_replica(shard.replica(index), &message);
             }
         }
@@ -243,7 +242,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_forged_preview_closes_its_own_lane_and_does_not_shadow_the_true_one() {
+    fn a_forged_preview_closes_its_own_queue_and_does_not_shadow_the_true_one() {
         let opening = Opening::Generated { accounts_per_cooperative: 2, balance: Amount(1) };
         let rng = &mut StdRng::seed_from_u64(0);
         let (manifest, keyring) = Manifest::generate(2, 2, opening, Rules::new(2, 2), 20_000, rng);

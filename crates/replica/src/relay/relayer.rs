@@ -27,7 +27,7 @@ use tallyport_protocol::{
 };
 
 use crate::{
-    inbox::{is_news, without_past},
+    mempool::inbox::{is_news, without_past},
     messages::PeerMessage,
     node::Node,
     relay::deputies::deputy,
@@ -56,7 +56,7 @@ pub(crate) const SLICE_BYTES: usize = 2 << 20;
 /// chosen, so never found out, and liars can leave four for each shard.
 const UNCHECKED_BYTES: usize = 16 << 10;
 
-pub(crate) struct Courier {
+pub(crate) struct Relayer {
     me: ReplicaId,
     routes: Vec<Route>,
     /// Each replica's latest tags, ascending by shard, and the view of the vote that they are on.
@@ -160,7 +160,7 @@ impl Route {
     }
 }
 
-impl Courier {
+impl Relayer {
     pub fn new(network: &Network, me: ReplicaId) -> Self {
         Self {
             me,
@@ -208,7 +208,7 @@ impl Node {
         let digest = vote.digest(&self.network);
         let mut shares = <[Vec<(ShardId, Tags)>; REPLICAS]>::default();
         self.chain.on_branch(block, |state| {
-            for (shard, route) in self.network.shards().zip(&self.courier.routes) {
+            for (shard, route) in self.network.shards().zip(&self.relayer.routes) {
                 if !state.awaits_acknowledgement(shard) && state.received(shard) <= route.answered {
                     continue;
                 }
@@ -220,7 +220,7 @@ impl Node {
         });
         for (index, tags) in (0..).zip(shares).filter(|(_, tags)| !tags.is_empty()) {
             if index == self.me.index {
-                self.courier.keep_tags(index, vote.view, tags);
+                self.relayer.keep_tags(index, vote.view, tags);
             } else {
                 self.post.to_peers([index], &PeerMessage::Tags(vote.view, tags));
             }
@@ -242,7 +242,7 @@ impl Node {
         let patience = intervals.map(|it| (it * ACKNOWLEDGING_BLOCKS).max(self.pace.heartbeat()));
 
         for receiver in self.network.shards() {
-            let route = &mut self.courier.routes[receiver.index()];
+            let route = &mut self.relayer.routes[receiver.index()];
             // Every proposer repeats what is overdue. A timer could always fall on a liar's turn.
             let urgency = route.urgency(ledger.unacknowledged(receiver), now, patience);
             let received = ledger.settled().received(receiver);
@@ -266,7 +266,7 @@ impl Node {
             let room =
                 ledger.unacknowledged_weight(receiver, window).clamp(LIGHT_SLICE, SLICE_WEIGHT);
             let mut slice = Box::new(ledger.slice(receiver, room, certificate));
-            slice.proof.tags = self.courier.tags_for(receiver, view);
+            slice.proof.tags = self.relayer.tags_for(receiver, view);
             let message = PeerMessage::Slice(slice);
             for index in likely.into_iter().chain(random) {
                 self.post.to_replica(receiver.replica(index), &message);

@@ -1,12 +1,12 @@
-//! Requests that wait for a block.
+//! The requests that wait for a block.
 //!
 //! Signatures are not checked on arrival but by the leader, all at once. So requests wait in
-//! *lanes*, one for each cooperative and each way that its requests can come. Cooperatives take turns,
-//! each with its oldest requests. Lanes are bounded apart, and answer for their own bad signatures: neither a flooding cooperative nor a
+//! *queues*, one for each cooperative and each way that its requests can come. Cooperatives take turns,
+//! each with its oldest requests. Queues are bounded apart, and answer for their own bad signatures: neither a flooding cooperative nor a
 //! lying peer can crowd out or spoil anyone else's.
 //!
-//! A lane holds the most that its cooperative's [allowance](tallyport_protocol::allowance) could be. So a
-//! client that ignores its allowance is told that the replica is busy, and leaves no long queue behind.
+//! A queue holds the most that its cooperative's [allowance](tallyport_protocol::allowance) could be. So a
+//! client that ignores its allowance is told that the replica is busy, and leaves no long backlog behind.
 
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
@@ -23,24 +23,24 @@ use tallyport_protocol::{
     allowance::{Earned, Grant},
 };
 
-/// How many requests a suspect lane gives in a block, and how many show whether a lane is one.
+/// How many requests a suspect queue gives in a block, and how many show whether a queue is one.
 const HANDFUL: usize = 16;
 
 /// The most that one cooperative's requests may [`cost`] in a block. Without it one flood would fill
 /// every block, and a shard that is short of CPU would take seconds over each for everyone.
 const SHARE: u32 = 16 * MAX_LEGS as u32;
 
-/// Any lane holds a share's weight of simple transfers. After a restart nothing is known to have been
+/// Any queue holds a share's weight of simple transfers. After a restart nothing is known to have been
 /// earned, and clients send again all that they had outstanding.
-const LEAST_LANE: u32 = SHARE / 4;
+const LEAST_QUEUE: u32 = SHARE / 4;
 
-/// A lane with more than this has a queue, however large blocks are. It is 500 simple transfers.
+/// A queue with more than this is backlogged, however large blocks are. It is 500 simple transfers.
 const BACKLOG: u32 = 1_000;
 
-/// How many of a lane's requests are checked together in the search for a bad one.
+/// How many of a queue's requests are checked together in the search for a bad one.
 const SAMPLE: usize = 256;
 
-/// For how long a lane that held a bad signature is checked request by request, and gives only
+/// For how long a queue that held a bad signature is checked request by request, and gives only
 /// a handful in a block.
 const PROBATION: Duration = Duration::from_secs(2);
 
@@ -56,25 +56,25 @@ pub(crate) enum Via {
     Client,
     /// From the peer with this index, which had it from a client.
     Peer(u8),
-    /// From a peer that had it from another. That one may have forged it, so these have lanes of their own.
+    /// From a peer that had it from another. That one may have forged it, so these have queues of their own.
     SecondHand(u8),
 }
 
-type LaneId = (CooperativeId, Via);
+type QueueId = (CooperativeId, Via);
 
-type Queued<'a> = (LaneId, &'a SignedRequest);
+type Queued<'a> = (QueueId, &'a SignedRequest);
 
-pub(crate) struct Pool {
+pub(crate) struct RequestQueues {
     network: Arc<Network>,
     shard: ShardId,
-    lanes: BTreeMap<LaneId, Lane>,
-    /// The operator's bound on a lane, whatever the allowance.
-    lane_weight: u32,
+    queues: BTreeMap<QueueId, Queue>,
+    /// The operator's bound on a queue, whatever the allowance.
+    queue_weight: u32,
     earned: BTreeMap<CooperativeId, Earned>,
 }
 
 #[derive(Default)]
-struct Lane {
+struct Queue {
     /// Oldest first.
     requests: BTreeMap<RequestId, Box<SignedRequest>>,
     weight: u32,
@@ -83,7 +83,7 @@ struct Lane {
     repeated: (BTreeSet<RequestId>, Duration),
 }
 
-/// What a lane made of a request.
+/// What a queue made of a request.
 pub(crate) enum Arrival {
     New,
     Repeated,
@@ -92,36 +92,36 @@ pub(crate) enum Arrival {
     Refused,
 }
 
-/// Requests chosen for a block, each with its lane.
-pub(crate) type Selection = Vec<(LaneId, SignedRequest)>;
+/// Requests chosen for a block, each with its queue.
+pub(crate) type Selection = Vec<(QueueId, SignedRequest)>;
 
-impl Pool {
-    pub fn new(network: Arc<Network>, shard: ShardId, lane_weight: u32) -> Self {
-        let (lanes, earned) = Default::default();
-        Self { network, shard, lanes, lane_weight, earned }
+impl RequestQueues {
+    pub fn new(network: Arc<Network>, shard: ShardId, queue_weight: u32) -> Self {
+        let (queues, earned) = Default::default();
+        Self { network, shard, queues, queue_weight, earned }
     }
 
-    /// The weight at which a lane of this cooperative is full.
+    /// The weight at which a queue of this cooperative is full.
     fn bound(&self, submitter: CooperativeId, now: Duration) -> u32 {
         let earned = self.earned.get(&submitter).map_or(0, |earned| earned.at(now));
         let most_allowed =
             Grant::default().allowance(&self.network, self.shard, self.shard, earned);
-        most_allowed.max(LEAST_LANE).min(self.lane_weight)
+        most_allowed.max(LEAST_QUEUE).min(self.queue_weight)
     }
 
-    /// Adds a well-formed request whose home is this shard, unless its lane is full or closed.
+    /// Adds a well-formed request whose home is this shard, unless its queue is full or closed.
     pub fn insert(&mut self, via: Via, signed: SignedRequest, now: Duration) -> Arrival {
         let (RequestKey { submitter, id }, weight) = (signed.request.key, signed.request.weight());
         let bound = self.bound(submitter, now);
-        let lane = self.lanes.entry((submitter, via)).or_default();
-        if via != Via::Client && now < lane.suspect_until {
+        let queue = self.queues.entry((submitter, via)).or_default();
+        if via != Via::Client && now < queue.suspect_until {
             return Arrival::Refused;
         }
-        match lane.requests.entry(id) {
+        match queue.requests.entry(id) {
             // The last request may overfill it. A heavy one would otherwise never find room in a
-            // lane that is small, or that light ones keep nearly full.
-            Entry::Vacant(place) if lane.weight < bound => {
-                lane.weight += weight;
+            // queue that is small, or that light ones keep nearly full.
+            Entry::Vacant(place) if queue.weight < bound => {
+                queue.weight += weight;
                 place.insert(Box::new(signed));
                 Arrival::New
             }
@@ -129,10 +129,10 @@ impl Pool {
             // not be lighter, or its cooperative could make room for new requests without end.
             Entry::Occupied(mut old) if old.get().request.weight() == weight => {
                 **old.get_mut() = signed;
-                if lane.repeated.1 <= now {
-                    lane.repeated = (BTreeSet::new(), now + ECHO);
+                if queue.repeated.1 <= now {
+                    queue.repeated = (BTreeSet::new(), now + ECHO);
                 }
-                if lane.repeated.0.insert(id) { Arrival::Repeated } else { Arrival::RepeatedAgain }
+                if queue.repeated.0.insert(id) { Arrival::Repeated } else { Arrival::RepeatedAgain }
             }
             _ => Arrival::Refused,
         }
@@ -140,50 +140,50 @@ impl Pool {
 
     /// Whether a request is behind more of its cooperative's than `turn`, the weight that a block takes of them.
     pub fn must_queue(&self, RequestKey { submitter, id }: RequestKey, turn: u32) -> bool {
-        self.lanes.get(&(submitter, Via::Client)).is_some_and(|lane| {
-            let is_oldest = lane.requests.first_key_value().is_none_or(|(first, _)| id <= *first);
-            lane.weight > turn.min(BACKLOG) && !is_oldest
+        self.queues.get(&(submitter, Via::Client)).is_some_and(|queue| {
+            let is_oldest = queue.requests.first_key_value().is_none_or(|(first, _)| id <= *first);
+            queue.weight > turn.min(BACKLOG) && !is_oldest
         })
     }
 
     /// Whether a client has left this request here.
     pub fn has(&self, RequestKey { submitter, id }: RequestKey) -> bool {
-        self.lanes
+        self.queues
             .get(&(submitter, Via::Client))
-            .is_some_and(|lane| lane.requests.contains_key(&id))
+            .is_some_and(|queue| queue.requests.contains_key(&id))
     }
 
     /// Drops every copy of a request that is in a final block, and counts what it has earned.
     pub fn remove(&mut self, request: &Request, now: Duration) {
         let RequestKey { submitter, id } = request.key;
         self.earned.entry(submitter).or_default().add(now, request.weight());
-        let lanes =
-            self.lanes.range_mut((submitter, Via::Client)..=(submitter, Via::SecondHand(u8::MAX)));
-        lanes.for_each(|(_, lane)| lane.remove(&id));
+        let queues =
+            self.queues.range_mut((submitter, Via::Client)..=(submitter, Via::SecondHand(u8::MAX)));
+        queues.for_each(|(_, queue)| queue.remove(&id));
     }
 
-    /// Drops, from the front of each lane, what a final state has used or forgotten. That finds the
+    /// Drops, from the front of each queue, what a final state has used or forgotten. That finds the
     /// requests of blocks that this replica jumped over. From the back it drops what is dated after
     /// `latest_ms`, which a wrong clock let in, and which would keep its room until its date.
     pub fn sweep(&mut self, settled: Branch<'_>, latest_ms: u64, now: Duration) {
-        self.lanes.retain(|_, lane| {
+        self.queues.retain(|_, queue| {
             while let Some(&id) =
-                lane.requests.keys().next_back().filter(|id| id.time_ms() > latest_ms)
+                queue.requests.keys().next_back().filter(|id| id.time_ms() > latest_ms)
             {
-                lane.remove(&id);
+                queue.remove(&id);
             }
-            while let Some((&id, oldest)) = lane.requests.first_key_value()
+            while let Some((&id, oldest)) = queue.requests.first_key_value()
                 && let Some(Admission::Used | Admission::Forgotten) =
                     settled.admission(oldest.request.key, 0)
             {
-                lane.remove(&id);
+                queue.remove(&id);
             }
-            !lane.requests.is_empty() || now < lane.suspect_until
+            !queue.requests.is_empty() || now < queue.suspect_until
         });
     }
 
     /// Chooses up to `room` of weight for a child of `parent`. The work depends on the room and
-    /// not on the backlog. `turn` says which lane goes first.
+    /// not on the backlog. `turn` says which queue goes first.
     pub fn select(
         &self,
         parent: Branch<'_>,
@@ -195,49 +195,49 @@ impl Pool {
             parent.admission(signed.request.key, time_ms) == Some(Admission::Fresh)
                 && !parent.defers(&signed.request, time_ms)
         };
-        // A suspect lane takes turns by itself, and a cooperative's other lanes together.
-        let mut queues = BTreeMap::<_, Vec<_>>::new();
-        for (&id, lane) in self.lanes.iter().filter(|(_, lane)| !lane.requests.is_empty()) {
-            let is_suspect = lane.suspect_until > now;
-            let requests = lane.oldest_first().filter(is_fresh);
+        // A suspect queue takes turns by itself, and a cooperative's other queues together.
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (&id, queue) in self.queues.iter().filter(|(_, queue)| !queue.requests.is_empty()) {
+            let is_suspect = queue.suspect_until > now;
+            let requests = queue.oldest_first().filter(is_fresh);
             let requests = requests.take(if is_suspect { HANDFUL } else { usize::MAX });
-            let queue = queues.entry((id.0, is_suspect.then_some(id.1))).or_default();
-            queue.push(requests.map(move |signed| (id, signed)));
+            let group = groups.entry((id.0, is_suspect.then_some(id.1))).or_default();
+            group.push(requests.map(move |signed| (id, signed)));
         }
-        let mut queues = Vec::from_iter(queues.into_iter().map(|((_, suspect), lanes)| {
-            let merged = kmerge_by(lanes, |a: &Queued<'_>, b: &Queued<'_>| order(a) < order(b));
+        let mut groups = Vec::from_iter(groups.into_iter().map(|((_, suspect), queues)| {
+            let merged = kmerge_by(queues, |a: &Queued<'_>, b: &Queued<'_>| order(a) < order(b));
             let distinct = merged.dedup_by(|a, b| a.1.request.key == b.1.request.key);
             (suspect.is_some(), distinct.peekable())
         }));
-        let first = (turn % queues.len().max(1) as u64) as usize;
-        queues.rotate_left(first);
+        let first = (turn % groups.len().max(1) as u64) as usize;
+        groups.rotate_left(first);
         // Suspects get only what is left: their copies may be spoiled, or made up to waste the room.
-        let mut suspects = Vec::from_iter(queues.extract_if(.., |(is_suspect, _)| *is_suspect));
+        let mut suspects = Vec::from_iter(groups.extract_if(.., |(is_suspect, _)| *is_suspect));
 
         let (mut chosen, mut shares) = (BTreeMap::new(), BTreeMap::new());
-        while !queues.is_empty() || !suspects.is_empty() {
-            let queues = if queues.is_empty() { &mut suspects } else { &mut queues };
-            queues.retain_mut(|(_, requests)| {
-                let Some(&(lane, signed)) = requests.peek() else { return false };
+        while !groups.is_empty() || !suspects.is_empty() {
+            let groups = if groups.is_empty() { &mut suspects } else { &mut groups };
+            groups.retain_mut(|(_, requests)| {
+                let Some(&(queue, signed)) = requests.peek() else { return false };
                 let (share, weight) =
-                    (shares.entry(lane.0).or_insert(SHARE), signed.request.weight());
+                    (shares.entry(queue.0).or_insert(SHARE), signed.request.weight());
                 // Any request must fit some block, so the first may overfill a small one.
                 let fits = weight <= room || (chosen.is_empty() && room > 0);
                 if !fits || cost(signed) > *share {
                     return false;
                 }
-                chosen.entry((signed.request.key.id, lane.0)).or_insert_with(|| {
+                chosen.entry((signed.request.key.id, queue.0)).or_insert_with(|| {
                     room = room.saturating_sub(weight);
                     *share -= cost(signed);
-                    (lane, signed)
+                    (queue, signed)
                 });
                 requests.next().is_some()
             });
         }
-        chosen.into_values().map(|(lane, signed)| (lane, signed.clone())).collect()
+        chosen.into_values().map(|(queue, signed)| (queue, signed.clone())).collect()
     }
 
-    /// Checks the requests that suspect lanes gave one by one, and drops the bad ones.
+    /// Checks the requests that suspect queues gave one by one, and drops the bad ones.
     pub fn screen(
         &mut self,
         selection: &mut Selection,
@@ -246,18 +246,18 @@ impl Pool {
         rng: &mut impl CryptoRng,
     ) {
         selection.retain(|(id, signed)| {
-            let Some(lane) = self.lanes.get_mut(id) else { return false };
-            let passes = lane.suspect_until <= now || all_signed([signed], network, rng);
+            let Some(queue) = self.queues.get_mut(id) else { return false };
+            let passes = queue.suspect_until <= now || all_signed([signed], network, rng);
             if !passes {
-                lane.remove(&signed.request.key.id);
-                lane.suspect_until = now + PROBATION;
+                queue.remove(&signed.request.key.id);
+                queue.suspect_until = now + PROBATION;
             }
             passes
         });
     }
 
-    /// Checks what each lane gave by itself, and drops all that came from one with a bad signature.
-    /// That lane is a suspect, and so is any other of its cooperative's or its peer's that starts as
+    /// Checks what each queue gave by itself, and drops all that came from one with a bad signature.
+    /// That queue is a suspect, and so is any other of its cooperative's or its peer's that starts as
     /// badly: their copies were passed over this time, and would each spoil a later batch.
     pub fn blame(
         &mut self,
@@ -266,7 +266,7 @@ impl Pool {
         now: Duration,
         rng: &mut impl CryptoRng,
     ) {
-        let mut given = BTreeMap::<LaneId, Vec<&SignedRequest>>::new();
+        let mut given = BTreeMap::<QueueId, Vec<&SignedRequest>>::new();
         selection.iter().for_each(|(id, signed)| given.entry(*id).or_default().push(signed));
         given.retain(|_, requests| {
             !requests.chunks(SAMPLE).all(|some| all_signed(some.iter().copied(), network, rng))
@@ -274,23 +274,24 @@ impl Pool {
         let guilty = BTreeSet::from_iter(given.into_keys());
         selection.retain(|(id, _)| !guilty.contains(id));
 
-        let is_involved = |&(cooperative, via): &LaneId| {
+        let is_involved = |&(cooperative, via): &QueueId| {
             guilty
                 .iter()
                 .any(|other| other.0 == cooperative || (via != Via::Client && other.1 == via))
         };
-        for (id, lane) in self.lanes.iter_mut().filter(|(id, _)| is_involved(id)) {
-            if guilty.contains(id) || !all_signed(lane.oldest_first().take(HANDFUL), network, rng) {
+        for (id, queue) in self.queues.iter_mut().filter(|(id, _)| is_involved(id)) {
+            if guilty.contains(id) || !all_signed(queue.oldest_first().take(HANDFUL), network, rng)
+            {
                 match id.1 {
-                    Via::Client => lane.suspect_until = now + PROBATION,
-                    _ => *lane = Lane { suspect_until: now + CLOSURE, ..Lane::default() },
+                    Via::Client => queue.suspect_until = now + PROBATION,
+                    _ => *queue = Queue { suspect_until: now + CLOSURE, ..Queue::default() },
                 }
             }
         }
     }
 }
 
-impl Lane {
+impl Queue {
     fn oldest_first(&self) -> impl Iterator<Item = &SignedRequest> {
         self.requests.values().map(Box::as_ref)
     }

@@ -1,4 +1,4 @@
-//! What ends a doze, and what does not.
+//! What wakes a thread that coalesces its wake-ups, and what does not.
 
 use std::time::{Duration, Instant};
 
@@ -10,7 +10,7 @@ use crate::fixture::{A, B, End, FAR, Fixture, PATIENCE};
 
 const NAP: Duration = Duration::from_millis(300);
 
-/// Replica `A` on the test's own thread, so that it reads nothing while that dozes.
+/// Replica `A` on the test's own thread, so that it reads nothing while that sleeps.
 struct Sleeper {
     end: End,
     fixture: Fixture,
@@ -41,14 +41,14 @@ impl Sleeper {
 
     fn sleeps_through(&self, duration: Duration) -> bool {
         let start = Instant::now();
-        self.end.links.doze(duration);
-        self.end.links.dozer().wait();
+        self.end.links.coalesce_wakeups(duration);
+        self.end.links.coalescer().wait();
         start.elapsed() >= duration
     }
 }
 
 #[test]
-fn frames_from_other_shards_and_clients_wait_for_the_end_of_a_doze() {
+fn frames_from_other_shards_and_clients_wait_for_the_end_of_a_sleep() {
     let mut sleeper = Sleeper::new();
     let (_quiet, far) = (sleeper.meet(B), sleeper.meet(FAR));
     let credentials = sleeper.fixture.credentials([0]);
@@ -65,7 +65,7 @@ fn frames_from_other_shards_and_clients_wait_for_the_end_of_a_doze() {
 }
 
 #[test]
-fn a_frame_from_the_shard_ends_a_doze_until_it_is_read() {
+fn a_frame_from_the_shard_ends_a_sleep_until_it_is_read() {
     let mut sleeper = Sleeper::new();
     let peer = sleeper.meet(B);
     peer.send(A, "vote");
@@ -76,14 +76,14 @@ fn a_frame_from_the_shard_ends_a_doze_until_it_is_read() {
 }
 
 #[test]
-fn a_frame_from_any_replica_ends_a_clients_doze() {
+fn a_frame_from_any_replica_ends_a_clients_sleep() {
     let Sleeper { fixture, own, others, .. } = Sleeper::new();
     let mut replica = others.block_on(fixture.replica(FAR));
     let mut client = own.block_on(async { fixture.client(&fixture.credentials([1])) });
-    let doze = client.links.dozer();
+    let coalescer = client.links.coalescer();
     let sleeps_through = |duration| {
         let start = Instant::now();
-        doze.wait_for(duration);
+        coalescer.wait_for(duration);
         start.elapsed() >= duration
     };
     client.send(FAR, "hello");
@@ -96,7 +96,7 @@ fn a_frame_from_any_replica_ends_a_clients_doze() {
 }
 
 #[test]
-fn a_peer_that_hangs_up_ends_one_doze_and_is_urgent_again_when_it_returns() {
+fn a_peer_that_hangs_up_ends_one_sleep_and_is_urgent_again_when_it_returns() {
     let mut sleeper = Sleeper::new();
     drop(sleeper.meet(B));
     assert!(!sleeper.sleeps_through(PATIENCE));
@@ -109,13 +109,13 @@ fn a_peer_that_hangs_up_ends_one_doze_and_is_urgent_again_when_it_returns() {
 }
 
 #[test]
-fn a_later_doze_replaces_an_earlier_one_and_zero_cancels_it() {
+fn a_later_sleep_replaces_an_earlier_one_and_zero_cancels_it() {
     let (sleeper, start) = (Sleeper::new(), Instant::now());
-    sleeper.end.links.dozer().wait();
+    sleeper.end.links.coalescer().wait();
     for duration in [Duration::ZERO, NAP] {
-        sleeper.end.links.doze(PATIENCE);
+        sleeper.end.links.coalesce_wakeups(PATIENCE);
         assert!(sleeper.sleeps_through(duration));
-        sleeper.end.links.dozer().wait();
+        sleeper.end.links.coalescer().wait();
     }
     assert!(start.elapsed() < PATIENCE);
 }

@@ -1,4 +1,4 @@
-//! The room for proposals that nobody has voted for.
+//! The room for pending proposals: those that nobody has voted for.
 //!
 //! A liar can send one for each view that it will ever lead. All leaders share the room, and when
 //! it is full the one who has the most in it loses its earliest. So liars crowd out only each other,
@@ -18,14 +18,14 @@ pub(crate) const BYTES: usize = 32 << 20;
 const BLOCKS_PER_LEADER: usize = 32;
 
 #[derive(Default)]
-pub(crate) struct Unvouched {
+pub(crate) struct PendingProposals {
     /// Each leader's proposals: their views and their memory.
     held: [BTreeMap<u64, usize>; REPLICAS],
     /// The latest view whose proposal each leader has lost.
     lost: [u64; REPLICAS],
 }
 
-impl Unvouched {
+impl PendingProposals {
     /// Whether this view is later than any whose proposal its leader has lost.
     pub fn admits(&self, shard: ShardId, view: u64) -> bool {
         view > self.lost[usize::from(leaders::leader(shard, view))]

@@ -9,7 +9,7 @@ use tallyport_protocol::{
 };
 use tallyport_replica::messages::PeerMessage;
 
-use super::{Liar, Lie, teller};
+use super::{Liar, Lie, outcomes};
 
 /// How far ahead an inflated view is.
 const INFLATION: u64 = 1 << 40;
@@ -66,7 +66,7 @@ impl Liar {
         for BlockDecisions { decisions, entries, .. } in blocks {
             if lie == Lie::ReversedHistory {
                 is_changed |= !decisions.is_empty();
-                decisions.iter_mut().for_each(teller::reverse);
+                decisions.iter_mut().for_each(outcomes::reverse);
             } else {
                 is_changed |= !entries.extracts.is_empty();
                 entries.extracts.iter_mut().for_each(|one| one.movements[0].1.amount.0 += 1);
@@ -96,7 +96,7 @@ impl Liar {
                 chunk.bytes[at] ^= self.rng.random_range(1..=u8::MAX);
             }
             Some(_) => {
-                self.tutor.endless = Some(chunk.certified.clone());
+                self.catch_up.endless = Some(chunk.certified.clone());
                 chunk.total_bytes = ENDLESS_BYTES;
             }
             None => {}
@@ -106,7 +106,7 @@ impl Liar {
     /// One more byte of the endless snapshot, if that is what is asked for.
     pub(super) fn drip(&self, request: ChunkRequest) -> Option<Box<Chunk>> {
         let ChunkRequest::Continue { height, offset } = request else { return None };
-        let certified = self.tutor.endless.clone().filter(|c| c.header.height == height)?;
+        let certified = self.catch_up.endless.clone().filter(|c| c.header.height == height)?;
         Some(Box::new(Chunk { certified, total_bytes: ENDLESS_BYTES, offset, bytes: vec![0] }))
     }
 

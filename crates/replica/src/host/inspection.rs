@@ -20,7 +20,7 @@ use crate::{
     admission::{Account, Usage},
     chain::Finalized,
     node::{Done, Node},
-    recovery::Record,
+    storage::recovery::Record,
 };
 
 /// Questions about a replica's health, each with the way to answer it. The default has none.

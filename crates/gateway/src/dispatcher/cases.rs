@@ -18,7 +18,7 @@ const KEPT_WEIGHT: u32 = 4_096;
 /// One id's record, shared by its pursuit and by the callers who wait for it.
 pub struct Case {
     pub record: Watched<Arc<Record>>,
-    /// How many signatures are in the register, the cooperative's own included. Zero if it is not there.
+    /// How many signatures are in the request store, the cooperative's own included. Zero if it is not there.
     pub filed: AtomicUsize,
 }
 

@@ -150,7 +150,7 @@ pub(crate) struct Post {
     send: Arc<dyn Fn(Peer, Bytes) + Send + Sync>,
     connect: Arc<dyn Fn(ReplicaId) + Send + Sync>,
     slow: Arc<dyn Fn(ClientId, Duration) + Send + Sync>,
-    doze: Arc<dyn Fn(Duration) + Send + Sync>,
+    coalesce_wakeups: Arc<dyn Fn(Duration) + Send + Sync>,
 }
 
 impl Post {
@@ -166,7 +166,14 @@ impl Post {
         });
         let connect = Arc::new(move |to| dialler.connect(to));
         let slow = Arc::new(move |client, by| slower.slow(client, by));
-        Self { me, sent, send, connect, slow, doze: Arc::new(move |duration| links.doze(duration)) }
+        Self {
+            me,
+            sent,
+            send,
+            connect,
+            slow,
+            coalesce_wakeups: Arc::new(move |duration| links.coalesce_wakeups(duration)),
+        }
     }
 
     /// All that has been sent so far.
@@ -184,9 +191,9 @@ impl Post {
         (self.slow)(client, by);
     }
 
-    /// See [`Links::doze`].
-    pub fn doze(&self, duration: Duration) {
-        (self.doze)(duration);
+    /// See [`Links::coalesce_wakeups`].
+    pub fn coalesce_wakeups(&self, duration: Duration) {
+        (self.coalesce_wakeups)(duration);
     }
 
     pub fn to_client(&self, client: ClientId, message: &ToClient) {

@@ -31,7 +31,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{admission::Usage, inspection::Vitals};
+use crate::{admission::Usage, host::inspection::Vitals};
 
 /// How many connections are served at once. The rest wait in the kernel.
 const CONNECTIONS: usize = 8;

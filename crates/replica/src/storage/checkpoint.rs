@@ -11,7 +11,7 @@ use tallyport_store::Position;
 use crate::{
     Limits,
     node::{Done, Node},
-    recovery::{AMNESIA, Record, SNAPSHOT, save_snapshot},
+    storage::recovery::{AMNESIA, Record, SNAPSHOT, save_snapshot},
 };
 
 /// The log is pruned this many times in a stretch.

@@ -1,4 +1,4 @@
-//! Executing a leader's block while the leader does.
+//! Speculative execution: executing a leader's block while the leader does.
 //!
 //! A leader sends its [`Plan`] before it executes it, and the header afterwards. The two make a
 //! proposal, which is judged like any other. But if the plan's parent is at hand the work is done at
@@ -11,26 +11,26 @@ use std::{sync::Arc, time::Duration};
 use tallyport_ledger::Draft;
 use tallyport_protocol::{Block, Digest, Header, REPLICAS, leaders};
 
-use crate::{Plan, node::Node, unvouched};
+use crate::{Plan, chain::pending, node::Node};
 
 #[derive(Default)]
-pub(crate) struct Rehearsals {
+pub(crate) struct Speculations {
     /// Each peer's last plan, until its header comes.
-    waiting: [Option<Rehearsal>; REPLICAS],
+    waiting: [Option<Speculation>; REPLICAS],
     /// The latest view for which a plan has been executed, and how many were. A correct leader
     /// sends two at most.
     tried: (u64, u8),
 }
 
-struct Rehearsal {
+struct Speculation {
     plan: Plan,
     frame_bytes: usize,
     memory_bytes: usize,
     /// What came of it, if it could be executed and is valid.
-    done: Option<Rehearsed>,
+    done: Option<Speculated>,
 }
 
-pub(crate) struct Rehearsed {
+pub(crate) struct Speculated {
     draft: Draft,
     pub digest: Digest,
     /// The weight of its requests and deliveries.
@@ -39,9 +39,9 @@ pub(crate) struct Rehearsed {
     pub ready: Duration,
 }
 
-impl Rehearsals {
+impl Speculations {
     /// A valid plan for this view that waits for its header.
-    pub fn valid(&self, view: u64) -> Option<&Rehearsed> {
+    pub fn valid(&self, view: u64) -> Option<&Speculated> {
         self.done().find(|done| done.draft.header().view == view)
     }
 
@@ -50,15 +50,16 @@ impl Rehearsals {
         self.done().find(|done| done.digest == digest).map(|done| &done.draft)
     }
 
-    fn done(&self) -> impl Iterator<Item = &Rehearsed> {
+    fn done(&self) -> impl Iterator<Item = &Speculated> {
         self.waiting.iter().flatten().filter_map(|held| held.done.as_ref())
     }
 
     /// All the plans share one room, and when it is full the largest goes.
-    fn keep(&mut self, peer: u8, rehearsal: Rehearsal) {
-        self.waiting[usize::from(peer)] = Some(rehearsal);
-        let bytes = |place: &Option<Rehearsal>| place.as_ref().map_or(0, |held| held.memory_bytes);
-        while self.waiting.iter().map(bytes).sum::<usize>() > unvouched::BYTES {
+    fn keep(&mut self, peer: u8, speculation: Speculation) {
+        self.waiting[usize::from(peer)] = Some(speculation);
+        let bytes =
+            |place: &Option<Speculation>| place.as_ref().map_or(0, |held| held.memory_bytes);
+        while self.waiting.iter().map(bytes).sum::<usize>() > pending::BYTES {
             self.waiting.iter_mut().max_by_key(|place| bytes(place)).and_then(Option::take);
         }
     }
@@ -69,41 +70,42 @@ impl Node {
         if peer != leaders::leader(self.me.shard, plan.view) {
             return;
         }
-        let (latest, count) = self.rehearsals.tried;
+        let (latest, count) = self.speculations.tried;
         let is_now = (latest, count) < (plan.view, 2) && plan.view <= self.consensus.view + 1;
         let mut done = None;
         if is_now {
-            self.rehearsals.tried = (plan.view, if latest == plan.view { count + 1 } else { 1 });
-            let overhear = |proofs: &[_]| self.courier.overhear(proofs);
-            let (parent, began) = (self.rehearsals.draft(plan.parent), self.clock.elapsed());
-            let draft = self.chain.rehearse(&plan, parent, &self.tag_keys, &mut self.rng, overhear);
+            self.speculations.tried = (plan.view, if latest == plan.view { count + 1 } else { 1 });
+            let overhear = |proofs: &[_]| self.relayer.overhear(proofs);
+            let (parent, began) = (self.speculations.draft(plan.parent), self.clock.elapsed());
+            let draft =
+                self.chain.speculate(&plan, parent, &self.tag_keys, &mut self.rng, overhear);
             if let Some(draft) = draft {
                 self.clock.worked(plan.inputs.weight(), 0);
                 let (weight, ready) = (plan.inputs.weight(), self.clock.elapsed());
                 self.pace.executed(weight, self.is_full(weight), ready - began);
-                done = Some(Rehearsed { digest: draft.header().digest(), draft, weight, ready });
+                done = Some(Speculated { digest: draft.header().digest(), draft, weight, ready });
             }
         }
         let plan = Arc::unwrap_or_clone(plan);
-        let memory_bytes = unvouched::footprint(&plan.inputs, &plan.proofs, frame_bytes);
-        self.rehearsals.keep(peer, Rehearsal { plan, frame_bytes, memory_bytes, done });
+        let memory_bytes = pending::footprint(&plan.inputs, &plan.proofs, frame_bytes);
+        self.speculations.keep(peer, Speculation { plan, frame_bytes, memory_bytes, done });
     }
 
     pub(crate) fn on_proposal(&mut self, peer: u8, header: Header) {
-        let (view, waiting) = (header.view, &mut self.rehearsals.waiting[usize::from(peer)]);
-        let Some(rehearsal) = waiting.take_if(|rehearsal| rehearsal.plan.view == view) else {
+        let (view, waiting) = (header.view, &mut self.speculations.waiting[usize::from(peer)]);
+        let Some(speculation) = waiting.take_if(|speculation| speculation.plan.view == view) else {
             return;
         };
-        let Rehearsal { plan: Plan { inputs, proofs, .. }, frame_bytes, done, .. } = rehearsal;
+        let Speculation { plan: Plan { inputs, proofs, .. }, frame_bytes, done, .. } = speculation;
         let draft = done.map(|done| done.draft);
         let (block, now) = (Arc::new(Block { header, inputs }), self.clock.elapsed());
         // What is left to do starts now, while the leader's vote is on its way to its disk.
         if let Some(digest) = self.chain.add_proposal(block, proofs, draft, frame_bytes, now)
             && view <= self.consensus.view + 1
-            && self.examine(digest) == Some(true)
+            && self.validate(digest) == Some(true)
             && view == self.consensus.view
         {
-            _ = self.chain.realize(digest, Some(&self.log));
+            _ = self.chain.execute(digest, Some(&self.log));
         }
     }
 }

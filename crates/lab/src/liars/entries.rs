@@ -28,7 +28,7 @@ impl Liar {
         // The last two are told of the replica's own answer, so they need their share of questions.
         let lies = [Lie::StallFeeds, Lie::FalseTooOld, Lie::HideEntries, Lie::ForgeEntries];
         let drawn = self.own(&lies).choose(&mut self.rng).copied();
-        let answer = match (drawn, self.clerk.counts.get(&asked.cooperative).cloned()) {
+        let answer = match (drawn, self.entries.counts.get(&asked.cooperative).cloned()) {
             (Some(lie @ Lie::StallFeeds), Some(latest)) if latest.count <= asked.after => {
                 self.count(lie);
                 ToClient::Entries(serial, Box::new(Excerpt { latest, extracts: Vec::new() }))
@@ -46,7 +46,7 @@ impl Liar {
     pub(super) fn doctor(&mut self, excerpt: &mut Excerpt) {
         let Some(first) = excerpt.extracts.first() else { return };
         let cooperative = first.extract.cooperative;
-        self.clerk.counts.entry(cooperative).or_insert_with(|| excerpt.latest.clone());
+        self.entries.counts.entry(cooperative).or_insert_with(|| excerpt.latest.clone());
         match self.pick(&[Lie::HideEntries, Lie::ForgeEntries]) {
             Some(Lie::HideEntries) => self.hide_entries(excerpt),
             Some(_) => self.forge_entries(excerpt),

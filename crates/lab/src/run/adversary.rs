@@ -19,7 +19,7 @@ use crate::{
 };
 
 #[derive(Default)]
-pub struct Troupe {
+pub struct Adversary {
     /// The `tallyport-lab` binary.
     lab: PathBuf,
     liars: BTreeMap<ReplicaId, Role>,
@@ -40,7 +40,7 @@ pub struct Lying {
     pub caught: BTreeSet<ReplicaId>,
 }
 
-impl Troupe {
+impl Adversary {
     pub fn new(lab: &Path, faults: Faults, shards: u16, seed: u64) -> Self {
         let liars = faults.liars(shards, seed).into_iter();
         let liars = liars.map(|((shard, index), role)| (ShardId(shard).replica(index), role));

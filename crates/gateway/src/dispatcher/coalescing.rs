@@ -1,4 +1,4 @@
-//! Dozing through new calls.
+//! Wake-up coalescing: leaving new calls unread, and then reading them together.
 //!
 //! A transfer leaves in the next frame for home, however early it is read. Waking for it costs more
 //! than reading it, and the code that reads it is cold each time. So between frames a busy gateway
@@ -11,13 +11,13 @@ use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use super::Desk;
+use super::Dispatcher;
 
 /// With fewer open requests there is little to save. With more, reading those of a whole block could
 /// take so long that they miss their frame.
 const OPEN_REQUESTS: RangeInclusive<usize> = 2..=64;
 
-/// Counts the requests that wait for a caller or for the disk, and so forbid a doze.
+/// Counts the requests that wait for a caller or for the disk, and so forbid coalescing.
 #[derive(Default)]
 pub struct Vigils(AtomicUsize);
 
@@ -37,12 +37,12 @@ impl Drop for Vigil<'_> {
     }
 }
 
-impl Desk {
+impl Dispatcher {
     /// Blocks the thread for as long as that delays no transfer.
-    pub(crate) fn doze(&self) {
+    pub(crate) fn coalesce_wakeups(&self) {
         let open = self.cases.lock().open_count();
         if OPEN_REQUESTS.contains(&open) && self.vigils.0.load(Relaxed) == 0 {
-            self.client.doze(self.shard);
+            self.client.coalesce_wakeups(self.shard);
         }
     }
 }

@@ -1,20 +1,20 @@
-//! The desk takes requests in, and reports the ledger's word on each.
+//! The dispatcher takes requests in, and reports the ledger's word on each.
 //!
 //! A request follows wholly from its [key](IdempotencyKey) and its body, and the ledger decides an id
-//! once. So the desk decides nothing and need remember nothing: it answers a repeat by sending the
-//! request again. Any number of desks may serve one cooperative.
+//! once. So the dispatcher decides nothing and need remember nothing: it answers a repeat by sending the
+//! request again. Any number of dispatchers may serve one cooperative.
 //!
 //! A request that is decided while its caller waits never touches the disk. One that is shown
-//! without an outcome is first put in the [`Register`], since that answer says that it will go on.
+//! without an outcome is first put in the [`RequestStore`], since that answer says that it will go on.
 //!
-//! The desk meets the world only through its [`Parts`], and all of its work is done by one future
+//! The dispatcher meets the world only through its [`Parts`], and all of its work is done by one future
 //! and by its callers. So the simulator runs it too.
 //!
 //! | File | Knows |
 //! |---|---|
 //! | This one | Which requests are taken, and what is answered |
 //! | `line.rs` | Whether the gateway has the CPU for another |
-//! | `doze.rs` | When new calls can be left unread for a moment |
+//! | `coalescing.rs` | When new calls can be left unread for a moment |
 //! | `record.rs` | The stages of a request |
 //! | `pursuit.rs` | How a request gets from one stage to the next |
 //! | `cases.rs` | Which requests are in memory |
@@ -23,7 +23,7 @@
 #![warn(clippy::disallowed_methods)]
 
 mod cases;
-mod doze;
+mod coalescing;
 #[doc(hidden)]
 pub mod line;
 mod pursuit;
@@ -56,7 +56,7 @@ use tallyport_protocol::{
 pub use self::record::{Consents, Record, Stage};
 use self::{
     cases::{Case, Cases},
-    doze::Vigils,
+    coalescing::Vigils,
     line::{Behind, Line},
     timekeeper::{Now, Timekeeper},
 };
@@ -91,7 +91,7 @@ const _: () = assert!(
 const PULSE_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Where the open requests are kept across restarts.
-pub trait Register: Send + Sync + 'static {
+pub trait RequestStore: Send + Sync + 'static {
     /// Resolves once the record is durable. Signatures that are on file already stay.
     fn keep(&self, record: Arc<Record>) -> BoxFuture<'_, Result<(), Error>>;
 
@@ -99,7 +99,7 @@ pub trait Register: Send + Sync + 'static {
     fn remove(&self, id: RequestId) -> BoxFuture<'_, ()>;
 }
 
-/// All that a desk uses of the world.
+/// All that a dispatcher uses of the world.
 pub struct Parts {
     /// Whom it acts for.
     pub cooperative: CooperativeId,
@@ -108,15 +108,15 @@ pub struct Parts {
     /// The machine's clock.
     pub clock: Box<dyn Clock>,
     /// The gateway's disk.
-    pub register: Arc<dyn Register>,
-    /// What was in the register.
+    pub request_store: Arc<dyn RequestStore>,
+    /// What was in the request store.
     pub unsettled: Vec<Record>,
     /// Where it counts.
     pub metrics: Arc<Metrics>,
 }
 
 /// One gateway's requests.
-pub struct Desk {
+pub struct Dispatcher {
     /// Whom it acts for.
     pub cooperative: CooperativeId,
     /// That cooperative's shard.
@@ -126,7 +126,7 @@ pub struct Desk {
     /// Whether the stores have used up their share of the disk.
     pub is_full: AtomicBool,
     clock: Box<dyn Clock>,
-    register: Arc<dyn Register>,
+    request_store: Arc<dyn RequestStore>,
     metrics: Arc<Metrics>,
     timekeeper: Timekeeper,
     line: Line,
@@ -144,7 +144,7 @@ pub struct Accepted {
     pub is_replay: bool,
 }
 
-/// Why the desk has no answer. None of these says how any request ended.
+/// Why the dispatcher has no answer. None of these says how any request ended.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each message says what its variant means")]
 pub enum Refusal {
@@ -174,22 +174,22 @@ pub enum Refusal {
     Store(#[from] Error),
 }
 
-impl Desk {
-    /// Makes a desk, and the future that does its work. Dropping that future is a crash.
+impl Dispatcher {
+    /// Makes a dispatcher, and the future that does its work. Dropping that future is a crash.
     pub fn open(
         parts: Parts,
     ) -> Result<(Arc<Self>, impl Future<Output = Infallible> + Send + 'static), client::Error> {
-        let Parts { cooperative, client, clock, register, unsettled, metrics } = parts;
+        let Parts { cooperative, client, clock, request_store, unsettled, metrics } = parts;
         let shard = client.network().shard_of(cooperative);
         let (to_pursue, cases) = mpsc::unbounded();
         let (line, moving) = Line::open();
-        let desk = Arc::new(Self {
+        let dispatcher = Arc::new(Self {
             cooperative,
             shard: shard.ok_or(client::Error::NoSuchCooperative(cooperative))?,
             client,
             is_full: AtomicBool::default(),
             clock,
-            register,
+            request_store,
             metrics,
             timekeeper: Timekeeper::default(),
             line,
@@ -197,13 +197,13 @@ impl Desk {
             cases: Mutex::default(),
             to_pursue,
         });
-        let filed = unsettled.into_iter().map(|record| desk.take_up(record).0);
+        let filed = unsettled.into_iter().map(|record| dispatcher.take_up(record).0);
         filed.for_each(|case| case.filed.store(1 + case.record.get().consents.len(), SeqCst));
-        let (pursuer, timer) = (desk.clone(), desk.clone());
+        let (pursuer, timer) = (dispatcher.clone(), dispatcher.clone());
         let pursuits = cases.for_each_concurrent(None, move |case| pursuer.clone().pursue(case));
         let time =
             async move { timer.timekeeper.run(&timer.client, &*timer.clock, timer.shard).await };
-        Ok((desk, join3(pursuits, moving, time).map(|((), (), never)| never)))
+        Ok((dispatcher, join3(pursuits, moving, time).map(|((), (), never)| never)))
     }
 
     /// The network that it belongs to.
@@ -476,14 +476,14 @@ impl Desk {
         if !record.is_open() || case.filed.load(SeqCst) >= signatures {
             return Ok(record);
         }
-        self.register.keep(record.clone()).await?;
+        self.request_store.keep(record.clone()).await?;
         case.filed.fetch_max(signatures, SeqCst);
         let latest = case.record.get();
         if latest.is_open() {
             return Ok(record);
         }
         // Its pursuit may have ended too early to know that it is on file.
-        self.register.remove(record.id()).await;
+        self.request_store.remove(record.id()).await;
         Ok(latest)
     }
 

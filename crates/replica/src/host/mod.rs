@@ -1,0 +1,16 @@
+//! Where a replica meets the world.
+//!
+//! | File | Is about |
+//! |---|---|
+//! | `parts` | What a replica is given: links, a disk, a clock, randomness and keys |
+//! | `process` | The real ones, for a replica that runs as a process |
+//! | `messages` | What replicas say to each other |
+//! | `inspection`, `monitor` | What a replica says about itself, and the HTTP port on which it does |
+
+pub(crate) mod inspection;
+pub mod messages;
+#[expect(clippy::disallowed_methods, reason = "only a real process has a monitor")]
+mod monitor;
+pub(crate) mod parts;
+#[expect(clippy::disallowed_methods, reason = "this plugs the real world in")]
+pub(crate) mod process;
