@@ -133,4 +133,4 @@ when CPU is short. *Dozing*: wake-up coalescing. *Engine*: the consensus library
 | A slow shard with its quorum had transfers aborted as `shard_unavailable`. | `replicas_come_back_from_empty_old_and_corrupted_disks`, on a crowded machine | [Patience after an absence, and a wait before the abort](a-slow-shard-is-not-gone.md). |
 | The simulator blamed the network for its own impatience. A request that a wrong clock had dated ahead committed during the inquest or the wait for quiet. That wait began while gateways were still sending. Keys that a full gateway had refused were counted as late. | Seeds 302745, and 404417 and 404114 with gateways, at `5029001`; seed 508011 at `cda43f4` | It settles such requests first, and times each hold from its start. A refused key's 10 s begin later, but only while its gateway is ending others. |
 | The checker called a true hold unexplained. A co-payer's shard had pledged, home came back from an outage with the id forgotten, and the gateways said `too_late`. The checker then dropped the transfer altogether, although its pledge lasts until home's release. | Seeds 829095 and 831161 with gateways, at `433279d`. Neither allows time after an outage. The pledges ended 0.6 s and 1.6 s after the last `too_late` | Such a transfer may hold what an expired one may: a co-payer's debit, from its sending until 10 s after the answer, and nothing at home. |
-| The simulator called a gateway late with a key whose co-payer's signature the other gateway was still refusing as overload. That one took it at 25.3 s, home committed at 27.2 s, and the first had the receipt at 29.7 s. Its 10 s had been counted from 18.3 s. | Seed 830071 with gateways, at `433279d` | A gateway that lacks the signatures has the same 10 s as the one that is given them. The last 2.5 s are real, and remain: a lookup drops another shard's proof that comes before the request's body, and here got it again only by dialling that shard. |
+| The simulator called a gateway late with a key whose co-payer's signature the other gateway was still refusing as overload. That one took it at 25.3 s, home committed at 27.2 s, and the first had the receipt at 29.7 s. Its 10 s had been counted from 18.3 s. | Seed 830071 with gateways, at `433279d` | A gateway that lacks the signatures has the same 10 s as the one that is given them, but they begin by the key's expiry, when it can send the withdrawal itself. The last 2.5 s are real, and remain: a lookup drops another shard's proof that comes before the request's body, and here got it again only by dialling that shard. |

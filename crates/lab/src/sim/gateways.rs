@@ -340,14 +340,16 @@ impl<'a> Gateway<'a> {
 
     /// A key's end, if that comes within the 10 s after `due`. They begin later for an undecided key that is
     /// refused as overload, but only as far as the gateway was ending others instead. They begin no
-    /// earlier than those of the gateway that can send the request, at `senders_due`.
+    /// earlier than those of the gateway that can send the request, at `senders_due`, unless the key
+    /// expires first: any gateway can then send its withdrawal.
     async fn end(
         &self,
         payment: &Payment,
         due: &Cell<Duration>,
         senders_due: &Cell<Duration>,
     ) -> Option<Arc<dispatcher::Record>> {
-        let (time, deadline) = (&self.world.time, || due.get().max(senders_due.get()) + PROMISE);
+        let time = &self.world.time;
+        let deadline = || due.get().max(senders_due.get().min(self.expiry(payment))) + PROMISE;
         let mut insisting = pin!(self.insist(payment, due));
         while time.now() < deadline() {
             if let Some(record) = time.by(deadline(), &mut insisting).await {
@@ -356,6 +358,15 @@ impl<'a> Gateway<'a> {
             }
         }
         None
+    }
+
+    /// When a key expires or expired, by the date of the clock that made it.
+    fn expiry(&self, payment: &Payment) -> Duration {
+        let World { time, scenario, .. } = self.world;
+        let expires =
+            Duration::from_millis(payment.key.id().time_ms() + IdempotencyKey::LIFETIME_MS);
+        let date = Duration::from_millis(time.date_ms(scenario.auditor_host()));
+        (time.now() + expires).saturating_sub(date)
     }
 
     /// Does what the answers say, until one is an end.
