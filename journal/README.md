@@ -199,11 +199,9 @@ measurements or bugs, and decides nothing.
 
 | Entry | Status |
 |---|---|
-| [On one machine, in turn with `1a76bef`](one-machine.md) | Record |
+| [On one machine, in turn with `1a76bef`](runs/one-machine.md) | Record |
 | [Drills, colluders and sweeps of the simulator, after the archive was added](runs/after-the-archive.md) | Record |
 | [Runs on separate machines, from pooled clients](runs/separate-machines.md) | Record |
 | [Runs at full size on one machine, from `a73090f` to `f7c1861`](runs/measurements.md) | Record |
 | [A rehearsal of four sites on one machine](runs/rehearsing-four-sites.md) | Record |
 | [Runs of the first complete version, the baseline](runs/baseline.md) | Record |
-
-[measurements.md](measurements.md) only points to the new place of those runs.

@@ -51,4 +51,4 @@ At `4fa1de8`, two new seeds of `colluders` had 294 and 276 ms, and 150 and 179 o
 - **`leader-churn` may be a little worse:** 506, 415 and 490 ms against 475, 393 and 491, with four leaders of 4 shards struck each second.
 - **`colluders-and-restarts` is no better**, at 0.8 to 1.8 s against 0.8 to 1.4. A shard that needs the restarted replica stops for 0.7 s, and ignores its bench until it finalizes again.
 - **It judges only what every replica can see.** Liars that pad their blocks and dawdle a little less keep their turns, and then the first table still holds.
-- **It does nothing for a machine that is full.** [On 20 cores](one-machine.md), replicas and clients need more CPU than there is.
+- **It does nothing for a machine that is full.** [On 20 cores](runs/one-machine.md), replicas and clients need more CPU than there is.

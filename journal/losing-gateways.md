@@ -4,7 +4,7 @@
 rest of the load. Whatever the drill sends joins the run's trace and history, so the one checker judges it.
 
 **Status.** In force. Old transfers [now come back faster](repeats-of-old-keys.md#ids-one-after-another), and both drills have
-[passed at full size](one-machine.md#the-drills).
+[passed at full size](runs/one-machine.md#the-drills).
 
 **Key numbers.** The two drills found 3,984 and 53,532 violations in the first gateway. In later runs they found none, and a new
 gateway committed a payment within 383 ms of its start.

@@ -4,7 +4,7 @@
 full machine the added work showed as fewer blocks and a longer wait, and hardly as CPU. Two thirds of it is on threads other
 than the replica's main loop.
 
-**Status.** A record of a cost. [At `d58d38e`](one-machine.md), archive included, replicas spend 9% less CPU than `1a76bef` and
+**Status.** A record of a cost. [At `d58d38e`](runs/one-machine.md), archive included, replicas spend 9% less CPU than `1a76bef` and
 p99 is under a third of that version's, so both aims are now met. Other changes paid for that, and the archive's own cost was
 not measured again. The same period's [drills and runs with colluders](runs/after-the-archive.md) are recorded apart.
 

@@ -3,7 +3,7 @@
 **Finding.** At full size, a gateway that lost its disk recovered its whole past, and twin gateways gave each key one outcome.
 Colluding liars with restarts stopped breaking the promise of 10 s, but still got transfers refused.
 
-**Status.** A record of runs, from before allowances. [At `d58d38e`](../one-machine.md), one run of `colluders-and-restarts`
+**Status.** A record of runs, from before allowances. [At `d58d38e`](one-machine.md), one run of `colluders-and-restarts`
 failed no transfer.
 
 **Key numbers.** Under `colluders-and-restarts` the longest wait fell from 15.1 s to between 6.5 and 8.1 s, and failures from

@@ -3,7 +3,7 @@
 **Finding.** With 280 replicas on one 32-core machine, p99 fell to under a third of the first version's, for the same replica
 CPU. The aim for CPU was missed. The series are newest first, and each ends with the targets that it missed.
 
-**Status.** A record of runs. They are from before the archive, standing votes and allowances. [Later runs](../one-machine.md)
+**Status.** A record of runs. They are from before the archive, standing votes and allowances. [Later runs](one-machine.md)
 did not reproduce the sustainable rate of 130,000 transfers a second.
 
 **Key numbers.** At `f7c1861` and 50,000 transfers a second, p99 was 201 to 206 ms when healthy and 223 to 227 ms with leaders

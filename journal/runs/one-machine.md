@@ -1,6 +1,98 @@
 # On one machine, in turn with `1a76bef`
 
-**Result, at `d58d38e`.** A healthy network's p99 is under a third of `1a76bef`'s, and its replicas spend 9% less CPU. The bars for CPU and for
+**Finding.** Through 400 gateways, `a997010` keeps p99 under 1 s at 15,000 transfers a second, and `1a76bef` at 2,500. From pooled clients
+at 50,000 a second, its p99 is 0.35 times `1a76bef`'s and its replicas spend 0.79 times the CPU. Both bars for CPU are still missed.
+
+**Status.** A record of runs, newest first. The runs with faults are [from `d58d38e`](#earlier-at-d58d38e), where the bar for a bad day
+was missed. They were not repeated.
+
+**Key numbers.** The first row comes from a search. Each other figure is the median of three runs.
+
+| | `1a76bef` | `a997010` | Bar | |
+|---|---|---|---|---|
+| Highest rate with p99 under 1 s, 400 gateways | 2,500/s, and not 4,000 | 15,000/s, and not 20,000 | | |
+| p99 at 50,000/s, pooled | 564 ms | 199 ms | At most 5% more, with the archive | Met |
+| Replica CPU for a transfer | 429 µs | 340 µs | 0.6 times | **Missed**, at 0.79 |
+| Replicas' cores at 500/s | 10.7 | 8.4 | Half | **Missed**, at 0.79 |
+| Longest wait at 180,000/s, from a cold start | | 9.0 s, and 9.6 s at worst | 10 s | Met, narrowly |
+
+**Words.** Times are in ms from the due time. *Never* means that the percentile lands on a failure. *Busy* counts the whole machine's cores
+under load. *Stolen* counts those that its host took, over the whole command.
+
+## At `a997010`
+
+The network has 40 x 7 replicas and 20 million accounts, and plays `clearing` with no faults. Replicas, gateways and the lab share one
+32-core AMD EPYC that ran nothing else. The two commits took turns, with a new seed for each turn. Every run is below, and none had a violation.
+
+    scripts/measure gateways --seed S --seconds 15 --gateways --rate R --step STEP
+    scripts/measure healthy --seed S
+    scripts/measure quiet --seed S --rate 500 --seconds 12
+    scripts/measure overload --seed S --rate 180000 --seconds 12
+
+For `1a76bef`, add `--build` with its folder of binaries to the first command, and `--lab` with its own lab to the next two.
+
+### Through 400 gateways
+
+The rates that keep p99 under 1 s are in bold.
+
+| Commit | Offered/s | Seed | Committed/s | p50 | p99 | Longest | Failed | Replica µs | Gateway µs | Replica cores | Busy | Stolen | Blocks/s |
+|---|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| `1a76bef` | **1,000** | 9301 | 982 | 65 | 298 | 583 | 0 | 13,858 | 4,360 | 13.5 | 18.0 | 0.0 | |
+| | | 9302 | 988 | 62 | 274 | 639 | 0 | 13,316 | 3,535 | 13.1 | 17.2 | 0.0 | |
+| | | 9303 | 980 | 66 | 406 | 869 | 0 | 13,890 | 3,713 | 13.4 | 17.4 | 0.0 | |
+| | **2,500** | 9301 | 2,465 | 76 | 323 | 828 | 0 | 6,263 | 3,115 | 15.2 | 23.4 | 0.0 | |
+| | | 9302 | 2,468 | 94 | 824 | 1,415 | 0 | 5,890 | 3,281 | 14.4 | 23.0 | 0.0 | |
+| | | 9303 | 2,479 | 87 | 722 | 1,325 | 0 | 5,994 | 3,200 | 14.4 | 22.5 | 0.0 | |
+| | 4,000 | 9301 | 3,814 | 124 | 1,518 | 2,191 | 0 | 3,608 | 2,814 | 13.2 | 24.1 | 0.0 | |
+| | | 9302 | 3,828 | 108 | 1,199 | 1,751 | 0 | 3,652 | 2,721 | 13.4 | 24.1 | 0.0 | |
+| | | 9303 | 3,925 | 384 | 1,523 | 2,169 | 0 | 3,245 | 3,145 | 12.2 | 24.5 | 0.0 | |
+| `a997010` | **10,000** | 9301 | 9,902 | 63 | 213 | 507 | 0 | 1,471 | 898 | 14.6 | 24.3 | 0.0 | 16.2 |
+| | **15,000** | 9302 | 14,800 | 88 | 602 | 1,281 | 0 | 957 | 739 | 14.1 | 25.8 | 0.0 | 14.3 |
+| | | 9303 | 14,829 | 92 | 694 | 1,462 | 0 | 943 | 744 | 13.9 | 26.2 | 0.0 | 13.5 |
+| | 20,000 | 9301 | 19,538 | 491 | 2,222 | 4,278 | 0.03% | 725 | 597 | 13.8 | 26.5 | 0.1 | 7.6 |
+| | | 9302 | 19,501 | 399 | 1,798 | 3,290 | 0 | 750 | 592 | 14.3 | 26.9 | 0.0 | 9.4 |
+| | | 9303 | 19,415 | 468 | 2,474 | 4,046 | 0 | 748 | 599 | 14.0 | 26.5 | 0.0 | 8.5 |
+
+- The highest rate is six times `1a76bef`'s. The steps are coarse, so the true ratio lies between 3.75 and 8. Only two seeds ran at 15,000 a second.
+- `1a76bef` [missed at 2,500 a second](#the-highest-rates) on an earlier day, with a p99 of 1,536 ms. That miss did not recur in three runs.
+- At 15,000 a second the gateways take 11 cores and the replicas 14. The only failures were 96 refusals.
+
+### From pooled clients
+
+| Run | Seed | Commit | Committed/s | p50 | p99 | Longest | Failed | Replica µs | Replica cores | Busy | Stolen | Blocks/s |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 50,000/s | 9301 | `1a76bef` | 49,535 | 152 | 706 | 1,960 | 0 | 422 | 20.7 | 25.1 | 0.4 | 11.5 |
+| | | `a997010` | 49,545 | 65 | 181 | 409 | 0 | 360 | 17.8 | 22.4 | 0.0 | 16.7 |
+| | 9302 | `1a76bef` | 49,491 | 128 | 564 | 1,058 | 0 | 432 | 20.9 | 25.5 | 0.0 | 13.5 |
+| | | `a997010` | 49,491 | 66 | 317 | 521 | 0 | 337 | 16.7 | 21.2 | 0.0 | 16.7 |
+| | 9303 | `1a76bef` | 49,492 | 130 | 535 | 1,072 | 0 | 429 | 21.1 | 25.8 | 0.0 | 13.6 |
+| | | `a997010` | 49,492 | 63 | 199 | 464 | 0 | 340 | 16.8 | 21.1 | 0.0 | 16.7 |
+| 500/s | 9301 | `1a76bef` | 485 | 54 | 236 | 562 | 0 | 23,606 | 11.4 | 12.0 | 0.0 | 15.9 |
+| | | `a997010` | 485 | 52 | 244 | 491 | 0 | 18,936 | 9.1 | 9.8 | 0.0 | 16.7 |
+| | 9302 | `1a76bef` | 490 | 53 | 235 | 481 | 0 | 21,584 | 10.5 | 11.2 | 0.0 | 15.9 |
+| | | `a997010` | 490 | 51 | 241 | 525 | 0 | 16,782 | 8.2 | 8.9 | 0.0 | 16.6 |
+| | 9303 | `1a76bef` | 493 | 54 | 226 | 638 | 0 | 21,656 | 10.7 | 11.3 | 0.0 | 16.1 |
+| | | `a997010` | 493 | 52 | 243 | 536 | 0 | 17,294 | 8.4 | 9.1 | 0.0 | 16.6 |
+
+Seed by seed, p99 at 50,000 a second is 0.26, 0.56 and 0.37 times `1a76bef`'s, and replica CPU is 0.85, 0.78 and 0.79 times.
+The archive took 197 bytes for a transfer. At 500 a second, p99 is 6 to 17 ms longer than `1a76bef`'s.
+
+### At 180,000 a second, from a cold start
+
+With seed 9102, `d58d38e` had [certified 99 transfers late](#three-single-runs-above-the-ceiling). `a997010` certified none late, with that seed or two others.
+
+| Seed | Committed/s | p50 | Longest | Failed | Refused | Aborted as `shard_unavailable` | Replica µs | Replica cores | Busy | Stolen | Blocks/s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 9102 | 98,673 | 2,421 | 9,649 | 35.7% | 770,186 | 643 | 205 | 19.5 | 26.4 | 0.0 | 5.7 |
+| 9302 | 108,745 | 2,139 | 9,025 | 29.9% | 646,407 | 382 | 188 | 19.7 | 26.7 | 0.0 | 5.8 |
+| 9303 | 99,320 | 2,413 | 8,345 | 34.5% | 744,627 | 204 | 202 | 18.9 | 25.7 | 0.5 | 5.3 |
+
+The worst wait was only 0.35 s short of 10 s, and each run still aborted some transfers as `shard_unavailable` though no shard was down.
+`d58d38e` was not run again beside these runs, so a quicker machine may account for part of the gain.
+
+## Earlier, at `d58d38e`
+
+A healthy network's p99 is under a third of `1a76bef`'s, and its replicas spend 9% less CPU. The bars for CPU and for
 a bad day are missed. One run at 180,000 a second **broke the promise of ten seconds**.
 At `8efc0ce` the [highest rate](#the-highest-rates) is a third above `1a76bef`'s, and [both drills](#the-drills) pass.
 
@@ -17,11 +109,11 @@ Each figure is the median of three runs.
 | p99 with `colluders`, over the same seed's healthy p99 | | 1.88 times | Twice | Met, narrowly |
 | The archive, for a transfer | | 197 bytes | | 310 TB a year |
 
-The gain in p99 is the least certain: seed by seed it is 0.29, 0.43 and 0.50 times, and `1a76bef` had [460 to 639 ms](the-price-of-remembering.md) on another day.
+The gain in p99 is the least certain: seed by seed it is 0.29, 0.43 and 0.50 times, and `1a76bef` had [460 to 639 ms](../the-price-of-remembering.md) on another day.
 
 At 500 a second the replicas still make 16 blocks a second in each shard, and take 11 cores. At a hundred times the load they take 18.
 
-## How it was measured
+### How it was measured
 
 The network has 40 x 7 replicas and 20 million accounts. Pooled clients play `clearing`. All of it shares one 32-core AMD EPYC that ran nothing else.
 The two commits took turns, each with its own lab, so the liars of the two are not the same. `1a76bef` has no `colluders`.
@@ -35,10 +127,9 @@ The two commits took turns, each with its own lab, so the liars of the two are n
 The 20 cores hold the clients too. The machine's own speed changed between turns: with the third seed, both commits did
 much better on 20 cores. Compare a row only with its neighbour of the same seed.
 
-## Every run
+### Every run
 
-Times are in ms from the due time. *Never* means that the percentile lands on a failure. *Busy* counts the whole machine's cores under load.
-*Stolen* counts those that its host took, over the whole command. These runs lasted 20 s, or 12 s at 500/s, and none had a violation.
+These runs lasted 20 s, or 12 s at 500/s, and none had a violation.
 
 | Run | Seed | Commit | Committed/s | p50 | p99 | Longest | Failed | Replica µs | Replica cores | Busy | Stolen | Blocks/s |
 |---|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
@@ -74,7 +165,7 @@ Times are in ms from the due time. *Never* means that the percentile lands on a 
 Nearly every failure is a refusal. But in three of its six runs on 20 cores, `d58d38e` also aborted 1,700 to 2,500 transfers as `shard_unavailable`, where `1a76bef`
 aborted at most 111. Two of its runs with liars kept a caller waiting for over 10 s from the due time. The checker counts from the sending, and passed them.
 
-## Three single runs above the ceiling
+### Three single runs above the ceiling
 
 Each offered its load for 12 s from a cold start, with no faults. They were meant to find where a search for the highest rate should begin.
 
@@ -84,7 +175,9 @@ Each offered its load for 12 s from a cold start, with no faults. They were mean
 | 15,000/s, 400 gateways | 9103 | `1a76bef` | 3 transfers were certified late, and the longest wait was 12.5 s. It committed 9,283 a second with a median of 5.6 s, and 1.1% failed. A transfer cost replicas 1,229 µs and gateways 1,524. |
 | 30,000/s, 400 gateways | 9103 | `d58d38e` | **No result.** The command was stopped after 170 s. The lab was waiting for its gateways one after another, which `73ad3d0` fixed. |
 
-## The highest rates
+## Earlier, at `8efc0ce`
+
+### The highest rates
 
 Each run offered its load for 15 s from a cold start, with no faults, and none had a violation. The rates that keep p99 under 1 s are in bold.
 Both commits' gateways were loaded by the newer lab.
@@ -107,9 +200,9 @@ Both commits' gateways were loaded by the newer lab.
 `8efc0ce` was not tried higher through gateways. At 100,000 a second it aborted 3,656 transfers as `shard_unavailable`, and `1a76bef` aborted 3.
 The [130,000 a second](measurements.md#earlier-at-c006061) of an earlier day does not hold here for either commit.
 
-## The drills
+### The drills
 
-Each [drill](../docs/measuring.md#losing-gateways) ran once at `8efc0ce`, at 50,000 a second with `--faults liars`. Neither had a violation.
+Each [drill](../../docs/measuring.md#losing-gateways) ran once at `8efc0ce`, at 50,000 a second with `--faults liars`. Neither had a violation.
 
 | Drill | Seed | What was done | What came back | p50 | p99 | Failed |
 |---|---|---|---|--:|--:|--:|
