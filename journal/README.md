@@ -200,6 +200,7 @@ measurements or bugs, and decides nothing.
 | Entry | Status |
 |---|---|
 | [On one machine, in turn with `1a76bef`](runs/one-machine.md) | Record |
+| [Towards a million transfers a second](runs/a-million-a-second.md) | Record |
 | [Drills, colluders and sweeps of the simulator, after the archive was added](runs/after-the-archive.md) | Record |
 | [Runs on separate machines, from pooled clients](runs/separate-machines.md) | Record |
 | [Runs at full size on one machine, from `a73090f` to `f7c1861`](runs/measurements.md) | Record |
