@@ -11,6 +11,8 @@
 //!                             consensus ┘   └ sync (blocks and snapshots from peers)
 //! ```
 //!
+//! Each folder has one type that keeps its state private. Only `node` knows them all.
+//!
 //! | Folder | Is about |
 //! |---|---|
 //! | `node` | The one loop |

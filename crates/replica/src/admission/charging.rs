@@ -5,18 +5,20 @@
 //! price of its own. Only the links' part is priced, by frames and bytes in both directions, since
 //! it is done out of the loop's sight.
 
-use std::{collections::BTreeMap, future::poll_fn, pin::pin, time::Duration};
+use std::{collections::BTreeMap, future::poll_fn, mem, pin::pin, sync::Arc, time::Duration};
 
-use futures::{FutureExt, future::BoxFuture};
+use bytes::Bytes;
 use tallyport_archive::history::Reach;
-use tallyport_net::{Event, Peer, Rights};
+use tallyport_net::{ClientId, Clock, Event, Peer, Rights};
 use tallyport_protocol::{CooperativeId, ReplicaId, wire::Hindrance};
 
-use super::scheduler::{Account, SAVINGS, Scheduler, Usage};
+use super::{
+    held_back::HeldBack,
+    scheduler::{Account, SAVINGS, Scheduler, Usage},
+};
 use crate::{
-    Error,
+    host::Host,
     messages::{Kind, Traffic},
-    node::{Done, Node},
 };
 
 /// What the links spend on a frame, and on each of its bytes.
@@ -67,27 +69,69 @@ impl Account {
     }
 }
 
-/// An answer that is ready, and what it has cost so far.
-pub(crate) struct Metered {
+/// What an answer that had to wait has cost so far.
+pub(crate) struct Bill {
     account: Account,
     reach: Reach,
     cost: Duration,
-    done: Done,
+}
+
+/// Work that is being timed. It ends with [`AdmissionControl::charge`].
+#[must_use]
+pub(crate) struct Job {
+    account: Account,
+    began: Duration,
+    sent: Traffic,
+    /// What it had cost before it began.
+    earlier: Duration,
+    /// The account pays one part in so many.
+    part: u32,
+    /// Whether it is part of another job, which pays for it.
+    is_nested: bool,
+}
+
+/// A while in which the loop handles events.
+pub(crate) struct Shift {
+    now: Duration,
+    spent: Duration,
+}
+
+impl Shift {
+    pub fn new(now: Duration) -> Self {
+        Self { now, spent: Duration::ZERO }
+    }
+
+    /// Notes a job's cost, and when it ended.
+    pub fn add(&mut self, cost: Duration, ended: Duration) {
+        (self.spent, self.now) = (self.spent + cost, ended);
+    }
+
+    pub fn has_worked(&self) -> bool {
+        !self.spent.is_zero()
+    }
 }
 
 /// All senders' accounts and queues.
-pub(crate) struct Accounts {
+pub(crate) struct AdmissionControl {
     /// Each event with the part of its cost that its account pays.
     scheduler: Scheduler<(Event, u32)>,
     /// Whether some account is being charged for the present work already.
     is_charging: bool,
     /// How many answers wait for the disk, and for the archive.
     unfinished: BTreeMap<Account, [usize; 2]>,
+    held_back: HeldBack,
 }
 
-impl Accounts {
+impl Traffic {
+    fn cost(self, frame: Duration) -> Duration {
+        frame * self.frames as u32 + BYTE * self.bytes as u32
+    }
+}
+
+impl AdmissionControl {
     pub fn new() -> Self {
-        Self { scheduler: Scheduler::new(), is_charging: false, unfinished: BTreeMap::new() }
+        let (unfinished, held_back) = Default::default();
+        Self { scheduler: Scheduler::new(), is_charging: false, unfinished, held_back }
     }
 
     /// When there may next be an event to handle.
@@ -101,6 +145,16 @@ impl Accounts {
         usage.map(|(it, usage)| (it, usage, self.scheduler.is_resting(it, now))).collect()
     }
 
+    /// Notes that a cooperative has had to wait, and why.
+    pub fn hold_back(&mut self, cooperative: CooperativeId, hindrance: Hindrance, now: Duration) {
+        self.held_back.note(cooperative, hindrance, now);
+    }
+
+    /// See [`HeldBack::shown_to`].
+    pub fn held_back(&self, asker: &Rights, now: Duration) -> Vec<(CooperativeId, Hindrance)> {
+        self.held_back.shown_to(asker, now)
+    }
+
     /// Whether the account may have one more answer wait for something so far away.
     pub fn has_room(&self, account: Account, reach: Reach) -> bool {
         let [disk, store] = self.unfinished.get(&account).copied().unwrap_or_default();
@@ -111,148 +165,108 @@ impl Accounts {
         }
     }
 
-    fn unfinished(&mut self, account: Account, reach: Reach) -> &mut usize {
-        &mut self.unfinished.entry(account).or_default()[usize::from(reach == Reach::Store)]
-    }
-}
-
-impl Traffic {
-    fn cost(self, frame: Duration) -> Duration {
-        frame * self.frames as u32 + BYTE * self.bytes as u32
-    }
-}
-
-impl Node {
-    /// Queues an event behind its sender's earlier ones. A client's coming and going need no queue.
-    pub(crate) fn receive(&mut self, event: Event) {
-        let (payer, frame) = match &event {
-            Event::Frame(Peer::Client(client), frame) => {
-                let Some(session) = self.sessions.get(client) else { return };
-                (Account::session(&session.rights), &frame[..])
-            }
-            Event::Frame(Peer::Replica(sender), frame) => {
-                let Some(kind) = Kind::of(frame) else {
-                    return self.setbacks.dropped("malformed", 1);
-                };
-                ((Account::replica(self.me, *sender, Some(kind)), 1), &frame[..])
-            }
-            Event::Left(Peer::Replica(sender)) => {
-                ((Account::replica(self.me, *sender, None), 1), &[][..])
-            }
-            Event::Joined(..) | Event::Left(Peer::Client(_)) => return self.on_event(event),
-        };
-        let ((account, part), bytes, now) = (payer, frame.len(), self.clock.elapsed());
-        let client = match event {
-            Event::Frame(Peer::Client(client), _) => Some(client),
-            _ => None,
-        };
+    /// Queues a client's frame behind its account's earlier ones. Returns whether there was room.
+    pub fn queue_from_client(
+        &mut self,
+        client: ClientId,
+        rights: &Rights,
+        frame: Bytes,
+        now: Duration,
+    ) -> bool {
+        let ((account, part), bytes) = (Account::session(rights), frame.len());
         if let Account::Cooperative(cooperative) = account
-            && self.accounts.scheduler.is_resting(account, now)
+            && self.scheduler.is_resting(account, now)
         {
             self.held_back.note(cooperative, Hindrance::OverShare, now);
         }
-        if !self.accounts.scheduler.push(account, (event, part), bytes, now) {
-            client.inspect(|&client| self.charge_for_waste(client, 1 + (bytes >> 10)));
-        }
+        self.scheduler.push(account, (Event::Frame(Peer::Client(client), frame), part), bytes, now)
     }
 
-    /// Handles the events whose turn it is, for a short while. Returns whether there were any.
-    pub(crate) fn handle_events(&mut self) -> bool {
-        let (mut now, mut spent) = (self.clock.elapsed(), Duration::ZERO);
-        while spent < TURN
-            && let Some((account, (event, part))) = self.accounts.scheduler.pop(now)
-        {
-            let bytes = if let Event::Frame(_, frame) = &event { frame.len() as u64 } else { 0 };
-            let cost = self.measure(account, &mut now, |node| node.on_event(event));
-            let cost = cost + Traffic { frames: 1, bytes }.cost(FRAME);
-            self.accounts.scheduler.charge(account, cost / part, now);
-            spent += cost;
-        }
-        !spent.is_zero()
-    }
-
-    /// Does work that an account asked for earlier, unless it is resting. Returns whether it did.
-    pub(crate) fn metered(&mut self, account: Account, work: impl FnOnce(&mut Self)) -> bool {
-        if self.accounts.is_charging {
-            work(self);
-            return true;
-        }
-        let mut now = self.clock.elapsed();
-        if self.accounts.scheduler.is_resting(account, now) {
-            return false;
-        }
-        let cost = self.measure(account, &mut now, work);
-        self.accounts.scheduler.charge(account, cost, now);
-        true
-    }
-
-    /// Starts an answer that needs the log. Its account pays for the work, and not for the waiting.
-    pub(crate) fn answer_later(
-        &mut self,
-        account: Account,
-        answer: impl Future<Output = Result<Done, Error>> + Send + 'static,
-    ) {
-        let timed = self.timed(account, Reach::Disk, answer);
-        self.chores.push(timed);
-    }
-
-    /// The same for one that needs the history, which is read in the background.
-    pub(crate) fn read_history(
-        &mut self,
-        account: Account,
-        reach: Reach,
-        answer: impl Future<Output = Done> + Send + 'static,
-    ) {
-        let timed = self.timed(account, reach, answer.map(Ok));
-        self.in_background(timed);
-    }
-
-    /// Deals with an answer that is ready, and charges for all of it.
-    pub(crate) fn on_metered(&mut self, Metered { account, reach, cost, done }: Metered) {
-        *self.accounts.unfinished(account, reach) -= 1;
-        let mut now = self.clock.elapsed();
-        let cost = cost + self.measure(account, &mut now, |node| node.on_done(done));
-        self.accounts.scheduler.charge(account, cost, now);
-    }
-
-    /// Does some work, moves `now` on, and returns the cost. The time is capped, since the process
-    /// may have been paused.
-    fn measure(
-        &mut self,
-        account: Account,
-        now: &mut Duration,
-        work: impl FnOnce(&mut Self),
-    ) -> Duration {
-        let (began, sent) = (*now, self.post.sent());
-        self.accounts.is_charging = true;
-        work(self);
-        self.accounts.is_charging = false;
-        *now = self.clock.elapsed();
-        let frame = match account {
-            Account::Outsider(_) | Account::Agent(_) => FRAME_FOR_AN_OUTSIDER,
-            _ => FRAME,
+    /// Queues a replica's frame, or without one the news that its link has closed.
+    pub fn queue_from_replica(&mut self, host: &Host, sender: ReplicaId, frame: Option<Bytes>) {
+        let (kind, bytes, event) = match frame {
+            Some(frame) => match Kind::of(&frame) {
+                None => return host.setbacks.dropped("malformed", 1),
+                kind => (kind, frame.len(), Event::Frame(Peer::Replica(sender), frame)),
+            },
+            None => (None, 0, Event::Left(Peer::Replica(sender))),
         };
-        (*now - began).min(SAVINGS) + self.post.sent().since(sent).cost(frame)
+        let account = Account::replica(host.me, sender, kind);
+        self.scheduler.push(account, (event, 1), bytes, host.clock.elapsed());
     }
 
-    fn timed(
+    /// The event whose turn it is, and the job of handling it, unless the shift is over. Here and
+    /// below, `sent` is all that the replica has sent so far.
+    pub fn next_event(&mut self, shift: &Shift, sent: Traffic) -> Option<(Event, Job)> {
+        if shift.spent >= TURN {
+            return None;
+        }
+        let (account, (event, part)) = self.scheduler.pop(shift.now)?;
+        let bytes = if let Event::Frame(_, frame) = &event { frame.len() as u64 } else { 0 };
+        let earlier = Traffic { frames: 1, bytes }.cost(FRAME);
+        Some((event, Job { earlier, part, ..self.begin(account, shift.now, sent) }))
+    }
+
+    /// Begins work that an account asked for earlier, unless it is resting.
+    pub fn admit(&mut self, account: Account, now: Duration, sent: Traffic) -> Option<Job> {
+        let may_work = self.is_charging || !self.scheduler.is_resting(account, now);
+        may_work.then(|| self.begin(account, now, sent))
+    }
+
+    /// Times an answer that needs the disk or the archive. Its account pays for the work, and not
+    /// for the waiting.
+    pub fn timed<F: Future>(
         &mut self,
         account: Account,
         reach: Reach,
-        answer: impl Future<Output = Result<Done, Error>> + Send + 'static,
-    ) -> BoxFuture<'static, Result<Done, Error>> {
-        *self.accounts.unfinished(account, reach) += 1;
-        let clock = self.clock.clone();
-        let timed = async move {
+        clock: Arc<dyn Clock>,
+        answer: F,
+    ) -> impl Future<Output = (Bill, F::Output)> + use<F> {
+        *self.unfinished(account, reach) += 1;
+        async move {
             let (mut answer, mut cost) = (pin!(answer), Duration::ZERO);
             let done = poll_fn(|context| {
                 let (began, step) = (clock.elapsed(), answer.as_mut().poll(context));
                 cost += (clock.elapsed() - began).min(SAVINGS);
                 step
             });
-            let done = done.await?;
-            Ok(Done::Metered(Box::new(Metered { account, reach, cost, done })))
+            let done = done.await;
+            (Bill { account, reach, cost }, done)
+        }
+    }
+
+    /// Begins the job of dealing with such an answer, now that it is ready.
+    pub fn resume(
+        &mut self,
+        Bill { account, reach, cost }: Bill,
+        now: Duration,
+        sent: Traffic,
+    ) -> Job {
+        *self.unfinished(account, reach) -= 1;
+        Job { earlier: cost, ..self.begin(account, now, sent) }
+    }
+
+    /// Ends a job, and returns its cost. The time is capped, since the process may have been paused.
+    pub fn charge(&mut self, job: Job, now: Duration, sent: Traffic) -> Duration {
+        if job.is_nested {
+            return Duration::ZERO;
+        }
+        self.is_charging = false;
+        let frame = match job.account {
+            Account::Outsider(_) | Account::Agent(_) => FRAME_FOR_AN_OUTSIDER,
+            _ => FRAME,
         };
-        timed.boxed()
+        let cost = job.earlier + (now - job.began).min(SAVINGS) + sent.since(job.sent).cost(frame);
+        self.scheduler.charge(job.account, cost / job.part, now);
+        cost
+    }
+
+    fn begin(&mut self, account: Account, began: Duration, sent: Traffic) -> Job {
+        let is_nested = mem::replace(&mut self.is_charging, true);
+        Job { account, began, sent, earlier: Duration::ZERO, part: 1, is_nested }
+    }
+
+    fn unfinished(&mut self, account: Account, reach: Reach) -> &mut usize {
+        &mut self.unfinished.entry(account).or_default()[usize::from(reach == Reach::Store)]
     }
 }

@@ -10,7 +10,7 @@ const MEMORY: Duration = Duration::from_secs(3);
 
 /// When each last met each hindrance.
 #[derive(Default)]
-pub(crate) struct HeldBack(BTreeMap<(CooperativeId, Hindrance), Duration>);
+pub(super) struct HeldBack(BTreeMap<(CooperativeId, Hindrance), Duration>);
 
 impl HeldBack {
     pub fn note(&mut self, cooperative: CooperativeId, hindrance: Hindrance, now: Duration) {

@@ -1,6 +1,7 @@
 //! Deciding how much work to take, and in what order.
 //!
 //! Read `scheduler` for the rule that shares the replica's time, then `charging` for what is charged to whom.
+//! [`AdmissionControl`] does none of the work itself: it says whose turn it is, and is told when that has ended.
 
 mod charging;
 mod held_back;
@@ -8,8 +9,7 @@ mod scheduler;
 mod throttle;
 
 pub(crate) use self::{
-    charging::{Accounts, Metered},
-    held_back::HeldBack,
+    charging::{AdmissionControl, Bill, Shift},
     scheduler::{Account, Usage},
     throttle::Throttle,
 };

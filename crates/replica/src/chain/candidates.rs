@@ -106,7 +106,7 @@ impl Chain {
 
     /// Takes in a block that its view's leader sent, unless that leader has sent another. `draft` is
     /// what [came of](Self::speculate) these inputs and proofs.
-    pub fn add_proposal(
+    pub(super) fn add_proposal(
         &mut self,
         block: Arc<Block>,
         proofs: Vec<SliceProof>,

@@ -48,12 +48,12 @@ impl Chain {
     pub fn speculate(
         &self,
         Plan { view, parent, time_ms, inputs, proofs }: &Plan,
-        speculated: Option<&Draft>,
+
         keys: &TagKeys,
         rng: &mut impl CryptoRng,
         overhear: impl FnOnce(&[SliceProof]),
     ) -> Option<Draft> {
-        self.on_branch_or(*parent, speculated, |parent| {
+        self.on_speculative_branch(*parent, |parent| {
             execute_child(
                 parent,
                 *view,

@@ -12,7 +12,7 @@ mod candidates;
 mod execution;
 mod finality;
 pub(crate) mod pending;
-pub(crate) mod speculation;
+mod speculation;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -22,12 +22,12 @@ use std::{
 use tallyport_ledger::{Branch, Draft, Ledger};
 use tallyport_protocol::{Block, Certificate, Certified, Digest, Header, Network};
 
-use self::candidates::Candidate;
+use self::{candidates::Candidate, pending::PendingProposals, speculation::Speculations};
 pub(crate) use self::{
     candidates::Sighting,
     finality::{Finalized, Logged},
+    speculation::Speculated,
 };
-use crate::chain::pending::PendingProposals;
 
 /// How far beyond the final tip a block with any work in it may be. While more than f replicas fail,
 /// blocks can be notarized and not finalized, and the proof of each needs the headers of all after it.
@@ -46,6 +46,7 @@ pub(crate) struct Chain {
     /// The first proposal of each view.
     proposals: BTreeMap<u64, Digest>,
     pending: PendingProposals,
+    speculations: Speculations,
     /// Certificates of blocks that are final and not yet applied, by view.
     waiting: BTreeMap<u64, (Digest, Certificate)>,
     /// Where the log has the latest final blocks, the tip last.
@@ -72,6 +73,7 @@ impl Chain {
             candidates: BTreeMap::new(),
             proposals: BTreeMap::new(),
             pending: PendingProposals::default(),
+            speculations: Speculations::default(),
             waiting: BTreeMap::new(),
             logged: VecDeque::new(),
         }
@@ -132,8 +134,16 @@ impl Chain {
         self.on_branch_or(digest, None, look)
     }
 
-    /// The same, but the block may be one that has only been executed speculatively, as the draft `speculated`.
-    pub fn on_branch_or<T>(
+    /// The same, but the block may be one that has only been executed speculatively.
+    pub fn on_speculative_branch<T>(
+        &self,
+        digest: Digest,
+        look: impl FnOnce(Branch<'_>) -> T,
+    ) -> Option<T> {
+        self.on_branch_or(digest, self.speculations.draft(digest), look)
+    }
+
+    fn on_branch_or<T>(
         &self,
         digest: Digest,
         speculated: Option<&Draft>,

@@ -18,7 +18,7 @@ pub(crate) const BYTES: usize = 32 << 20;
 const BLOCKS_PER_LEADER: usize = 32;
 
 #[derive(Default)]
-pub(crate) struct PendingProposals {
+pub(super) struct PendingProposals {
     /// Each leader's proposals: their views and their memory.
     held: [BTreeMap<u64, usize>; REPLICAS],
     /// The latest view whose proposal each leader has lost.

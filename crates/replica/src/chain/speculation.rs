@@ -9,12 +9,13 @@
 use std::{sync::Arc, time::Duration};
 
 use tallyport_ledger::Draft;
-use tallyport_protocol::{Block, Digest, Header, REPLICAS, leaders};
+use tallyport_protocol::{Block, Digest, Header, REPLICAS};
 
-use crate::{Plan, chain::pending, node::Node};
+use super::{Chain, pending};
+use crate::Plan;
 
 #[derive(Default)]
-pub(crate) struct Speculations {
+pub(super) struct Speculations {
     /// Each peer's last plan, until its header comes.
     waiting: [Option<Speculation>; REPLICAS],
     /// The latest view for which a plan has been executed, and how many were. A correct leader
@@ -39,12 +40,13 @@ pub(crate) struct Speculated {
     pub ready: Duration,
 }
 
-impl Speculations {
-    /// A valid plan for this view that waits for its header.
-    pub fn valid(&self, view: u64) -> Option<&Speculated> {
-        self.done().find(|done| done.draft.header().view == view)
+impl Speculated {
+    pub fn new(draft: Draft, weight: u32, ready: Duration) -> Self {
+        Self { digest: draft.header().digest(), draft, weight, ready }
     }
+}
 
+impl Speculations {
     /// The draft of this block, if it is such a plan's.
     pub fn draft(&self, digest: Digest) -> Option<&Draft> {
         self.done().find(|done| done.digest == digest).map(|done| &done.draft)
@@ -65,47 +67,34 @@ impl Speculations {
     }
 }
 
-impl Node {
-    pub(crate) fn on_plan(&mut self, peer: u8, plan: Arc<Plan>, frame_bytes: usize) {
-        if peer != leaders::leader(self.me.shard, plan.view) {
-            return;
-        }
+impl Chain {
+    /// A valid plan for this view that waits for its header.
+    pub fn speculated(&self, view: u64) -> Option<&Speculated> {
+        self.speculations.done().find(|done| done.draft.header().view == view)
+    }
+
+    /// Whether a plan for `view` is to be executed at once. If so, it counts as tried.
+    pub fn may_speculate(&mut self, view: u64, present_view: u64) -> bool {
         let (latest, count) = self.speculations.tried;
-        let is_now = (latest, count) < (plan.view, 2) && plan.view <= self.consensus.view + 1;
-        let mut done = None;
+        let is_now = (latest, count) < (view, 2) && view <= present_view + 1;
         if is_now {
-            self.speculations.tried = (plan.view, if latest == plan.view { count + 1 } else { 1 });
-            let overhear = |proofs: &[_]| self.relayer.overhear(proofs);
-            let (parent, began) = (self.speculations.draft(plan.parent), self.clock.elapsed());
-            let draft =
-                self.chain.speculate(&plan, parent, &self.tag_keys, &mut self.rng, overhear);
-            if let Some(draft) = draft {
-                self.clock.worked(plan.inputs.weight(), 0);
-                let (weight, ready) = (plan.inputs.weight(), self.clock.elapsed());
-                self.pace.executed(weight, self.is_full(weight), ready - began);
-                done = Some(Speculated { digest: draft.header().digest(), draft, weight, ready });
-            }
+            self.speculations.tried = (view, if latest == view { count + 1 } else { 1 });
         }
-        let plan = Arc::unwrap_or_clone(plan);
+        is_now
+    }
+
+    /// Keeps a leader's plan until its header comes, with what [came of it](Self::speculate).
+    pub fn add_plan(&mut self, peer: u8, plan: Plan, frame_bytes: usize, done: Option<Speculated>) {
         let memory_bytes = pending::footprint(&plan.inputs, &plan.proofs, frame_bytes);
         self.speculations.keep(peer, Speculation { plan, frame_bytes, memory_bytes, done });
     }
 
-    pub(crate) fn on_proposal(&mut self, peer: u8, header: Header) {
-        let (view, waiting) = (header.view, &mut self.speculations.waiting[usize::from(peer)]);
-        let Some(speculation) = waiting.take_if(|speculation| speculation.plan.view == view) else {
-            return;
-        };
+    /// Makes a proposal of a peer's plan and its header. Returns its digest, if it is kept.
+    pub fn add_header(&mut self, peer: u8, header: Header, now: Duration) -> Option<Digest> {
+        let waiting = &mut self.speculations.waiting[usize::from(peer)];
+        let speculation = waiting.take_if(|speculation| speculation.plan.view == header.view)?;
         let Speculation { plan: Plan { inputs, proofs, .. }, frame_bytes, done, .. } = speculation;
-        let draft = done.map(|done| done.draft);
-        let (block, now) = (Arc::new(Block { header, inputs }), self.clock.elapsed());
-        // What is left to do starts now, while the leader's vote is on its way to its disk.
-        if let Some(digest) = self.chain.add_proposal(block, proofs, draft, frame_bytes, now)
-            && view <= self.consensus.view + 1
-            && self.validate(digest) == Some(true)
-            && view == self.consensus.view
-        {
-            _ = self.chain.execute(digest, Some(&self.log));
-        }
+        let (block, draft) = (Arc::new(Block { header, inputs }), done.map(|done| done.draft));
+        self.add_proposal(block, proofs, draft, frame_bytes, now)
     }
 }

@@ -24,10 +24,10 @@ use std::{collections::VecDeque, mem, time::Duration};
 
 use tallyport_protocol::{REPLICAS, Vote, VoteKind, Voting, leaders};
 
-use super::engine::Phase;
+use super::{Consensus, Context, engine::Phase};
 use crate::{
     messages::{Channel, PeerMessage},
-    node::Node,
+    relay::Turnout,
 };
 
 /// How many certificates are kept for peers that may lack them.
@@ -37,7 +37,7 @@ const HELD_CERTIFICATES: usize = 4;
 type Stage = (u64, Phase);
 
 #[derive(Default)]
-pub(crate) struct Ballots {
+pub(super) struct Ballots {
     /// Votes that only their view's leader has been sent.
     entrusted: Vec<Entrusted>,
     /// The latest certificates, oldest first.
@@ -62,18 +62,13 @@ struct Entrusted {
 }
 
 impl Ballots {
-    pub fn was_let_down_in(&self, view: u64) -> bool {
+    fn was_let_down_in(&self, view: u64) -> bool {
         self.let_down == view
     }
 
     /// Keeps these messages until our vote for our own block in `view` leaves.
     pub fn send_with_vote(&mut self, view: u64, messages: Vec<PeerMessage>) {
         self.riders = (view, messages);
-    }
-
-    /// Whether this replica is known to have voted to notarize in this view, or a later one.
-    pub fn has_voted(&self, index: u8, view: u64) -> bool {
-        self.voted[usize::from(index)][0] >= view
     }
 
     fn hold(&mut self, stage: Stage, certificate: PeerMessage) {
@@ -100,39 +95,45 @@ impl Ballots {
     }
 }
 
-impl Node {
+impl Consensus {
+    /// What is known of the votes for the block of this view.
+    pub fn turnout(&self, view: u64) -> Turnout {
+        let has_voted = self.ballots.voted.map(|[notarized, _]| notarized >= view);
+        Turnout { was_let_down: self.ballots.was_let_down_in(view), has_voted }
+    }
+
     /// Sends a vote that is on disk.
-    pub(crate) fn send_vote(&mut self, vote: Vote, bytes: Vec<u8>) {
+    pub(super) fn send_vote(&mut self, cx: &mut Context<'_>, vote: Vote, bytes: Vec<u8>) {
         let message = PeerMessage::Engine(Channel::Votes, bytes);
-        let leader = leaders::leader(self.me.shard, vote.view);
+        let leader = leaders::leader(cx.host.me.shard, vote.view);
         let phase = match vote.kind {
             VoteKind::Nullify => {
                 self.ballots.nullified = vote.view;
-                return self.tell_everyone(&message);
+                return self.tell_everyone(cx, &message);
             }
             VoteKind::Notarize { .. } => Phase::Notarize,
             VoteKind::Finalize { block, .. } => {
-                self.send_tags(leader, &vote, block);
+                cx.post.deliver(cx.relay.share_tags(cx.host, cx.chain, leader, &vote, block));
                 Phase::Finalize
             }
         };
-        self.ballots.note(self.me.index, (vote.view, phase));
+        self.ballots.note(cx.host.me.index, (vote.view, phase));
         // The leader's vote is what names its proposal. A replica that has missed its turn must be
         // heard by all, or it will be skipped again.
-        let names_proposal = leader == self.me.index && phase == Phase::Notarize;
-        let is_thought_absent = self.chain.tip().absent & (1 << self.me.index) != 0;
+        let names_proposal = leader == cx.host.me.index && phase == Phase::Notarize;
+        let is_thought_absent = cx.chain.tip().absent & (1 << cx.host.me.index) != 0;
         if names_proposal {
-            self.send_riders(vote.view);
+            self.send_riders(cx, vote.view);
         }
         if self.ballots.was_let_down_in(vote.view) {
-            self.tell_everyone(&message);
-        } else if names_proposal || is_thought_absent || !self.is_collected() {
-            self.post.to_shard(&message);
+            self.tell_everyone(cx, &message);
+        } else if names_proposal || is_thought_absent || !is_collected(cx) {
+            cx.post.to_shard(&message);
         } else {
-            self.post.to_peers([leader], &message);
+            cx.post.to_peers([leader], &message);
         }
-        let sent = self.clock.elapsed();
-        let deadline = sent + self.pace.collection_time();
+        let sent = cx.host.clock.elapsed();
+        let deadline = sent + cx.pacemaker.pace().collection_time();
         self.ballots.entrusted.push(Entrusted {
             stage: (vote.view, phase),
             message,
@@ -141,31 +142,32 @@ impl Node {
         });
     }
 
-    /// Whether votes for a block are left to its leader to collect.
-    fn is_collected(&self) -> bool {
-        self.network.timing().voting == Voting::ThroughLeader
-    }
-
-    fn send_riders(&mut self, view: u64) {
+    fn send_riders(&mut self, cx: &mut Context<'_>, view: u64) {
         let (planned, riders) = mem::take(&mut self.ballots.riders);
         // The reading goes first, or it would wait for the block to be executed.
-        self.tell_clock();
-        if !self.is_collected() {
+        cx.post.deliver([cx.pacemaker.tell_clock(&*cx.host.clock)]);
+        if !is_collected(cx) {
             let latest = self.ballots.untold().max_by_key(|(stage, _)| *stage);
-            latest.into_iter().for_each(|(_, certificate)| self.post.to_shard(certificate));
+            latest.into_iter().for_each(|(_, certificate)| cx.post.to_shard(certificate));
         }
-        riders.iter().filter(|_| planned == view).for_each(|rider| self.post.to_shard(rider));
-        self.post.to_shard(&PeerMessage::Pressure(self.pace.pressure.wish_ms()));
+        riders.iter().filter(|_| planned == view).for_each(|rider| cx.post.to_shard(rider));
+        cx.post.to_shard(&PeerMessage::Pressure(cx.pacemaker.pressure_ms()));
     }
 
     /// Sends, or holds, a certificate that the engine has made or been given.
-    pub(crate) fn send_certificate(&mut self, view: u64, phase: Phase, bytes: Vec<u8>) {
+    pub(super) fn send_certificate(
+        &mut self,
+        cx: &mut Context<'_>,
+        view: u64,
+        phase: Phase,
+        bytes: Vec<u8>,
+    ) {
         let message = PeerMessage::Engine(Channel::Certificates, bytes);
-        let leader = leaders::leader(self.me.shard, view);
+        let leader = leaders::leader(cx.host.me.shard, view);
         let entrusted = &mut self.ballots.entrusted;
         let own = entrusted.iter().find(|vote| vote.stage == (view, phase));
         if let Some(vote) = own.filter(|_| phase == Phase::Finalize) {
-            self.pace.vote_came_back(leader, self.clock.elapsed() - vote.sent);
+            cx.pacemaker.vote_came_back(leader, cx.host.clock.elapsed() - vote.sent);
         }
         entrusted.retain(|vote| match phase {
             Phase::Notarize => vote.stage != (view, phase),
@@ -173,52 +175,62 @@ impl Node {
             Phase::Finalize => vote.stage.0 > view,
         });
         let is_for_everyone = match phase {
-            Phase::Nullify => self.ballots.nullified < view && view + 1 >= self.consensus.view,
-            _ => self.is_collected() && leader == self.me.index,
+            Phase::Nullify => self.ballots.nullified < view && view + 1 >= self.view,
+            _ => is_collected(cx) && leader == cx.host.me.index,
         };
         if is_for_everyone {
-            self.post.to_shard(&message);
+            cx.post.to_shard(&message);
         } else if phase == Phase::Notarize {
-            self.post.to_peers(self.timeouts.quitters(view), &message);
+            cx.post.to_peers(cx.pacemaker.quitters(view), &message);
         }
         self.ballots.hold((view, phase), message);
     }
 
     /// Goes round leaders that are late with a certificate. Returns when to look again.
-    pub(crate) fn chase_certificates(&mut self, now: Duration) -> Option<Duration> {
+    pub fn chase_certificates(&mut self, cx: &mut Context<'_>, now: Duration) -> Option<Duration> {
         let late = self.ballots.entrusted.extract_if(.., |vote| vote.deadline <= now);
         for Entrusted { stage: (view, phase), message, sent, .. } in Vec::from_iter(late) {
             if phase == Phase::Finalize {
-                self.pace.vote_came_back(leaders::leader(self.me.shard, view), now - sent);
+                cx.pacemaker.vote_came_back(leaders::leader(cx.host.me.shard, view), now - sent);
             }
             tracing::debug!(view, "the leader is late with a certificate");
             self.ballots.let_down = self.ballots.let_down.max(view);
-            self.tell_everyone(&message);
+            self.tell_everyone(cx, &message);
         }
         self.ballots.entrusted.iter().map(|vote| vote.deadline).min()
     }
 
     /// Answers a vote that has brought its sender no certificate. A liar could otherwise keep the
     /// next leader from learning that its turn has come.
-    pub(crate) fn help_straggler(&mut self, peer: u8, &Vote { view, kind, .. }: &Vote) {
+    pub(super) fn help_straggler(
+        &mut self,
+        cx: &mut Context<'_>,
+        peer: u8,
+        &Vote { view, kind, .. }: &Vote,
+    ) {
         let phase = match kind {
             VoteKind::Notarize { .. } | VoteKind::Nullify => Phase::Notarize,
             VoteKind::Finalize { .. } => Phase::Finalize,
         };
         let is_unanswered = kind == VoteKind::Nullify || {
             let is_repeat = self.ballots.note(peer, (view, phase));
-            let has_come_round = leaders::leader(self.me.shard, view) != self.me.index;
-            if self.is_collected() { has_come_round } else { is_repeat }
+            let has_come_round = leaders::leader(cx.host.me.shard, view) != cx.host.me.index;
+            if is_collected(cx) { has_come_round } else { is_repeat }
         };
-        if is_unanswered && view < self.consensus.view {
+        if is_unanswered && view < self.view {
             let wanted = self.ballots.held.iter().filter(|(stage, _)| *stage >= (view, phase));
-            wanted.for_each(|(_, certificate)| self.post.to_peers([peer], certificate));
+            wanted.for_each(|(_, certificate)| cx.post.to_peers([peer], certificate));
         }
     }
 
-    fn tell_everyone(&mut self, vote: &PeerMessage) {
-        self.ballots.untold().for_each(|(_, certificate)| self.post.to_shard(certificate));
+    fn tell_everyone(&mut self, cx: &mut Context<'_>, vote: &PeerMessage) {
+        self.ballots.untold().for_each(|(_, certificate)| cx.post.to_shard(certificate));
         self.ballots.untold = 0;
-        self.post.to_shard(vote);
+        cx.post.to_shard(vote);
     }
+}
+
+/// Whether votes for a block are left to its leader to collect.
+fn is_collected(cx: &Context<'_>) -> bool {
+    cx.host.network.timing().voting == Voting::ThroughLeader
 }

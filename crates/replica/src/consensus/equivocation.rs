@@ -12,14 +12,17 @@ use tallyport_protocol::{
     Certified, Equivocation, Header, Network, REPLICAS, ReplicaId, SignedVote, VoteKind, leaders,
 };
 
-use super::engine::Phase;
-use crate::{messages::PeerMessage, node::Node};
+use super::{Consensus, Context, engine::Phase};
+use crate::{
+    host::Host,
+    messages::{Envelope, PeerMessage},
+};
 
 /// Votes are kept for this many views either side of the present one.
 const VIEWS: u64 = 16;
 
 #[derive(Default)]
-pub(crate) struct Watch {
+pub(super) struct Watch {
     /// By view, then signer, then [`Phase`].
     votes: BTreeMap<u64, Box<[[Option<SignedVote>; 3]; REPLICAS]>>,
     /// The first proof against each peer.
@@ -27,12 +30,8 @@ pub(crate) struct Watch {
 }
 
 impl Watch {
-    pub fn caught(&self) -> Vec<Equivocation> {
-        self.caught.values().cloned().collect()
-    }
-
     /// Holds a vote, from whomever it came, against those that its signer has sent here.
-    pub fn compare(&mut self, network: &Network, replica: ReplicaId, signed: SignedVote) {
+    fn compare(&mut self, network: &Network, replica: ReplicaId, signed: SignedVote) {
         let view = self.votes.get(&signed.vote.view);
         let its = view.and_then(|all| all.get(usize::from(replica.index)));
         for &held in its.into_iter().flatten().flatten() {
@@ -46,11 +45,7 @@ impl Watch {
 
     /// Does the same with the votes in a certificate, which only their view's leader was sent, and
     /// keeps them: what contradicts one may come later.
-    pub fn compare_all(
-        &mut self,
-        network: &Network,
-        Certified { header, certificate }: &Certified,
-    ) {
+    fn compare_all(&mut self, network: &Network, Certified { header, certificate }: &Certified) {
         let vote = header.finalize_vote();
         self.forget_before(vote.view.saturating_sub(VIEWS));
         for (index, &signature) in certificate.signed() {
@@ -87,21 +82,34 @@ impl Watch {
     }
 }
 
-impl Node {
-    /// Tells everyone if this final block is not the one that its leader showed us.
-    pub(crate) fn watch_final(&self, header: &Header) {
-        let leader = leaders::leader(self.me.shard, header.view);
-        if let Some((led, _)) = self.watch.dissent(header.view, leader)
-            && matches!(led.vote.kind, VoteKind::Notarize { block, .. } if block != header.digest())
-        {
-            self.post.to_shard(&PeerMessage::Hearsay(leader, led));
-        }
+impl Consensus {
+    /// The first proof against each peer that has equivocated.
+    pub fn caught(&self) -> Vec<Equivocation> {
+        self.watch.caught.values().cloned().collect()
+    }
+
+    /// Looks at a vote that a peer says another has sent it.
+    pub fn on_hearsay(&mut self, host: &Host, signer: u8, signed: SignedVote) {
+        self.watch.compare(&host.network, host.me.shard.replica(signer), signed);
+    }
+
+    /// Looks at the votes in a final block's certificate.
+    pub fn watch_certificate(&mut self, host: &Host, certified: &Certified) {
+        self.watch.compare_all(&host.network, certified);
+    }
+
+    /// What everyone must be told, if this final block is not the one that its leader showed us.
+    pub fn watch_final(&self, header: &Header) -> Option<Envelope> {
+        let leader = leaders::leader(header.shard, header.view);
+        let (led, _) = self.watch.dissent(header.view, leader)?;
+        matches!(led.vote.kind, VoteKind::Notarize { block, .. } if block != header.digest())
+            .then(|| Envelope::Shard(PeerMessage::Hearsay(leader, led)))
     }
 
     /// Looks at a vote that a peer has sent as its own.
-    pub(crate) fn watch_vote(&mut self, peer: u8, signed: SignedVote) {
-        let Self { network, watch, me, .. } = self;
-        let present = self.consensus.view.max(self.chain.tip().view);
+    pub(super) fn watch_vote(&mut self, cx: &mut Context<'_>, peer: u8, signed: SignedVote) {
+        let (Host { network, me, .. }, watch) = (cx.host, &mut self.watch);
+        let present = self.view.max(cx.chain.tip().view);
         let vote = signed.vote;
         if vote.view.abs_diff(present) > VIEWS {
             return;
@@ -115,7 +123,7 @@ impl Node {
             && let Some((led, dissenters)) = watch.dissent(vote.view, leader)
         {
             for untold in dissenters.filter(|&dissenter| peer == leader || peer == dissenter) {
-                self.post.to_peers([untold], &PeerMessage::Hearsay(leader, led));
+                cx.post.to_peers([untold], &PeerMessage::Hearsay(leader, led));
             }
         }
     }

@@ -3,41 +3,85 @@
 //! The engine orders digests, and a vote of its own says nothing about the block. These answers
 //! give it meaning: this replica notarizes only a block that it has checked, executed and logged,
 //! and finalizes only one that it has executed and logged.
+//!
+//! | File | Is about |
+//! |---|---|
+//! | `proposing`, `trust` | Leading a view |
+//! | `following` | Taking another leader's plan and header |
+//! | `ballots` | Where our votes and certificates go |
+//! | `gate`, `equivocation` | Our peers' votes |
+//! | `engine/` | commonware's Simplex |
 
 mod ballots;
 pub(crate) mod engine;
 mod equivocation;
+mod following;
 mod gate;
 mod proposing;
 mod trust;
 
-use std::{mem, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
+use futures::{FutureExt, channel::mpsc, future::BoxFuture};
+use rand::RngExt;
+use rand_chacha::ChaCha20Rng;
+use tallyport_ledger::Branch;
 use tallyport_protocol::{Digest, SignedVote, VoteKind, leaders};
 
-pub(crate) use self::{ballots::Ballots, equivocation::Watch, trust::Trust};
 use self::{
+    ballots::Ballots,
     engine::{Call, Engine, read_vote},
+    equivocation::Watch,
     gate::Gate,
     proposing::{Built, Turn},
+    trust::Trust,
 };
-use crate::{chain::Gap, messages::Channel, node::Node};
+use crate::{
+    Proposer, Signer,
+    admission::AdmissionControl,
+    chain::{Chain, Gap},
+    host::Host,
+    mempool::Mempool,
+    messages::{Channel, Post},
+    pacemaker::{Pacemaker, Progress, Schedule, Verdict},
+    relay::Relay,
+    storage::Storage,
+};
 
 /// This replica's part in consensus.
-#[derive(Default)]
 pub(crate) struct Consensus {
     /// `None` until it is safe to vote.
-    pub engine: Option<Engine>,
+    engine: Option<Engine>,
     /// The view that the engine is in.
-    pub view: u64,
+    view: u64,
     /// The latest view that the engine has seen finalized.
     final_view: u64,
     /// Our turn to propose, once it has come.
-    pub turn: Option<Turn>,
+    turn: Option<Turn>,
     /// The latest view for which we tried to build ahead of our turn, and what came of it.
-    pub ahead: (u64, Option<Built>),
+    ahead: (u64, Option<Built>),
     questions: Vec<Question>,
     gate: Gate,
+    ballots: Ballots,
+    trust: Trust,
+    watch: Watch,
+    proposer: Box<dyn Proposer>,
+    signer: Arc<dyn Signer>,
+    /// Where the engine puts its calls, for the loop to bring to [`Self::on_call`].
+    calls: mpsc::UnboundedSender<Call>,
+}
+
+/// All that consensus works on besides its own state. The loop lends it for one call.
+pub(crate) struct Context<'a> {
+    pub host: &'a Host,
+    pub post: &'a Post,
+    pub storage: &'a Storage,
+    pub chain: &'a mut Chain,
+    pub mempool: &'a mut Mempool,
+    pub pacemaker: &'a mut Pacemaker,
+    pub relay: &'a mut Relay,
+    pub admission: &'a mut AdmissionControl,
+    pub rng: &'a mut ChaCha20Rng,
 }
 
 /// An open question of the engine's.
@@ -50,13 +94,65 @@ struct Question {
 }
 
 impl Consensus {
-    pub fn start(&mut self, engine: Engine, final_view: u64) -> &mut Engine {
-        *self = Self { view: final_view + 1, final_view, ..Self::default() };
-        self.engine.insert(engine)
+    pub fn new(
+        proposer: Box<dyn Proposer>,
+        signer: Arc<dyn Signer>,
+        calls: mpsc::UnboundedSender<Call>,
+    ) -> Self {
+        Self {
+            engine: None,
+            view: 0,
+            final_view: 0,
+            turn: None,
+            ahead: (0, None),
+            questions: Vec::new(),
+            gate: Gate::default(),
+            ballots: Ballots::default(),
+            trust: Trust::default(),
+            watch: Watch::default(),
+            proposer,
+            signer,
+            calls,
+        }
+    }
+
+    /// Starts the engine above the final tip, with the certificates that peers have sent. Returns
+    /// the future that runs it.
+    pub fn start(
+        &mut self,
+        cx: &mut Context<'_>,
+        overheard: impl Iterator<Item = (u8, Vec<u8>)>,
+    ) -> BoxFuture<'static, ()> {
+        let setup = engine::Setup {
+            network: cx.host.network.clone(),
+            me: cx.host.me,
+            signer: self.signer.clone(),
+            clock: cx.host.clock.clone(),
+            post: cx.post.clone(),
+            journal: cx.storage.journal().clone(),
+            calls: self.calls.clone(),
+            seed: cx.rng.random(),
+        };
+        let (mut engine, running) = Engine::start(setup, cx.chain.tip(), cx.chain.certificate());
+        cx.pacemaker.started(cx.host.clock.elapsed());
+        overheard.for_each(|(peer, bytes)| _ = engine.receive(peer, Channel::Certificates, bytes));
+        self.final_view = cx.chain.tip().view;
+        (self.engine, self.view) = (Some(engine), self.final_view + 1);
+        running.boxed()
     }
 
     pub fn is_voting(&self) -> bool {
         self.engine.is_some()
+    }
+
+    /// Whether it votes, and no vote is on its way to the disk.
+    pub fn is_at_rest(&self) -> bool {
+        self.engine.as_ref().is_some_and(|engine| !engine.is_saving_vote())
+    }
+
+    pub fn progress(&self) -> Progress {
+        let built = self.ahead.1.as_ref().map(Built::view_and_weight);
+        Progress { view: self.view, is_voting: self.is_voting(), built }
     }
 }
 
@@ -79,87 +175,98 @@ impl From<Gap> for Wait {
     }
 }
 
-impl Node {
-    /// Takes what a peer's engine says to ours.
-    pub(crate) fn on_engine_message(&mut self, peer: u8, channel: Channel, bytes: Vec<u8>) {
-        let read = (channel == Channel::Votes).then(|| read_vote(self.me.shard, &bytes)).flatten();
+impl Consensus {
+    /// Takes what a peer's engine says to ours. Gives it back if ours has not started.
+    #[must_use]
+    pub fn on_engine_message(
+        &mut self,
+        cx: &mut Context<'_>,
+        peer: u8,
+        channel: Channel,
+        bytes: Vec<u8>,
+    ) -> Option<Vec<u8>> {
+        let read =
+            (channel == Channel::Votes).then(|| read_vote(cx.host.me.shard, &bytes)).flatten();
         let own = read.filter(|&(signer, ..)| signer == peer);
         if let Some((_, vote, signature)) = own {
-            self.note_vote(peer, SignedVote { vote, signature });
+            self.note_vote(cx, peer, SignedVote { vote, signature });
         }
-        let Some(engine) = &mut self.consensus.engine else {
-            if let Some(rejoin) = &mut self.rejoin {
-                rejoin.overhear(peer, channel, bytes);
-            }
-            return;
-        };
+        let Some(engine) = &mut self.engine else { return Some(bytes) };
         let passed = match own {
-            Some((_, vote, _)) => self.consensus.gate.pass(peer, &vote, bytes),
+            Some((_, vote, _)) => self.gate.pass(peer, &vote, bytes),
             None => vec![(peer, bytes)],
         };
         for (peer, bytes) in passed {
             let is_taken = engine.receive(peer, channel, bytes);
-            self.setbacks.dropped("engine_not_listening", (!is_taken).into());
+            cx.host.setbacks.dropped("engine_not_listening", (!is_taken).into());
         }
+        None
     }
 
     /// Learns what it can from a vote that a peer has sent as its own, and that is not checked.
-    fn note_vote(&mut self, peer: u8, signed @ SignedVote { vote, .. }: SignedVote) {
-        self.timeouts.heard(peer, &vote, self.consensus.view, self.clock.elapsed());
-        self.time_leader(peer, &vote);
-        self.help_straggler(peer, &vote);
-        self.watch_vote(peer, signed);
+    fn note_vote(
+        &mut self,
+        cx: &mut Context<'_>,
+        peer: u8,
+        signed @ SignedVote { vote, .. }: SignedVote,
+    ) {
+        cx.pacemaker.heard_vote(peer, &vote, self.view, cx.chain, cx.host.clock.elapsed());
+        self.help_straggler(cx, peer, &vote);
+        self.watch_vote(cx, peer, signed);
         if vote.kind == VoteKind::Nullify {
-            self.trust.doubt(vote.view, &self.network, self.clock.elapsed(), &mut self.rng);
+            self.trust.doubt(vote.view, &cx.host.network, cx.host.clock.elapsed(), cx.rng);
         }
     }
 
-    pub(crate) fn on_call(&mut self, call: Call) {
+    pub fn on_call(&mut self, cx: &mut Context<'_>, call: Call) {
         match call {
-            Call::Vote { vote, bytes } => self.send_vote(vote, bytes),
+            Call::Vote { vote, bytes } => self.send_vote(cx, vote, bytes),
             Call::Certificate { view, phase, bytes } => {
-                self.consensus.gate.certified(view, phase);
-                self.send_certificate(view, phase, bytes);
+                self.gate.certified(view, phase);
+                self.send_certificate(cx, view, phase, bytes);
             }
-            Call::Passed { view } => self.enter_view(view + 1),
+            Call::Passed { view } => self.enter_view(cx, view + 1),
             Call::Finalized { view, block, certificate } => {
-                if let Some((arrived, _)) = self.chain.proposal(view) {
-                    let leader = leaders::leader(self.me.shard, view);
-                    let has_voted = self.ballots.has_just_voted(self.me.index, view);
-                    self.pace.finalized(leader, self.clock.elapsed() - arrived, has_voted);
+                if let Some((arrived, _)) = cx.chain.proposal(view) {
+                    let leader = leaders::leader(cx.host.me.shard, view);
+                    let has_voted = self.ballots.has_just_voted(cx.host.me.index, view);
+                    cx.pacemaker.finalized(leader, cx.host.clock.elapsed() - arrived, has_voted);
                 }
-                self.chain.add_certificate(view, block, *certificate);
-                self.consensus.final_view = self.consensus.final_view.max(view);
-                self.enter_view(view + 1);
+                cx.chain.add_certificate(view, block, *certificate);
+                self.final_view = self.final_view.max(view);
+                self.enter_view(cx, view + 1);
             }
             call => {
-                let asked = self.clock.elapsed();
-                self.consensus.questions.push(Question { call, asked, lacked: None });
+                let asked = cx.host.clock.elapsed();
+                self.questions.push(Question { call, asked, lacked: None });
             }
         }
     }
 
-    fn enter_view(&mut self, view: u64) {
-        if view > self.consensus.view {
-            let now = self.clock.elapsed();
-            let took = now.saturating_sub(self.timeouts.entered);
-            (self.consensus.view, self.timeouts.entered) = (view, now);
-            self.pace.entered_view(view.saturating_sub(self.consensus.final_view), took);
+    fn enter_view(&mut self, cx: &mut Context<'_>, view: u64) {
+        if view > self.view {
+            self.view = view;
+            cx.pacemaker
+                .entered_view(view.saturating_sub(self.final_view), cx.host.clock.elapsed());
         }
     }
 
     /// Answers what it can. Adds to `missing` the blocks that it needs for the rest, and returns
     /// when to try again at the latest.
-    pub(crate) fn answer_engine(&mut self, missing: &mut Vec<Digest>) -> Option<Duration> {
-        if !self.checkpoints.cover_the_state() {
+    pub fn answer_engine(
+        &mut self,
+        cx: &mut Context<'_>,
+        missing: &mut Vec<Digest>,
+    ) -> Option<Duration> {
+        if !cx.storage.covers_the_state() {
             return None;
         }
-        let (mut wake, height) = (None, self.chain.tip().height);
-        for Question { call, asked, lacked } in mem::take(&mut self.consensus.questions) {
+        let (mut wake, height) = (None, cx.chain.tip().height);
+        for Question { call, asked, lacked } in mem::take(&mut self.questions) {
             let lacked = lacked.filter(|&(then, _)| then == height && !call.has_lapsed());
-            let open = match lacked.and_then(|(_, digest)| self.chain.missing_from(digest)) {
+            let open = match lacked.and_then(|(_, digest)| cx.chain.missing_from(digest)) {
                 Some(digest) => Some((call, Wait::Block(digest))),
-                None => self.answer(call, asked),
+                None => self.answer(cx, call, asked),
             };
             let Some((call, wait)) = open else { continue };
             let mut lacked = None;
@@ -171,24 +278,33 @@ impl Node {
                 Wait::Time(time) => wake = Some(wake.unwrap_or(time).min(time)),
                 Wait::Event => {}
             }
-            self.consensus.questions.push(Question { call, asked, lacked });
+            self.questions.push(Question { call, asked, lacked });
         }
         wake
     }
 
     /// Gives the question back if it must wait.
-    fn answer(&mut self, question: Call, asked: Duration) -> Option<(Call, Wait)> {
+    fn answer(
+        &mut self,
+        cx: &mut Context<'_>,
+        question: Call,
+        asked: Duration,
+    ) -> Option<(Call, Wait)> {
         match question {
             _ if question.has_lapsed() => {}
-            Call::Propose { view, parent, reply } => match self.await_turn(view, parent, asked) {
-                Ok(()) => self.consensus.turn = Some(Turn { view, parent, reply: Some(reply) }),
+            Call::Propose { view, parent, reply } => match self.await_turn(cx, view, parent, asked)
+            {
+                Ok(()) => self.turn = Some(Turn { view, parent, reply: Some(reply) }),
                 Err(wait) => return Some((Call::Propose { view, parent, reply }, wait)),
             },
-            Call::Verify { view, parent, block, reply } => match self.verify(view, parent, block) {
-                Ok(verdict) => reply.send(verdict),
-                Err(wait) => return Some((Call::Verify { view, parent, block, reply }, wait)),
-            },
-            Call::Certify { block, reply } => match self.chain.execute(block, Some(&self.log)) {
+            Call::Verify { view, parent, block, reply } => {
+                match self.verify(cx, view, parent, block) {
+                    Ok(verdict) => reply.send(verdict),
+                    Err(wait) => return Some((Call::Verify { view, parent, block, reply }, wait)),
+                }
+            }
+            Call::Certify { block, reply } => match cx.chain.execute(block, Some(cx.storage.log()))
+            {
                 Ok(_) => reply.send(true),
                 Err(gap) => return Some((Call::Certify { block, reply }, gap.into())),
             },
@@ -197,34 +313,69 @@ impl Node {
         None
     }
 
-    fn await_turn(&mut self, view: u64, parent: Digest, asked: Duration) -> Result<(), Wait> {
-        self.chain.execute(parent, Some(&self.log))?;
-        let time = self.proposal_time(parent, view).max(asked + self.proposer.delay(view));
-        if time > self.clock.elapsed() { Err(Wait::Time(time)) } else { Ok(()) }
+    fn await_turn(
+        &mut self,
+        cx: &mut Context<'_>,
+        view: u64,
+        parent: Digest,
+        asked: Duration,
+    ) -> Result<(), Wait> {
+        cx.chain.execute(parent, Some(cx.storage.log()))?;
+        let has_work = |parent: Branch<'_>, when| cx.mempool.has_work(parent, when);
+        let due = self.schedule(cx).proposal_time(parent, view, has_work);
+        let time = due.max(asked + self.proposer.delay(view));
+        if time > cx.host.clock.elapsed() { Err(Wait::Time(time)) } else { Ok(()) }
     }
 
-    fn verify(&mut self, view: u64, parent: Digest, digest: Digest) -> Result<bool, Wait> {
-        self.chain.execute(parent, Some(&self.log))?;
-        let header = &self.chain.candidate(&digest).ok_or(Wait::Event)?.header;
+    fn verify(
+        &mut self,
+        cx: &mut Context<'_>,
+        view: u64,
+        parent: Digest,
+        digest: Digest,
+    ) -> Result<bool, Wait> {
+        cx.chain.execute(parent, Some(cx.storage.log()))?;
+        let header = &cx.chain.candidate(&digest).ok_or(Wait::Event)?.header;
         if (header.view, header.parent) != (view, parent) {
             return Ok(false);
         }
-        let is_valid = self.validate(digest).ok_or(Wait::Event)?;
+        let is_valid = cx.validate(digest).ok_or(Wait::Event)?;
         if is_valid {
-            self.chain.execute(digest, Some(&self.log))?;
+            cx.chain.execute(digest, Some(cx.storage.log()))?;
         }
         Ok(is_valid)
     }
 
+    /// Gives up on the present view if it is time to, or else returns when it will be.
+    pub fn watch_view(&self, cx: &mut Context<'_>, now: Duration) -> Option<Duration> {
+        // While it saves a vote, the engine may be in a view that it has not told us of.
+        let engine = self.engine.as_ref().filter(|engine| !engine.is_saving_vote())?;
+        match cx.pacemaker.watch_view(cx.chain, &*cx.host.clock, self.progress(), now) {
+            Verdict::WaitUntil(deadline) => Some(deadline),
+            Verdict::GiveUp => {
+                engine.give_up();
+                None
+            }
+        }
+    }
+
+    fn schedule<'a>(&self, cx: &'a Context<'_>) -> Schedule<'a> {
+        cx.pacemaker.schedule(cx.chain, &*cx.host.clock, self.progress())
+    }
+}
+
+impl Context<'_> {
     /// A block whose date is not acceptable may yet become so, so it is not refused. One that
     /// is too deep waits likewise.
-    pub(crate) fn validate(&mut self, digest: Digest) -> Option<bool> {
+    fn validate(&mut self, digest: Digest) -> Option<bool> {
         let block = self.chain.candidate(&digest)?;
         let parent_ms = self.chain.on_branch(block.header.parent, |it| it.header().time_ms)?;
-        if !self.accepts_date(parent_ms, block.header.time_ms) || self.chain.is_too_deep(block) {
+        if !self.pacemaker.accepts_date(&*self.host.clock, parent_ms, block.header.time_ms)
+            || self.chain.is_too_deep(block)
+        {
             return None;
         }
-        let overhear = |proofs: &[_]| self.relayer.overhear(proofs);
-        self.chain.validate(digest, &self.tag_keys, &mut self.rng, overhear)
+        let overhear = |proofs: &[_]| self.relay.overhear(proofs);
+        self.chain.validate(digest, &self.host.tag_keys, self.rng, overhear)
     }
 }

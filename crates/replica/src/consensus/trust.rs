@@ -16,7 +16,7 @@ use tallyport_protocol::{Network, SignatureBatch, SliceProof};
 const WARINESS: Duration = Duration::from_secs(3_600);
 
 #[derive(Default)]
-pub(crate) struct Trust {
+pub(super) struct Trust {
     /// Our latest view, and the proofs in its block that were taken on their tags.
     unchecked: Option<(u64, Vec<SliceProof>)>,
     wary_until: Duration,

@@ -20,6 +20,12 @@ use tallyport_protocol::{
 use crate::Plan;
 pub use crate::consensus::engine::{read_vote, write_vote};
 
+/// The most weight in a slice.
+pub(crate) const SLICE_WEIGHT: u32 = 8_192;
+
+/// The longest frame that a slice of that weight can need.
+pub(crate) const SLICE_BYTES: usize = 2 << 20;
+
 /// One of the consensus engine's three conversations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub enum Channel {
@@ -129,6 +135,28 @@ impl PeerMessage {
     }
 }
 
+/// A message that a part of the replica wants sent, and to whom.
+#[must_use]
+pub(crate) enum Envelope {
+    /// To these replicas of our own shard, ourselves excepted.
+    Peers(Vec<u8>, PeerMessage),
+    /// To the rest of our own shard.
+    Shard(PeerMessage),
+    /// To these replicas of another shard.
+    Outsiders(ShardId, Vec<u8>, PeerMessage),
+    Client(ClientId, Box<ToClient>),
+}
+
+impl Envelope {
+    pub fn to_peer(index: u8, message: PeerMessage) -> Self {
+        Self::Peers(vec![index], message)
+    }
+
+    pub fn to_outsider(replica: ReplicaId, message: PeerMessage) -> Self {
+        Self::Outsiders(replica.shard, vec![replica.index], message)
+    }
+}
+
 /// Some frames.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Traffic {
@@ -200,8 +228,19 @@ impl Post {
         (self.send)(Peer::Client(client), encode(message).into());
     }
 
-    pub fn to_replica(&self, replica: ReplicaId, message: &PeerMessage) {
-        (self.send)(Peer::Replica(replica), encode(message).into());
+    pub fn deliver(&self, envelopes: impl IntoIterator<Item = Envelope>) {
+        for envelope in envelopes {
+            match envelope {
+                Envelope::Peers(indices, message) => self.to_peers(indices, &message),
+                Envelope::Shard(message) => self.to_shard(&message),
+                Envelope::Outsiders(shard, indices, message) => {
+                    for index in indices {
+                        (self.send)(Peer::Replica(shard.replica(index)), encode(&message).into());
+                    }
+                }
+                Envelope::Client(client, message) => self.to_client(client, &message),
+            }
+        }
     }
 
     /// Sends to these replicas of our own shard, ourselves excepted.

@@ -4,9 +4,11 @@
 //! |---|---|
 //! | `parts` | What a replica is given: links, a disk, a clock, randomness and keys |
 //! | `process` | The real ones, for a replica that runs as a process |
+//! | `chores` | Work that goes on beside the loop |
 //! | `messages` | What replicas say to each other |
 //! | `inspection`, `monitor` | What a replica says about itself, and the HTTP port on which it does |
 
+pub(crate) mod chores;
 pub(crate) mod inspection;
 pub mod messages;
 #[expect(clippy::disallowed_methods, reason = "only a real process has a monitor")]
@@ -14,3 +16,20 @@ mod monitor;
 pub(crate) mod parts;
 #[expect(clippy::disallowed_methods, reason = "this plugs the real world in")]
 pub(crate) mod process;
+
+use std::sync::Arc;
+
+use tallyport_net::{Clock, Setbacks};
+use tallyport_protocol::{Network, ReplicaId, TagKeys};
+
+use self::parts::Limits;
+
+/// What any part of a replica may read. Nothing can be sent or saved with it.
+pub(crate) struct Host {
+    pub network: Arc<Network>,
+    pub me: ReplicaId,
+    pub limits: Limits,
+    pub clock: Arc<dyn Clock>,
+    pub tag_keys: TagKeys,
+    pub setbacks: Setbacks,
+}

@@ -11,7 +11,18 @@ use rand::CryptoRng;
 use tallyport_ledger::Branch;
 use tallyport_protocol::{Batch, Delivery, Network, ReplicaId, ShardId, Slice};
 
+use super::Mempool;
+use crate::{
+    host::Host,
+    messages::{Envelope, PeerMessage, SLICE_BYTES, SLICE_WEIGHT},
+    pacemaker::Schedule,
+};
+
 const SUSPICION: Duration = Duration::from_secs(120);
+
+/// The longest frame whose slice is kept unchecked. A forgery that claims to be far ahead is never
+/// chosen, so never found out, and liars can leave four for each shard.
+const UNCHECKED_BYTES: usize = 16 << 10;
 
 /// A sender, and whether its slice is a bare acknowledgement. That leaves out the batches which are
 /// still unacknowledged, and so must not displace them.
@@ -22,7 +33,7 @@ fn place(sender: ReplicaId, slice: &Slice) -> Place {
 }
 
 #[derive(Default)]
-pub(crate) struct Inbox {
+pub(super) struct Inbox {
     /// By source.
     slices: BTreeMap<ShardId, BTreeMap<Place, Slice>>,
     /// Until when each sender of a false slice is a suspect.
@@ -120,9 +131,78 @@ impl Inbox {
     }
 }
 
+/// A slice as it has come.
+pub(crate) struct Arrived {
+    pub sender: ReplicaId,
+    pub slice: Box<Slice>,
+    pub frame_bytes: usize,
+    pub when: Duration,
+}
+
+impl Mempool {
+    /// Whether a slice is one that its sender may send, and is to be looked at.
+    pub fn hears_slice(&self, host: &Host, arrived: &Arrived) -> bool {
+        let &Arrived { sender, ref slice, frame_bytes, when } = arrived;
+        let source = slice.delivery.source;
+        let is_direct = sender.shard == source;
+        let is_foreign = source != host.me.shard && source.index() < host.network.shards().len();
+        if !is_foreign || !(is_direct || sender.shard == host.me.shard) || frame_bytes > SLICE_BYTES
+        {
+            host.setbacks.dropped("malformed", 1);
+            return false;
+        }
+        // A suspect in the source is a liar. One here may have been fooled by tags, and is still heard.
+        if is_direct && self.inbox.suspects(sender, when) {
+            host.setbacks.dropped("suspect_slice", 1);
+            return false;
+        }
+        true
+    }
+
+    /// Keeps a slice that [is heard](Self::hears_slice), if it is news. Returns a copy if another
+    /// replica proposes next.
+    pub fn take_slice(
+        &mut self,
+        host: &Host,
+        schedule: Schedule<'_>,
+        settled: Branch<'_>,
+        Arrived { sender, slice, frame_bytes, when }: Arrived,
+        rng: &mut impl CryptoRng,
+    ) -> Option<Envelope> {
+        if !is_news(&slice, settled) {
+            return None;
+        }
+        let source = slice.delivery.source;
+        let (is_direct, is_suspect) = (sender.shard == source, self.inbox.suspects(sender, when));
+        let slice = without_past(&slice, settled.received(source), SLICE_WEIGHT);
+        // So a liar can have us pass on only one slice of each kind for each of its shard's blocks.
+        if is_direct && self.inbox.has_as_late(sender, &slice) {
+            return None;
+        }
+        let proposers @ [next, _] = schedule.reachable_proposers();
+        let is_passed_on = is_direct && next != host.me.index;
+        // A forgery passed on in our name would displace a true slice that we passed on.
+        let keys = Some(&host.tag_keys).filter(|_| !is_suspect);
+        if (is_passed_on || is_suspect || frame_bytes > UNCHECKED_BYTES)
+            && !slice.convinces(&host.network, host.me.shard, keys, rng)
+        {
+            host.setbacks.dropped("suspect_slice", 1);
+            self.inbox.suspect(sender, when);
+            return None;
+        }
+        let copy = is_passed_on.then(|| {
+            // Over a distance, a second try would miss the block after that too.
+            let copies = if schedule.pace().crossing().is_zero() { 1 } else { 2 };
+            Envelope::Peers(proposers[..copies].into(), PeerMessage::Slice(Box::new(slice.clone())))
+        });
+        self.inbox.insert(sender, slice);
+        copy
+    }
+}
+
 /// A slice cut down to `room`, and to as little as its proof allows of the batches before `next`.
 /// A liar can pad a true slice with all of its stream's past.
-pub(crate) fn without_past(slice: &Slice, next: u64, room: u32) -> Slice {
+fn without_past(slice: &Slice, next: u64, room: u32) -> Slice {
     let reach = slice.delivery.end().saturating_add(slice.proof.later.len() as u64);
     slice.trimmed(next.clamp(slice.delivery.first, reach), room).expect("it reaches so far")
 }
@@ -135,7 +215,7 @@ fn merit(delivery: &Delivery, next: u64, room: u32) -> (Option<u64>, u64) {
 }
 
 /// Whether a slice goes beyond what `state` has taken, in its batches or its acknowledgement.
-pub(crate) fn is_news(Slice { delivery, .. }: &Slice, state: Branch<'_>) -> bool {
+fn is_news(Slice { delivery, .. }: &Slice, state: Branch<'_>) -> bool {
     delivery.end() > state.received(delivery.source)
         || delivery.acknowledged > state.acknowledged(delivery.source)
 }

@@ -1,13 +1,150 @@
 //! The inputs that wait for a block.
 //!
-//! | File | Holds |
+//! The [`Mempool`] takes them in, fills a leader's plan, and forgets what has become final. It sends
+//! nothing itself: what is to be passed on, it returns.
+//!
+//! | File | Is about |
 //! |---|---|
-//! | `requests` | Signed requests, in a queue for each cooperative |
+//! | `submissions` | Which requests are taken in |
+//! | `requests` | Their queues, one for each cooperative |
 //! | `inbox` | Slices of other shards' streams |
-//! | `previews` | Copies of requests that will debit this shard |
+//! | `previews` | Copies of requests that will debit another shard, or this one |
 
-pub(crate) mod inbox;
-pub(crate) mod previews;
+mod inbox;
+mod previews;
 mod requests;
+mod submissions;
 
-pub(crate) use self::requests::{Arrival, RequestQueues, Selection, Via};
+use std::{collections::BTreeSet, time::Duration};
+
+use rand::CryptoRng;
+use tallyport_ledger::{Admission, Branch};
+use tallyport_protocol::{Inputs, MAX_LEGS, Nonce, REPLICAS};
+
+pub(crate) use self::{
+    inbox::Arrived,
+    requests::{Selection, Via},
+    submissions::Submitted,
+};
+use self::{inbox::Inbox, requests::RequestQueues};
+use crate::{Plan, admission::Throttle, host::Host, pacemaker::fullness_percent};
+
+pub(crate) struct Mempool {
+    requests: RequestQueues,
+    inbox: Inbox,
+    previews: previews::Incoming,
+    outgoing_previews: previews::Outgoing,
+    /// The nonce of each peer that waits to rejoin.
+    nonces: [Option<Nonce>; REPLICAS],
+}
+
+/// How a leader wants its plan filled.
+pub(crate) struct Filling {
+    /// The weight of requests and deliveries that the block may have.
+    pub room: u32,
+    pub throttle: Throttle,
+    /// Whether each source of inputs is to be checked by itself.
+    pub is_wary: bool,
+    pub now: Duration,
+}
+
+impl Mempool {
+    pub fn new(host: &Host) -> Self {
+        Self {
+            requests: RequestQueues::new(
+                host.network.clone(),
+                host.me.shard,
+                host.limits.queue_weight,
+            ),
+            inbox: Inbox::default(),
+            previews: Default::default(),
+            outgoing_previews: Default::default(),
+            nonces: [None; REPLICAS],
+        }
+    }
+
+    pub fn take_nonce(&mut self, peer: u8, nonce: Nonce) {
+        self.nonces[usize::from(peer)] = Some(nonce);
+    }
+
+    /// Those that go into any block, however little room it has.
+    pub fn nonces(&self) -> impl Iterator<Item = Nonce> {
+        self.nonces.iter().flatten().copied()
+    }
+
+    /// Whether a child of `parent` would have anything in it.
+    pub fn has_work(&self, parent: Branch<'_>, (time_ms, now): (u64, Duration)) -> bool {
+        let sample = self.requests.select(parent, (time_ms, now), MAX_LEGS as u32, 0);
+        !sample.is_empty() || self.inbox.has_batches(parent) || self.previews.any(now)
+    }
+
+    /// Chooses the inputs of a child of `parent`. If that is full, returns up to a block of the
+    /// requests that it had no room for.
+    pub fn fill(
+        &mut self,
+        host: &Host,
+        parent: Branch<'_>,
+        plan: &mut Plan,
+        Filling { room, throttle, is_wary, now }: Filling,
+        rng: &mut impl CryptoRng,
+    ) -> Selection {
+        let Self { requests, inbox, previews, .. } = self;
+        let (network, view, time_ms) = (&host.network, plan.view, plan.time_ms);
+        if is_wary {
+            inbox.purge(network, host.me.shard, now, rng);
+        }
+        // Deliveries and requests each have half of the room, and whatever the other leaves.
+        let mut slices = inbox.select(parent, room, view);
+        if slices.iter().map(|slice| slice.delivery.weight()).sum::<u32>() > room / 2 {
+            let waiting = requests.select(parent, (time_ms, now), room / 2, view);
+            let weight = waiting.iter().map(|(_, signed)| signed.request.weight()).sum();
+            slices = inbox.select(parent, room.saturating_sub(weight), view);
+        }
+        (plan.inputs.deliveries, plan.proofs) =
+            slices.into_iter().map(|slice| (slice.delivery, slice.proof)).unzip();
+        let delivered = plan.inputs.delivery_weight();
+        let left = throttle.of(room.saturating_sub(delivered).max(room / 2));
+        let mut selection = requests.select(parent, (time_ms, now), left, view);
+        let selected = selection.len();
+        requests.screen(&mut selection, network, now, rng);
+        if is_wary {
+            requests.blame(&mut selection, network, now, rng);
+        }
+        host.setbacks.dropped("bad_signature", selected - selection.len());
+        plan.inputs.requests = selection.into_iter().map(|(_, signed)| signed).collect();
+        let weight = plan.inputs.weight();
+        plan.inputs.fullness_percent =
+            fullness_percent(weight, room).max(fullness_percent(weight - delivered, left));
+        let mut left_out = Vec::new();
+        if plan.inputs.fullness_percent == 100 {
+            left_out = requests.select(parent, (time_ms, now), 2 * left, view);
+            let taken = BTreeSet::from_iter(plan.inputs.requests.iter().map(|it| it.request.key));
+            left_out.retain(|(_, signed)| !taken.contains(&signed.request.key));
+        }
+        previews.select(network, parent, now, plan);
+        left_out
+    }
+
+    /// Forgets the inputs of a final block. A request that it deferred is still fresh, and waits for another.
+    pub fn finalized(&mut self, host: &Host, settled: Branch<'_>, inputs: &Inputs) {
+        let (time_ms, now) = (settled.header().time_ms, host.clock.elapsed());
+        for request in inputs.requests.iter().map(|signed| &signed.request) {
+            match settled.admission(request.key, time_ms) {
+                Some(Admission::Fresh) => host.setbacks.deferred("window_full", 1),
+                _ => self.requests.remove(request, now),
+            }
+        }
+        self.nonces.iter_mut().for_each(|nonce| _ = nonce.take_if(|n| inputs.nonces.contains(n)));
+    }
+
+    /// Drops whatever else the final state has no use for, and requests that are dated too far ahead.
+    pub fn sweep(&mut self, host: &Host, settled: Branch<'_>, date_ms: u64) {
+        let latest_ms = date_ms.saturating_add(host.network.rules().id_lead_ms.into());
+        self.requests.sweep(settled, latest_ms, host.clock.elapsed());
+        self.inbox.sweep(settled);
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        self.previews.expire(now);
+    }
+}

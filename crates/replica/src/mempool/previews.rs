@@ -19,13 +19,19 @@ use std::{
 use tallyport_ledger::Branch;
 use tallyport_protocol::{CooperativeId, Inputs, Network, ReplicaId, ShardId, SignedRequest};
 
-use crate::{Plan, messages::PeerMessage, node::Node};
+use super::Mempool;
+use crate::{
+    Plan,
+    host::Host,
+    messages::{Envelope, PeerMessage},
+    pacemaker::Schedule,
+};
 
 /// After this many blocks' time the draw has come, or is about to.
 const LIFE_BLOCKS: u32 = 2;
 
 /// The least time between two frames of previews to one shard.
-pub(crate) const SPACING: Duration = Duration::from_millis(4);
+const SPACING: Duration = Duration::from_millis(4);
 
 /// For how long a queue that brought a false signature takes no previews.
 const CLOSURE: Duration = Duration::from_secs(60);
@@ -46,7 +52,7 @@ fn weight(preview: &SignedRequest) -> u32 {
 
 /// The previews that this replica has yet to send.
 #[derive(Default)]
-pub(crate) struct Outgoing(BTreeMap<ShardId, Bundle>);
+pub(super) struct Outgoing(BTreeMap<ShardId, Bundle>);
 
 #[derive(Default)]
 struct Bundle {
@@ -85,7 +91,7 @@ type QueueId = (CooperativeId, ReplicaId);
 
 /// The previews that wait for a block of this shard.
 #[derive(Default)]
-pub(crate) struct Incoming {
+pub(super) struct Incoming {
     queues: BTreeMap<QueueId, Queue>,
     /// Until when each queue that brought a false signature takes no previews.
     closed: BTreeMap<QueueId, Duration>,
@@ -182,49 +188,55 @@ fn take(room: &mut u32, weight: u32) -> bool {
     room.checked_sub(weight).map(|left| *room = left).is_some()
 }
 
-impl Node {
+impl Mempool {
     /// Previews a request that a client has just submitted here, if it has payers on other shards.
-    pub(crate) fn preview(&mut self, signed: &SignedRequest) {
+    pub(super) fn preview(&mut self, host: &Host, signed: &SignedRequest) {
         if signed.signatures.len() > 1 {
-            for shard in signed.request.co_paying_shards(&self.network) {
+            for shard in signed.request.co_paying_shards(&host.network) {
                 let fits = self.outgoing_previews.push(shard, signed.without_tags());
-                self.setbacks.dropped("too_many_previews", (!fits).into());
+                host.setbacks.dropped("too_many_previews", (!fits).into());
             }
         }
     }
 
-    /// Sends the previews that may go, and returns when the next may.
-    pub(crate) fn send_previews(&mut self, now: Duration) -> Option<Duration> {
-        for (shard, previews) in self.outgoing_previews.take(now) {
-            let message = PeerMessage::Previews(previews);
-            for index in self.relayer.likely_proposers(shard, self.date_ms(), &self.network) {
-                self.post.to_replica(shard.replica(index), &message);
-            }
-        }
+    /// Takes out the previews that may go now, each lot with the shard that it is for.
+    pub fn due_previews(&mut self, now: Duration) -> Vec<(ShardId, Vec<SignedRequest>)> {
+        self.outgoing_previews.take(now)
+    }
+
+    /// When the next may go.
+    pub fn next_previews_due(&self) -> Option<Duration> {
         self.outgoing_previews.next_due()
     }
 
-    /// Takes previews from a replica of their home, or from a peer that passes them on.
-    pub(crate) fn on_previews(&mut self, sender: ReplicaId, mut previews: Vec<SignedRequest>) {
-        let is_direct = sender.shard != self.me.shard;
+    /// Takes previews from a replica of their home, or from a peer that passes them on. Returns them
+    /// if they are to be passed on.
+    pub fn take_previews(
+        &mut self,
+        host: &Host,
+        schedule: Schedule<'_>,
+        sender: ReplicaId,
+        mut previews: Vec<SignedRequest>,
+    ) -> Option<Envelope> {
+        let is_direct = sender.shard != host.me.shard;
         let mut room = FRAME_WEIGHT;
         previews.retain(|preview| {
-            let home = self.network.shard_of(preview.request.key.submitter);
-            home.is_some_and(|home| home != self.me.shard && (home == sender.shard || !is_direct))
+            let home = host.network.shard_of(preview.request.key.submitter);
+            home.is_some_and(|home| home != host.me.shard && (home == sender.shard || !is_direct))
                 && take(&mut room, weight(preview))
         });
-        match self.better_proposers() {
-            Some(proposers) if is_direct && !previews.is_empty() => {
-                self.post.to_peers(proposers, &PeerMessage::Previews(previews));
-            }
-            _ => {
-                let end = self.clock.elapsed() + self.pace.interval() * LIFE_BLOCKS;
-                for preview in previews {
-                    let displaced = self.previews.insert(sender, preview, end);
-                    self.setbacks.dropped("too_many_previews", displaced);
-                }
-            }
+        if let Some(proposers) = schedule.better_proposers()
+            && is_direct
+            && !previews.is_empty()
+        {
+            return Some(Envelope::Peers(proposers.into(), PeerMessage::Previews(previews)));
         }
+        let end = host.clock.elapsed() + schedule.pace().interval() * LIFE_BLOCKS;
+        for preview in previews {
+            let displaced = self.previews.insert(sender, preview, end);
+            host.setbacks.dropped("too_many_previews", displaced);
+        }
+        None
     }
 }
 

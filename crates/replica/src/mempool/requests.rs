@@ -64,7 +64,7 @@ type QueueId = (CooperativeId, Via);
 
 type Queued<'a> = (QueueId, &'a SignedRequest);
 
-pub(crate) struct RequestQueues {
+pub(super) struct RequestQueues {
     network: Arc<Network>,
     shard: ShardId,
     queues: BTreeMap<QueueId, Queue>,
@@ -84,7 +84,7 @@ struct Queue {
 }
 
 /// What a queue made of a request.
-pub(crate) enum Arrival {
+pub(super) enum Arrival {
     New,
     Repeated,
     /// Within [`ECHO`] of the last time. Passing such copies on could fill the links that votes need.

@@ -21,9 +21,11 @@
 
 use std::{cmp::Ordering, time::Duration};
 
+use tallyport_net::Clock;
 use tallyport_protocol::{Header, REPLICAS, Timing};
 
-use crate::{messages::PeerMessage, node::Node};
+use super::Pacemaker;
+use crate::messages::{Envelope, PeerMessage};
 
 /// A reading is told again after this long, in case it was lost. Usually proposals carry it sooner.
 const RETELL: Duration = Duration::from_secs(2);
@@ -42,7 +44,7 @@ impl Reading {
 }
 
 #[derive(Default)]
-pub(crate) struct Clocks {
+pub(super) struct Clocks {
     /// Each peer's latest.
     heard: [Option<Reading>; REPLICAS],
     told: Option<Reading>,
@@ -51,7 +53,7 @@ pub(crate) struct Clocks {
 impl Clocks {
     /// A reading that is a little behind the last was probably held up, so it counts for only a
     /// millisecond. One that is far behind is of a clock that has been set.
-    pub fn heard(&mut self, peer: u8, unix_ms: u64, now: Duration, timing: &Timing) {
+    fn heard(&mut self, peer: u8, unix_ms: u64, now: Duration, timing: &Timing) {
         let heard = &mut self.heard[usize::from(peer)];
         let last_ms = heard.map(|it| it.run_on(now)).filter(|&it| !disagree(it, unix_ms, timing));
         let unix_ms = unix_ms.max(last_ms.unwrap_or(0).saturating_sub(1));
@@ -70,35 +72,38 @@ fn disagree(one_ms: u64, other_ms: u64, timing: &Timing) -> bool {
     one_ms.abs_diff(other_ms) > u64::from(timing.heartbeat_ms)
 }
 
-impl Node {
+impl Pacemaker {
     /// The time by which we date blocks and judge their age.
-    pub(crate) fn date_ms(&self) -> u64 {
-        let (own_ms, timing) = (self.clock.unix_ms(), self.network.timing());
-        let median_ms = self.clocks.median_ms(own_ms, self.clock.elapsed() + self.pace.crossing());
+    pub fn date_ms(&self, clock: &dyn Clock) -> u64 {
+        let (own_ms, timing) = (clock.unix_ms(), self.network.timing());
+        let median_ms = self.clocks.median_ms(own_ms, clock.elapsed() + self.pace.crossing());
         let is_distant = timing.crossing_ms() > 0;
         if is_distant || disagree(own_ms, median_ms, timing) { median_ms } else { own_ms }
     }
 
-    pub(crate) fn tell_clock(&mut self) {
-        let reading = Reading { unix_ms: self.clock.unix_ms(), taken: self.clock.elapsed() };
-        self.post.to_shard(&PeerMessage::Clock(reading.unix_ms));
+    pub fn heard_clock(&mut self, peer: u8, unix_ms: u64, now: Duration) {
+        self.clocks.heard(peer, unix_ms, now, self.network.timing());
+    }
+
+    /// What to tell the peers of our clock.
+    pub fn tell_clock(&mut self, clock: &dyn Clock) -> Envelope {
+        let reading = Reading { unix_ms: clock.unix_ms(), taken: clock.elapsed() };
         self.clocks.told = Some(reading);
+        Envelope::Shard(PeerMessage::Clock(reading.unix_ms))
     }
 
     /// Keeps the peers from going by a reading of a clock that has since been set.
-    pub(crate) fn retell_clock(&mut self, now: Duration) {
+    pub fn retell_clock(&mut self, clock: &dyn Clock, now: Duration) -> Option<Envelope> {
         let is_stale = |told: Reading| {
             told.taken + RETELL <= now
-                || disagree(told.run_on(now), self.clock.unix_ms(), self.network.timing())
+                || disagree(told.run_on(now), clock.unix_ms(), self.network.timing())
         };
-        if self.clocks.told.is_none_or(is_stale) {
-            self.tell_clock();
-        }
+        self.clocks.told.is_none_or(is_stale).then(|| self.tell_clock(clock))
     }
 
     /// Whether we would now vote for a block of this date, on a parent of that one.
-    pub(crate) fn accepts_date(&self, parent_ms: u64, time_ms: u64) -> bool {
-        let (own_ms, timing) = (self.clock.unix_ms(), self.network.timing());
+    pub fn accepts_date(&self, clock: &dyn Clock, parent_ms: u64, time_ms: u64) -> bool {
+        let (own_ms, timing) = (clock.unix_ms(), self.network.timing());
         let tolerance_ms = u64::from(timing.clock_tolerance_ms);
         let is_future = |time_ms: u64| time_ms.saturating_sub(own_ms) > tolerance_ms;
         match time_ms.cmp(&parent_ms) {

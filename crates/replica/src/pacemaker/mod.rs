@@ -1,10 +1,13 @@
 //! When to propose, and when to give up on a leader. None of it decides what is safe.
 //!
+//! The [`Pacemaker`] is told what happens, and sends nothing itself. Its [`Schedule`] answers questions.
+//!
 //! | File | Is about |
 //! |---|---|
 //! | `pace` | The block interval, and how long each wait is |
 //! | `pressure` | What a shortage of CPU adds to the interval |
 //! | `lag` | How late this replica's own loop runs |
+//! | `schedule` | Who proposes next, and when |
 //! | `timeouts` | Which wait applies to the present view |
 //! | `reputation` | Leaders that keep wasting their views |
 //! | `clocks` | The date, when a clock may be wrong |
@@ -15,7 +18,121 @@ mod lag;
 mod pace;
 mod pressure;
 mod reputation;
+mod schedule;
+#[cfg(test)]
+mod tests;
 mod timeouts;
 mod typical;
 
-pub(crate) use self::{clocks::Clocks, pace::Pace, reputation::Reputation, timeouts::Timeouts};
+use std::{sync::Arc, time::Duration};
+
+use tallyport_net::Clock;
+use tallyport_protocol::{Header, Network, ReplicaId};
+
+use self::{clocks::Clocks, pace::Pace, reputation::Reputation, timeouts::Timeouts};
+pub(crate) use self::{
+    schedule::{Progress, Schedule},
+    timeouts::Verdict,
+};
+use crate::chain::Chain;
+
+/// Smaller blocks would be mostly overhead. A request or a batch that is heavier goes in by itself.
+const LEAST_ROOM: u32 = 500;
+
+pub(crate) struct Pacemaker {
+    network: Arc<Network>,
+    me: ReplicaId,
+    /// The operator's bound on the weight of our blocks.
+    proposal_weight: u32,
+    pace: Pace,
+    clocks: Clocks,
+    timeouts: Timeouts,
+    reputation: Reputation,
+}
+
+impl Pacemaker {
+    pub fn new(network: Arc<Network>, me: ReplicaId, proposal_weight: u32) -> Self {
+        Self {
+            pace: Pace::new(&network, me.shard),
+            clocks: Clocks::default(),
+            timeouts: Timeouts::default(),
+            reputation: Reputation::new(network.timing()),
+            network,
+            me,
+            proposal_weight,
+        }
+    }
+
+    /// The present block interval and timeouts.
+    pub fn pace(&self) -> &Pace {
+        &self.pace
+    }
+
+    pub fn schedule<'a>(
+        &'a self,
+        chain: &'a Chain,
+        clock: &'a dyn Clock,
+        progress: Progress,
+    ) -> Schedule<'a> {
+        Schedule { pacemaker: self, chain, clock, progress }
+    }
+
+    /// The weight of requests and deliveries that we would put in a block.
+    pub fn room(&self) -> u32 {
+        let room = self.pace.room(self.proposal_weight);
+        room.clamp(LEAST_ROOM, self.network.rules().block_weight)
+    }
+
+    /// Whether a block is so large that waiting would not make its child any cheaper. One
+    /// cooperative's share is less, unless blocks have had to shrink.
+    pub fn is_full(&self, weight: u32) -> bool {
+        fullness_percent(weight, self.room().min(self.proposal_weight)) == 100
+    }
+
+    /// Notes that the replica's loop runs.
+    pub fn ran(&mut self, now: Duration) {
+        self.pace.ran(now);
+    }
+
+    /// Notes when it must run again.
+    pub fn expect_to_run(&mut self, due: Duration) {
+        self.pace.expect_to_run(due);
+    }
+
+    /// Notes how long another leader's block took to execute here.
+    pub fn executed(&mut self, weight: u32, took: Duration) {
+        self.pace.executed(weight, self.is_full(weight), took);
+    }
+
+    /// Notes how long our vote to finalize took to bring a certificate.
+    pub fn vote_came_back(&mut self, leader: u8, round_trip: Duration) {
+        self.pace.vote_came_back(leader, round_trip);
+    }
+
+    /// See [`Pace::finalized`].
+    pub fn finalized(&mut self, leader: u8, latency: Duration, has_voted: bool) {
+        self.pace.finalized(leader, latency, has_voted);
+    }
+
+    /// See [`Reputation::score`].
+    pub fn score(&mut self, header: &Header, weight: u32, now: Duration) {
+        self.reputation.score(header, weight, now);
+    }
+
+    /// Notes how much a peer would add to the block interval.
+    pub fn heard_pressure(&mut self, peer: u8, wish_ms: u16) {
+        self.pace.pressure.heard(peer, wish_ms);
+    }
+
+    /// How much we would.
+    pub fn pressure_ms(&self) -> u16 {
+        self.pace.pressure.wish_ms()
+    }
+}
+
+/// Requests and batches come whole, so three quarters of the room count as all of it.
+pub(crate) fn fullness_percent(weight: u32, room: u32) -> u8 {
+    (u64::from(weight) * 100)
+        .checked_div(u64::from(room) * 3 / 4)
+        .map_or(100, |it| it.min(100) as u8)
+}

@@ -13,7 +13,7 @@
 //! | Views pass with no final block | The waits are still too short | More of both, as far as the promised 10 s allow |
 //! | The proposals of f + 1 leaders in a row come late, which liars cannot fake | The shard is too slow for that promise | Waits that are longer still |
 //!
-//! Each replica has evidence of its own. So that none is given up on for going by it, the beat slows
+//! Each replica has evidence of its own. So that none is given up on for going by it, the interval grows
 //! only a step at a time from what the last header shows, and that is what followers wait for.
 //!
 //! At the shortest interval a shard keeps to its [timetable](leaders).
@@ -77,7 +77,7 @@ pub(crate) struct Pace {
     latency: Typical,
     /// How long after it was due a leader's proposal came.
     lateness: Typical,
-    pub pressure: Pressure,
+    pub(super) pressure: Pressure,
     lag: Lag,
     stretch: f32,
     /// Fading sums of the weight that has been executed, and of the time that it took by the clock.

@@ -4,7 +4,7 @@
 //! latency, that does not grow with the blocks, so slowing down cannot feed on itself.
 //!
 //! From it each replica forms a *wish*, which jumps up and settles down. Wishes are noisy, and a
-//! transfer waits longest for an uneven beat. So each leader tells its peers its wish, and all go by
+//! transfer waits longest for an uneven interval. So each leader tells its peers its wish, and all go by
 //! the median of the seven, which f liars cannot move beyond the correct ones. That takes four blocks
 //! to follow a change, so a leader does not wait for it when its own evidence is grave.
 

@@ -35,7 +35,7 @@ const ROTATIONS: u64 = 32;
 /// A shard whose blocks are usually lighter than this counts as idle.
 const BUSY_WEIGHT: u32 = 32;
 
-pub(crate) struct Reputation {
+pub(super) struct Reputation {
     interval: Duration,
     scores: [u8; REPLICAS],
     /// The latest view in which we gave each leader no chance, which is not held against it.

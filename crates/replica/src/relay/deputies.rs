@@ -12,7 +12,7 @@
 use tallyport_protocol::{Header, Network, REPLICAS, Voting, leaders};
 
 /// The deputy for `block`, given a header of the receiving shard. It may be the leader itself.
-pub(crate) fn deputy(network: &Network, block: &Header, heard: Option<&Header>) -> u8 {
+pub(super) fn deputy(network: &Network, block: &Header, heard: Option<&Header>) -> u8 {
     let timing = network.timing();
     let in_site = heard.filter(|_| timing.voting == Voting::Broadcast).and_then(|heard| {
         let final_ms = block.time_ms.saturating_add(3 * timing.crossing_ms());

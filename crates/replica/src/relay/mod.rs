@@ -1,5 +1,63 @@
 //! What a replica carries between shards.
+//!
+//! The [`Relay`] sends nothing itself: it returns what is to be sent.
+//!
+//! | File | Is about |
+//! |---|---|
+//! | `relayer` | The slices of this shard's streams, and when they are repeated |
+//! | `deputies` | Which replica sends a new one |
+//! | `proofs` | Other shards' proofs, for clients that talk only to this one |
 
-pub(crate) mod deputies;
-pub(crate) mod proofs;
-pub(crate) mod relayer;
+mod deputies;
+mod proofs;
+mod relayer;
+
+use tallyport_protocol::{Network, ShardId, SignedRequest, SliceProof, Tags};
+
+pub(crate) use self::relayer::{Turnout, acknowledgement};
+use self::{
+    proofs::{Collector, Subscribers},
+    relayer::Relayer,
+};
+use crate::{
+    host::Host,
+    messages::{Envelope, PeerMessage},
+};
+
+pub(crate) struct Relay {
+    relayer: Relayer,
+    collector: Collector,
+    subscribers: Subscribers,
+}
+
+impl Relay {
+    pub fn new(Host { network, me, setbacks, .. }: &Host) -> Self {
+        Self {
+            relayer: Relayer::new(network, *me),
+            collector: Collector::new(network, *me, setbacks.clone()),
+            subscribers: Subscribers::default(),
+        }
+    }
+
+    /// Keeps a peer's tags on its vote to finalize `view`.
+    pub fn keep_tags(&mut self, peer: u8, view: u64, tags: Vec<(ShardId, Tags)>) {
+        self.relayer.keep_tags(peer, view, tags);
+    }
+
+    /// See [`Relayer::overhear`].
+    pub fn overhear(&mut self, proofs: &[SliceProof]) {
+        self.relayer.overhear(proofs);
+    }
+
+    /// Addresses previews to the likely proposers of the shard that they debit.
+    pub fn address_previews(
+        &self,
+        network: &Network,
+        shard: ShardId,
+        previews: Vec<SignedRequest>,
+        date_ms: u64,
+    ) -> Envelope {
+        let proposers = self.relayer.likely_proposers(shard, date_ms, network);
+        Envelope::Outsiders(shard, proposers.into(), PeerMessage::Previews(previews))
+    }
+}

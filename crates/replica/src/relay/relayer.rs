@@ -19,22 +19,20 @@
 
 use std::{ops::Range, time::Duration};
 
-use rand::seq::IteratorRandom;
+use rand::{Rng, seq::IteratorRandom};
 use tallyport_ledger::Branch;
 use tallyport_protocol::{
-    Delivery, Digest, Header, Network, REPLICAS, ReplicaId, ShardId, Slice, SliceProof, Tags, Vote,
+    Delivery, Digest, Header, Network, REPLICAS, ReplicaId, ShardId, SliceProof, Tags, Vote,
     leaders,
 };
 
+use super::{Relay, deputies::deputy};
 use crate::{
-    mempool::inbox::{is_news, without_past},
-    messages::PeerMessage,
-    node::Node,
-    relay::deputies::deputy,
+    chain::Chain,
+    host::Host,
+    messages::{Envelope, PeerMessage, SLICE_WEIGHT},
+    pacemaker::Schedule,
 };
-
-/// The most weight in a slice.
-const SLICE_WEIGHT: u32 = 8_192;
 
 /// A slice has this many batches at most, and twice as many more as were last acknowledged at once.
 /// A shard that has fallen behind would otherwise spend its time on reading what it cannot take yet.
@@ -49,14 +47,15 @@ const STALE_BATCHES: u64 = WINDOW / 2;
 /// How many blocks an acknowledgement is given. It takes one there and one here.
 const ACKNOWLEDGING_BLOCKS: u32 = 4;
 
-/// The longest frame that a slice of that weight can need.
-pub(crate) const SLICE_BYTES: usize = 2 << 20;
+/// What consensus knows of the votes for the latest final block.
+pub(crate) struct Turnout {
+    /// Whether its leader failed to make its certificates in time.
+    pub was_let_down: bool,
+    /// Who is known to have voted for it.
+    pub has_voted: [bool; REPLICAS],
+}
 
-/// The longest frame whose slice is kept unchecked. A forgery that claims to be far ahead is never
-/// chosen, so never found out, and liars can leave four for each shard.
-const UNCHECKED_BYTES: usize = 16 << 10;
-
-pub(crate) struct Relayer {
+pub(super) struct Relayer {
     me: ReplicaId,
     routes: Vec<Route>,
     /// Each replica's latest tags, ascending by shard, and the view of the vote that they are on.
@@ -201,47 +200,65 @@ impl Relayer {
     }
 }
 
-impl Node {
+impl Relay {
     /// Gives the leader and its deputies our tags on a finalize vote, which must be on disk: they are
     /// as good as it.
-    pub(crate) fn send_tags(&mut self, leader: u8, vote: &Vote, block: Digest) {
-        let digest = vote.digest(&self.network);
+    pub fn share_tags(
+        &mut self,
+        host: &Host,
+        chain: &Chain,
+        leader: u8,
+        vote: &Vote,
+        block: Digest,
+    ) -> Vec<Envelope> {
+        let digest = vote.digest(&host.network);
         let mut shares = <[Vec<(ShardId, Tags)>; REPLICAS]>::default();
-        self.chain.on_branch(block, |state| {
-            for (shard, route) in self.network.shards().zip(&self.relayer.routes) {
+        chain.on_branch(block, |state| {
+            for (shard, route) in host.network.shards().zip(&self.relayer.routes) {
                 if !state.awaits_acknowledgement(shard) && state.received(shard) <= route.answered {
                     continue;
                 }
-                let tags = (shard, self.tag_keys.tag(shard, &digest));
-                let deputy = deputy(&self.network, state.header(), route.heard.as_ref());
+                let tags = (shard, host.tag_keys.tag(shard, &digest));
+                let deputy = deputy(&host.network, state.header(), route.heard.as_ref());
                 shares[usize::from(leader)].push(tags);
                 shares[usize::from(deputy)].extend((deputy != leader).then_some(tags));
             }
         });
+        let mut envelopes = Vec::new();
         for (index, tags) in (0..).zip(shares).filter(|(_, tags)| !tags.is_empty()) {
-            if index == self.me.index {
+            if index == host.me.index {
                 self.relayer.keep_tags(index, vote.view, tags);
             } else {
-                self.post.to_peers([index], &PeerMessage::Tags(vote.view, tags));
+                envelopes.push(Envelope::to_peer(index, PeerMessage::Tags(vote.view, tags)));
             }
         }
+        envelopes
     }
 
-    /// Sends the latest final block's slices, if we proposed it, or if its proposer seems to have
+    /// The latest final block's slices, if we proposed it, or if its proposer seems to have
     /// failed and we are next. A new slice is for its deputy to send, if that has voted.
-    pub(crate) fn send_slices(&mut self) {
-        let Some(certificate) = self.chain.certificate() else { return };
-        let (ledger, timing) = (self.chain.ledger(), self.network.timing());
+    pub fn slices(
+        &mut self,
+        host: &Host,
+        chain: &Chain,
+        schedule: Schedule<'_>,
+        turnout: Turnout,
+        rng: &mut impl Rng,
+    ) -> Vec<Envelope> {
+        let mut envelopes = Vec::new();
+        let Some(certificate) = chain.certificate() else { return envelopes };
+        let (ledger, timing) = (chain.ledger(), host.network.timing());
         let Header { shard, view, absent, .. } = *ledger.header();
-        let senders = if self.ballots.was_let_down_in(view) { 3 } else { 1 };
+        let senders = if turnout.was_let_down { 3 } else { 1 };
         let is_sender =
-            leaders::upcoming(shard, view, absent).take(senders).any(|i| i == self.me.index);
-        let (now, now_ms) = (self.clock.elapsed(), self.date_ms());
+            leaders::upcoming(shard, view, absent).take(senders).any(|i| i == host.me.index);
+        let (now, now_ms) = (host.clock.elapsed(), schedule.date_ms());
         let intervals =
-            [Duration::from_millis(timing.block_interval_ms.into()), self.pace.interval()];
-        let patience = intervals.map(|it| (it * ACKNOWLEDGING_BLOCKS).max(self.pace.heartbeat()));
+            [Duration::from_millis(timing.block_interval_ms.into()), schedule.pace().interval()];
+        let patience =
+            intervals.map(|it| (it * ACKNOWLEDGING_BLOCKS).max(schedule.pace().heartbeat()));
 
-        for receiver in self.network.shards() {
+        for receiver in host.network.shards() {
             let route = &mut self.relayer.routes[receiver.index()];
             // Every proposer repeats what is overdue. A timer could always fall on a liar's turn.
             let urgency = route.urgency(ledger.unacknowledged(receiver), now, patience);
@@ -249,79 +266,42 @@ impl Node {
             let is_owed = route.owes_acknowledgement(received, now, patience[0]);
             let Some(urgency) = urgency.or(is_owed.then_some(Urgency::New)) else { continue };
             route.answered = received;
-            let deputy = deputy(&self.network, ledger.header(), route.heard.as_ref());
+            let deputy = deputy(&host.network, ledger.header(), route.heard.as_ref());
             let is_deputed = urgency == Urgency::New
                 && deputy != leaders::leader(shard, view)
-                && self.ballots.has_voted(deputy, view);
-            let is_ours = if is_deputed { deputy == self.me.index } else { is_sender };
+                && turnout.has_voted[usize::from(deputy)];
+            let is_ours = if is_deputed { deputy == host.me.index } else { is_sender };
             if !is_ours {
                 continue;
             }
-            let likely = route.likely_proposers(self.me, now_ms, &self.network);
+            let likely = route.likely_proposers(host.me, now_ms, &host.network);
             let likely = likely.filter(|_| urgency != Urgency::Overdue).map(|[first, _]| first);
             let copies = if urgency == Urgency::Stuck { 2 } else { 1 };
             let others = (0..REPLICAS as u8).filter(|&index| Some(index) != likely);
-            let random = others.sample(&mut self.rng, copies - likely.iter().len());
+            let random = others.sample(rng, copies - likely.iter().len());
             let window = (WINDOW + 2 * route.acknowledged.1) as usize;
             let room =
                 ledger.unacknowledged_weight(receiver, window).clamp(LIGHT_SLICE, SLICE_WEIGHT);
             let mut slice = Box::new(ledger.slice(receiver, room, certificate));
             slice.proof.tags = self.relayer.tags_for(receiver, view);
-            let message = PeerMessage::Slice(slice);
-            for index in likely.into_iter().chain(random) {
-                self.post.to_replica(receiver.replica(index), &message);
-            }
+            let takers = likely.into_iter().chain(random).collect();
+            envelopes.push(Envelope::Outsiders(receiver, takers, PeerMessage::Slice(slice)));
         }
+        envelopes
     }
+}
 
-    pub(crate) fn on_slice(&mut self, sender: ReplicaId, slice: Box<Slice>, frame_bytes: usize) {
-        let source = slice.delivery.source;
-        let is_direct = sender.shard == source;
-        let is_foreign = source != self.me.shard && source.index() < self.network.shards().len();
-        if !is_foreign || !(is_direct || sender.shard == self.me.shard) || frame_bytes > SLICE_BYTES
-        {
-            return self.setbacks.dropped("malformed", 1);
-        }
-        // A suspect in the source is a liar. One here may have been fooled by tags, and is still heard.
-        let now = self.clock.elapsed();
-        let is_suspect = self.inbox.suspects(sender, now);
-        if is_direct && is_suspect {
-            return self.setbacks.dropped("suspect_slice", 1);
-        }
-        let settled = self.chain.ledger().settled();
-        if is_direct
-            && wants_acknowledgement(&slice.delivery, settled)
-            && let Some(certificate) = self.chain.certificate()
-        {
-            let acknowledgement = Box::new(self.chain.ledger().slice(source, 0, certificate));
-            self.post.to_replica(sender, &PeerMessage::Slice(acknowledgement));
-        }
-        if !is_news(&slice, settled) {
-            return;
-        }
-        let slice = without_past(&slice, settled.received(source), SLICE_WEIGHT);
-        // So a liar can have us pass on only one slice of each kind for each of its shard's blocks.
-        if is_direct && self.inbox.has_as_late(sender, &slice) {
-            return;
-        }
-        let proposers @ [next, _] = self.reachable_proposers();
-        let is_passed_on = is_direct && next != self.me.index;
-        // A forgery passed on in our name would displace a true slice that we passed on.
-        let keys = Some(&self.tag_keys).filter(|_| !is_suspect);
-        if (is_passed_on || is_suspect || frame_bytes > UNCHECKED_BYTES)
-            && !slice.convinces(&self.network, self.me.shard, keys, &mut self.rng)
-        {
-            self.setbacks.dropped("suspect_slice", 1);
-            return self.inbox.suspect(sender, now);
-        }
-        if is_passed_on {
-            // Over a distance, a second try would miss the block after that too.
-            let copies = if self.pace.crossing().is_zero() { 1 } else { 2 };
-            let takers = proposers.into_iter().take(copies);
-            self.post.to_peers(takers, &PeerMessage::Slice(Box::new(slice.clone())));
-        }
-        self.inbox.insert(sender, slice);
-    }
+/// The empty slice that answers this one, if it is from its source and needs an answer.
+pub(crate) fn acknowledgement(
+    chain: &Chain,
+    sender: ReplicaId,
+    delivery: &Delivery,
+) -> Option<Envelope> {
+    let is_wanted = sender.shard == delivery.source
+        && wants_acknowledgement(delivery, chain.ledger().settled());
+    let certificate = chain.certificate().filter(|_| is_wanted)?;
+    let empty = Box::new(chain.ledger().slice(delivery.source, 0, certificate));
+    Some(Envelope::to_outsider(sender, PeerMessage::Slice(empty)))
 }
 
 /// Whether the sender has missed an acknowledgement that no slice of ours is about to bring it.
@@ -337,12 +317,12 @@ fn wants_acknowledgement(delivery: &Delivery, settled: Branch<'_>) -> bool {
 mod tests {
     use super::*;
 
-    /// When a lone batch is first repeated, if blocks come at this beat.
-    fn first_repeat_ms(beat_ms: u64) -> Option<u64> {
+    /// When a lone batch is first repeated, if blocks come at this interval.
+    fn first_repeat_ms(interval_ms: u64) -> Option<u64> {
         let (mut route, patience) = (Route::default(), [400, 2_000].map(Duration::from_millis));
         let mut urgency = |at_ms| route.urgency(0..1, Duration::from_millis(at_ms), patience);
         assert_eq!(urgency(0), Some(Urgency::New));
-        (1..100).map(|block| block * beat_ms).find(|&at_ms| urgency(at_ms).is_some())
+        (1..100).map(|block| block * interval_ms).find(|&at_ms| urgency(at_ms).is_some())
     }
 
     #[test]

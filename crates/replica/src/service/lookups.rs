@@ -28,11 +28,8 @@ use tallyport_protocol::{
     wire::{MAX_ITEMS, ToClient},
 };
 
-use crate::{
-    admission::Account,
-    node::{Done, Node},
-    service::Session,
-};
+use super::{Context, Finished, Service, Session};
+use crate::admission::Account;
 
 /// How many of one client's lookups may be with the disk at once.
 pub(super) const LOOKUPS: usize = 8;
@@ -42,7 +39,7 @@ const REQUESTS_PER_FRAME: usize = MAX_ITEMS / 16;
 
 /// Whether a client asks for requests too. One that submits has them.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Bodies {
+pub(crate) enum Bodies {
     Wanted,
     Known,
 }
@@ -91,63 +88,77 @@ pub(crate) struct Search {
     closed: BTreeSet<RequestKey>,
 }
 
-impl Node {
-    pub(super) fn look_up(&mut self, client: ClientId, mut keys: Vec<RequestKey>, bodies: Bodies) {
+impl Service {
+    pub fn look_up(
+        &mut self,
+        cx: &mut Context<'_>,
+        client: ClientId,
+        mut keys: Vec<RequestKey>,
+        bodies: Bodies,
+    ) {
         let Some(session) = self.sessions.get_mut(&client) else { return };
-        if !self.consensus.is_voting() {
-            return self.setbacks.dropped("not_voting", keys.len());
+        if !cx.is_voting {
+            return cx.host.setbacks.dropped("not_voting", keys.len());
         }
         let foreign = keys.extract_if(.., |key| !session.rights.may_read(key.submitter));
-        self.setbacks.dropped("not_permitted", foreign.count());
+        cx.host.setbacks.dropped("not_permitted", foreign.count());
         let Some(first) = keys.first() else { return };
         let asker = Account::client(&session.rights, first.submitter);
-        self.begin_search(client, asker, keys, bodies, Reach::Memory);
+        self.begin_search(cx, client, asker, keys, bodies, Reach::Memory);
     }
 
     /// Goes on with all the waiting ids for which there is now room, and time.
-    pub(crate) fn resume_lookups(&mut self) {
+    pub fn resume_lookups(&mut self, cx: &mut Context<'_>) {
         let waiting = self.sessions.iter().filter(|(_, session)| !session.waiting.0.is_empty());
         Vec::from_iter(waiting.map(|(&client, _)| client))
             .into_iter()
-            .for_each(|client| self.resume_lookups_of(client));
+            .for_each(|client| self.resume_lookups_of(cx, client));
     }
 
-    fn resume_lookups_of(&mut self, client: ClientId) {
+    fn resume_lookups_of(&mut self, cx: &mut Context<'_>, client: ClientId) {
         for reach in [Reach::Store, Reach::Disk] {
             let Some(session) = self.sessions.get(&client) else { return };
             let Some(first) = session.waiting.first(reach) else { continue };
             let asker = Account::client(&session.rights, first.submitter);
-            if self.consensus.is_voting() && self.has_room(client, asker, reach) {
-                self.metered(asker, |node| {
-                    let Some(session) = node.sessions.get_mut(&client) else { return };
+            if cx.is_voting && self.has_room(cx, client, asker, reach) {
+                cx.metered(asker, |cx| {
+                    let Some(session) = self.sessions.get_mut(&client) else { return };
                     let (keys, bodies) = session.waiting.take(reach);
-                    node.begin_search(client, asker, keys, bodies, reach);
+                    self.begin_search(cx, client, asker, keys, bodies, reach);
                 });
             }
         }
     }
 
-    fn put_off(&mut self, client: ClientId, keys: Vec<RequestKey>, reach: Reach, bodies: Bodies) {
+    fn put_off(
+        &mut self,
+        cx: &Context<'_>,
+        client: ClientId,
+        keys: Vec<RequestKey>,
+        reach: Reach,
+        bodies: Bodies,
+    ) {
         let Some(session) = self.sessions.get_mut(&client) else { return };
         let (count, dropped) = (keys.len(), session.waiting.add(keys, reach, bodies));
-        self.setbacks.deferred("too_many_lookups", count - dropped);
-        self.setbacks.dropped("too_many_lookups", dropped);
+        cx.host.setbacks.deferred("too_many_lookups", count - dropped);
+        cx.host.setbacks.dropped("too_many_lookups", dropped);
     }
 
-    fn has_room(&self, client: ClientId, asker: Account, reach: Reach) -> bool {
+    fn has_room(&self, cx: &Context<'_>, client: ClientId, asker: Account, reach: Reach) -> bool {
         let has_room = |session: &Session| reach != Reach::Disk || session.lookups < LOOKUPS;
-        self.sessions.get(&client).is_some_and(has_room) && self.accounts.has_room(asker, reach)
+        self.sessions.get(&client).is_some_and(has_room) && cx.admission.has_room(asker, reach)
     }
 
     fn begin_search(
         &mut self,
+        cx: &mut Context<'_>,
         client: ClientId,
         asker: Account,
         mut keys: Vec<RequestKey>,
         bodies: Bodies,
         reach: Reach,
     ) {
-        let (ledger, mut closed) = (self.chain.ledger(), BTreeSet::new());
+        let (ledger, mut closed) = (cx.chain.ledger(), BTreeSet::new());
         let undecided = LazyCell::new(|| BTreeSet::from_iter(ledger.settled().undecided()));
         keys.retain(|&key| match ledger.settled().admission(key, 0) {
             Some(Admission::Fresh | Admission::Premature) => false,
@@ -155,41 +166,41 @@ impl Node {
             Some(Admission::Used) | None => true,
         });
         let catalog = ledger.catalog().clone();
-        self.search(Search { client, asker, bodies, reach, catalog, closed }, keys);
+        self.search(cx, Search { client, asker, bodies, reach, catalog, closed }, keys);
     }
 
     /// Looks for these ids as far as the search reaches, now or when there is room.
-    fn search(&mut self, search: Search, keys: Vec<RequestKey>) {
+    fn search(&mut self, cx: &mut Context<'_>, search: Search, keys: Vec<RequestKey>) {
         let Search { client, asker, bodies, reach, .. } = search;
-        if keys.is_empty() || !self.has_room(client, asker, reach) {
-            return self.put_off(client, keys, reach, bodies);
+        if keys.is_empty() || !self.has_room(cx, client, asker, reach) {
+            return self.put_off(cx, client, keys, reach, bodies);
         }
         if reach == Reach::Memory {
-            let lookup = self.history.look_up(&search.catalog, keys, reach).now_or_never();
-            return self.report_search(search, lookup.expect("a read of memory never waits"));
+            let lookup = cx.history.look_up(&search.catalog, keys, reach).now_or_never();
+            return self.report_search(cx, search, lookup.expect("a read of memory never waits"));
         }
         self.sessions
             .entry(client)
             .and_modify(|it| it.lookups += usize::from(reach == Reach::Disk));
-        let history = self.history.clone();
-        self.read_history(asker, reach, async move {
+        let history = cx.history.clone();
+        cx.read_history(asker, reach, async move {
             let lookup = history.look_up(&search.catalog, keys, reach).await;
-            Done::Searched(Box::new((search, lookup)))
+            Finished::Searched(search, lookup)
         });
     }
 
     /// Deals with a search that is back from the disk or the store, and gives its room to the next.
-    pub(crate) fn searched(&mut self, search: Search, lookup: Lookup) {
+    pub(super) fn searched(&mut self, cx: &mut Context<'_>, search: Search, lookup: Lookup) {
         let client = search.client;
         if search.reach == Reach::Disk {
             self.lookup_done(client);
         }
-        self.report_search(search, lookup);
-        self.resume_lookups_of(client);
+        self.report_search(cx, search, lookup);
+        self.resume_lookups_of(cx, client);
     }
 
     /// Says what a search has found, and goes further for the rest.
-    fn report_search(&mut self, search: Search, lookup: Lookup) {
+    fn report_search(&mut self, cx: &mut Context<'_>, search: Search, lookup: Lookup) {
         let Lookup { found, requests, mut absent, mut pruned, unsearched, has_advanced } = lookup;
         let client = search.client;
         let is_gaining = has_advanced || found.len() + absent.len() + pruned.len() > 0;
@@ -197,13 +208,13 @@ impl Node {
             && self
                 .sessions
                 .get(&client)
-                .is_some_and(|session| session.rights.only_home(&self.network).is_some())
+                .is_some_and(|session| session.rights.only_home(&cx.host.network).is_some())
         {
             let bodies =
                 BTreeMap::from_iter(requests.iter().map(|it| (it.request.key, &it.request)));
             let decisions = found.iter().flat_map(|(_, proofs)| proofs).map(|it| &it.decision);
             let own = decisions.filter_map(|it| Some((it, *bodies.get(&it.key)?)));
-            self.collector.looked_up(client, own, self.clock.elapsed());
+            cx.relay.looked_up(client, own, cx.host.clock.elapsed());
         }
         let mut answers = Vec::from_iter(
             found.into_iter().map(|(finality, proofs)| ToClient::Decisions { finality, proofs }),
@@ -215,21 +226,21 @@ impl Node {
         }
         absent.retain(|key| search.closed.contains(key));
         answers.extend((!absent.is_empty()).then_some(ToClient::Never(absent)));
-        let settled = self.chain.ledger().settled();
+        let settled = cx.chain.ledger().settled();
         let undecided = LazyCell::new(|| BTreeSet::from_iter(settled.undecided()));
         pruned.retain(|key| !undecided.contains(key));
         answers.extend((!pruned.is_empty()).then_some(ToClient::TooOld(pruned)));
-        answers.iter().for_each(|answer| self.post.to_client(client, answer));
+        answers.iter().for_each(|answer| cx.post.to_client(client, answer));
 
         match search.reach.further() {
-            Some(reach) => self.search(Search { reach, ..search }, unsearched),
+            Some(reach) => self.search(cx, Search { reach, ..search }, unsearched),
             // One lookup reads only so many segments. One that gained nothing has met a failing store.
-            None if is_gaining => self.put_off(client, unsearched, search.reach, search.bodies),
+            None if is_gaining => self.put_off(cx, client, unsearched, search.reach, search.bodies),
             None => {}
         }
     }
 
-    pub(crate) fn lookup_done(&mut self, client: ClientId) {
+    pub fn lookup_done(&mut self, client: ClientId) {
         self.sessions
             .entry(client)
             .and_modify(|session| session.lookups = session.lookups.saturating_sub(1));

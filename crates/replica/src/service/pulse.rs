@@ -18,7 +18,7 @@ use tallyport_protocol::{
 /// How many of one client's questions wait. One more displaces the oldest.
 const QUESTIONS: usize = 8;
 
-pub(crate) struct Pulse {
+pub(super) struct Pulse {
     me: u8,
     /// When each leader's latest block became final here, while this replica was voting.
     finalized: [Option<Duration>; REPLICAS],

@@ -19,11 +19,8 @@ use tallyport_protocol::{
     wire::{ENTRIES_WAIT, EntriesRequest, Excerpt, Serial, ToClient},
 };
 
-use crate::{
-    admission::Account,
-    node::{Done, Node},
-    service::Session,
-};
+use super::{Context, Finished, Service, Session};
+use crate::admission::Account;
 
 /// How many of one client's questions may wait for a block.
 const WAITING: usize = 256;
@@ -33,7 +30,7 @@ const READING: usize = 16;
 
 /// One client's unanswered questions.
 #[derive(Default)]
-pub(crate) struct Readers {
+pub(super) struct Readers {
     /// Each with its deadline.
     waiting: Vec<(Serial, EntriesRequest, Duration)>,
     reading: usize,
@@ -52,25 +49,31 @@ pub(crate) struct Reading {
     reach: Reach,
 }
 
-impl Node {
+impl Service {
     /// Takes a question about a cooperative that the client may read.
-    pub(crate) fn on_entries(&mut self, client: ClientId, serial: Serial, request: EntriesRequest) {
+    pub fn on_entries(
+        &mut self,
+        cx: &mut Context<'_>,
+        client: ClientId,
+        serial: Serial,
+        request: EntriesRequest,
+    ) {
         let Some(session) = self.sessions.get_mut(&client) else { return };
-        let count = self.chain.ledger().entry_count(request.cooperative);
+        let count = cx.chain.ledger().entry_count(request.cooperative);
         let must_wait = request.wait && count.is_some_and(|count| count <= request.after);
         let readers = &mut session.readers;
         if must_wait && readers.waiting.len() < WAITING {
-            readers.waiting.push((serial, request, self.clock.elapsed() + ENTRIES_WAIT));
+            readers.waiting.push((serial, request, cx.host.clock.elapsed() + ENTRIES_WAIT));
         } else if !must_wait {
-            self.answer_reader(client, serial, request);
+            self.answer_reader(cx, client, serial, request);
         } else {
-            self.decline(client, serial, "too_many_questions");
+            cx.decline(client, serial, "too_many_questions");
         }
     }
 
     /// Answers the questions whose entries have come or whose time is up.
-    pub(crate) fn answer_waiting_readers(&mut self) {
-        let (ledger, now) = (self.chain.ledger(), self.clock.elapsed());
+    pub(super) fn answer_waiting_readers(&mut self, cx: &mut Context<'_>) {
+        let (ledger, now) = (cx.chain.ledger(), cx.host.clock.elapsed());
         let is_due = |(_, request, deadline): &mut (Serial, EntriesRequest, Duration)| {
             *deadline <= now || ledger.entry_count(request.cooperative) > Some(request.after)
         };
@@ -80,68 +83,82 @@ impl Node {
             due.extend(own.map(|(serial, request, _)| (client, serial, request)));
         }
         due.into_iter()
-            .for_each(|(client, serial, request)| self.answer_reader(client, serial, request));
+            .for_each(|(client, serial, request)| self.answer_reader(cx, client, serial, request));
     }
 
-    fn answer_reader(&mut self, client: ClientId, serial: Serial, request: EntriesRequest) {
+    fn answer_reader(
+        &mut self,
+        cx: &mut Context<'_>,
+        client: ClientId,
+        serial: Serial,
+        request: EntriesRequest,
+    ) {
         let Some(session) = self.sessions.get(&client) else { return };
         let asker = Account::client(&session.rights, request.cooperative);
-        if !self.metered(asker, |node| node.excerpt(asker, client, serial, request)) {
-            self.decline(client, serial, "over_share");
+        if !cx.metered(asker, |cx| self.excerpt(cx, asker, client, serial, request)) {
+            cx.decline(client, serial, "over_share");
         }
     }
 
     fn excerpt(
         &mut self,
+        cx: &mut Context<'_>,
         asker: Account,
         client: ClientId,
         serial: Serial,
         request: EntriesRequest,
     ) {
         let EntriesRequest { cooperative, after, until, .. } = request;
-        let prove = |certificate| self.chain.ledger().prove_entry_count(cooperative, certificate);
-        let Some(latest) = self.chain.certificate().and_then(prove) else {
-            return self.decline(client, serial, "block_not_reached");
+        let prove = |certificate| cx.chain.ledger().prove_entry_count(cooperative, certificate);
+        let Some(latest) = cx.chain.certificate().and_then(prove) else {
+            return cx.decline(client, serial, "block_not_reached");
         };
         let wanted = after.saturating_add(1)..latest.count.min(until) + 1;
-        let (catalog, reach) = (self.chain.ledger().catalog().clone(), Reach::Memory);
+        let (catalog, reach) = (cx.chain.ledger().catalog().clone(), Reach::Memory);
         let entries =
-            self.history.entries(&catalog, cooperative, wanted.clone(), reach).now_or_never();
+            cx.history.entries(&catalog, cooperative, wanted.clone(), reach).now_or_never();
         let reading = Reading { client, serial, asker, request, wanted, latest, catalog, reach };
-        self.entries_read(reading, entries.expect("a read of memory never waits"));
+        self.entries_read(cx, reading, entries.expect("a read of memory never waits"));
     }
 
     /// Answers with what was read, or else goes further: from memory to the disk, and to the archive.
-    pub(crate) fn entries_read(&mut self, reading: Reading, entries: Entries) {
+    pub(super) fn entries_read(
+        &mut self,
+        cx: &mut Context<'_>,
+        reading: Reading,
+        entries: Entries,
+    ) {
         let Reading { client, serial, asker, .. } = reading;
         let Some(Session { readers, .. }) = self.sessions.get_mut(&client) else { return };
         readers.reading = readers.reading.saturating_sub(usize::from(reading.reach == Reach::Disk));
         let has_room = |&reach: &Reach| {
-            self.accounts.has_room(asker, reach)
+            cx.admission.has_room(asker, reach)
                 && (reach != Reach::Disk || readers.reading < READING)
         };
         let answer = match (entries, reading.reach.further().filter(has_room)) {
             (Entries::Proved(extracts), _) => {
                 let excerpt = Box::new(Excerpt { latest: reading.latest, extracts });
                 let sequel = excerpt.sequel(reading.request);
-                self.post.to_client(client, &ToClient::Entries(serial, excerpt));
-                return sequel.into_iter().for_each(|next| self.on_entries(client, serial, next));
+                cx.post.to_client(client, &ToClient::Entries(serial, excerpt));
+                return sequel
+                    .into_iter()
+                    .for_each(|next| self.on_entries(cx, client, serial, next));
             }
             (Entries::Pruned(kept_after), _) => ToClient::EntriesGone(serial, kept_after),
             (Entries::Unavailable, None) => {
-                return self.decline(client, serial, "history_out_of_reach");
+                return cx.decline(client, serial, "history_out_of_reach");
             }
             (Entries::Unavailable, Some(reach)) => {
                 readers.reading += usize::from(reach == Reach::Disk);
-                let (history, reading) = (self.history.clone(), Reading { reach, ..reading });
-                return self.read_history(asker, reach, async move {
+                let (history, reading) = (cx.history.clone(), Reading { reach, ..reading });
+                return cx.read_history(asker, reach, async move {
                     let Reading { catalog, request, wanted, .. } = &reading;
                     let entries =
                         history.entries(catalog, request.cooperative, wanted.clone(), reach).await;
-                    Done::Read(Box::new((reading, entries)))
+                    Finished::Read(reading, entries)
                 });
             }
         };
-        self.post.to_client(client, &answer);
+        cx.post.to_client(client, &answer);
     }
 }

@@ -4,20 +4,19 @@
 //! snapshot itself. The log is pruned as it grows, down to its newest *stretch*. That is twice as long, so that a
 //! peer can download a snapshot and still find the blocks after it. So the same few files are written over and over, which disks take far better than new ones.
 
-use futures::FutureExt;
 use rand::{Rng, RngExt};
 use tallyport_store::Position;
 
-use crate::{
-    Limits,
-    node::{Done, Node},
-    storage::recovery::{AMNESIA, Record, SNAPSHOT, save_snapshot},
+use super::{
+    Storage,
+    recovery::{AMNESIA, Record, SNAPSHOT, save_snapshot},
 };
+use crate::{Error, Limits, chain::Chain};
 
 /// The log is pruned this many times in a stretch.
 const PRUNINGS: u64 = 8;
 
-pub(crate) struct Checkpoints {
+pub(super) struct Checkpoints {
     /// Where the log goes on from the latest snapshot.
     latest: Position,
     /// Whether the log repeats there all that it still needs from before. A replay cannot tell.
@@ -50,42 +49,55 @@ impl Checkpoints {
             borrowed: None,
         }
     }
+}
 
+/// A snapshot that has reached the disk.
+pub(crate) struct Saved {
+    start: Position,
+    height: u64,
+    cured: bool,
+}
+
+impl Storage {
     /// Asks for a snapshot as soon as may be.
-    pub fn owe(&mut self) {
-        self.owed = true;
+    pub fn owe_checkpoint(&mut self) {
+        self.checkpoints.owed = true;
     }
 
-    /// Notes that the state has jumped to `height`, where a replay of the log would not get.
-    pub fn jumped(&mut self, height: u64) {
-        (self.owed, self.borrowed) = (true, Some(height));
+    /// Notes that the state has jumped to a peer's snapshot, where a replay of the log would not get.
+    pub fn jumped(&mut self, chain: &Chain) {
+        self.history.follow(chain.ledger().catalog());
+        (self.checkpoints.owed, self.checkpoints.borrowed) = (true, Some(chain.tip().height));
     }
 
     /// Whether a restart would get back to the present state. Until it would, a vote for a block
     /// promises more than the disk can keep.
-    pub fn cover_the_state(&self) -> bool {
-        self.borrowed.is_none()
+    pub fn covers_the_state(&self) -> bool {
+        self.checkpoints.borrowed.is_none()
     }
-}
 
-impl Node {
-    pub(crate) fn checkpoint_if_due(&mut self) {
-        self.prune_log();
+    /// Prunes the log, and returns the write of a snapshot if one is due.
+    pub fn checkpoint_if_due(
+        &mut self,
+        chain: &mut Chain,
+        limits: &Limits,
+        is_voting: bool,
+    ) -> Option<impl Future<Output = Result<Saved, Error>> + use<>> {
+        self.prune_log(chain);
         let Checkpoints { latest, interval_bytes, owed, saving, .. } = self.checkpoints;
         let start = self.log.end();
         if saving || !(owed || start.bytes_since(latest) >= interval_bytes) {
-            return;
+            return None;
         }
-        let Some(certified) = self.chain.certified() else { return };
+        let certified = chain.certified()?;
         self.journal.relog();
-        self.chain.relog(&self.log);
+        chain.relog(&self.log);
         // Should the snapshot be lost, this says up to where the log may lack votes.
         let (header, certificate) = (&certified.header, certified.certificate.clone());
         Record::Final { view: header.view, block: header.digest(), certificate }
             .append_to(&self.log);
-        let snapshot = save_snapshot(&certified, self.chain.ledger());
-        let (least_bytes, size_bytes) =
-            (self.limits.snapshot_interval_bytes, snapshot.len() as u64);
+        let snapshot = save_snapshot(&certified, chain.ledger());
+        let (least_bytes, size_bytes) = (limits.snapshot_interval_bytes, snapshot.len() as u64);
         self.checkpoints = Checkpoints {
             stretch_bytes: least_bytes.max(2 * size_bytes),
             interval_bytes: least_bytes.max(size_bytes),
@@ -96,32 +108,31 @@ impl Node {
         let height = certified.header.height;
 
         // Once a replica votes again, this snapshot is beyond whatever it forgot.
-        let cured = self.amnesia && self.consensus.is_voting();
+        let cured = self.amnesia && is_voting;
         let (logged, recorded, disk) = (self.log.sync(), self.history.sync(), self.disk.clone());
-        let save = async move {
+        Some(async move {
             logged.await;
             recorded.await;
             disk.replace(SNAPSHOT, snapshot).await?;
             if cured {
                 disk.remove(AMNESIA).await?;
             }
-            Ok(Done::Checkpoint { start, height, cured })
-        };
-        self.chores.push(save.boxed());
+            Ok(Saved { start, height, cured })
+        })
     }
 
-    pub(crate) fn checkpoint_saved(&mut self, start: Position, height: u64, cured: bool) {
+    pub fn checkpoint_saved(&mut self, Saved { start, height, cured }: Saved) {
         (self.checkpoints.latest, self.checkpoints.is_self_contained) = (start, true);
         self.checkpoints.saving = false;
         self.checkpoints.borrowed.take_if(|borrowed| *borrowed <= height);
         self.amnesia &= !cured;
     }
 
-    fn prune_log(&mut self) {
+    fn prune_log(&mut self, chain: &mut Chain) {
         let Checkpoints { latest, is_self_contained, oldest, stretch_bytes, .. } = self.checkpoints;
         let before = latest.min(self.log.end().back(stretch_bytes));
         if is_self_contained && before.bytes_since(oldest) > stretch_bytes / PRUNINGS {
-            self.chain.forget_logged(before);
+            chain.forget_logged(before);
             self.log.prune(before);
             self.checkpoints.oldest = before;
         }

@@ -1,5 +1,158 @@
 //! What a replica keeps in order to start again.
+//!
+//! [`Storage`] returns each write as a future, for the loop to run, and is told when that has ended.
+//!
+//! | File | Is about |
+//! |---|---|
+//! | `recovery` | The write-ahead log and the other files, and how a replica starts from them |
+//! | `checkpoint` | Snapshots, which let the log be pruned |
+//! | `backup` | The copy of the state in the archive |
 
 pub mod backup;
-pub(crate) mod checkpoint;
+mod checkpoint;
 pub(crate) mod recovery;
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use rand::CryptoRng;
+use tallyport_archive::{
+    Archive, Store,
+    history::{History, Wants},
+};
+use tallyport_protocol::OpeningBalances;
+use tallyport_store::{Disk, Log, Writer};
+
+pub(crate) use self::checkpoint::Saved;
+use self::{
+    backup::{Shipper, Step},
+    checkpoint::Checkpoints,
+    recovery::{AMNESIA, Recovered},
+};
+use crate::{
+    Error,
+    chain::{Chain, Finalized},
+    consensus::engine::Journal,
+    host::Host,
+};
+
+pub(crate) struct Storage {
+    disk: Arc<dyn Disk>,
+    log: Log,
+    journal: Journal,
+    history: History,
+    checkpoints: Checkpoints,
+    shipper: Shipper,
+    /// Whether this replica knows that it may have forgotten votes.
+    amnesia: bool,
+    /// Whether the mark of amnesia is on its way to the disk.
+    is_marking: bool,
+}
+
+/// What a replica starts from.
+pub(crate) struct Opened {
+    pub storage: Storage,
+    pub chain: Chain,
+    /// What writes the log, for as long as it is run.
+    pub writer: Writer,
+    /// The history's questions for peers.
+    pub wants: Wants,
+}
+
+impl Storage {
+    /// Recovers from the disk.
+    pub async fn open(
+        Host { network, me, limits, clock, .. }: &Host,
+        disk: Arc<dyn Disk>,
+        store: Arc<dyn Store>,
+        opening: Option<OpeningBalances>,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Opened, Error> {
+        let began = clock.elapsed();
+        recovery::claim(&disk, network, *me).await?;
+        let archive = Archive::new(store, network.clone(), me.shard);
+        let (history, wants) =
+            recovery::open_history(&archive, *me, limits, &disk, clock, rng).await?;
+        let Recovered { chain, log, writer, journal, checkpoint, amnesia } =
+            recovery::recover(network, *me, opening, limits, &disk, &history, rng).await?;
+        let replayed_bytes = checkpoint.map(|start| log.end().bytes_since(start));
+        let took_ms = (clock.elapsed() - began).as_millis() as u64;
+        tracing::info!(height = chain.tip().height, amnesia, replayed_bytes, took_ms, "recovered");
+
+        history.follow(chain.ledger().catalog());
+        let checkpoints = Checkpoints::new(checkpoint, limits, rng);
+        let shipper = Shipper::new(archive, me.index, clock.elapsed());
+        let storage =
+            Self { disk, log, journal, history, checkpoints, shipper, amnesia, is_marking: false };
+        Ok(Opened { storage, chain, writer, wants })
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
+    /// The part of the log that is the engine's.
+    pub fn journal(&self) -> &Journal {
+        &self.journal
+    }
+
+    pub fn history(&self) -> &History {
+        &self.history
+    }
+
+    /// Keeps a final block's decisions and entries.
+    pub fn record(&self, finalized: Finalized) {
+        recovery::record(&self.history, finalized);
+    }
+
+    /// Whether this replica knows that it may have forgotten votes.
+    pub fn has_amnesia(&self) -> bool {
+        self.amnesia
+    }
+
+    /// Notes that the log has lost a vote in this view. Returns the write that makes a restart know
+    /// of it too, unless one would already.
+    pub fn mark_amnesia(
+        &mut self,
+        view: u64,
+    ) -> Option<impl Future<Output = Result<(), Error>> + use<>> {
+        if self.amnesia {
+            return None;
+        }
+        tracing::warn!(view, "the log was rolled back; not voting until the shard has moved on");
+        (self.amnesia, self.is_marking) = (true, true);
+        let disk = self.disk.clone();
+        Some(async move { Ok(disk.replace(AMNESIA, Bytes::new()).await?) })
+    }
+
+    /// Whether that write has yet to end.
+    pub fn is_marking_amnesia(&self) -> bool {
+        self.is_marking
+    }
+
+    pub fn amnesia_marked(&mut self) {
+        self.is_marking = false;
+    }
+
+    /// See [`Shipper::reached`].
+    pub fn backup_height(&self) -> u64 {
+        self.shipper.reached()
+    }
+
+    /// Begins a backup, if one is due.
+    pub fn back_up_if_due(&mut self, now: Duration) -> Option<BoxFuture<'static, Step>> {
+        self.shipper.tick(now)
+    }
+
+    /// Goes on with the backup, or ends it.
+    pub fn back_up_further(
+        &mut self,
+        step: Step,
+        chain: &Chain,
+        now: Duration,
+        rng: &mut impl CryptoRng,
+    ) -> Option<BoxFuture<'static, Step>> {
+        self.shipper.step(step, chain, &self.log, now, rng)
+    }
+}

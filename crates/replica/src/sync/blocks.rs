@@ -3,18 +3,17 @@
 use std::{iter, sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
-use rand::seq::IndexedRandom;
+use rand::{CryptoRng, Rng, seq::IndexedRandom};
 use tallyport_archive::history::History;
 use tallyport_protocol::{Block, Certificate, Digest, REPLICAS, SignatureBatch, decode};
 
-use super::next_peer;
+use super::{Synchronizer, next_peer};
 use crate::{
-    admission::Account,
-    chain::WORKING_DEPTH,
-    chain::pending,
-    messages::{PeerMessage, Post},
-    node::{Done, Node},
-    storage::recovery::Record,
+    Error,
+    chain::{Chain, WORKING_DEPTH, pending},
+    host::Host,
+    messages::{Envelope, PeerMessage, Post},
+    storage::{Storage, recovery::Record},
 };
 
 /// How long a block may be missing before it is asked for. Usually it is on its way.
@@ -47,7 +46,7 @@ const MAX_WANTED: usize = 4;
 type FinalBlock = (Arc<Block>, Option<Certificate>);
 
 #[derive(Default)]
-pub(crate) struct Fetcher {
+pub(super) struct Fetcher {
     /// Blocks that a quorum has vouched for and that are not here.
     missing: Vec<Digest>,
     /// When to ask next, while there is anything to ask.
@@ -58,33 +57,43 @@ pub(crate) struct Fetcher {
     answering: [bool; REPLICAS],
 }
 
-impl Node {
-    /// Asks for what is missing, and returns when to ask again. A replica that does not vote yet
+impl Synchronizer {
+    /// The questions about what is missing that are due. A replica that does not vote yet
     /// hears nothing from the engine, so it asks all the time.
-    pub(crate) fn fetch(&mut self, missing: Vec<Digest>) -> Option<Duration> {
-        let (fetcher, now) = (&mut self.fetcher, self.clock.elapsed());
+    pub fn fetch(
+        &mut self,
+        host: &Host,
+        chain: &Chain,
+        missing: Vec<Digest>,
+        rng: &mut impl Rng,
+    ) -> Vec<Envelope> {
+        let (fetcher, now) = (&mut self.fetcher, host.clock.elapsed());
         fetcher.missing = missing;
-        if fetcher.missing.is_empty() && self.consensus.is_voting() {
+        if fetcher.missing.is_empty() && self.rejoin.is_none() {
             fetcher.due = None;
         } else if *fetcher.due.get_or_insert(now + GRACE) <= now {
-            (fetcher.peer, fetcher.due) = (next_peer(fetcher.peer, self.me), Some(now + PATIENCE));
+            (fetcher.peer, fetcher.due) = (next_peer(fetcher.peer, host.me), Some(now + PATIENCE));
             let wanted = match &fetcher.missing[..] {
                 few if few.len() <= MAX_WANTED => few.to_vec(),
-                many => many.sample(&mut self.rng, MAX_WANTED).copied().collect(),
+                many => many.sample(rng, MAX_WANTED).copied().collect(),
             };
             let blocks = wanted.into_iter().map(PeerMessage::WantBlock);
-            for question in blocks.chain([PeerMessage::WantChain(self.chain.tip().height)]) {
-                self.post.to_peers([fetcher.peer], &question);
-            }
+            let questions = blocks.chain([PeerMessage::WantChain(chain.tip().height)]);
+            return questions.map(|question| Envelope::to_peer(fetcher.peer, question)).collect();
         }
-        fetcher.due
+        Vec::new()
     }
 
-    pub(crate) fn on_block(&mut self, block: Arc<Block>) {
+    /// When to ask again.
+    pub fn next_fetch_due(&self) -> Option<Duration> {
+        self.fetcher.due
+    }
+
+    pub fn on_block(&mut self, host: &Host, chain: &mut Chain, block: Arc<Block>) {
         let (digest, parent) = (block.header.digest(), block.header.parent);
-        if self.fetcher.missing.contains(&digest) && !self.chain.is_too_deep(&block) {
-            self.chain.add_bare(block, None, self.clock.elapsed());
-            if self.chain.candidate(&digest).is_some() {
+        if self.fetcher.missing.contains(&digest) && !chain.is_too_deep(&block) {
+            chain.add_bare(block, None, host.clock.elapsed());
+            if chain.candidate(&digest).is_some() {
                 // It may be in the next frame.
                 self.fetcher.missing.push(parent);
                 self.fetcher.due = Some(Duration::ZERO);
@@ -92,64 +101,53 @@ impl Node {
         }
     }
 
-    pub(crate) fn on_chain(&mut self, peer: u8, blocks: Vec<FinalBlock>) {
-        let height = self.chain.tip().height;
+    /// Takes final blocks. Returns the first view in which they show a vote that the log has lost.
+    #[must_use]
+    pub fn on_chain(
+        &mut self,
+        host: &Host,
+        chain: &mut Chain,
+        peer: u8,
+        blocks: Vec<FinalBlock>,
+        rng: &mut impl CryptoRng,
+    ) -> Option<u64> {
+        let height = chain.tip().height;
         let Some(((first, _), (last, Some(_)))) = blocks.first().zip(blocks.last()) else {
-            return self.on_tip(peer, self.chain.tip().view);
+            self.on_tip(chain, peer, chain.tip().view, host.clock.elapsed());
+            return None;
         };
         let is_useful = first.header.height <= height + 1 && height < last.header.height;
         let uncertified = blocks.iter().filter(|(_, certificate)| certificate.is_none()).count();
         let is_bounded = blocks.len() <= MAX_BLOCKS && uncertified <= MAX_UNCERTIFIED;
-        if !is_useful || !is_bounded || !self.is_final(&blocks) {
-            return;
+        if !is_useful || !is_bounded || !is_final(host, &blocks, rng) {
+            return None;
         }
+        let mut lost_vote = None;
         for (block, certificate) in blocks {
             if let Some(certificate) = certificate {
-                self.look_for_lost_vote(block.header.view, &certificate);
-                self.chain.add_certificate(block.header.view, block.header.digest(), certificate);
+                lost_vote = lost_vote.or(self.lost_vote(host.me, block.header.view, &certificate));
+                chain.add_certificate(block.header.view, block.header.digest(), certificate);
             }
-            self.chain.add_bare(block, None, self.clock.elapsed());
+            chain.add_bare(block, None, host.clock.elapsed());
         }
         self.fetcher.due = Some(Duration::ZERO);
+        lost_vote
     }
 
-    /// Whether the blocks are a chain, whole, and every certificate among them true.
-    fn is_final(&mut self, blocks: &[FinalBlock]) -> bool {
-        let mut batch = SignatureBatch::default();
-        let is_sound = |(block, certificate): &FinalBlock| {
-            let vote = block.header.finalize_vote();
-            vote.shard == self.me.shard
-                && block.header.inputs == block.inputs.digest()
-                && certificate.iter().all(|c| c.check(&self.network, &vote, &mut batch).is_ok())
-        };
-        blocks.iter().all(is_sound)
-            && blocks.is_sorted_by(|(a, _), (b, _)| a.header.digest() == b.header.parent)
-            && batch.verify(&mut self.rng)
-    }
-
-    /// A long block that nobody has vouched for could be a liar's own, sent only to be asked for.
-    /// A correct peer wants only one that has a quorum's votes, so it can have that from the voters.
-    ///
-    /// Blocks pile up while none becomes final, and a peer that lacks one may lack them all. Those
-    /// beyond the working depth are empty, so some of them follow unasked.
-    pub(crate) fn on_want_block(&self, peer: u8, digest: Digest) {
-        let deep = self.chain.tip().height + WORKING_DEPTH;
-        let wanted = self.chain.short_or_vouched(&digest, ANSWER_BYTES);
-        let lineage = iter::successors(wanted, |block| {
-            let parent = self.chain.short_or_vouched(&block.header.parent, 0)?;
-            (parent.header.height > deep).then_some(parent)
-        });
-        for block in lineage.take(MAX_PILED) {
-            self.post.to_peers([peer], &PeerMessage::Block(block.clone()));
-        }
-    }
-
-    pub(crate) fn on_want_chain(&mut self, peer: u8, after: u64) {
+    /// Returns the work of reading and sending the final blocks after this height, if there is any.
+    pub fn on_want_chain(
+        &mut self,
+        chain: &Chain,
+        storage: &Storage,
+        post: &Post,
+        peer: u8,
+        after: u64,
+    ) -> Option<impl Future<Output = Result<(), Error>> + use<>> {
         if self.fetcher.answering[usize::from(peer)] {
-            return;
+            return None;
         }
         let (mut bytes, mut uncertified, mut is_enough) = (0, 0, false);
-        let wanted = self.chain.logged_after(after).map(|logged| {
+        let wanted = chain.logged_after(after).map(|logged| {
             Vec::from_iter(logged.take(MAX_BLOCKS).map_while(|logged| {
                 uncertified += usize::from(logged.certificate.is_none());
                 let is_wanted = !is_enough
@@ -162,14 +160,15 @@ impl Node {
         });
         let mut wanted = wanted.unwrap_or_default();
         wanted.truncate(wanted.iter().rposition(|a| a.certificate.is_some()).map_or(0, |i| i + 1));
-        if wanted.is_empty() && after < self.chain.tip().height {
-            return say_pruned(&self.post, peer, &self.history);
+        if wanted.is_empty() && after < chain.tip().height {
+            say_pruned(post, peer, storage.history());
+            return None;
         }
 
         self.fetcher.answering[usize::from(peer)] = true;
-        let records = try_join_all(wanted.iter().map(|logged| self.log.read(logged.position)));
-        let (post, history) = (self.post.clone(), self.history.clone());
-        let answer = async move {
+        let records = try_join_all(wanted.iter().map(|logged| storage.log().read(logged.position)));
+        let (post, history) = (post.clone(), storage.history().clone());
+        Some(async move {
             // The asker decodes nothing that takes more memory than this.
             let mut room = pending::BYTES;
             let blocks = records.await?.into_iter().zip(wanted).map(|(bytes, logged)| {
@@ -181,19 +180,55 @@ impl Node {
                 Some(blocks) => post.to_peers([peer], &PeerMessage::Chain(blocks)),
                 None => say_pruned(&post, peer, &history),
             }
-            Ok(Done::Chain(peer))
-        };
-        self.answer_later(Account::Peer(peer), answer);
+            Ok(())
+        })
     }
 
-    pub(crate) fn chain_answered(&mut self, peer: u8) {
+    pub fn chain_answered(&mut self, peer: u8) {
         self.fetcher.answering[usize::from(peer)] = false;
     }
 
     /// Whether this replica knows, or must assume, that it lacks blocks.
-    pub(crate) fn is_fetching(&self) -> bool {
+    pub(super) fn is_fetching(&self) -> bool {
         self.fetcher.due.is_some()
     }
+}
+
+/// What answers a peer that wants this block.
+///
+/// A long block that nobody has vouched for could be a liar's own, sent only to be asked for.
+/// A correct peer wants only one that has a quorum's votes, so it can have that from the voters.
+///
+/// Blocks pile up while none becomes final, and a peer that lacks one may lack them all. Those
+/// beyond the working depth are empty, so some of them follow unasked.
+pub(crate) fn blocks_for(
+    chain: &Chain,
+    peer: u8,
+    digest: Digest,
+) -> impl Iterator<Item = Envelope> {
+    let deep = chain.tip().height + WORKING_DEPTH;
+    let wanted = chain.short_or_vouched(&digest, ANSWER_BYTES);
+    let lineage = iter::successors(wanted, move |block| {
+        let parent = chain.short_or_vouched(&block.header.parent, 0)?;
+        (parent.header.height > deep).then_some(parent)
+    });
+    lineage
+        .take(MAX_PILED)
+        .map(move |block| Envelope::to_peer(peer, PeerMessage::Block(block.clone())))
+}
+
+/// Whether the blocks are a chain, whole, and every certificate among them true.
+fn is_final(host: &Host, blocks: &[FinalBlock], rng: &mut impl CryptoRng) -> bool {
+    let mut batch = SignatureBatch::default();
+    let is_sound = |(block, certificate): &FinalBlock| {
+        let vote = block.header.finalize_vote();
+        vote.shard == host.me.shard
+            && block.header.inputs == block.inputs.digest()
+            && certificate.iter().all(|c| c.check(&host.network, &vote, &mut batch).is_ok())
+    };
+    blocks.iter().all(is_sound)
+        && blocks.is_sorted_by(|(a, _), (b, _)| a.header.digest() == b.header.parent)
+        && batch.verify(rng)
 }
 
 /// Tells a peer that it needs a snapshot, and what it may jump over.

@@ -14,6 +14,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use rand::CryptoRng;
 use tallyport_archive::history::Custody;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
@@ -21,8 +22,12 @@ use tallyport_protocol::{
     wire::{Chunk, ChunkRequest, MAX_SNAPSHOT_BYTES},
 };
 
-use super::exports::IDLE;
-use crate::{messages::PeerMessage, node::Node};
+use super::{Synchronizer, exports::IDLE};
+use crate::{
+    chain::Chain,
+    host::Host,
+    messages::{Envelope, PeerMessage},
+};
 
 const FIRST_TIME_BUDGET: Duration = Duration::from_secs(2);
 const FIRST_BYTE_BUDGET: u64 = 64 << 20;
@@ -37,7 +42,7 @@ const MAX_DOUBLINGS: u32 = 6;
 const _: () = assert!(FIRST_BYTE_BUDGET << MAX_DOUBLINGS == MAX_SNAPSHOT_BYTES);
 
 #[derive(Default)]
-pub(crate) struct Downloads {
+pub(super) struct Downloads {
     /// By peer.
     current: BTreeMap<u8, Download>,
     /// A bit for each peer that has had its turn in this round.
@@ -58,10 +63,6 @@ struct Download {
 }
 
 impl Downloads {
-    pub fn heard_custody(&mut self, peer: u8, custody: Custody) {
-        self.custody[usize::from(peer)] = custody;
-    }
-
     /// Each repeat brings another copy, which a slow link has no room for. So this grows with the
     /// budgets, as far as it can without the peer letting go of its snapshot.
     fn patience(&self) -> Duration {
@@ -83,10 +84,22 @@ impl Downloads {
     }
 }
 
-impl Node {
+/// What is to be done after a chunk has come.
+pub(crate) enum Sequel {
+    Nothing,
+    Ask(ChunkRequest),
+    /// The chain has jumped to the snapshot, which is not on the disk.
+    Jumped,
+}
+
+impl Synchronizer {
+    pub fn heard_custody(&mut self, peer: u8, custody: Custody) {
+        self.downloads.custody[usize::from(peer)] = custody;
+    }
+
     /// Ends tries that are over their time, and repeats questions that have gone unanswered.
-    pub(crate) fn tend_download(&mut self, now: Duration) {
-        let (patience, mut late) = (self.downloads.patience(), Vec::new());
+    pub fn tend_download(&mut self, now: Duration) -> Vec<Envelope> {
+        let (patience, mut late, mut repeats) = (self.downloads.patience(), Vec::new(), Vec::new());
         if !self.is_fetching() {
             self.downloads = Downloads::default();
         }
@@ -96,18 +109,20 @@ impl Node {
             if *deadline <= now {
                 late.push(peer);
             } else if *when + patience <= now {
-                self.post.to_peers([peer], &PeerMessage::WantChunk(*request));
+                repeats.push(Envelope::to_peer(peer, PeerMessage::WantChunk(*request)));
                 *when = now;
             }
         }
         late.into_iter().for_each(|peer| self.downloads.end_turn(peer));
+        repeats
     }
 
-    pub(crate) fn on_pruned(&mut self, peer: u8) {
-        if !self.downloads.may_try(peer, self.clock.elapsed()) || !self.is_fetching() {
-            return;
+    /// Begins a try with a peer whose log does not reach back far enough, if it is that one's turn.
+    pub fn on_pruned(&mut self, chain: &Chain, peer: u8, now: Duration) -> Option<Envelope> {
+        if !self.downloads.may_try(peer, now) || !self.is_fetching() {
+            return None;
         }
-        let (now, min_height) = (self.clock.elapsed(), self.chain.tip().height + 1);
+        let min_height = chain.tip().height + 1;
         let (start, deadline) = (
             ChunkRequest::Start { min_height },
             now + FIRST_TIME_BUDGET * (1 << self.downloads.doublings),
@@ -122,42 +137,62 @@ impl Node {
                 bytes: Vec::new(),
             },
         );
-        self.post.to_peers([peer], &PeerMessage::WantChunk(start));
+        Some(Envelope::to_peer(peer, PeerMessage::WantChunk(start)))
     }
 
-    pub(crate) fn on_chunk(&mut self, peer: u8, chunk: Option<Box<Chunk>>) {
+    #[must_use]
+    pub fn on_chunk(
+        &mut self,
+        host: &Host,
+        chain: &mut Chain,
+        peer: u8,
+        chunk: Option<Box<Chunk>>,
+        rng: &mut impl CryptoRng,
+    ) -> Sequel {
         // A question that was put twice may be answered twice.
         let is_next =
             |d: &Download| chunk.as_ref().is_none_or(|c| c.offset == d.bytes.len() as u64);
-        let is_awaited = self.downloads.current.get(&peer).is_some_and(is_next);
-        if is_awaited && chunk.and_then(|chunk| self.take_chunk(peer, *chunk)).is_none() {
-            self.downloads.end_turn(peer);
+        if !self.downloads.current.get(&peer).is_some_and(is_next) {
+            return Sequel::Nothing;
         }
+        chunk.and_then(|chunk| self.take_chunk(host, chain, peer, *chunk, rng)).unwrap_or_else(
+            || {
+                self.downloads.end_turn(peer);
+                Sequel::Nothing
+            },
+        )
     }
 
     /// `None` if the peer has failed.
-    fn take_chunk(&mut self, peer: u8, chunk: Chunk) -> Option<()> {
+    fn take_chunk(
+        &mut self,
+        host: &Host,
+        chain: &mut Chain,
+        peer: u8,
+        chunk: Chunk,
+        rng: &mut impl CryptoRng,
+    ) -> Option<Sequel> {
         let download = self.downloads.current.get_mut(&peer)?;
         if download.certified.is_none() {
-            chunk.certified.verify(&self.network, self.me.shard, &mut self.rng).ok()?;
+            chunk.certified.verify(&host.network, host.me.shard, rng).ok()?;
         }
         let Certified { header, certificate } = download.certified.get_or_insert(chunk.certified);
-        if self.chain.leads_to(header.digest()) {
-            self.chain.add_certificate(header.view, header.digest(), certificate.clone());
+        if chain.leads_to(header.digest()) {
+            chain.add_certificate(header.view, header.digest(), certificate.clone());
             self.downloads.end_turn(peer);
-            return Some(());
+            return Some(Sequel::Nothing);
         }
-        let at_risk = self.chain.logged_decisions().min(header.decided);
+        let at_risk = chain.logged_decisions().min(header.decided);
         let covers = |custody: &&Custody| {
-            custody.from_segment <= self.chain.ledger().catalog().open_segment()
+            custody.from_segment <= chain.ledger().catalog().open_segment()
                 && at_risk <= custody.until_decision
         };
-        if at_risk > self.chain.tip().decided
+        if at_risk > chain.tip().decided
             && self.downloads.custody.iter().filter(covers).count() <= FAULTS
         {
             // The peer has not failed, so it keeps its turn in this round.
             self.downloads.current.remove(&peer);
-            return Some(());
+            return Some(Sequel::Nothing);
         }
         let fits = chunk.total_bytes <= FIRST_BYTE_BUDGET << self.downloads.doublings;
         fits.then_some(())?;
@@ -166,24 +201,21 @@ impl Node {
         let offset = download.bytes.len() as u64;
         if offset < chunk.total_bytes {
             let next = ChunkRequest::Continue { height: header.height, offset };
-            self.post.to_peers([peer], &PeerMessage::WantChunk(next));
-            download.asked = (next, self.clock.elapsed());
-            return Some(());
+            download.asked = (next, host.clock.elapsed());
+            return Some(Sequel::Ask(next));
         }
-        (header.height > self.chain.tip().height).then_some(())?;
+        (header.height > chain.tip().height).then_some(())?;
         let room_bytes = usual_room(download.bytes.len()) << self.downloads.doublings;
         let ledger = Ledger::restore_within(
-            self.network.clone(),
+            host.network.clone(),
             header.clone(),
             &download.bytes,
             room_bytes,
         )
         .ok()?;
         tracing::info!(height = header.height, from = peer, "installed a snapshot");
-        self.chain.install(ledger, certificate.clone());
-        self.history.follow(self.chain.ledger().catalog());
+        chain.install(ledger, certificate.clone());
         self.downloads.end_turn(peer);
-        self.checkpoints.jumped(self.chain.tip().height);
-        Some(())
+        Some(Sequel::Jumped)
     }
 }

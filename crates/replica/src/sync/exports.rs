@@ -24,7 +24,7 @@ pub(super) const IDLE: Duration = Duration::from_secs(2);
 
 /// Each asker's snapshot, and when it last asked.
 #[derive(Default)]
-pub(crate) struct Exports(BTreeMap<Peer, (Arc<Export>, Duration)>);
+pub(super) struct Exports(BTreeMap<Peer, (Arc<Export>, Duration)>);
 
 struct Export {
     certified: Certified,

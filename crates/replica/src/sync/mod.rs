@@ -3,6 +3,15 @@
 //! Nothing that a peer sends is believed: a block must hash to a digest that a quorum signed or to
 //! an ancestor of one, a snapshot and a piece of history to a certified header. A lying peer can
 //! only waste its turn, and every question goes to the next peer.
+//!
+//! The [`Synchronizer`] returns what is to be sent, or a future that sends what it has read from the log.
+//!
+//! | File | Is about |
+//! |---|---|
+//! | `blocks` | Blocks that were missed |
+//! | `download`, `exports` | Snapshots, to fetch and to serve |
+//! | `refill` | Gaps in the history |
+//! | `rejoin` | When a replica that has started may vote |
 
 mod blocks;
 mod download;
@@ -10,11 +19,64 @@ mod exports;
 mod refill;
 mod rejoin;
 
-use tallyport_protocol::{REPLICAS, ReplicaId};
+use std::time::Duration;
 
-pub(crate) use self::{
+use rand::Rng;
+use tallyport_net::Peer;
+use tallyport_protocol::{
+    REPLICAS, ReplicaId, Timing,
+    wire::{Chunk, ChunkRequest},
+};
+
+use self::{
     blocks::Fetcher, download::Downloads, exports::Exports, refill::Refill, rejoin::Rejoin,
 };
+
+pub(crate) use self::{
+    blocks::blocks_for,
+    download::Sequel,
+    refill::{ask_for_history, next_want},
+};
+use crate::chain::Chain;
+
+pub(crate) struct Synchronizer {
+    /// `None` once this replica votes.
+    rejoin: Option<Rejoin>,
+    fetcher: Fetcher,
+    downloads: Downloads,
+    exports: Exports,
+    refill: Refill,
+}
+
+impl Synchronizer {
+    /// `logged_view` is the latest view that the log knows of.
+    pub fn new(logged_view: u64, timing: &Timing, rng: &mut impl Rng) -> Self {
+        let (fetcher, downloads, exports, refill) = Default::default();
+        Self {
+            rejoin: Some(Rejoin::new(logged_view, timing, rng)),
+            fetcher,
+            downloads,
+            exports,
+            refill,
+        }
+    }
+
+    /// Part of a snapshot, for a peer or an auditor.
+    pub fn export(
+        &mut self,
+        asker: Peer,
+        request: ChunkRequest,
+        chain: &Chain,
+        now: Duration,
+    ) -> Option<Box<Chunk>> {
+        self.exports.chunk(asker, request, chain, now)
+    }
+
+    /// Lets go of the snapshots that nobody asks for any more.
+    pub fn expire_exports(&mut self, now: Duration) {
+        self.exports.expire(now);
+    }
+}
 
 /// The index of the peer that follows `peer`, going round everyone but `me`.
 fn next_peer(peer: u8, me: ReplicaId) -> u8 {

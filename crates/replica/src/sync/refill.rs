@@ -1,58 +1,63 @@
 //! Carrying the [history](tallyport_archive::history)'s questions to peers, and answering theirs.
 
-use futures::{FutureExt, StreamExt};
-use tallyport_archive::history::{Offer, Reach, Want, Wants};
+use std::mem;
+
+use futures::StreamExt;
+use tallyport_archive::history::{History, Offer, Want, Wants};
 use tallyport_protocol::REPLICAS;
 
+use super::Synchronizer;
 use crate::{
     Error,
-    admission::Account,
-    messages::PeerMessage,
-    node::{Done, Node},
+    chain::Chain,
+    messages::{Envelope, PeerMessage},
 };
 
 #[derive(Default)]
-pub(crate) struct Refill {
+pub(super) struct Refill {
     /// Whose questions are being answered. Each may have one at a time.
     answering: [bool; REPLICAS],
 }
 
-impl Node {
-    /// Waits for the history's next question.
-    pub(crate) fn await_want(&mut self, mut wants: Wants) {
-        let next = async move {
-            let (peer, want) = wants.next().await.ok_or(Error::Stopped("history"))?;
-            Ok(Done::Wanted(peer, want, wants))
-        };
-        self.chores.push(next.boxed());
-    }
+/// Waits for the history's next question, and for whom it is.
+pub(crate) async fn next_want(mut wants: Wants) -> Result<(u8, Want, Wants), Error> {
+    let (peer, want) = wants.next().await.ok_or(Error::Stopped("history"))?;
+    Ok((peer, want, wants))
+}
 
-    pub(crate) fn ask_for_history(&mut self, peer: u8, want: Want, wants: Wants) {
-        let question = match want {
-            Want::Blocks(numbers) => PeerMessage::WantHistory(numbers.start, numbers.end),
-            Want::Index(carrier, digest) => PeerMessage::WantIndex(carrier, digest),
-            Want::Archived => PeerMessage::WantArchived,
-        };
-        self.post.to_peers([peer], &question);
-        self.await_want(wants);
-    }
+pub(crate) fn ask_for_history(peer: u8, want: Want) -> Envelope {
+    let question = match want {
+        Want::Blocks(numbers) => PeerMessage::WantHistory(numbers.start, numbers.end),
+        Want::Index(carrier, digest) => PeerMessage::WantIndex(carrier, digest),
+        Want::Archived => PeerMessage::WantArchived,
+    };
+    Envelope::to_peer(peer, question)
+}
 
-    pub(crate) fn on_want_history(&mut self, peer: u8, want: Want) {
-        if std::mem::replace(&mut self.refill.answering[usize::from(peer)], true) {
-            return;
+impl Synchronizer {
+    /// Returns the read that answers a peer, unless one is under way for it.
+    pub fn on_want_history(
+        &mut self,
+        chain: &Chain,
+        history: &History,
+        peer: u8,
+        want: Want,
+    ) -> Option<impl Future<Output = Offer> + use<>> {
+        if mem::replace(&mut self.refill.answering[usize::from(peer)], true) {
+            return None;
         }
-        let (history, catalog) = (self.history.clone(), self.chain.ledger().catalog().clone());
-        let offer = async move { Done::Offered(peer, history.offer(&catalog, want).await) };
-        self.read_history(Account::Peer(peer), Reach::Store, offer);
+        let (history, catalog) = (history.clone(), chain.ledger().catalog().clone());
+        Some(async move { history.offer(&catalog, want).await })
     }
 
-    pub(crate) fn send_history(&mut self, peer: u8, offer: Offer) {
+    /// The answer, once it has been read.
+    pub fn offer_history(&mut self, peer: u8, offer: Offer) -> Envelope {
         self.refill.answering[usize::from(peer)] = false;
         let answer = match offer {
             Offer::Blocks(blocks) => PeerMessage::History(blocks),
             Offer::Index(index) => PeerMessage::Index(index),
             Offer::Archived(below) => PeerMessage::Archived(below),
         };
-        self.post.to_peers([peer], &answer);
+        Envelope::to_peer(peer, answer)
     }
 }

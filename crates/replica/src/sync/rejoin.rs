@@ -23,18 +23,16 @@
 //! - It has yet to reach a block that its log calls final. It has then lost its snapshot, and the
 //!   log need not have its votes from before that.
 
-use std::{collections::VecDeque, mem, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
-use bytes::Bytes;
-use futures::FutureExt;
 use rand::{Rng, RngExt};
-use tallyport_protocol::{Block, Certificate, Nonce, QUORUM, REPLICAS, Timing};
+use tallyport_protocol::{Block, Certificate, Nonce, QUORUM, REPLICAS, ReplicaId, Timing};
 
+use super::Synchronizer;
 use crate::{
+    chain::Chain,
     consensus::engine::MAX_MESSAGE_BYTES,
-    messages::{Channel, PeerMessage},
-    node::{Done, Node},
-    storage::recovery::AMNESIA,
+    messages::{Channel, Envelope, PeerMessage},
 };
 
 /// How many leader timeouts a nonce is given: a faulty leader's, and a correct one's. With a second
@@ -44,15 +42,13 @@ const NONCE_TIMEOUTS: u32 = 2;
 /// How many of each peer's latest certificates are kept for the engine.
 const OVERHEARD: usize = 32;
 
-pub(crate) struct Rejoin {
+pub(super) struct Rejoin {
     nonce: Nonce,
     is_final: bool,
     nonce_time: Duration,
     /// The latest view that the log knew of at the start.
     logged_view: u64,
     witnesses: [Witness; REPLICAS],
-    /// Whether the mark of amnesia is on its way to the disk.
-    is_marking: bool,
     /// Unchecked. With them the engine starts in its peers' view, and need not fetch its way there.
     overheard: [VecDeque<Vec<u8>>; REPLICAS],
 }
@@ -73,9 +69,8 @@ enum Witness {
 impl Rejoin {
     pub fn new(logged_view: u64, timing: &Timing, rng: &mut impl Rng) -> Self {
         let nonce_time = Duration::from_millis(timing.leader_timeout_ms.into()) * NONCE_TIMEOUTS;
-        let (nonce, (is_final, witnesses, is_marking, overheard)) =
-            (rng.random(), Default::default());
-        Self { nonce, is_final, nonce_time, logged_view, witnesses, is_marking, overheard }
+        let (nonce, (is_final, witnesses, overheard)) = (rng.random(), Default::default());
+        Self { nonce, is_final, nonce_time, logged_view, witnesses, overheard }
     }
 
     fn heard_tip(&mut self, peer: u8, view: u64, own_view: u64, now: Duration) {
@@ -89,20 +84,16 @@ impl Rejoin {
         };
     }
 
-    pub fn saw_final(&mut self, block: &Block) {
+    fn saw_final(&mut self, block: &Block) {
         self.is_final |= block.inputs.nonces.contains(&self.nonce);
     }
 
-    pub fn overhear(&mut self, peer: u8, channel: Channel, bytes: Vec<u8>) {
+    fn overhear(&mut self, peer: u8, channel: Channel, bytes: Vec<u8>) {
         if channel == Channel::Certificates && bytes.len() <= MAX_MESSAGE_BYTES {
             let overheard = &mut self.overheard[usize::from(peer)];
             overheard.push_back(bytes);
             overheard.drain(..overheard.len().saturating_sub(OVERHEARD));
         }
-    }
-
-    pub fn marked(&mut self) {
-        self.is_marking = false;
     }
 
     fn has_waited(&self, own_view: u64) -> bool {
@@ -112,60 +103,50 @@ impl Rejoin {
     }
 }
 
-impl Node {
-    pub(crate) fn ask_to_rejoin(&self) {
-        if let Some(rejoin) = &self.rejoin {
-            self.post.to_shard(&PeerMessage::Rejoin(rejoin.nonce));
-        }
+impl Synchronizer {
+    /// Our nonce, for the peers, until this replica votes.
+    pub fn ask_to_rejoin(&self) -> Option<Envelope> {
+        self.rejoin.as_ref().map(|rejoin| Envelope::Shard(PeerMessage::Rejoin(rejoin.nonce)))
     }
 
     /// Takes a peer's word that it has no final block beyond this view.
-    pub(crate) fn on_tip(&mut self, peer: u8, view: u64) {
+    pub fn on_tip(&mut self, chain: &Chain, peer: u8, view: u64, now: Duration) {
         if let Some(rejoin) = &mut self.rejoin {
-            rejoin.heard_tip(peer, view, self.chain.tip().view, self.clock.elapsed());
+            rejoin.heard_tip(peer, view, chain.tip().view, now);
         }
     }
 
-    /// Looks in a verified certificate for a vote of this replica's that its log has lost.
-    pub(crate) fn look_for_lost_vote(&mut self, view: u64, certificate: &Certificate) {
-        let Some(rejoin) = self.rejoin.as_mut().filter(|_| !self.amnesia) else { return };
-        if view > rejoin.logged_view && certificate.signers & (1 << self.me.index) != 0 {
-            tracing::warn!(
-                view,
-                "the log was rolled back; not voting until the shard has moved on"
-            );
-            (self.amnesia, rejoin.is_marking) = (true, true);
-            let disk = self.disk.clone();
-            let mark = async move {
-                disk.replace(AMNESIA, Bytes::new()).await?;
-                Ok(Done::Amnesia)
-            };
-            self.chores.push(mark.boxed());
+    /// Looks for our nonce in a final block.
+    pub fn saw_final(&mut self, block: &Block) {
+        self.rejoin.iter_mut().for_each(|rejoin| rejoin.saw_final(block));
+    }
+
+    /// Takes what a peer's engine says while ours has yet to start.
+    pub fn overhear(&mut self, peer: u8, channel: Channel, bytes: Vec<u8>) {
+        if let Some(rejoin) = &mut self.rejoin {
+            rejoin.overhear(peer, channel, bytes);
         }
     }
 
-    /// Starts the engine once that is safe, or necessary.
-    pub(crate) fn rejoin_if_ready(&mut self) {
-        // The tip may have come as a snapshot.
-        if let Some(tip) = self.rejoin.as_ref().and_then(|_| self.chain.certified()) {
-            self.look_for_lost_vote(tip.header.view, &tip.certificate);
-        }
-        let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| !rejoin.is_marking) else { return };
-        let is_needed = rejoin.has_waited(self.chain.tip().view) && !self.chain.is_behind();
-        if rejoin.is_final || (is_needed && !self.amnesia) {
-            let height = self.chain.tip().height;
-            tracing::info!(height, trusting_the_log = !rejoin.is_final, "voting");
-            let overheard = mem::take(&mut rejoin.overheard);
-            self.rejoin = None;
-            let engine = self.start_engine();
-            for (peer, certificates) in (0..).zip(overheard) {
-                certificates
-                    .into_iter()
-                    .for_each(|it| _ = engine.receive(peer, Channel::Certificates, it));
-            }
-            if self.amnesia {
-                self.checkpoints.owe();
-            }
-        }
+    /// The view of a verified certificate, if that has a vote of ours which the log has lost.
+    pub fn lost_vote(&self, me: ReplicaId, view: u64, certificate: &Certificate) -> Option<u64> {
+        let logged_view = self.rejoin.as_ref()?.logged_view;
+        (view > logged_view && certificate.signers & (1 << me.index) != 0).then_some(view)
+    }
+
+    /// Ends the wait, once voting is safe or necessary. Returns the certificates that each peer has
+    /// sent meanwhile, with which the caller must start the engine.
+    pub fn rejoin_if_ready(
+        &mut self,
+        chain: &Chain,
+        amnesia: bool,
+    ) -> Option<impl Iterator<Item = (u8, Vec<u8>)> + use<>> {
+        let rejoin = self.rejoin.take_if(|rejoin| {
+            let is_needed = rejoin.has_waited(chain.tip().view) && !chain.is_behind();
+            rejoin.is_final || (is_needed && !amnesia)
+        })?;
+        tracing::info!(height = chain.tip().height, trusting_the_log = !rejoin.is_final, "voting");
+        let overheard = (0..).zip(rejoin.overheard);
+        Some(overheard.flat_map(|(peer, its)| its.into_iter().map(move |bytes| (peer, bytes))))
     }
 }

@@ -19,71 +19,135 @@ mod subscribers;
 #[cfg(test)]
 mod tests;
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::FutureExt;
-use tallyport_archive::history::Reach;
-use tallyport_protocol::{ReplicaId, wire::ToClient};
+use rand::CryptoRng;
+use tallyport_archive::history::{History, Reach};
+use tallyport_ledger::Decisions;
+use tallyport_net::ClientId;
+use tallyport_protocol::{
+    CooperativeId, Decision, Finality, ReplicaId, Request, catalog::Catalog, wire::ToClient,
+};
 
 use self::collector::Effect;
-pub(crate) use self::{collector::Collector, subscribers::Subscribers};
+pub(super) use self::{collector::Collector, subscribers::Subscribers};
+use super::Relay;
 use crate::{
-    chain::Finalized,
-    messages::{PeerMessage, Proofs, Subscription},
-    node::Node,
+    host::Host,
+    messages::{Envelope, PeerMessage, Proofs, Subscription},
 };
 
 /// A replica that owes proofs leaves frames unread for no longer than this.
 const NAP: Duration = Duration::from_millis(3);
 
-impl Node {
-    /// Sends a block's commits to the relays that subscribe to them, and awaits the other shards'
-    /// proofs of those that it made as home.
-    pub(crate) fn relay_proofs(&mut self, finalized: &Finalized) {
-        let Some((decisions, finality)) = &finalized.decided else { return };
-        for (relay, proofs) in self.subscribers.deliveries(&self.network, decisions) {
-            let message = PeerMessage::Proofs(vec![Proofs { finality: finality.clone(), proofs }]);
-            self.post.to_replica(relay, &message);
-        }
-        let home = Some(self.me.shard);
-        let own =
-            decisions.list.iter().filter(|it| self.network.shard_of(it.key.submitter) == home);
-        let own = own.zip(decisions.requests.iter().map(|signed| &signed.request));
-        self.collector.decided(own, self.clock.elapsed(), &mut self.rng);
+impl Relay {
+    /// Becomes the relay of a client that acts for these cooperatives.
+    pub fn serve(&mut self, client: ClientId, cooperatives: &BTreeSet<CooperativeId>) {
+        self.collector.serve(client, cooperatives);
     }
 
-    /// Takes a relay's subscription, and answers for the commits that are in memory.
-    pub(crate) fn on_subscription(&mut self, relay: ReplicaId, subscription: Subscription) {
-        let keys = self.subscribers.subscribe(&self.network, relay, subscription);
-        if keys.is_empty() || !self.consensus.is_voting() {
-            return;
+    /// Stops being that.
+    pub fn release(&mut self, client: ClientId) {
+        self.collector.release(client);
+    }
+
+    /// Notes that a client has been passed a false proof.
+    pub fn distrust(&mut self, client: ClientId, now: Duration) {
+        self.collector.distrust(client, now);
+    }
+
+    pub fn client_left(&mut self, client: ClientId) {
+        self.collector.client_left(client);
+    }
+
+    pub fn outsider_left(&mut self, outsider: ReplicaId, now: Duration) {
+        self.subscribers.left(outsider);
+        self.collector.source_left(outsider, now);
+    }
+
+    /// A block's commits, for the relays that subscribe to them.
+    pub fn publish(
+        &self,
+        host: &Host,
+        (decisions, finality): &(Decisions, Finality),
+    ) -> impl Iterator<Item = Envelope> {
+        let deliveries = self.subscribers.deliveries(&host.network, decisions);
+        deliveries.into_iter().map(|(relay, proofs)| {
+            let block = Proofs { finality: finality.clone(), proofs };
+            Envelope::to_outsider(relay, PeerMessage::Proofs(vec![block]))
+        })
+    }
+
+    /// Awaits the other shards' proofs of the commits that a block made as home.
+    pub fn decided(&mut self, host: &Host, decisions: &Decisions, rng: &mut impl CryptoRng) {
+        let home = Some(host.me.shard);
+        let own =
+            decisions.list.iter().filter(|it| host.network.shard_of(it.key.submitter) == home);
+        let own = own.zip(decisions.requests.iter().map(|signed| &signed.request));
+        self.collector.decided(own, host.clock.elapsed(), rng);
+    }
+
+    /// Fetches the proofs of those commits that a client has looked up.
+    pub fn looked_up<'a>(
+        &mut self,
+        client: ClientId,
+        found: impl Iterator<Item = (&'a Decision, &'a Request)>,
+        now: Duration,
+    ) {
+        self.collector.looked_up(client, found, now);
+    }
+
+    /// Takes a relay's subscription. If this replica votes, it answers for the commits that are in memory.
+    pub fn subscribe(
+        &mut self,
+        host: &Host,
+        (history, catalog): (&History, &Catalog),
+        is_voting: bool,
+        relay: ReplicaId,
+        subscription: Subscription,
+    ) -> Option<Envelope> {
+        let keys = self.subscribers.subscribe(&host.network, relay, subscription);
+        if keys.is_empty() || !is_voting {
+            return None;
         }
-        let lookup = self.history.look_up(self.chain.ledger().catalog(), keys, Reach::Memory);
+        let lookup = history.look_up(catalog, keys, Reach::Memory);
         let found = lookup.now_or_never().expect("a read of memory never waits").found;
         let blocks = found.into_iter().map(|(finality, proofs)| Proofs { finality, proofs });
         let blocks = Vec::from_iter(blocks);
-        if !blocks.is_empty() {
-            self.post.to_replica(relay, &PeerMessage::Proofs(blocks));
-        }
+        (!blocks.is_empty()).then(|| Envelope::to_outsider(relay, PeerMessage::Proofs(blocks)))
     }
 
-    /// Does what the collector has to do, and returns when to look again.
-    pub(crate) fn collect_proofs(&mut self, now: Duration) -> Option<Duration> {
-        for effect in self.collector.poll(now) {
-            match effect {
-                Effect::Subscribe(source, subscription) => {
-                    self.post.to_replica(source, &PeerMessage::Subscribe(subscription));
-                }
-                Effect::PassOn(client, Proofs { finality, proofs }) => {
-                    self.post.to_client(client, &ToClient::Decisions { finality, proofs });
-                }
+    /// Takes what a source has sent.
+    pub fn take_proofs(
+        &mut self,
+        source: ReplicaId,
+        blocks: Vec<Proofs>,
+        now: Duration,
+        rng: &mut impl CryptoRng,
+    ) {
+        self.collector.received(source, blocks, now, rng);
+    }
+
+    /// The subscriptions and the proofs that are to go now.
+    pub fn due_proofs(&mut self, now: Duration) -> impl Iterator<Item = Envelope> + use<> {
+        self.collector.poll(now).into_iter().map(|effect| match effect {
+            Effect::Subscribe(source, subscription) => {
+                Envelope::to_outsider(source, PeerMessage::Subscribe(subscription))
             }
-        }
+            Effect::PassOn(client, Proofs { finality, proofs }) => {
+                Envelope::Client(client, Box::new(ToClient::Decisions { finality, proofs }))
+            }
+        })
+    }
+
+    /// When there may be more.
+    pub fn next_proofs_due(&self) -> Option<Duration> {
         self.collector.next_due()
     }
 
     /// How long frames from other shards may be left unread.
-    pub(crate) fn longest_coalescing(&self) -> Duration {
+    pub fn longest_coalescing(&self) -> Duration {
         if self.collector.owes_anything() { NAP } else { Duration::MAX }
     }
 }

@@ -1,0 +1,40 @@
+//! Following a view: the leader's plan is executed as it comes, and its header makes that a proposal.
+
+use std::sync::Arc;
+
+use tallyport_protocol::{Header, leaders};
+
+use super::{Consensus, Context};
+use crate::{Plan, chain::Speculated};
+
+impl Consensus {
+    pub fn on_plan(&self, cx: &mut Context<'_>, peer: u8, plan: Arc<Plan>, frame_bytes: usize) {
+        if peer != leaders::leader(cx.host.me.shard, plan.view) {
+            return;
+        }
+        let (clock, mut done) = (&cx.host.clock, None);
+        if cx.chain.may_speculate(plan.view, self.view) {
+            let (overhear, began) = (|proofs: &[_]| cx.relay.overhear(proofs), clock.elapsed());
+            if let Some(draft) = cx.chain.speculate(&plan, &cx.host.tag_keys, cx.rng, overhear) {
+                let weight = plan.inputs.weight();
+                clock.worked(weight, 0);
+                let ready = clock.elapsed();
+                cx.pacemaker.executed(weight, ready - began);
+                done = Some(Speculated::new(draft, weight, ready));
+            }
+        }
+        cx.chain.add_plan(peer, Arc::unwrap_or_clone(plan), frame_bytes, done);
+    }
+
+    pub fn on_proposal(&self, cx: &mut Context<'_>, peer: u8, header: Header) {
+        let view = header.view;
+        // What is left to do starts now, while the leader's vote is on its way to its disk.
+        if let Some(digest) = cx.chain.add_header(peer, header, cx.host.clock.elapsed())
+            && view <= self.view + 1
+            && cx.validate(digest) == Some(true)
+            && view == self.view
+        {
+            _ = cx.chain.execute(digest, Some(cx.storage.log()));
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! Work that goes on beside the loop: whatever waits for the disk or the archive, and the engine.
+
+use std::{future::poll_fn, mem, task::Poll};
+
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use tokio::runtime::Handle;
+
+use super::parts::Error;
+
+/// Each chore ends with a `T`, or with an error that stops the replica.
+pub(crate) struct Chores<T> {
+    running: FuturesUnordered<BoxFuture<'static, Result<T, Error>>>,
+    background: Option<Handle>,
+}
+
+impl<T: Send + 'static> Chores<T> {
+    pub fn new(background: Option<Handle>) -> Self {
+        Self { running: FuturesUnordered::new(), background }
+    }
+
+    pub fn start(&mut self, chore: impl Future<Output = Result<T, Error>> + Send + 'static) {
+        self.running.push(chore.boxed());
+    }
+
+    /// Starts a chore that keeps off the replica's thread, if there is another.
+    pub fn start_in_background(
+        &mut self,
+        chore: impl Future<Output = Result<T, Error>> + Send + 'static,
+    ) {
+        match &self.background {
+            Some(runtime) => {
+                self.start(runtime.spawn(chore).map(|it| it.unwrap_or(Err(Error::Broken))))
+            }
+            None => self.start(chore),
+        }
+    }
+
+    /// Runs them until one ends.
+    pub async fn next(&mut self) -> Option<Result<T, Error>> {
+        self.running.next().await
+    }
+}
+
+/// Lets the runtime's other tasks run, whatever the runtime.
+pub(crate) async fn yield_now() {
+    let mut has_yielded = false;
+    poll_fn(|context| {
+        if mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}

@@ -1,0 +1,172 @@
+//! What is done after every event, on every tick, and for every final block.
+
+use std::time::Duration;
+
+use futures::{FutureExt, TryFutureExt};
+use tallyport_protocol::{Digest, ShardId};
+
+use super::{Done, Node};
+use crate::{Error, chain::Finalized};
+
+/// How often the slow timers are looked at.
+const TICK: Duration = Duration::from_millis(100);
+
+/// No block is executed while the disk is this far behind.
+const MAX_LOG_BACKLOG_BYTES: u64 = 64 << 20;
+
+impl Node {
+    /// Does whatever has become possible, and returns when to look again.
+    pub(super) fn advance(&mut self) -> Duration {
+        let now = self.host.clock.elapsed();
+        self.pacemaker.ran(now);
+        if self.next_tick <= now {
+            self.next_tick = now + TICK;
+            self.tick(now);
+        }
+        if self.storage.log().backlog_bytes() > MAX_LOG_BACKLOG_BYTES {
+            return self.next_tick;
+        }
+        let mut missing = Vec::from_iter(self.apply_final_blocks());
+        self.rejoin_if_ready();
+        let wakes = [
+            self.with_consensus(|consensus, cx| consensus.answer_engine(cx, &mut missing)),
+            self.fetch(missing),
+            self.with_consensus(|consensus, cx| consensus.chase_certificates(cx, now)),
+            self.with_consensus(|consensus, cx| consensus.watch_view(cx, now)),
+            self.send_previews(now),
+            self.collect_proofs(now),
+        ];
+        // Blocks wake a replica that votes often enough, and each wake-up costs more than a tick.
+        let tick =
+            self.next_tick + if self.consensus.is_voting() { TICK * 2 } else { Duration::ZERO };
+        wakes.into_iter().flatten().fold(tick, Duration::min)
+    }
+
+    fn fetch(&mut self, missing: Vec<Digest>) -> Option<Duration> {
+        self.post.deliver(self.sync.fetch(&self.host, &self.chain, missing, &mut self.rng));
+        self.sync.next_fetch_due()
+    }
+
+    fn send_previews(&mut self, now: Duration) -> Option<Duration> {
+        for (shard, previews) in self.mempool.due_previews(now) {
+            let (network, date_ms) = (&self.host.network, self.schedule().date_ms());
+            self.post.deliver([self.relay.address_previews(network, shard, previews, date_ms)]);
+        }
+        self.mempool.next_previews_due()
+    }
+
+    fn collect_proofs(&mut self, now: Duration) -> Option<Duration> {
+        self.post.deliver(self.relay.due_proofs(now));
+        self.relay.next_proofs_due()
+    }
+
+    /// Starts the engine once that is safe, or necessary.
+    fn rejoin_if_ready(&mut self) {
+        if self.consensus.is_voting() {
+            return;
+        }
+        // The tip may have come as a snapshot.
+        if let Some(certificate) = self.chain.certificate() {
+            self.on_lost_vote(self.sync.lost_vote(
+                self.host.me,
+                self.chain.tip().view,
+                certificate,
+            ));
+        }
+        let amnesia = self.storage.has_amnesia();
+        if !self.storage.is_marking_amnesia()
+            && let Some(overheard) = self.sync.rejoin_if_ready(&self.chain, amnesia)
+        {
+            let engine = self.with_consensus(|consensus, cx| consensus.start(cx, overheard));
+            self.chores.start(engine.map(|()| Err(Error::Stopped("consensus engine"))));
+            if amnesia {
+                self.storage.owe_checkpoint();
+            }
+        }
+    }
+
+    fn tick(&mut self, now: Duration) {
+        // A little at a time, so that neither the start nor the first busy block waits for it.
+        // A replica that has restarted leads again within a second, and needs its links by then.
+        for shard in self.unprepared.by_ref().take(5).map(ShardId) {
+            self.host.tag_keys.prepare(shard);
+            // A dial takes several round trips, and the first load would otherwise start them all.
+            if !self.pacemaker.pace().crossing().is_zero() && shard != self.host.me.shard {
+                shard.replicas().for_each(|replica| self.post.connect(replica));
+            }
+        }
+        self.post.deliver(self.sync.ask_to_rejoin());
+        self.post.deliver(self.pacemaker.retell_clock(&*self.host.clock, now));
+        self.with_service(|service, cx| {
+            service.answer_waiting(cx);
+            service.resume_lookups(cx);
+        });
+        while let Some(probe) = self.inspection.next_probe() {
+            _ = probe.send(self.vitals());
+        }
+        self.post.deliver(self.sync.tend_download(now));
+        self.sync.expire_exports(now);
+        self.mempool.tick(now);
+        let (limits, is_voting) = (&self.host.limits, self.consensus.is_voting());
+        if let Some(save) = self.storage.checkpoint_if_due(&mut self.chain, limits, is_voting) {
+            self.chores.start(save.map_ok(Done::Checkpoint));
+        }
+        let work = self.storage.back_up_if_due(now);
+        self.back_up(work);
+    }
+
+    /// Applies every block that is known to be final, up to one that is missing, which it returns.
+    fn apply_final_blocks(&mut self) -> Option<Digest> {
+        let height = self.chain.tip().height;
+        let missing = loop {
+            match self.chain.finalize(Some(self.storage.log())) {
+                Ok(blocks) if blocks.is_empty() => break None,
+                Ok(blocks) => {
+                    if let Some(tip) = self.chain.certified().filter(|_| self.consensus.is_voting())
+                    {
+                        let now = self.host.clock.elapsed();
+                        self.post.deliver(self.service.take_pulse(&blocks, &tip, now));
+                    }
+                    blocks.into_iter().for_each(|block| self.on_final(block));
+                }
+                Err(missing) => break Some(missing),
+            }
+        };
+        if self.chain.tip().height > height {
+            self.on_new_tip();
+        }
+        missing
+    }
+
+    fn on_final(&mut self, finalized: Finalized) {
+        let (host, post, block) = (&self.host, &self.post, &finalized.block);
+        post.deliver(self.consensus.watch_final(&block.header));
+        if self.consensus.is_voting() {
+            if let Some(decided @ (decisions, _)) = &finalized.decided {
+                self.service.announce(post, decided);
+                post.deliver(self.relay.publish(host, decided));
+                self.relay.decided(host, decisions, &mut self.rng);
+            }
+            self.inspection.count_work(&finalized, host.clock.unix_ms());
+            self.pacemaker.score(&block.header, block.inputs.weight(), host.clock.elapsed());
+        } else {
+            self.sync.saw_final(block);
+        }
+        self.mempool.finalized(host, self.chain.ledger().settled(), &block.inputs);
+        self.storage.record(finalized);
+    }
+
+    fn on_new_tip(&mut self) {
+        let Self { host, post, chain, consensus, relay, rng, .. } = self;
+        self.storage.history().follow(chain.ledger().catalog());
+        chain.certified().iter().for_each(|tip| consensus.watch_certificate(host, tip));
+        if consensus.is_voting() {
+            let schedule = self.pacemaker.schedule(chain, &*host.clock, consensus.progress());
+            let turnout = consensus.turnout(chain.tip().view);
+            post.deliver(relay.slices(host, chain, schedule, turnout, rng));
+        }
+        self.with_service(|service, cx| service.answer_waiting(cx));
+        let date_ms = self.schedule().date_ms();
+        self.mempool.sweep(&self.host, self.chain.ledger().settled(), date_ms);
+    }
+}

@@ -1,0 +1,80 @@
+//! Which part each ended chore is for.
+
+use futures::{FutureExt, TryFutureExt, future::BoxFuture};
+use tallyport_archive::history::{Offer, Want, Wants};
+use tallyport_net::ClientId;
+
+use super::Node;
+use crate::{
+    admission::Bill,
+    service::Finished,
+    storage::{Saved, backup::Step},
+    sync,
+};
+
+/// A chore that has ended.
+pub(super) enum Done {
+    Checkpoint(Saved),
+    Amnesia,
+    Backup(Step),
+    BlockSent(ClientId),
+    Served(Box<Finished>),
+    ChainSent(u8),
+    Wanted(u8, Want, Wants),
+    Offered(u8, Offer),
+    /// One that some account pays for.
+    Billed(Box<(Bill, Done)>),
+}
+
+impl Done {
+    pub fn billed(bill: Bill, done: Self) -> Self {
+        Self::Billed(Box::new((bill, done)))
+    }
+}
+
+impl Node {
+    pub(super) fn on_done(&mut self, done: Done) {
+        match done {
+            Done::Checkpoint(saved) => self.storage.checkpoint_saved(saved),
+            Done::Amnesia => self.storage.amnesia_marked(),
+            Done::Backup(step) => {
+                let now = self.host.clock.elapsed();
+                let work = self.storage.back_up_further(step, &self.chain, now, &mut self.rng);
+                self.back_up(work);
+            }
+            Done::BlockSent(client) => self.service.lookup_done(client),
+            Done::Served(read) => self.with_service(|service, cx| service.finished(cx, *read)),
+            Done::ChainSent(peer) => self.sync.chain_answered(peer),
+            Done::Wanted(peer, want, wants) => {
+                self.post.deliver([sync::ask_for_history(peer, want)]);
+                self.await_want(wants);
+            }
+            Done::Offered(peer, offer) => self.post.deliver([self.sync.offer_history(peer, offer)]),
+            Done::Billed(billed) => {
+                let (bill, done) = *billed;
+                let job = self.admission.resume(bill, self.host.clock.elapsed(), self.post.sent());
+                self.on_done(done);
+                self.admission.charge(job, self.host.clock.elapsed(), self.post.sent());
+            }
+        }
+    }
+
+    /// Waits for the history's next question.
+    pub(super) fn await_want(&mut self, wants: Wants) {
+        let next = sync::next_want(wants);
+        self.chores.start(next.map_ok(|(peer, want, wants)| Done::Wanted(peer, want, wants)));
+    }
+
+    pub(super) fn back_up(&mut self, work: Option<BoxFuture<'static, Step>>) {
+        if let Some(work) = work {
+            self.chores.start_in_background(work.map(|step| Ok(Done::Backup(step))));
+        }
+    }
+
+    /// Takes the news, if there is any, that the log has lost our vote in some view.
+    pub(super) fn on_lost_vote(&mut self, view: Option<u64>) {
+        if let Some(mark) = view.and_then(|view| self.storage.mark_amnesia(view)) {
+            self.chores.start(mark.map_ok(|()| Done::Amnesia));
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Which part each message from a client is for, and who may send it.
+
+use futures::TryFutureExt;
+use tallyport_ledger::Admission;
+use tallyport_net::{ClientId, Peer};
+use tallyport_protocol::{
+    RequestKey, SignedRequest,
+    wire::{Hindrance, MAX_ITEMS, Serial, ToClient, ToReplica},
+};
+
+use super::{Done, Node};
+use crate::{mempool::Submitted, service::Bodies};
+
+impl Node {
+    pub(super) fn on_client(&mut self, client: ClientId, frame: &[u8]) {
+        let (is_voting, now) = (self.consensus.is_voting(), self.host.clock.elapsed());
+        let Some(rights) = self.service.rights(client) else { return };
+        let Ok(message) = ToReplica::from_frame(frame) else {
+            return self.host.setbacks.dropped("malformed", 1);
+        };
+        match message {
+            ToReplica::Follow(follows) => self.service.follow(client, follows),
+            ToReplica::Relay(true) => self.relay.serve(client, &rights.cooperatives),
+            ToReplica::Relay(false) => self.relay.release(client),
+            ToReplica::Distrust => self.relay.distrust(client, now),
+            ToReplica::Ping(serial) => {
+                self.post.to_client(client, &ToClient::Pong(serial, self.schedule().date_ms()))
+            }
+            ToReplica::Submit(requests) => {
+                let old = self.submit(client, requests);
+                self.with_service(|it, cx| it.look_up(cx, client, old, Bodies::Known));
+            }
+            ToReplica::Spares(requests) => _ = self.submit(client, requests),
+            ToReplica::Lookup(mut keys) => {
+                keys.truncate(MAX_ITEMS);
+                self.with_service(|it, cx| it.look_up(cx, client, keys, Bodies::Wanted));
+            }
+            ToReplica::Read { serial, account, min_height } if is_voting => {
+                self.with_service(|it, cx| it.read(cx, client, serial, account, min_height));
+            }
+            ToReplica::Status(serial) => {
+                self.post.to_client(client, &ToClient::Status(serial, self.status(rights)));
+            }
+            ToReplica::Lead(serial) => self.service.await_own_block(client, serial),
+            ToReplica::IsUnused(serial, key)
+                if is_voting
+                    && rights.may_read(key.submitter)
+                    && matches!(
+                        self.chain.ledger().settled().admission(key, 0),
+                        Some(Admission::Fresh | Admission::Premature)
+                    ) =>
+            {
+                self.post.to_client(client, &ToClient::Unused(serial, self.chain.tip().height));
+            }
+            ToReplica::Block(serial, height)
+                if rights.auditor && self.service.may_use_disk(client) =>
+            {
+                let (log, post) = (self.storage.log(), self.post.clone());
+                let sent = self.service.send_block(&self.chain, log, post, client, serial, height);
+                self.chores.start(sent.map_ok(move |()| Done::BlockSent(client)));
+            }
+            ToReplica::Snapshot(serial, request) if is_voting && rights.auditor => {
+                match self.sync.export(Peer::Client(client), request, &self.chain, now) {
+                    Some(chunk) => self.post.to_client(client, &ToClient::Snapshot(serial, chunk)),
+                    None => self.decline(client, serial, "snapshot_unavailable"),
+                }
+            }
+            ToReplica::Entries(serial, request)
+                if is_voting && rights.may_read(request.cooperative) =>
+            {
+                self.with_service(|it, cx| it.on_entries(cx, client, serial, request));
+            }
+            ToReplica::Read { serial, .. }
+            | ToReplica::Snapshot(serial, _)
+            | ToReplica::Entries(serial, _)
+            | ToReplica::Block(serial, _) => {
+                self.decline(client, serial, if is_voting { "not_permitted" } else { "not_voting" })
+            }
+            // This is an answer, and no refusal.
+            ToReplica::IsUnused(serial, _) => {
+                self.post.to_client(client, &ToClient::Unavailable(serial));
+            }
+        }
+    }
+
+    fn decline(&mut self, client: ClientId, serial: Serial, reason: &'static str) {
+        self.with_service(|_, cx| cx.decline(client, serial, reason));
+    }
+
+    /// Returns the ids that have been used already.
+    fn submit(&mut self, client: ClientId, requests: Vec<SignedRequest>) -> Vec<RequestKey> {
+        let Self { host, post, chain, mempool, service, .. } = self;
+        let Some(rights) = service.rights(client) else { return Vec::new() };
+        let schedule = self.pacemaker.schedule(chain, &*host.clock, self.consensus.progress());
+        let Submitted { passed_on, old, busy, full, wasted } = mempool.submit(
+            host,
+            schedule,
+            chain.ledger().settled(),
+            &rights.cooperatives,
+            requests,
+        );
+        for cooperative in full {
+            self.admission.hold_back(cooperative, Hindrance::QueueFull, host.clock.elapsed());
+        }
+        post.deliver(passed_on);
+        if !busy.is_empty() {
+            post.to_client(client, &ToClient::Busy(busy));
+        }
+        service.charge_for_waste(post, client, wasted);
+        old
+    }
+}

@@ -1,0 +1,151 @@
+//! Which part each message from a replica is for.
+
+use futures::FutureExt;
+use tallyport_archive::history::{Offer, Reach, Want};
+use tallyport_net::Peer;
+use tallyport_protocol::{ReplicaId, SignedRequest, Slice, decode, wire::Chunk};
+
+use super::{Done, Node};
+use crate::{
+    admission::Account,
+    mempool::{Arrived, Via},
+    messages::{PeerMessage, SLICE_BYTES},
+    relay,
+    sync::{self, Sequel},
+};
+
+impl Node {
+    /// A frame that does not decode is dropped like one that was lost.
+    pub(super) fn on_replica(&mut self, sender: ReplicaId, frame: &[u8]) {
+        let is_peer = sender.shard == self.host.me.shard;
+        match (is_peer || frame.len() <= SLICE_BYTES).then(|| decode(frame)) {
+            Some(Ok(message)) if !is_peer => self.on_outsider(sender, message, frame.len()),
+            Some(Ok(message)) if sender != self.host.me => {
+                self.on_peer(sender, message, frame.len())
+            }
+            _ => self.host.setbacks.dropped("malformed", 1),
+        }
+    }
+
+    fn on_outsider(&mut self, sender: ReplicaId, message: PeerMessage, frame_bytes: usize) {
+        match message {
+            PeerMessage::Slice(slice) => self.on_slice(sender, slice, frame_bytes),
+            PeerMessage::Previews(previews) => self.on_previews(sender, previews),
+            PeerMessage::Subscribe(wanted) => {
+                let past = (self.storage.history(), self.chain.ledger().catalog());
+                let is_voting = self.consensus.is_voting();
+                self.post
+                    .deliver(self.relay.subscribe(&self.host, past, is_voting, sender, wanted));
+            }
+            PeerMessage::Proofs(blocks) => {
+                self.relay.take_proofs(sender, blocks, self.host.clock.elapsed(), &mut self.rng);
+            }
+            _ => self.host.setbacks.dropped("malformed", 1),
+        }
+    }
+
+    fn on_peer(&mut self, sender: ReplicaId, message: PeerMessage, frame_bytes: usize) {
+        use PeerMessage::*;
+        let (peer, now) = (sender.index, self.host.clock.elapsed());
+        let Self { host, post, chain, mempool, pacemaker, sync, storage, rng, .. } = self;
+        match message {
+            Engine(channel, bytes) => {
+                let unheard =
+                    self.with_consensus(|it, cx| it.on_engine_message(cx, peer, channel, bytes));
+                unheard.into_iter().for_each(|bytes| self.sync.overhear(peer, channel, bytes));
+            }
+            Plan(plan) => self.with_consensus(|it, cx| it.on_plan(cx, peer, plan, frame_bytes)),
+            Proposal(header) => self.with_consensus(|it, cx| it.on_proposal(cx, peer, *header)),
+            Hearsay(signer, vote) => self.consensus.on_hearsay(host, signer, vote),
+
+            Pressure(wish_ms) => pacemaker.heard_pressure(peer, wish_ms),
+            Clock(unix_ms) => pacemaker.heard_clock(peer, unix_ms, now),
+
+            Requests(requests) => self.on_requests(Via::Peer(peer), requests),
+            SecondHand(requests) => self.on_requests(Via::SecondHand(peer), requests),
+            Previews(previews) => self.on_previews(sender, previews),
+            Slice(slice) => self.on_slice(sender, slice, frame_bytes),
+            Tags(view, tags) => self.relay.keep_tags(peer, view, tags),
+            Subscribe(_) | Proofs(_) => {}
+
+            Rejoin(nonce) => {
+                mempool.take_nonce(peer, nonce);
+                post.to_peers([peer], &Tip(chain.tip().view));
+            }
+            Tip(view) => sync.on_tip(chain, peer, view, now),
+            WantBlock(digest) => post.deliver(sync::blocks_for(chain, peer, digest)),
+            Block(block) => sync.on_block(host, chain, block),
+            WantChain(after) => self.on_want_chain(peer, after),
+            Chain(blocks) => {
+                let lost_vote = sync.on_chain(host, chain, peer, blocks, rng);
+                self.on_lost_vote(lost_vote);
+            }
+            Custody(custody) => sync.heard_custody(peer, custody),
+            Pruned => post.deliver(sync.on_pruned(chain, peer, now)),
+            WantChunk(request) => {
+                let chunk = sync.export(Peer::Replica(sender), request, chain, now);
+                post.to_peers([peer], &Chunk(chunk));
+            }
+            Chunk(chunk) => self.on_chunk(peer, chunk),
+
+            WantHistory(start, end) => self.on_want_history(peer, Want::Blocks(start..end)),
+            WantIndex(carrier, digest) => self.on_want_history(peer, Want::Index(carrier, digest)),
+            WantArchived => self.on_want_history(peer, Want::Archived),
+            History(blocks) => storage.history().heard(peer, Offer::Blocks(blocks)),
+            Index(index) => storage.history().heard(peer, Offer::Index(index)),
+            Archived(below) => storage.history().heard(peer, Offer::Archived(below)),
+        }
+    }
+
+    fn on_requests(&mut self, via: Via, requests: Vec<SignedRequest>) {
+        self.mempool.take_requests(&self.host, self.chain.ledger().settled(), via, requests);
+    }
+
+    fn on_previews(&mut self, sender: ReplicaId, previews: Vec<SignedRequest>) {
+        let Self { host, post, chain, mempool, .. } = self;
+        let schedule = self.pacemaker.schedule(chain, &*host.clock, self.consensus.progress());
+        post.deliver(mempool.take_previews(host, schedule, sender, previews));
+    }
+
+    fn on_slice(&mut self, sender: ReplicaId, slice: Box<Slice>, frame_bytes: usize) {
+        let Self { host, post, chain, mempool, rng, .. } = self;
+        let arrived = Arrived { sender, slice, frame_bytes, when: host.clock.elapsed() };
+        if mempool.hears_slice(host, &arrived) {
+            post.deliver(relay::acknowledgement(chain, sender, &arrived.slice.delivery));
+            let schedule = self.pacemaker.schedule(chain, &*host.clock, self.consensus.progress());
+            post.deliver(mempool.take_slice(
+                host,
+                schedule,
+                chain.ledger().settled(),
+                arrived,
+                rng,
+            ));
+        }
+    }
+
+    fn on_chunk(&mut self, peer: u8, chunk: Option<Box<Chunk>>) {
+        match self.sync.on_chunk(&self.host, &mut self.chain, peer, chunk, &mut self.rng) {
+            Sequel::Nothing => {}
+            Sequel::Ask(next) => self.post.to_peers([peer], &PeerMessage::WantChunk(next)),
+            Sequel::Jumped => self.storage.jumped(&self.chain),
+        }
+    }
+
+    fn on_want_chain(&mut self, peer: u8, after: u64) {
+        let Self { host, post, chain, storage, sync, admission, .. } = self;
+        let Some(answer) = sync.on_want_chain(chain, storage, post, peer, after) else { return };
+        let timed = admission.timed(Account::Peer(peer), Reach::Disk, host.clock.clone(), answer);
+        self.chores.start(
+            timed.map(move |(bill, sent)| sent.map(|()| Done::billed(bill, Done::ChainSent(peer)))),
+        );
+    }
+
+    fn on_want_history(&mut self, peer: u8, want: Want) {
+        let Self { host, chain, storage, sync, admission, .. } = self;
+        let Some(read) = sync.on_want_history(chain, storage.history(), peer, want) else { return };
+        let timed = admission.timed(Account::Peer(peer), Reach::Store, host.clock.clone(), read);
+        self.chores.start_in_background(
+            timed.map(move |(bill, offer)| Ok(Done::billed(bill, Done::Offered(peer, offer)))),
+        );
+    }
+}

@@ -1,0 +1,49 @@
+//! What the parts say of themselves, put together.
+
+use tallyport_net::Rights;
+use tallyport_protocol::wire::Status;
+
+use super::Node;
+use crate::host::inspection::Vitals;
+
+impl Node {
+    pub(super) fn status(&self, asker: &Rights) -> Box<Status> {
+        let (tip, clock) = (self.chain.certified(), &self.host.clock);
+        Box::new(Status {
+            streams: Vec::from_iter(self.chain.ledger().stream_heads().filter(|_| tip.is_some())),
+            tip,
+            view: self.consensus.progress().view,
+            voting: self.consensus.is_voting(),
+            clock_ms: clock.unix_ms(),
+            equivocations: self.consensus.caught(),
+            work: self.inspection.work().clone(),
+            held_back: self.admission.held_back(asker, clock.elapsed()),
+        })
+    }
+
+    pub(super) fn vitals(&self) -> Vitals {
+        let (ledger, now) = (self.chain.ledger(), self.host.clock.elapsed());
+        let streams = self.host.network.shards().map(|shard| (shard, ledger.unacknowledged(shard)));
+        let waiting = streams.filter(|(_, batches)| !batches.is_empty());
+        Vitals {
+            tip: self.chain.tip().clone(),
+            clock_ms: self.host.clock.unix_ms(),
+            pulse_age: self.service.pulse_age(now),
+            view: self.consensus.progress().view,
+            voting: self.consensus.is_voting(),
+            amnesia: self.storage.has_amnesia(),
+            caught: self.consensus.caught().iter().map(|proof| proof.replica).collect(),
+            work: self.inspection.work().clone(),
+            undecided: ledger.settled().undecided().count(),
+            unacknowledged: waiting
+                .map(|(to, batches)| (to, batches.end - batches.start))
+                .collect(),
+            backup_height: self.storage.backup_height(),
+            log_backlog_bytes: self.storage.log().backlog_bytes(),
+            clients: self.service.client_count(),
+            setbacks: self.host.setbacks.counts(),
+            archive: self.storage.history().health(),
+            usage: self.admission.usage(now),
+        }
+    }
+}

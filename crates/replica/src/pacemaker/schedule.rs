@@ -1,0 +1,155 @@
+//! Who proposes next, and when.
+
+use std::time::Duration;
+
+use tallyport_ledger::Branch;
+use tallyport_net::Clock;
+use tallyport_protocol::{Digest, REPLICAS, leaders};
+
+use super::{Pace, Pacemaker};
+use crate::chain::{Chain, Sighting};
+
+/// How long before its proposal is due a proposer stops coalescing its wake-ups, and reads what has come.
+const WAKE_AHEAD: Duration = Duration::from_millis(3);
+
+/// How far consensus has got at this replica.
+#[derive(Clone, Copy)]
+pub(crate) struct Progress {
+    /// The view that the engine is in.
+    pub view: u64,
+    pub is_voting: bool,
+    /// The view and the weight of a block that we have built ahead of our turn.
+    pub built: Option<(u64, u32)>,
+}
+
+/// What the pacemaker foresees, given the chain and the time. It changes nothing.
+#[derive(Clone, Copy)]
+pub(crate) struct Schedule<'a> {
+    pub(super) pacemaker: &'a Pacemaker,
+    pub(super) chain: &'a Chain,
+    pub(super) clock: &'a dyn Clock,
+    pub(super) progress: Progress,
+}
+
+impl Schedule<'_> {
+    pub fn pace(&self) -> &Pace {
+        &self.pacemaker.pace
+    }
+
+    /// See [`Pacemaker::date_ms`].
+    pub fn date_ms(&self) -> u64 {
+        self.pacemaker.date_ms(self.clock)
+    }
+
+    /// The two replicas that are likely to propose next.
+    fn next_proposers(&self) -> [u8; 2] {
+        let mut upcoming = self.upcoming_leaders();
+        [(); 2].map(|()| upcoming.next().expect("the rotation has no end"))
+    }
+
+    /// The first two that a message from here can reach before they propose. A busy shard's leader
+    /// proposes on time, and the news of that is itself a crossing late. The child of a full block is
+    /// built ahead, as soon as its leader has executed what we have.
+    pub fn reachable_proposers(&self) -> [u8; 2] {
+        let (Pacemaker { network, me, .. }, view) = (self.pacemaker, self.open_view());
+        let parent = self.chain.newest_before(view);
+        let is_built_ahead =
+            self.planned_weight(view - 1).is_some_and(|it| self.pacemaker.is_full(it));
+        let mut upcoming = self.upcoming_leaders().peekable();
+        upcoming.next_if(|&leader| {
+            let way_ms = network.way_ms(*me, me.shard.replica(leader));
+            let arrival = self.clock.elapsed() + Duration::from_millis(way_ms);
+            (is_built_ahead && leader != me.index)
+                || (way_ms > 0 && parent.is_busy && self.due_after(&parent, view) <= arrival)
+        });
+        [(); 2].map(|()| upcoming.next().expect("the rotation has no end"))
+    }
+
+    /// The first view whose block is not known to have been chosen.
+    fn open_view(&self) -> u64 {
+        let mut view = self.chain.next_open_view(self.progress.view.max(self.chain.tip().view + 1));
+        while self.planned_weight(view).is_some() {
+            view = self.chain.next_open_view(view + 1);
+        }
+        view
+    }
+
+    /// The weight of a view's block, from the moment at which it has been executed here.
+    fn planned_weight(&self, view: u64) -> Option<u32> {
+        let built = self.progress.built.filter(|&(its_view, _)| its_view == view);
+        (self.chain.executed_proposal(view).map(|digest| self.chain.sighting(&digest).weight))
+            .or_else(|| self.chain.speculated(view).map(|plan| plan.weight))
+            .or(built.map(|(_, weight)| weight))
+    }
+
+    /// Without those that missed their last turn, or will be skipped in their next.
+    fn upcoming_leaders(&self) -> impl Iterator<Item = u8> + use<> {
+        let gone = (0..REPLICAS as u8).filter(|&index| self.is_gone(index));
+        let absent = gone.fold(self.chain.tip().absent, |absent, index| absent | 1 << index);
+        leaders::upcoming(self.pacemaker.me.shard, self.open_view(), absent)
+    }
+
+    /// The two reachable proposers, unless this replica is one of them and work can stay here.
+    pub fn better_proposers(&self) -> Option<[u8; 2]> {
+        let proposers = self.reachable_proposers();
+        (!proposers.contains(&self.pacemaker.me.index) || !self.progress.is_voting)
+            .then_some(proposers)
+    }
+
+    /// When a block was proposed, by our monotonic clock. Going by its own time keeps the interval
+    /// regular, so that others can foresee it, but its leader's clock may be wrong either way.
+    fn birth(&self, block: &Sighting) -> Duration {
+        let age = Duration::from_millis(self.date_ms().saturating_sub(block.time_ms));
+        let earliest =
+            block.arrived.saturating_sub(self.pace().interval() / 2 + self.pace().crossing());
+        self.clock.elapsed().saturating_sub(age).clamp(earliest, block.arrived)
+    }
+
+    /// When this block's child in `view` is due, if there is work for it.
+    fn due_after(&self, parent: &Sighting, view: u64) -> Duration {
+        if self.pacemaker.is_full(parent.weight) {
+            return parent.arrived;
+        }
+        self.birth(parent) + self.pace().interval_after(parent) + self.pace().vacancy(parent, view)
+    }
+
+    /// When to propose a child of `parent`, which has been executed: when it is due, unless the
+    /// parent had no work and there is still none. `has_work` is given the date and the time.
+    pub fn proposal_time(
+        &self,
+        parent: Digest,
+        view: u64,
+        has_work: impl FnOnce(Branch<'_>, (u64, Duration)) -> bool,
+    ) -> Duration {
+        let (now, sighting) = (self.clock.elapsed(), self.chain.sighting(&parent));
+        let has_work = |parent: Branch<'_>| has_work(parent, (self.date_ms(), now));
+        let paced = self.due_after(&sighting, view);
+        if now < paced || sighting.is_busy || self.chain.on_branch(parent, has_work) == Some(true) {
+            paced
+        } else {
+            paced.max(self.birth(&sighting) + self.pace().heartbeat())
+        }
+    }
+
+    /// The weight that each cooperative can count on in a block. While blocks have room, that is all of it.
+    pub fn turn_weight(&self) -> u32 {
+        // A shortage shows in this replica's own lag long before it does in a header.
+        let is_short = self.chain.tip().grant.spare_percent == 0 || !self.pace().leeway().is_zero();
+        let Pacemaker { network, me, .. } = self.pacemaker;
+        let takers = if is_short { network.residents(me.shard).len() } else { 1 };
+        self.pacemaker.room() / takers.max(1) as u32
+    }
+
+    /// Until when frames from outside the shard can wait: if we are one of the next two proposers,
+    /// until just before the next proposal.
+    pub fn coalesce_until(&self) -> Option<Duration> {
+        let view = self.progress.view;
+        let is_quiet = self.chain.proposal(view).is_none();
+        let parent = self.chain.newest_before(view);
+        let place =
+            self.next_proposers().iter().position(|&index| index == self.pacemaker.me.index)?;
+        // The second wakes in time to pass on what was meant for the first.
+        let ahead = WAKE_AHEAD + self.pace().crossing() * 3 * place as u32;
+        (is_quiet && parent.is_busy).then(|| self.due_after(&parent, view).saturating_sub(ahead))
+    }
+}
