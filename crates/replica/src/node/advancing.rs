@@ -74,14 +74,9 @@ impl Node {
             ));
         }
         let amnesia = self.storage.has_amnesia();
-        if !self.storage.is_marking_amnesia()
-            && let Some(overheard) = self.sync.rejoin_if_ready(&self.chain, amnesia)
-        {
+        if let Some(overheard) = self.sync.rejoin_if_ready(&self.chain, amnesia) {
             let engine = self.with_consensus(|consensus, cx| consensus.start(cx, overheard));
             self.chores.start(engine.map(|()| Err(Error::Stopped("consensus engine"))));
-            if amnesia {
-                self.storage.owe_checkpoint();
-            }
         }
     }
 
@@ -107,8 +102,8 @@ impl Node {
         self.post.deliver(self.sync.tend_download(now));
         self.sync.expire_exports(now);
         self.mempool.tick(now);
-        let (limits, is_voting) = (&self.host.limits, self.consensus.is_voting());
-        if let Some(save) = self.storage.checkpoint_if_due(&mut self.chain, limits, is_voting) {
+        let (limits, is_past) = (&self.host.limits, self.sync.is_past_lost_votes());
+        if let Some(save) = self.storage.checkpoint_if_due(&mut self.chain, limits, is_past) {
             self.chores.start(save.map_ok(Done::Checkpoint));
         }
         let work = self.storage.back_up_if_due(now);

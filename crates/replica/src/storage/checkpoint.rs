@@ -59,11 +59,6 @@ pub(crate) struct Saved {
 }
 
 impl Storage {
-    /// Asks for a snapshot as soon as may be.
-    pub fn owe_checkpoint(&mut self) {
-        self.checkpoints.owed = true;
-    }
-
     /// Notes that the state has jumped to a peer's snapshot, where a replay of the log would not get.
     pub fn jumped(&mut self, chain: &Chain) {
         self.history.follow(chain.ledger().catalog());
@@ -76,17 +71,18 @@ impl Storage {
         self.checkpoints.borrowed.is_none()
     }
 
-    /// Prunes the log, and returns the write of a snapshot if one is due.
+    /// Prunes the log, and returns the write of a snapshot if one is due. One that would end amnesia is due at once.
     pub fn checkpoint_if_due(
         &mut self,
         chain: &mut Chain,
         limits: &Limits,
-        is_voting: bool,
+        is_past_lost_votes: bool,
     ) -> Option<impl Future<Output = Result<Saved, Error>> + use<>> {
         self.prune_log(chain);
         let Checkpoints { latest, interval_bytes, owed, saving, .. } = self.checkpoints;
         let start = self.log.end();
-        if saving || !(owed || start.bytes_since(latest) >= interval_bytes) {
+        let cured = self.amnesia && !self.is_marking && is_past_lost_votes;
+        if saving || !(owed || cured || start.bytes_since(latest) >= interval_bytes) {
             return None;
         }
         let certified = chain.certified()?;
@@ -107,8 +103,6 @@ impl Storage {
         };
         let height = certified.header.height;
 
-        // Once a replica votes again, this snapshot is beyond whatever it forgot.
-        let cured = self.amnesia && is_voting;
         let (logged, recorded, disk) = (self.log.sync(), self.history.sync(), self.disk.clone());
         Some(async move {
             logged.await;

@@ -126,11 +126,6 @@ impl Storage {
         Some(async move { Ok(disk.replace(AMNESIA, Bytes::new()).await?) })
     }
 
-    /// Whether that write has yet to end.
-    pub fn is_marking_amnesia(&self) -> bool {
-        self.is_marking
-    }
-
     pub fn amnesia_marked(&mut self) {
         self.is_marking = false;
     }

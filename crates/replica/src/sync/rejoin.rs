@@ -22,6 +22,9 @@
 //!   amnesia too. Liars cannot forge this evidence, so they cannot use it to keep a replica out.
 //! - It has yet to reach a block that its log calls final. It has then lost its snapshot, and the
 //!   log need not have its votes from before that.
+//!
+//! Amnesia ends with a snapshot that is beyond the nonce, and the replica votes only after that. It counts as
+//! correct from its first vote, so from then on a restart must not cost it the right to trust its log.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -128,9 +131,14 @@ impl Synchronizer {
         }
     }
 
-    /// The view of a verified certificate, if that has a vote of ours which the log has lost.
+    /// Whether our nonce is final, which puts the tip beyond every vote that the log may have lost.
+    pub fn is_past_lost_votes(&self) -> bool {
+        self.rejoin.as_ref().is_some_and(|rejoin| rejoin.is_final)
+    }
+
+    /// The view of a verified certificate, if that has a vote of ours which the log has lost, and that still matters.
     pub fn lost_vote(&self, me: ReplicaId, view: u64, certificate: &Certificate) -> Option<u64> {
-        let logged_view = self.rejoin.as_ref()?.logged_view;
+        let logged_view = self.rejoin.as_ref().filter(|rejoin| !rejoin.is_final)?.logged_view;
         (view > logged_view && certificate.signers & (1 << me.index) != 0).then_some(view)
     }
 
@@ -143,7 +151,7 @@ impl Synchronizer {
     ) -> Option<impl Iterator<Item = (u8, Vec<u8>)> + use<>> {
         let rejoin = self.rejoin.take_if(|rejoin| {
             let is_needed = rejoin.has_waited(chain.tip().view) && !chain.is_behind();
-            rejoin.is_final || (is_needed && !amnesia)
+            !amnesia && (rejoin.is_final || is_needed)
         })?;
         tracing::info!(height = chain.tip().height, trusting_the_log = !rejoin.is_final, "voting");
         let overheard = (0..).zip(rejoin.overheard);

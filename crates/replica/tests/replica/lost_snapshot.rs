@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use tallyport_protocol::{Block, Certified, Inputs, Verified, encode, wire::Chunk};
+use tallyport_protocol::{
+    Block, Certified, Inputs, Verified, encode,
+    wire::{Chunk, ToClient, ToReplica},
+};
 use tallyport_replica::messages::PeerMessage;
 use tallyport_store::{Disk, Log, LogConfig, MAX_RECORD_BYTES, MemoryDisk};
 
@@ -47,8 +50,11 @@ async fn it_saves_a_peers_snapshot_however_many_views_its_log_has() {
     assert!(stage.disk.files().iter().any(|(name, _)| name == "snapshot"));
 }
 
-/// Has the replica jump to a snapshot. If it is to `rejoin`, a block with its nonce follows.
-async fn catch_up(stage: &mut Stage, rejoin: bool) {
+/// Peers that have the replica jump to a snapshot. If it is to `rejoin`, a block with its nonce follows.
+async fn peers_ahead(
+    stage: &mut Stage,
+    rejoin: bool,
+) -> impl Fn(u8, PeerMessage) -> Option<PeerMessage> + use<> {
     let nonce = |message| if let PeerMessage::Rejoin(nonce) = message { Some(nonce) } else { None };
     let (mut ledger, idle) = (stage.genesis(), Inputs::default());
     ledger.finalize(ledger.settled().execute(1, START_MS - 1, Verified::vouched_by_quorum(&idle)));
@@ -59,12 +65,16 @@ async fn catch_up(stage: &mut Stage, rejoin: bool) {
     ledger.finalize(ledger.settled().execute(2, START_MS, Verified::vouched_by_quorum(&inputs)));
     let Certified { header, certificate } = stage.certify(ledger.header().clone());
     let next = vec![(Arc::new(Block { header, inputs }), Some(certificate))];
-    let peers = |_, question| match question {
+    move |_, question| match question {
         PeerMessage::WantChain(0) => Some(PeerMessage::Pruned),
         PeerMessage::WantChain(1) if rejoin => Some(PeerMessage::Chain(next.clone())),
         PeerMessage::WantChunk(_) => Some(PeerMessage::Chunk(Some(chunk.clone()))),
         _ => None,
-    };
+    }
+}
+
+async fn catch_up(stage: &mut Stage, rejoin: bool) {
+    let peers = peers_ahead(stage, rejoin).await;
     stage.play(Duration::from_secs(5), peers).await;
 }
 
@@ -104,5 +114,22 @@ async fn it_trusts_its_log_only_once_it_is_back_where_its_snapshot_was() {
     let mut stage = restart_without_the_snapshot(&stage).await;
     assert!(!votes_in_a_still_shard(&mut stage).await);
     catch_up(&mut stage, false).await;
+    assert!(votes_in_a_still_shard(&mut stage).await);
+}
+
+/// It counts as correct from then on, so two others may lose their disks, and the shard will need it.
+#[tokio::test(start_paused = true)]
+async fn a_wiped_replica_that_has_begun_to_vote_trusts_its_log_after_a_power_cut() {
+    let mut stage = Stage::start(Arc::new(MemoryDisk::new()), 0, Duration::ZERO);
+    let peers = peers_ahead(&mut stage, true).await;
+    let is_voting = |answer: &_| matches!(answer, ToClient::Status(_, status) if status.voting);
+    for serial in 0.. {
+        assert!(serial < 5_000, "it never voted");
+        stage.ask(&ToReplica::Status(serial));
+        if stage.play(Duration::from_millis(1), &peers).await.iter().any(is_voting) {
+            break;
+        }
+    }
+    let mut stage = Stage::start(Arc::new(stage.disk.crash()), 0, Duration::ZERO);
     assert!(votes_in_a_still_shard(&mut stage).await);
 }
