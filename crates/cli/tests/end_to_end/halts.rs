@@ -75,7 +75,10 @@ impl Players {
                     for (_, client, serial) in questions.extract_if(.., |(of, ..)| *of == leader) {
                         send(leader, client, encode(&ToClient::Led(serial, finality.clone())));
                     }
-                    let news = PeerMessage::Chain(self.chain[self.chain.len() - 1..].to_vec());
+                    // The replica drops a block that comes before it has applied the last. Real peers' votes
+                    // would tell it of the gap, and these have none, so they repeat the whole chain now and then.
+                    let known = if self.chain.len().is_multiple_of(10) { 0 } else { self.chain.len() - 1 };
+                    let news = PeerMessage::Chain(self.chain[known..].to_vec());
                     send(leader, Peer::Replica(SHARD.replica(0)), encode(&news));
                 }
                 Some((me, from, frame)) = frames.next() => match from {
