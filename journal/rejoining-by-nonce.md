@@ -30,7 +30,7 @@ second vote in one view makes it a third faulty replica, where a shard tolerates
 
 **Chosen: 3**, without building the others. The safety argument is three lines
 (`replica/src/sync/rejoin.rs`), takes no peer's word for anything, and uses the engine only in its
-ordinary way. It costs one block of delay. It would need another look if leaders were ever pipelined,
+ordinary way. It costs one block of delay, and after a lost log also the saving of a snapshot (`bbeae23`). It would need another look if leaders were ever pipelined,
 since a replica could then have voted ahead of the view that it was in.
 
 A shard that needs the replica cannot finalize its nonce. The first rule for that case let two liars halt

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use rand::{SeedableRng, rngs::StdRng};
 use tallyport_protocol::{
     Block, Certified, Inputs, Verified, encode,
     wire::{Chunk, ToClient, ToReplica},
@@ -132,4 +133,42 @@ async fn a_wiped_replica_that_has_begun_to_vote_trusts_its_log_after_a_power_cut
     }
     let mut stage = Stage::start(Arc::new(stage.disk.crash()), 0, Duration::ZERO);
     assert!(votes_in_a_still_shard(&mut stage).await);
+}
+
+/// Whether the replica votes, and the height of its tip. Nothing, while it reads its disk.
+async fn standing(
+    stage: &mut Stage,
+    within: Duration,
+    peers: impl FnMut(u8, PeerMessage) -> Option<PeerMessage>,
+) -> Option<(bool, u64)> {
+    stage.ask(&ToReplica::Status(0));
+    let ToClient::Status(_, status) = stage.play(within, peers).await.pop()? else { return None };
+    Some((status.voting, status.tip.map_or(0, |tip| tip.header.height)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_power_cut_at_any_step_of_a_rejoin_never_lets_it_vote_below_its_nonce() {
+    const STEP: Duration = Duration::from_millis(10);
+    const NONCE_HEIGHT: u64 = 2;
+    let disk = Arc::new(MemoryDisk::new());
+    disk.set_delay(|| tokio::time::sleep(STEP));
+    let mut stage = Stage::start(disk, 0, Duration::ZERO);
+    let peers = peers_ahead(&mut stage, true).await;
+    let (mut cuts, mut was_voting, rng) = (Vec::new(), false, &mut StdRng::seed_from_u64(0));
+    while !was_voting {
+        assert!(cuts.len() < 500, "it never voted");
+        // The nonce comes late, so that the peers' snapshot is saved first, which must cure nothing.
+        let is_held =
+            |question: &_| cuts.len() < 50 && matches!(question, PeerMessage::WantChain(1));
+        let peers = |peer, question| if is_held(&question) { None } else { peers(peer, question) };
+        was_voting = standing(&mut stage, STEP, peers).await.is_some_and(|(votes, _)| votes);
+        cuts.push((stage.disk.copy().lose_power(rng), was_voting));
+    }
+    for (step, (disk, was_voting)) in cuts.into_iter().enumerate() {
+        let mut stage = Stage::start(Arc::new(disk), 0, Duration::ZERO);
+        let votes = votes_in_a_still_shard(&mut stage).await;
+        let (_, height) = standing(&mut stage, STEP, |_, _| None).await.unwrap();
+        assert!(!votes || height == NONCE_HEIGHT, "step {step}: it votes at height {height}");
+        assert!(votes || !was_voting, "step {step}: its amnesia came back");
+    }
 }
