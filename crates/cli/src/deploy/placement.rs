@@ -108,12 +108,19 @@ fn check_room(machines: &[Machine]) -> Result<()> {
 
 /// The least loaded machines that may share a shard, in the order in which they will lead it.
 fn choose(machines: &[Machine], loads: &[u16]) -> impl Iterator<Item = usize> + use<> {
-    let burden = |&place: &usize| {
-        let cores = machines[place].cores.map_or(1, NonZero::get);
-        ((u64::from(loads[place]) + 1) << 32) / u64::from(cores)
-    };
+    let cores = |place: usize| u64::from(machines[place].cores.map_or(1, NonZero::get));
+    let burden = |load: u64, cores: u64| ((load + 1) << 32) / cores;
+    let mut totals = BTreeMap::<_, (u64, u64)>::new();
+    for (place, machine) in machines.iter().enumerate() {
+        let (load, strength) = totals.entry(&machine.site).or_default();
+        (*load, *strength) = (*load + u64::from(loads[place]), *strength + cores(place));
+    }
+    // Among equals the idler site goes first. It can take only f of each shard, so it could not catch up later.
     let mut idlest_first = Vec::from_iter(0..machines.len());
-    idlest_first.sort_by_key(burden);
+    idlest_first.sort_by_cached_key(|&place| {
+        let (load, strength) = totals[&machines[place].site];
+        (burden(loads[place].into(), cores(place)), burden(load, strength))
+    });
     let mut sites = BTreeMap::<_, Vec<usize>>::new();
     let mut takes = |place: usize| {
         let site = sites.entry(&machines[place].site).or_default();

@@ -206,3 +206,13 @@ fn a_plan_that_is_impossible_or_edited_to_be_unsafe_is_refused() {
         scratch.run("deploy keygen --dir keys --auditor").exits(2).says(complaint);
     }
 }
+
+#[test]
+fn as_many_machines_as_replicas_get_one_each() {
+    let scratch = Scratch::new();
+    let machines = Vec::from_iter((0..280).map(|machine| (machine / 70, 1)));
+    plan(&scratch, &machines, 40).exits(0);
+    let text = fs::read_to_string(scratch.path("plan.toml")).unwrap();
+    // A machine's second replica would have the next port.
+    assert_eq!(text.matches(":7400\"").count(), 280);
+}
