@@ -199,6 +199,7 @@ measurements or bugs, and decides nothing.
 
 | Entry | Status |
 |---|---|
+| [Through 400 gateways, in turn with `1a76bef`](runs/four-hundred-gateways.md) | Record |
 | [On one machine, in turn with `1a76bef`](runs/one-machine.md) | Record |
 | [Towards a million transfers a second](runs/a-million-a-second.md) | Record |
 | [Drills, colluders and sweeps of the simulator, after the archive was added](runs/after-the-archive.md) | Record |
