@@ -188,6 +188,12 @@ measurements or bugs, and decides nothing.
 | [Every bug that was found, what found it, and its fix](bugs.md) | Record |
 | [Five bugs that the first review of the ledger found](ledger-bugs.md) | Record |
 
+### The code
+
+| Entry | Status |
+|---|---|
+| [Each of the replica's folders is one type with private state](one-type-for-each-folder.md) | In force |
+
 ### Other systems
 
 | Entry | Status |
@@ -199,6 +205,7 @@ measurements or bugs, and decides nothing.
 
 | Entry | Status |
 |---|---|
+| [A machine for each replica](runs/a-machine-for-each-replica.md) | Record |
 | [Through 400 gateways, in turn with `1a76bef`](runs/four-hundred-gateways.md) | Record |
 | [On one machine, in turn with `1a76bef`](runs/one-machine.md) | Record |
 | [Towards a million transfers a second](runs/a-million-a-second.md) | Record |
