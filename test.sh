@@ -74,6 +74,10 @@ suite() {
 }
 export -f suite
 
+# These flood or starve real processes, so they have the machine to themselves.
+alone=(--test=denial --test=ten_seconds)
+status=0
+
 # Most suites wait on real networks, so a large machine runs several at once. The longest go first.
 {
   printf -- '--test=%s\n' attacks end_to_end runs shard
@@ -84,5 +88,8 @@ for package in json.load(sys.stdin)["packages"]:
     for target in package["targets"]:
         if target["kind"] == ["test"]:
             print("--test=" + target["name"])'
-} | awk '!seen[$0]++' | xargs -P $((($(nproc) + 7) / 8)) -I{} bash -c 'suite "$1"' _ {}
+} | awk '!seen[$0]++' | grep -vxF "$(printf -- '%s\n' "${alone[@]}")" |
+  xargs -P $((($(nproc) + 7) / 8)) -I{} bash -c 'suite "$1"' _ {} || status=1
+for name in "${alone[@]}"; do suite "$name" || status=1; done
 ((EUID == 0)) || echo "NOT RUN: the tests in crates/net/tests/tcp/silence.rs, which need root." >&2
+exit $status
