@@ -12,6 +12,7 @@ mod account;
 pub mod allowance;
 mod block;
 pub mod catalog;
+mod csv_file;
 mod decision;
 mod encoding;
 mod entry;
@@ -38,6 +39,7 @@ mod work;
 
 pub use account::{Account, AccountStatus, BalanceProof, EntryLink, PAGE_ACCOUNTS, Page};
 pub use block::{Block, Inputs, InvalidInputs, Nonce, Verified};
+pub use csv_file::{BadQuote, read_csv};
 pub use decision::{BlockDecisions, Decision, DecisionProof, Outcome, Reason};
 pub use encoding::{
     DecodeError, decode, decode_first, decode_within, encode, encode_large, usual_room,

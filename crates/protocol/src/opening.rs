@@ -2,8 +2,9 @@
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use serde_with::{As, DisplayFromStr};
 
-use crate::{AccountId, Amount, Digest, Domain};
+use crate::{AccountId, Amount, BadQuote, Digest, Domain, read_csv};
 
 const BALANCES: Domain = Domain::new("tallyport opening balances");
 
@@ -34,6 +35,12 @@ pub enum OpeningError {
     /// A line is not `COOP:MEMBER,MINOR_UNITS`, or the heading is not `account,balance`.
     #[error("expected the columns `account,balance`, with balances in whole minor units: {0}")]
     Syntax(#[from] csv::Error),
+    /// The heading has a column that would be ignored.
+    #[error("line 1: expected the columns `account,balance`, and no others")]
+    Columns,
+    /// A quote would swallow what follows it.
+    #[error(transparent)]
+    Quote(#[from] BadQuote),
     /// An account has two lines.
     #[error("account {0} is listed twice")]
     Repeated(AccountId),
@@ -58,10 +65,16 @@ impl OpeningBalances {
         #[derive(Deserialize)]
         struct Line {
             account: AccountId,
-            balance: Amount,
+            // The reader's own numbers may be hexadecimal.
+            #[serde(with = "As::<DisplayFromStr>")]
+            balance: u64,
         }
-        let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_reader(text);
-        let lines = reader.deserialize().map(|line| line.map(|l: Line| (l.account, l.balance)));
+        let mut reader = read_csv(text)?;
+        if reader.headers()?.len() > 2 {
+            return Err(OpeningError::Columns);
+        }
+        let entry = |line: Line| (line.account, Amount(line.balance));
+        let lines = reader.deserialize().map(|line| line.map(entry));
         Self::new(lines.collect::<Result<_, _>>()?)
     }
 

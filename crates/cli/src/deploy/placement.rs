@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fs,
     num::NonZero,
     path::Path,
 };
@@ -12,7 +13,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
-use tallyport_protocol::{FAULTS, REPLICAS, ReplicaId, ShardId};
+use tallyport_protocol::{FAULTS, REPLICAS, ReplicaId, ShardId, read_csv};
 
 /// A line of the list of machines.
 #[derive(Clone, Debug, Deserialize)]
@@ -29,9 +30,10 @@ pub struct Machine {
 impl Machine {
     /// Reads CSV with the columns `host,site`, and optionally `cores`.
     pub fn read_all(path: &Path) -> Result<Vec<Self>> {
-        let reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_path(path);
-        (reader.and_then(|mut reader| reader.deserialize().collect()))
-            .with_context(|| format!("cannot read `host,site,cores` from {}", path.display()))
+        let read = || -> Result<_> {
+            Ok(read_csv(&fs::read(path)?)?.deserialize().collect::<Result<_, _>>()?)
+        };
+        read().with_context(|| format!("cannot read `host,site,cores` from {}", path.display()))
     }
 }
 

@@ -135,6 +135,27 @@ fn a_network_that_cannot_be_is_not_created() {
 }
 
 #[test]
+fn a_file_with_a_quote_that_is_never_closed_is_refused_with_its_line() {
+    let scratch = Scratch::new();
+    scratch.create();
+    for (name, text) in [
+        ("pay.csv", "from,to,amount,reference\n1:7,2:1,1,Ann\n1:7,2:2,1,\"Bob\n1:7,2:3,1,Cy\n"),
+        ("opening.csv", "account,balance,name\n0:0,1,Ann\n0:1,1,\"Bob\n0:2,1,Cy\n"),
+        ("machines.csv", "host,site\na1,aberdeen\nb1,\"bergen\nc1,cork\n"),
+    ] {
+        fs::write(scratch.path(name), text).unwrap();
+    }
+    let commands = [
+        "deploy plan --machines machines.csv",
+        "deploy plan --machines machines.csv --opening-csv opening.csv",
+        "transfer --csv pay.csv",
+        "transfer --csv pay.csv --line-by-line",
+        "dev --dir imported --opening-csv opening.csv",
+    ];
+    assert_refused(&scratch, &commands.map(|it| (it, "line 3: a cell that begins with a quote")));
+}
+
+#[test]
 fn flags_that_contradict_the_folder_are_refused() {
     let scratch = Scratch::new();
     scratch.create();

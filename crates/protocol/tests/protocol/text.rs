@@ -1,7 +1,7 @@
 //! What people type: amounts, names and files of opening balances.
 
 use proptest::prelude::*;
-use tallyport_protocol::{AccountId, Amount, OpeningBalances, ReplicaId, RequestId};
+use tallyport_protocol::{AccountId, Amount, OpeningBalances, ReplicaId, RequestId, read_csv};
 
 use crate::rng;
 
@@ -39,6 +39,9 @@ fn bad_opening_balances_are_refused_with_what_is_wrong() {
         ("account,balance\n0:0,12.50", "whole minor units"),
         ("account,balance\n0:0,-1", "whole minor units"),
         ("account,balance\n0:0,1,000", "whole minor units"),
+        ("account,balance\n0:0,0x10", "whole minor units"),
+        ("account,balance,status\n0:0,1,frozen", "and no others"),
+        ("account,balance,name\n0:0,1,\"Ann\n0:1,1,Bob\n", "line 2: a cell that begins"),
         ("account,balance\n0:0,1\n0:0,1", "0:0 is listed twice"),
         ("account,balance\n0:0,18446744073709551615\n0:1,1", "add up to more"),
     ];
@@ -48,7 +51,32 @@ fn bad_opening_balances_are_refused_with_what_is_wrong() {
     }
 }
 
+#[test]
+fn a_quoted_cell_ends_with_a_quote_on_its_own_line() {
+    let cases = [
+        ("a,b\n1,\"x\n2,y\n", 2),
+        ("a,b\n1,\"x\n2,y\"\n", 2),
+        ("a,b\r\n\r\n1,x\r\n2,\"y", 4),
+        ("a,b\r1,x\r2,\"y\"\"\r3,z", 3),
+        ("a,b\n1,\"1\"00\n", 2),
+        ("\u{feff}\"a,b\n1,x\n", 1),
+    ];
+    for (text, line) in cases {
+        assert_eq!(read_csv(text.as_bytes()).unwrap_err().line, line, "{text:?}");
+    }
+    let mut reader = read_csv(b"a,b,c\n\"x, \"\"y\"\"\" ,5\" nails,\"\"").unwrap();
+    assert_eq!(reader.records().next().unwrap().unwrap(), vec!["x, \"y\"", "5\" nails", ""]);
+}
+
 proptest! {
+    #[test]
+    fn a_file_that_is_read_has_a_record_for_each_line(text in "\u{feff}?x\n[x\" \r\n]{0,12}") {
+        if let Ok(reader) = read_csv(text.as_bytes()) {
+            let lines = text.split(['\r', '\n']).filter(|line| !line.is_empty()).count();
+            prop_assert_eq!(1 + reader.into_records().count(), lines);
+        }
+    }
+
     #[test]
     fn what_is_printed_reads_back(units: u64, cooperative: u32, member: u32, id: [u8; 16]) {
         let account = AccountId::new(cooperative, member);

@@ -4,9 +4,9 @@
 use std::{collections::BTreeSet, fs::File, io::Read, path::Path};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use csv::{ReaderBuilder, StringRecord, Trim};
+use csv::StringRecord;
 use serde::Deserialize;
-use tallyport_protocol::{AccountId, Amount, Few, Leg, MAX_LEGS, Malformed, Transfer};
+use tallyport_protocol::{AccountId, Amount, Few, Leg, MAX_LEGS, Malformed, Transfer, read_csv};
 
 /// Every line's request and receipt are held in memory, a few kilobytes each.
 const MAX_LINES: usize = 50_000;
@@ -39,7 +39,7 @@ impl Sheet {
         ensure!(bytes.len() as u64 <= MAX_BYTES, "it is larger than {} MiB", MAX_BYTES >> 20);
         // The reader would otherwise count a line that ends in both as the one before.
         let text = str::from_utf8(&bytes).context("it is not UTF-8")?.replace("\r\n", "\n");
-        let mut reader = ReaderBuilder::new().trim(Trim::All).from_reader(text.as_bytes());
+        let mut reader = read_csv(text.as_bytes())?;
         let heading = reader.headers()?.clone();
         let columns = BTreeSet::from_iter(heading.iter().filter(|&name| name != "reference"));
         ensure!(
