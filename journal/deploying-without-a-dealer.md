@@ -20,7 +20,7 @@ who distrust each other need a manifest that is made from public parts.
 
 **Who vouches for an operator's part of the manifest.** Operators could sign their parts with long-lived identity keys, but those
 would have to be exchanged first, which is the same problem again. Instead each party finds its own
-keys in the manifest, and all compare the network id. A swapped key fails one check or the other.
+keys in the manifest, and all compare the network id. A swapped key fails one check or the other, [now that the id covers the plan](bug-s1-coordinator-takes-a-shard.md).
 Each key also signs the deployment's plan and its place in it, so nobody can list a key that they do not hold.
 
 **A new replica, or a lost disk.** A new replica has an empty log and may vote. A replica whose disk was lost looks

@@ -7,8 +7,8 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, Header, MAX_LEGS, Opening, PAGE_ACCOUNTS, PublicKey, REPLICAS, ReplicaId, SecretKey,
-    ShardId, VERSION,
+    Amount, Digest, Header, MAX_LEGS, Opening, PAGE_ACCOUNTS, PublicKey, REPLICAS, ReplicaId,
+    SecretKey, ShardId, VERSION,
     allowance::{BLOCKS, GROWTH_ABROAD, HORIZON, PATIENCE, PROMISE},
 };
 
@@ -18,6 +18,10 @@ use crate::{
 pub struct Manifest {
     /// The format's version.
     pub version: u8,
+    /// The digest of the plan that the parties made their keys for, if several did. The plan says
+    /// which machine holds each seat, so equal network ids mean that all agree on that too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub plan: Option<Digest>,
     /// The key that may read every account.
     pub auditor: PublicKey,
     /// The opening balances.
@@ -304,6 +308,7 @@ impl Manifest {
         let replica_ids = (0..shards).flat_map(|shard| ShardId(shard).replicas());
         let manifest = Self {
             version: VERSION,
+            plan: None,
             auditor: keyring.auditor.public(),
             opening,
             rules,

@@ -1,7 +1,8 @@
 //! A manifest that has been checked, and its id.
 //!
 //! The manifest's genesis part (everything but addresses, sites and timing) hashes to the network
-//! id, which is in everything signed.
+//! id, which is in everything signed. Addresses and sites may change, but the first ones are in the
+//! plan, whose digest is part of the genesis.
 
 use std::collections::HashMap;
 
@@ -27,7 +28,7 @@ pub enum ManifestError {
     #[error("the manifest is broken: {0}")]
     Invalid(String),
     /// Its genesis part was edited.
-    #[error("the manifest was altered: its keys, rules and balances do not hash to its id")]
+    #[error("the manifest was altered: its plan, keys, rules and balances do not hash to its id")]
     Altered,
 }
 
@@ -67,7 +68,12 @@ impl Network {
         manifest.check().map_err(ManifestError::Invalid)?;
         let Manifest { version, auditor, opening, rules, cooperatives, replicas, .. } = &manifest;
         let keys = Vec::from_iter(replicas.iter().map(|replica| replica.key));
-        let id = GENESIS.hash(&(version, auditor, opening, rules, cooperatives, keys));
+        let genesis = (version, auditor, opening, rules, cooperatives, keys);
+        let id = match manifest.plan {
+            None => GENESIS.hash(&genesis),
+            // The tag of `Some` is not zero, so no plan can pass for the hash's padding.
+            plan @ Some(_) => GENESIS.hash(&(genesis, plan)),
+        };
         let mut residents = vec![Vec::new(); replicas.len() / REPLICAS];
         for (number, cooperative) in (0..).zip(cooperatives) {
             residents[cooperative.shard.index()].push(CooperativeId(number));

@@ -126,6 +126,7 @@ class _Replica(_Table):
 class _Manifest(_Table):
     id: _Hex
     version: int = Field(ge=1, le=1)
+    plan: _Hex | None = None
     auditor: _Hex
     opening: _Generated | _Imported = Field(discriminator="kind")
     rules: _Rules
@@ -140,6 +141,7 @@ class _Manifest(_Table):
             + self.rules.encode()
             + _list([cooperative.encode() for cooperative in self.cooperatives])
             + _list([bytes.fromhex(replica.key) for replica in self.replicas])
+            + (b"" if self.plan is None else _uint(8, 1) + bytes.fromhex(self.plan))
         )
 
 

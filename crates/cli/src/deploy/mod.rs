@@ -5,15 +5,20 @@
 //!    halves, each signing the plan and its own place in it.
 //! 3. Anyone [assembles](assemble) the parts into the manifest.
 //! 4. Each party [joins](party::join): it checks that the manifest follows the plan and has its
-//!    keys. Whoever assembled it is not trusted, so the parties compare the network id.
+//!    keys. Whoever assembled it is not trusted, so the parties compare its [fingerprint].
 //! 5. Each machine runs a [`Supervisor`].
+//!
+//! The network id covers the plan. So parties with one id have one plan, and each seat in it has the
+//! key that the seat's own machine made, provided that every machine of the plan has joined.
 
+mod comparing;
 pub mod original;
 mod part;
 pub mod party;
 mod placement;
 mod plan;
 mod supervisor;
+mod timing;
 
 use std::{fs, path::Path};
 
@@ -21,10 +26,12 @@ use anyhow::{Context, Result, anyhow};
 use serde::de::DeserializeOwned;
 
 pub use self::{
+    comparing::{Change, fingerprint},
     part::{Holder, Part, assemble},
     placement::{Machine, Seat},
     plan::Plan,
     supervisor::{Setback, Supervisor},
+    timing::MAX_ROUND_TRIP_MS,
 };
 
 fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {

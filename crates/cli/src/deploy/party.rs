@@ -19,13 +19,13 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use tallyport_protocol::{Network, Opening, SecretKey};
 
-use super::{Holder, Part, Plan, original};
+use super::{Change, Holder, Part, Plan, original, timing};
 use crate::{
     durable,
     folder::{
-        AUDITOR_KEY, BUCKET, MANIFEST, NetworkFolder, OPENING, PART, cooperative_key,
+        AUDITOR_KEY, BUCKET, JOINED, MANIFEST, NetworkFolder, OPENING, PART, cooperative_key,
         creation::{self, sync_folder, write_file, write_key},
-        read_manifest, read_opening, replica_folder,
+        read_joined, read_opening, replica_folder,
     },
 };
 
@@ -56,9 +56,20 @@ pub fn make_keys(dir: &Path, plan: &Plan, holders: &BTreeSet<Holder>) -> Result<
     Ok(dir.join(PART))
 }
 
-/// Installs a manifest that follows the plan and has this party's keys. After the first, it takes
-/// only another with the same id, in which addresses, sites and timing may differ.
-pub fn join(dir: &Path, network: &Network, opening_csv: Option<&Path>) -> Result<()> {
+/// What a party has joined.
+pub struct Joined {
+    /// The places that have this party's keys.
+    pub holders: Vec<Holder>,
+    /// How the manifest differs from the one that the party joined last.
+    pub changes: Vec<Change>,
+}
+
+/// Installs a manifest that follows the plan, has this party's keys, and can keep the 10 s. After
+/// the first, it takes only another with the same id, in which addresses, sites and timing may differ.
+///
+/// What was agreed to is in the party's part and in its record of the last join. A `network.toml`
+/// that lies in the folder shows nothing, since anyone's file may have been saved there.
+pub fn join(dir: &Path, network: &Network, opening_csv: Option<&Path>) -> Result<Joined> {
     let part = Part::read(&dir.join(PART))?;
     if let Some(holder) = part.missing_from(network) {
         bail!(
@@ -66,29 +77,44 @@ pub fn join(dir: &Path, network: &Network, opening_csv: Option<&Path>) -> Result
              network's, or the key was replaced. After a lost disk, use `tallyport deploy restore`"
         );
     }
+    ensure!(
+        network.manifest().plan == Some(part.plan),
+        "the manifest departs from the plan: it names another than the keys here were made for"
+    );
     let followed = Plan::of(network.manifest());
-    followed.check().context("the manifest")?;
-    if NetworkFolder::exists(dir) {
-        let joined = read_manifest(&dir.join(MANIFEST))?.id();
+    let last = read_joined(dir)?;
+    if let Some(joined) = last.as_ref().map(Network::id) {
         ensure!(joined == network.id(), "{} has joined another network, {joined}", dir.display());
     } else {
         ensure!(followed.digest() == part.plan, "the manifest departs from the plan");
     }
+    followed.check().context("the manifest")?;
+    timing::check(network)?;
+
     let has_replicas = part.holders().any(|holder| matches!(holder, Holder::Replica(_)));
-    if has_replicas && matches!(followed.opening, Opening::Imported { .. }) {
-        let installed = dir.join(OPENING);
-        let (csv, balances) = read_opening(opening_csv.unwrap_or(&installed))
-            .context("replicas need the opening balances, from --opening-csv")?;
+    let needs_balances = has_replicas && matches!(followed.opening, Opening::Imported { .. });
+    let installed = dir.join(OPENING);
+    if let Some(path) = opening_csv.or(needs_balances.then_some(&installed)) {
+        let (csv, balances) =
+            read_opening(path).context("give the opening balances with --opening-csv")?;
         ensure!(balances.opening() == followed.opening, "those are not the plan's balances");
-        durable::replace(&installed, &csv)?;
+        if needs_balances {
+            durable::replace(&installed, &csv)?;
+        }
     }
-    Ok(durable::replace(&dir.join(MANIFEST), network.to_toml().as_bytes())?)
+    // The record comes last, so that a join which is cut short shows its changes again.
+    let text = network.to_toml();
+    [MANIFEST, JOINED]
+        .iter()
+        .try_for_each(|it| durable::replace(&dir.join(it), text.as_bytes()))?;
+    let changes = last.map(|last| Change::all(&last, network)).unwrap_or_default();
+    Ok(Joined { holders: part.holders().collect(), changes })
 }
 
 /// Creates a party's folder from a copy of it, with its keys and settings and none of its data.
 pub fn restore(dir: &Path, backup: &Path) -> Result<NetworkFolder> {
     let part = Part::read(&backup.join(PART))?;
-    ensure!(NetworkFolder::exists(backup), "{} has not joined a network", backup.display());
+    ensure!(read_joined(backup)?.is_some(), "{} has not joined a network", backup.display());
     let copy = |from: &Path, to: &Path| {
         let bytes = fs::read(from).with_context(|| format!("cannot read {}", from.display()))?;
         anyhow::Ok(write_file(to, &bytes, 0o600)?)
@@ -110,7 +136,8 @@ pub fn restore(dir: &Path, backup: &Path) -> Result<NetworkFolder> {
             }
         }
         let optional = [OPENING, BUCKET].into_iter().filter(|name| backup.join(name).exists());
-        [PART, MANIFEST].into_iter().chain(optional).try_for_each(copy_named)
+        copy(&backup.join(JOINED), &dir.join(MANIFEST))?;
+        [PART, JOINED].into_iter().chain(optional).try_for_each(copy_named)
     })?;
     NetworkFolder::open(dir)
 }

@@ -6,6 +6,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
+    net::{Ipv4Addr, Ipv6Addr},
     num::NonZero,
     path::Path,
 };
@@ -79,6 +80,14 @@ pub fn check(seats: &[Seat]) -> Result<()> {
     let (mut on_machine, mut in_site) = (BTreeSet::new(), BTreeMap::<_, usize>::new());
     for seat @ Seat { id: ReplicaId { shard, .. }, address, site } in seats {
         let host = seat.host();
+        let port = &address[host.len()..];
+        let is_plain = is_canonical(host) && port.bytes().skip(1).all(|it| it.is_ascii_digit());
+        ensure!(
+            is_plain,
+            "{address:?} needs a host in lower case, or an IP address at its shortest"
+        );
+        let is_shown = |letter: char| letter.is_alphanumeric() || matches!(letter, ' '..='~');
+        ensure!(site.chars().all(is_shown), "site {site:?} has a character that does not show");
         ensure!(addresses.insert(address), "two replicas have the address {address}");
         ensure!(*sites.entry(host).or_insert(site) == site, "{host} is in two sites");
         ensure!(on_machine.insert((shard, host)), "{host} holds two replicas of shard {shard}");
@@ -87,6 +96,27 @@ pub fn check(seats: &[Seat]) -> Result<()> {
         ensure!(*count <= FAULTS, "site {site} holds more than {FAULTS} replicas of shard {shard}");
     }
     Ok(())
+}
+
+/// Whether this is the one way to write a host. A machine makes keys only for the seats that have
+/// exactly its name, so a seat under another spelling would look like its own, and be anybody's.
+fn is_canonical(host: &str) -> bool {
+    if let Some(inner) = host.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')) {
+        return inner
+            .parse::<Ipv6Addr>()
+            .is_ok_and(|it| it.to_canonical().to_string() == inner && inner.contains(':'));
+    }
+    let is_label = |label: &str| {
+        let is_usual = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_');
+        !label.is_empty() && label.bytes().all(is_usual)
+    };
+    // A resolver takes `127.1` and `0x7f.1` for addresses too.
+    let is_number = |label: &str| label.starts_with("0x") || label.parse::<u64>().is_ok();
+    if host.split('.').all(is_number) {
+        host.parse::<Ipv4Addr>().is_ok()
+    } else {
+        host.split('.').all(is_label)
+    }
 }
 
 /// Shards do not compete for machines, so if there is room for one there is room for all.

@@ -7,7 +7,7 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use tallyport_protocol::{Digest, Domain, Manifest, Opening, REPLICAS, Rules, ShardId, VERSION};
 
-use super::{Machine, Seat, placement, read_toml};
+use super::{Machine, Seat, placement, read_toml, timing};
 use crate::terms::Terms;
 
 const PLAN: Domain = Domain::new("tallyport plan");
@@ -34,10 +34,11 @@ impl Plan {
         let Terms { shards, cooperatives, opening, rules, .. } = terms;
         let replicas = placement::place(machines, shards, first_port)?;
         let cooperatives = (0..shards).cycle().take(cooperatives as usize).map(ShardId).collect();
+        placement::check(&replicas)?;
         Ok(Self { version: VERSION, cooperatives, opening, rules, replicas })
     }
 
-    /// The plan that a manifest follows.
+    /// The plan that a manifest would follow, were it a network's first.
     pub fn of(manifest: &Manifest) -> Self {
         let seat = |replica: &tallyport_protocol::Replica| Seat {
             id: replica.id,
@@ -60,13 +61,14 @@ impl Plan {
         Ok(plan)
     }
 
-    /// Checks the version and the placement.
+    /// Checks the version, the rules and the placement.
     pub fn check(&self) -> Result<()> {
         let version = self.version;
         ensure!(version == VERSION, "it is of version {version}, and this program of {VERSION}");
         let ids = (0..self.shards()).flat_map(|shard| ShardId(shard).replicas());
         let is_whole = ids.eq(self.replicas.iter().map(|seat| seat.id));
         ensure!(is_whole, "each shard needs {REPLICAS} replicas, in order");
+        timing::check_rules(&self.rules)?;
         placement::check(&self.replicas)
     }
 

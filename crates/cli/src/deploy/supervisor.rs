@@ -75,12 +75,19 @@ impl Supervisor {
                 Some((now, replica)) = is_due => {
                     self.due.remove(&replica);
                     self.starts.entry(replica).and_modify(|(started, _)| *started = now);
-                    if let Err(cause) = self.local.restart(replica) {
+                    if let Err(cause) = self.restart(replica) {
                         return self.schedule(replica, cause);
                     }
                 }
             }
         }
+    }
+
+    /// The folder may have changed since the first start, so it is checked as it was then.
+    fn restart(&self, replica: ReplicaId) -> Result<()> {
+        let folder = NetworkFolder::open(self.local.folder().path())?;
+        original::vouch(&folder.replica_path(replica))?;
+        self.local.restart(replica)
     }
 
     fn schedule(&mut self, replica: ReplicaId, cause: anyhow::Error) -> Setback {

@@ -14,8 +14,8 @@ use anyhow::{Context, Result, ensure};
 use tallyport_protocol::SecretKey;
 
 use super::{
-    AUDITOR_KEY, BUCKET, COOPERATIVES, FolderLock, LOGS, MANIFEST, OPENING, PART, REPLICA_FOLDERS,
-    UNFINISHED,
+    AUDITOR_KEY, BUCKET, COOPERATIVES, FolderLock, JOINED, LOGS, MANIFEST, OPENING, PART,
+    REPLICA_FOLDERS, UNFINISHED,
 };
 
 pub(crate) fn write_key(path: &Path, key: &SecretKey) -> io::Result<()> {
@@ -80,7 +80,7 @@ fn discard_unfinished(path: &Path) {
     for name in [COOPERATIVES, REPLICA_FOLDERS, LOGS] {
         let _ = fs::remove_dir_all(path.join(name));
     }
-    for name in [MANIFEST, OPENING, AUDITOR_KEY, BUCKET, PART, UNFINISHED] {
+    for name in [MANIFEST, OPENING, AUDITOR_KEY, BUCKET, PART, JOINED, UNFINISHED] {
         let _ = fs::remove_file(path.join(name));
     }
 }

@@ -5,6 +5,7 @@
 //! network.toml           the manifest
 //! opening.csv            the opening balances, if they were imported
 //! part.toml              the public halves of the keys here, in a deployment
+//! joined.toml            the manifest that this party last joined, in a deployment
 //! archive/               the replicas' object store, unless they are given another
 //! archive.toml           the address and keys of a bucket, if they are given one
 //! auditor.key
@@ -42,6 +43,7 @@ pub(crate) const OPENING: &str = "opening.csv";
 pub(crate) const AUDITOR_KEY: &str = "auditor.key";
 pub(crate) const BUCKET: &str = "archive.toml";
 pub(crate) const PART: &str = "part.toml";
+pub(crate) const JOINED: &str = "joined.toml";
 const COOPERATIVES: &str = "cooperatives";
 pub(crate) const REPLICA_FOLDERS: &str = "replicas";
 const LOGS: &str = "logs";
@@ -65,14 +67,21 @@ impl NetworkFolder {
         path.join(MANIFEST).exists() && !path.join(UNFINISHED).exists()
     }
 
-    /// Opens a folder and checks its manifest.
+    /// Opens a folder and checks its manifest. In a party's folder that must be the one that it joined.
     pub fn open(path: &Path) -> Result<Self> {
         ensure!(
             Self::exists(path),
             "there is no network in {}: `tallyport dev` creates one, and --dir names another",
             path.display()
         );
-        Ok(Self { path: path.to_owned(), network: Arc::new(read_manifest(&path.join(MANIFEST))?) })
+        let network = read_manifest(&path.join(MANIFEST))?;
+        ensure!(
+            !path.join(PART).exists()
+                || read_joined(path)?.is_some_and(|it| it.manifest() == network.manifest()),
+            "{} has not been joined: give it to `tallyport deploy join`, which checks it",
+            path.join(MANIFEST).display()
+        );
+        Ok(Self { path: path.to_owned(), network: Arc::new(network) })
     }
 
     /// Where it is.
@@ -208,6 +217,12 @@ pub fn read_manifest(path: &Path) -> Result<Network> {
     let text =
         fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     Network::from_toml(&text).map_err(|error| anyhow!("{}: {error}", path.display()))
+}
+
+/// The manifest that the party whose folder this is has last joined.
+pub(crate) fn read_joined(folder: &Path) -> Result<Option<Network>> {
+    let path = folder.join(JOINED);
+    path.try_exists()?.then(|| read_manifest(&path)).transpose()
 }
 
 /// Reads and checks a file of opening balances. Returns its bytes too.

@@ -135,7 +135,7 @@ fn a_party_joins_only_what_it_agreed_to_and_later_takes_only_new_addresses_and_t
     join(|_| ()).exits(0);
     join(|m| m.rules.vote_deadline_ms += 1).exits(2).says("has joined another network");
     join(|m| m.replicas[1].address = "127.0.1.1:1".to_owned()).exits(2);
-    join(|m| (m.replicas[1].address, m.timing.leader_timeout_ms) = ("b3:1".to_owned(), 999))
+    join(|m| (m.replicas[1].address, m.timing.leader_timeout_ms) = ("b3:1".to_owned(), 670))
         .exits(0);
 }
 
@@ -154,6 +154,9 @@ fn imported_balances_reach_each_machine_unaltered() {
     on(join).exits(2).says("--opening-csv");
     on(&format!("{join} --opening-csv false.csv")).exits(2).says("not the plan's balances");
     on(&format!("{join} --opening-csv true.csv && cmp true.csv $HOST/opening.csv")).exits(0);
+    let check = "tallyport deploy join --dir cooperatives --opening-csv";
+    on(&format!("{check} false.csv")).exits(2).says("not the plan's balances");
+    on(&format!("{check} true.csv && test ! -e cooperatives/opening.csv")).exits(0);
 }
 
 /// Plans for machines that are each given as a site and a number of cores.

@@ -14,10 +14,17 @@ pub const ODD: &str = "odd keys and imported balances";
 pub fn all(plain: &Network, odd: &Network) -> Vec<Value> {
     let edited = |old, new| plain.to_toml().replacen(old, new, 1);
     let refused = |name, edit: fn(&mut Manifest)| case(name, with_true_id(plain, edit), None);
+    let planned = |plan| Network::new(Manifest { plan: Some(plan), ..plain.manifest().clone() });
+    let planned = planned(Digest([7; 32])).unwrap();
+    let zeros = Digest::ZERO.to_string();
     vec![
         case(PLAIN, plain.to_toml(), Some(plain.id())),
         case(ODD, odd.to_toml(), Some(odd.id())),
         case("a replica that has moved", edited("127.0.0.1", "[::1]"), Some(plain.id())),
+        case("a plan", planned.to_toml(), Some(planned.id())),
+        case("another plan", planned.to_toml().replace(&"07".repeat(32), &"08".repeat(32)), None),
+        case("a plan taken out", planned.to_toml().replace("plan =", "# plan ="), None),
+        case("a plan of zeros put in", format!("plan = \"{zeros}\"\n{}", plain.to_toml()), None),
         case("an altered balance", edited("balance = 900", "balance = 901"), None),
         case("a negative number", edited("balance = 900", "balance = -900"), None),
         case("replicas out of order", edited("\"0-1\"", "\"0-2\""), None),

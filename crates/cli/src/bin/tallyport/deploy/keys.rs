@@ -5,14 +5,18 @@ use std::{collections::BTreeSet, ops::RangeInclusive, path::PathBuf};
 use anyhow::{Result, ensure};
 use serde_json::json;
 use tallyport::{
-    deploy::{Holder, Plan, party},
+    deploy::{
+        Holder, Plan, fingerprint,
+        party::{self, Joined},
+    },
     folder::read_manifest,
 };
 use tallyport_protocol::CooperativeId;
 
+use super::manifest::seating;
 use crate::{
     answer::{Answer, Verdict, keyword},
-    layout::count,
+    layout::{count, table},
 };
 
 #[derive(clap::Args)]
@@ -49,7 +53,7 @@ pub struct JoinArgs {
     /// The manifest
     #[arg(long, value_name = "FILE", default_value = "network.toml")]
     network: PathBuf,
-    /// The opening balances, if the plan imported them and the folder has replicas
+    /// The opening balances, if the plan imported them. Replicas need them, and anyone may check them
     #[arg(long, value_name = "FILE")]
     opening_csv: Option<PathBuf>,
 }
@@ -108,10 +112,30 @@ pub fn keygen(args: &KeygenArgs) -> Result<Answer> {
 
 pub fn join(args: &JoinArgs) -> Result<Answer> {
     let network = read_manifest(&args.network)?;
-    party::join(&args.dir, &network, args.opening_csv.as_deref())?;
+    let Joined { holders, changes } =
+        party::join(&args.dir, &network, args.opening_csv.as_deref())?;
+    let (plan, fingerprint) = (Plan::of(network.manifest()), fingerprint(&network));
     let headline = format!("{}  network {}.", keyword(Verdict::Success, "Joined"), network.id());
-    Ok(Answer::new(Verdict::Success, headline, json!({ "network": network.id() }))
-        .paragraph("Every other party must have joined this same id. Ask them."))
+    let json = json!({
+        "network": network.id(), "fingerprint": fingerprint, "holders": holders,
+        "timing": network.timing(), "changes": changes,
+    });
+    let changes = String::from_iter(changes.iter().map(|change| format!("\n  {change}")));
+    let holders = Vec::from_iter(holders.iter().map(Holder::to_string)).join(", ");
+    Ok(Answer::new(Verdict::Success, headline, json)
+        .paragraph(format!(
+            "It opens with {} in all, and its timing is for round trips of up to {} ms.\n\
+             The keys here are those of {holders}.",
+            network.total(),
+            network.timing().round_trip_ms
+        ))
+        .paragraph(format!(
+            "Hear from the auditor, from {} by number, and from each of these machines:",
+            count(plan.cooperatives.len(), "cooperative")
+        ))
+        .paragraph(table("lll", &seating(&plan)))
+        .paragraph(if changes.is_empty() { changes } else { format!("It changes:{changes}") })
+        .paragraph(format!("Each must have this same fingerprint: {fingerprint}")))
 }
 
 pub fn restore(args: &RestoreArgs) -> Result<Answer> {

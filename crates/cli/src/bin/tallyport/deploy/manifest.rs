@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result};
 use clap::ArgMatches;
 use serde_json::json;
-use tallyport::deploy::{self, Machine, Plan};
+use tallyport::deploy::{self, MAX_ROUND_TRIP_MS, Machine, Plan};
 use tallyport_protocol::Timing;
 
 use crate::{
@@ -17,9 +17,6 @@ use crate::{
     layout::{count, table},
     new_network::NewNetwork,
 };
-
-/// A cross-shard commit takes about 18 round trips, and home waits only five seconds for votes.
-const MAX_ROUND_TRIP_MS: i64 = 200;
 
 #[derive(clap::Args)]
 pub struct PlanArgs {
@@ -42,7 +39,7 @@ pub struct AssembleArgs {
     #[arg(long, value_name = "FILE", default_value = "plan.toml")]
     plan: PathBuf,
     /// The longest usual round trip between two machines, which sets the pace and the timeouts
-    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u16).range(..=MAX_ROUND_TRIP_MS))]
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u16).range(..=i64::from(MAX_ROUND_TRIP_MS)))]
     round_trip_ms: u16,
     /// Where to write the manifest
     #[arg(long, value_name = "FILE", default_value = "network.toml")]
@@ -57,13 +54,7 @@ pub fn plan(args: &PlanArgs, matches: &ArgMatches) -> Result<Answer> {
     let plan = Plan::new(network.terms(matches)?, &Machine::read_all(machines)?, *port)?;
     write(out, &plan.to_toml())?;
 
-    let mut hosts = BTreeMap::<_, Vec<_>>::new();
-    for seat in &plan.replicas {
-        hosts.entry((&seat.site, seat.host())).or_default().push(seat.id.to_string());
-    }
-    let row = |((site, host), ids): (&(&String, &str), &Vec<_>)| {
-        [site.to_string(), host.to_string(), ids.join(" ")]
-    };
+    let hosts = seating(&plan);
     let headline = format!(
         "{}  {} on {}, in {}.",
         keyword(Verdict::Success, "Planned"),
@@ -72,8 +63,19 @@ pub fn plan(args: &PlanArgs, matches: &ArgMatches) -> Result<Answer> {
         out.display()
     );
     let json = json!({ "plan": plan.digest(), "replicas": plan.replicas });
-    Ok(Answer::new(Verdict::Success, headline, json)
-        .paragraph(table("lll", &Vec::from_iter(hosts.iter().map(row)))))
+    Ok(Answer::new(Verdict::Success, headline, json).paragraph(table("lll", &hosts)))
+}
+
+/// A row for each machine: its site, its host and its replicas.
+pub fn seating(plan: &Plan) -> Vec<[String; 3]> {
+    let mut hosts = BTreeMap::<_, Vec<_>>::new();
+    for seat in &plan.replicas {
+        hosts.entry((&seat.site, seat.host())).or_default().push(seat.id.to_string());
+    }
+    hosts
+        .into_iter()
+        .map(|((site, host), ids)| [site.clone(), host.into(), ids.join(" ")])
+        .collect()
 }
 
 pub fn assemble(args: &AssembleArgs) -> Result<Answer> {

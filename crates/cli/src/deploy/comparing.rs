@@ -1,0 +1,56 @@
+//! Telling manifests apart: another party's from one's own, and a later one from the last.
+
+use std::{collections::BTreeSet, fmt};
+
+use serde::Serialize;
+use tallyport_protocol::{Digest, Domain, Network, Timing};
+
+const MANIFEST: Domain = Domain::new("tallyport manifest");
+
+/// The one value that parties compare. It covers the whole manifest: the network id, and also the
+/// addresses, sites and timing, which may change under one id.
+pub fn fingerprint(network: &Network) -> Digest {
+    MANIFEST.hash(&network.to_toml())
+}
+
+/// A value that two manifests do not share.
+#[derive(Debug, Serialize)]
+pub struct Change {
+    /// Which value.
+    pub what: String,
+    /// What it is in the first.
+    pub from: String,
+    /// What it is in the second.
+    pub to: String,
+}
+
+impl Change {
+    /// All that differs between two manifests that have one id.
+    pub(super) fn all(old: &Network, new: &Network) -> Vec<Self> {
+        let pairs = old.manifest().replicas.iter().zip(&new.manifest().replicas);
+        let moves = pairs.flat_map(|(old, new)| {
+            [("address", &old.address, &new.address), ("site", &old.site, &new.site)]
+                .map(|(name, from, to)| Self::of(format!("replica {}'s {name}", old.id), from, to))
+        });
+        moves.flatten().chain(Self::of_timing(old.timing(), new.timing())).collect()
+    }
+
+    pub(super) fn of_timing(old: &Timing, new: &Timing) -> Vec<Self> {
+        let [old, new] = [old, new].map(|it| toml::Table::try_from(it).expect("it is a table"));
+        let value = |table: &toml::Table, name: &String| {
+            table.get(name).map_or("unset".to_owned(), ToString::to_string)
+        };
+        let names = BTreeSet::from_iter(old.keys().chain(new.keys())).into_iter();
+        names.filter_map(|it| Self::of(it.clone(), &value(&old, it), &value(&new, it))).collect()
+    }
+
+    fn of(what: String, from: &str, to: &str) -> Option<Self> {
+        (from != to).then(|| Self { what, from: from.to_owned(), to: to.to_owned() })
+    }
+}
+
+impl fmt::Display for Change {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} from {} to {}", self.what, self.from, self.to)
+    }
+}

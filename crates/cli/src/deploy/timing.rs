@@ -1,0 +1,61 @@
+//! The timings that a party accepts.
+//!
+//! Whoever assembles the manifest chooses its timing, and a bad one may show only once a replica
+//! fails. So it must be what [`Timing::for_round_trip`] gives, but for a few values that operators
+//! may tune within bounds.
+
+use anyhow::{Result, ensure};
+use tallyport_protocol::{Network, Rules, Timing, allowance::PROMISE};
+
+use super::Change;
+
+/// A cross-shard commit takes about 18 round trips, and home waits only five seconds for votes.
+pub const MAX_ROUND_TRIP_MS: u16 = 200;
+
+/// A larger network may keep to the block interval of one with this many shards.
+const MANY_SHARDS: u16 = 100;
+
+/// Machines may be declared up to this many times slower than is usual, and never faster.
+const SLOWEST: u32 = 10;
+
+/// Refuses a timing with which outcomes could be late.
+pub fn check(network: &Network) -> Result<()> {
+    let timing = network.timing();
+    let nearest = nearest_accepted(network.shards().len() as u16, timing);
+    let changes = Vec::from_iter(Change::of_timing(timing, &nearest).iter().map(Change::to_string));
+    ensure!(
+        changes.is_empty(),
+        "the manifest's timing cannot keep the promise of an outcome within {PROMISE:?}. Have it \
+         assembled again, or change {}",
+        changes.join(", and ")
+    );
+    Ok(())
+}
+
+/// Refuses rules with which an abort would be late.
+pub fn check_rules(rules: &Rules) -> Result<()> {
+    let longest_ms = Rules::new(1, 0).vote_deadline_ms;
+    ensure!(
+        rules.vote_deadline_ms <= longest_ms,
+        "a vote_deadline_ms above {longest_ms} cannot keep the promise of an outcome within \
+         {PROMISE:?}"
+    );
+    Ok(())
+}
+
+fn nearest_accepted(shards: u16, timing: &Timing) -> Timing {
+    let round_trip_ms = timing.round_trip_ms.min(MAX_ROUND_TRIP_MS.into()) as u16;
+    let usual = Timing::for_round_trip(shards, round_trip_ms);
+    let quickest = Timing::for_round_trip(shards.min(MANY_SHARDS), round_trip_ms);
+    let furthest = Timing::for_round_trip(shards, MAX_ROUND_TRIP_MS);
+    Timing {
+        block_interval_ms: (timing.block_interval_ms)
+            .clamp(quickest.block_interval_ms, usual.heartbeat_ms),
+        leader_timeout_ms: (timing.leader_timeout_ms)
+            .clamp(usual.leader_timeout_ms, furthest.leader_timeout_ms),
+        least_legs_per_s: (timing.least_legs_per_s)
+            .clamp(usual.least_legs_per_s / SLOWEST, usual.least_legs_per_s),
+        read_ahead_ms: timing.read_ahead_ms.min(usual.read_ahead_ms),
+        ..usual
+    }
+}

@@ -1,0 +1,28 @@
+# S1: whoever coordinated a deployment could take six of a shard's keys
+
+**How it showed.** With eight machines, one is left out of each shard. The coordinator sent each operator a plan of its own, in which that
+operator was the one left out of shard 0. So nobody made six of the shard's keys, and the coordinator did. All ten parties
+joined the same network id, and a receipt that the coordinator had forged verified.
+
+**Cause.** Each party checked the manifest against its own plan, and the parties compared only the id, which left out who sits where.
+
+**Fix.** A deployed manifest has the plan's digest, the id covers it, and every `join` holds it to the digest in the party's own part.
+Parties with one id therefore have one plan, and each has found its own keys at the seats which that plan gives it.
+A manifest without a plan hashes as before, and no party can join one.
+
+Three neighbours of the attack were closed with it:
+
+- One plan for all could spell a machine's name in two ways, such as `a1.example.net` and `A1.example.net`. The operator would make keys only for
+  one spelling. A host now has one spelling. Two different names of one machine cannot be told apart, so `join` lists every machine, and each must be answered for.
+- Addresses and timing are outside the id, so parties with one id could have different ones. They now compare a fingerprint of the whole
+  manifest, and a later `join` lists all that changes.
+- `join` ignored `--opening-csv` in a folder without replicas, so a cooperative that gave it had checked nothing.
+
+Putting the addresses themselves in the id would have made a new network of every move.
+
+**Tests.** In `coordinator::`, `parties_that_were_each_told_of_other_seats_cannot_join_one_network`,
+`a_seat_cannot_be_kept_from_its_machine_by_another_spelling` and `a_later_manifest_shows_what_it_changes_and_has_another_fingerprint`.
+Four new vectors hold both verifiers to the id.
+
+**Cost.** The manifest has a new field, and [a deployed network's id](../docs/receipt.md#the-network-id) a new format. A verifier from before refuses such a manifest.
+Parties must still read the plan, and hear from each other.

@@ -1,0 +1,17 @@
+# S12: the coordinator chose the timing, and nobody checked it
+
+**How it showed.** A manifest with a `leader_timeout_ms` of 20,000 passed every `join` and `probe`. With one replica paused, a payment took 20 s.
+
+**Cause.** The timing is in neither the plan nor the id, and its values had no upper bounds.
+
+**Fix.** Every `join` [holds the timing](../crates/cli/src/deploy/timing.rs) to what `assemble` writes for a round trip of at most 200 ms. Four values may
+be tuned within [bounds](../docs/deploying.md#5-run). It prints the round trip, and the fingerprint that parties compare covers the timing. A plan
+whose `vote_deadline_ms` is above 5,000 is refused too, since its aborts would be late.
+
+The bounds are those of `assemble`, and were not measured afresh. They are not in the manifest's own check, since the lab tries other timings.
+
+**Test.** `coordinator::a_timing_that_cannot_keep_the_ten_seconds_is_refused_at_every_join`. An older test joined a
+`leader_timeout_ms` of 999, to show that the timing may change. It now joins 670, the most that is allowed.
+
+**Cost.** A deployment can no longer declare machines that are faster than 4,000 legs a second, or any other timing beyond the bounds.
+`join` cannot know the true round trip. `probe` measures it.
