@@ -8,4 +8,5 @@ pub mod durable;
 pub mod folder;
 pub mod local;
 pub mod ports;
+pub mod private;
 pub mod terms;

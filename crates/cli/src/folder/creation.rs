@@ -4,9 +4,9 @@
 //! after a crash, the next creation does.
 
 use std::{
-    fs::{self, DirBuilder, File, OpenOptions},
+    fs::{self, DirBuilder, File, OpenOptions, Permissions},
     io::{self, Write},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt},
     path::Path,
 };
 
@@ -24,6 +24,8 @@ pub(crate) fn write_key(path: &Path, key: &SecretKey) -> io::Result<()> {
 
 pub(crate) fn write_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
     let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?;
+    // The mask would take away what a public file is given. A file system may have no modes at all.
+    _ = file.set_permissions(Permissions::from_mode(mode));
     file.write_all(bytes)?;
     file.sync_all()
 }

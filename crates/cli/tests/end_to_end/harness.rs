@@ -185,7 +185,8 @@ impl Scratch {
         self.start_dev(self.command_with_set_clock(&format!("dev --port {} {flags}", self.port())))
     }
 
-    fn start_dev(&self, mut command: Command) -> Dev {
+    /// The same, for a command that becomes `tallyport dev`.
+    pub fn start_dev(&self, mut command: Command) -> Dev {
         let _turn = Turn::wait();
         let log = File::create(self.path("dev.log")).unwrap();
         let child = command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap();

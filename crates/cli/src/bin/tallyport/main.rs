@@ -33,6 +33,7 @@ use std::{env, process::ExitCode};
 
 use anyhow::Result;
 use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
+use tallyport::private::keep_new_files_private;
 
 use crate::answer::{Answer, Format, Verdict};
 
@@ -105,6 +106,9 @@ fn main() -> ExitCode {
         Err(error) => return refuse_arguments(&error),
     };
     let format = if cli.json { Format::Json } else { Format::Text };
+    if !matches!(&cli.command, Command::Deploy(command) if command.is_public()) {
+        keep_new_files_private();
+    }
     // A command fails only before it has changed anything. After that it has an answer.
     let answer = run(cli.command, innermost(&matches), format);
     answer.unwrap_or_else(|error| Answer::error(Verdict::BadInput, error)).print(format)

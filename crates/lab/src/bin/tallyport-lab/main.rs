@@ -76,6 +76,7 @@ enum Command {
 
 fn main() -> ExitCode {
     let Cli { command, json } = Cli::parse();
+    tallyport::private::keep_new_files_private();
     let ended = match command {
         Command::Run(arguments) => run::run(*arguments, json),
         Command::Sim(arguments) => sim::simulate(arguments, json),

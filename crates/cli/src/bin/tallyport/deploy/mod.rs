@@ -34,6 +34,13 @@ pub enum Command {
     Restart(restart::Args),
 }
 
+impl Command {
+    /// Whether all that it writes is meant for everyone.
+    pub fn is_public(&self) -> bool {
+        matches!(self, Self::Plan(_) | Self::Assemble(_))
+    }
+}
+
 pub fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer> {
     match command {
         Command::Plan(args) => manifest::plan(&args, matches),
