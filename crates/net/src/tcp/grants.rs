@@ -6,7 +6,9 @@
 //! signs one with a replica's key, to ask that shard's replicas how they are doing.
 //!
 //! The first grant travels alone and is checked alone. Until it holds, the sender is a stranger,
-//! who can make a replica neither buffer hundreds of signatures nor check them.
+//! who can make a replica neither buffer hundreds of signatures nor check them. The others are charged
+//! to the first grantor (`vetting.rs`). No grantor may be named twice, and each batch is no larger than
+//! what has already proved true. So a dial costs at most twice as many checks as its sender has keys.
 
 use std::{collections::BTreeSet, io};
 
@@ -18,9 +20,9 @@ use tallyport_protocol::{
 };
 
 use super::{
-    rate_limit::RateLimit,
     records::{Reader, Writer},
     refused,
+    vetting::Vetting,
 };
 use crate::Rights;
 
@@ -94,6 +96,7 @@ impl Grants {
 /// Reads a session's grants, and returns who signed them if every one of them holds.
 pub async fn verify(
     reader: &mut Reader,
+    vetting: &Vetting,
     network: &Network,
     shard: ShardId,
     session: &PublicKey,
@@ -105,17 +108,38 @@ pub async fn verify(
     }
 
     let max_bytes = size_of::<u32>() + GRANT_BYTES * network.manifest().cooperatives.len();
-    let others: Vec<Grant> =
-        decode(&reader.frame(max_bytes, &RateLimit::new(Default::default())).await?)
-            .map_err(refused)?;
-    let mut batch = SignatureBatch::default();
-    for Grant { grantor, signature } in &others {
-        batch.push(grantor.key(network, shard)?, grantor.statement(network, session), signature);
+    let others = vetting.read(first.grantor, reader.lone_frame(max_bytes)).await?;
+    let check = || verify_others(first.grantor, &others, network, shard, session);
+    let is_alone = others.len() <= size_of::<u32>();
+    if is_alone { check() } else { vetting.check(first.grantor, check).await }
+}
+
+fn verify_others(
+    first: Grantor,
+    frame: &[u8],
+    network: &Network,
+    shard: ShardId,
+    session: &PublicKey,
+) -> io::Result<Grantors> {
+    let others: Vec<Grant> = decode(frame).map_err(refused)?;
+    let (mut unchecked, mut grantors) = (others.iter(), Grantors::from([first]));
+    while unchecked.len() > 0 {
+        let mut batch = SignatureBatch::default();
+        for &Grant { grantor, ref signature } in unchecked.by_ref().take(grantors.len()) {
+            if !grantors.insert(grantor) {
+                return Err(refused("a grantor is named twice"));
+            }
+            batch.push(
+                grantor.key(network, shard)?,
+                grantor.statement(network, session),
+                signature,
+            );
+        }
+        if !batch.verify(&mut rand::rng()) {
+            return Err(refused("a grant is forged"));
+        }
     }
-    if !batch.verify(&mut rand::rng()) {
-        return Err(refused("a grant is forged"));
-    }
-    Ok(others.iter().chain([&first]).map(|grant| grant.grantor).collect())
+    Ok(grantors)
 }
 
 /// What these grantors let a session do.

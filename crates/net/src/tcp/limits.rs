@@ -10,6 +10,9 @@ pub const OPENING_TIMEOUT: Duration = Duration::from_secs(3);
 /// Connections that have yet to prove who they are. One more evicts the oldest.
 pub const MAX_STRANGERS: usize = 1024;
 
+/// Those of them that wait for their further grants to be checked, for any one first grantor.
+pub const MAX_WAITING_PER_GRANTOR: usize = 32;
+
 /// Client connections in all.
 pub const MAX_CLIENTS: usize = 2048;
 

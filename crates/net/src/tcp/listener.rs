@@ -114,6 +114,7 @@ async fn greet(endpoint: &Endpoint, stream: TcpStream) -> io::Result<Option<Clie
         return Ok(None);
     }
     let shard = endpoint.identity.replica().expect("only replicas listen").shard;
-    let grantors = grants::verify(&mut connection.reader, network, shard, &key).await?;
+    let grantors =
+        grants::verify(&mut connection.reader, &endpoint.vetting, network, shard, &key).await?;
     Ok(Some((connection, grantors)))
 }

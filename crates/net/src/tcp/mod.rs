@@ -9,7 +9,7 @@
 //!    |-- its public key, Syn -------------->|   handshake.rs
 //!    |<- SynAck ----------------------------|
 //!    |-- Ack ------------------------------>|   all that follows is encrypted: records.rs
-//!    |-- first grant, other grants -------->|   only from a client: grants.rs
+//!    |-- first grant, other grants -------->|   only from a client: grants.rs, vetting.rs
 //!    |<- welcome ---------------------------|   settles simultaneous dials: link.rs
 //!    |-- confirmation --------------------->|
 //! ```
@@ -36,6 +36,7 @@ mod outbox;
 mod rate_limit;
 mod records;
 mod socket;
+mod vetting;
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
@@ -51,6 +52,7 @@ use self::{
     link::LinkHandle,
     listener::Listener,
     outbox::Outbox,
+    vetting::Vetting,
 };
 pub use self::{
     coalescing::Coalescer,
@@ -133,6 +135,7 @@ struct Endpoint {
     inbox: Inbox,
     replicas: BTreeMap<ReplicaId, LinkHandle>,
     clients: Clients,
+    vetting: Vetting,
     coalescer: Coalescer,
 }
 
@@ -149,7 +152,8 @@ impl Endpoint {
             })
             .collect();
         let clients = Clients::new(inbox.setbacks.clone());
-        let endpoint = Self { identity, inbox, replicas, clients, coalescer };
+        let vetting = Vetting::new(inbox.setbacks.clone());
+        let endpoint = Self { identity, inbox, replicas, clients, vetting, coalescer };
         (Arc::new(endpoint), tasks, pump, events)
     }
 

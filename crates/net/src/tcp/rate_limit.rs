@@ -8,7 +8,7 @@
 //!
 //! It goes by the clock and not by bytes, so that it also holds on a slow or a crowded machine.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::poll_fn, pin::pin, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
@@ -27,26 +27,53 @@ const LONG_READ_BYTES: usize = 64 << 10;
 /// The time that one sender has had. Clones share it.
 #[derive(Clone)]
 pub struct RateLimit {
+    parts: u32,
     spent_until: Arc<Mutex<Instant>>,
     setbacks: Setbacks,
 }
 
 impl RateLimit {
     pub fn new(setbacks: Setbacks) -> Self {
-        Self { spent_until: Arc::new(Mutex::new(Instant::now())), setbacks }
+        Self::one_part_in(PARTS, setbacks)
+    }
+
+    /// A limit with another share than one sender's.
+    pub fn one_part_in(parts: u32, setbacks: Setbacks) -> Self {
+        Self { parts, spent_until: Arc::new(Mutex::new(Instant::now())), setbacks }
     }
 
     /// Charges for a read that has just ended, and waits until the sender may have another.
     pub async fn pay(&self, bytes: usize, began: Instant) {
         if bytes >= LONG_READ_BYTES {
-            self.defer(began.elapsed().min(BURST) * PARTS);
+            self.charge(began);
         }
-        let debt = self.spent_until.lock().saturating_duration_since(began);
-        if debt > BURST * PARTS {
+        self.rest(began).await;
+    }
+
+    /// Charges for all the time that `work` has the thread, and not for its waits.
+    pub async fn timed<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        poll_fn(|cx| {
+            let (began, poll) = (Instant::now(), work.as_mut().poll(cx));
+            self.charge(began);
+            poll
+        })
+        .await
+    }
+
+    /// Waits until the sender is within its share.
+    pub async fn rest(&self, now: Instant) {
+        let (debt, credit) =
+            (self.spent_until.lock().saturating_duration_since(now), BURST * self.parts);
+        if debt > credit {
             self.setbacks.deferred("link_over_share", 1);
             // Boxed, or every link would carry a timer for life.
-            Box::pin(sleep_until(began + (debt - BURST * PARTS))).await;
+            Box::pin(sleep_until(now + (debt - credit))).await;
         }
+    }
+
+    fn charge(&self, began: Instant) {
+        self.defer(began.elapsed().min(BURST) * self.parts);
     }
 
     /// Adds to the time that it will take the sender to earn all that it has spent.

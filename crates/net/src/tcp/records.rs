@@ -155,6 +155,24 @@ impl Reader {
         Ok(self.cipher.open(&mut sealed)?.to_vec())
     }
 
+    /// Reads a frame that was written alone, and nothing beyond it. Only its last record may be short,
+    /// so `max_bytes` also bounds how many there are.
+    pub async fn lone_frame(&mut self, max_bytes: usize) -> io::Result<Vec<u8>> {
+        let mut frame = self.note(MAX_PLAINTEXT_BYTES.min(FRAME_PREFIX_BYTES + max_bytes)).await?;
+        let length = frame.first_chunk().map(|&prefix| u32::from_le_bytes(prefix) as usize);
+        let length = length.filter(|&length| length <= max_bytes);
+        let end = FRAME_PREFIX_BYTES + length.ok_or_else(|| refused("a frame is too long"))?;
+        for whole_bytes in (MAX_PLAINTEXT_BYTES..end).step_by(MAX_PLAINTEXT_BYTES) {
+            if frame.len() == whole_bytes {
+                frame.extend(self.note(MAX_PLAINTEXT_BYTES).await?);
+            }
+        }
+        if frame.len() != end {
+            return Err(refused("a frame does not fill its records"));
+        }
+        Ok(frame.split_off(FRAME_PREFIX_BYTES))
+    }
+
     /// Reads the next frame. One longer than `max_bytes` is an error.
     pub async fn frame(&mut self, max_bytes: usize, rate_limit: &RateLimit) -> io::Result<Bytes> {
         loop {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use rustix::time::{ClockId, clock_gettime};
-use tallyport_net::{Links, MAX_CLIENT_FRAME_BYTES};
+use tallyport_net::{Event, Links, MAX_CLIENT_FRAME_BYTES, Peer};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::fixture::{A, B, End, Fixture, numbered};
@@ -86,4 +86,28 @@ async fn a_client_that_is_slowed_holds_up_no_other_and_loses_nothing() {
     assert_eq!(replica.frame().await.1, "second");
     assert_eq!(replica.frame().await.1, "first");
     assert!(began.elapsed() > Duration::from_secs(2));
+}
+
+#[tokio::test]
+async fn a_holder_of_every_key_that_dials_without_pause_has_only_its_share_of_the_thread() {
+    let fixture = Fixture::with_cooperatives(400);
+    let mut replica = fixture.replica(A).await;
+    let open = async move { [(); 2].map(|()| fixture.client(&fixture.credentials(0..400))) };
+    let diallers = ELSEWHERE.spawn(open).await.unwrap().map(|mut dialler| {
+        ELSEWHERE.spawn(async move {
+            loop {
+                dialler.links.connect(A);
+                dialler.left().await;
+            }
+        })
+    });
+    let (began, ran_before) = (Instant::now(), time_on_this_thread());
+    while time_on_this_thread() < ran_before + WORK {
+        if let Event::Joined(client, _) = replica.next().await {
+            replica.links.disconnect(Peer::Client(client));
+        }
+    }
+    let (ran, passed) = (time_on_this_thread() - ran_before, began.elapsed());
+    diallers.iter().for_each(|dialler| dialler.abort());
+    assert!(ran < passed / 5, "the thread ran for {ran:?} of {passed:?}");
 }

@@ -5,6 +5,7 @@ mod clients;
 mod coalescing;
 mod fixture;
 mod floods;
+mod grants;
 mod hello;
 mod impostor;
 mod replicas;
