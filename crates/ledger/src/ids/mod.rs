@@ -9,6 +9,10 @@
 //! forgotten for a while after the date has jumped, when new requests race the old ones, and when
 //! the new date may well be wrong. Nor is one forgotten before its own date has come.
 //!
+//! Millions can fall due at once, and forgetting is work that no leader can leave out. So a block takes
+//! from each queue as many ids as it added to that queue, which its weight has paid for, and an equal
+//! part of one small allowance for the whole block. No flood outruns that, or holds up another queue.
+//!
 //! Like accounts, ids are too many to copy for each draft. The ledger has those [`Used`] as of the
 //! last final block, a draft has a [`Turnover`], and the books have only a [`Tally`].
 
@@ -27,6 +31,11 @@ const LINK: Domain = Domain::new("tallyport id link");
 
 /// How many ids from the future one block moves to the back of a cooperative's queue.
 const MAX_REQUEUED: usize = 64;
+
+/// How many more ids a block may forget than it has used. Each queue's part is at least one.
+fn spare_ids(rules: &Rules) -> usize {
+    rules.block_weight as usize / 8
+}
 
 /// How many queues a shard has. Each cooperative has one at its slot for its own ids, and one after
 /// all of those for the marks of requests that it has co-signed (`../commit/consent.rs`).
@@ -173,17 +182,22 @@ impl<'a, Turnovers: Iterator<Item = &'a Turnover> + Clone> Ids<'a, Turnovers> {
 
     /// The front of the queue, beyond the ids that the rules keep. It ends before any id so young
     /// that a request dated like it could still be valid.
-    fn surplus(&self, tally: &Tally, now_ms: u64, rules: &Rules) -> Vec<RequestId> {
+    fn surplus(
+        &self,
+        tally: &Tally,
+        now_ms: u64,
+        rules: &Rules,
+    ) -> impl Iterator<Item = RequestId> {
         let removed = self.since.clone().map(|turnover| turnover.removed.len()).sum();
         let added = self.since.clone().flat_map(|it| it.used.order.iter().chain(&it.requeued));
         let queue = self.settled.order.iter().chain(added).skip(removed).copied();
         let beyond = queue.take(tally.count.saturating_sub(rules.remembered_ids) as usize);
         let mut requeued = 0..MAX_REQUEUED;
-        let can_move = |&id: &RequestId| {
+        let can_move = move |&id: &RequestId| {
             id.time_ms() + MAX_LIFETIME_MS < now_ms
                 || (is_ahead(id, now_ms, rules) && requeued.next().is_some())
         };
-        beyond.take_while(can_move).collect()
+        beyond.take_while(can_move)
     }
 }
 
@@ -210,11 +224,17 @@ impl<'a> Workspace<'a> {
         tally.push(id);
     }
 
-    /// Forgets each cooperative's surplus, but for ids that were used while the date was wrong and
+    /// Forgets some of each queue's surplus, but for ids that were used while the date was wrong and
     /// are still ahead of it. Those go to the back of the queue. A block does this last, if at all.
     pub fn forget(&mut self, tallies: &mut [Tally], now_ms: u64, rules: &Rules) {
-        for (slot, tally) in tallies.iter_mut().enumerate() {
-            let mut surplus = self.of(slot).surplus(tally, now_ms, rules);
+        let is_due =
+            |&slot: &usize| self.of(slot).surplus(&tallies[slot], now_ms, rules).next().is_some();
+        let due = Vec::from_iter((0..tallies.len()).filter(is_due));
+        for &slot in &due {
+            let tally = &mut tallies[slot];
+            let most = self.own[slot].used.order.len() + spare_ids(rules).div_ceil(due.len());
+            let mut surplus =
+                Vec::from_iter(self.of(slot).surplus(tally, now_ms, rules).take(most));
             for &id in &surplus {
                 (tally.count, tally.base) = (tally.count - 1, link(tally.base, id));
                 if is_ahead(id, now_ms, rules) {

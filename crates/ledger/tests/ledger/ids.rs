@@ -1,5 +1,7 @@
 //! One id has one outcome, however often and however late it is sent.
 
+use std::ops::Range;
+
 use tallyport_ledger::Admission;
 
 use crate::harness::{World, action, play, request};
@@ -157,4 +159,34 @@ fn an_id_from_the_future_waits_for_its_time() {
     assert_eq!(admission(&world, "a"), Admission::Premature);
     world.play("submit a \n expect a undecided \n wait 1 \n submit a \n expect a committed");
     world.aftermath();
+}
+
+/// Cooperatives 0 and 3 have a pile each, which the grace after an outage has kept.
+#[test]
+fn piles_share_one_allowance_for_each_block_and_no_flood_outruns_it() {
+    const PILE: u64 = 600;
+    const SPARE: usize = 250;
+    let mut world = World::with(|manifest| {
+        let rules = &mut manifest.rules;
+        (rules.remembered_ids, rules.outage_grace_ms) = (2, 1_000);
+        rules.block_weight = 8 * SPARE as u32;
+    });
+    let ancient = |payer, n| request(n, 0, action(&format!("freeze {payer}:0"))).withdrawal();
+    let submit = |world: &mut World, payer, range: Range<u64>| {
+        world.submit(&Vec::from_iter(range.map(|n| world.sign(ancient(payer, n)))));
+    };
+    let forgotten = |world: &World| {
+        let (state, now_ms) = (world.ledgers[0].settled(), world.now_ms);
+        let admission = |payer, n| state.admission(ancient(payer, n).key, now_ms).unwrap();
+        [0, 3].map(|payer| {
+            (0..2 * PILE).filter(|&n| admission(payer, n) == Admission::Forgotten).count()
+        })
+    };
+    [0, 3].into_iter().for_each(|payer| submit(&mut world, payer, 0..PILE));
+    assert_eq!(forgotten(&world), [0, 0]);
+    assert_eq!(forgotten(world.play("wait 1000 \n block 0")), [SPARE / 2; 2]);
+
+    submit(&mut world, 0, PILE..PILE + 300);
+    assert_eq!(forgotten(&world), [SPARE + 300, SPARE]);
+    assert_eq!(forgotten(world.play(&"block 0 \n".repeat(3))), [898, 598]);
 }
