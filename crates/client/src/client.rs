@@ -142,9 +142,9 @@ impl Client {
     }
 
     /// The shards that have yet to certify a transfer which home has committed, as far as the calls
-    /// that are waiting for it know. See [`Error::InFlight`].
-    pub fn in_flight_to(&self, key: RequestKey) -> Option<Vec<ShardId>> {
-        self.shared.with_core(|core, _| core.in_flight_to(key))
+    /// that are waiting for its id know. Another body's commit does not count. See [`Error::InFlight`].
+    pub fn in_flight_to(&self, request: &Request) -> Option<Vec<ShardId>> {
+        self.shared.with_core(|core, _| core.in_flight_to(request))
     }
 
     /// The highest height that this client has seen of one shard.
@@ -269,13 +269,20 @@ impl Client {
     }
 
     /// Sends a request, and returns the receipt of its id. That is another body's, if one was first.
+    /// [`Error::InFlight`] is always about this body.
     pub async fn settle(
         &self,
         request: SignedRequest,
         patience: Patience,
     ) -> Result<Receipt, Error> {
+        let own = request.request.action.clone();
         match self.submit_with_patience(request, patience).await {
-            Err(Error::IdReused(key)) => Ok(self.lookup(key).await?.receipt()),
+            Err(Error::IdReused(key)) => match self.lookup(key).await {
+                Err(Error::InFlight { action, .. }) if *action != own => {
+                    Err(Error::Unknown { key, too_old: false })
+                }
+                found => Ok(found?.receipt()),
+            },
             answer => Ok(answer?.receipt()),
         }
     }

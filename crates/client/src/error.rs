@@ -2,7 +2,7 @@
 
 use tallyport_ledger::audit::AuditError;
 use tallyport_net::CredentialsError;
-use tallyport_protocol::{AccountId, CooperativeId, Malformed, RequestKey, ShardId};
+use tallyport_protocol::{AccountId, Action, CooperativeId, Malformed, RequestKey, ShardId};
 
 /// Why there is no certified answer. An abort is an answer, not an error.
 #[derive(Debug, thiserror::Error)]
@@ -24,6 +24,8 @@ pub enum Error {
     InFlight {
         /// Which transfer.
         key: RequestKey,
+        /// What home has committed. For a lookup, that may not be the body that the caller means.
+        action: Box<Action>,
         /// The shards that have yet to certify it, ascending.
         shards: Vec<ShardId>,
     },

@@ -5,7 +5,6 @@ use std::{fs, net::TcpListener};
 use crate::harness::{ONE_SHARD, Scratch};
 
 const PAY: &str = "transfer --from 1:7=1.00 --to 2:9=1.00";
-const SOME_ID: &str = "01a2b3c4-d5e6-7f00-8000-000000000000";
 
 /// Checks that each command is refused with its words, in text and in JSON, and writes nothing.
 #[track_caller]
@@ -50,8 +49,6 @@ fn a_malformed_request_is_refused() {
             ("account open 1:65536", "member numbers are below 65536"),
             ("account melt 1:7", "melt"),
             ("lookup 17", "not a UUID"),
-            (&format!("lookup {SOME_ID}"), "--as"),
-            (&format!("retry {SOME_ID}"), "not on file"),
             ("verify missing.receipt", "cannot read missing.receipt"),
         ],
     );

@@ -34,7 +34,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use rand::rngs::StdRng;
 use tallyport_net::Event;
 use tallyport_protocol::{
-    AccountId, Block, Header, Network, REPLICAS, ReplicaId, RequestId, RequestKey, ShardId, Timing,
+    AccountId, Block, Header, Network, REPLICAS, ReplicaId, Request, RequestId, RequestKey,
+    ShardId, Timing,
     wire::{Chunk, ChunkRequest, Status},
 };
 use tokio::sync::oneshot;
@@ -94,8 +95,8 @@ impl Core {
         &self.heights
     }
 
-    pub fn in_flight_to(&self, key: RequestKey) -> Option<Vec<ShardId>> {
-        self.waits.in_flight_to(key)
+    pub fn in_flight_to(&self, request: &Request) -> Option<Vec<ShardId>> {
+        self.waits.in_flight_to(request)
     }
 
     pub fn new_id(&mut self, now_ms: u64) -> RequestId {

@@ -30,10 +30,13 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Body<T> {
 
     async fn from_request(request: Request, _: &S) -> Answer<Self> {
         let bytes = timeout(BODY_TIMEOUT, to_bytes(request.into_body(), MAX_BODY_BYTES)).await;
-        let Ok(Ok(bytes)) = bytes else {
-            let bound = format!("a body has {MAX_BODY_BYTES} bytes and {BODY_TIMEOUT:?} at most");
-            return Err(Kind::InvalidRequest.because(bound));
-        };
+        let bytes = bytes.map_err(|_| {
+            Kind::Unavailable.because(format!("the body did not arrive within {BODY_TIMEOUT:?}"))
+        })?;
+        let bytes = bytes.map_err(|_| {
+            Kind::InvalidRequest
+                .because(format!("the body is cut short, or over {MAX_BODY_BYTES} bytes"))
+        })?;
         // Axum's reader names the field at fault, and pays for that on every field of every body.
         let explain = |_| axum::Json::from_bytes(&bytes).map(|axum::Json(body)| body);
         let body = serde_json::from_slice(&bytes).or_else(explain);

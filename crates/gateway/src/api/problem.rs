@@ -1,7 +1,8 @@
 //! Errors, as RFC 9457 problem documents that say what to do next.
 //!
-//! Only a 402 says how a request ended. Any other problem is about this one call, and says nothing
-//! of an earlier call with the same key.
+//! A caller who is told a final "no" pays again under another key. So `retry` is `new_key` or `never`
+//! only with a proof that no copy of the request, at any gateway or liar, can ever commit. Any other
+//! problem is about this one call, and says nothing of an earlier call with the same key.
 
 use std::fmt::Display;
 
@@ -52,12 +53,14 @@ pub struct Document {
     resume_after: Option<u64>,
 }
 
-/// `same_key`: repeat the very same call. `new_key`: this request is over, and a new one may work.
-/// `never`: not until something has been put right.
+/// `same_key`: repeat the very same call. `when_corrected`: put the call right, and keep its key.
+/// Those two are no outcome. `new_key`: this request is over, and a new one may work. `never`: it is
+/// over, and a new one will not work until something has been put right.
 #[derive(Clone, Copy, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum Retry {
     SameKey,
+    WhenCorrected,
     NewKey,
     Never,
 }
@@ -107,12 +110,27 @@ impl Kind {
     fn retry(self) -> Retry {
         use Reason::{Expired, FundsHeld, ShardUnavailable};
         match self {
-            Self::Overloaded | Self::Unavailable | Self::ClockWrong => Retry::SameKey,
+            // A gateway with another date may be holding a premature key, and will send it when it is due.
+            Self::Overloaded
+            | Self::Unavailable
+            | Self::ClockWrong
+            | Self::IdempotencyKeyPremature => Retry::SameKey,
+            Self::InvalidRequest
+            | Self::IdempotencyKeyMissing
+            | Self::Unauthorized
+            | Self::ReadOnlyToken
+            | Self::ForeignAccount
+            | Self::NotFound
+            | Self::MethodNotAllowed => Retry::WhenCorrected,
             Self::Aborted(AbortReason::Unsigned | AbortReason::TooLate) => Retry::NewKey,
             Self::Aborted(AbortReason::Certified(FundsHeld | Expired | ShardUnavailable)) => {
                 Retry::NewKey
             }
-            _ => Retry::Never,
+            Self::Aborted(_)
+            | Self::IdempotencyKeyUndated
+            | Self::IdempotencyKeyReused
+            | Self::NoReceipt
+            | Self::CursorTooOld => Retry::Never,
         }
     }
 
@@ -121,13 +139,14 @@ impl Kind {
     fn words(self) -> (u16, &'static str, &'static str) {
         match self {
             Self::InvalidRequest => (400, "The request is not valid",
-                "Correct it. /openapi.json describes every route."),
+                "Correct it, and keep any key. /openapi.json describes every route."),
             Self::IdempotencyKeyMissing => (400, "An idempotency key is needed",
                 "Add an Idempotency-Key header, such as a new UUIDv7, and keep it for any repeat."),
             Self::IdempotencyKeyUndated => (400, "The idempotency key has no time in it",
                 "Use a new UUIDv7, or TIME/NAME as in 2027-05-31T09:00:00Z/invoice-42, and store it."),
-            Self::IdempotencyKeyPremature => (400, "The idempotency key is dated in the future",
-                "Check the clock of the machine that made it. A key has the time of its making."),
+            Self::IdempotencyKeyPremature => (429, "The idempotency key is not due yet",
+                "This is not an outcome: if the key was sent anywhere else, it may pay when its time \
+                comes. Repeat the request with the same key, and check the clock that made it."),
             Self::Unauthorized => (401, "A token is needed",
                 "Send `Authorization: Bearer TOKEN`, from the gateway's read.token or spend.token."),
             Self::ReadOnlyToken => (403, "The token is read-only",
@@ -141,7 +160,7 @@ impl Kind {
             Self::IdempotencyKeyReused => (409, "The idempotency key has been used",
                 "Send the first body to learn its outcome, or use a new key for a new request."),
             Self::NoReceipt => (409, "There is no receipt",
-                "Look the request up. It has a receipt once the network has decided it."),
+                "The request came too late, and never applied. The network has no decision to certify."),
             Self::CursorTooOld => (410, "Some entries are beyond the network's retention",
                 "Go on from `resume_after`, and reconcile with the balances of the entries there."),
             Self::Overloaded => (429, "The network has no room for now",
@@ -196,9 +215,11 @@ impl From<Refusal> for Problem {
             Refusal::FalseSignature(_) | Refusal::Unreached(..) => Kind::InvalidRequest,
             Refusal::Overloaded | Refusal::Behind => Kind::Overloaded,
             Refusal::Client(error) if error.is_bad_input() => Kind::InvalidRequest,
-            Refusal::KeyContested(_) | Refusal::Full | Refusal::Client(_) | Refusal::Store(_) => {
-                Kind::Unavailable
-            }
+            Refusal::KeyContested(_)
+            | Refusal::Unconfirmed(_)
+            | Refusal::Full
+            | Refusal::Client(_)
+            | Refusal::Store(_) => Kind::Unavailable,
         };
         kind.because(refusal)
     }

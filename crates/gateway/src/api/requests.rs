@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     Gateway,
-    dispatcher::{Accepted, Record, USUAL_WAIT},
+    dispatcher::{Accepted, Record, Stage, USUAL_WAIT},
 };
 
 /// How long a download waits for a receipt that is on its way.
@@ -109,11 +109,14 @@ pub async fn get_account_change(
 )]
 pub async fn get_receipt(gateway: Shared, Path(Id(id)): Path<Id>, seen: Seen) -> Answer<Response> {
     let record = find(&gateway, id, RECEIPT_WAIT, seen).await?;
-    if record.is_pending() {
-        return Err(Kind::Unavailable.because(format!("request {id} has no outcome yet")));
-    }
-    let Some(receipt) = record.receipt() else {
-        return Err(Kind::NoReceipt.because(format!("no certified outcome of {id} is known")));
+    let receipt = match &record.stage {
+        Stage::Decided(receipt) => receipt,
+        Stage::TooLate => {
+            return Err(Kind::NoReceipt.because(format!("request {id} was never decided")));
+        }
+        Stage::Collecting | Stage::Sending | Stage::Forgotten => {
+            return Err(Kind::Unavailable.because(format!("no outcome of request {id} is known")));
+        }
     };
     let name = format!("attachment; filename=\"{id}.receipt\"");
     let headers = [(CONTENT_TYPE, "application/octet-stream"), (CONTENT_DISPOSITION, &name)];

@@ -87,8 +87,8 @@ pub enum Change {
     Close,
 }
 
-/// Only `aborted` is a failure. `pending` may still commit, and `unknown` may have: it is older
-/// than the network's retention.
+/// Only `aborted` is a failure. `pending` may still commit, and so may `awaiting_signatures`, through
+/// this gateway or another. `unknown` may have committed: it is older than the network's retention.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Status {

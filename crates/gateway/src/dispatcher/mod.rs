@@ -7,6 +7,10 @@
 //! A request that is decided while its caller waits never touches the disk. One that is shown
 //! without an outcome is first put in the [`RequestStore`], since that answer says that it will go on.
 //!
+//! What a gateway has in memory proves nothing of an id: another gateway may hold the key, or have
+//! completed the request. So only the ledger's word makes an answer final, and a request is shown as
+//! lacking signatures only when a quorum has just said that its id is unused.
+//!
 //! The dispatcher meets the world only through its [`Parts`], and all of its work is done by one future
 //! and by its callers. So the simulator runs it too.
 //!
@@ -70,6 +74,9 @@ const KEY_LEAD_MS: u64 = 60_000;
 
 /// How long a caller may wait to learn that another gateway has completed its request.
 const COMPLETION_PATIENCE: Duration = Duration::from_secs(3);
+
+/// How often such a caller looks whether home has committed the request, which is then in flight.
+const FLIGHT_PAUSE: Duration = Duration::from_millis(100);
 
 /// How long a key that may be a repeat is looked up, before it is refused for want of room.
 const REPEAT_PATIENCE: Duration = Duration::from_secs(1);
@@ -144,7 +151,7 @@ pub struct Accepted {
     pub is_replay: bool,
 }
 
-/// Why the dispatcher has no answer. None of these says how any request ended.
+/// Why the dispatcher has no answer. Only `KeyReused` says how a request ended.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each message says what its variant means")]
 pub enum Refusal {
@@ -154,6 +161,8 @@ pub enum Refusal {
         "another body is open under this key, and the network has yet to say which one has {0}"
     )]
     KeyContested(RequestId),
+    #[error("the network has yet to say whether request {0} was completed at another gateway")]
+    Unconfirmed(RequestId),
     #[error("the idempotency key is dated {} s ahead of the network", .ahead_ms / 1_000)]
     KeyPremature { ahead_ms: u64 },
     #[error("the gateway's {0}")]
@@ -213,7 +222,7 @@ impl Dispatcher {
 
     /// The shards that have yet to certify a pending transfer, if home is known to have committed it.
     pub fn in_flight_to(&self, record: &Record) -> Option<Vec<tallyport_protocol::ShardId>> {
-        record.is_pending().then(|| self.client.in_flight_to(record.request.key))?
+        record.is_pending().then(|| self.client.in_flight_to(&record.request))?
     }
 
     /// Makes the request that `key` and `action` stand for, and waits up to `wait` for its outcome.
@@ -230,7 +239,6 @@ impl Dispatcher {
             Some(case) => (case, false),
             None => self.admit(&key, &request).await?,
         };
-        self.await_completion(&case).await;
         self.await_history(&case, wait).await?;
         let mut record = if case.record.get().request.action == request.action {
             self.show(&case, wait).await?
@@ -271,7 +279,7 @@ impl Dispatcher {
         };
         let record = self.show(&case, wait).await?;
         // Another gateway may have had the outcome first. "Pending" stays true if the ledger cannot say.
-        if record.is_open()
+        if record.is_pending()
             && seen.is_some()
             && let Some(Ok(Some(found))) =
                 self.within(COMPLETION_PATIENCE, self.client.find(self.key_of(id))).await
@@ -297,7 +305,12 @@ impl Dispatcher {
             return Err(Refusal::FalseSignature(id));
         }
         case.record.update(|record| Arc::make_mut(record).add_consent(network, payer, signature));
-        self.show(&case, wait).await.map(Some)
+        let record = self.show(&case, wait).await?;
+        // Meanwhile another body may have taken the id, through another gateway.
+        if record.request.action != proposal.action {
+            return Err(Refusal::KeyReused(id));
+        }
+        Ok(Some(record))
     }
 
     /// The highest block of the cooperative's shard that any answer so far can have rested on.
@@ -357,7 +370,7 @@ impl Dispatcher {
                     None => now = self.now().await,
                     Some(Ok(Some(decided))) => return Ok((decided, false)),
                     Some(_) if now.wrong.is_some() => return Err(refusal),
-                    // A caller who is told that its key is at fault makes another.
+                    // Without the shard's date, the gateway's own clock may be what is at fault.
                     Some(Ok(None)) if !now.is_guess => return Err(refusal),
                     Some(_) => return Err(client::Error::Unavailable(self.shard).into()),
                 }
@@ -394,27 +407,28 @@ impl Dispatcher {
         Ok(())
     }
 
-    /// Gives a request that lacks signatures here a moment to turn out completed elsewhere. A key
-    /// that was only just made has had no time for that, and is not kept waiting.
-    async fn await_completion(&self, case: &Case) {
+    /// Makes sure that a request which lacks signatures here has not been completed elsewhere, up to
+    /// the latest block that the gateway has seen. If it has, its record moves on.
+    async fn confirm_collecting(&self, case: &Case) -> Result<(), Refusal> {
         let record = case.record.get();
         if !record.is_collecting() {
-            return;
+            return Ok(());
         }
-        let age_ms = self.now().await.shard_ms.saturating_sub(record.id().time_ms());
-        // A block takes two round trips. That also covers a small error in the caller's clock.
-        let spare_ms = age_ms.saturating_sub(2 * u64::from(self.network().timing().round_trip_ms));
-        if spare_ms == 0 {
-            return;
-        }
+        let flight = async {
+            while self.client.in_flight_to(&record.request).is_none() {
+                self.sleep(FLIGHT_PAUSE).await;
+            }
+            case.record.update(|record| Arc::make_mut(record).stop_collecting());
+        };
         let known = async {
             tokio::select! {
                 biased;
                 _ = case.record.once(|record| !record.is_collecting()) => {}
+                () = flight => {}
                 true = self.client.is_unused(record.request.key) => {}
             }
         };
-        self.within(Duration::from_millis(spare_ms).min(COMPLETION_PATIENCE), known).await;
+        self.within(COMPLETION_PATIENCE, known).await.ok_or(Refusal::Unconfirmed(record.id()))
     }
 
     /// Fails if a key that has expired stays unanswered for too long. It is pursued all the same.
@@ -470,6 +484,7 @@ impl Dispatcher {
 
     /// A request once it is no longer pending, or else after `wait`. If it is open, it is on file.
     async fn show(&self, case: &Case, wait: Duration) -> Result<Arc<Record>, Refusal> {
+        self.confirm_collecting(case).await?;
         self.within(wait, case.record.once(|record| !record.is_pending())).await;
         let record = case.record.get();
         let signatures = 1 + record.consents.len();

@@ -68,7 +68,7 @@ impl Dispatcher {
                 biased;
                 _ = case.record.once(|record| !record.is_collecting()) => {}
                 () = self.until(record.request.expires_ms) => {
-                    case.record.update(|record| Arc::make_mut(record).stage = Stage::Sending);
+                    case.record.update(|record| Arc::make_mut(record).stop_collecting());
                 }
                 // Another gateway may have been given the signatures.
                 found = self.client.lookup(record.request.key) => return Ok(found?.receipt()),

@@ -35,7 +35,7 @@ pub struct Record {
 pub enum Stage {
     /// Some co-payers have yet to sign.
     Collecting,
-    /// It may have been sent or, if a signature is missing, its withdrawal may.
+    /// It may have been sent, from here or elsewhere. If a signature is missing, its withdrawal may.
     Sending,
     /// The verified outcome.
     Decided(Box<Receipt>),
@@ -104,6 +104,13 @@ impl Record {
         if self.is_collecting() {
             self.consents.insert(payer, its);
             self.send_if_complete(network);
+        }
+    }
+
+    /// Ends the wait for signatures, since the request has expired or home has committed it.
+    pub(super) fn stop_collecting(&mut self) {
+        if self.is_collecting() {
+            self.stage = Stage::Sending;
         }
     }
 

@@ -1,4 +1,8 @@
 //! How the wait for a request's outcome ends: with a receipt, or with how to ask again.
+//!
+//! A caller who gets exit code 1 or 2 pays again under another key. So those need a proof that no copy of
+//! the request can ever commit: the ledger's word, a body that no replica would take, or an id that was
+//! made by this call and never left it. Whatever else goes wrong, the outcome is [left open](leave_open).
 
 use std::{path::PathBuf, time::Duration};
 
@@ -12,6 +16,7 @@ use crate::{
     answer::{Answer, Verdict, keyword, warn},
     layout::quoted,
     outcome,
+    question::Question,
     session::{self, Session},
 };
 
@@ -71,6 +76,16 @@ impl Doubt {
     }
 }
 
+/// What a failure amounts to if the request may have been sent before, from any machine.
+pub fn leave_open(error: anyhow::Error) -> Result<Answer> {
+    if let Some(Error::IdReused(_)) = error.downcast_ref() {
+        return Err(error);
+    }
+    let advice = "This is not an outcome: if the request was ever sent, it may have applied, or may \
+        yet.\nAsk again with the same key or id, and do not make a new request.";
+    Ok(Answer::error(Verdict::Unknown, error).field("outcome", "unknown").paragraph(advice))
+}
+
 impl Ending {
     pub fn prepare(Args { receipt, session }: Args) -> Result<Self> {
         let session = Session::open(&session)?;
@@ -90,7 +105,7 @@ impl Ending {
         match durable::replace(path, &receipt.to_file()) {
             Ok(()) => answer.paragraph(format!("The receipt is in {file}.")).field("receipt", file),
             Err(error) => {
-                let again = self.again("lookup", receipt.request.key);
+                let again = self.again("lookup", Question::from(&receipt.request));
                 warn(format!("cannot write {file}: {error}. To try again:\n  {again}"));
                 answer.field("receipt_error", error.to_string())
             }
@@ -98,9 +113,9 @@ impl Ending {
     }
 
     /// Reports why the client has no receipt, unless that is bad input.
-    pub fn undecided(&self, key: RequestKey, error: Error, on_file: bool) -> Result<Answer> {
+    pub fn undecided(&self, question: Question, error: Error, on_file: bool) -> Result<Answer> {
         let Error::NeverDecided(RequestKey { submitter, id }) = error else {
-            return Ok(self.unknown(key, Doubt::of(error)?, on_file));
+            return Ok(self.unknown(question, Doubt::of(error)?, on_file));
         };
         let json =
             json!({ "outcome": "aborted", "reason": "too_late", "id": id, "submitter": submitter });
@@ -112,10 +127,10 @@ impl Ending {
     }
 
     /// Says that there is no receipt yet, and how to ask again.
-    pub fn unknown(&self, key: RequestKey, doubt: Doubt, on_file: bool) -> Answer {
+    pub fn unknown(&self, question: Question, doubt: Doubt, on_file: bool) -> Answer {
         let (name, why) = doubt.describe(self.session.timeout);
-        let (lookup, retry) = (self.again("lookup", key), self.again("retry", key));
-        let RequestKey { submitter, id } = key;
+        let (lookup, retry) = (self.again("lookup", question), self.again("retry", question));
+        let RequestKey { submitter, id } = question.key;
         let json = json!({
             "outcome": "unknown", "id": id, "submitter": submitter, "doubt": name, "lookup": lookup
         });
@@ -137,9 +152,10 @@ impl Ending {
         answer.paragraph(advice).field("retry", retry)
     }
 
-    fn again(&self, verb: &str, RequestKey { submitter, id }: RequestKey) -> String {
+    /// The `lookup` or the `retry` that asks a question, ready to be pasted.
+    pub fn again(&self, verb: &str, question: Question) -> String {
         let receipt = self.receipt.as_ref().map(|path| format!(" --receipt {}", quoted(path)));
         let command = self.session.command(verb);
-        format!("{command} {id} --as {submitter}{}", receipt.unwrap_or_default())
+        format!("{command} {question}{}", receipt.unwrap_or_default())
     }
 }

@@ -20,6 +20,7 @@ mod memory;
 mod new_network;
 mod outcome;
 mod payroll;
+mod question;
 mod replica;
 mod request;
 mod session;
@@ -43,7 +44,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const EPILOGUE: &str = "\
 An account is COOP:MEMBER, such as 1:7. Start with `tallyport dev`.
 
-Exit codes: 0 success, 1 a negative answer, 2 bad input (nothing changed), 3 unknown outcome.";
+Exit codes: 0 success, 1 a negative answer, 2 bad input (nothing changed), 3 unknown outcome.
+After a 3, run the command again with the same key. A new key could pay twice.";
 
 /// A sharded ledger whose transfers apply on all of their shards or on none
 #[derive(Parser)]
@@ -123,8 +125,8 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Balance(args) => block_on(balance::run(args)),
         Command::Statement(args) => block_on(statement::run(args)),
         Command::Account(args) => block_on(request::account(args)),
-        Command::Lookup(args) => block_on(lookup::run(args)),
-        Command::Retry(args) => block_on(request::retry(args)),
+        Command::Lookup(args) => block_on(lookup::run(args)).or_else(ending::leave_open),
+        Command::Retry(args) => block_on(request::retry(args)).or_else(ending::leave_open),
         Command::Verify(args) => verify::run(&args),
         Command::Audit(args) => block_on(audit::run(args)),
         Command::Archive(command) => archive::run(command),

@@ -3,7 +3,8 @@
 //! - `heights.json` has the highest block that any call has seen of each shard. No later call
 //!   accepts an older proof, so a read reflects every transfer seen committed before it.
 //! - `sent/ID` has a signed request. It is on disk before it is first sent, so that whatever
-//!   becomes of the call, the identical request can be asked after or sent again.
+//!   becomes of the call, the identical request can be asked after or sent again. If one key is used
+//!   with further bodies, or by further cooperatives, those are in `sent/ID.1`, `sent/ID.2` and so on.
 //! - `payrolls/NAME/` has all that was sent for a payroll, and what came of it.
 //!
 //! Any number of calls may use the folder at once.
@@ -41,9 +42,7 @@ impl Memory {
     /// Raises the heights on file to these. It lowers none.
     pub fn raise_heights(&self, seen: &Heights) -> Result<()> {
         let failure = || format!("cannot write {}", self.heights_path().display());
-        fs::create_dir_all(&self.path).with_context(failure)?;
-        let lock = File::open(&self.path).with_context(failure)?;
-        lock.lock().with_context(failure)?;
+        let _lock = self.lock().with_context(failure)?;
         let known = self.heights()?;
         let mut heights = known.clone();
         heights.merge(seen);
@@ -54,23 +53,42 @@ impl Memory {
         Ok(())
     }
 
-    /// Puts a request on file, and forgets the oldest beyond [`KEPT_REQUESTS`].
+    /// Puts a request on file, and forgets the oldest ids beyond [`KEPT_REQUESTS`].
     pub fn keep(&self, signed: &SignedRequest) -> Result<()> {
-        let path = self.request_path(signed.request.key.id);
-        (self.make_room().and_then(|()| durable::replace(&path, &encode(signed))))
-            .with_context(|| format!("cannot keep the request in {}", path.display()))
+        let failure = || format!("cannot keep the request in {}", self.path.display());
+        let (id, _lock) = (signed.request.key.id, self.lock().with_context(failure)?);
+        let filed = self.requests(id)?;
+        if filed.iter().any(|it| it.request.action == signed.request.action) {
+            return Ok(());
+        }
+        if filed.is_empty() {
+            self.make_room().with_context(failure)?;
+        }
+        durable::replace(&self.request_path(id, filed.len()), &encode(signed)).with_context(failure)
     }
 
-    /// The request with this id, if it is on file.
-    pub fn request(&self, id: RequestId) -> Result<Option<SignedRequest>> {
-        let path = self.request_path(id);
-        let signed = read_if_there(&path)?.map(|bytes| decode(&bytes)).transpose();
-        signed.with_context(|| format!("{} is damaged", path.display()))
+    /// The requests with this id that are on file, one for each body.
+    pub fn requests(&self, id: RequestId) -> Result<Vec<SignedRequest>> {
+        let mut requests = Vec::new();
+        loop {
+            let path = self.request_path(id, requests.len());
+            let Some(bytes) = read_if_there(&path)? else { return Ok(requests) };
+            requests
+                .push(decode(&bytes).with_context(|| format!("{} is damaged", path.display()))?);
+        }
     }
 
     /// The folder of every payroll's record.
     pub fn payrolls(&self) -> Result<PathBuf> {
         self.folder("payrolls").with_context(|| format!("cannot write in {}", self.path.display()))
+    }
+
+    /// Keeps other calls from writing until it is dropped.
+    fn lock(&self) -> io::Result<File> {
+        fs::create_dir_all(&self.path)?;
+        let folder = File::open(&self.path)?;
+        folder.lock()?;
+        Ok(folder)
     }
 
     fn folder(&self, name: &str) -> io::Result<PathBuf> {
@@ -87,8 +105,11 @@ impl Memory {
         // Ids sort by their time.
         ids.sort_unstable();
         for &id in ids.iter().rev().skip(KEPT_REQUESTS - 1) {
-            // Another call may have been first.
-            let _ = fs::remove_file(self.request_path(id));
+            let paths = (0..).map(|place| self.request_path(id, place));
+            // The last goes first, so that a crash leaves no gap.
+            for path in Vec::from_iter(paths.take_while(|path| path.exists())).iter().rev() {
+                let _ = fs::remove_file(path);
+            }
         }
         Ok(())
     }
@@ -97,8 +118,9 @@ impl Memory {
         self.path.join("heights.json")
     }
 
-    fn request_path(&self, id: RequestId) -> PathBuf {
-        self.path.join("sent").join(id.to_string())
+    fn request_path(&self, id: RequestId, place: usize) -> PathBuf {
+        let name = if place == 0 { id.to_string() } else { format!("{id}.{place}") };
+        self.path.join("sent").join(name)
     }
 }
 

@@ -2,17 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use tallyport_client::{Client, Error, IdempotencyKey, Patience, unix_ms};
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Leg, RequestId, SignedRequest, Transfer,
 };
 
 use crate::{
-    answer::Answer,
+    answer::{Answer, warn},
     ending::{self, Doubt, Ending},
     interrupt::Interrupt,
     payroll,
+    question::{Body, Question},
     session::Session,
 };
 
@@ -71,6 +72,9 @@ enum Change {
 pub struct AgainArgs {
     /// The id that `transfer` or `account` printed
     pub id: RequestId,
+    /// Which request is meant, as they printed it, in case its key was used with another body too
+    #[arg(long, value_name = "FINGERPRINT")]
+    pub body: Option<Body>,
     #[command(flatten)]
     pub ending: ending::Args,
 }
@@ -93,7 +97,7 @@ pub async fn transfer(args: TransferArgs) -> Result<Answer> {
     };
     transfer.check()?;
     let payers = Vec::from_iter(transfer.debits.iter().map(|leg| leg.account));
-    send_new(&Ending::prepare(args.ending)?, args.key, Action::Transfer(transfer), &payers).await
+    send_new(args.ending, args.key, Action::Transfer(transfer), &payers).await
 }
 
 pub async fn account(AccountArgs { change, account, key, ending }: AccountArgs) -> Result<Answer> {
@@ -103,47 +107,87 @@ pub async fn account(AccountArgs { change, account, key, ending }: AccountArgs) 
         Change::Unfreeze => AccountChange::Unfreeze,
         Change::Close => AccountChange::Close,
     };
-    let ending = Ending::prepare(ending)?;
-    let limit = ending.session.network().rules().member_limit;
-    ensure!(account.member < limit, "this network's member numbers are below {limit}");
-    send_new(&ending, key, Action::Account(account, change), &[account]).await
+    send_new(ending, key, Action::Account(account, change), &[account]).await
 }
 
-pub async fn retry(AgainArgs { id, ending }: AgainArgs) -> Result<Answer> {
+pub async fn retry(AgainArgs { id, body, ending }: AgainArgs) -> Result<Answer> {
     let ending = Ending::prepare(ending)?;
-    let signed = on_file(&ending.session, id)?
-        .with_context(|| format!("request {id} is not on file, so it can only be looked up"))?;
+    let signed = match &on_file(&ending.session, id, body)?[..] {
+        [] => bail!("request {id} is not on file, so it can only be looked up"),
+        [signed] => signed.clone(),
+        several => {
+            let what = "several requests with this id are on file, so none was sent";
+            return Err(choice(
+                &ending,
+                what,
+                "retry",
+                several.iter().map(|it| (&it.request).into()),
+            ));
+        }
+    };
     let client = ending.session.connect_as(signed.request.key.submitter)?;
     send(&ending, &client, signed, Interrupt::catch()?).await
 }
 
-/// The request with this id, if it is on file, provided that the session may act on it.
-pub fn on_file(session: &Session, id: RequestId) -> Result<Option<SignedRequest>> {
-    let signed = session.memory.request(id)?;
-    if let (Some(signed), Some(only)) = (&signed, session.only) {
-        let submitter = signed.request.key.submitter;
-        ensure!(submitter == only, "request {id} is cooperative {submitter}'s, not {only}'s");
-    }
-    Ok(signed)
+/// The requests on file that have this id and any given body, and that the session may act on.
+pub fn on_file(session: &Session, id: RequestId, body: Option<Body>) -> Result<Vec<SignedRequest>> {
+    let mut filed = session.memory.requests(id)?;
+    filed.retain(|SignedRequest { request, .. }| {
+        session.only.is_none_or(|only| only == request.key.submitter)
+            && body.is_none_or(|body| body == Body::of(&request.action))
+    });
+    Ok(filed)
 }
 
-/// Signs for the cooperatives of `accounts`, puts the request on file, and only then sends it.
-async fn send_new(
+/// The failure of a command that could mean any of these.
+pub fn choice(
     ending: &Ending,
+    what: &str,
+    verb: &str,
+    questions: impl Iterator<Item = Question>,
+) -> anyhow::Error {
+    let commands = String::from_iter(questions.map(|it| format!("\n  {}", ending.again(verb, it))));
+    anyhow!("{what}. Say which one is meant:{commands}")
+}
+
+/// Makes a request and sends it. A key may have been sent before, so no failure here is its outcome.
+async fn send_new(
+    ending: ending::Args,
     key: Option<IdempotencyKey>,
     action: Action,
     accounts: &[AccountId],
 ) -> Result<Answer> {
+    let answer = sign_and_send(ending, key.as_ref(), action, accounts).await;
+    if key.is_some() { answer.or_else(ending::leave_open) } else { answer }
+}
+
+/// Signs for the cooperatives of `accounts`, puts the request on file, and only then sends it.
+async fn sign_and_send(
+    ending: ending::Args,
+    key: Option<&IdempotencyKey>,
+    action: Action,
+    accounts: &[AccountId],
+) -> Result<Answer> {
+    let ending = Ending::prepare(ending)?;
     let (session, submitter) = (&ending.session, accounts[0].cooperative);
+    if let Action::Account(account, _) = action {
+        let limit = session.network().rules().member_limit;
+        ensure!(account.member < limit, "this network's member numbers are below {limit}");
+    }
     let client = session.connect_for(accounts)?;
-    let signed = match &key {
+    let signed = match key {
         Some(key) => client.sign_request(key.request(submitter, action), &BTreeMap::new())?,
         None => client.sign(action)?,
     };
     let request = &signed.request;
     let checked = session.check_clock(&client, submitter).await.and_then(|()| {
-        let is_due = request.key.id.time_ms() <= unix_ms() + IdempotencyKey::LIFETIME_MS;
-        is_due.then_some(()).context("the key is dated in the future")
+        let ahead_ms = request.key.id.time_ms().saturating_sub(unix_ms());
+        ensure!(
+            ahead_ms <= IdempotencyKey::LIFETIME_MS,
+            "this machine's clock is {} s behind the key's time, so this call sent nothing",
+            ahead_ms / 1_000
+        );
+        Ok(())
     });
     if let Err(refusal) = checked {
         // A key that has been used has its outcome, whatever the clocks say now.
@@ -152,10 +196,12 @@ async fn send_new(
         }
     }
     let interrupt = Interrupt::catch()?;
-    if session.memory.request(request.key.id)?.is_none() {
-        session.memory.keep(&signed)?;
+    let mut filed = session.memory.requests(request.key.id)?.into_iter().map(|it| it.request);
+    if filed.any(|it| it.key == request.key && it.action != request.action) {
+        warn("this key was used with another body too. Only the first to be decided can apply");
     }
-    send(ending, &client, signed, interrupt).await
+    session.memory.keep(&signed)?;
+    send(&ending, &client, signed, interrupt).await
 }
 
 async fn send(
@@ -164,13 +210,13 @@ async fn send(
     signed: SignedRequest,
     mut interrupt: Interrupt,
 ) -> Result<Answer> {
-    let (key, action) = (signed.request.key, signed.request.action.clone());
+    let (question, action) = (Question::from(&signed.request), signed.request.action.clone());
     let decided = interrupt.unless_raised(client.settle(signed, Patience::default())).await;
     ending.session.remember(client);
     match decided {
         Some(Ok(receipt)) if receipt.request.action == action => Ok(ending.decided(&receipt)),
-        Some(Ok(_)) => Err(Error::IdReused(key).into()),
-        Some(Err(error)) => ending.undecided(key, error, true),
-        None => Ok(ending.unknown(key, Doubt::Interrupted, true)),
+        Some(Ok(_)) => Err(Error::IdReused(question.key).into()),
+        Some(Err(error)) => ending.undecided(question, error, true),
+        None => Ok(ending.unknown(question, Doubt::Interrupted, true)),
     }
 }

@@ -107,7 +107,7 @@ impl Session {
         let checked = timeout(self.timeout, client.check_clock(cooperative)).await;
         checked
             .unwrap_or(Ok(()))
-            .map_err(|wrong| anyhow!("this machine's {wrong}. Nothing was sent"))
+            .map_err(|wrong| anyhow!("this machine's {wrong}. This call sent nothing"))
     }
 
     /// Puts the heights that `client` has seen on file. This comes before any answer is printed.

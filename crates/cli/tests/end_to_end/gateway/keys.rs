@@ -75,7 +75,7 @@ fn a_key_that_cannot_be_made_safe_is_refused_and_one_that_is_late_never_pays() {
         let problem = reply.is_problem(400, "idempotency_key_undated");
         assert!(problem["next"].as_str().unwrap().contains("UUIDv7"), "{problem}");
     }
-    caller.post("/v1/transfers", &uuid(600), &body).is_problem(400, "idempotency_key_premature");
+    caller.post("/v1/transfers", &uuid(600), &body).is_problem(429, "idempotency_key_premature");
 
     let late = caller.post("/v1/transfers", &uuid(-61), &body).is_problem(402, "expired");
     assert_eq!(proved(&scratch, &caller, &late["request"], 1)["reason"], "expired");

@@ -26,8 +26,8 @@ use std::{
 
 use rand::CryptoRng;
 use tallyport_protocol::{
-    CooperativeId, Decision, FAULTS, Network, Outcome, QUORUM, ReplicaId, RequestKey, ShardId,
-    SignedRequest,
+    CooperativeId, Decision, FAULTS, Network, Outcome, QUORUM, ReplicaId, Request, RequestKey,
+    ShardId, SignedRequest,
 };
 use tokio::sync::oneshot;
 
@@ -138,9 +138,10 @@ impl Waits {
         Ok(answer)
     }
 
-    /// The shards for which some wait on this id still waits, if it has home's commit.
-    pub fn in_flight_to(&self, key: RequestKey) -> Option<Vec<ShardId>> {
-        self.waits.range(all_on(key)).find_map(|(_, wait)| wait.in_flight_to())
+    /// The shards for which some wait on this id still waits, if it has home's commit of this body.
+    pub fn in_flight_to(&self, request: &Request) -> Option<Vec<ShardId>> {
+        let flights = self.waits.range(all_on(request.key)).filter_map(|(_, it)| it.in_flight());
+        { flights }.find(|(it, _)| it.action == request.action).map(|(_, shards)| shards)
     }
 
     /// Whether any wait needs this decision from `shard`.

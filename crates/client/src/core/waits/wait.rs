@@ -180,11 +180,15 @@ impl Wait {
             })
     }
 
-    /// The shards that have yet to certify a commit that home has.
-    pub fn in_flight_to(&self) -> Option<Vec<ShardId>> {
-        self.home_decision().filter(|it| self.is_awaited_commit(it) && !self.lacks_body())?;
+    /// The request that home has committed, and the shards that have yet to certify that.
+    pub fn in_flight(&self) -> Option<(&Request, Vec<ShardId>)> {
+        self.home_decision().filter(|it| self.is_awaited_commit(it))?;
+        let request = match &self.call {
+            Call::Submit { signed, .. } => &signed.request,
+            Call::Lookup { body, .. } => &body.known.as_ref()?.0,
+        };
         let lacking = self.parts.iter().filter(|part| part.evidence.is_none());
-        Some(lacking.map(|part| part.shard).collect())
+        Some((request, lacking.map(|part| part.shard).collect()))
     }
 
     /// Whether this header of home shows that `shard` has taken home's decision. If it had not, it
@@ -309,8 +313,8 @@ impl Wait {
         let (key, too_old) = (self.key, self.is_hopeless());
         let error = if self.is_never() {
             Error::NeverDecided(key)
-        } else if let Some(shards) = self.in_flight_to().filter(|_| !too_old) {
-            Error::InFlight { key, shards }
+        } else if let Some((request, shards)) = self.in_flight().filter(|_| !too_old) {
+            Error::InFlight { key, action: request.action.clone().into(), shards }
         } else {
             Error::Unknown { key, too_old }
         };

@@ -1,0 +1,95 @@
+//! A command's answer is about the request that it was asked about, and is a "no" only with a proof.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use tallyport_client::unix_ms;
+
+use crate::harness::{ONE_SHARD, OPENING, Ran, Scratch};
+
+const SOME_ID: &str = "01a2b3c4-d5e6-7f00-8000-000000000000";
+
+/// Runs the `lookup` or the `retry` that an answer has printed.
+fn follow(scratch: &Scratch, answer: &Value, verb: &str) -> Ran {
+    scratch.shell(&format!("{} --json", answer[verb].as_str().unwrap()))
+}
+
+#[test]
+fn each_printed_command_means_its_own_body_and_a_bare_id_is_not_guessed_at() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let (key, replicas) = (scratch.run("key").stdout.trim().to_owned(), scratch.replicas());
+    replicas.folder().replicas().for_each(|id| replicas.kill(id).unwrap());
+    let [wrong, corrected, neighbours] =
+        [("0:1", 500), ("0:1", 5), ("2:1", 7)].map(|(payer, sum)| {
+            let pay =
+                format!("transfer --from {payer}={sum} --to 1:1={sum} --key {key} --timeout 0.1");
+            scratch.json(&pay, 3)
+        });
+    replicas.folder().replicas().for_each(|id| replicas.restart(id).unwrap());
+
+    for bare in [format!("retry {key} --as 0"), format!("lookup {key}")] {
+        scratch.run(&bare).exits(3).says("Say which one is meant");
+    }
+    for (answer, debit) in [(&corrected, json!(["0:1", 500])), (&neighbours, json!(["2:1", 700]))] {
+        let paid = follow(&scratch, answer, "retry").exits(0).json();
+        assert_eq!(paid["debits"][0], debit);
+        assert_eq!(follow(&scratch, answer, "lookup").exits(0).json(), paid);
+    }
+    for verb in ["retry", "lookup"] {
+        follow(&scratch, &wrong, verb).exits(2).says("a different request");
+    }
+    // A printed lookup needs no file to know its body.
+    fs::remove_dir_all(scratch.path("tallyport-dev/client")).unwrap();
+    follow(&scratch, &wrong, "lookup").exits(2).says("a different request");
+    follow(&scratch, &corrected, "lookup").exits(0);
+    assert_eq!(scratch.balance("1:1"), (OPENING + 1_200, 0));
+}
+
+#[test]
+fn a_bare_lookup_neither_confirms_nor_denies_a_body_that_is_not_on_file() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let key = scratch.run("key").stdout;
+    let pay = |amount| format!("transfer --from 0:1={amount} --to 1:1={amount} --key {key}");
+    let paid = scratch.json(&pay(1), 0);
+    fs::remove_dir_all(scratch.path("tallyport-dev/client")).unwrap();
+    scratch.json(&pay(2), 2);
+
+    let asked = scratch.run(&format!("lookup {key}")).exits(3);
+    let first = asked.stderr.lines().find(|line| line.contains(" --body ")).unwrap();
+    assert_eq!(scratch.shell(&format!("{first} --json")).exits(0).json(), paid);
+}
+
+/// Each of these keys and ids may have paid from another machine.
+#[test]
+fn what_keeps_a_repeat_from_being_sent_is_not_its_outcome() {
+    let scratch = Scratch::new();
+    fs::remove_file(scratch.create().path().join("cooperatives/4.key")).unwrap();
+    let key = format!("--key {}/rent", unix_ms());
+    let pay = format!("transfer --from 1:7=1.00 --to 2:9=1.00 {key}");
+    let before = scratch.contents();
+    for (arguments, words) in [
+        (format!("{pay} --receipt missing/receipt"), "cannot write a receipt"),
+        (format!("{pay} --dir elsewhere"), "there is no network in elsewhere"),
+        (format!("account open 4:5000 {key}"), "cannot read cooperative 4's key"),
+        (format!("lookup {SOME_ID}"), "--as"),
+        (format!("retry {SOME_ID}"), "not on file"),
+    ] {
+        assert_eq!(scratch.run(&arguments).exits(3).says(words).stdout, "");
+        let error = scratch.json(&arguments, 3);
+        assert!(error["error"].as_str().unwrap().contains(words), "{arguments}: {error}");
+        assert_eq!(error["outcome"], "unknown");
+    }
+    assert!(scratch.contents() == before, "a command that sent nothing changed a file");
+}
+
+#[test]
+fn a_clock_that_forbids_sending_a_key_leaves_its_outcome_unknown() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let pay = |made_ms| format!("transfer --from 0:1=1 --to 1:1=1 --key {made_ms}/rent");
+    Ran::of(scratch.command_with_clock(&pay(unix_ms()), "-3m")).exits(3).says("clock is wrong");
+    scratch.run(&pay(unix_ms() + 600_000)).exits(3).says("behind the key's time");
+    assert_eq!(scratch.balance("1:1"), (OPENING, 0));
+}

@@ -1,0 +1,23 @@
+# W9: a key that was refused as premature later paid
+
+**How it showed.** A gateway whose clock was 75 s fast took a key while its shard had no pulse, and held it. The cooperative's other gateway
+answered the repeat with a 400 and `"retry": "never"`. A minute later the key paid. On a slow machine the command exited 2 with "the key is
+dated in the future", for a key that was pending and for a payroll's key that had paid.
+
+**The cause.** Both took "five replicas have not seen this id" for "nobody holds it", and the command trusted its own clock.
+
+**The fix.** No gateway or command can know that nobody holds a key, so the answer is no longer final. `idempotency_key_premature` is a 429
+with `"retry": "same_key"`, which callers already repeat. A 503 would have said that the gateway is at fault.
+
+Then every answer was held against the same rule, and [docs/answers.md](../docs/answers.md) has the result. Problems of the call alone, such as
+a 401 or a 404, said `never` too, and now say `when_corrected`. A body that arrives too slowly is a 503. With a `--key`, and in `retry` and `lookup`,
+every failure exits 3, unless the body is malformed or the ledger has given the id to another. Payrolls check their keys by their own rules.
+
+Giving no 202 while the date is a guess was rejected without a trial. A gateway could then take nothing while its shard is halted, and a
+command on a fast machine could still leave a copy with a liar.
+
+**The tests.** `second_opinions::a_key_that_is_refused_as_premature…`, the two `reruns::a_slow_clock…`, `final_answers::no_problem_is_final…`,
+and the last two of `questions::`.
+
+**The cost.** A status and some exit codes have changed, and `retry` has a fourth value. A caller whose keys are far in the future now repeats
+them until they are due, where it used to fail at once.
