@@ -9,7 +9,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::original;
+use super::original::{self, Renewal};
 use crate::{
     folder::{FolderLock, NetworkFolder, REPLICA_FOLDERS},
     local::LocalNetwork,
@@ -23,6 +23,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 /// The replicas whose folders are on this machine. They stop when it is dropped.
 pub struct Supervisor {
     local: LocalNetwork,
+    /// Dropped after `local`, so that the last marks are later than the last votes.
+    _renewal: Renewal,
     child_ended: Signal,
     /// Each replica's last start, and the pause before that.
     starts: BTreeMap<ReplicaId, (Instant, Duration)>,
@@ -48,10 +50,11 @@ impl Supervisor {
         ensure!(!held.is_empty(), "{} holds no replica", folder.path().display());
         let _lock = lock(folder)?;
         held.iter().try_for_each(|&id| original::vouch(&folder.replica_path(id)))?;
+        let _renewal = Renewal::start(held.iter().map(|&id| folder.replica_path(id)).collect());
         let child_ended = signal(SignalKind::child())?;
         let local = LocalNetwork::start_held(binary, folder)?;
         let starts = held.iter().map(|&id| (id, (Instant::now(), Duration::ZERO))).collect();
-        Ok(Self { local, child_ended, starts, due: BTreeMap::new(), _lock })
+        Ok(Self { local, _renewal, child_ended, starts, due: BTreeMap::new(), _lock })
     }
 
     /// Whether a supervisor is running in this folder.

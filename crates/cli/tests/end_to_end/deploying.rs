@@ -95,6 +95,36 @@ fn no_command_gives_an_old_key_a_log_that_looks_complete() {
 }
 
 #[test]
+fn old_data_that_is_copied_over_a_folder_is_refused() {
+    let mut deployment = Deployment::before("## 5. Run");
+    let (save, copy_back) = ("rm -rf backup; cp -a $HOST backup", "cp -a backup/. $HOST");
+    deployment.on(FIRST, save).exits(0);
+    deployment.start(FIRST);
+    deployment.stop(FIRST);
+    deployment.on(FIRST, copy_back).exits(0);
+    deployment.on(FIRST, "timeout 20 tallyport supervise --dir $HOST").exits(2).says("is a copy");
+
+    // Both copies are now made under one supervisor. Files that come and go meanwhile do not matter.
+    deployment.on(FIRST, "rm -r $HOST/replicas/*/data").exits(0);
+    deployment.start(FIRST);
+    let replicas = deployment.replicas(FIRST);
+    let id = replicas.folder().held()[0];
+    replicas.pause(id).unwrap();
+    let marks = [replicas.folder().replica_path(id), deployment.scratch.path("old")];
+    let [mark, old] = marks.map(|folder| folder.join("data/original"));
+    eventually("the copy has a mark", || {
+        deployment.on(FIRST, &format!("mkdir -p old; cp -a $HOST/replicas/{id}/data old"));
+        old.exists()
+    });
+    eventually("the mark is renewed", || fs::read(&mark).unwrap() != fs::read(&old).unwrap());
+    eventually("the copy is refused", || {
+        deployment.on(FIRST, &format!("cp -a old/. $HOST/replicas/{id}"));
+        _ = replicas.kill(id);
+        deployment.said(FIRST).contains("is a copy")
+    });
+}
+
+#[test]
 fn a_manifest_needs_one_proved_key_for_each_place_in_its_own_plan() {
     let deployment = Deployment::before("## 3. Assemble");
     let assemble = |more| deployment.on(FIRST, &format!("{ASSEMBLE} *.part {more}"));

@@ -1,0 +1,20 @@
+# L11: `supervise` took old data that was copied over the folder
+
+**How it showed.** A replica had reached block 54. After `cp -a backup/. replicas/0-0`, `supervise` started it from block 13, with no amnesia.
+
+**Cause.** The mark of original data is a file that holds its own time of creation. `cp` writes into a file that is there, so both the time and
+the contents stayed as they were. Restarts under a running supervisor were not checked at all.
+
+**Fix.** The supervisor [replaces the mark](../crates/cli/src/deploy/original.rs) with a new file before it starts its replicas, every second while it runs, and after it
+has stopped them. An older copy then gives the mark a date that is not its own, whether it writes into the file or replaces it.
+A mark that is wrong is never renewed, and each restart checks it.
+
+The mark's time of change would have caught `cp` too. But `rsync` skips a file that looks the same, and `chown -R` would have made good data look copied.
+
+**Test.** `deploying::old_data_that_is_copied_over_a_folder_is_refused`.
+
+**Cost.** Two small syncs a second for each supervised replica, on a thread of the supervisor's. Their effect on speed was not measured.
+A copy of a running replica's folder may complain that `original.new` has vanished.
+
+Still unnoticed are an image of the whole disk, a copy that leaves the mark out, a replica that is run without `supervise`, and a copy
+that was taken in the last second before the supervisor was killed. Each makes a rolled-back disk, which is one of a shard's two faults.
