@@ -5,7 +5,7 @@ use std::{fs, process::Command};
 use serde_json::{Value, json};
 use tallyport_protocol::{AccountChange, Action, encode};
 
-use super::past::{DAY_MS, Past, transfer};
+use super::past::{DAY_MS, Past, days_ago, transfer};
 use crate::harness::{OPENING, Scratch};
 
 /// 2026-03-01, at midnight in UTC.
@@ -105,4 +105,28 @@ fn a_period_that_cannot_be_proved_whole_gives_no_file() {
     export("--until 2026-03-03").exits(1).says("segment 1 is spoiled");
     assert_eq!(fs::read_dir(scratch.path("out")).unwrap().count(), 0);
     export("--from 2026-03-03").exits(0).says("nothing left out until 2026-03-06T00:00:00Z");
+}
+
+#[test]
+fn a_store_cannot_hide_history_by_calling_it_pruned() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    past.pay_at([4_000, 3_999, 3, 2, 1].map(days_ago));
+    past.snapshot();
+    let export = |pruned: u64| {
+        fs::write(past.path("pruned"), pruned.to_string()).unwrap();
+        scratch.run("archive export --out out --json")
+    };
+    for pruned in [3, 5, 6, u64::MAX] {
+        export(pruned).exits(1).says("pruned within the retention");
+        assert_eq!(fs::read_dir(scratch.path("out")).unwrap().count(), 0);
+    }
+    fs::rename(past.segment_path(2), scratch.path("hidden")).unwrap();
+    scratch.run("archive rebuild --shard 0 --out rebuilt").exits(0).says("No store has 1 segment");
+    fs::rename(scratch.path("hidden"), past.segment_path(2)).unwrap();
+
+    let kept = export(2).exits(0).json();
+    let last_pruned_ms = past.blocks[1].last().unwrap().finality.header().time_ms;
+    assert_eq!([&kept["outcomes"], &kept["whole_from_ms"]], [6, last_pruned_ms + 1]);
+    scratch.run("archive export --out out").exits(0).says("nothing left out from 20");
 }

@@ -11,13 +11,13 @@ use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use serde_json::json;
 use tallyport_archive::{Archive, ArchiveError};
 use tallyport_ledger::Ledger;
-use tallyport_protocol::{CooperativeId, catalog::Summary};
+use tallyport_protocol::{CooperativeId, ShardId, catalog::Summary};
 
 use super::{
     date,
     rows::Tables,
     source::{self, Source},
-    walk,
+    walk::{self, Pruned},
 };
 use crate::{
     answer::{Answer, Verdict, keyword},
@@ -67,7 +67,7 @@ pub async fn run(args: Args) -> Result<Answer> {
     let mut tables = Tables::create(&args.out, only)?;
     let template = ProgressStyle::with_template("{spinner} {human_pos} segments")?;
     let bar = ProgressBar::new_spinner().with_style(template);
-    let mut whole_until_ms = args.period().end;
+    let Range { start: mut whole_from_ms, end: mut whole_until_ms } = args.period();
     for archive in &source.archives {
         let shard = archive.shard();
         let Some(ledger) = source.anchor(archive).await?.0 else {
@@ -79,11 +79,19 @@ pub async fn run(args: Args) -> Result<Answer> {
             let why = format!("shard {shard}'s archive is whole only until {until}, so far");
             return Ok(Answer::error(Verdict::Unknown, why));
         }
-        if let Err(error) = args.copy(archive, &ledger, &mut tables, &bar).await {
-            return match error.downcast::<ArchiveError>()? {
-                ArchiveError::Store(failure) => Err(failure.into()),
-                flaw => Ok(Answer::error(Verdict::Negative, format!("shard {shard}: {flaw}"))),
-            };
+        let mut oldest = 0;
+        if args.from.is_none() {
+            match Pruned::of(archive, &ledger).await {
+                Ok(Pruned { below, is_early: true, .. }) => {
+                    let why = format!("segments below {below} were pruned within the retention");
+                    return Ok(Answer::error(Verdict::Negative, format!("shard {shard}: {why}")));
+                }
+                Ok(it) => (oldest, whole_from_ms) = (it.below, whole_from_ms.max(it.until_ms)),
+                Err(error) => return flawed(shard, error),
+            }
+        }
+        if let Err(error) = args.copy(archive, &ledger, oldest, &mut tables, &bar).await {
+            return flawed(shard, error.downcast()?);
         }
     }
     bar.finish_and_clear();
@@ -91,11 +99,20 @@ pub async fn run(args: Args) -> Result<Answer> {
     let files = tables.finish()?;
     let (word, until) = (keyword(Verdict::Success, "Exported"), date(whole_until_ms));
     let shards = Vec::from_iter(source.archives.iter().map(Archive::shard));
-    let json = json!({ "shards": shards, "whole_until_ms": whole_until_ms });
-    let headline = format!("{word}  to {out}, with nothing left out until {until}.");
+    let json = json!({ "shards": shards, "whole_from_ms": whole_from_ms, "whole_until_ms": whole_until_ms });
+    let is_cut = args.from.is_none() && whole_from_ms > 0;
+    let from = if is_cut { format!(" from {}", date(whole_from_ms)) } else { String::new() };
+    let headline = format!("{word}  to {out}, with nothing left out{from} until {until}.");
     let rows = files.map(|(name, rows)| [format!("{name}.parquet"), HumanCount(rows).to_string()]);
     let answer = Answer::new(Verdict::Success, headline, json).paragraph(table("lr", &rows));
     Ok(files.into_iter().fold(answer, |answer, (name, rows)| answer.field(name, rows)))
+}
+
+fn flawed(shard: ShardId, error: ArchiveError) -> Result<Answer> {
+    match error {
+        ArchiveError::Store(failure) => Err(failure.into()),
+        flaw => Ok(Answer::error(Verdict::Negative, format!("shard {shard}: {flaw}"))),
+    }
 }
 
 /// The time before which all of a state's decisions are in segments that have ended.
@@ -114,11 +131,11 @@ impl Args {
         &self,
         archive: &Archive,
         ledger: &Ledger,
+        oldest: u64,
         tables: &mut Tables,
         bar: &ProgressBar,
     ) -> Result<()> {
         let period = self.period();
-        let oldest = if self.from.is_none() { archive.pruned().await? } else { 0 };
         let is_wanted = |Summary { segments, dates, .. }: &Summary| {
             segments.end > oldest
                 && period.start <= dates.latest_ms

@@ -27,7 +27,7 @@ use tallyport_replica::backup::{Findings, Rebuilt};
 use super::{
     date,
     source::{existing_shards, latest_state, open_store},
-    walk,
+    walk::{self, Pruned},
 };
 use crate::{
     answer::{Answer, Verdict, keyword, warn},
@@ -95,7 +95,7 @@ pub async fn run(args: Args) -> Result<Answer> {
                 "Shard {shard} is rebuilt to block {height}, but {witness} has block {later}."
             ))
         }));
-        let missing_segments = missing_segments(&archives, rebuilt.first_segment).await?;
+        let missing_segments = missing_segments(&archives, &rebuilt).await?;
         lost.push(Lost { rebuilt, missing_segments });
     }
 
@@ -154,12 +154,16 @@ async fn last_in_segments(archives: &[Archive], ledger: &Ledger) -> Result<Optio
     Ok(last)
 }
 
-/// How many segments below `end` are in no store, and were not pruned.
-async fn missing_segments(archives: &[Archive], end: u64) -> Result<u64, StoreFailure> {
-    let (mut present, mut pruned) = (Vec::new(), 0);
+/// How many segments that the backup does not make again are in no store, and were not rightly pruned.
+async fn missing_segments(archives: &[Archive], rebuilt: &Rebuilt) -> Result<u64, StoreFailure> {
+    let (mut present, mut pruned, end) = (Vec::new(), 0, rebuilt.first_segment);
     for archive in archives {
         present.push(archive.list().await?);
-        pruned = pruned.max(archive.pruned().await?);
+        match Pruned::of(archive, &rebuilt.ledger).await {
+            Ok(Pruned { below, is_early: false, .. }) => pruned = pruned.max(below),
+            Err(ArchiveError::Store(failure)) => return Err(failure),
+            _ => {}
+        }
     }
     let present = present.into_iter().reduce(|all, more| &all | &more).unwrap_or_default();
     Ok(present.gaps(&(pruned.min(end)..end)).map(|gap| gap.end - gap.start).sum())

@@ -3,13 +3,14 @@
 //! Each index is checked against the digest above it, and each segment against its summary. So
 //! whatever a walk does not reach is not in the shard's history.
 
-use std::{num::NonZero, ops::Range, thread};
+use std::{num::NonZero, ops::Range, pin::pin, thread};
 
-use futures::{Stream, stream};
+use futures::{Stream, StreamExt, stream};
 use tallyport_archive::{
     Archive, ArchiveError, Flaw,
     segment::{Part, Proved},
 };
+use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     Digest,
     catalog::{Catalog, Index, Summary},
@@ -61,6 +62,34 @@ async fn index(archive: &Archive, number: u64, digest: Digest) -> Result<Index, 
     let part = archive.get(number).await?.part(Part::Index(digest));
     let index = part.and_then(|bytes| decode::<Index>(&bytes).ok());
     index.filter(|it| it.digest() == digest).ok_or(ArchiveError::Spoiled(number, Flaw::Incomplete))
+}
+
+/// What a store says was deleted on purpose. Nobody signs that, so it is held to a certified state.
+pub struct Pruned {
+    /// Segments below this number are gone.
+    pub below: u64,
+    /// The first moment after all that they had.
+    pub until_ms: u64,
+    /// Whether some had not ended, or were still within the retention.
+    pub is_early: bool,
+}
+
+impl Pruned {
+    pub async fn of(archive: &Archive, ledger: &Ledger) -> Result<Self, ArchiveError> {
+        let (below, mut until_ms) = (archive.pruned().await?, 0);
+        let is_split = |it: &Summary| it.segments.start < below && below < it.segments.end;
+        let mut stretches = pin!(stretches(archive, ledger.catalog(), &is_split));
+        while let Some(found) = stretches.next().await {
+            let Summary { segments, dates, .. } = found.map_err(|it| it.cause)?.summary;
+            if segments.end <= below {
+                until_ms = until_ms.max(dates.latest_ms.saturating_add(1));
+            }
+        }
+        let due_ms = until_ms.saturating_add(archive.network().rules().retention_ms()) - 1;
+        let is_early = below > ledger.catalog().open_segment()
+            || (below > 0 && due_ms > ledger.header().time_ms);
+        Ok(Self { below, until_ms, is_early })
+    }
 }
 
 /// How many segments to prove at once.
