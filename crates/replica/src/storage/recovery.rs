@@ -35,7 +35,7 @@ use crate::{
 /// disk has its key as well.
 pub(crate) const OWN_ROOM_BYTES: usize = usize::MAX;
 
-const IDENTITY: &str = "identity";
+pub(crate) const IDENTITY: &str = "identity";
 pub(crate) const SNAPSHOT: &str = "snapshot";
 pub(crate) const AMNESIA: &str = "amnesia";
 

@@ -188,6 +188,49 @@ fn a_later_segment_refuses_a_rebuild_and_a_missing_one_is_told() {
 }
 
 #[test]
+fn a_spoiled_object_that_may_have_had_a_later_block_refuses_the_way_back() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    past.pay_at([days_ago(5)]);
+    flip_a_bit(&past.snapshot());
+    past.pay_at([days_ago(4)]);
+    past.snapshot();
+    let rebuild = || scratch.run("archive rebuild --shard 0 --out rebuilt --json");
+    rebuild().exits(0);
+    scratch.shell("rm -r tallyport-dev/replicas/*/data").exits(0);
+    let resume = || scratch.run("archive resume rebuilt/0.backup --accept-loss-after 4");
+
+    let backups = ["backup/snapshot-000000000005", "backup/blocks-000000000004-000000000005"];
+    for file in backups.into_iter().chain(["backup/head"]).map(|name| past.path(name)) {
+        fs::write(&file, [0; 100]).unwrap();
+        refused(rebuild(), "is spoiled, and may have had a later one");
+        resume().exits(1).says("is spoiled");
+        fs::remove_file(file).unwrap();
+    }
+    fs::write(past.segment_path(2), [0; 100]).unwrap();
+    refused(rebuild(), "is spoiled, and may have had a later one");
+    fs::remove_file(past.segment_path(2)).unwrap();
+    resume().exits(0);
+}
+
+#[test]
+fn a_disk_that_has_lost_only_its_log_does_not_resume() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    past.pay_at([days_ago(5)]);
+    past.snapshot();
+    scratch.json("archive rebuild --shard 0 --out rebuilt", 0);
+    past.pay_at([days_ago(4)]);
+    let later = past.snapshot();
+    scratch.shell("rm tallyport-dev/replicas/*/data/log*").exits(0);
+    scratch.json("archive seed 0-3", 0);
+    scratch.shell("rm -f tallyport-dev/replicas/*/data/log*").exits(0);
+    fs::remove_file(later).unwrap();
+    let resume = scratch.run("archive resume rebuilt/0.backup --accept-loss-after 2");
+    resume.exits(2).says("replica 0-3 has data");
+}
+
+#[test]
 fn replicas_that_all_lost_their_snapshots_under_load_roll_forward_to_their_last_block() {
     let scratch = Scratch::new();
     let folder = create(&scratch, &[("snapshot_interval_bytes", 2 << 20)]);

@@ -14,7 +14,7 @@ use tallyport_store::Disk;
 use super::Backup;
 use crate::{
     Error, Limits,
-    storage::recovery::{self, AMNESIA, SNAPSHOT, load_snapshot, save_snapshot},
+    storage::recovery::{self, IDENTITY, SNAPSHOT, load_snapshot, save_snapshot},
 };
 
 /// Why a replica is given a backup.
@@ -42,9 +42,9 @@ impl Installer {
         &self.archive
     }
 
-    /// Only a disk without a log can resume. Any other may know of later blocks or votes.
+    /// Only a disk with nothing but its marks can resume. Any other may know of later blocks or votes.
     pub(crate) async fn if_fit(self) -> Result<Self, Error> {
-        let is_used = |(name, _): &(String, u64)| name.starts_with("log") || name == AMNESIA;
+        let is_used = |(name, _): &(String, u64)| name != IDENTITY && !name.starts_with("original");
         if self.purpose == Purpose::Resume && self.disk.list().await?.iter().any(is_used) {
             return Err(Error::NotEmpty(self.me));
         }

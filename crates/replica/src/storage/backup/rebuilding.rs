@@ -110,6 +110,14 @@ impl Findings {
         Ok(findings)
     }
 
+    /// The spoiled objects that may have been of a block after this one. A head names no block.
+    pub fn spoiled_beyond(&self, height: u64) -> impl Iterator<Item = &String> {
+        self.spoiled.iter().filter(move |name| match Object::named(name) {
+            Some(Object::Snapshot { height: last } | Object::Blocks { last, .. }) => last > height,
+            Some(Object::Head) | None => true,
+        })
+    }
+
     /// Notes the last block that an object proves, or that it proves none.
     fn note(&mut self, proved: Option<Header>, name: String) {
         self.spoiled.extend(proved.is_none().then_some(name));

@@ -5,7 +5,7 @@
 //!
 //! | Where | The trace |
 //! |---|---|
-//! | The stores | A backup beyond a gap, or a later segment |
+//! | The stores | A backup beyond a gap, a later segment, or a spoiled object that may have been either |
 //! | The shard's replicas | One that still runs, and has a later block |
 //! | Receipts | One that a later block certifies |
 //! | Every other shard | It took a batch that this state never sent, or had one acknowledged that this state never took |
@@ -74,21 +74,27 @@ pub async fn run(args: Args) -> Result<Answer> {
     for &shard in &shards {
         let archive = |store: &_| Archive::new(Clone::clone(store), network.clone(), shard);
         let archives = Vec::from_iter(stores.iter().map(archive));
-        let Findings { rebuilt, latest, spoiled } =
-            Findings::of(&archives, &mut rand::rng()).await?;
-        spoiled.iter().for_each(|name| warn(format!("{name} is spoiled")));
-        let Some(rebuilt) = rebuilt else {
+        let mut findings = Findings::of(&archives, &mut rand::rng()).await?;
+        findings.spoiled.iter().for_each(|name| warn(format!("{name} is spoiled")));
+        let Some(rebuilt) = findings.rebuilt.take() else {
             return Ok(refusal(&[format!("No store has a sound snapshot of shard {shard}.")]));
         };
+        let height = rebuilt.ledger.header().height;
+        let mut spoiled = Vec::from_iter(findings.spoiled_beyond(height).cloned());
         let proofs = receipts.iter().flat_map(|receipt| &receipt.proofs);
         let headers = proofs.map(|proof| &proof.finality.certified.header);
         let witnesses = [
-            ("a backup", latest.map(|header| header.height)),
-            ("a segment", last_in_segments(&archives, &rebuilt.ledger).await?),
+            ("a backup", findings.latest.map(|header| header.height)),
+            ("a segment", last_in_segments(&archives, &rebuilt.ledger, &mut spoiled).await?),
             ("a replica that still runs", survey_shard(&client, shard).await.height()),
             ("a receipt", headers.filter(|it| it.shard == shard).map(|it| it.height).max()),
         ];
-        let height = rebuilt.ledger.header().height;
+        traces.extend(spoiled.iter().map(|name| {
+            format!(
+                "Shard {shard} is rebuilt to block {height}, but {name} is spoiled, and may have had \
+                 a later one. Put a sound copy in its place, or delete it to accept that loss."
+            )
+        }));
         traces.extend(witnesses.into_iter().filter_map(|(witness, later)| {
             let later = later.filter(|&later| later > height)?;
             Some(format!(
@@ -134,8 +140,13 @@ fn read_receipt(network: &Network, path: &PathBuf) -> Result<Receipt> {
     read().with_context(|| path.display().to_string())
 }
 
-/// The last block in any sound segment that had not ended by `ledger`.
-async fn last_in_segments(archives: &[Archive], ledger: &Ledger) -> Result<Option<u64>> {
+/// The last block in any sound segment that had not ended by `ledger`. Any later segments
+/// that prove nothing are added to `spoiled`.
+async fn last_in_segments(
+    archives: &[Archive],
+    ledger: &Ledger,
+    spoiled: &mut Vec<String>,
+) -> Result<Option<u64>> {
     let (open, mut last) = (ledger.catalog().open_segment(), None);
     for archive in archives {
         let numbers = archive.list().await?.into_iter().rev().flat_map(Iterator::rev);
@@ -147,7 +158,10 @@ async fn last_in_segments(archives: &[Archive], ledger: &Ledger) -> Result<Optio
                     break;
                 }
                 Err(ArchiveError::Store(failure)) => return Err(failure.into()),
-                Err(flaw) => warn(format!("shard {}: {flaw}", archive.shard())),
+                Err(flaw) => {
+                    warn(format!("shard {}: {flaw}", archive.shard()));
+                    spoiled.push(archive.segment_name(number));
+                }
             }
         }
     }

@@ -83,11 +83,19 @@ pub async fn run(Args { file, dir, accept_loss_after }: Args) -> Result<Answer> 
     let mut disks = Vec::new();
     for &id in &held {
         let disk = Folder::open(&folder.replica_path(id))?.lock_disk(Purpose::Resume).await?;
-        let latest = findings(disk.archive()).await?.latest.map_or(0, |header| header.height);
+        let findings = findings(disk.archive()).await?;
+        let latest = findings.latest.as_ref().map_or(0, |header| header.height);
         if latest > height {
             let why = format!(
                 "replica {id}'s archive has block {latest}. If the shard has resumed, just start \
                  the replica. If not, rebuild again with that archive"
+            );
+            return Ok(Answer::error(Verdict::Negative, why));
+        }
+        if let Some(name) = findings.spoiled_beyond(height).next() {
+            let why = format!(
+                "{name} in replica {id}'s archive is spoiled, and may have had a later block. \
+                 Rebuild again with that archive"
             );
             return Ok(Answer::error(Verdict::Negative, why));
         }
