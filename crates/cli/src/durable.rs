@@ -8,9 +8,12 @@ use std::{
 
 use tempfile::NamedTempFile;
 
+/// Begins the name of a file that [`replace`] has not finished.
+pub(crate) const PARTIAL: &str = ".tmp";
+
 /// Gives `path` these contents, readable by its owner only. No reader ever sees a part of them.
 pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut file = NamedTempFile::new_in(folder_of(path))?;
+    let mut file = NamedTempFile::with_prefix_in(PARTIAL, folder_of(path))?;
     file.write_all(bytes)?;
     file.as_file().sync_all()?;
     file.persist(path)?;

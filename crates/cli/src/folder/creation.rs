@@ -17,6 +17,7 @@ use super::{
     AUDITOR_KEY, BUCKET, COOPERATIVES, FolderLock, JOINED, LOGS, MANIFEST, OPENING, PART,
     REPLICA_FOLDERS, UNFINISHED,
 };
+use crate::durable::PARTIAL;
 
 pub(crate) fn write_key(path: &Path, key: &SecretKey) -> io::Result<()> {
     write_file(path, format!("{}\n", key.reveal()).as_bytes(), 0o600)
@@ -81,6 +82,10 @@ fn fill_marked(path: &Path, fill: impl FnOnce() -> Result<()>) -> Result<()> {
 fn discard_unfinished(path: &Path) {
     for name in [COOPERATIVES, REPLICA_FOLDERS, LOGS] {
         let _ = fs::remove_dir_all(path.join(name));
+    }
+    let entries = fs::read_dir(path).into_iter().flatten().flatten();
+    for entry in entries.filter(|it| it.file_name().to_string_lossy().starts_with(PARTIAL)) {
+        let _ = fs::remove_file(entry.path());
     }
     for name in [MANIFEST, OPENING, AUDITOR_KEY, BUCKET, PART, JOINED, UNFINISHED] {
         let _ = fs::remove_file(path.join(name));

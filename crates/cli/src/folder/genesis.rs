@@ -55,8 +55,19 @@ impl Genesis {
 
     /// Writes the network's folder, which must be empty if it exists. A failure changes nothing.
     pub fn write(self, path: &Path) -> Result<NetworkFolder> {
-        create(path, "network", || self.fill(path))?;
-        Ok(NetworkFolder { path: path.to_owned(), network: Arc::new(self.network) })
+        self.write_and(path, |_| Ok(()))
+    }
+
+    /// The same, with a last step before the folder counts as finished.
+    pub fn write_and(
+        self,
+        path: &Path,
+        finish: impl FnOnce(&NetworkFolder) -> Result<()>,
+    ) -> Result<NetworkFolder> {
+        let folder =
+            NetworkFolder { path: path.to_owned(), network: Arc::new(self.network.clone()) };
+        create(path, "network", || self.fill(path).and_then(|()| finish(&folder)))?;
+        Ok(folder)
     }
 
     fn fill(&self, path: &Path) -> Result<()> {

@@ -2,13 +2,13 @@
 
 use std::{
     fs,
-    io::{self, Write},
+    io::{self, BufRead, BufReader, Write},
     os::unix::fs::PermissionsExt,
-    process::Command,
+    process::{Command, Stdio},
 };
 
-use rustix::process::Signal;
-use tallyport::ports::Ports;
+use rustix::process::{Pid, Signal, kill_process};
+use tallyport::{folder::NetworkFolder, ports::Ports};
 
 use crate::harness::{ONE_SHARD, OPENING, Scratch, TWO_SHARDS, eventually, replica};
 
@@ -97,8 +97,55 @@ fn a_creation_that_was_cut_short_is_begun_again() {
     let scratch = Scratch::new();
     let first = scratch.create();
     fs::write(first.path().join("unfinished"), "").unwrap();
+    fs::write(first.path().join(".tmpBucket"), "").unwrap();
     scratch.run("balance 0:0").exits(2).says("there is no network");
     assert_ne!(scratch.create().network().id(), first.network().id());
+}
+
+#[test]
+fn a_network_has_its_store_as_soon_as_it_counts_as_created() {
+    let scratch = Scratch::new();
+    let flags = format!("{ONE_SHARD} --no-gateways --archive store");
+    let mut command = scratch.command(&format!("dev --port {} {flags}", scratch.port()));
+    let mut first = command.stdout(Stdio::null()).spawn().unwrap();
+    while !NetworkFolder::exists(&scratch.path("tallyport-dev")) {
+        assert_eq!(first.try_wait().unwrap(), None);
+    }
+    first.kill().unwrap();
+    first.wait().unwrap();
+    let chosen = scratch.shell("grep -l '/store\"' tallyport-dev/replicas/*/replica.toml").stdout;
+    assert_eq!(chosen.lines().count(), 7);
+}
+
+#[test]
+fn an_answer_that_cannot_be_written_is_no_success_unless_it_is_of_a_payment() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let lost = |command| scratch.shell(&format!("tallyport {command} > /dev/full"));
+    lost("transfer --from 1:1=1.00 --to 2:1=1.00").exits(0).says("Committed");
+    for command in ["statement 1", "statement 1 --json", "balance 1:1", "key"] {
+        lost(command).exits(3).says("could not be written");
+    }
+}
+
+#[test]
+fn a_payment_that_is_hung_up_on_has_printed_its_id() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let (replicas, three) = (scratch.replicas(), ["0-0", "0-1", "0-2"].map(replica));
+    three.iter().for_each(|&id| replicas.pause(id).unwrap());
+    let mut command = scratch.command("transfer --from 1:1=1.00 --to 2:1=1.00");
+    let mut paying = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(paying.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let id = said.find_map(|line| Some(line.strip_prefix("Sending ")?.to_owned())).unwrap();
+    kill_process(Pid::from_child(&paying), Signal::HUP).unwrap();
+    paying.wait().unwrap();
+    three.iter().for_each(|&id| replicas.resume(id).unwrap());
+
+    let outcome = scratch.run(&format!("retry {id} --timeout 60 --json")).json();
+    assert_eq!(outcome["id"], id);
+    let paid = if outcome["outcome"] == "committed" { 100 } else { 0 };
+    assert_eq!(scratch.balance("2:1"), (OPENING + paid, 0));
 }
 
 #[test]

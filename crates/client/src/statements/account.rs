@@ -39,7 +39,7 @@ impl<'a, C: Copies> Trail<'a, C> {
     pub async fn step(&mut self, after: u64, until: u64, room: usize) -> Result<Step, Error> {
         let mut step = Step { entries: Vec::new(), reached: after };
         let mut missing = self.last;
-        for entry in self.sources.at_hand(self.member, after, room + 1).await {
+        for entry in self.sources.at_hand(self.member, after, room.saturating_add(1)).await {
             if entry.previous > step.reached {
                 missing = entry.previous;
                 break;

@@ -1,8 +1,9 @@
 //! How a command ends: what it prints, for people or as JSON, and its exit code.
 //!
 //! Answers go to standard output. Errors and warnings go to standard error, except that with
-//! `--json` an error is one more JSON answer. A stream that has been closed is ignored, because
-//! the exit code still tells the outcome.
+//! `--json` an error is one more JSON answer. A reader that has closed its pipe is ignored.
+//! An answer that cannot be written for any other reason is no success, unless the command has sent
+//! a request: then the exit code still tells the outcome, and any other might have it sent again.
 
 use std::{
     fmt::Display,
@@ -39,19 +40,20 @@ pub struct Answer {
     text: String,
     json: Value,
     is_error: bool,
+    is_outcome: bool,
 }
 
 impl Answer {
     /// An answer that begins with `headline`. `json` is an object that says the same.
     pub fn new(verdict: Verdict, headline: impl Display, json: Value) -> Self {
-        Self { verdict, text: headline.to_string(), json, is_error: false }
+        Self { verdict, text: headline.to_string(), json, is_error: false, is_outcome: false }
     }
 
     /// The answer of a command that could not do its work.
     pub fn error(verdict: Verdict, error: impl Display) -> Self {
         let message = format!("{error:#}");
         let text = format!("{} {message}", style("error:").for_stderr().red().bold());
-        Self { verdict, text, json: json!({ "error": message }), is_error: true }
+        Self { verdict, text, json: json!({ "error": message }), is_error: true, is_outcome: false }
     }
 
     /// The answer of a command that has served until it was told to stop.
@@ -79,14 +81,28 @@ impl Answer {
         self
     }
 
+    /// Says that this is the outcome of what the command has sent.
+    pub fn of_sending(self) -> Self {
+        Self { is_outcome: true, ..self }
+    }
+
     /// Prints the answer and returns its exit code.
     pub fn print(self, format: Format) -> ExitCode {
-        let _ = match format {
+        let written = match format {
             Format::Json => writeln!(io::stdout(), "{}", self.json),
             Format::Text if self.is_error => writeln!(io::stderr(), "{}", self.text),
             Format::Text => writeln!(io::stdout(), "{}", self.text),
         };
-        ExitCode::from(self.verdict as u8)
+        let mut verdict = self.verdict;
+        if let Some(error) = written.err().filter(|it| it.kind() != io::ErrorKind::BrokenPipe) {
+            warn(format!("the answer could not be written: {error}"));
+            if self.is_outcome {
+                note(&self.text);
+            } else if verdict == Verdict::Success {
+                verdict = Verdict::Unknown;
+            }
+        }
+        ExitCode::from(verdict as u8)
     }
 }
 
@@ -94,6 +110,11 @@ impl Answer {
 pub fn warn(trouble: impl Display) {
     let label = style("warning:").for_stderr().yellow().bold();
     let _ = writeln!(io::stderr(), "{label} {trouble:#}");
+}
+
+/// Says something beside the answer.
+pub fn note(text: impl Display) {
+    let _ = writeln!(io::stderr(), "{text}");
 }
 
 /// The word that an answer opens with, in its verdict's colour.

@@ -91,11 +91,11 @@ async fn create(args: &Args, matches: &ArgMatches) -> Result<NetworkFolder> {
     }
     let progress = ProgressBar::new_spinner().with_message("Making keys and folders");
     progress.enable_steady_tick(Duration::from_millis(100));
-    let folder = genesis.write(&args.dir);
+    let folder = genesis.write_and(&args.dir, |folder| {
+        args.archive.iter().try_for_each(|location| archive::choose(folder, location))
+    });
     progress.finish_and_clear();
-    let folder = folder?;
-    args.archive.iter().try_for_each(|location| archive::choose(&folder, location))?;
-    Ok(folder)
+    folder
 }
 
 /// Opens the folder, provided that every flag given agrees with it.

@@ -120,13 +120,15 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
     match command {
         Command::Dev(args) => block_on(dev::run(args, matches, format)),
         Command::Status(args) => block_on(status::run(args)),
-        Command::Transfer(args) => block_on(request::transfer(args)),
+        Command::Transfer(args) => block_on(request::transfer(args)).map(Answer::of_sending),
         Command::Key => Ok(key::run()),
         Command::Balance(args) => block_on(balance::run(args)),
         Command::Statement(args) => block_on(statement::run(args)),
-        Command::Account(args) => block_on(request::account(args)),
+        Command::Account(args) => block_on(request::account(args)).map(Answer::of_sending),
         Command::Lookup(args) => block_on(lookup::run(args)).or_else(ending::leave_open),
-        Command::Retry(args) => block_on(request::retry(args)).or_else(ending::leave_open),
+        Command::Retry(args) => {
+            block_on(request::retry(args)).or_else(ending::leave_open).map(Answer::of_sending)
+        }
         Command::Verify(args) => verify::run(&args),
         Command::Audit(args) => block_on(audit::run(args)),
         Command::Archive(command) => archive::run(command),

@@ -9,7 +9,7 @@ use tallyport_protocol::{
 };
 
 use crate::{
-    answer::{Answer, warn},
+    answer::{Answer, note, warn},
     ending::{self, Doubt, Ending},
     interrupt::Interrupt,
     payroll,
@@ -201,6 +201,10 @@ async fn sign_and_send(
         warn("this key was used with another body too. Only the first to be decided can apply");
     }
     session.memory.keep(&signed)?;
+    if key.is_none() {
+        // Nothing else names this request, and the process or its terminal may not see the outcome.
+        note(format!("Sending {}", signed.request.key.id));
+    }
     send(&ending, &client, signed, interrupt).await
 }
 
