@@ -2,7 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::Outcome::Committed;
+use tallyport_store::Disk;
 use tokio::time::sleep;
 
 use crate::shard::Shard;
@@ -65,4 +67,34 @@ async fn it_votes_again_once_the_shard_has_moved_on_without_it() {
     shard.kill(0);
     shard.restart(5).await;
     assert_eq!(shard.pay().await, Some(Committed));
+}
+
+/// These are the runbook's steps for three disks that are lost at once.
+#[tokio::test(start_paused = true)]
+#[known_issue(H11)]
+async fn a_shard_with_three_old_disks_goes_on_once_one_replica_is_told_to_vote_regardless() {
+    let (mut shard, rolled_back, chosen) = (Shard::new(0).await, 0..3, 0);
+    let height = async |shard: &Shard, index| shard.status(index).await.tip.unwrap().header.height;
+    let old = Vec::from_iter(rolled_back.clone().map(|index| shard.disks[index as usize].copy()));
+    for _ in 0..20 {
+        assert_eq!(shard.pay().await, Some(Committed));
+    }
+    rolled_back.clone().for_each(|index| shard.kill(index));
+    for (index, disk) in rolled_back.clone().zip(old) {
+        shard.disks[usize::from(index)] = Arc::new(disk);
+        shard.start(index);
+    }
+    assert_eq!(shard.pay().await, None, "the three know that they have forgotten votes");
+
+    for index in 3..7 {
+        assert!(height(&shard, chosen).await >= height(&shard, index).await, "it has caught up");
+    }
+    shard.kill(chosen);
+    shard.disks[usize::from(chosen)].remove("amnesia").await.unwrap();
+    shard.start(chosen);
+    assert_eq!(shard.pay().await, Some(Committed), "the shard is still stalled");
+    sleep(Duration::from_secs(10)).await;
+    for index in rolled_back {
+        assert!(shard.status(index).await.voting, "replica {index} has not rejoined");
+    }
 }

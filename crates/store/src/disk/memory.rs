@@ -33,6 +33,7 @@ struct Device {
     syncs: u64,
     syncs_fail: bool,
     capacity_bytes: Option<u64>,
+    tells_room: bool,
     delay: Option<Delay>,
 }
 
@@ -112,6 +113,12 @@ impl MemoryDisk {
         self.device().capacity_bytes = bytes;
     }
 
+    /// The same, on a disk that from now on [tells](Disk::free_bytes) how much room it has left.
+    pub fn set_size(&self, bytes: u64) {
+        let mut device = self.device();
+        (device.capacity_bytes, device.tells_room) = (Some(bytes), true);
+    }
+
     /// How many operations have synced.
     pub fn syncs(&self) -> u64 {
         self.device().syncs
@@ -168,6 +175,15 @@ fn in_turn(first: Io<()>, second: Io<()>) -> Io<()> {
 impl Disk for MemoryDisk {
     fn list(&self) -> Io<Vec<(String, u64)>> {
         self.step("list", "", |device, _| Ok(device.list()))
+    }
+
+    fn free_bytes(&self) -> Io<Option<u64>> {
+        let disk = self.clone();
+        Box::pin(async move {
+            let device = disk.device();
+            let capacity = device.capacity_bytes.filter(|_| device.tells_room);
+            Ok(capacity.map(|capacity| capacity.saturating_sub(device.used_bytes())))
+        })
     }
 
     fn read(&self, name: &str) -> Io<Option<Bytes>> {
@@ -244,8 +260,12 @@ impl Device {
 
     fn check_room(&self, growth: usize) -> io::Result<()> {
         let Some(capacity) = self.capacity_bytes.filter(|_| growth > 0) else { return Ok(()) };
-        let used: usize = self.files.values().map(|file| file.bytes.len()).sum();
-        if (used + growth) as u64 > capacity { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+        let fits = self.used_bytes() + growth as u64 <= capacity;
+        if fits { Ok(()) } else { Err(ErrorKind::StorageFull.into()) }
+    }
+
+    fn used_bytes(&self) -> u64 {
+        self.files.values().map(|file| file.bytes.len() as u64).sum()
     }
 
     fn sync(&mut self) -> io::Result<()> {

@@ -2,13 +2,15 @@
 
 use std::{
     fs,
-    io::{BufRead, BufReader, Write},
+    io::{BufRead, BufReader, Read, Write},
     iter::repeat_with,
     net::TcpStream,
     os::unix::fs::PermissionsExt,
+    time::Duration,
 };
 
 use serde_json::{Value, json};
+use tallyport_known_issue::known_issue;
 
 use super::caller::{Caller, Process, leg, payment};
 use crate::harness::{ONE_SHARD, OPENING, Scratch};
@@ -128,6 +130,30 @@ fn attack_23_a_stranger_holds_more_connections_than_a_gateway_has_places_or_file
     let _held = Vec::from_iter(repeat_with(connect).take(600));
     caller.pay("rent", "1:1", "2:1", 100).is(200);
     assert!(is_answered(), "a connection that has shown a token keeps its place");
+}
+
+#[test]
+#[known_issue(S8)]
+fn a_read_token_that_opens_a_feed_in_every_place_keeps_no_payment_out() {
+    // With so many files, a gateway has a quarter as many places.
+    const FILES: u32 = 512;
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let _gateway = Process::start_with_files(&scratch, "--as 1", FILES);
+    let flags = ["--max-time", "20"].map(str::to_owned).into();
+    let caller = Caller { flags, ..Caller::spending(&scratch, 1) };
+    caller.pay("before", "1:1", "2:1", 100).is(200);
+
+    let token = Caller::reading(&scratch, 1).token.unwrap();
+    let call = format!("GET /v1/feed?start=now HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
+    let open_feed = |_| {
+        let mut feed = TcpStream::connect(caller.url.trim_start_matches("http://")).unwrap();
+        feed.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+        feed.write_all(call.as_bytes()).unwrap();
+        feed.read(&mut [0]).is_ok().then_some(feed)
+    };
+    let _held = Vec::from_iter((0..FILES / 4).map_while(open_feed));
+    (0..5).for_each(|number| _ = caller.pay(&number.to_string(), "1:1", "2:1", 100).is(200));
 }
 
 #[test]

@@ -5,13 +5,16 @@ use std::{
     fs,
     sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     thread,
+    time::Duration,
 };
 
 use serde_json::Value;
+use tallyport_known_issue::known_issue;
 
 use super::{
     caller::{Caller, Process, payment},
     entries::{create_with_short_history, pay_everyone},
+    keys::{new_gateway, uuid},
 };
 use crate::harness::{OPENING, Scratch, TWO_SHARDS, eventually, replica};
 
@@ -51,6 +54,35 @@ fn a_transfer_that_was_accepted_and_never_sent_is_sent_after_a_restart_unasked()
     gateway.restart();
     let lookup = format!("lookup {} --as 1 --json", pending["id"].as_str().unwrap());
     assert_ne!(scratch.run(&lookup).json()["outcome"].as_str().unwrap(), "unknown");
+}
+
+/// Under the usual rules, that takes a minute and 16,384 ids.
+#[test]
+#[known_issue(T7)]
+fn a_transfer_that_was_accepted_gets_a_receipt_though_home_has_since_forgotten_its_time() {
+    let scratch = Scratch::new();
+    scratch.create_with_rules(|rules| (rules.remembered_ids, rules.outage_grace_ms) = (4, 0));
+    let mut gateway = Process::start(&scratch, "--as 1");
+    let caller = Caller::spending(&scratch, 1);
+    let [before, key, after] = [-51, -50, -49].map(uuid);
+    caller.post("/v1/transfers?wait=0", &key, &payment("1:1", "2:1", 100)).is(202);
+    gateway.kill();
+
+    let _dev = scratch.dev("--no-gateways");
+    let (_other, other) = new_gateway(&scratch, "other");
+    eventually("it is ready", || other.get("/readyz").status == 200);
+    let pay = |key: &str| other.post("/v1/transfers?wait=60", key, &payment("1:2", "2:2", 1));
+    [before, after].iter().for_each(|key| assert!([200, 402].contains(&pay(key).status)));
+    // By then all three keys have expired.
+    thread::sleep(Duration::from_secs(12));
+    (0..8).for_each(|_| _ = pay(&uuid(0)).is(200));
+
+    gateway.restart();
+    let repeated = caller.post("/v1/transfers?wait=30", &key, &payment("1:1", "2:1", 100));
+    let receipt = caller.get(&format!("/v1/receipts/{key}"));
+    assert_eq!(receipt.status, 200, "it has no receipt, and ended in {}", repeated.text());
+    fs::write(scratch.path("receipt"), receipt.body).unwrap();
+    scratch.run("verify receipt").exits(1);
 }
 
 #[test]

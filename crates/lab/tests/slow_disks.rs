@@ -1,0 +1,67 @@
+//! Shards that have their quorums and little load, on disks whose syncs are slow. Time is simulated.
+
+use tallyport_known_issue::known_issue;
+use tallyport_lab::{
+    faults::Faults,
+    liars::Strategy,
+    sim::stopwatch::{Conditions, Geography, Timed, Trouble, time_under},
+    size::{Account, Size},
+    trace::{Action, Operation, Trace, Transfer},
+    workload::Workload,
+};
+
+fn size(shards: u16, cooperatives: u32) -> Size {
+    Size { shards, cooperatives, accounts_per_cooperative: 1_000, opening_balance: 1_000_000 }
+}
+
+fn play(trace: &Trace, geography: Geography, trouble: Trouble, seed: u64) -> Timed {
+    time_under(Conditions { trouble, ..Conditions::default() }, geography, trace, seed).unwrap()
+}
+
+/// Five a second for a minute. Each has a payer on three shards, and a payee on the other three.
+fn joint_transfers() -> Trace {
+    let mut trace = Trace::new(size(6, 12)).unwrap();
+    for member in 0..300 {
+        let leg = |step| (Account { cooperative: (member + step) % 12, member }, 3);
+        let [debits, credits] = [0..3, 3..6].map(|steps| steps.map(leg).collect());
+        let action = Action::Transfer(Transfer { debits, credits });
+        trace.push(Operation { at_us: u64::from(member) * 200_000, action }).unwrap();
+    }
+    trace
+}
+
+#[track_caller]
+fn assert_joint_transfers_are_in_time(trouble: Trouble) {
+    let geography =
+        Geography { round_trip_ms: 20, sites: 4, fsync_us: 150_000, block_interval_ms: None };
+    let Timed { latency_ms, reasons, .. } = play(&joint_transfers(), geography, trouble, 1);
+    let explained =
+        reasons.iter().filter(|(reason, _)| !reason.is_decline()).map(|(_, count)| count);
+    let unknown = latency_ms.failed - explained.sum::<usize>();
+    assert!(unknown == 0 && latency_ms.max < Some(10_000.0), "{latency_ms:?}, {reasons:?}");
+}
+
+#[test]
+fn transfers_across_six_shards_are_decided_in_time() {
+    assert_joint_transfers_are_in_time(Trouble::default());
+}
+
+#[test]
+#[known_issue(T8)]
+fn so_they_are_though_two_liars_in_each_shard_waste_their_turns() {
+    let (faults, strategies) = (Some(Faults::Colluders), vec![Strategy::Swallow, Strategy::Stall]);
+    assert_joint_transfers_are_in_time(Trouble { faults, strategies, ..Trouble::default() });
+}
+
+#[test]
+#[known_issue(T10)]
+fn no_transfer_is_refused_or_aborted_as_unavailable_while_every_shard_has_its_quorum_and_room() {
+    let trace = Workload::Clearing.generate(size(2, 8), 150.0, 40.0, 201).unwrap();
+    let cases = [(None, 200_000), (Some(Faults::LeaderChurn), 100_000)];
+    let ends = cases.map(|(faults, fsync_us)| {
+        let geography = Geography { round_trip_ms: 0, sites: 1, fsync_us, block_interval_ms: None };
+        let timed = play(&trace, geography, Trouble { faults, ..Trouble::default() }, 201);
+        (timed.latency_ms.failed, timed.reasons)
+    });
+    assert!(ends.iter().all(|(failed, _)| *failed == 0), "{ends:?}");
+}

@@ -1,0 +1,132 @@
+//! Disks that run out of room while the store is away.
+
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{FutureExt, stream::BoxStream};
+use tallyport_archive::{MemoryStore, Reply, Store, StoreFailure};
+use tallyport_known_issue::known_issue;
+use tallyport_protocol::{Outcome::Committed, wire::ToReplica};
+use tallyport_replica::Limits;
+use tallyport_store::MemoryDisk;
+use tokio::time::sleep;
+
+use crate::shard::{ALL, Shard};
+
+const MIB: u64 = 1 << 20;
+
+/// A store that takes 20 ms over everything, and fails while it is away.
+#[derive(Default)]
+struct Remote {
+    objects: MemoryStore,
+    is_away: AtomicBool,
+}
+
+impl Remote {
+    fn answer<T: 'static>(&self, reply: Reply<T>) -> Reply<T> {
+        let is_away = self.is_away.load(Relaxed);
+        let answer = async move {
+            sleep(Duration::from_millis(20)).await;
+            if is_away { Err(StoreFailure("it is away".to_owned())) } else { reply.await }
+        };
+        answer.boxed()
+    }
+}
+
+impl Store for Remote {
+    fn get_range(&self, name: &str, range: Range<u64>) -> Reply<Option<Bytes>> {
+        self.answer(self.objects.get_range(name, range))
+    }
+
+    fn put(&self, name: &str, bytes: Bytes) -> Reply<()> {
+        self.answer(self.objects.put(name, bytes))
+    }
+
+    fn delete(&self, name: &str) -> Reply<()> {
+        self.answer(self.objects.delete(name))
+    }
+
+    fn list(&self, folder: &str) -> BoxStream<'static, Result<(String, u64), StoreFailure>> {
+        self.objects.list(folder)
+    }
+}
+
+/// A short log, and no file of a segment that the store has.
+async fn small_shard() -> (Shard, Arc<Remote>) {
+    let limits = Limits {
+        snapshot_interval_bytes: 256 << 10,
+        log_segment_bytes: 64 << 10,
+        history_bytes: 0,
+        ..Limits::default()
+    };
+    let store = Arc::new(Remote::default());
+    (Shard::with(0, limits, store.clone()).await, store)
+}
+
+fn used_bytes(disk: &MemoryDisk) -> u64 {
+    disk.files().iter().map(|(_, bytes)| bytes).sum()
+}
+
+/// Each second, sends so many payrolls, and starts the replicas that have ended. Returns how many had.
+///
+/// The payrolls move no money, since most of their payees do not exist, and history keeps them whole.
+async fn supervise(shard: &mut Shard, seconds: u32, payrolls: usize) -> usize {
+    let mut stops = 0;
+    for _ in 0..seconds {
+        let date_ms = shard.wires.true_date_ms();
+        let payrolls = Vec::from_iter((0..payrolls).map(|_| shard.transfer(date_ms, 999)));
+        payrolls.into_iter().for_each(|it| shard.ask_all(&ToReplica::Submit(vec![it])));
+        sleep(Duration::from_secs(1)).await;
+        for index in ALL {
+            if shard.has_stopped(index) {
+                shard.restart(index).await;
+                stops += 1;
+            }
+        }
+    }
+    stops
+}
+
+#[tokio::test(start_paused = true)]
+#[known_issue(H7)]
+async fn three_disks_that_filled_while_the_store_was_away_come_back_with_it() {
+    let (mut shard, store) = small_shard().await;
+    shard.disks[..3].iter().for_each(|disk| disk.set_size(5 * MIB / 2));
+    assert_eq!(supervise(&mut shard, 30, 10).await, 0, "they have room while the store is up");
+
+    store.is_away.store(true, Relaxed);
+    supervise(&mut shard, 120, 10).await;
+    store.is_away.store(false, Relaxed);
+    let stops = supervise(&mut shard, 120, 0).await;
+    let outcome = shard.pay().await;
+    assert!(
+        outcome == Some(Committed),
+        "with the store back they stopped {stops} more times, and a payment ends in {outcome:?}"
+    );
+    for index in ALL {
+        assert!(shard.status(index).await.voting, "replica {index} does not vote");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[known_issue(H14)]
+async fn a_shard_that_ran_out_of_room_goes_on_once_its_disks_are_larger() {
+    let (mut shard, store) = small_shard().await;
+    store.is_away.store(true, Relaxed);
+    supervise(&mut shard, 360, 10).await;
+    // Something else takes most of the room, such as another replica of the machine.
+    shard.disks.iter().for_each(|disk| disk.set_size(used_bytes(disk) + 3 * MIB / 2));
+    assert_eq!(supervise(&mut shard, 30, 1).await, 0, "no disk is full");
+    assert_eq!(shard.pay().await, None, "history has three quarters of each disk");
+
+    shard.disks.iter().for_each(|disk| disk.set_size(1_024 * MIB));
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(shard.pay().await, Some(Committed), "30 s after each disk grew");
+}
