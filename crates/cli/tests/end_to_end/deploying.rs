@@ -109,7 +109,7 @@ fn old_data_that_is_copied_over_a_folder_is_refused() {
     deployment.start(FIRST);
     let replicas = deployment.replicas(FIRST);
     let id = replicas.folder().held()[0];
-    replicas.pause(id).unwrap();
+    eventually("the replica has written its pid", || replicas.pause(id).is_ok());
     let marks = [replicas.folder().replica_path(id), deployment.scratch.path("old")];
     let [mark, old] = marks.map(|folder| folder.join("data/original"));
     eventually("the copy has a mark", || {
