@@ -77,6 +77,71 @@ def test_no_commit_is_believed_without_its_own_receipt(meddler: Meddler, lie: st
     assert isinstance(pay(meddler.client, fresh(1) if lie == "another's" else payer), Unknown)
 
 
+@pytest.mark.parametrize("earlier", ["committed", "aborted", "too_late", "awaiting_signatures"])
+def test_an_earlier_keys_answer_is_not_taken_for_this_keys(meddler: Meddler, earlier: str) -> None:
+    payer, answers = fresh(1), list[Response]()
+
+    def replay(answer: Response) -> Response:
+        if answer.request.method == "GET":
+            return answer
+        answers.append(answer)
+        claims = {"too_late": {"status": "aborted", "reason": "too_late"}}
+        claims["awaiting_signatures"] = {"status": "awaiting_signatures"}
+        if earlier in claims:
+            return Response(200, json=answers[0].json() | claims[earlier])
+        return answers[0]
+
+    rent = partial(meddler.client.transfer, {payer: 5}, {"3:1": 5})
+    if earlier == "aborted":
+        meddler.client.change_account(payer, "freeze", idempotency_key=new_key())
+    meddler.meddle = replay
+    rent(idempotency_key=new_key())
+    assert isinstance(rent(idempotency_key=new_key()), Unknown)
+
+
+def test_a_co_payers_request_with_the_same_id_is_not_taken_for_ours(
+    meddler: Meddler, client: Client, other: Client
+) -> None:
+    ours, theirs, key = fresh(1), fresh(2), new_key()
+    waiting = other.transfer({theirs: 2, ours: 1}, {"3:1": 3}, idempotency_key=key)
+    assert isinstance(waiting, AwaitingSignatures)
+    paid = other.add_signature(waiting.proposal, client.sign(waiting.proposal))
+    assert isinstance(paid, Committed)
+    claim = {"id": key, "status": "committed", "expires_ms": 0}
+    meddler.next_answers(Response(200, json=claim), Response(200, content=paid.receipt.file))
+    outcome = meddler.client.transfer({ours: 1, theirs: 2}, {"3:1": 3}, idempotency_key=key)
+    assert isinstance(outcome, Unknown)
+
+
+@pytest.mark.parametrize(
+    "time",
+    [
+        "2020-05-31T09:00:00Z",
+        "2020-05-31t11:00:00.123456789+02:00",
+        "2020-05-31T09:00:00.5-00:30",
+        "2016-12-31T23:59:60z",
+        "1590915600001",
+    ],
+)
+def test_the_gateway_gives_a_key_the_id_that_the_client_expects(client: Client, time: str) -> None:
+    late = client.transfer({fresh(1): 1}, {"3:1": 1}, idempotency_key=f"{time}/rent/42")
+    assert isinstance(late, Aborted)
+
+
+def test_a_client_that_is_closed_in_mid_transfer_does_not_raise(
+    meddler: Meddler, client: Client
+) -> None:
+    def close_first(answer: Response) -> Response:
+        meddler.client.close()
+        return answer
+
+    payer, meddler.meddle = fresh(1), close_first
+    assert isinstance(pay(meddler.client, payer), Unknown)
+    assert_pays_once(client, payer)
+    with pytest.raises(RuntimeError, match="closed"):
+        pay(meddler.client, fresh(1))
+
+
 def test_the_receipt_outweighs_a_claim_of_an_abort(meddler: Meddler) -> None:
     def meddle(answer: Response) -> Response:
         if answer.request.method == "GET":

@@ -1,6 +1,7 @@
 """Calls that are repeated until they are answered. Every call to a gateway is safe to repeat."""
 
 import random
+import re
 import time
 from collections.abc import Mapping
 from threading import Lock
@@ -64,7 +65,7 @@ class Seen:
         request.headers[_SEEN] = str(self.height)
 
     def _receive(self, response: httpx.Response) -> None:
-        if (height := response.headers.get(_SEEN, "")).isdecimal():
+        if re.fullmatch("[0-9]{1,19}", height := response.headers.get(_SEEN, "")):
             self.note(int(height))
 
 

@@ -2,20 +2,20 @@
 
 Once an attempt may have reached the gateway, nothing is raised: whatever goes wrong from then on,
 a later refusal included, leaves the outcome `Unknown`. A commit or an abort is reported only with a
-valid receipt of this very request, except that a key which came too late can have none.
+valid receipt of this very request, except that a key which came too late can have none. The
+request is known by its submitter, its body, and the id that is worked out here from its key.
 """
 
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any
 from uuid import UUID
 
 import httpx
-from pydantic import ValidationError
 
 from . import _wire
 from ._http import Patience, call
-from .errors import InvalidReceipt, Refused, TallyportError
+from .errors import InvalidReceipt, Refused, Unavailable
 from .network import Network
 from .outcomes import Aborted, AwaitingSignatures, Committed, Outcome, Proposal, Unknown
 from .receipt import Receipt, verify_receipt
@@ -28,21 +28,33 @@ class Submission:
     network: Network
     patience: Patience
     action: Action
-    id: UUID | None = None
-    """The request's, once that is known."""
-    headers: Mapping[str, str] = field(default_factory=dict)
+    id: UUID
+    headers: Mapping[str, str]
+    is_acknowledged: bool = False
+    """Whether the gateway has answered about this request."""
 
     def post(self, path: str, body: Any) -> Outcome:
+        if not self.is_acknowledged:
+            self._check_sendable(path, body)
         try:
             while (request := self._attempt(path, body)).status == "pending":
                 self.patience.pause("the network has not decided it yet")
             return self._conclude(request)
         except Refused as refusal:
-            if self.id is not None or self.patience.has_repeated:
-                return Unknown(self.id, str(refusal))
+            if self.is_acknowledged or self.patience.has_repeated:
+                return self._unknown(str(refusal))
             raise
-        except (TallyportError, ValidationError) as error:
-            return Unknown(self.id, str(error))
+        except Exception as error:
+            return self._unknown(str(error))
+
+    def _check_sendable(self, path: str, body: Any) -> None:
+        """Raises the caller's own mistakes, while it is certain that nothing has left."""
+        if self.http.is_closed:
+            raise RuntimeError("the client has been closed")
+        self.http.build_request("POST", path, json=body)
+
+    def _unknown(self, why: str) -> Unknown:
+        return Unknown(self.id if self.is_acknowledged else None, why)
 
     def _attempt(self, path: str, body: Any) -> _wire.Request:
         response = call(
@@ -52,7 +64,9 @@ class Submission:
             request = _wire.Request.model_validate_json(response.content)
         else:
             request = _wire.Abort.model_validate_json(response.content).request
-        self.id = self.id or request.id
+        if request.id != self.id:
+            raise Unavailable(f"the answer is about request {request.id}, and not {self.id}")
+        self.is_acknowledged = True
         return request
 
     def _conclude(self, request: _wire.Request) -> Outcome:
@@ -63,8 +77,8 @@ class Submission:
             return AwaitingSignatures(request.id, request.missing_signatures, proposal)
         if request.reason == "too_late":
             return Aborted(request.id, "too_late", None, None)
-        receipt = fetch_receipt(self.http, self.network, self.patience, self.id or request.id)
-        if receipt.action != self.action:
+        receipt = fetch_receipt(self.http, self.network, self.patience, self.id)
+        if (receipt.submitter, receipt.action) != (_submitter(self.action), self.action):
             return Unknown(request.id, "the gateway gave the receipt of another request")
         if receipt.reason is None:
             return Committed(receipt.id, receipt)
@@ -78,6 +92,11 @@ def fetch_receipt(http: httpx.Client, network: Network, patience: Patience, id: 
     if receipt.id != id:
         raise InvalidReceipt("request", f"it is of request {receipt.id}, and not of {id}")
     return receipt
+
+
+def _submitter(action: Action) -> int:
+    first = next(iter(action.debits)) if isinstance(action, Transfer) else action.account
+    return int(first.partition(":")[0])
 
 
 def _at_fault(receipt: Receipt) -> str | None:

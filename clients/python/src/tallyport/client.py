@@ -16,7 +16,8 @@ from . import _feed, _wire
 from ._http import Patience, Seen, call
 from ._submission import Submission, fetch_receipt
 from .books import Account, Entry, Progress
-from .errors import Unavailable
+from .errors import Refused, Unavailable
+from .keys import request_id
 from .network import Network
 from .outcomes import AwaitingSignatures, Consent, Outcome, Proposal
 from .receipt import Receipt
@@ -162,7 +163,12 @@ class Client:
 
     def _submission(self, action: Action, key: str) -> Submission:
         headers = {"Idempotency-Key": _visible("an idempotency key", key)}
-        return Submission(self._http, self.network, Patience(self.timeout), action, headers=headers)
+        if (id := request_id(key)) is None:
+            # Without its id, no answer about it could be believed.
+            detail = "a key is a UUIDv7, or TIME/NAME with a TIME in RFC 3339 or Unix milliseconds"
+            advice = "Make keys with new_key() or dated_key()."
+            raise Refused(400, "idempotency_key_undated", detail, advice, None)
+        return Submission(self._http, self.network, Patience(self.timeout), action, id, headers)
 
     def _ask(self, answer: TypeAdapter[T], method: str, path: str, **arguments: Any) -> T:
         response = call(self._http, Patience(self.timeout), method, path, **arguments)

@@ -3,13 +3,23 @@
 From then on it has one outcome for ever, at every gateway of its cooperative.
 """
 
+import re
 import secrets
 import time
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from uuid import UUID
+
+from ._primitives import keyed_hash
 
 _VERSION_7 = 0x7 << 76
 _RFC_VARIANT = 0b10 << 62
+_FREE_BITS = 0xFFF << 64 | (1 << 62) - 1
+
+_UUID_7 = re.compile(r"(?i)[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}")
+_RFC_3339 = re.compile(
+    r"(?i)(?P<minute>\d{4}-\d\d-\d\dT\d\d:\d\d):(?P<second>[0-5]\d|60)"
+    r"(\.(?P<fraction>\d{1,9}))?(?P<zone>Z|[+-]\d\d:[0-5]\d)"
+)
 
 
 def new_key() -> str:
@@ -28,3 +38,30 @@ def dated_key(name: str, created: datetime) -> str:
     if created.utcoffset() is None:
         raise ValueError("the time of creation needs a time zone")
     return f"{created.astimezone(UTC):%Y-%m-%dT%H:%M:%S.%f}Z/{name}"
+
+
+def request_id(key: str) -> UUID | None:
+    """The id that a gateway gives to a key's request, or `None` if the key has no time."""
+    if _UUID_7.fullmatch(key):
+        return UUID(key)
+    made, _, name = key.partition("/")
+    if not name or (time_ns := _unix_ns(made)) is None:
+        return None
+    hashed = time_ns.to_bytes(16, "little"), len(name).to_bytes(4, "little"), name.encode()
+    bits = int.from_bytes(keyed_hash("tallyport idempotency key", *hashed)[:10]) & _FREE_BITS
+    return UUID(int=time_ns // 1_000_000 << 80 | _VERSION_7 | _RFC_VARIANT | bits)
+
+
+def _unix_ns(text: str) -> int | None:
+    if re.fullmatch("[0-9]{13}", text):
+        return int(text) * 1_000_000
+    if (parts := _RFC_3339.fullmatch(text.upper())) is None:
+        return None
+    try:
+        minute = datetime.fromisoformat(parts["minute"] + parts["zone"])
+    except ValueError:
+        return None
+    # A leap second counts as the second before it.
+    seconds = (minute - datetime.fromtimestamp(0, UTC)) // timedelta(seconds=1)
+    seconds += min(int(parts["second"]), 59)
+    return seconds * 10**9 + int((parts["fraction"] or "").ljust(9, "0")) if seconds >= 0 else None
