@@ -2,6 +2,9 @@
 //
 // A signed transfer is kept in the tab until its outcome is certified, even across a reload. Until
 // then the form is shut, and only that same transfer can be sent again. It applies at most once.
+// A form that has paid, or may have, is emptied before it opens, so a second click finds nothing to send.
+//
+// A panel shows only the answer to its latest question, in whatever order the answers come.
 
 import { call } from "./api.js";
 import { byId, fill, html, money, number } from "./dom.js";
@@ -18,21 +21,28 @@ export function startForms() {
   byId("add-payee").addEventListener("click", () => addLeg("credits", "To"));
   addLeg("debits", "From");
   addLeg("credits", "To");
-  onSubmit("send", "sent", signAndSend);
-  onSubmit("follow", "path", ({ submitter, request }) => follow(submitter.value, request.value));
-  onSubmit("read", "balance", ({ account }) => readBalance(account.value));
+  onSubmit("send", (fields) => signAndSend(fields).catch((error) => fill(byId("sent"), trouble(error))));
+  onSubmit("follow", ({ submitter, request }) => follow(submitter.value, request.value));
+  onSubmit("read", ({ account }) => answerIn("balance", "Reading…", readBalance(account.value)));
   if (unsettled.get()) showUnknown("the page was reloaded");
 }
 
-function onSubmit(form, output, act) {
+function onSubmit(form, act) {
   byId(form).addEventListener("submit", (event) => {
     event.preventDefault();
-    reporting(output, act(event.target.elements));
+    act(event.target.elements);
   });
 }
 
-const reporting = (output, work) =>
-  work.catch((error) => fill(byId(output), html("p.bad", `${error.message}.`.replace(/^./, (c) => c.toUpperCase()))));
+const trouble = (error) => html("p.bad", `${error.message}.`.replace(/^./, (c) => c.toUpperCase()));
+
+async function answerIn(panel, meanwhile, answer) {
+  const waiting = html("p.quiet", meanwhile);
+  fill(byId(panel), waiting);
+  const drawn = await answer.catch(trouble);
+  // A later question has replaced this one's notice with its own.
+  if (waiting.isConnected) fill(byId(panel), drawn);
+}
 
 function addLeg(side, word) {
   const input = (what, placeholder) => html("input", { "aria-label": `${word} ${what}`, placeholder });
@@ -48,9 +58,11 @@ function legs(side) {
 const shut = (isShut) => (byId("send").firstElementChild.disabled = isShut);
 
 async function signAndSend({ reference }) {
+  const [debits, credits] = [legs("debits"), legs("credits")];
+  if (debits.length + credits.length === 0) return byId("debits").querySelector("input").focus();
   shut(true);
   try {
-    unsettled.set(await call("sign", { debits: legs("debits"), credits: legs("credits"), reference: reference.value }));
+    unsettled.set(await call("sign", { debits, credits, reference: reference.value }));
   } catch (error) {
     shut(false);
     throw new Error(`nothing was sent: ${error.message}`);
@@ -65,12 +77,13 @@ async function send() {
   const verdict = await call("send", signed).catch((error) => ({ outcome: "unknown", why: error.message }));
   if (verdict.outcome === "unknown") return showUnknown(verdict.why ?? "no certificate arrived in time");
   if (verdict.outcome === "in_flight") return showInFlight(verdict.shards);
+  if (verdict.outcome === "committed") byId("send").reset();
   unsettled.forget();
   shut(false);
   fill(byId("sent"), html("p", outcome(verdict), html("span.quiet", ` after ${number(performance.now() - began)} ms`)));
   const { submitter, request } = byId("follow").elements;
   [submitter.value, request.value] = [signed.submitter, signed.id];
-  await reporting("path", follow(submitter.value, request.value));
+  await follow(submitter.value, request.value);
 }
 
 function showUnknown(why) {
@@ -85,6 +98,7 @@ function showInFlight(shards) {
 function showUnsettled(headline, why, fate) {
   shut(true);
   const giveUp = () => {
+    byId("send").reset();
     unsettled.forget();
     shut(false);
     byId("sent").lastElementChild.remove();
@@ -98,16 +112,16 @@ function showUnsettled(headline, why, fate) {
   );
 }
 
-async function follow(submitter, id) {
-  fill(byId("path"), html("p.quiet", "Reading the blocks…"));
+function follow(submitter, id) {
   const [cooperative, request] = [submitter, id].map((part) => encodeURIComponent(part.trim()));
-  fill(byId("path"), showPath(await call(`transfers/${cooperative}/${request}`), request));
+  const drawn = call(`transfers/${cooperative}/${request}`).then((path) => showPath(path, cooperative, request));
+  return answerIn("path", "Reading the blocks…", drawn);
 }
 
 async function readBalance(account) {
   const { balance, held, status, shard, height } = await call(`accounts/${encodeURIComponent(account)}`);
   const asOf = `as of block ${number(height)} of shard ${shard}`;
-  fill(byId("balance"), status === "unknown"
+  return status === "unknown"
     ? html("p", `There is no account ${account}, ${asOf}.`)
-    : [html("p.figure", money(balance)), html("p.note", `Account ${account} is ${status}, with ${money(held)} held, ${asOf}.`)]);
+    : [html("p.figure", money(balance)), html("p.note", `Account ${account} is ${status}, with ${money(held)} held, ${asOf}.`)];
 }

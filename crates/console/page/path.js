@@ -11,7 +11,7 @@ export function outcome({ outcome, reason }) {
   return outcome === "committed" ? html("b.good", "Committed") : html("b.bad", `Aborted: ${reason.replaceAll("_", " ")}`);
 }
 
-export function showPath(path, id) {
+export function showPath(path, submitter, id) {
   const { body, steps, is_whole } = path;
   const row = (step, index) => [
     html(`span.step.${step.signers ? "decided" : ""}`, index + 1),
@@ -24,6 +24,7 @@ export function showPath(path, id) {
   ];
   return [
     html("div.row.summary", html("p", outcome(path), body && describe(body)), body && download(body.receipt, id)),
+    html("p.note", "Transfer ", html("code", id), ` of cooperative ${submitter}.`),
     diagram(path),
     table(["", "Block time", "Shard / block", "What the block holds", "Why it is final"], steps.map(row)),
     !is_whole && html("p.note", "Earlier blocks are not shown: they need the auditor's key, and replicas keep them only for a while."),

@@ -14,6 +14,8 @@ const NAMED = 6;
 
 const BY_ANOTHER_CLOCK = "by a clock that is far from this console's";
 
+const UNSEEN = "no new block, so not all that is waiting is known";
+
 const HINDRANCES = {
   blocks_full: "Its requests wait their turn, since the shard's blocks are full.",
   over_share: "It has had its share of the replicas' time, so its messages wait.",
@@ -157,13 +159,17 @@ export function drawBacklogs({ shards, backlogs }) {
     shards.map(({ shard }) => box("own", shard, shard)), filled, labels,
   );
   const legend = "Batches that a row's shard has sent, and a column's has yet to take. Red ones have waited two seconds.";
-  fill(byId("backlogs"), square, html("p", summary(backlogs)), html("p.note", legend));
+  fill(byId("backlogs"), square, html("p", summary(backlogs, shards)), html("p.note", legend));
 }
 
-function summary(backlogs) {
+/** A shard that shows no new block may have sent or been sent more than the console has seen. */
+function summary(backlogs, shards) {
+  const unseen = shards.filter(({ block, condition }) => !block || condition === "stalled").map(({ shard }) => shard);
+  const doubt = unseen.length > 0 && html("b.warn", sentence("Shard", unseen, `shows ${UNSEEN}`, `show ${UNSEEN}`));
   const late = [...new Set(backlogs.filter(({ overdue }) => overdue).map(({ to }) => to))];
   const words = "left batches waiting";
-  if (late.length) return html("b.bad", sentence("Shard", late.sort((a, b) => a - b), `has ${words}`, `have ${words}`));
+  if (late.length) return [html("b.bad", sentence("Shard", late.sort((a, b) => a - b), `has ${words}`, `have ${words}`)), " ", doubt];
+  if (doubt) return doubt;
   const total = backlogs.reduce((sum, { batches }) => sum + batches, 0);
   return total ? `${count(total, "batch", "batches")} on the way, and none overdue.` : "Nothing is waiting.";
 }

@@ -6,25 +6,30 @@
 //!   token. A request is therefore refused unless its `Host` is an address or a name of ours.
 //! - **Injected script.** Payment references come from strangers. The page only ever sets text, and
 //!   the content security policy has the browser refuse anything else.
+//! - **Bodies that never end.** A body is read only for the spending token, and only for so long.
 
-use std::net::IpAddr;
+use std::{net::IpAddr, time::Duration};
 
 use axum::{
     Json,
-    extract::{FromRequestParts, Request, State},
+    extract::{FromRequest, FromRequestParts, Request, State},
     http::{HeaderValue, StatusCode, header, request::Parts, uri::Authority},
     middleware::Next,
     response::{IntoResponse, Response},
 };
+use serde::de::DeserializeOwned;
 use serde_json::json;
 use tallyport_client::Error;
 use tallyport_gateway::Scope;
+use tokio::time::timeout;
 
 use crate::api::Shared;
 
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'; trusted-types 'none'";
+
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// An answer that is not the one asked for, and why.
 pub struct Refusal(pub StatusCode, pub String);
@@ -99,5 +104,23 @@ impl FromRequestParts<Shared> for Caller {
         let header = parts.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
         let token = header.and_then(|header| header.strip_prefix("Bearer "));
         Ok(Self(token.and_then(|token| console.tokens.scope_of(token))))
+    }
+}
+
+/// The JSON body of a call that has the spending token.
+pub struct Spending<T>(pub T);
+
+impl<T: DeserializeOwned> FromRequest<Shared> for Spending<T> {
+    type Rejection = Refusal;
+
+    async fn from_request(request: Request, console: &Shared) -> Result<Self, Refusal> {
+        let (mut parts, body) = request.into_parts();
+        Caller::from_request_parts(&mut parts, console).await?.needs(Scope::Spend)?;
+        let reading = Json::from_request(Request::from_parts(parts, body), console);
+        match timeout(BODY_TIMEOUT, reading).await {
+            Ok(Ok(Json(body))) => Ok(Self(body)),
+            Ok(Err(rejection)) => Err(Refusal(rejection.status(), rejection.body_text())),
+            Err(_) => Err(Refusal(StatusCode::REQUEST_TIMEOUT, "the body came too late".into())),
+        }
     }
 }

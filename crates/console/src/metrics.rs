@@ -60,6 +60,8 @@ impl Gauges {
             Some(shard.block.as_ref()?.age_ms / 1_000)
         });
         add("shard_overdue_batches", "Sent to it seconds ago, and not yet taken", &|s| {
+            // Without a block of its own, nothing says how much it has taken.
+            s.block.as_ref()?;
             Some(backlogs.iter().filter(|b| b.to == s.shard).map(|backlog| backlog.overdue).sum())
         });
     }

@@ -19,7 +19,7 @@ use tallyport_protocol::{
 
 use crate::{
     api::Shared,
-    guard::{Caller, Refusal},
+    guard::{Caller, Refusal, Spending},
     path::{self, Verdict},
 };
 
@@ -58,10 +58,8 @@ pub async fn balance(
 
 pub async fn sign(
     State(console): State<Shared>,
-    caller: Caller,
-    Json(Form { debits, credits, reference }): Json<Form>,
+    Spending(Form { debits, credits, reference }): Spending<Form>,
 ) -> Answer<Signed> {
-    caller.needs(Scope::Spend)?;
     let transfer = Transfer {
         debits: legs(&debits)?.into(),
         credits: legs(&credits)?.into(),
@@ -75,10 +73,8 @@ pub async fn sign(
 
 pub async fn send(
     State(console): State<Shared>,
-    caller: Caller,
-    Json(signed): Json<Signed>,
+    Spending(signed): Spending<Signed>,
 ) -> Answer<Verdict> {
-    caller.needs(Scope::Spend)?;
     let signed: SignedRequest = decode(&signed.request).map_err(Refusal::bad_input)?;
     match console.client.submit(signed).await {
         Ok(decided) => Ok(Json(decided.outcome().into())),

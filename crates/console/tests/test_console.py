@@ -2,10 +2,12 @@
 
 import json
 import re
+import socket
 from pathlib import Path
 from typing import Any
 
-from conftest import BINARY, Network, announcement, ask, running
+import pytest
+from conftest import BINARY, PATIENCE_MS, Network, announcement, ask, running
 from playwright.sync_api import Locator, Page, Route, expect
 
 OPENING = 1_000_000
@@ -115,6 +117,60 @@ def test_a_lost_answer_is_unknown_and_sending_again_pays_once(network: Network, 
     page.get_by_role("button", name="Send it again").click()
     expect(page.locator("#sent")).to_contain_text("Committed")
     assert network.balance("1:1") == OPENING + 500
+
+
+@pytest.mark.parametrize(("member", "is_answer_lost"), [(30, False), (31, True)])
+def test_a_second_click_on_a_form_that_has_paid_pays_nothing(
+    network: Network, page: Page, member: int, is_answer_lost: bool
+) -> None:
+    def lose_the_answer(route: Route) -> None:
+        route.fetch()
+        route.abort()
+
+    page.goto(f"{network.url}/#token={network.token('spend')}")
+    if is_answer_lost:
+        page.route("**/api/send", lose_the_answer, times=1)
+    send(page, f"1:{member}", f"2:{member}", "1.00")
+    if is_answer_lost:
+        page.get_by_role("button", name="Follow it later").click()
+    said = "Outcome unknown" if is_answer_lost else "Committed"
+    expect(page.locator("#sent")).to_contain_text(said)
+    page.get_by_role("button", name="Send", exact=True).click()
+    # A form that sends is shut until its outcome.
+    expect(page.get_by_role("button", name="Send", exact=True)).to_be_enabled()
+    assert network.balance(f"2:{member}") == OPENING + 100
+    expect(page.locator("#sent")).to_contain_text(said)
+
+
+def test_a_late_answer_about_one_transfer_is_not_shown_for_another(
+    network: Network, page: Page
+) -> None:
+    url, spend, ids, held = network.url, bearer(network.token("spend")), [], []
+    for payee in ("2:32", "2:4000"):
+        signed = json.loads(ask(url, "/api/sign", form("1:32", payee), **spend)[1])
+        ask(url, "/api/send", signed, **spend)
+        ids.append(signed["id"])
+    page.goto(f"{url}/#token={network.token('read')}")
+    page.route(f"**/{ids[0]}", lambda route: held.append(route))
+    for id in ids:
+        page.get_by_label("Submitting cooperative").fill("1")
+        page.get_by_label("Transfer id").fill(id)
+        page.get_by_role("button", name="Follow").click()
+    expect(page.locator("#path")).to_contain_text("Aborted")
+    with page.expect_request_finished(lambda request: ids[0] in request.url):
+        held[0].continue_()
+    page.wait_for_timeout(500)
+    shown = page.inner_text("#path")
+    assert shown.startswith("Aborted") and ids[1] in shown
+
+
+def test_a_stranger_is_refused_before_its_body_is_read(network: Network) -> None:
+    host, port = network.url.removeprefix("http://").split(":")
+    for path in ("/api/sign", "/api/send"):
+        with socket.create_connection((host, int(port)), PATIENCE_MS / 1_000) as stranger:
+            head = f"POST {path} HTTP/1.1\r\nHost: {host}\r\nContent-Type: application/json\r\n"
+            stranger.sendall(f"{head}Content-Length: 100000\r\n\r\n".encode())
+            assert stranger.makefile("rb").read().startswith(b"HTTP/1.1 401")
 
 
 def test_accounts_need_a_token_and_spending_needs_the_other(network: Network, page: Page) -> None:
