@@ -213,7 +213,19 @@ pub enum Hindrance {
     QueueFull,
 }
 
+impl Hindrance {
+    /// How many there are. A [`Status`] names each at most once for a cooperative.
+    const KINDS: usize = Self::QueueFull as usize + 1;
+}
+
 impl Status {
+    /// Whether one of its lists is longer than a correct replica's can be.
+    pub fn is_padded(&self, network: &Network) -> bool {
+        self.held_back.len() > network.manifest().cooperatives.len() * Hindrance::KINDS
+            || self.streams.len() > network.shards().len()
+            || self.equivocations.len() > crate::REPLICAS
+    }
+
     /// Checks that `streams` are those of `tip`, which the caller must also verify.
     pub fn check_streams(&self, network: &Network) -> Result<(), ProofError> {
         let root = || Tree::new(StreamHead::leaves(self.streams.iter().copied())).root();

@@ -76,6 +76,9 @@ impl Core {
                 Ok(ToClient::Requests(requests)) if requests.len() > MAX_ITEMS => {
                     self.shun(now, from)
                 }
+                Ok(ToClient::Status(_, status)) if status.is_padded(&self.network) => {
+                    self.shun(now, from)
+                }
                 // A block is the bulkiest of answers, so one that nobody asked for is freed at once.
                 Ok(ToClient::Block(serial, _))
                     if self.questions.awaiting(serial, from).is_none() => {}
