@@ -194,6 +194,34 @@ measurements or bugs, and decides nothing.
 |---|---|
 | [Each of the replica's folders is one type with private state](one-type-for-each-folder.md) | In force |
 
+### Bugs, by id
+
+L is a lost record, W a wrong payment or answer, H a halt, S a security hole, and T a promise of time.
+Those that are open are the README's [known issues](../README.md#known-issues).
+
+| Entry | Status |
+|---|---|
+| [L6. A quote that was never closed dropped the rest of a CSV file](bug-l6-unclosed-quote.md) | Fixed |
+| [L11. `supervise` took old data that was copied over the folder](bug-l11-copied-back.md) | Fixed |
+| [L13. `rebuild` and `resume` went on past two traces of a later block](bug-l13-traces-of-a-later-block.md) | Fixed |
+| [W5. `retry` and `lookup` meant the first body that was tried with a key](bug-w5-one-key-two-bodies.md) | Fixed |
+| [W6. A double click on the console's Send paid twice](bug-w6-double-click.md) | Fixed |
+| [W7. The Python client took another key's outcome for its own](bug-w7-another-keys-outcome.md) | Fixed |
+| [W8. A joint transfer that had paid was called unsent](bug-w8-stale-proposals.md) | Fixed |
+| [W9. A key that was refused as premature later paid](bug-w9-premature-keys.md) | Fixed |
+| [W11. The Python client raised from a call that paid](bug-w11-raising-after-paying.md) | Fixed |
+| [W15. `archive export` believed a store's `pruned`](bug-w15-export-trusts-pruned.md) | Fixed |
+| [W16. The console showed two false things as certified](bug-w16-console-shows-what-is-not-so.md) | Fixed |
+| [W18. Six small ones](bug-w18-six-small-ones.md) | Open |
+| [H3. One cooperative stopped any shard with forged grants](bug-h3-forged-grants.md) | Fixed |
+| [H4. One block had to forget millions of ids](bug-h4-piled-ids.md) | Fixed |
+| [S1. Whoever coordinated a deployment could take six of a shard's keys](bug-s1-coordinator-takes-a-shard.md) | Fixed |
+| [S2. `join` skipped the plan if the manifest was already in the folder](bug-s2-join-skips-the-plan.md) | Fixed |
+| [S3. Every user of the machine could read the ledger from `DIR/archive`](bug-s3-readable-archive.md) | Fixed |
+| [S9. A stranger held gigabytes of a console's memory](bug-s9-bodies-at-the-console.md) | Fixed |
+| [S10. Each liar cost a console 200 MiB](bug-s10-padded-status.md) | Fixed |
+| [S12. The coordinator chose the timing, and nobody checked it](bug-s12-coordinator-chooses-the-timing.md) | Fixed |
+
 ### Other systems
 
 | Entry | Status |
