@@ -2,6 +2,8 @@
 
 use std::{io, path::PathBuf};
 
+use rustix::io::Errno;
+
 /// A failure of storage. Each names its file.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each message says what its variant means")]
@@ -17,6 +19,12 @@ pub enum StoreError {
 }
 
 impl StoreError {
+    /// Whether the process was short of memory or of open files, which says nothing about the file.
+    pub fn is_shortage(&self) -> bool {
+        let Self::Io { cause, .. } = self else { return false };
+        matches!(Errno::from_io_error(cause), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+    }
+
     pub(crate) fn io(action: &'static str, file: impl Into<PathBuf>, cause: io::Error) -> Self {
         let file = file.into();
         match cause.kind() {

@@ -9,7 +9,6 @@ use std::{
     time::Duration,
 };
 
-use borsh::{BorshDeserializeBounded, BorshSerialize};
 use futures::channel::oneshot;
 use rangemap::RangeSet;
 use tallyport_protocol::{
@@ -17,7 +16,10 @@ use tallyport_protocol::{
     catalog::{Catalog, Filing},
 };
 
-use super::loose::{Block, Loose};
+use super::{
+    held::{Custody, Held, Inventory},
+    loose::{Block, Loose},
+};
 use crate::Segment;
 
 /// How many whole segments stay in memory, for the readers who are only just behind.
@@ -26,6 +28,9 @@ const RECENT_SEGMENTS: usize = 2;
 /// No file counts as less, which bounds their number.
 const LEAST_FILE_BYTES: u64 = 4 << 10;
 
+/// A file that has failed so many reads in a row is given up.
+const FAILED_READS: u32 = 3;
+
 /// How the archiving is going.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Health {
@@ -33,21 +38,13 @@ pub struct Health {
     pub unarchived_bytes: u64,
     /// What they may grow to: the limit, or less if the disk has no room for that.
     pub room_bytes: u64,
-    /// Segments that have ended, and are known to be neither on the disk nor in the store.
+    /// Segments that have ended, and are neither on the disk nor in the store. It is at least 1 while
+    /// the open segment has a gap, and until what was refilled has been synced.
     pub missing_segments: u64,
     /// Segments that were put in the store again, having been missing or spoiled there.
     pub repairs: u64,
     /// Operations that the store failed.
     pub failures: u64,
-}
-
-/// The latest stretch of history of which a replica lacks nothing.
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserializeBounded)]
-pub struct Custody {
-    /// It begins with this segment.
-    pub from_segment: u64,
-    /// It ends before the decision with this number.
-    pub until_decision: u64,
 }
 
 /// A segment on the disk.
@@ -57,6 +54,7 @@ pub struct File {
     pub bytes: u64,
     /// When it was written, or zero if an earlier run did that.
     pub written: Duration,
+    pub is_inherited: bool,
     /// Tells it from an earlier or later file of the same segment.
     serial: u64,
 }
@@ -65,6 +63,8 @@ pub struct File {
 pub struct Holdings {
     /// The ledger's, as of its latest final block.
     pub catalog: Catalog,
+    /// What a restart would keep of all this.
+    pub held: Held,
     /// The segments that have no file yet.
     pub loose: BTreeMap<u64, Loose>,
     /// The newest that have one.
@@ -76,6 +76,9 @@ pub struct Holdings {
     filed: RangeSet<u64>,
     files_bytes: u64,
     serials: u64,
+    /// How many reads of a file have failed since one last succeeded. One that is given up stays
+    /// here, and on the disk, until its segment is to be had again.
+    failed_reads: BTreeMap<u64, u32>,
     /// The size of the file that has `loose`.
     loose_bytes: u64,
     /// The segments of which that file has blocks.
@@ -86,6 +89,8 @@ pub struct Holdings {
     archived: RangeSet<u64>,
     /// Those that were, until the store turned out not to have them.
     lost: RangeSet<u64>,
+    /// The store says that it has the segments below this, which has yet to be borne out.
+    hint: u64,
     /// The first segment to which this run added a block.
     first_recorded: Option<u64>,
     /// The segments below this have been pruned, and are beyond the retention.
@@ -95,6 +100,8 @@ pub struct Holdings {
     /// The writer's work: segments whose files are to go, and callers who wait for a sync.
     pub removals: BTreeSet<u64>,
     pub syncs: Vec<oneshot::Sender<()>>,
+    /// Whether a peer has asked about something that a sync would make held.
+    is_sync_wanted: bool,
 }
 
 impl Holdings {
@@ -103,7 +110,7 @@ impl Holdings {
             return;
         }
         if closing.is_some() || !self.loose.contains_key(&segment) {
-            self.archived.remove(segment..segment + 1);
+            self.doubt(segment..segment + 1);
         }
         self.first_recorded.get_or_insert(segment);
         let loose = self.loose.entry(segment).or_default();
@@ -131,14 +138,71 @@ impl Holdings {
         if self.is_kept(number) || !(are_all || self.loose.contains_key(&number)) {
             return;
         }
-        let held = self.recent.remove(&number);
-        self.loose.extend(held.map(|held| (number, held)));
+        let recent = self.recent.remove(&number);
+        if recent.is_some() || !blocks.is_empty() {
+            self.held.owe();
+        }
+        self.loose.extend(recent.map(|recent| (number, recent)));
         blocks.into_iter().for_each(|block| self.loose.entry(number).or_default().insert(block));
     }
 
-    /// Notes what the file of loose blocks has.
-    pub fn save(&mut self, loose: &BTreeMap<u64, Loose>, bytes: u64) {
-        (self.saved, self.loose_bytes) = (loose.keys().copied().collect(), bytes);
+    /// The files that the next sync must make durable.
+    pub fn unsynced(&self) -> Vec<File> {
+        let gaps = self.held.files().gaps(&(0..u64::MAX));
+        gaps.flat_map(|gap| self.files.range(gap)).map(|(_, file)| *file).collect()
+    }
+
+    /// Asks for a sync, if these decisions of one segment are at hand. Returns whether they are.
+    pub fn want_sync_of(&mut self, number: u64, decisions: Range<u64>) -> bool {
+        let is_at_hand = self.filed.contains(&number)
+            || self.loose.get(&number).is_some_and(|loose| loose.gap(&decisions).is_none());
+        self.is_sync_wanted |= is_at_hand;
+        is_at_hand
+    }
+
+    /// Whether the writer should make a sync that nobody waits for.
+    pub fn is_sync_due(&self) -> bool {
+        self.is_sync_wanted || self.held.is_owing()
+    }
+
+    /// What there is to write down, now that these files too are synced, and the debts that it pays.
+    pub fn take_inventory(&mut self, synced: &[File]) -> (Inventory, u64) {
+        self.is_sync_wanted = false;
+        let mut files = self.held.files().clone();
+        let present = synced.iter().filter(|&&file| self.file(file.number) == Some(file));
+        files.extend(present.map(|file| file.number..file.number + 1));
+        let (open, decisions) = self.open_decisions();
+        let gap = self.loose.get(&open).map_or(Some(decisions.clone()), |it| it.gap(&decisions));
+        let until_decision = gap.map_or(decisions.end, |gap| gap.start);
+        let inventory = Inventory {
+            loose: self.loose.clone(),
+            files: files.into_iter().collect(),
+            verified: self.held.verified().iter().cloned().collect(),
+            archived_below: self.archived_below(),
+            open: Custody { from_segment: open, until_decision },
+        };
+        (inventory, self.held.debts())
+    }
+
+    /// Notes that an inventory of so many bytes is on the disk.
+    pub fn synced(&mut self, inventory: &Inventory, debts: u64, bytes: u64) {
+        (self.saved, self.loose_bytes) = (inventory.loose.keys().copied().collect(), bytes);
+        self.held.synced(inventory, debts);
+        self.filed.gaps(&(0..u64::MAX)).for_each(|gone| self.held.forget_files(gone));
+    }
+
+    /// Takes up what an earlier run wrote down. Its files must have been added.
+    pub fn resume(&mut self, inventory: Inventory, bytes: u64) {
+        self.synced(&inventory, 0, bytes);
+        self.loose = inventory.loose;
+        inventory.verified.into_iter().for_each(|run| self.verify(run));
+        self.presume(0..inventory.archived_below);
+        Vec::from_iter(self.loose.keys().copied())
+            .into_iter()
+            .for_each(|it| self.doubt(it..it + 1));
+        if !self.unsynced().is_empty() {
+            self.held.owe();
+        }
     }
 
     /// Whether that file alone is beyond the limit, and has blocks that are loose no more.
@@ -152,11 +216,18 @@ impl Holdings {
 
     /// Notes a segment's new file, which takes the place of its loose blocks. Returns the blocks that
     /// leave memory for it, so that they can be freed without the lock that the replica's loop needs.
-    pub fn add_file(&mut self, number: u64, bytes: u64, written: Duration) -> Option<Loose> {
+    pub fn add_file(
+        &mut self,
+        number: u64,
+        bytes: u64,
+        written: Option<Duration>,
+    ) -> Option<Loose> {
         self.serials += 1;
         let (bytes, serial) = (bytes.max(LEAST_FILE_BYTES), self.serials);
-        self.files.insert(number, File { number, bytes, written, serial });
+        let (is_inherited, written) = (written.is_none(), written.unwrap_or_default());
+        self.files.insert(number, File { number, bytes, written, is_inherited, serial });
         self.filed.insert(number..number + 1);
+        self.failed_reads.remove(&number);
         self.files_bytes += bytes;
         self.recent.extend(self.loose.remove_entry(&number));
         let is_full = self.recent.len() > RECENT_SEGMENTS;
@@ -165,11 +236,32 @@ impl Holdings {
 
     /// Forgets a file, unless another has taken its place, and has the writer remove it.
     pub fn discard(&mut self, file: File) {
-        if self.file(file.number) == Some(file) {
-            self.files.remove(&file.number);
-            self.filed.remove(file.number..file.number + 1);
-            self.files_bytes -= file.bytes;
+        if self.forget(file) {
+            self.failed_reads.remove(&file.number);
             self.removals.insert(file.number);
+        }
+    }
+
+    /// Has whatever file a segment has removed, even one that was given up.
+    pub fn discard_any(&mut self, number: u64) {
+        self.file(number).into_iter().for_each(|file| self.discard(file));
+        self.removals.extend(self.failed_reads.remove(&number).map(|_| number));
+    }
+
+    /// Notes that a file could not be read. Returns whether that makes its segment count as missing.
+    pub fn failed_to_read(&mut self, file: File) -> bool {
+        if self.file(file.number) != Some(file) {
+            return false;
+        }
+        let failures = self.failed_reads.entry(file.number).or_default();
+        *failures += 1;
+        *failures >= FAILED_READS && self.forget(file)
+    }
+
+    /// Notes that all of a file could be read.
+    pub fn has_read(&mut self, file: File) {
+        if self.file(file.number) == Some(file) {
+            self.failed_reads.remove(&file.number);
         }
     }
 
@@ -202,8 +294,14 @@ impl Holdings {
     /// Notes that a segment has just been read from the store, and is true. Its fragments can go.
     pub fn verified(&mut self, number: u64, was_put: bool) {
         self.repairs += u64::from(was_put && self.lost.contains(&number));
-        self.archived.insert(number..number + 1);
+        self.verify(number..number + 1);
         self.lost.remove(number..number + 1);
+        if number < self.hint && !was_put {
+            self.presume(0..number);
+        }
+        if self.file(number).is_none() {
+            self.discard_any(number);
+        }
         if self.is_kept(number) && self.loose.get(&number).is_some_and(|loose| !loose.is_whole()) {
             self.loose.remove(&number);
         }
@@ -212,30 +310,36 @@ impl Holdings {
     /// Notes that the store lacks a segment which it should have, or has it spoiled. Returns whether
     /// that is news.
     pub fn lose(&mut self, number: u64) -> bool {
+        self.found_lacking(number);
         let is_news = number >= self.horizon && !self.lost.contains(&number);
         if is_news {
-            self.archived.remove(number..number + 1);
+            self.doubt(number..number + 1);
             self.lost.insert(number..number + 1);
         }
         is_news
     }
 
-    /// Takes an earlier run's word that the store has the segments below `number`, and no others.
-    /// A segment with blocks in memory is verified all the same.
-    pub fn presume(&mut self, number: u64) {
+    /// Takes the store's word that an earlier run found the segments below `number` there, and no
+    /// others. It counts for a segment that has a file, and below one that is then read there.
+    pub fn take_hint(&mut self, number: u64) {
         let earlier = self.first_recorded.unwrap_or(u64::MAX);
-        if earlier > 0 {
-            self.archived.remove(0..earlier);
+        self.doubt(number.max(self.horizon)..earlier);
+        self.hint = number.min(earlier);
+        let filed = self.filed.iter().map(|run| run.start..run.end.min(self.hint));
+        Vec::from_iter(filed).into_iter().for_each(|run| self.presume(run));
+    }
+
+    /// Notes that the store does not have a segment, which may give the lie to its word.
+    pub fn found_lacking(&mut self, number: u64) {
+        if (self.horizon..self.hint).contains(&number) {
+            self.hint = 0;
         }
-        self.archive_below(number.min(earlier).max(self.horizon));
-        let doubted = self.loose.keys().map(|&number| number..number + 1);
-        doubted.chain(self.lost.iter().cloned()).for_each(|run| self.archived.remove(run));
     }
 
     /// Notes that the segments below `horizon` are gone for good.
     pub fn prune(&mut self, horizon: u64) {
         self.horizon = self.horizon.max(horizon);
-        self.archive_below(horizon);
+        self.verify(0..horizon);
     }
 
     /// The newest segment that has ended and is nowhere, but for those that have been `tried`.
@@ -252,15 +356,6 @@ impl Holdings {
         }
     }
 
-    pub fn custody(&self) -> Custody {
-        let open = self.catalog.summaries().next_back().expect("one segment is open");
-        let gap = self.gap(open.last_segment(), open.decisions.clone());
-        Custody {
-            from_segment: self.newest_missing(&RangeSet::new()).map_or(0, |number| number + 1),
-            until_decision: gap.map_or(open.decisions.end, |gap| gap.start),
-        }
-    }
-
     pub fn health(&self, limit_bytes: u64) -> Health {
         let unarchived_bytes = self.unarchived().map(|file| file.bytes).sum();
         // The log and the snapshots need room too.
@@ -271,10 +366,12 @@ impl Holdings {
             let unwritten = self.loose.range(gap.clone()).filter(|(_, loose)| loose.is_whole());
             gap.end - gap.start - unwritten.count() as u64
         };
+        let (open, decisions) = self.open_decisions();
+        let is_short = self.gap(open, decisions).is_some() || self.held.is_owing();
         Health {
             unarchived_bytes,
             room_bytes: limit_bytes.min(disk_bytes.unwrap_or(u64::MAX)),
-            missing_segments: gaps.map(missing).sum(),
+            missing_segments: gaps.map(missing).sum::<u64>().max(is_short.into()),
             repairs: self.repairs,
             failures: self.failures,
         }
@@ -286,9 +383,44 @@ impl Holdings {
             && (self.filed.contains(&number) || self.is_archived(number))
     }
 
-    fn archive_below(&mut self, number: u64) {
-        if number > 0 {
-            self.archived.insert(0..number);
+    fn open_decisions(&self) -> (u64, Range<u64>) {
+        let open = self.catalog.summaries().next_back().expect("one segment is open");
+        (open.last_segment(), open.decisions.clone())
+    }
+
+    /// Returns whether the file was the segment's present one.
+    fn forget(&mut self, file: File) -> bool {
+        let is_present = self.file(file.number) == Some(file);
+        if is_present {
+            self.files.remove(&file.number);
+            self.filed.remove(file.number..file.number + 1);
+            self.held.forget_files(file.number..file.number + 1);
+            self.files_bytes -= file.bytes;
+        }
+        is_present
+    }
+
+    /// Believes these segments to be in the store. One with blocks in memory is verified all the same.
+    fn presume(&mut self, numbers: Range<u64>) {
+        if !numbers.is_empty() {
+            let mut presumed = RangeSet::from_iter([numbers]);
+            let doubted = self.loose.keys().map(|&number| number..number + 1);
+            doubted.chain(self.lost.iter().cloned()).for_each(|run| presumed.remove(run));
+            self.archived.extend(presumed);
+        }
+    }
+
+    fn verify(&mut self, numbers: Range<u64>) {
+        if !numbers.is_empty() {
+            self.archived.insert(numbers.clone());
+            self.held.verify(numbers);
+        }
+    }
+
+    fn doubt(&mut self, numbers: Range<u64>) {
+        if !numbers.is_empty() {
+            self.archived.remove(numbers.clone());
+            self.held.doubt(numbers);
         }
     }
 }

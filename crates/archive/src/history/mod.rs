@@ -9,6 +9,7 @@
 //! | File | Is about |
 //! |---|---|
 //! | [`holdings`], [`loose`] | What is where |
+//! | [`held`], [`custody`] | What a restart cannot take back, and vouching for it |
 //! | [`writer`] | The local disk |
 //! | [`upload`] | Putting files in the store, and dropping them once they are verified there |
 //! | [`refill`] | Getting what is nowhere from peers |
@@ -21,11 +22,16 @@
 //! its whole segment has been read back from the store and found true. It is read back once more just
 //! before the file is dropped. Nothing here deletes from the store, or goes by a date in dropping.
 //!
+//! **Held.** History counts only once it is synced, or has been read in the store. Nothing is vouched
+//! for, reported as whole or dropped on the strength of anything less.
+//!
 //! **Proved.** Whatever comes from the store or from a peer is checked against certificates and the
 //! ledger's catalog before it is used. Only the replica's own disk is trusted, behind checksums.
 
 mod bookmarks;
+mod custody;
 mod entries;
+mod held;
 mod holdings;
 mod lookup;
 mod loose;
@@ -37,7 +43,11 @@ mod upload;
 mod walk;
 mod writer;
 
-use std::{future::pending, sync::Arc, time::Duration};
+use std::{
+    future::pending,
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
 
 use futures::channel::{mpsc, oneshot};
 use parking_lot::{Mutex, MutexGuard};
@@ -54,7 +64,8 @@ use tokio::sync::Notify;
 use self::{bookmarks::Bookmarks, holdings::Holdings, sources::Caches};
 pub use self::{
     entries::Entries,
-    holdings::{Custody, Health},
+    held::Custody,
+    holdings::Health,
     lookup::{Lookup, MAX_SEGMENTS_PER_LOOKUP},
     refill::{Offer, Want, Wants},
     sources::Reach,
@@ -87,6 +98,10 @@ pub struct History(Arc<Shared>);
 
 struct Shared {
     setup: Setup,
+    /// The store of `setup`'s archive.
+    store: Arc<Impatient>,
+    /// Whether the refill has stopped giving the store a head start.
+    is_store_slow: AtomicBool,
     holdings: Mutex<Holdings>,
     caches: Mutex<Caches>,
     bookmarks: Mutex<Bookmarks>,
@@ -103,8 +118,8 @@ impl History {
     /// of the others, and nothing of the store. The caller must pass the [`Wants`] on to its peers.
     pub async fn open(mut setup: Setup) -> Result<(Self, Wants), StoreError> {
         let Setup { archive, clock, .. } = &setup;
-        let store = Arc::new(Impatient { store: archive.store().clone(), clock: clock.clone() });
-        setup.archive = Archive::new(store, archive.network().clone(), archive.shard());
+        let store = Arc::new(Impatient::new(archive.store().clone(), clock.clone()));
+        setup.archive = Archive::new(store.clone(), archive.network().clone(), archive.shard());
         let (wants, wanted) = mpsc::unbounded();
         let shared = Shared {
             holdings: Mutex::new(writer::recover(&*setup.disk).await?),
@@ -114,6 +129,8 @@ impl History {
             writing: Notify::new(),
             uploading: Notify::new(),
             asked: Mutex::new(None),
+            is_store_slow: AtomicBool::new(false),
+            store,
             wants,
             setup,
         };
@@ -128,6 +145,7 @@ impl History {
             never = self.report() => match never {},
             never = self.upload() => match never {},
             never = self.refill() => match never {},
+            never = self.search_slow_store() => match never {},
             never = self.scrub() => match never {},
         }
     }
@@ -159,9 +177,10 @@ impl History {
         }
     }
 
-    /// What this replica can vouch that it has, here or in its archive.
-    pub fn custody(&self) -> Custody {
-        self.holdings().custody()
+    /// Has all that was recorded so far synced soon, and reports something as missing until then.
+    pub fn owe_sync(&self) {
+        self.holdings().held.owe();
+        self.0.writing.notify_one();
     }
 
     /// How the archiving is going.

@@ -4,11 +4,20 @@
 //! The catalog says exactly what that is. Peers are asked for blocks, and not for whole segments,
 //! since each of them may have only some of a segment. One question is out at a time.
 //!
+//! The store is tried first, but peers never wait for it for long. Once it has missed its head start,
+//! it is searched beside them, until it is prompt again. Nor does an answer wait for a store that is silent.
+//!
 //! While the store is down, what is fetched stays on the disk. A segment that peers have archived is
 //! then fetched only into a quarter of the room, so that old history does not slow the shard. Any
 //! other may be on nothing but disks, and is fetched for as long as this disk has space.
 
-use std::{convert::Infallible, ops::Range, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    iter, mem,
+    ops::Range,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::channel::{mpsc, oneshot};
 use rangemap::RangeSet;
@@ -29,9 +38,9 @@ use crate::{ArchiveError, Flaw};
 /// The size of an answer, which is checked between two blocks.
 const ANSWER_BYTES: usize = 256 << 10;
 
-/// Twice the headers that fit an answer. A liar could pad true proofs with ever later ones, and so
-/// fill the history. So a longer answer is taken only if no peer has a shorter one.
-const USUAL_ANCESTORS: usize = 2_048;
+/// For each block of an answer. A liar could pad true proofs with ever later headers, and so fill
+/// the history. So a longer proof is taken only if no peer has a shorter one.
+const USUAL_ANCESTORS: usize = 4;
 
 /// Half of a frame, so that no padding can make a proof too long to send to a client.
 const MAX_ANCESTORS: usize = MAX_FRAME_BYTES / 2 / size_of::<Header>();
@@ -44,6 +53,12 @@ const SLOW_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The pause when nothing is missing, or all that is has been tried.
 const PAUSE: Duration = Duration::from_secs(1);
+
+/// How long the store has to produce a segment before peers are asked for it.
+const HEAD_START: Duration = Duration::from_millis(500);
+
+/// After so many segments that were not to be had, the newest are tried again. It doubles each time.
+const FIRST_FAILURES: u64 = 16;
 
 /// What one replica asks of another.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -97,27 +112,52 @@ impl History {
 
     pub(super) async fn refill(&self) -> Infallible {
         let mut asking = Asking { peer: self.0.setup.index, patience: PATIENCE };
-        let (mut tried, mut has_failed) = (RangeSet::new(), false);
+        let (mut tried, mut failures, mut most_failures) = (RangeSet::new(), 0, FIRST_FAILURES);
         let (mut open_tried, mut archived_below) = (None, None);
         loop {
             let catalog = self.holdings().catalog.clone();
             let open = catalog.summaries().next_back().expect("one segment is open");
             if open_tried.replace(open.last_segment()) != Some(open.last_segment()) {
-                has_failed |= self.fetch_blocks(open, &mut asking).await.is_none();
+                failures += u64::from(self.fetch_blocks(open, &mut asking).await.is_none());
             }
             let missing = self.holdings().newest_missing(&tried);
             if let Some(number) = missing
+                && failures < most_failures
                 && self.has_room_for(number, &mut archived_below, &mut asking).await
             {
                 tried.insert(number..number + 1);
-                has_failed |= self.restore(number, &mut asking).await.is_none();
+                failures += u64::from(self.restore(number, &mut asking).await.is_none());
             } else {
-                asking.patience = if has_failed { SLOW_PATIENCE } else { PATIENCE };
-                (tried, has_failed) = (RangeSet::new(), false);
+                asking.patience = if failures > 0 { SLOW_PATIENCE } else { PATIENCE };
+                most_failures =
+                    if failures < most_failures { FIRST_FAILURES } else { 2 * failures };
+                (tried, failures) = (RangeSet::new(), 0);
                 (open_tried, archived_below) = (None, None);
                 self.sleep(PAUSE).await;
             }
         }
+    }
+
+    /// Looks for missing segments in a store that the refill no longer waits for.
+    pub(super) async fn search_slow_store(&self) -> Infallible {
+        loop {
+            let mut tried = RangeSet::new();
+            let next = |tried: &RangeSet<u64>| self.holdings().newest_missing(tried);
+            while self.0.is_store_slow.load(Relaxed)
+                && let Some(number) = next(&tried)
+            {
+                tried.insert(number..number + 1);
+                let began = self.now();
+                self.find_in_store(number).await;
+                self.0.is_store_slow.store(self.now() - began > HEAD_START, Relaxed);
+            }
+            self.sleep(PAUSE).await;
+        }
+    }
+
+    /// How far a read for a peer may go. The peer would not wait for a store that is silent for so long.
+    pub(super) fn reach_for_peers(&self) -> Reach {
+        if self.0.store.silence() > SLOW_PATIENCE { Reach::Disk } else { Reach::Store }
     }
 
     /// It asks how far peers have archived if that matters, and is not known yet.
@@ -154,21 +194,14 @@ impl History {
 
     /// Finds a segment in the store, or else gathers its blocks for the writer.
     async fn restore(&self, number: u64, asking: &mut Asking) -> Option<()> {
-        self.learn_horizon().await;
-        if number < self.holdings().horizon {
-            return Some(());
-        }
-        let (summary, indexes) = self.describe(number, asking).await?;
-        match self.fetch(&summary).await {
-            Ok((_, carried)) if carried == indexes => {
-                self.holdings().verified(number, false);
-                self.0.writing.notify_one();
-                return Some(());
+        if !self.0.is_store_slow.load(Relaxed) {
+            tokio::select! {
+                biased;
+                is_found = self.find_in_store(number) => if is_found { return Some(()) },
+                () = self.sleep(HEAD_START) => self.0.is_store_slow.store(true, Relaxed),
             }
-            Ok(_) => self.lose(number, &ArchiveError::Spoiled(number, Flaw::Incomplete)),
-            Err(ArchiveError::Missing(_)) => {}
-            Err(error) => self.lose(number, &error),
         }
+        let (summary, indexes) = self.describe(number, Some(asking)).await?;
         self.fetch_blocks(&summary, asking).await?;
         let closing = Closing { decisions: summary.decisions, indexes };
         self.holdings().loose.entry(number).and_modify(|loose| loose.closing = Some(closing));
@@ -176,14 +209,43 @@ impl History {
         Some(())
     }
 
-    /// A segment's summary, and the indexes that it must carry.
-    async fn describe(&self, number: u64, asking: &mut Asking) -> Option<(Summary, Vec<Index>)> {
+    /// Reads and proves a segment that has ended. Returns whether the store has it, or need not.
+    pub(super) async fn find_in_store(&self, number: u64) -> bool {
+        self.learn_horizon().await;
+        if number < self.holdings().horizon {
+            return true;
+        }
+        let Some((summary, indexes)) = self.describe(number, None).await else { return false };
+        match self.fetch(&summary).await {
+            Ok((_, carried)) if carried == indexes => {
+                self.holdings().verified(number, false);
+                self.0.writing.notify_one();
+                return true;
+            }
+            Ok(_) => self.lose(number, &ArchiveError::Spoiled(number, Flaw::Incomplete)),
+            Err(error @ ArchiveError::Missing(_)) => {
+                self.holdings().found_lacking(number);
+                self.lose_if_archived(number, &error);
+            }
+            Err(error) => self.lose(number, &error),
+        }
+        false
+    }
+
+    /// A segment's summary, and the indexes that it must carry. What the disk lacks comes from peers,
+    /// or from the store if there is no `asking`.
+    async fn describe(
+        &self,
+        number: u64,
+        mut asking: Option<&mut Asking>,
+    ) -> Option<(Summary, Vec<Index>)> {
+        let reach = if asking.is_some() { Reach::Disk } else { Reach::Store };
         let has_it = |summary: &&Summary| summary.segments.contains(&number);
         let mut summary = self.holdings().catalog.summaries().find(has_it)?.clone();
         let mut carried = Vec::new();
         while let Some(digest) = summary.index {
             let carrier = summary.last_segment();
-            let index = match self.index(carrier, digest, Reach::Store).await {
+            let index = match self.index(carrier, digest, reach).await {
                 Some(index) => index,
                 None => {
                     let is_it = |offer| match offer {
@@ -192,7 +254,8 @@ impl History {
                     };
                     self.keep_index(
                         digest,
-                        self.ask(Want::Index(carrier, digest), asking, is_it).await?,
+                        self.ask(Want::Index(carrier, digest), asking.as_deref_mut()?, is_it)
+                            .await?,
                     )
                 }
             };
@@ -217,25 +280,33 @@ impl History {
             fetched.extend(blocks.into_iter().map(Block::new));
         };
         self.holdings().add_fetched(number, fetched, result.is_some());
+        self.0.writing.notify_one();
         result
     }
 
-    /// The first blocks of a gap, from the first peer whose proofs are short, or else the shortest.
+    /// The first blocks of a gap, from the first peer whose proofs are short, or else each with its shortest.
     async fn ask_for_blocks(
         &self,
         gap: &Range<u64>,
         asking: &mut Asking,
     ) -> Option<Vec<BlockDecisions>> {
-        let mut shortest = None;
+        let mut shortest = Vec::<BlockDecisions>::new();
         let take = |offer| {
             let blocks = self.check_blocks(offer, gap)?;
-            if ancestors(&blocks) <= USUAL_ANCESTORS {
+            if ancestors(&blocks) <= USUAL_ANCESTORS * blocks.len() {
                 return Some(blocks);
             }
-            shortest = shortest.take().into_iter().chain([blocks]).min_by_key(|it| ancestors(it));
+            // A liar's proof of a block that another peer left out would have no rival.
+            let rivals = mem::take(&mut shortest);
+            shortest = if rivals.is_empty() {
+                blocks
+            } else {
+                iter::zip(rivals, blocks).map(shorter).collect()
+            };
             None
         };
-        self.ask(Want::Blocks(gap.clone()), asking, take).await.or(shortest)
+        let short = self.ask(Want::Blocks(gap.clone()), asking, take).await;
+        short.or((!shortest.is_empty()).then_some(shortest))
     }
 
     /// The blocks of an offer, if they are true, and the first of those in the gap.
@@ -286,7 +357,7 @@ impl History {
 
     async fn first_blocks(&self, catalog: &Catalog, numbers: Range<u64>) -> Vec<BlockDecisions> {
         let has_first = |summary: &Summary| summary.decisions.contains(&numbers.start);
-        let mut walk = Walk::oldest_first(catalog, Reach::Store, has_first);
+        let mut walk = Walk::oldest_first(catalog, self.reach_for_peers(), has_first);
         let Some(Step::Segment(summary, reach)) = walk.next(self, has_first).await else {
             return Vec::new();
         };
@@ -315,13 +386,19 @@ impl History {
         let has_it = |summary: &&Summary| summary.segments.contains(&carrier);
         let mut summary = catalog.summaries().find(has_it)?.clone();
         loop {
-            let index = self.index(summary.last_segment(), summary.index?, Reach::Store).await?;
+            let index =
+                self.index(summary.last_segment(), summary.index?, self.reach_for_peers()).await?;
             if summary.index == Some(digest) {
                 return Some(index);
             }
             summary = index.0.iter().find(has_it)?.clone();
         }
     }
+}
+
+/// Of two copies of one block, that with the shorter proof.
+fn shorter((one, other): (BlockDecisions, BlockDecisions)) -> BlockDecisions {
+    if other.finality.ancestors.len() < one.finality.ancestors.len() { other } else { one }
 }
 
 /// How many headers their proofs have, besides those that are certified.

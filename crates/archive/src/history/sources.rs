@@ -1,6 +1,6 @@
 //! Reading from the nearest place that has it: memory, the disk, or the store.
 //!
-//! Whatever is found damaged on the way is noted for repair.
+//! Whatever is found damaged on the way is noted for repair, and so is a file that keeps failing to be read.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -15,6 +15,7 @@ use tallyport_protocol::{
     catalog::{Index, Span, Summary},
     decode,
 };
+use tallyport_store::StoreError;
 
 use super::{
     History,
@@ -211,7 +212,8 @@ impl History {
 
     /// A file's segment, unless it is damaged or cannot be read now.
     pub(super) async fn read_file(&self, file: File) -> Option<Segment> {
-        let bytes = self.0.setup.disk.read_at(&file_name(file.number), 0..file.bytes).await.ok()?;
+        let bytes = self.read_disk(file.number, 0..file.bytes).await.ok()?;
+        self.holdings().has_read(file);
         let parsed = Segment::parse(self.network(), self.shard(), file.number, bytes);
         parsed.inspect_err(|_| self.discard_damaged(file)).ok()
     }
@@ -315,7 +317,7 @@ impl History {
         source: Reach,
     ) -> Result<Bytes, ArchiveError> {
         if source == Reach::Disk {
-            let read = self.0.setup.disk.read_at(&file_name(number), range).await;
+            let read = self.read_disk(number, range).await;
             return read.map_err(|error| crate::StoreFailure(error.to_string()).into());
         }
         if range.end > self.archive().most_segment_bytes() {
@@ -323,6 +325,18 @@ impl History {
         }
         let name = self.archive().segment_name(number);
         self.archive().store().get_range(&name, range).await?.ok_or(ArchiveError::Missing(number))
+    }
+
+    async fn read_disk(&self, number: u64, range: Range<u64>) -> Result<Bytes, StoreError> {
+        let file = self.holdings().file(number);
+        let read = self.0.setup.disk.read_at(&file_name(number), range).await;
+        if let (Some(file), Err(error)) = (file, &read)
+            && !error.is_shortage()
+            && self.holdings().failed_to_read(file)
+        {
+            tracing::warn!("{error}; its segment will be fetched again");
+        }
+        read
     }
 
     fn discard_damaged(&self, file: File) {

@@ -62,7 +62,7 @@ impl History {
         loop {
             let reached = self.holdings().archived_below();
             let told = match reported {
-                None => archive.verified(index).await.inspect(|&it| self.holdings().presume(it)),
+                None => archive.verified(index).await.inspect(|&it| self.holdings().take_hint(it)),
                 Some(told) if (told..told.saturating_add(REPORT_SEGMENTS)).contains(&reached) => {
                     Ok(told)
                 }

@@ -3,30 +3,29 @@
 //! | File | Holds | Is durable |
 //! |---|---|---|
 //! | `history-NUMBER` | A whole segment, as the store has it | From the next sync |
-//! | `history-loose` | The blocks of segments that are not whole, as of the last sync | At once |
+//! | `history-loose` | The last sync's [`Inventory`], with the blocks of segments that are not whole | At once |
 //!
 //! The log is pruned only behind a sync. So whatever a power cut tears here is in the log, and its
-//! replay writes that segment again. Other damage shows when a file is read, and is then repaired.
+//! replay writes that segment again, or else it was refilled and did not count as held yet. A file that
+//! the inventory does not name is read before it counts. Other damage shows when a file is read, and is then repaired.
 //!
-//! An idle shard may ask for no sync for a long time. So the writer makes one of its own when
-//! `history-loose` alone is over the limit, and some of it has since been filed or archived.
+//! Snapshots ask for syncs. The writer makes one of its own when one is owed, as after a refill, or
+//! a peer waits for it. It also does when `history-loose` alone is over the limit, and some of it has since
+//! been filed or archived, because an idle shard may save no snapshot for a long time.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    mem,
-    time::Duration,
-};
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use tallyport_store::{Disk, StoreError, checksum};
 
-use super::{History, holdings::Holdings, loose::Loose};
+use super::{History, held::Inventory, holdings::Holdings, loose::Loose};
 use crate::Segment;
 
 const PREFIX: &str = "history-";
 const LOOSE: &str = "history-loose";
 
-/// What [`LOOSE`] holds: the number below which the store had every segment, and the loose blocks.
-type Saved = (u64, BTreeMap<u64, Loose>);
+/// Each sync writes the whole open segment. So those that a long refill owes, or that a liar asks
+/// for, are at least this far apart.
+const SYNC_PAUSE: Duration = Duration::from_millis(500);
 
 pub fn file_name(number: u64) -> String {
     format!("{PREFIX}{number:012}")
@@ -38,80 +37,113 @@ pub async fn recover(disk: &dyn Disk) -> Result<Holdings, StoreError> {
     for (name, bytes) in disk.list().await? {
         let number = name.strip_prefix(PREFIX).and_then(|digits| digits.parse().ok());
         if let Some(number) = number.filter(|&number| file_name(number) == name) {
-            holdings.add_file(number, bytes, Duration::ZERO);
+            holdings.add_file(number, bytes, None);
         }
     }
-    if let Some(bytes) = disk.read(LOOSE).await? {
-        let (archived_below, loose): Saved = checksum::decode(&bytes).unwrap_or_else(|| {
+    let bytes = disk.read(LOOSE).await?;
+    let inventory = bytes.as_ref().map_or_else(Inventory::default, |bytes| {
+        checksum::decode(bytes).unwrap_or_else(|| {
             tracing::warn!("the newest history is damaged; it will be fetched from peers");
-            Saved::default()
-        });
-        holdings.save(&loose, bytes.len() as u64);
-        holdings.loose = loose;
-        holdings.presume(archived_below);
-    }
+            Inventory::default()
+        })
+    });
+    holdings.resume(inventory, bytes.map_or(0, |bytes| bytes.len() as u64));
     Ok(holdings)
 }
 
 impl History {
+    /// Makes all that was recorded durable. It is for when [`History::keep`] does not run.
+    pub async fn flush(&self) -> Result<(), StoreError> {
+        self.write_files().await?;
+        self.write_inventory().await
+    }
+
     /// Makes every change to the files, one at a time, until the disk fails.
     pub(super) async fn write(&self) -> StoreError {
-        let mut unsynced = BTreeSet::new();
+        let mut rested = Duration::ZERO;
         loop {
-            if let Err(error) = self.write_what_is_due(&mut unsynced).await {
+            if let Err(error) = self.write_what_is_due(&mut rested).await {
                 return error;
             }
             self.0.uploading.notify_one();
-            self.0.writing.notified().await;
+            let is_sync_due = self.holdings().is_sync_due();
+            tokio::select! {
+                biased;
+                () = self.0.writing.notified() => {}
+                () = self.0.setup.clock.sleep_until(rested), if is_sync_due => {}
+            }
         }
     }
 
-    async fn write_what_is_due(&self, unsynced: &mut BTreeSet<u64>) -> Result<(), StoreError> {
-        let (disk, syncs) = (&self.0.setup.disk, mem::take(&mut self.holdings().syncs));
-        self.remove_discarded(unsynced).await?;
-        for (number, loose) in self.loose(Loose::is_whole) {
+    /// Until it is `rested`, the writer leaves the syncs that nobody waits for.
+    async fn write_what_is_due(&self, rested: &mut Duration) -> Result<(), StoreError> {
+        let syncs = mem::take(&mut self.holdings().syncs);
+        self.write_files().await?;
+        let is_due = *rested <= self.now() && self.holdings().is_sync_due();
+        let is_surplus = self.holdings().is_saved_surplus(self.0.setup.history_bytes);
+        if is_due || is_surplus || !syncs.is_empty() {
+            self.write_inventory().await?;
+            syncs.into_iter().for_each(|synced| _ = synced.send(()));
+        }
+        if is_due {
+            *rested = self.now() + SYNC_PAUSE;
+        }
+        Ok(())
+    }
+
+    /// Removes the files that are discarded, and writes those of the segments that have become whole.
+    async fn write_files(&self) -> Result<(), StoreError> {
+        let (disk, whole) = (&self.0.setup.disk, self.whole());
+        whole.keys().for_each(|&number| self.holdings().discard_any(number));
+        // A file that is written again can be torn, so the inventory must have its blocks, and not its name.
+        if whole.keys().any(|&number| self.holdings().held.names(number)) {
+            self.write_inventory().await?;
+        }
+        let removals = mem::take(&mut self.holdings().removals);
+        for number in removals {
+            disk.remove(&file_name(number)).await?;
+        }
+        for (number, loose) in whole {
             let blocks = Vec::from_iter(loose.blocks().map(|block| &block.contents));
             let indexes = &loose.closing.as_ref().expect("it is whole").indexes;
             let segment = Segment::build(self.network(), number, &blocks, indexes);
             let bytes = segment.bytes().clone();
-            let earlier = self.holdings().file(number);
-            earlier.into_iter().for_each(|file| self.holdings().discard(file));
-            self.remove_discarded(unsynced).await?;
             disk.write_at(&file_name(number), 0, bytes.clone()).await?;
-            unsynced.insert(number);
             let free_bytes = disk.free_bytes().await?;
             let (now, mut holdings) = (self.now(), self.holdings());
             holdings.free_bytes = free_bytes;
-            let forgotten = holdings.add_file(number, bytes.len() as u64, now);
+            let forgotten = holdings.add_file(number, bytes.len() as u64, Some(now));
             holdings.written = holdings.file(number).zip(Some(segment));
             drop((holdings, forgotten));
         }
-        if !syncs.is_empty() || self.holdings().is_saved_surplus(self.0.setup.history_bytes) {
-            // Only this task turns loose blocks into files, so each block is in one or the other.
-            for number in mem::take(unsynced) {
-                disk.sync(&file_name(number)).await?;
+        Ok(())
+    }
+
+    /// One sync. Only the writer turns loose blocks into files, so each block is in one or the other.
+    async fn write_inventory(&self) -> Result<(), StoreError> {
+        let (disk, unsynced) = (&self.0.setup.disk, self.holdings().unsynced());
+        let mut synced = Vec::new();
+        for &file in &unsynced {
+            // A power cut may have torn what an earlier run wrote.
+            if !file.is_inherited || self.read_file(file).await.is_some() {
+                disk.sync(&file_name(file.number)).await?;
+                synced.push(file);
             }
-            let archived_below = self.holdings().archived_below();
-            let saved: Saved = (archived_below, self.loose(|_| true));
-            let bytes = checksum::encode(&saved);
-            self.holdings().save(&saved.1, bytes.len() as u64);
-            disk.replace(LOOSE, bytes.into()).await?;
-            syncs.into_iter().for_each(|synced| _ = synced.send(()));
         }
+        let (inventory, debts) = self.holdings().take_inventory(&synced);
+        if synced.len() < unsynced.len() {
+            self.holdings().held.owe();
+        }
+        let bytes = checksum::encode(&inventory);
+        let length = bytes.len() as u64;
+        disk.replace(LOOSE, bytes.into()).await?;
+        self.holdings().synced(&inventory, debts, length);
         Ok(())
     }
 
-    async fn remove_discarded(&self, unsynced: &mut BTreeSet<u64>) -> Result<(), StoreError> {
-        let removals = mem::take(&mut self.holdings().removals);
-        for number in removals {
-            self.0.setup.disk.remove(&file_name(number)).await?;
-            unsynced.remove(&number);
-        }
-        Ok(())
-    }
-
-    fn loose(&self, test: impl Fn(&Loose) -> bool) -> BTreeMap<u64, Loose> {
+    fn whole(&self) -> BTreeMap<u64, Loose> {
         let holdings = self.holdings();
-        holdings.loose.iter().filter(|(_, it)| test(it)).map(|(&at, it)| (at, it.clone())).collect()
+        let whole = holdings.loose.iter().filter(|(_, loose)| loose.is_whole());
+        whole.map(|(&number, loose)| (number, loose.clone())).collect()
     }
 }

@@ -4,6 +4,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, stream::BoxStream};
+use parking_lot::Mutex;
 use tallyport_net::Clock;
 
 use super::{Reply, Store, StoreFailure};
@@ -13,17 +14,34 @@ const PATIENCE: Duration = Duration::from_secs(20);
 
 /// Fails what `store` has not done in time. Lists are left alone.
 pub struct Impatient {
-    pub store: Arc<dyn Store>,
-    pub clock: Arc<dyn Clock>,
+    store: Arc<dyn Store>,
+    clock: Arc<dyn Clock>,
+    /// When the first operation since the store's last answer began. Each that waits has a clone.
+    unanswered: Arc<Mutex<Option<Duration>>>,
 }
 
 impl Impatient {
+    pub fn new(store: Arc<dyn Store>, clock: Arc<dyn Clock>) -> Self {
+        Self { store, clock, unanswered: Arc::default() }
+    }
+
+    /// For how long the store has been asked in vain. It is zero while nobody waits, since nothing
+    /// would then show that the store is back.
+    pub fn silence(&self) -> Duration {
+        let since = self.unanswered.lock().filter(|_| Arc::strong_count(&self.unanswered) > 1);
+        since.map_or(Duration::ZERO, |since| self.clock.elapsed().saturating_sub(since))
+    }
+
     fn limit<T: 'static>(&self, reply: Reply<T>) -> Reply<T> {
-        let clock = self.clock.clone();
+        let (clock, unanswered) = (self.clock.clone(), self.unanswered.clone());
         let limited = async move {
+            unanswered.lock().get_or_insert(clock.elapsed());
             tokio::select! {
                 biased;
-                result = reply => result,
+                result = reply => {
+                    *unanswered.lock() = None;
+                    result
+                }
                 () = clock.sleep_until(clock.elapsed() + PATIENCE) => {
                     Err(StoreFailure(format!("it did not answer in {PATIENCE:?}")))
                 }

@@ -163,7 +163,9 @@ async fn a_replica_with_a_new_disk_does_not_read_its_whole_archive_again() {
     rig.stores[0].segment_reads.store(0, Relaxed);
     rig.start(0).await;
     assert_eq!(rig.stores[0].segment_reads.load(Relaxed), 0, "opening waits for no store");
-    rig.record(0, 0..0);
+    // No store has the open segment, and this replica has no peer to give it.
+    let open = rig.books.blocks.partition_point(|(filing, _)| filing.segment < 300);
+    rig.record(0, open..rig.books.blocks.len());
     pass(60).await;
     assert!(rig.stores[0].segment_reads.load(Relaxed) < 40);
     assert_eq!(rig.history(0).health().missing_segments, 0);

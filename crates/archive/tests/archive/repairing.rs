@@ -234,6 +234,9 @@ async fn a_refill_ends_within_the_limit_and_with_the_newest_on_the_disk() {
     rig.start(0).await;
     rig.record(0, 0..10);
     pass(30).await;
+    // The refill has synced the open segment, which its peers do only with a snapshot.
+    rig.history(0).sync().await;
+    rig.history(1).sync().await;
     assert_eq!(rig.disks[0].files(), rig.disks[1].files());
     rig.assert_archived(0).await;
     rig.assert_whole(0).await;

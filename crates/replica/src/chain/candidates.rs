@@ -3,8 +3,9 @@
 //! A view has at most one proposal, the first that its leader sent. Until a proposal is in the log
 //! it has only the [room](crate::chain::pending) for those that nobody has voted for.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use tallyport_archive::history::Custody;
 use tallyport_ledger::Draft;
 use tallyport_protocol::{Block, Digest, FAULTS, SliceProof};
 use tallyport_store::{Log, Position};
@@ -93,10 +94,23 @@ impl Chain {
     }
 
     /// How many decisions the shard has made if all goes well for a block that is in the log and
-    /// not final here: the most, over all such blocks.
+    /// not final here: the most, over all such blocks. One that does not follow from the tip is
+    /// left out, since this replica cannot execute it.
     pub fn logged_decisions(&self) -> u64 {
-        let logged = self.candidates.values().filter(|candidate| candidate.logged.is_some());
-        logged.map(|candidate| candidate.block.header.decided).max().unwrap_or(0)
+        let mut candidates = Vec::from_iter(&self.candidates);
+        candidates.sort_by_key(|(_, candidate)| candidate.block.header.height);
+        let mut reached = BTreeSet::from([self.tip]);
+        candidates.retain(|(digest, candidate)| {
+            reached.contains(&candidate.block.header.parent) && reached.insert(**digest)
+        });
+        let logged = candidates.into_iter().filter(|(_, candidate)| candidate.logged.is_some());
+        logged.map(|(_, candidate)| candidate.block.header.decided).max().unwrap_or(0)
+    }
+
+    /// The stretch of history that a jump over those blocks could lose.
+    pub fn at_risk(&self) -> Custody {
+        let from_segment = self.ledger.catalog().open_segment();
+        Custody { from_segment, until_decision: self.logged_decisions() }
     }
 
     /// The first view from `view` on whose leader has not been heard from.

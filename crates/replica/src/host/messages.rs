@@ -65,7 +65,7 @@ pub enum PeerMessage {
     Chain(Vec<(Arc<Block>, Option<Certificate>)>),
     /// The sender is further on, but its log does not reach back so far.
     Pruned,
-    /// What history the sender has. It goes ahead of `Pruned`.
+    /// A stretch of history that the sender holds. The latest goes ahead of `Pruned`.
     Custody(Custody),
     /// Asks for part of a snapshot.
     WantChunk(ChunkRequest),
@@ -99,6 +99,8 @@ pub enum PeerMessage {
     Proofs(Vec<Proofs>),
     /// Requests that a full block has left out, and that its leader had from peers.
     SecondHand(Vec<SignedRequest>),
+    /// Asks how much of this stretch of history the receiver holds. `Custody` is the answer.
+    WantCustody(Custody),
 }
 
 /// Which of a shard's proofs a relay wants.

@@ -172,7 +172,7 @@ impl Collector for Vitals {
         out.gauge("unarchived_room_bytes", "What that may grow to", room_bytes)?;
         out.gauge(
             "archive_missing_segments",
-            "On neither its disk nor its store",
+            "Neither synced on its disk nor in its store",
             missing_segments,
         )?;
         out.counter("archive_repairs", "Segments that it has put in its store again", repairs)?;

@@ -184,6 +184,11 @@ pub enum Error {
     ForeignData,
     #[error("replica {0} has data, which may be newer than any backup; if it is not, move it away")]
     NotEmpty(ReplicaId),
+    #[error(
+        "the backup would take replica {0} past blocks in its log whose history is not in that \
+         store; try again in a minute, or with another store"
+    )]
+    WouldLoseHistory(ReplicaId),
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error("the operating system refused: {0}")]
@@ -201,7 +206,7 @@ impl Error {
             Self::File { .. } | Self::Genesis(_) | Self::Listen(_) | Self::ForeignData => true,
             Self::NotEmpty(_) => true,
             Self::Store(error) => matches!(error, StoreError::Locked { .. }),
-            Self::System(_) | Self::Stopped(_) | Self::Broken => false,
+            Self::WouldLoseHistory(_) | Self::System(_) | Self::Stopped(_) | Self::Broken => false,
         }
     }
 }

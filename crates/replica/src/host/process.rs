@@ -138,6 +138,7 @@ impl Folder {
     pub async fn lock_disk(&self, purpose: Purpose) -> Result<Installer, Error> {
         let installer = Installer {
             me: self.id,
+            opening: self.opening.clone(),
             limits: self.limits,
             disk: Arc::new(FileDisk::open(self.path.join("data"))?),
             archive: Archive::new(self.store()?, self.network.clone(), self.id.shard),

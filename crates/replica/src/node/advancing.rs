@@ -75,6 +75,8 @@ impl Node {
         }
         let amnesia = self.storage.has_amnesia();
         if let Some(overheard) = self.sync.rejoin_if_ready(&self.chain, amnesia) {
+            // The blocks that it has caught up with may be in nothing but the log's buffer.
+            self.storage.history().owe_sync();
             let engine = self.with_consensus(|consensus, cx| consensus.start(cx, overheard));
             self.chores.start(engine.map(|()| Err(Error::Stopped("consensus engine"))));
         }

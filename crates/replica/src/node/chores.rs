@@ -1,7 +1,7 @@
 //! Which part each ended chore is for.
 
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
-use tallyport_archive::history::{Offer, Want, Wants};
+use tallyport_archive::history::{Custody, Offer, Want, Wants};
 use tallyport_net::ClientId;
 
 use super::Node;
@@ -22,6 +22,7 @@ pub(super) enum Done {
     ChainSent(u8),
     Wanted(u8, Want, Wants),
     Offered(u8, Offer),
+    Vouched(u8, Custody),
     /// One that some account pays for.
     Billed(Box<(Bill, Done)>),
 }
@@ -50,6 +51,7 @@ impl Node {
                 self.await_want(wants);
             }
             Done::Offered(peer, offer) => self.post.deliver([self.sync.offer_history(peer, offer)]),
+            Done::Vouched(peer, held) => self.post.deliver([self.sync.offer_custody(peer, held)]),
             Done::Billed(billed) => {
                 let (bill, done) = *billed;
                 let job = self.admission.resume(bill, self.host.clock.elapsed(), self.post.sent());

@@ -1,7 +1,7 @@
 //! Which part each message from a replica is for.
 
 use futures::FutureExt;
-use tallyport_archive::history::{Offer, Reach, Want};
+use tallyport_archive::history::{Custody, Offer, Reach, Want};
 use tallyport_net::Peer;
 use tallyport_protocol::{ReplicaId, SignedRequest, Slice, decode, wire::Chunk};
 
@@ -80,8 +80,12 @@ impl Node {
                 let lost_vote = sync.on_chain(host, chain, peer, blocks, rng);
                 self.on_lost_vote(lost_vote);
             }
-            Custody(custody) => sync.heard_custody(peer, custody),
-            Pruned => post.deliver(sync.on_pruned(chain, peer, now)),
+            WantCustody(wanted) => self.on_want_custody(peer, wanted),
+            Custody(custody) => sync.heard_custody(chain, peer, custody),
+            Pruned => {
+                post.deliver(sync.ask_for_custody(chain, peer));
+                post.deliver(sync.on_pruned(chain, peer, now));
+            }
             WantChunk(request) => {
                 let chunk = sync.export(Peer::Replica(sender), request, chain, now);
                 post.to_peers([peer], &Chunk(chunk));
@@ -137,6 +141,17 @@ impl Node {
         let timed = admission.timed(Account::Peer(peer), Reach::Disk, host.clock.clone(), answer);
         self.chores.start(
             timed.map(move |(bill, sent)| sent.map(|()| Done::billed(bill, Done::ChainSent(peer)))),
+        );
+    }
+
+    fn on_want_custody(&mut self, peer: u8, wanted: Custody) {
+        let Self { host, chain, storage, sync, admission, .. } = self;
+        let Some(read) = sync.on_want_custody(chain, storage.history(), peer, wanted) else {
+            return;
+        };
+        let timed = admission.timed(Account::Peer(peer), Reach::Store, host.clock.clone(), read);
+        self.chores.start_in_background(
+            timed.map(move |(bill, held)| Ok(Done::billed(bill, Done::Vouched(peer, held)))),
         );
     }
 

@@ -42,7 +42,7 @@ impl Node {
             log_backlog_bytes: self.storage.log().backlog_bytes(),
             clients: self.service.client_count(),
             setbacks: self.host.setbacks.counts(),
-            archive: self.storage.history().health(),
+            archive: self.storage.health(),
             usage: self.admission.usage(now),
         }
     }

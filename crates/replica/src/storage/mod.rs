@@ -19,7 +19,7 @@ use futures::future::BoxFuture;
 use rand::CryptoRng;
 use tallyport_archive::{
     Archive, Store,
-    history::{History, Wants},
+    history::{Health, History, Wants},
 };
 use tallyport_protocol::OpeningBalances;
 use tallyport_store::{Disk, Log, Writer};
@@ -99,6 +99,13 @@ impl Storage {
 
     pub fn history(&self) -> &History {
         &self.history
+    }
+
+    /// How the history is doing. After a jump no replay would reach the newest blocks, so something
+    /// is missing until a snapshot has been saved.
+    pub fn health(&self) -> Health {
+        let (health, is_short) = (self.history.health(), !self.covers_the_state());
+        Health { missing_segments: health.missing_segments.max(is_short.into()), ..health }
     }
 
     /// Keeps a final block's decisions and entries.

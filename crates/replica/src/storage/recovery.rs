@@ -23,7 +23,7 @@ use tallyport_protocol::{
     Block, Certificate, Certified, Digest, Domain, Network, OpeningBalances, ReplicaId, ShardId,
     decode, decode_first, decode_within, encode, with_encoding,
 };
-use tallyport_store::{Disk, Log, LogConfig, Position, StoreError, Writer};
+use tallyport_store::{Disk, Log, LogConfig, Position, Replay, StoreError, Writer};
 
 use crate::{
     Error, Limits,
@@ -116,7 +116,7 @@ pub(crate) async fn open_history(
     .await
 }
 
-/// Loads the snapshot, and replays the log on top of it.
+/// Replays the disk, and makes its log ready for more, or else begins a new one.
 pub(crate) async fn recover(
     network: &Arc<Network>,
     me: ReplicaId,
@@ -127,6 +127,55 @@ pub(crate) async fn recover(
     rng: &mut impl CryptoRng,
 ) -> Result<Recovered, Error> {
     let mut amnesia = disk.read(AMNESIA).await?.is_some();
+    let Replayed { mut chain, mut sections, mut checkpoint, rest } =
+        replay(network, me, opening, limits, disk, history, rng).await?;
+    let intact = match rest {
+        Some(rest) => rest.finish().await?,
+        None => None,
+    };
+    let (log, writer) = match intact {
+        Some((log, writer)) => {
+            checkpoint.get_or_insert(log.end());
+            (log, writer)
+        }
+        None => {
+            tracing::warn!(
+                "the log is missing or damaged; not voting until the shard has moved on"
+            );
+            // The mark comes first, or a crash here would leave a new log that looks complete.
+            disk.replace(AMNESIA, Bytes::new()).await?;
+            // What could be replayed is about to be in no log.
+            history.flush().await?;
+            (amnesia, checkpoint, sections) = (true, None, Sections::new());
+            chain =
+                Chain::new(network.clone(), chain.ledger().clone(), chain.certificate().cloned());
+            Log::create(disk.clone(), log_config(limits)).await?
+        }
+    };
+    let journal = Journal::new(log.clone(), sections);
+    Ok(Recovered { chain, log, writer, journal, checkpoint, amnesia })
+}
+
+/// What a disk's snapshot and log lead to.
+pub(crate) struct Replayed {
+    pub chain: Chain,
+    sections: Sections,
+    /// Where the log has the first block beyond the snapshot.
+    checkpoint: Option<Position>,
+    /// The log, if there is one, read as far as it goes.
+    rest: Option<Replay>,
+}
+
+/// Loads the snapshot, and replays the log on top of it and into the history. It writes nothing.
+pub(crate) async fn replay(
+    network: &Arc<Network>,
+    me: ReplicaId,
+    opening: Option<OpeningBalances>,
+    limits: &Limits,
+    disk: &Arc<dyn Disk>,
+    history: &History,
+    rng: &mut impl CryptoRng,
+) -> Result<Replayed, Error> {
     let saved =
         disk.read(SNAPSHOT).await?.map(|bytes| load_snapshot(network, me.shard, &bytes, rng));
     if matches!(saved, Some(None)) {
@@ -140,8 +189,9 @@ pub(crate) async fn recover(
         }
     };
 
-    let (mut sections, mut checkpoint, mut intact) = (Sections::new(), None, None);
-    if let Some(mut replay) = Log::open(disk.clone(), log_config(limits)).await? {
+    let (mut sections, mut checkpoint) = (Sections::new(), None);
+    let mut rest = Log::open(disk.clone(), log_config(limits)).await?;
+    if let Some(replay) = &mut rest {
         let saved_height = chain.tip().height;
         while let Some((position, bytes)) = replay.next().await? {
             match decode_within(&bytes, OWN_ROOM_BYTES).map_err(|_| Error::ForeignData)? {
@@ -159,28 +209,8 @@ pub(crate) async fn recover(
                 Record::Journal(changed) => sections.extend(changed),
             }
         }
-        intact = replay.finish().await?;
     }
-
-    let (log, writer) = match intact {
-        Some((log, writer)) => {
-            checkpoint.get_or_insert(log.end());
-            (log, writer)
-        }
-        None => {
-            tracing::warn!(
-                "the log is missing or damaged; not voting until the shard has moved on"
-            );
-            // The mark comes first, or a crash here would leave a new log that looks complete.
-            disk.replace(AMNESIA, Bytes::new()).await?;
-            (amnesia, checkpoint, sections) = (true, None, Sections::new());
-            chain =
-                Chain::new(network.clone(), chain.ledger().clone(), chain.certificate().cloned());
-            Log::create(disk.clone(), log_config(limits)).await?
-        }
-    };
-    let journal = Journal::new(log.clone(), sections);
-    Ok(Recovered { chain, log, writer, journal, checkpoint, amnesia })
+    Ok(Replayed { chain, sections, checkpoint, rest })
 }
 
 /// Keeps a final block's decisions and entries.

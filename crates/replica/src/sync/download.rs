@@ -8,11 +8,14 @@
 //!
 //! A snapshot has no decisions, so some correct replica must execute each block and see it final,
 //! or its outcomes are lost. Three correct replicas have logged each final block. None of them jumps
-//! over a block that it has logged, unless more than f peers say that they have its history. Until
+//! over a block that it has logged, unless more than f peers say that they hold its history. Until
 //! then no later block is final without the vote of one of the three. That one holds all the blocks,
 //! and takes only the certificate of a snapshot.
+//!
+//! A peer volunteers the latest stretch of history that it holds. If that does not cover the blocks
+//! at risk, it is asked about just those, so that a gap anywhere else keeps nobody out.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use rand::CryptoRng;
 use tallyport_archive::history::Custody;
@@ -38,6 +41,9 @@ const FIRST_PATIENCE: Duration = Duration::from_millis(250);
 /// For how long a try runs before another may begin beside it.
 const HEAD_START: Duration = Duration::from_secs(1);
 
+/// How often a jump that goes on being refused is logged.
+const WARNING_PAUSE: Duration = Duration::from_secs(10);
+
 const MAX_DOUBLINGS: u32 = 6;
 const _: () = assert!(FIRST_BYTE_BUDGET << MAX_DOUBLINGS == MAX_SNAPSHOT_BYTES);
 
@@ -48,8 +54,10 @@ pub(super) struct Downloads {
     /// A bit for each peer that has had its turn in this round.
     tried: u8,
     doublings: u32,
-    /// What each peer last said that it has.
-    custody: [Custody; REPLICAS],
+    /// The decision up to which each peer has said that it holds all history beyond the tip.
+    vouched: [u64; REPLICAS],
+    /// When a jump was first refused for want of their word, or that was last logged.
+    refused: Option<Duration>,
 }
 
 struct Download {
@@ -76,6 +84,16 @@ impl Downloads {
             && self.current.values().all(|download| download.began + HEAD_START <= now)
     }
 
+    fn refuse(&mut self, decisions: Range<u64>, now: Duration) {
+        if *self.refused.get_or_insert(now) + WARNING_PAUSE <= now {
+            self.refused = Some(now);
+            tracing::warn!(
+                ?decisions,
+                "not taking a snapshot: too few peers hold the history of blocks in this log"
+            );
+        }
+    }
+
     fn end_turn(&mut self, peer: u8) {
         self.tried |= self.current.remove(&peer).map_or(0, |_| 1 << peer);
         if self.tried.count_ones() as usize > FAULTS {
@@ -93,8 +111,19 @@ pub(crate) enum Sequel {
 }
 
 impl Synchronizer {
-    pub fn heard_custody(&mut self, peer: u8, custody: Custody) {
-        self.downloads.custody[usize::from(peer)] = custody;
+    pub fn heard_custody(&mut self, chain: &Chain, peer: u8, custody: Custody) {
+        if custody.from_segment <= chain.ledger().catalog().open_segment() {
+            let vouched = &mut self.downloads.vouched[usize::from(peer)];
+            *vouched = custody.until_decision.max(*vouched);
+        }
+    }
+
+    /// The question for a peer that has yet to vouch for the blocks that a jump would drop.
+    pub fn ask_for_custody(&self, chain: &Chain, peer: u8) -> Option<Envelope> {
+        let vouched = self.downloads.vouched[usize::from(peer)].max(chain.tip().decided);
+        let wanted = self.is_fetching().then(|| chain.at_risk())?;
+        (wanted.until_decision > vouched)
+            .then(|| Envelope::to_peer(peer, PeerMessage::WantCustody(wanted)))
     }
 
     /// Ends tries that are over their time, and repeats questions that have gone unanswered.
@@ -183,13 +212,9 @@ impl Synchronizer {
             return Some(Sequel::Nothing);
         }
         let at_risk = chain.logged_decisions().min(header.decided);
-        let covers = |custody: &&Custody| {
-            custody.from_segment <= chain.ledger().catalog().open_segment()
-                && at_risk <= custody.until_decision
-        };
-        if at_risk > chain.tip().decided
-            && self.downloads.custody.iter().filter(covers).count() <= FAULTS
-        {
+        let guarantors = self.downloads.vouched.iter().filter(|&&until| at_risk <= until).count();
+        if at_risk > chain.tip().decided && guarantors <= FAULTS {
+            self.downloads.refuse(chain.tip().decided..at_risk, host.clock.elapsed());
             // The peer has not failed, so it keeps its turn in this round.
             self.downloads.current.remove(&peer);
             return Some(Sequel::Nothing);
@@ -215,6 +240,7 @@ impl Synchronizer {
         .ok()?;
         tracing::info!(height = header.height, from = peer, "installed a snapshot");
         chain.install(ledger, certificate.clone());
+        self.downloads.refused = None;
         self.downloads.end_turn(peer);
         Some(Sequel::Jumped)
     }

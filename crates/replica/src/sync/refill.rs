@@ -3,7 +3,7 @@
 use std::mem;
 
 use futures::StreamExt;
-use tallyport_archive::history::{History, Offer, Want, Wants};
+use tallyport_archive::history::{Custody, History, Offer, Want, Wants};
 use tallyport_protocol::REPLICAS;
 
 use super::Synchronizer;
@@ -17,6 +17,8 @@ use crate::{
 pub(super) struct Refill {
     /// Whose questions are being answered. Each may have one at a time.
     answering: [bool; REPLICAS],
+    /// The same, for questions about custody.
+    vouching: [bool; REPLICAS],
 }
 
 /// Waits for the history's next question, and for whom it is.
@@ -48,6 +50,27 @@ impl Synchronizer {
         }
         let (history, catalog) = (history.clone(), chain.ledger().catalog().clone());
         Some(async move { history.offer(&catalog, want).await })
+    }
+
+    /// Returns the work of finding how much of a stretch is held, unless some is under way for this peer.
+    pub fn on_want_custody(
+        &mut self,
+        chain: &Chain,
+        history: &History,
+        peer: u8,
+        wanted: Custody,
+    ) -> Option<impl Future<Output = Custody> + use<>> {
+        if mem::replace(&mut self.refill.vouching[usize::from(peer)], true) {
+            return None;
+        }
+        let (history, catalog) = (history.clone(), chain.ledger().catalog().clone());
+        Some(async move { history.vouch(&catalog, wanted).await })
+    }
+
+    /// The answer to that.
+    pub fn offer_custody(&mut self, peer: u8, custody: Custody) -> Envelope {
+        self.refill.vouching[usize::from(peer)] = false;
+        Envelope::to_peer(peer, PeerMessage::Custody(custody))
     }
 
     /// The answer, once it has been read.

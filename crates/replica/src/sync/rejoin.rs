@@ -57,11 +57,14 @@ pub(super) struct Rejoin {
 }
 
 /// What a peer has said of its latest final block.
+///
+/// A restart can take that block's certificate from the peer, so a lower claim replaces a higher one.
+/// A liar gains nothing by that, since it could have made the lower claim at once.
 #[derive(Clone, Copy, Default)]
 enum Witness {
     #[default]
     Unheard,
-    /// It was at this view. Later claims are ignored, since liars can keep new blocks coming.
+    /// It was at this view. Higher claims are ignored, since liars can keep new blocks coming.
     First { view: u64 },
     /// This replica has had that block since this time.
     Level { since: Duration },
@@ -81,7 +84,11 @@ impl Rejoin {
         *witness = match *witness {
             Witness::Unheard if view > own_view => Witness::First { view },
             Witness::Unheard => Witness::Level { since: now },
-            Witness::First { view } if view <= own_view => Witness::Level { since: now },
+            Witness::First { view: was } if view.min(was) <= own_view => {
+                Witness::Level { since: now }
+            }
+            Witness::First { view: was } => Witness::First { view: view.min(was) },
+            Witness::Second { view: was } => Witness::Second { view: view.min(was) },
             Witness::Level { since } if since + self.nonce_time <= now => Witness::Second { view },
             unchanged => unchanged,
         };

@@ -2,13 +2,16 @@
 //!
 //! The history comes first, then the snapshot, and last of all any new log. So a crash on the way
 //! leaves a replica that knows less, and never one that votes on too little.
+//!
+//! A later snapshot is a jump, after which no replay reaches the blocks in the disk's own log. So
+//! their history is synced first. For those that the log does not call final, it comes from the store.
 
 use std::sync::Arc;
 
 use rand::CryptoRng;
 use tallyport_archive::Archive;
 use tallyport_net::Clock;
-use tallyport_protocol::ReplicaId;
+use tallyport_protocol::{Certified, OpeningBalances, ReplicaId};
 use tallyport_store::Disk;
 
 use super::Backup;
@@ -29,6 +32,7 @@ pub enum Purpose {
 /// A stopped replica's parts.
 pub struct Installer {
     pub(crate) me: ReplicaId,
+    pub(crate) opening: Option<OpeningBalances>,
     pub(crate) limits: Limits,
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) archive: Archive,
@@ -42,6 +46,12 @@ impl Installer {
         &self.archive
     }
 
+    /// Has it read another archive than the replica's own. It writes to neither.
+    #[must_use]
+    pub fn reading(self, archive: Archive) -> Self {
+        Self { archive, ..self }
+    }
+
     /// Only a disk with nothing but its marks can resume. Any other may know of later blocks or votes.
     pub(crate) async fn if_fit(self) -> Result<Self, Error> {
         let is_used = |(name, _): &(String, u64)| name != IDENTITY && !name.starts_with("original");
@@ -53,7 +63,7 @@ impl Installer {
 
     /// Gives the disk the backup's history, and its state unless the disk has a later one.
     pub async fn install(self, backup: &Backup, rng: &mut impl CryptoRng) -> Result<(), Error> {
-        let Self { me, limits, disk, archive, clock, purpose } = self;
+        let Self { me, opening, limits, disk, archive, clock, purpose } = self;
         let network = archive.network();
         if backup.shard() != me.shard {
             return Err(Error::ForeignData);
@@ -61,14 +71,23 @@ impl Installer {
         recovery::claim(&disk, network, me).await?;
         let (history, _) =
             recovery::open_history(&archive, me, &limits, &disk, &clock, rng).await?;
+        let mut own =
+            recovery::replay(network, me, opening, &limits, &disk, &history, rng).await?.chain;
+        let Certified { header: base, certificate } =
+            backup.base(network, rng).ok_or(Error::ForeignData)?;
+        if own.leads_to(base.digest()) {
+            own.add_certificate(base.view, base.digest(), certificate);
+            let blocks = own.finalize(None).unwrap_or_default();
+            blocks.into_iter().for_each(|block| recovery::record(&history, block));
+        }
         let chain = backup.replay(network, rng, |block| recovery::record(&history, block));
         let chain = chain.ok_or(Error::ForeignData)?;
         history.follow(chain.ledger().catalog());
-        tokio::select! {
-            biased;
-            error = history.clone().keep() => return Err(error.into()),
-            () = history.sync() => {}
+        let at_risk = own.tip().decided..own.logged_decisions().min(base.decided);
+        if !at_risk.is_empty() && !history.take_custody(chain.ledger().catalog(), at_risk).await {
+            return Err(Error::WouldLoseHistory(me));
         }
+        history.flush().await?;
 
         let certified = chain.certified().expect("a backup begins with a certificate");
         let saved = disk.read(SNAPSHOT).await?;

@@ -15,7 +15,8 @@ use rand::CryptoRng;
 use tallyport_archive::{Archive, StoreFailure};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    Block, Certificate, Certified, Header, Network, ShardId, decode, decode_within, encode_large,
+    Block, Certificate, Certified, Header, Network, ShardId, decode, decode_first, decode_within,
+    encode_large,
 };
 use tallyport_store::Position;
 
@@ -144,6 +145,13 @@ impl Backup {
     /// The last block that it leads to, unless some of it proves nothing.
     pub fn tip(&self, network: &Arc<Network>, rng: &mut impl CryptoRng) -> Option<Header> {
         Some(self.replay(network, rng, drop)?.tip().clone())
+    }
+
+    /// The block of its snapshot. It has the history only of those that follow.
+    pub(crate) fn base(&self, network: &Network, rng: &mut impl CryptoRng) -> Option<Certified> {
+        let certified: Certified = decode_first(&mut &self.snapshot[..]).ok()?;
+        certified.verify(network, self.shard, rng).ok()?;
+        Some(certified)
     }
 
     /// Checks the snapshot, and checks and executes each block.

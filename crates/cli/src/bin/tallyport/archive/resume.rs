@@ -62,7 +62,7 @@ pub async fn seed(SeedArgs { replica, dir, archive }: SeedArgs) -> Result<Answer
         let why = format!("the archive has no sound snapshot of shard {shard}");
         return Ok(Answer::error(Verdict::Negative, why));
     };
-    disk.install(&rebuilt.backup, &mut rand::rng()).await?;
+    disk.reading(archive).install(&rebuilt.backup, &mut rand::rng()).await?;
     let word = keyword(Verdict::Success, "Seeded");
     let &Header { height, time_ms, .. } = rebuilt.ledger.header();
     let headline = format!("{word}  replica {id} up to block {height}, dated {}.", date(time_ms));
