@@ -1,0 +1,486 @@
+"""The cooperatives' banking systems. Each *story* starts when it is due, whatever is outstanding.
+
+python -m outside.callers RECORD NAME
+"""
+
+import asyncio
+import gc
+import itertools
+import json
+import random
+import sys
+import time
+import uuid
+from pathlib import Path
+from time import monotonic as now
+from typing import ClassVar
+
+from .recorder import Recorder, cooperative_of, is_refusal, is_settled, outcome_in, request_in, twin
+
+MERCHANT, HOT_PAYER = "0:0", "1:1"
+RACERS = range(2, 6)  # members whose money is spent in races. The ordinary ones follow them.
+NOBODY = 60_000  # a member that is never opened
+WINDING_DOWN = 75  # seconds after the load, for stories to end
+
+
+def owner(account):
+    return int(account.split(":")[0])
+
+
+class Callers:
+    def __init__(self, plan, recorder, name):
+        self.plan, self.recorder, self.name = plan, recorder, name
+        self.random, self.numbers = random.Random(f"{plan['seed']}/{name}"), itertools.count()
+        self.cooperatives = range(plan["cooperatives"])
+        self.seen = [0 for _ in self.cooperatives]
+        self.changing = []  # accounts that are being opened, frozen and closed
+        self.decided = []  # calls that had outcomes, to repeat much later
+        self.staffs = [
+            self.members(251, []) for _ in range(200)
+        ]  # drawn beforehand, since a surge leaves no time
+
+    # What to send
+
+    def home(self, cooperative):
+        return cooperative % self.plan["shards"]
+
+    def shards(self, *bodies):
+        return sorted(
+            {
+                self.home(owner(leg["account"]))
+                for body in bodies
+                for leg in body["debits"] + body["credits"]
+            }
+        )
+
+    def member(self, cooperative=None):
+        cooperative = self.random.choice(self.cooperatives) if cooperative is None else cooperative
+        return f"{cooperative}:{self.random.randrange(RACERS.stop, self.plan['members'])}"
+
+    def members(self, count, but, cooperatives=None):
+        chosen = {}
+        while len(chosen) < count:
+            account = self.member(self.random.choice(cooperatives or self.cooperatives))
+            if account not in but:
+                chosen[account] = True
+        return list(chosen)
+
+    def gateway(self, cooperative):
+        return f"g{cooperative}{self.random.choice('ab')}"
+
+    def key(self, age=None):
+        if age is None:
+            age = self.random.uniform(-2, 40) if self.random.random() < 0.15 else 0
+        ms = int((time.time() - age) * 1000)
+        if self.random.random() < 0.25:
+            return f"{ms}/{self.name}-{next(self.numbers)}"
+        return str(uuid.UUID(int=ms << 80 | 7 << 76 | 2 << 62 | self.random.getrandbits(62)))
+
+    def body(self, payers, payees, amount=None):
+        """Each body has a reference of its own, by which the judge knows its entries."""
+        amount = amount or self.random.randint(1, 200)
+        body = {
+            "debits": [{"account": payer, "amount": amount * len(payees)} for payer in payers],
+            "credits": [{"account": payee, "amount": amount * len(payers)} for payee in payees],
+            "reference": f"{self.name}-{next(self.numbers)}",
+        }
+        return body | ({"full_vote": True} if self.random.random() < 0.1 else {})
+
+    def any_body(self, payer=None):
+        payer = payer or self.member()
+        if self.random.random() < 0.5:
+            neighbours = [c for c in self.cooperatives if self.home(c) == self.home(owner(payer))]
+            return self.body([payer], self.members(1, [payer], neighbours))
+        return self.body([payer], self.members(self.random.randint(1, 4), [payer]))
+
+    # How to send it
+
+    async def ask(self, kind, gateway, path, **details):
+        call = await self.recorder.ask(kind, gateway, path, **details)
+        cooperative = cooperative_of(gateway)
+        self.seen[cooperative] = max(self.seen[cooperative], call.get("seen", 0))
+        return call
+
+    async def send(self, body, key=None, gateway=None, shards=None, give_up=0.5, **notes):
+        """Sends a transfer until it has an outcome. Some callers give up if the first call is
+        refused."""
+        calls, gives_up = itertools.count(), self.random.random() < give_up
+        call = await self.ask(
+            "send",
+            gateway or self.gateway(owner(body["debits"][0]["account"])),
+            "/v1/transfers",
+            method="POST",
+            key=key or self.key(),
+            body=body,
+            shards=shards or self.shards(body),
+            **notes,
+            until=lambda call: (
+                is_settled(call) or (next(calls) == 0 and gives_up and is_refusal(call))
+            ),
+        )
+        await self.follow_up(call, body)
+        return call
+
+    async def follow_up(self, call, body):
+        """Straight after an outcome, asks the other gateway about it, and reads what it changed."""
+        outcome = outcome_in(call)
+        if not outcome:
+            return
+        cooperative, other, draw = (
+            cooperative_of(call["gateway"]),
+            twin(call["gateway"]),
+            self.random.random(),
+        )
+        about = {"key": call["key"], "shards": call["shards"]}
+        seen = max(call["seen"], outcome.get("heights", {}).get(str(self.home(cooperative)), 0))
+        if draw < 0.10 and "receipt" in outcome:
+            await self.ask("receipt", other, outcome["receipt"], seen=seen, **about)
+        elif draw < 0.18:
+            await self.ask("repeat", other, "/v1/transfers", method="POST", body=body, **about)
+        elif draw < 0.26:
+            await self.ask("lookup", other, f"/v1/transfers/{outcome['id']}", seen=seen, **about)
+        elif draw < 0.32:
+            await self.read(body["debits"][0]["account"], call["gateway"])
+        elif draw < 0.44:
+            account = self.random.choice(body["debits"] + body["credits"])["account"]
+            await self.read(
+                account, seen=outcome.get("heights", {}).get(str(self.home(owner(account))))
+            )
+        if self.random.random() < (0.5 if len(body["debits"]) > 1 else 0.05):
+            self.decided.append((call, body))
+
+    async def read(self, account, gateway=None, seen=None):
+        return await self.ask(
+            "read",
+            gateway or self.gateway(owner(account)),
+            f"/v1/accounts/{account}",
+            shards=[self.home(owner(account))],
+            seen=seen,
+            account=account,
+        )
+
+    async def balance(self, account):
+        call = await self.read(account, seen=self.seen[owner(account)])
+        return call["answer"].get("balance", 0)
+
+    async def change(self, account, change):
+        gateway, about = (
+            self.gateway(owner(account)),
+            {"key": self.key(0), "account": account, "change": change},
+        )
+        shards = (
+            list(range(self.plan["shards"])) if change == "close" else [self.home(owner(account))]
+        )
+        call = await self.ask(
+            "send",
+            gateway,
+            f"/v1/accounts/{account}/{change}",
+            method="POST",
+            shards=shards,
+            **about,
+        )
+        outcome = outcome_in(call)
+        if "receipt" in outcome:
+            await self.read(account, twin(call["gateway"]), call["seen"])
+            await self.ask(
+                "receipt",
+                twin(call["gateway"]),
+                outcome["receipt"],
+                key=about["key"],
+                shards=shards,
+                seen=call["seen"],
+            )
+        return outcome.get("status") == "committed"
+
+    # The stories
+
+    async def pay(self):
+        await self.send(self.any_body())
+
+    async def pay_the_merchant(self):
+        await self.send(self.body([self.member()], [MERCHANT]))
+
+    async def draw_on_the_hot_payer(self):
+        await self.send(self.body([HOT_PAYER], [self.member()], amount=self.random.randint(1, 9)))
+
+    async def pay_nobody(self):
+        payer = self.member()
+        await self.send(
+            self.body(
+                [payer],
+                [*self.members(1, [payer]), f"{self.random.choice(self.cooperatives)}:{NOBODY}"],
+            )
+        )
+
+    async def payroll(self):
+        payer = self.member()
+        await self.send(self.body([payer], self.members(100, [payer]), amount=3))
+
+    async def large_payroll(self):
+        payer, *payees = self.random.choice(self.staffs)
+        await self.send(self.body([payer], payees, amount=1), self.key(0), give_up=1)
+
+    async def race(self):
+        """Three transfers at once, each for over half of one balance. One may come by way of
+        another cooperative."""
+        racers = [
+            f"{cooperative}:{member}" for cooperative in self.cooperatives for member in RACERS
+        ]
+        payer, *payees = self.random.sample(racers, 4)
+        amount = await self.balance(payer) * 3 // 5 + 1
+        first, second, third = (self.body([payer], [payee], amount) for payee in payees)
+        partner = self.member((owner(payer) + 1) % len(self.cooperatives))
+        third["debits"].insert(0, {"account": partner, "amount": 1})
+        third["credits"][0]["amount"] += 1
+        await asyncio.gather(self.send(first), self.send(second), self.co_pay(third))
+
+    async def one_key_at_both_gateways(self):
+        body, key = self.any_body(), self.key()
+        cooperative = owner(body["debits"][0]["account"])
+        await asyncio.gather(*(self.send(body, key, f"g{cooperative}{side}") for side in "ab"))
+
+    async def two_bodies_for_one_key(self):
+        payer, key = self.member(), self.key()
+        bodies = self.any_body(payer), self.any_body(payer)
+        await asyncio.gather(
+            *(self.send(body, key, shards=self.shards(*bodies)) for body in bodies)
+        )
+
+    async def late_key(self):
+        await self.send(self.any_body(), self.key(self.random.uniform(62, 200)), late=True)
+
+    async def ask_about_an_old_key(self):
+        if not self.decided:
+            return
+        call, body = self.random.choice(self.decided)
+        cooperative, outcome, draw = (
+            cooperative_of(call["gateway"]),
+            outcome_in(call),
+            self.random.random(),
+        )
+        gateway, about = self.gateway(cooperative), {"key": call["key"], "shards": call["shards"]}
+        if draw < 0.5 or "receipt" not in outcome:
+            await self.ask(
+                "old repeat", gateway, "/v1/transfers", method="POST", body=body, **about
+            )
+        elif draw < 0.75:
+            await self.ask(
+                "old lookup",
+                gateway,
+                f"/v1/transfers/{outcome['id']}",
+                seen=self.seen[cooperative],
+                **about,
+            )
+        else:
+            await self.ask(
+                "old receipt", gateway, outcome["receipt"], seen=self.seen[cooperative], **about
+            )
+
+    async def walk_away(self):
+        """Takes a 202 and does not repeat it. After the load, the other gateway must know the
+        outcome."""
+        body, key = self.any_body(), self.key(0)
+        gateway, about = (
+            self.gateway(owner(body["debits"][0]["account"])),
+            {"key": key, "shards": self.shards(body)},
+        )
+        call = await self.recorder.call(
+            "leave", gateway, "/v1/transfers?wait=0", method="POST", body=body, **about
+        )
+        if call["status"] == 202:
+            await asyncio.sleep(self.plan["end"] - now() + self.random.uniform(0, 2))
+            await self.ask(
+                "come back",
+                twin(gateway),
+                f"/v1/transfers/{call['answer']['id']}",
+                stay=True,
+                patience=13,
+                until=outcome_in,
+                **about,
+            )
+        await self.send(body, key, give_up=0)
+
+    async def co_pay(self, body=None):
+        if body is None:
+            payers = [
+                self.member(c)
+                for c in self.random.sample(self.cooperatives, self.random.randint(2, 3))
+            ]
+            body = self.body(payers, self.members(self.random.randint(1, 2), payers))
+        gateway, signatures = self.gateway(owner(body["debits"][0]["account"])), {}
+        about = {
+            "key": self.key(),
+            "shards": self.shards(body),
+            "method": "POST",
+            "ask": self.recorder.new_ask(),
+        }
+        if (
+            self.random.random() < 0.3
+        ):  # The other gateway is left with a proposal that gets no signature.
+            await self.recorder.call("send", twin(gateway), "/v1/transfers", body=body, **about)
+        while True:  # It starts again if its gateway fails, or has forgotten the proposal.
+            call = await self.ask("send", gateway, "/v1/transfers", body=body, **about)
+            request, gateway = request_in(call), call["gateway"]
+            if request.get("status") != "awaiting_signatures":
+                return await self.follow_up(call, body)
+            for payer in request["missing_signatures"]:
+                if payer not in signatures:
+                    signed = await self.ask(
+                        "sign",
+                        self.gateway(payer),
+                        "/v1/signatures",
+                        method="POST",
+                        body=request["proposal"],
+                        shards=[self.home(payer)],
+                    )
+                    if signed["status"] != 200:
+                        break
+                    signatures[payer] = signed["answer"]
+                call = await self.recorder.call(
+                    "send",
+                    gateway,
+                    f"/v1/transfers/{request['id']}/signatures",
+                    body=signatures[payer],
+                    **about,
+                )
+            if outcome_in(call):
+                return await self.follow_up(call, body)
+            await asyncio.sleep(0.2)
+
+    async def co_payer_never_signs(self):
+        payers = [self.member(c) for c in self.random.sample(self.cooperatives, 2)]
+        body, key = self.body(payers, self.members(1, payers)), self.key(55)
+        while (
+            request_in(await self.send(body, key, give_up=0)).get("status") == "awaiting_signatures"
+        ):
+            await asyncio.sleep(3)
+
+    async def life_of_an_account(self):
+        """Opens, freezes, unfreezes, empties and closes an account, while others pay it and draw
+        on it."""
+        cooperative = self.random.choice(self.cooperatives)
+        account = f"{cooperative}:{self.plan['members'] + next(self.numbers) % 50_000}"
+        self.changing.append(account)
+        if await self.change(account, "open"):
+            await self.send(self.body([self.member()], [account], 5000))
+            for change in ("freeze", "unfreeze"):
+                await asyncio.sleep(self.random.uniform(0.5, 4))
+                await self.change(account, change)
+            for _ in range(4):
+                if balance := await self.balance(account):
+                    await self.send(self.body([account], [self.member()], balance))
+                if await self.change(account, "close"):
+                    break
+        await asyncio.sleep(3)
+        self.changing.remove(account)
+
+    async def use_a_changing_account(self):
+        if self.changing:
+            pair = [self.member()], [self.random.choice(self.changing)]
+            await self.send(self.body(*(pair if self.random.random() < 0.7 else pair[::-1])))
+
+    async def read_a_balance(self):
+        await self.read(self.random.choice((MERCHANT, HOT_PAYER, self.member())))
+
+    async def read_a_statement(self):
+        account, after, more = self.random.choice((MERCHANT, *self.members(9, []))), 0, True
+        while more:
+            call = await self.ask(
+                "statement",
+                self.gateway(owner(account)),
+                f"/v1/accounts/{account}/statement?after={after}&limit=200",
+                shards=[self.home(owner(account))],
+                seen=self.seen[owner(account)],
+                account=account,
+                after=after,
+            )
+            after, more = call["answer"].get("next"), call["answer"].get("has_more")
+
+    async def trespass(self):
+        """Calls that must fail."""
+        mine, theirs = (self.member(c) for c in self.random.sample(self.cooperatives, 2))
+        post = {
+            "path": "/v1/transfers",
+            "method": "POST",
+            "key": self.key(0),
+            "body": self.body([mine], [theirs]),
+        }
+        details = self.random.choice(
+            (
+                post | {"token": "read"},
+                post | {"token": "0" * 64},
+                post | {"key": f"undated-{next(self.numbers)}"},
+                post | {"body": self.body([theirs], [mine])},
+                {"path": f"/v1/accounts/{theirs}"},
+                {"path": f"/v1/accounts/{theirs}/statement"},
+            )
+        )
+        await self.recorder.call("trespass", self.gateway(owner(mine)), shards=[], **details)
+
+    EVERYDAY: ClassVar = {
+        pay: 700,
+        pay_the_merchant: 50,
+        draw_on_the_hot_payer: 50,
+        co_pay: 50,
+        use_a_changing_account: 40,
+        read_a_balance: 30,
+        one_key_at_both_gateways: 20,
+        ask_about_an_old_key: 30,
+        walk_away: 10,
+        two_bodies_for_one_key: 10,
+        race: 10,
+        pay_nobody: 5,
+        payroll: 2,
+        late_key: 2,
+        read_a_statement: 2,
+        co_payer_never_signs: 1,
+        life_of_an_account: 2,
+        trespass: 1,
+    }
+
+    async def play(self, mix, rate, start, end):
+        stories, due = set(), start
+        failures = []
+
+        def ended(story):
+            stories.discard(story)
+            if not story.cancelled() and story.exception():
+                failures.append(story.exception())
+
+        schedule = random.Random(f"{self.plan['seed']}/{self.name}/schedule")
+        while (due := due + schedule.expovariate(rate)) < end:
+            if (due - start) % self.plan["burst_every"] > 1:
+                continue
+            if due > now():
+                await asyncio.sleep(due - now())
+            story = asyncio.create_task(schedule.choices(list(mix), mix.values())[0](self))
+            stories.add(story)
+            story.add_done_callback(ended)
+        while stories and now() < self.plan["end"] + WINDING_DOWN:
+            await asyncio.sleep(0.1)
+        for story in list(stories):
+            story.cancel()
+        await asyncio.gather(*stories, return_exceptions=True)
+        if failures:
+            raise failures[0]
+
+
+async def main(folder, name):
+    plan = json.loads((folder / "plan.json").read_text())
+    recorder = Recorder(plan, folder, name)
+    callers = Callers(plan, recorder, name)
+    try:
+        if name == "surge":
+            await callers.play({Callers.large_payroll: 1}, plan["surge"], *plan["surge_during"])
+        else:
+            mix = Callers.EVERYDAY | {
+                getattr(Callers, story): weight for story, weight in plan["mix"].items()
+            }
+            await callers.play(mix, plan["rate"], plan["start"], plan["end"])
+    finally:
+        recorder.close()
+
+
+if __name__ == "__main__":
+    gc.set_threshold(50_000, 50, 1000)  # A full collection would stall the recorder.
+    asyncio.run(main(Path(sys.argv[1]), sys.argv[2]))

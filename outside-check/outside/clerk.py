@@ -1,0 +1,92 @@
+"""Pays payroll files with the command, kills it at any moment, and runs it again, often on a new
+machine or on two at once."""
+
+import shutil
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+
+class Clerk:
+    def __init__(self, cluster):
+        self.cluster, self.payrolls = cluster, []  # each is (name, cooperative, flags)
+
+    def work(self, nemesis):
+        chance = nemesis.random
+        while nemesis.wait(1, 3):
+            payroll = self.draw_up(chance)
+            machine = self.new_machine(payroll)
+            for _ in range(chance.randint(1, 4)):
+                runs = [
+                    self.run(payroll, folder)
+                    for folder in (machine, self.new_machine(payroll))[: chance.randint(1, 2)]
+                ]
+                nemesis.wait(0.02, chance.choice((0.1, 0.4, 6)))
+                for run in runs:
+                    run.kill()
+                    self.report(payroll, run)
+                machine = chance.choice((machine, self.new_machine(payroll)))
+
+    def finish(self):
+        """Once the faults are over, running again must pay everyone. Liars can still cause
+        aborts, so it may take several runs."""
+        unpaid = [(payroll, self.new_machine(payroll)) for payroll in self.payrolls]
+        for pause in (0, 2, 4, 8):
+            time.sleep(pause if unpaid else 0)
+            runs = [self.run(*job) for job in unpaid]
+            unpaid = [
+                job for job, run in zip(unpaid, runs, strict=False) if self.report(job[0], run)
+            ]
+
+    def draw_up(self, chance):
+        scenario, name = self.cluster.scenario, f"wages-{len(self.payrolls)}"
+        cooperative, line_by_line = chance.randrange(scenario.cooperatives), chance.random() < 0.7
+        payer = f"{cooperative}:{chance.randrange(10, scenario.members)}"
+        payees = [
+            f"{c}:{member}"
+            for c in range(scenario.cooperatives)
+            for member in range(10, scenario.members)
+            if f"{c}:{member}" != payer
+        ]
+        lines = [
+            (payee, chance.randint(1, 99), f"{name}/{number * line_by_line}")
+            for number, payee in enumerate(chance.sample(payees, 100))
+        ]
+        (self.cluster.work / f"{name}.csv").write_text(
+            "from,to,amount,reference\n" + "".join(f"{payer},{a},{b},{c}\n" for a, b, c in lines)
+        )
+        self.cluster.note("payroll", name=name, lines=lines)
+        self.payrolls.append((name, cooperative, ["--line-by-line"] * line_by_line))
+        return self.payrolls[-1]
+
+    def new_machine(self, payroll):
+        folder = Path(tempfile.mkdtemp(prefix="machine-", dir=self.cluster.work))
+        (folder / "cooperatives").mkdir()
+        for file in ("network.toml", f"cooperatives/{payroll[1]}.key"):
+            shutil.copy(self.cluster.net / file, folder / file)
+        return folder
+
+    def run(self, payroll, machine):
+        name, _, flags = payroll
+        words = (
+            self.cluster.binaries / "tallyport",
+            "transfer",
+            "--dir",
+            machine,
+            "--csv",
+            self.cluster.work / f"{name}.csv",
+            *flags,
+        )
+        return subprocess.Popen(
+            self.cluster.pinned(*words), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        )
+
+    def report(self, payroll, run):
+        try:
+            output = run.communicate(timeout=90)[0]
+        except subprocess.TimeoutExpired:
+            run.kill()
+            output = run.communicate()[0]
+        self.cluster.note("payroll run", name=payroll[0], code=run.returncode, output=output[:400])
+        return run.returncode

@@ -1,0 +1,105 @@
+"""The last questions of a run, which go to gateways with empty disks after every process has
+been killed."""
+
+import asyncio
+import contextlib
+import json
+import random
+
+from .callers import owner
+from .record import Record, keys_of
+from .recorder import Recorder
+
+PATIENCE = 30  # seconds for one question
+STAGE_LIMIT = 90  # seconds for all questions of one kind
+
+
+async def close(folder, plan):
+    keys = [
+        key for key in keys_of(Record(folder, "calls-[!f]*.jsonl").calls) if not key.is_trespass
+    ]
+    recorder, chance = Recorder(plan, folder, "closing"), random.Random(plan["seed"])
+    ends = [0] * plan["cooperatives"]
+
+    def ask(kind, cooperative, path, **details):
+        details.setdefault("shards", [cooperative % plan["shards"]])
+        return recorder.ask(
+            kind, f"g{cooperative}{chance.choice('ab')}", path, patience=PATIENCE, **details
+        )
+
+    async def repeat(key):
+        first = next(
+            call
+            for call in key.posts
+            if not call["body"]
+            or key.outcome.get("reference") in (None, call["body"].get("reference"))
+        )
+        details = {name: first[name] for name in ("key", "body", "shards")}
+        await ask(
+            "old repeat", key.cooperative, first["path"].partition("?")[0], method="POST", **details
+        )
+
+    async def fetch_receipt(key):
+        await ask(
+            "old receipt",
+            key.cooperative,
+            key.outcome["receipt"],
+            key=key.name,
+            shards=key.calls[0]["shards"],
+        )
+
+    async def look_up(key):
+        await ask("refused lookup", key.cooperative, f"/v1/transfers/{key.name}", key=key.name)
+
+    async def read_statement(cooperative):
+        more = True
+        while more:
+            call = await ask(
+                "final statement",
+                cooperative,
+                f"/v1/statement?limit=1000&after={ends[cooperative]}",
+            )
+            if call["status"] != 200:
+                return
+            ends[cooperative], more = call["answer"]["next"], call["answer"]["has_more"]
+
+    async def read_balance(account):
+        await ask("final balance", owner(account), f"/v1/accounts/{account}", account=account)
+
+    def sample(population, count):
+        return chance.sample(population, min(count, len(population)))
+
+    accounts = {
+        f"{cooperative}:{member}"
+        for cooperative in range(plan["cooperatives"])
+        for member in range(plan["members"])
+    }
+    accounts |= {
+        key.outcome["account"] for key in keys if key.committed and "change" in key.outcome
+    }
+    try:
+        await for_each(repeat, [key for key in keys if not key.outcome and not key.never_sent])
+        await for_each(read_statement, range(plan["cooperatives"]))
+        (folder / "ends.tmp").write_text(json.dumps(ends))
+        (folder / "ends.tmp").rename(folder / "ends.json")
+        await for_each(read_balance, sorted(accounts))
+        await for_each(repeat, sample([key for key in keys if key.outcome], 600))
+        await for_each(
+            fetch_receipt, sample([key for key in keys if "receipt" in key.outcome], 600)
+        )
+        await for_each(
+            look_up, sample([key for key in keys if key.never_sent and "/" not in key.name], 100)
+        )
+    finally:
+        recorder.close()
+
+
+async def for_each(action, things):
+    remaining = iter(things)
+
+    async def work():
+        for thing in remaining:
+            await action(thing)
+
+    with contextlib.suppress(TimeoutError):  # The judge finds what is missing.
+        await asyncio.wait_for(asyncio.gather(*(work() for _ in range(48))), STAGE_LIMIT)

@@ -1,0 +1,537 @@
+"""A network in which every replica and gateway is its own process, and all that can be done to
+it. Each deed goes in events.jsonl."""
+
+import contextlib
+import http.client
+import itertools
+import json
+import os
+import re
+import secrets
+import shutil
+import signal
+import subprocess
+import threading
+import time
+import urllib.request
+from pathlib import Path
+
+from .disk import Disk
+
+FIRST_GROUP = (
+    50_000  # Each node runs under its own group id, by which the firewall knows its connections.
+)
+FIREWALL = """
+table ip cuts {
+    set dialled { typeof ct mark . tcp dport; }
+    set answered { typeof ct mark . tcp sport; }
+    set dialled_data { typeof ct mark . tcp dport; }
+    set answered_data { typeof ct mark . tcp sport; }
+    chain output {
+        type filter hook output priority 0;
+        tcp flags & (syn | ack) == syn ct mark set meta skgid map { %s };
+    }
+    chain input {
+        type filter hook input priority 0;
+        ct direction original ct mark . tcp dport @dialled drop
+        ct direction reply ct mark . tcp sport @answered drop
+        ct direction original ip length > 80 ct mark . tcp dport @dialled_data drop
+        ct direction reply ip length > 80 ct mark . tcp sport @answered_data drop
+    }
+}"""
+
+# What `deploy assemble --round-trip-ms 20` writes. The distance is only declared, but it changes
+# how votes travel.
+FOUR_SITES = """[timing]
+block_interval_ms = 60
+heartbeat_ms = 200
+leader_timeout_ms = 270
+clock_tolerance_ms = 2500
+least_legs_per_s = 4000
+round_trip_ms = 20
+voting = "broadcast"
+in_step = true
+send_ahead_ms = 5
+read_ahead_ms = 3
+
+"""
+
+
+class CannotRun(Exception):
+    """The check could not be made, which says nothing of the product."""
+
+
+def fetch(url):
+    try:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+            url, timeout=2
+        ) as answer:
+            return answer.read().decode() or "ok"
+    except (OSError, http.client.HTTPException):
+        return None
+
+
+class Node:
+    def __init__(self, name, port, monitor, folder, data, words):
+        self.name, self.port, self.monitor, self.folder, self.data, self.words = (
+            name,
+            port,
+            f"http://{monitor}:{port}",
+            folder,
+            data,
+            words,
+        )
+        self.lies = None  # the flags of `tallyport-lab liar`
+        self.process, self.ready, self.lock = None, threading.Event(), threading.RLock()
+        self.claim = threading.Lock()  # held by the part of the nemesis that is at work on it
+        self.old_disk, self.clock, self.image = (
+            folder.with_name(f"{name}.{what}") for what in ("old", "clock", "image")
+        )
+        self.cores = self.disk = None
+
+
+class Cluster:
+    def __init__(self, binaries, work, record, scenario, port, cores):
+        self.binaries, self.work, self.record, self.scenario, self.cores = (
+            binaries,
+            work,
+            record,
+            scenario,
+            cores,
+        )
+        self.net, self.first_port, self.helpers, self.interrupted = (
+            work / "net",
+            port,
+            [],
+            threading.Event(),
+        )
+        self.events, self.lock, self.cuts = (
+            (record / "events.jsonl").open("w", buffering=1),
+            threading.RLock(),
+            {},
+        )
+        self.shards, self.gateways, self.nodes, self.tokens = [], [], [], []
+        (record / "logs").mkdir()
+
+    @property
+    def replicas(self):
+        return [replica for shard in self.shards for replica in shard]
+
+    def note(self, event, node=None, **details):
+        with self.lock:
+            self.events.write(
+                json.dumps(
+                    {"at": time.monotonic(), "event": event}
+                    | ({"node": node.name} if node else {})
+                    | details
+                )
+                + "\n"
+            )
+
+    def pinned(self, *words, cores=None):
+        return ["taskset", "-c", ",".join(map(str, cores or self.cores)), *map(str, words)]
+
+    # Setting up
+
+    def create(self, four_sites):
+        scenario = self.scenario
+        self.generate()
+        if four_sites:
+            manifest, sites = (self.net / "network.toml").read_text(), itertools.cycle("abcd")
+            manifest = re.sub(r"(?m)^site = .*", lambda _: f'site = "{next(sites)}"', manifest)
+            (self.net / "network.toml").write_text(
+                re.sub(r"\[timing\][^\[]*", FOUR_SITES, manifest)
+            )
+        (self.net / "archive").rename(self.work / "store")
+        (self.net / "archive").symlink_to(self.work / "store")
+        shutil.copy(self.net / "network.toml", self.record)
+        ports = [
+            int(port)
+            for port in re.findall(r'address = ".*:(\d+)"', (self.net / "network.toml").read_text())
+        ]
+        for shard in range(scenario.shards):
+            folders = [self.net / f"replicas/{shard}-{index}" for index in range(7)]
+            self.shards.append(
+                [
+                    Node(
+                        folder.name,
+                        ports.pop(0),
+                        "127.0.0.2",
+                        folder,
+                        folder / "data",
+                        ["replica", folder],
+                    )
+                    for folder in folders
+                ]
+            )
+        for replica in self.replicas:
+            settings = (replica.folder / "replica.toml").read_text()
+            for name, value in scenario.limits.items():
+                settings = re.sub(rf"(?m)^{name} = .*", f"{name} = {value}", settings)
+            (replica.folder / "replica.toml").write_text(settings)
+        for cooperative in range(scenario.cooperatives):
+            self.tokens.append(
+                {kind: f"tp_{kind}_{secrets.token_hex(20)}" for kind in ("spend", "read")}
+            )
+            for side in "ab":
+                self.gateways.append(
+                    self.create_gateway(
+                        cooperative,
+                        f"g{cooperative}{side}",
+                        self.first_port + 100 + len(self.gateways),
+                    )
+                )
+        self.nodes = self.replicas + self.gateways
+        for node in self.nodes if "disks" in scenario.needs else ():
+            node.disk = Disk(node.folder, node.image)
+        if "firewall" in scenario.needs:
+            self.nft(
+                FIREWALL
+                % ", ".join(f"{self.group(node)} : {self.group(node)}" for node in self.nodes)
+            )
+
+    def generate(self):
+        """`dev` makes the network and is stopped, so that every process can be started from
+        here. Only the lab can set rules."""
+        scenario = self.scenario
+        size = [
+            "--shards",
+            scenario.shards,
+            "--cooperatives",
+            scenario.cooperatives,
+            "--accounts-per-cooperative",
+            scenario.members,
+            "--opening-balance",
+            scenario.opening,
+        ]
+        if scenario.rules:
+            rules = [
+                word
+                for name, value in scenario.rules.items()
+                for word in ("--set", f"{name}={value}")
+            ]
+            made = subprocess.run(
+                self.pinned(
+                    self.binaries / "tallyport-lab",
+                    "run",
+                    "--out",
+                    self.work / "lab",
+                    "--idle",
+                    "--seconds",
+                    1,
+                    "--keep",
+                    *size,
+                    *rules,
+                ),
+                capture_output=True,
+                text=True,
+                timeout=120,
+            )
+            if made.returncode:
+                raise CannotRun(f"the lab made no network: {made.stderr[-300:]}")
+            (self.work / "lab/network").rename(self.net)
+            return
+        dev = subprocess.Popen(
+            self.pinned(
+                self.binaries / "tallyport",
+                "dev",
+                "--no-gateways",
+                "--dir",
+                self.net,
+                "--port",
+                self.first_port,
+                *size,
+            ),
+            stdout=subprocess.PIPE,
+            text=True,
+        )
+        ready = any(re.search(r"\bready\b", line) for line in dev.stdout)
+        dev.terminate()
+        dev.communicate()
+        if not ready:
+            raise CannotRun("`tallyport dev` never said that it was ready")
+
+    def create_gateway(self, cooperative, name, port):
+        folder = self.work / name
+        own = folder / f"gateways/{cooperative}"
+        own.mkdir(0o700, parents=True)
+        (folder / "cooperatives").mkdir()
+        for file in ("network.toml", f"cooperatives/{cooperative}.key"):
+            shutil.copy(self.net / file, folder / file)
+        for kind, token in self.tokens[cooperative].items():
+            (own / f"{kind}.token").touch(0o600)
+            (own / f"{kind}.token").write_text(token + "\n")
+        return Node(
+            name,
+            port,
+            "127.0.0.1",
+            folder,
+            own / "data",
+            [
+                "gateway",
+                "--dir",
+                folder,
+                "--as",
+                cooperative,
+                "--listen",
+                f"127.0.0.1:{port}",
+                *self.scenario.gateway_flags,
+            ],
+        )
+
+    def group(self, node):
+        return FIRST_GROUP + self.nodes.index(node)
+
+    # Processes and disks
+
+    def start(self, node, disk="kept"):
+        """Starts a node that is down. With an `empty` or `old` disk, it is killed first if need
+        be."""
+        with node.lock:
+            if disk != "kept":
+                self.kill(node)
+                shutil.rmtree(node.data, ignore_errors=True)
+                if disk == "old":
+                    subprocess.run(["cp", "-a", node.old_disk, node.data], check=True)
+            if node.process:
+                return
+            words = [self.binaries / "tallyport", *node.words]
+            if node.lies:
+                words = [self.binaries / "tallyport-lab", "liar", node.folder, *node.lies]
+            self.note("start", node, disk=disk, liar=node.lies)
+            with (self.record / f"logs/{node.name}.log").open("a") as log:
+                node.process = subprocess.Popen(
+                    self.pinned(*words, cores=node.cores),
+                    stdin=subprocess.DEVNULL,
+                    stdout=log,
+                    stderr=log,
+                    env=self.environment(node),
+                    process_group=0,
+                    group=self.group(node) if "firewall" in self.scenario.needs else None,
+                )
+            threading.Thread(target=self.watch, args=(node, node.process), daemon=True).start()
+
+    def watch(self, node, process):
+        for path, event in (("/healthz", "listening"), ("/readyz", "ready")):
+            while process.poll() is None and not fetch(node.monitor + path):
+                time.sleep(0.1)
+            height = event == "ready" and re.search(
+                r"(?m)^tallyport_replica_height\S* (\d+)", fetch(node.monitor + "/metrics") or ""
+            )
+            with node.lock:
+                if node.process is process and process.poll() is None:
+                    self.note(event, node, height=int(height[1]) if height else None)
+                    if event == "ready":
+                        node.ready.set()
+        process.wait()
+        with node.lock:
+            if node.process is process:
+                node.process = None
+                self.note("died", node, code=process.returncode, log=self.last_words(node))
+
+    def last_words(self, node):
+        return (
+            (self.record / f"logs/{node.name}.log")
+            .read_text(errors="replace")
+            .strip()
+            .rpartition("\n")[2][:400]
+        )
+
+    def kill(self, *nodes, power_cut=False):
+        processes = []
+        for node in nodes:
+            node.lock.acquire()
+        for node in nodes:
+            if node.process and node.process.poll() is not None:
+                self.note("died", node, code=node.process.returncode, log=self.last_words(node))
+            self.signal(node, signal.SIGKILL, "kill")
+            processes += [node.process] if node.process else []
+            node.process = None
+            node.ready.clear()
+        for process in processes:
+            process.wait()
+        for step in (Disk.cut_power, Disk.restore_power) if power_cut else ():
+            for node in nodes:
+                step(node.disk)
+        for node in nodes:
+            node.lock.release()
+
+    def signal(self, node, number, event):
+        with node.lock:
+            if node.process:
+                if event != "resume":
+                    self.note(event, node)
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(node.process.pid, number)
+                if event == "resume":
+                    self.note(event, node)
+
+    def pause(self, node):
+        self.signal(node, signal.SIGSTOP, "pause")
+
+    def resume(self, node):
+        self.signal(node, signal.SIGCONT, "resume")
+
+    def copy_disk(self, node):
+        """Keeps an image of its disk, taken while it is paused, for a later start with an `old`
+        one."""
+        with node.lock:
+            self.pause(node)
+            while node.process and any(
+                stat.read_text().rpartition(")")[2].split()[0] not in "TZ"
+                for stat in Path(f"/proc/{node.process.pid}/task").glob("*/stat")
+            ):
+                time.sleep(0.005)
+            shutil.rmtree(node.old_disk, ignore_errors=True)
+            subprocess.run(["cp", "-a", node.data, node.old_disk], check=True)
+            self.resume(node)
+
+    def trouble_disk(self, node, trouble):
+        """`trouble` is `full`, `hung` or None."""
+        with node.lock:
+            if trouble:
+                self.note("disk", node, trouble=trouble)
+            node.disk.hang(trouble == "hung")
+            if trouble == "full":
+                node.disk.fill()
+            if not trouble:
+                node.disk.make_room()
+                self.note("disk", node, trouble=None)
+
+    def not_ready(self, patience):
+        """The correct nodes that do not pass /readyz in time."""
+        deadline, waiting = (
+            time.monotonic() + patience,
+            [node for node in self.nodes if not node.lies],
+        )
+        while (
+            waiting := [
+                node
+                for node in waiting
+                if not (node.ready.is_set() and fetch(node.monitor + "/readyz"))
+            ]
+        ) and time.monotonic() < deadline:
+            time.sleep(0.2)
+        return [node.name for node in waiting]
+
+    def stop(self):
+        for node in self.nodes:
+            if node.disk:
+                node.disk.hang(False)
+        self.kill(*self.nodes)
+        for process in self.helpers:
+            process.kill()
+            process.wait()
+        for node in self.nodes:
+            if node.disk:
+                node.disk.unmount()
+
+    # The surroundings
+
+    def cut(self, owner, links):
+        """Replaces this owner's cuts. A link that is cut one way still passes bare TCP
+        acknowledgements, so the other way goes on."""
+        with self.lock:
+            before = set().union(*self.cuts.values())
+            self.cuts[owner] = set(links)
+            after = set().union(*self.cuts.values())
+            self.note("cuts", links=[(a.name, b.name) for a, b in before | after])
+            script = [
+                f"flush set ip cuts {name}"
+                for name in ("dialled", "answered", "dialled_data", "answered_data")
+            ]
+            for sender, receiver in after:
+                kind = "" if (receiver, sender) in after else "_data"
+                script += [
+                    f"add element ip cuts dialled{kind} "
+                    f"{{ {self.group(sender)} . {receiver.port} }}",
+                    f"add element ip cuts answered{kind} "
+                    f"{{ {self.group(receiver)} . {sender.port} }}",
+                ]
+            self.nft("\n".join(script))
+            self.note("cuts", links=[(a.name, b.name) for a, b in after])
+
+    def nft(self, script):
+        done = subprocess.run(
+            ["nft", "-f", "-"], input=script + "\n", capture_output=True, text=True
+        )
+        if done.returncode:
+            raise CannotRun(f"nft refused: {done.stderr[:300]}")
+
+    def environment(self, node):
+        if "faketime" not in self.scenario.needs:
+            return None
+        if not node.clock.exists():
+            node.clock.write_text("+0\n")
+        return os.environ | {
+            "LD_PRELOAD": faketime_library(),
+            "FAKETIME_TIMESTAMP_FILE": str(node.clock),
+            "FAKETIME_CACHE_DURATION": "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        }
+
+    def set_clocks(self, nodes, seconds):
+        """The library reads its file about once a second, so a clock counts as right only 2 s
+        after it is put right."""
+        for node in nodes:
+            if seconds:
+                self.note("clock", node, seconds=seconds)
+            node.clock.with_suffix(".new").write_text(f"{seconds:+}\n")
+            node.clock.with_suffix(".new").rename(node.clock)
+        if not seconds:
+            time.sleep(2.1)
+            for node in nodes:
+                self.note("clock", node, seconds=0)
+
+    def set_store(self, away):
+        """While the store is away its name leads nowhere, so every read and write fails."""
+        self.note("store", away=True)
+        link = self.net / "archive.new"
+        link.symlink_to(link.with_suffix("") if away else self.work / "store")
+        link.rename(self.net / "archive")
+        self.note("store", away=away)
+
+    def pin(self, nodes, cores):
+        for node in nodes:
+            with node.lock:
+                node.cores = cores
+                if node.process:
+                    subprocess.run(
+                        ["taskset", "-apc", ",".join(map(str, cores)), str(node.process.pid)],
+                        capture_output=True,
+                    )
+        self.note("pin", nodes=len(nodes), cores=len(cores))
+
+    # The operator's own checks
+
+    def command(self, *words):
+        try:
+            done = subprocess.run(
+                self.pinned(self.binaries / "tallyport", *words, "--dir", self.net, "--json"),
+                capture_output=True,
+                text=True,
+                timeout=120,
+            )
+        except subprocess.TimeoutExpired:
+            return {"code": 3, "output": "it did not end in 120 s"}
+        return {"code": done.returncode, "output": (done.stdout + done.stderr)[:3000]}
+
+    def audit(self, final=False):
+        """Replicas forget who equivocated when they restart, so this is asked throughout a run."""
+        self.note("audit", final=final, **self.command("audit", "--timeout", 15 if final else 5))
+        self.command("status", "--timeout", 3, "--proofs", self.record / "proofs")
+        self.note(
+            "caught", nodes=[proof.stem for proof in self.record.glob("proofs/*.equivocation")]
+        )
+
+    def verify_archive(self):
+        deadline = time.monotonic() + 45
+        while (result := self.command("archive", "verify", "--live"))[
+            "code"
+        ] and time.monotonic() < deadline:
+            time.sleep(2)
+        self.note("archive", final=True, **result)
+
+
+def faketime_library():
+    return next(map(str, Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")), None)

@@ -1,0 +1,762 @@
+"""Holds a record against each promise. The numbers are those of promises.md."""
+
+from bisect import bisect_left, bisect_right
+from collections import Counter, defaultdict
+from itertools import accumulate, pairwise
+
+from . import receipt
+from .callers import owner
+from .health import Health
+from .record import keys_of
+from .recorder import code_in, cooperative_of, is_refusal, outcome_in, request_in
+
+DEADLINE = 10
+PROMISES = {
+    1: "A commit is certified by every shard, and never lost or reversed",
+    2: "All shards or none, money is conserved, and none is spent twice",
+    3: "A read reflects what its caller has seen",
+    4: "A certified outcome within 10 s of quorums",
+    5: "Faults cost only time: nothing crashes, and everything comes back",
+    6: "A replica catches up before it votes or answers",
+    7: "A request that was confirmed as saved goes on by itself",
+    9: "Healthy shards stay useful",
+    10: "One key has one outcome",
+    11: "Repeats, lookups and reads are answered",
+    12: "Another body for a key is a 409",
+    13: "A late key never pays",
+    14: "A refusal is never sent",
+    15: "A decided id is never denied",
+    16: "No debit without its cooperative's signature",
+    17: "What is in flight completes",
+    18: "Only an outage's first 2 s are left in flight",
+    19: "Freezes and closes hold",
+    20: "The reason for an abort is true",
+    21: "Every hold ends",
+    22: "A statement is whole",
+    23: "A feed is whole",
+    24: "Audits balance",
+    25: "The archive is whole",
+    26: "Answers are as documented, and tokens and owners are respected",
+    27: "Only a wrong clock is called one",
+    28: "A payroll file that is run again pays everyone once",
+}
+SYSTEM_FAILURES = ("expired", "too_late", "shard_unavailable")
+LOOKUPS = (
+    "lookup",
+    "receipt",
+    "old lookup",
+    "old receipt",
+)  # of an id whose outcome the caller has seen
+STATUS_AFTER = {"open": "open", "freeze": "frozen", "unfreeze": "open", "close": "closed"}
+
+
+def legs_of(body):
+    return Counter(
+        (leg["account"], side[:-1], leg["amount"])
+        for side in ("debits", "credits")
+        for leg in body[side]
+    )
+
+
+class Judge:
+    def __init__(self, record):
+        self.record, self.plan, self.health = record, record.plan, Health(record)
+        self.violations, self.figures = defaultdict(list), Counter()
+        self.keys = keys_of(record.calls)
+        self.key_of = {reference: key for key in self.keys for reference in key.bodies}
+        self.clocks_were_wrong = any(state.clocks_wrong for state in self.health.states)
+        self.read_final_statements()
+        self.changes = defaultdict(
+            list
+        )  # by account, its committed changes as (height, status, key)
+        for key in self.keys:
+            if key.committed and "change" in key.outcome:
+                self.changes[key.outcome["account"]].append(
+                    (self.home_height(key), STATUS_AFTER[key.outcome["change"]], key)
+                )
+        for changes in self.changes.values():
+            changes.sort(key=lambda change: change[0])
+
+    def judge(self):
+        for name in dir(self):
+            if name.startswith("check_"):
+                getattr(self, name)()
+        return self
+
+    def broken(self, promise, text, calls=()):
+        self.violations[promise].append({"text": text, "calls": list(calls)})
+
+    def clock(self, time):
+        return f"{time - self.plan['start']:.2f} s"
+
+    def answered(self, *kinds):
+        return (
+            call for call in self.record.calls if call["kind"] in kinds and call["status"] == 200
+        )
+
+    # The truth, according to the final statements
+
+    def read_final_statements(self):
+        self.statements, self.complete = defaultdict(list), set()
+        for call in self.answered("final statement"):
+            self.statements[cooperative_of(call["gateway"])] += call["answer"]["data"]
+            if not call["answer"]["has_more"]:
+                self.complete.add(cooperative_of(call["gateway"]))
+        self.of_account, self.of_reference = defaultdict(list), defaultdict(list)
+        for entries in self.statements.values():
+            for entry in entries:
+                self.of_account[entry["account"]].append(entry)
+                self.of_reference[entry.get("reference")].append(entry)
+
+    def shard(self, account):
+        return owner(account) % self.plan["shards"]
+
+    def home_height(self, key):
+        return key.outcome.get("heights", {}).get(str(key.cooperative % self.plan["shards"]), 0)
+
+    def is_generated(self, account):
+        return int(account.split(":")[1]) < self.plan["members"]
+
+    def entries_until(self, account, height):
+        return bisect_right(self.of_account[account], height, key=lambda entry: entry["height"])
+
+    def balance_after(self, account, count):
+        return (
+            self.of_account[account][count - 1]["balance"]
+            if count
+            else self.plan["opening"] * self.is_generated(account)
+        )
+
+    def status_at(self, account, height):
+        statuses = [status for at, status, _ in self.changes.get(account, ()) if at <= height]
+        return statuses[-1] if statuses else "open" if self.is_generated(account) else None
+
+    # Money
+
+    def check_final_statements(self):
+        for cooperative in range(self.plan["cooperatives"]):
+            entries = self.statements[cooperative]
+            if cooperative not in self.complete:
+                self.broken(
+                    22, f"new gateways never gave cooperative {cooperative} its whole statement"
+                )
+            if [entry["cursor"] for entry in entries] != list(range(1, len(entries) + 1)):
+                self.broken(
+                    22, f"the cursors of cooperative {cooperative} do not count from 1 without gaps"
+                )
+            if any(a["height"] > b["height"] for a, b in pairwise(entries)) or any(
+                owner(e["account"]) != cooperative for e in entries
+            ):
+                self.broken(
+                    22,
+                    f"the statement of cooperative {cooperative} is out of order, or has "
+                    "another's entry",
+                )
+        for account, entries in self.of_account.items():
+            for count, entry in enumerate(entries):
+                change = entry["amount"] if entry["side"] == "credit" else -entry["amount"]
+                if (
+                    entry["balance"] != self.balance_after(account, count) + change
+                    or entry["balance"] < 0
+                ):
+                    self.broken(
+                        2, f"a balance is negative, or does not follow from the last: {entry}"
+                    )
+
+    def check_entries_against_outcomes(self):
+        wages = {
+            line[2]
+            for event in self.record.events
+            if event["event"] == "payroll"
+            for line in event["lines"]
+        }
+        for reference in self.of_reference.keys() - self.key_of.keys() - wages:
+            self.broken(2, f"nobody asked for {self.of_reference[reference][0]}")
+        for reference, key in self.key_of.items():
+            entries, body = self.of_reference.get(reference, []), key.bodies[reference]
+            applied = Counter(
+                (entry["account"], entry["side"], entry["amount"]) for entry in entries
+            )
+            due = Counter(
+                {leg: n for leg, n in legs_of(body).items() if owner(leg[0]) in self.complete}
+            )
+            won = key.committed and key.outcome["reference"] == reference
+            if won and due and not entries:
+                self.broken(1, f"{key} was committed, and is in no statement", key.calls)
+            elif entries and (applied - legs_of(body) or due - applied):
+                self.broken(
+                    2,
+                    f"{key} lacks the legs {list(due - applied)[:3]}, and has too many of "
+                    f"{list(applied - legs_of(body))[:3]}",
+                    key.calls,
+                )
+            elif entries and key.outcome and not won:
+                self.broken(
+                    2, f"{key} has entries of {reference}, though that was not committed", key.calls
+                )
+            elif won and any(
+                (entry["transfer"], entry["submitter"], entry["height"])
+                != (
+                    key.outcome["id"],
+                    key.cooperative,
+                    key.outcome["heights"].get(str(self.shard(entry["account"]))),
+                )
+                for entry in entries
+            ):
+                self.broken(
+                    1,
+                    f"{key} was applied at other heights, or under another id, than its caller "
+                    "was told",
+                    key.calls,
+                )
+            if won and set(key.outcome["heights"]) != {
+                str(self.shard(account)) for account, _, _ in legs_of(body)
+            }:
+                self.broken(1, f"{key} was called committed without exactly its shards", key.calls)
+
+    def check_payroll_files(self):
+        for payroll in (event for event in self.record.events if event["event"] == "payroll"):
+            runs = [
+                event
+                for event in self.record.events
+                if event["event"] == "payroll run" and event["name"] == payroll["name"]
+            ]
+            self.figures["payroll runs"] += len(runs)
+            if runs[-1]["code"]:
+                self.broken(
+                    28,
+                    f"the last run of {payroll['name']}, with no fault left, exited "
+                    f"{runs[-1]['code']}: {runs[-1]['output']!r}",
+                )
+            for payee, amount, reference in payroll["lines"]:
+                paid = [
+                    entry["amount"]
+                    for entry in self.of_reference.get(reference, ())
+                    if entry["account"] == payee
+                ]
+                if paid != [amount] and (
+                    paid
+                    or (owner(payee) in self.complete and any(run["code"] == 0 for run in runs))
+                ):
+                    self.broken(
+                        28,
+                        f"the line {reference} of {amount} to {payee} was paid {len(paid)} times: "
+                        f"{paid}",
+                    )
+
+    def check_final_balances(self):
+        final = {call["account"]: call for call in self.answered("final balance")}
+        for account, call in final.items():
+            if owner(account) in self.complete and call["answer"]["balance"] != self.balance_after(
+                account, len(self.of_account[account])
+            ):
+                self.broken(
+                    2, f"the final balance of {account} is not that of its statement", [call]
+                )
+            if call["answer"]["held"]:
+                self.broken(21, f"{account} still has {call['answer']['held']} held", [call])
+        generated = self.plan["cooperatives"] * self.plan["members"]
+        if sum(map(self.is_generated, final)) < generated:
+            self.broken(11, "new gateways did not give every balance")
+        elif (
+            gain := sum(call["answer"]["balance"] for call in final.values())
+            - generated * self.plan["opening"]
+        ):
+            self.broken(2, f"the total has changed by {gain}")
+
+    def check_receipts(self):
+        blocks = {}
+        for key in self.keys:
+            for call in key.calls:
+                if call["kind"] not in ("receipt", "old receipt") or call["status"] != 200:
+                    continue
+                self.figures["receipts"] += 1
+                try:
+                    proved = receipt.verify(
+                        bytes.fromhex(call["answer"]["hex"]), self.record.manifest
+                    )
+                except receipt.Invalid as step:
+                    self.broken(1, f"the receipt of {key} fails at the step `{step}`", [call])
+                    continue
+                told, reason = key.outcome, key.outcome.get("reason", "committed")
+                action = (
+                    {"full_vote": False} | key.bodies[told["reference"]]
+                    if key.bodies
+                    else {name: told[name] for name in ("account", "change")}
+                )
+                if proved[:5] != (
+                    key.cooperative,
+                    told["id"],
+                    action,
+                    "expired" if reason == "unsigned" else reason,
+                    told.get("heights"),
+                ):
+                    self.broken(
+                        1,
+                        f"the receipt of {key} proves {proved[:5]}, which its caller was not told",
+                        key.calls,
+                    )
+                for shard, height, digest in proved.blocks:
+                    if blocks.setdefault((shard, height), digest) != digest:
+                        self.broken(
+                            1, f"shard {shard} has two final blocks at height {height}", [call]
+                        )
+
+    # Keys
+
+    def check_keys(self):
+        signed = {
+            (call["body"]["reference"], cooperative_of(call["gateway"]))
+            for call in self.record.calls
+            if call["kind"] == "sign"
+        }
+        for key in self.keys:
+            paid = key.committed or any(reference in self.of_reference for reference in key.bodies)
+            undecided = (
+                key.outcome.get("reason") == "too_late"
+            )  # Then every body of the key gets that answer.
+            names = ["id", "status", "reason", "heights"] + ["reference"] * (not undecided)
+            told = [[outcome_in(call).get(name) for name in names] for call in key.answers]
+            if any(one != told[0] for one in told) or any(
+                request_in(call).get("status") == "unknown" for call in key.calls
+            ):
+                self.broken(10, f"{key} has had different outcomes", key.calls)
+            if key.never_sent and (paid or key.outcome):
+                self.broken(14, f"{key} was only ever refused, and yet was decided", key.calls)
+            if not key.never_sent and not key.is_trespass and not key.outcome:
+                self.broken(
+                    4,
+                    f"{key} was sent at {self.clock(key.first_call)}, and never had an outcome",
+                    key.calls,
+                )
+            if (
+                undecided
+                and key.calls[0]["kind"] == "send"
+                and not self.clocks_were_wrong
+                and any(
+                    request_in(call).get("status") == "pending"
+                    and call["end"] + self.plan["wall_clock"] < key.outcome["expires_ms"] / 1000
+                    for call in key.calls
+                )
+            ):
+                self.broken(
+                    4,
+                    f"{key} was accepted in time, and ended as too_late, which has no certificate",
+                    key.calls,
+                )
+            if paid and key.calls[0].get("late") and not self.clocks_were_wrong:
+                self.broken(13, f"{key} was first sent over 60 s late, and paid", key.calls)
+            if paid and key.is_trespass:
+                self.broken(26, f"{key} paid, though its call had no right to", key.calls)
+            if (
+                not key.committed
+                and key.outcome
+                and any("in_flight_to" in request_in(call) for call in key.calls)
+            ):
+                self.broken(17, f"{key} was in flight, and then aborted", key.calls)
+            for reference, body in key.bodies.items():
+                unsigned = {owner(leg["account"]) for leg in body["debits"]} - {key.cooperative}
+                if reference in self.of_reference and any(
+                    (reference, payer) not in signed for payer in unsigned
+                ):
+                    self.broken(16, f"{key} debited a cooperative that had not signed", key.calls)
+            for call in key.calls:
+                self.judge_call_of_key(key, call)
+
+    def judge_call_of_key(self, key, call):
+        sent, shown = (call["body"] or {}).get("reference"), request_in(call)
+        if code_in(call) == "idempotency_key_reused" and (
+            len(key.bodies) < 2 or key.outcome.get("reference") == sent
+        ):
+            self.broken(
+                12, f"{key} got a 409 for its only body, or for the one that was decided", key.calls
+            )
+        if "debits" in shown and (
+            shown.get("reference") not in key.bodies
+            or sent not in (None, shown["reference"])
+            or legs_of(shown) != legs_of(key.bodies[shown["reference"]])
+        ):
+            self.broken(12, f"{key} was answered with another body than was sent", key.calls)
+        denied = (
+            code_in(call) in ("not_found", "no_receipt")
+            or shown.get("status") == "awaiting_signatures"
+        )
+        if denied and call["kind"] in LOOKUPS and key.outcome.get("reason") != "too_late":
+            self.broken(
+                15,
+                f"{key} had shown its outcome, and then a {call['kind']} got "
+                f"{code_in(call) or shown['status']}",
+                key.calls,
+            )
+
+    def check_saved_requests(self):
+        for key in self.keys:
+            saved, visits = (
+                key.calls[0],
+                [call for call in key.calls if call["kind"] == "come back"],
+            )
+            if not visits or visits[-1]["status"] != 404:
+                continue
+            self.figures["saved requests that were not found"] += 1
+            lost = any(
+                event["event"] == "start"
+                and event["node"] == saved["gateway"]
+                and event["disk"] != "kept"
+                and saved["start"] < event["at"] < visits[-1]["end"]
+                for event in self.record.events
+            )
+            if (
+                not lost
+                and self.health.longest_wait([saved | {"end": visits[-1]["start"]}])[0] > DEADLINE
+            ):
+                self.broken(
+                    7,
+                    f"{key} got a 202 from {saved['gateway']}, which kept its disk, and was never "
+                    "decided",
+                    key.calls,
+                )
+
+    # Accounts
+
+    def check_freezes_and_closes(self):
+        for account, changes in self.changes.items():
+            for (since, status, change), following in zip(
+                changes, [*changes[1:], (float("inf"),)], strict=False
+            ):
+                later = [
+                    entry
+                    for entry in self.of_account[account]
+                    if since < entry["height"] < following[0]
+                ]
+                if status == "closed" and (
+                    later or self.balance_after(account, self.entries_until(account, since))
+                ):
+                    self.broken(
+                        19,
+                        f"{account} was closed with money in it, or has a later entry",
+                        change.calls,
+                    )
+                for entry in later if status == "frozen" else ():
+                    grace = (
+                        0
+                        if entry["side"] == "debit"
+                        else float("inf")
+                        if self.clocks_were_wrong
+                        else 2
+                    )
+                    key = self.key_of.get(entry["reference"])
+                    if key and key.first_call > change.answers[0]["end"] + grace:
+                        self.broken(
+                            19,
+                            f"{account} took a {entry['side']} that was first sent "
+                            f"{key.first_call - change.answers[0]['end']:.2f} s "
+                            "after its freeze",
+                            change.calls + key.calls,
+                        )
+
+    def check_reasons(self):
+        """Of an account on another shard than home, only that the reason was true at some time."""
+        for key in self.keys:
+            reason, account = key.outcome.get("reason"), key.outcome.get("account_at_fault")
+            if not account or not key.bodies or owner(account) not in self.complete:
+                continue
+            at_home = self.shard(account) == key.cooperative % self.plan["shards"]
+            first, last = (
+                (self.home_height(key) - 1, self.home_height(key)) if at_home else (0, float("inf"))
+            )
+            statuses = {self.status_at(account, first)} | {
+                status for at, status, _ in self.changes.get(account, ()) if first < at <= last
+            }
+            if reason == "insufficient_funds":
+                amount = sum(
+                    leg["amount"] for leg in key.outcome["debits"] if leg["account"] == account
+                )
+                counts = range(
+                    self.entries_until(account, first), self.entries_until(account, last) + 1
+                )
+                true = any(self.balance_after(account, count) < amount for count in counts)
+            else:
+                true = {
+                    "unknown_account": None,
+                    "account_frozen": "frozen",
+                    "account_closed": "closed",
+                }.get(reason, *list(statuses)[:1]) in statuses
+            if not true:
+                self.broken(
+                    20, f"{key} was aborted as {reason}, which was not true of {account}", key.calls
+                )
+
+    def check_outages(self):
+        if self.clocks_were_wrong:
+            return
+        for shard in range(self.plan["shards"]):
+            for start, end in self.health.outages(shard):
+                for key in self.keys:
+                    if (
+                        not start < key.first_call < end
+                        or not key.committed
+                        or str(shard) not in key.outcome["heights"]
+                    ):
+                        continue
+                    dates = [
+                        entry["time_ms"] / 1000 - self.plan["wall_clock"]
+                        for entry in self.of_reference.get(key.outcome.get("reference"), ())
+                    ]
+                    if (
+                        dates
+                        and min(dates) < end - 0.4
+                        and key.cooperative % self.plan["shards"] != shard
+                    ):
+                        self.figures["latest in flight, ms"] = max(
+                            self.figures["latest in flight, ms"],
+                            int((key.first_call - start) * 1000),
+                        )
+                        if key.first_call > start + 2:
+                            self.broken(
+                                18,
+                                f"{key} was sent {key.first_call - start:.2f} s into an outage of "
+                                f"shard {shard}, and committed in it",
+                                key.calls,
+                            )
+
+    # Reads
+
+    def what_gateways_showed(self):
+        """A function from a call to the greatest height that it had sent, or that its gateway
+        had shown before it."""
+        shown = defaultdict(list)
+        for call in self.record.calls:
+            home = str(cooperative_of(call["gateway"]) % self.plan["shards"])
+            shown[call["gateway"]].append(
+                (
+                    call["end"],
+                    outcome_in(call).get("heights", {}).get(home)
+                    or call.get("answer", {}).get("height", 0),
+                )
+            )
+        for part in self.record.feeds:
+            shown[part["feed"]].append((part["end"], part["entries"][-1]["height"]))
+        times = {gateway: [time for time, _ in sorted(pairs)] for gateway, pairs in shown.items()}
+        highest = {
+            gateway: [0, *accumulate((height for _, height in sorted(pairs)), max)]
+            for gateway, pairs in shown.items()
+        }
+        return lambda call: max(
+            call["seen_sent"] or 0,
+            highest[call["gateway"]][bisect_left(times[call["gateway"]], call["start"])],
+        )
+
+    def check_reads(self):
+        seen_before = self.what_gateways_showed()
+        for call in self.record.calls:
+            account, answer = call.get("account"), call.get("answer")
+            if (
+                call["kind"] not in ("read", "statement", "final balance")
+                or owner(account) not in self.complete
+            ):
+                continue
+            if call["status"] == 404 and self.status_at(account, seen_before(call)):
+                self.broken(3, f"{account} was said not to exist", [call])
+            if call["status"] != 200:
+                continue
+            self.figures["reads"] += 1
+            height = max(answer["height"], seen_before(call))
+            if call["kind"] == "statement":
+                entries = [
+                    entry for entry in self.of_account[account] if entry["cursor"] > call["after"]
+                ]
+                lacking = not answer["has_more"] and any(
+                    entry["cursor"] > answer["next"] and entry["height"] <= height
+                    for entry in entries
+                )
+                if lacking or answer["data"] != [
+                    entry for entry in entries if entry["cursor"] <= answer["next"]
+                ]:
+                    self.broken(22, f"a page of the statement of {account} is not whole", [call])
+                continue
+            truth = (
+                self.balance_after(account, self.entries_until(account, height)),
+                self.status_at(account, height),
+            )
+            if (answer["balance"], answer["status"]) != truth:
+                self.broken(
+                    3,
+                    f"{account} was read at height {answer['height']} by a caller who had seen "
+                    f"{seen_before(call)}. The truth was {truth}",
+                    [call],
+                )
+            if answer["held"] > answer["balance"]:
+                self.broken(21, f"{account} had more held than its balance", [call])
+
+    def check_feeds(self):
+        for cooperative in self.complete if self.plan["feeds"] else ():
+            fed = [
+                entry
+                for part in self.record.feeds
+                if cooperative_of(part["feed"]) == cooperative
+                for entry in part["entries"]
+            ]
+            self.figures["feed entries"] += len(fed)
+            if fed != self.statements[cooperative]:
+                same = next(
+                    (
+                        n
+                        for n, (a, b) in enumerate(
+                            zip(fed, self.statements[cooperative], strict=False)
+                        )
+                        if a != b
+                    ),
+                    len(fed),
+                )
+                self.broken(
+                    23,
+                    f"the feed of cooperative {cooperative} has {len(fed)} entries and its "
+                    "statement "
+                    f"{len(self.statements[cooperative])}. They agree up to cursor {same}",
+                )
+
+    # Time
+
+    def check_waits(self):
+        asks = defaultdict(list)
+        for call in self.record.calls:
+            if call["kind"] not in ("come back", "trespass"):
+                asks[call["ask"]].append(call)
+        for calls in asks.values():
+            promise, figure = (
+                (4, "longest wait, ms")
+                if calls[0]["kind"] == "send" and not calls[0].get("late")
+                else (11, "longest other wait, ms")
+            )
+            if calls[-1]["end"] - calls[0]["start"] > min(DEADLINE, self.figures[figure] / 1000):
+                wait, began = self.health.longest_wait(calls)
+                self.figures[figure] = max(self.figures[figure], int(wait * 1000))
+                if wait > DEADLINE:
+                    self.broken(
+                        promise,
+                        f"a {calls[0]['kind']} of {calls[0]['key'] or calls[0]['path']}, on "
+                        f"shards {calls[0]['shards']}, waited "
+                        f"{wait:.2f} s from {self.clock(began)}, with nothing in its way",
+                        calls,
+                    )
+
+    def check_usefulness(self):
+        tried = failed = 0
+        for key in self.keys:
+            first = key.calls[0]
+            unsent = key.never_sent and ("refused" if first["status"] else "gateway was down")
+            self.figures[
+                unsent or key.outcome.get("reason") or key.outcome.get("status", "no outcome")
+            ] += not key.is_trespass
+            if (
+                first["kind"] == "send"
+                and not first.get("late")
+                and self.health.always_sound(
+                    first["start"] - 5, first["end"], first["gateway"], first["shards"]
+                )
+            ):
+                tried += 1
+                failed += is_refusal(first) or key.outcome.get("reason") in SYSTEM_FAILURES
+        self.figures["failed among healthy shards"] = failed
+        if not self.figures["committed"] or (failed > tried / 5 and not self.plan["overloaded"]):
+            self.broken(
+                9,
+                f"{failed} of {tried} transfers among healthy shards were refused, or aborted by "
+                "the system",
+            )
+
+    # Everything else
+
+    def check_form_of_answers(self):
+        for call in self.record.calls:
+            status, code = call["status"], code_in(call)
+            if status is None:
+                continue
+            misdated = code in ("clock_wrong", "idempotency_key_premature") and any(
+                state.clocks_wrong
+                for _, _, state in self.health.during(call["start"] - 30, call["end"])
+            )
+            if code in ("clock_wrong", "idempotency_key_premature"):
+                if not misdated:
+                    self.broken(
+                        27,
+                        f"{call['gateway']} answered {code} at {self.clock(call['end'])}, though "
+                        "every clock was right",
+                        [call],
+                    )
+            elif (status, code) in ((429, "overloaded"), (503, "unavailable")):
+                self.figures[f"{status} for a decided key"] += call["kind"] in (
+                    *LOOKUPS,
+                    "repeat",
+                    "old repeat",
+                )
+            elif call["kind"] == "trespass":
+                if code not in (
+                    "unauthorized",
+                    "read_only_token",
+                    "foreign_account",
+                    "idempotency_key_undated",
+                ):
+                    self.broken(26, f"a call that had no right to got a {status}, {code}", [call])
+            elif status == 400 and "signatures" in call["path"] and self.clocks_were_wrong:
+                pass
+            elif status not in (200, 202, 402, 404, 409) or (
+                status == 402 and code != outcome_in(call).get("reason")
+            ):
+                self.broken(26, f"a {call['kind']} got a {status}, {code}", [call])
+
+    def check_processes(self):
+        starts, excused_until = {}, defaultdict(float)
+        for event in self.record.events:
+            node = event.get("node")
+            match event["event"]:
+                case "start":
+                    starts[node] = event
+                    self.figures["lost disks"] += (
+                        event["disk"] != "kept"
+                        and event["at"] < self.plan["end"]
+                        and not node.startswith("g")
+                    )
+                case "disk":  # The runbook says that a replica stops when its disk fails.
+                    excused_until[node] = float("inf") if event["trouble"] else event["at"] + 0.5
+                case "died" if not starts[node]["liar"] and event["at"] > excused_until[node]:
+                    self.broken(
+                        5,
+                        f"{node} ended by itself at {self.clock(event['at'])}, with code "
+                        f"{event['code']}: {event['log']}",
+                    )
+                case "not ready":
+                    self.broken(
+                        5,
+                        f"a minute after the faults ended, {', '.join(event['nodes'])} were not "
+                        "ready",
+                    )
+                case "ready" if event.get("height") is not None and starts[node]["disk"] != "kept":
+                    shard = node.partition("-")[0]
+                    known = max(
+                        (
+                            key.outcome["heights"].get(shard, 0)
+                            for key in self.keys
+                            if key.committed and key.answers[0]["end"] < starts[node]["at"]
+                        ),
+                        default=0,
+                    )
+                    if event["height"] < known:
+                        self.broken(
+                            6,
+                            f"{node} was ready at height {event['height']}, though {known} was "
+                            "final before it came back",
+                        )
+                case "caught":
+                    if correct := set(event["nodes"]) - {
+                        name for name, start in starts.items() if start["liar"]
+                    }:
+                        self.broken(6, f"{', '.join(sorted(correct))} signed contradictory votes")
+                case "audit" | "archive" if event["code"] == 1 or (
+                    event["code"] and event["final"]
+                ):
+                    self.broken(
+                        24 if event["event"] == "audit" else 25,
+                        f"the {event['event']} check at {self.clock(event['at'])} exited "
+                        f"{event['code']}: {event['output']}",
+                    )

@@ -1,0 +1,207 @@
+"""A verifier of receipts, written from docs/receipt.md alone."""
+
+import itertools
+import uuid
+from typing import NamedTuple
+
+from blake3 import blake3
+from ed25519_zebra import ed_verify
+
+MAGIC = b"tallyport receipt 1\n"
+CHANGES = ("open", "freeze", "unfreeze", "close")
+REASONS = (
+    "insufficient_funds",
+    "funds_held",
+    "unknown_account",
+    "account_frozen",
+    "account_closed",
+    "account_exists",
+    "account_in_use",
+    "expired",
+    "shard_unavailable",
+)
+
+
+class Invalid(Exception):
+    """The receipt proves nothing. The text is the step that failed."""
+
+
+class Proved(NamedTuple):
+    submitter: int
+    id: str
+    action: dict  # in the gateway's words
+    outcome: str  # "committed", or the reason for an abort
+    heights: dict
+    blocks: list  # (shard, height, digest) of each final header
+
+
+def require(holds, step):
+    if not holds:
+        raise Invalid(step)
+
+
+def digest(name, *parts):
+    data = b"".join(parts)
+    return blake3(
+        data + bytes(-len(data) % 64), key=f"tallyport {name}".encode().ljust(32, b"\0")
+    ).digest()
+
+
+class Reader:
+    def __init__(self, data):
+        self.data, self.at = data, 0
+
+    def take(self, count):
+        require(self.at + count <= len(self.data), "encoding")
+        self.at += count
+        return self.data[self.at - count : self.at]
+
+    def number(self, size):
+        return int.from_bytes(self.take(size), "little")
+
+    def choice(self, cases):
+        tag = self.number(1)
+        require(tag < len(cases), "encoding")
+        return cases[tag]
+
+    def many(self, read):
+        return [read() for _ in range(self.number(4))]
+
+    def account(self):
+        return f"{self.number(4)}:{self.number(4)}"
+
+    def leg(self):
+        return {"account": self.account(), "amount": self.number(8)}
+
+    def request(self):
+        start = self.at
+        request = {
+            "version": self.number(1),
+            "submitter": self.number(4),
+            "id": self.take(16),
+            "expires": self.number(8),
+        }
+        if self.choice((True, False)):
+            action = {
+                "debits": self.many(self.leg),
+                "credits": self.many(self.leg),
+                "reference": self.take(self.number(4)).decode(errors="replace"),
+                "full_vote": self.choice((False, True)),
+            }
+        else:
+            action = {"account": self.account(), "change": self.choice(CHANGES)}
+        return request | {"action": action, "bytes": self.data[start : self.at]}
+
+    def header(self):
+        raw = self.take(250)
+        fields = Reader(raw)
+        sizes = {"shard": 2, "epoch": 4, "height": 8, "view": 8, "parent_view": 8}
+        return {name: fields.number(size) for name, size in sizes.items()} | {
+            "parent": raw[58:90],
+            "decisions": raw[186:218],
+            "digest": digest("header", raw),
+        }
+
+    def decision(self):
+        start = self.at
+        decision = {"submitter": self.number(4), "id": self.take(16), "request": self.take(32)}
+        decision["outcome"] = (
+            ("committed", 0)
+            if self.choice((True, False))
+            else (self.choice(REASONS), self.number(2))
+        )
+        return decision | {"shards": self.number(2), "bytes": self.data[start : self.at]}
+
+    def proof(self):
+        return {
+            "headers": [*self.many(self.header), self.header()],
+            "signers": self.number(1),
+            "signatures": [self.take(64) for _ in range(5)],
+            "decision": self.decision(),
+            "position": self.number(4),
+            "path": self.many(lambda: self.take(32)),
+        }
+
+
+def verify(file, manifest):
+    """What the receipt proves. `manifest` is network.toml, parsed."""
+    require(file.startswith(MAGIC), "not_a_receipt")
+    reader = Reader(file[len(MAGIC) :])
+    request, proofs = reader.request(), reader.many(reader.proof)
+    require(reader.at == len(reader.data), "encoding")
+    homes = [cooperative["shard"] for cooperative in manifest["cooperatives"]]
+    require(request["version"] == 1 and request["submitter"] < len(homes), "request")
+    require(request["expires"] <= int.from_bytes(request["id"][:6], "big") + 60_000, "request")
+    # The rest of step 3 is left to the judge, which compares the action with the one that it sent.
+
+    require(proofs, "shards")
+    action, outcome = request["action"], proofs[0]["decision"]["outcome"]
+    parties = [request["submitter"]]
+    if outcome[0] == "committed" and "debits" in action:
+        parties += [
+            int(leg["account"].split(":")[0]) for leg in action["debits"] + action["credits"]
+        ]
+    shards = sorted({homes[party] for party in parties if party < len(homes)})
+    require(len(proofs) == len(shards), "shards")
+
+    network = bytes.fromhex(manifest["id"])
+    expected = {
+        "submitter": request["submitter"],
+        "id": request["id"],
+        "outcome": outcome,
+        "shards": len(shards),
+        "request": digest("request", network, request["bytes"]),
+    }
+    for shard, proof in zip(shards, proofs, strict=False):
+        require(
+            all(proof["decision"][name] == value for name, value in expected.items()), "decision"
+        )
+        verify_path(proof)
+        verify_certificate(proof, shard, network, manifest["replicas"][7 * shard : 7 * shard + 7])
+    return Proved(
+        request["submitter"],
+        str(uuid.UUID(bytes=request["id"])),
+        action,
+        outcome[0],
+        {
+            str(shard): proof["headers"][0]["height"]
+            for shard, proof in zip(shards, proofs, strict=False)
+        },
+        [(h["shard"], h["height"], h["digest"]) for proof in proofs for h in proof["headers"]],
+    )
+
+
+def verify_path(proof):
+    require(len(proof["path"]) <= 64 and proof["position"] < 2 ** len(proof["path"]), "path")
+    node = digest("decision", proof["decision"]["bytes"])
+    for place, sibling in enumerate(proof["path"]):
+        node = (
+            digest("node", sibling, node)
+            if proof["position"] >> place & 1
+            else digest("node", node, sibling)
+        )
+    require(node == proof["headers"][0]["decisions"], "path")
+
+
+def verify_certificate(proof, shard, network, replicas):
+    headers = proof["headers"]
+    require(
+        all(child["parent"] == parent["digest"] for parent, child in itertools.pairwise(headers)),
+        "chain",
+    )
+    certified = headers[-1]
+    require(certified["shard"] == shard, "shard")
+    require(certified["epoch"] == 0, "epoch")
+    signers = [index for index in range(8) if proof["signers"] >> index & 1]
+    require(len(signers) == 5 and 7 not in signers, "signers")
+    vote = (
+        shard.to_bytes(2, "little"),
+        bytes(8),
+        certified["view"].to_bytes(8, "little"),
+        b"\x02",
+        certified["parent_view"].to_bytes(8, "little"),
+        certified["digest"],
+    )
+    message = b"\x09tallyport" + digest("vote", network, *vote)
+    for signer, signature in zip(signers, proof["signatures"], strict=False):
+        require(ed_verify(signature, message, bytes.fromhex(replicas[signer]["key"])), "signature")

@@ -1,0 +1,431 @@
+"""Shows that the judge can fail. It must pass a calm run's record, and reject each doctored copy
+for the right promise."""
+
+import multiprocessing
+import os
+
+from .judge import PROMISES, Judge
+from .record import Record
+from .recorder import cooperative_of, outcome_in, request_in
+
+CASES = []
+
+
+def breaks(promise):
+    """Registers a doctoring. With None, the judge must still pass the record."""
+    return lambda doctor: CASES.append((promise, doctor))
+
+
+class Patient:
+    """The record, with ways to find what is to be doctored. Each doctoring has a forked copy."""
+
+    def __init__(self, record):
+        self.record, self.truth = record, Judge(record)
+
+    def key(self, test=lambda key: True, status="committed"):
+        return next(
+            key
+            for key in self.truth.keys
+            if key.bodies and key.outcome.get("status") == status and test(key)
+        )
+
+    def simple_key(self):
+        """A commit across shards, which had one call."""
+        return self.key(
+            lambda key: (
+                len(key.calls) == 1
+                and len(key.outcome["heights"]) > 1
+                and key.first_call > self.record.plan["start"] + 5
+            )
+        )
+
+    def call(self, kind, test=lambda call: True):
+        return next(
+            call
+            for call in self.record.calls
+            if call["kind"] == kind and call["status"] == 200 and test(call)
+        )
+
+    def entries(self, key):
+        return self.truth.of_reference[key.outcome["reference"]]
+
+    def remove(self, entries):
+        for call in self.truth.answered("final statement"):
+            call["answer"]["data"] = [
+                entry for entry in call["answer"]["data"] if entry not in entries
+            ]
+
+    def happen(self, at, event, **details):
+        self.record.events.append({"at": at, "event": event, **details})
+        self.record.events.sort(key=lambda event: event["at"])
+
+    def delay(self, seconds):
+        call = self.simple_key().calls[0]
+        call["end"] = call["start"] + seconds
+        self.record.stalls.clear()
+        return call
+
+    def pause(self, call, indices, start, end, shard=0):
+        for index in indices:
+            self.happen(call["start"] + start, "pause", node=f"{call['shards'][shard]}-{index}")
+            self.happen(call["start"] + end, "resume", node=f"{call['shards'][shard]}-{index}")
+
+    def cut(self, call, links):
+        self.happen(call["start"], "cuts", links=links)
+        self.happen(call["end"], "cuts", links=[])
+
+
+def answer(call, status, code):
+    call.update(status=status, answer={"code": code})
+
+
+@breaks(1)
+def a_commit_is_lost(p):
+    p.remove(p.entries(p.simple_key()))
+
+
+@breaks(1)
+def a_commit_lacks_a_shard(p):
+    p.simple_key().outcome["heights"].popitem()
+
+
+@breaks(1)
+def a_signature_of_a_receipt_has_one_bit_changed(p):
+    call = p.call("receipt", lambda call: len(call["answer"]["hex"]) < 1700)
+    file = bytearray.fromhex(call["answer"]["hex"])
+    file[file.rindex(file[25:41]) - 10] ^= (
+        1  # The id comes again in the decision, just after the signatures.
+    )
+    call["answer"]["hex"] = file.hex()
+
+
+@breaks(1)
+def a_receipt_is_of_another_transfer(p):
+    p.call("receipt")["answer"] = p.call(
+        "old receipt", lambda call: call["key"] != p.call("receipt")["key"]
+    )["answer"]
+
+
+@breaks(2)
+def a_transfer_is_half_applied(p):
+    p.remove(p.entries(p.simple_key())[:1])
+
+
+@breaks(2)
+def a_transfer_is_paid_twice(p):
+    p.call("final statement")["answer"]["data"] += p.entries(p.simple_key())
+
+
+@breaks(2)
+def an_abort_has_paid(p):
+    p.simple_key().outcome.update(status="aborted", reason="expired")
+
+
+@breaks(2)
+def money_is_made(p):
+    p.call("final balance")["answer"]["balance"] += 1
+
+
+@breaks(3)
+def a_read_is_true_but_stale(p):
+    def is_sensitive(call):
+        return call["seen_sent"] and any(
+            entry["height"] == call["seen_sent"] for entry in p.truth.of_account[call["account"]]
+        )
+
+    call = p.call("read", is_sensitive)
+    account, height = call["account"], call["seen_sent"] - 1
+    call["answer"].update(
+        height=height,
+        balance=p.truth.balance_after(account, p.truth.entries_until(account, height)),
+    )
+
+
+@breaks(3)
+def a_gateway_forgets_what_it_showed(p):
+    call = p.call(
+        "read",
+        lambda call: (
+            not call["seen_sent"]
+            and call["account"] == "0:0"
+            and call["start"] > p.record.plan["start"] + 5
+        ),
+    )
+    call["answer"].update(height=0, balance=p.record.plan["opening"])
+
+
+@breaks(4)
+def an_outcome_takes_just_over_10_s(p):
+    p.delay(10.05)
+
+
+@breaks(None)
+def an_outcome_takes_just_under_10_s(p):
+    p.delay(9.95)
+
+
+@breaks(4)
+def it_is_late_while_two_replicas_are_out(p):
+    p.pause(p.delay(12), (0, 1), 1, 11)
+
+
+@breaks(None)
+def it_is_late_while_three_are_out(p):
+    p.pause(p.delay(12), (0, 1, 2), 5, 6)
+
+
+@breaks(4)
+def it_is_late_after_three_are_back(p):
+    p.pause(p.delay(12), (0, 1, 2), 0.5, 1.5)
+
+
+@breaks(4)
+def it_is_late_while_its_gateway_is_cut_from_two(p):
+    call = p.delay(12)
+    p.cut(call, [(call["gateway"], f"{call['shards'][0]}-{index}") for index in (0, 1)])
+
+
+@breaks(None)
+def it_is_late_while_three_cannot_hear_the_others(p):
+    call = p.delay(12)
+    p.cut(
+        call,
+        [
+            (f"{call['shards'][0]}-{a}", f"{call['shards'][0]}-{b}")
+            for a in range(4)
+            for b in range(4, 7)
+        ],
+    )
+
+
+@breaks(4)
+def a_transfer_never_has_an_outcome(p):
+    p.simple_key().outcome["status"] = "pending"
+
+
+@breaks(4)
+def a_transfer_that_was_accepted_in_time_has_no_certificate(p):
+    key = p.key(lambda key: request_in(key.calls[0]).get("status") == "pending")
+    key.calls[0]["kind"] = "send"
+    key.outcome.update(status="aborted", reason="too_late")
+
+
+@breaks(5)
+def a_replica_crashes(p):
+    p.happen(p.record.plan["end"], "died", node="0-0", code=101, log="panicked")
+
+
+@breaks(5)
+def a_replica_never_comes_back(p):
+    p.happen(p.record.plan["end"], "not ready", nodes=["0-0"])
+
+
+@breaks(6)
+def a_correct_replica_votes_twice(p):
+    p.happen(p.record.plan["end"], "caught", nodes=["0-0"])
+
+
+@breaks(6)
+def a_wiped_replica_is_ready_before_it_has_caught_up(p):
+    p.happen(p.record.plan["end"], "start", node="0-0", disk="empty", liar=None)
+    p.happen(p.record.plan["end"] + 0.1, "ready", node="0-0", height=5)
+
+
+@breaks(7)
+def a_saved_request_is_dropped(p):
+    key = p.key(lambda key: any(call["kind"] == "come back" for call in key.calls))
+    answer([call for call in key.calls if call["kind"] == "come back"][-1], 404, "not_found")
+
+
+@breaks(9)
+def most_transfers_are_aborted(p):
+    for key in p.truth.keys:
+        key.outcome.update(status="aborted", reason="shard_unavailable")
+
+
+@breaks(10)
+def a_repeat_has_another_outcome(p):
+    outcome_in(p.call("old repeat")).update(status="aborted", reason="expired")
+
+
+@breaks(11)
+def a_lookup_takes_over_10_s(p):
+    call = p.call("lookup")
+    call["end"] = call["start"] + 12
+
+
+@breaks(12)
+def the_body_that_paid_gets_a_409(p):
+    answer(p.call("repeat"), 409, "idempotency_key_reused")
+
+
+@breaks(13)
+def a_late_key_pays(p):
+    p.simple_key().calls[0]["late"] = True
+
+
+@breaks(14)
+def a_refusal_pays(p):
+    answer(p.simple_key().calls[0], 429, "overloaded")
+
+
+@breaks(15)
+def a_decided_id_is_denied(p):
+    answer(p.call("lookup"), 404, "not_found")
+
+
+@breaks(16)
+def a_co_payer_is_debited_unasked(p):
+    key = p.key(lambda key: len(key.outcome["debits"]) > 1)
+    p.record.calls = [
+        call
+        for call in p.record.calls
+        if call["kind"] != "sign" or call["body"]["id"] != key.outcome["id"]
+    ]
+
+
+@breaks(17)
+def what_was_in_flight_is_aborted(p):
+    request_in(p.key(status="aborted").calls[0])["in_flight_to"] = [1]
+
+
+@breaks(18)
+def a_transfer_commits_deep_in_an_outage(p):
+    key = p.simple_key()
+    shards = key.calls[0]["shards"]
+    p.pause(
+        key.calls[0],
+        (0, 1, 2),
+        -2.05,
+        2,
+        shard=int(shards[0] == key.cooperative % p.record.plan["shards"]),
+    )
+
+
+@breaks(19)
+def a_closed_account_is_paid(p):
+    account, height = next(
+        (account, at)
+        for account, changes in p.truth.changes.items()
+        for at, status, _ in changes
+        if status == "closed"
+    )
+    page = p.call(
+        "final statement",
+        lambda call: (
+            cooperative_of(call["gateway"]) == int(account.split(":")[0])
+            and not call["answer"]["has_more"]
+        ),
+    )
+    page["answer"]["data"].append(
+        page["answer"]["data"][-1] | {"account": account, "height": height + 1}
+    )
+
+
+@breaks(19)
+def a_frozen_account_is_debited(p):
+    for key in p.truth.keys:
+        if key.outcome.get("change") == "unfreeze":
+            for call in key.answers:
+                outcome_in(call)["status"] = "aborted"
+
+
+@breaks(20)
+def a_payer_is_falsely_called_poor(p):
+    key = p.key(
+        lambda key: (
+            key.outcome["reason"] == "unknown_account"
+            and key.outcome["account_at_fault"].endswith(":60000")
+        ),
+        "aborted",
+    )
+    key.outcome.update(
+        reason="insufficient_funds", account_at_fault=key.outcome["debits"][0]["account"]
+    )
+
+
+@breaks(21)
+def a_hold_never_ends(p):
+    p.call("final balance")["answer"]["held"] = 1
+
+
+@breaks(22)
+def a_page_lacks_an_entry(p):
+    p.call("statement", lambda call: call["answer"]["data"])["answer"]["data"].pop()
+
+
+@breaks(23)
+def a_feed_skips(p):
+    del p.record.feeds[100]
+
+
+@breaks(23)
+def a_feed_lacks_its_end(p):
+    p.record.feeds.pop()
+
+
+@breaks(24)
+def an_audit_does_not_balance(p):
+    p.happen(p.record.plan["end"], "audit", final=False, code=1, output="Violation")
+
+
+@breaks(25)
+def the_archive_has_a_flaw(p):
+    p.happen(p.record.plan["end"], "archive", final=True, code=1, output="missing")
+
+
+@breaks(26)
+def an_answer_is_a_500(p):
+    answer(p.call("read"), 500, None)
+
+
+@breaks(26)
+def a_trespass_succeeds(p):
+    next(call for call in p.record.calls if call["kind"] == "trespass").update(
+        status=200, answer={}
+    )
+
+
+@breaks(27)
+def a_right_clock_is_called_wrong(p):
+    answer(p.call("repeat"), 503, "clock_wrong")
+
+
+@breaks(28)
+def a_line_of_a_payroll_is_paid_twice(p):
+    p.call("final statement")["answer"]["data"] += p.truth.of_reference["wages-0/0"]
+
+
+def try_case(number):
+    promise, doctor = CASES[number]
+    doctor(patient)
+    found = Judge(patient.record).judge().violations
+    if promise not in found if promise else found:
+        name = doctor.__name__.replace("_", " ")
+        return f"{name}: the judge found {sorted(found)}, where {promise} was due"
+    return None
+
+
+def run(folder):
+    global patient
+    patient = Patient(Record(folder))
+    if violations := patient.truth.judge().violations:
+        print(
+            "self-test: the calm run itself broke "
+            f"{', '.join(f'P{promise}' for promise in violations)}"
+        )
+        return False
+    with multiprocessing.get_context("fork").Pool(
+        min(len(os.sched_getaffinity(0)), 8), maxtasksperchild=1
+    ) as pool:
+        failures = list(filter(None, pool.map(try_case, range(len(CASES)), chunksize=1)))
+    failures += [
+        f"nothing doctors P{promise}"
+        for promise in PROMISES.keys() - {promise for promise, _ in CASES}
+    ]
+    print(
+        f"self-test: {len(CASES) - len(failures)} passed, {len(failures)} failed",
+        *failures,
+        sep="\n  ",
+    )
+    return not failures

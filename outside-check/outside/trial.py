@@ -1,0 +1,126 @@
+"""Plays one scenario, and leaves its record in a folder."""
+
+import asyncio
+import json
+import os
+import resource
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from .clerk import Clerk
+from .closing import close
+from .cluster import CannotRun, Cluster, faketime_library
+from .nemesis import Nemesis, appoint_liars, audits
+from .scenarios import SCENARIOS
+
+RECOVERY = 60  # seconds for everything to be ready again
+
+
+def play(name, seed, record, binaries, cores, port, isolated):
+    scenario = SCENARIOS[name]
+    if "firewall" in scenario.needs and not (isolated and shutil.which("nft")):
+        raise CannotRun("it needs root, for a network namespace, and the package nftables")
+    if "disks" in scenario.needs and not (isolated and Path("/dev/loop-control").exists()):
+        raise CannotRun("it needs root, and loop devices")
+    if "faketime" in scenario.needs and not faketime_library():
+        raise CannotRun("it needs the package faketime")
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    own = (
+        2 if len(cores) >= 8 else 1
+    )  # The recorder has cores of its own, so that it keeps time while the product starves.
+    os.sched_setaffinity(0, cores[:own])
+    with tempfile.TemporaryDirectory(prefix="network-", dir=record) as work:
+        cluster = Cluster(binaries, Path(work), record, scenario, port, cores[own:] or cores)
+        try:
+            cluster.create(four_sites=seed % 2 == 0)
+            appoint_liars(cluster, scenario.liars, scenario.liars_per_shard, seed)
+            start_everything(cluster)
+            conduct(cluster, write_plan(cluster, name, seed))
+        finally:
+            cluster.stop()
+
+
+def start_everything(cluster, gateway_disks="kept"):
+    for node in cluster.nodes:
+        cluster.start(node, gateway_disks if node in cluster.gateways else "kept")
+    if late := cluster.not_ready(RECOVERY):
+        cluster.note("not ready", nodes=late)
+
+
+def write_plan(cluster, name, seed):
+    scenario, start = cluster.scenario, time.monotonic() + 1.5
+    plan = {
+        field: getattr(scenario, field)
+        for field in (
+            "shards",
+            "cooperatives",
+            "members",
+            "opening",
+            "rate",
+            "mix",
+            "burst_every",
+            "surge",
+            "overloaded",
+        )
+    } | {
+        "scenario": name,
+        "seed": seed,
+        "start": start,
+        "end": start + scenario.seconds,
+        "surge_during": (start + 10, start + 25),
+        "wall_clock": time.time() - time.monotonic(),
+        "cores": len(cluster.cores),
+        "feeds": not scenario.surge,
+        "gateways": {gateway.name: gateway.port for gateway in cluster.gateways},
+        "tokens": cluster.tokens,
+    }
+    (cluster.record / "plan.json").write_text(json.dumps(plan))
+    return plan
+
+
+def conduct(cluster, plan):
+    def spawn(module, *words):
+        command = [sys.executable, "-m", f"outside.{module}", cluster.record, *words]
+        cluster.helpers.append(
+            subprocess.Popen(command, cwd=Path(__file__).parents[1], process_group=0)
+        )
+        return cluster.helpers[-1]
+
+    def finish(processes):
+        codes = [process.wait() for process in processes]
+        if any(codes):
+            raise CannotRun("the recorder failed")
+
+    feeds = [spawn("feeds")] if plan["feeds"] else []
+    callers = [spawn("callers", name) for name in ["everyday"] + ["surge"] * bool(plan["surge"])]
+    clerk = Clerk(cluster)
+    faults = [audits, *cluster.scenario.faults] + [clerk.work] * cluster.scenario.payroll_files
+    time.sleep(plan["start"] - time.monotonic())
+    with ThreadPoolExecutor(len(faults)) as threads:
+        try:
+            list(
+                threads.map(
+                    lambda number: faults[number](Nemesis(cluster, plan, number)),
+                    range(len(faults)),
+                )
+            )
+        finally:
+            cluster.interrupted.set()
+    cluster.note("faults end", load=os.getloadavg()[0])
+    start_everything(cluster)
+    finish(callers)
+    clerk.finish()
+    cluster.audit(final=True)
+
+    cluster.note("closing")
+    cluster.kill(*cluster.nodes, power_cut="disks" in cluster.scenario.needs)
+    start_everything(cluster, gateway_disks="empty")
+    asyncio.run(close(cluster.record, plan))
+    finish(feeds)
+    cluster.audit(final=True)
+    cluster.verify_archive()
