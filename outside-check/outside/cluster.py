@@ -10,17 +10,21 @@ import re
 import secrets
 import shutil
 import signal
+import socket
 import subprocess
+import sys
 import threading
 import time
+import tomllib
 import urllib.request
 from pathlib import Path
 
 from .disk import Disk
 
-FIRST_GROUP = (
-    50_000  # Each node runs under its own group id, by which the firewall knows its connections.
-)
+ATTACKER = "examples/dishonest"
+
+# Each node runs under its own group id, by which the firewall knows its connections.
+FIRST_GROUP = 50_000
 FIREWALL = """
 table ip cuts {
     set dialled { typeof ct mark . tcp dport; }
@@ -40,15 +44,30 @@ table ip cuts {
     }
 }"""
 
-# What `deploy assemble --round-trip-ms 20` writes. The distance is only declared, but it changes
-# how votes travel.
-FOUR_SITES = """[timing]
-block_interval_ms = 60
-heartbeat_ms = 200
-leader_timeout_ms = 270
+# Packets between sites are marked, for the wire's queue. So many in a thousand are lost.
+DISTANCE = """
+table ip distance {
+    set dialled { typeof ct mark . tcp dport; elements = { %(far)s }; }
+    set answered { typeof ct mark . tcp sport; elements = { %(far)s }; }
+    chain input {
+        type filter hook input priority -10;
+        ct direction original ct mark . tcp dport @dialled meta mark set 1
+        ct direction reply ct mark . tcp sport @answered meta mark set 1
+        meta mark 1 numgen random mod 1000 < %(loss)d drop
+    }
+}"""
+
+
+def timing(round_trip_ms):
+    """What `deploy assemble --round-trip-ms` writes for sites that are so far apart."""
+    interval_ms = 2 * round_trip_ms + 20
+    return f"""[timing]
+block_interval_ms = {interval_ms}
+heartbeat_ms = {max(200, interval_ms)}
+leader_timeout_ms = {max(200, interval_ms) + 50 + round_trip_ms}
 clock_tolerance_ms = 2500
 least_legs_per_s = 4000
-round_trip_ms = 20
+round_trip_ms = {round_trip_ms}
 voting = "broadcast"
 in_step = true
 send_ahead_ms = 5
@@ -73,14 +92,8 @@ def fetch(url):
 
 class Node:
     def __init__(self, name, port, monitor, folder, data, words):
-        self.name, self.port, self.monitor, self.folder, self.data, self.words = (
-            name,
-            port,
-            f"http://{monitor}:{port}",
-            folder,
-            data,
-            words,
-        )
+        self.name, self.port, self.monitor = name, port, f"http://{monitor}:{port}"
+        self.folder, self.data, self.words = folder, data, words
         self.lies = None  # the flags of `tallyport-lab liar`
         self.process, self.ready, self.lock = None, threading.Event(), threading.RLock()
         self.claim = threading.Lock()  # held by the part of the nemesis that is at work on it
@@ -92,24 +105,12 @@ class Node:
 
 class Cluster:
     def __init__(self, binaries, work, record, scenario, port, cores):
-        self.binaries, self.work, self.record, self.scenario, self.cores = (
-            binaries,
-            work,
-            record,
-            scenario,
-            cores,
-        )
-        self.net, self.first_port, self.helpers, self.interrupted = (
-            work / "net",
-            port,
-            [],
-            threading.Event(),
-        )
-        self.events, self.lock, self.cuts = (
-            (record / "events.jsonl").open("w", buffering=1),
-            threading.RLock(),
-            {},
-        )
+        self.binaries, self.work, self.record = binaries, work, record
+        self.scenario, self.cores, self.first_port = scenario, cores, port
+        self.net, self.interrupted = work / "net", threading.Event()
+        self.events = (record / "events.jsonl").open("w", buffering=1)
+        self.lock, self.cuts, self.helpers, self.families = threading.RLock(), {}, [], []
+        self.bucket = self.wire = self.attacker = None
         self.shards, self.gateways, self.nodes, self.tokens = [], [], [], []
         (record / "logs").mkdir()
 
@@ -136,11 +137,13 @@ class Cluster:
     def create(self, four_sites):
         scenario = self.scenario
         self.generate()
-        if four_sites:
+        # Unless the scenario has a round trip, the distance is only declared. That is enough to
+        # change how votes travel.
+        if four_sites or scenario.round_trip_ms:
             manifest, sites = (self.net / "network.toml").read_text(), itertools.cycle("abcd")
             manifest = re.sub(r"(?m)^site = .*", lambda _: f'site = "{next(sites)}"', manifest)
             (self.net / "network.toml").write_text(
-                re.sub(r"\[timing\][^\[]*", FOUR_SITES, manifest)
+                re.sub(r"\[timing\][^\[]*", timing(scenario.round_trip_ms or 20), manifest)
             )
         (self.net / "archive").rename(self.work / "store")
         (self.net / "archive").symlink_to(self.work / "store")
@@ -164,11 +167,11 @@ class Cluster:
                     for folder in folders
                 ]
             )
-        for replica in self.replicas:
-            settings = (replica.folder / "replica.toml").read_text()
-            for name, value in scenario.limits.items():
-                settings = re.sub(rf"(?m)^{name} = .*", f"{name} = {value}", settings)
-            (replica.folder / "replica.toml").write_text(settings)
+        settings = tomllib.loads((self.replicas[0].folder / "replica.toml").read_text())
+        self.usual_limits = settings["limits"]
+        self.configure(scenario.limits)
+        if scenario.hanging_store:
+            self.use_a_bucket_that_hangs()
         for cooperative in range(scenario.cooperatives):
             self.tokens.append(
                 {kind: f"tp_{kind}_{secrets.token_hex(20)}" for kind in ("spend", "read")}
@@ -190,6 +193,80 @@ class Cluster:
                 % ", ".join(f"{self.group(node)} : {self.group(node)}" for node in self.nodes)
             )
 
+        if scenario.round_trip_ms:
+            self.spread_over_sites()
+
+    def configure(self, settings, replicas=None):
+        """Changes the replica.toml of these replicas, or of all."""
+        for replica in replicas or self.replicas:
+            text = (replica.folder / "replica.toml").read_text()
+            for name, value in settings.items():
+                line = f"{name} = {json.dumps(value, default=str)}"
+                text, found = re.subn(rf"(?m)^{name} = .*", lambda _, line=line: line, text)
+                if not found:
+                    raise CannotRun(f"a replica.toml has no `{name}`")
+            (replica.folder / "replica.toml").write_text(text)
+
+    def use_a_bucket_that_hangs(self):
+        """Its server takes connections, and never answers."""
+        self.bucket = socket.create_server(("127.0.0.1", self.first_port + 90), backlog=4096)
+        description = self.work / "bucket.toml"
+        description.touch(0o600)
+        description.write_text(
+            f'url = "s3://bucket"\nendpoint = "http://127.0.0.1:{self.first_port + 90}"\n'
+            "allow_http = true\nskip_signature = true\n"
+        )
+        self.configure({"archive": description})
+        self.note("store", away=True)
+
+    def spread_over_sites(self):
+        """Nodes take the four sites in turn, as the manifest's replicas do."""
+        far = ", ".join(
+            f"{self.group(dialler)} . {replica.port}"
+            for one, dialler in enumerate(self.nodes)
+            for other, replica in enumerate(self.replicas)
+            if one % 4 != other % 4
+        )
+        wire = self.spawn("wire", self.scenario.round_trip_ms / 2, stdout=subprocess.PIPE)
+        rule = "iptables -A INPUT -m mark --mark 1 -j NFQUEUE --queue-num 1"
+        if not wire.stdout.readline() or subprocess.run(rule.split()).returncode:
+            raise CannotRun("this kernel cannot queue packets")
+        self.nft(DISTANCE % {"far": far, "loss": self.scenario.lost_in_1000})
+
+        def listen():
+            for line in wire.stdout:
+                packets, late_ms = map(int, line.split())
+                self.note("wire", packets=packets, late_ms=late_ms)
+
+        self.wire = wire
+        threading.Thread(target=listen, daemon=True).start()
+
+    def spawn(self, module, *words, **options):
+        """Starts a part of the check as a process of its own."""
+        command = [sys.executable, "-m", f"outside.{module}", *map(str, words)]
+        process = subprocess.Popen(
+            command, cwd=Path(__file__).parents[1], process_group=0, **options
+        )
+        self.helpers.append(process)
+        return process
+
+    def prepare_attacker(self):
+        """The dishonest cooperative is none of the callers'. It has only its own key."""
+        attack, cooperative = self.scenario.attack
+        folder = self.work / "attacker"
+        (folder / "cooperatives").mkdir(parents=True)
+        for file in ("network.toml", f"cooperatives/{cooperative}.key"):
+            shutil.copy(self.net / file, folder / file)
+        self.attacker = subprocess.Popen(
+            self.pinned(self.binaries / ATTACKER, attack, folder, cooperative),
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+        )
+        self.helpers.append(self.attacker)
+        if self.attacker.stdout.readline() != "ready\n":
+            raise CannotRun("the dishonest cooperative did not start")
+
     def generate(self):
         """`dev` makes the network and is stopped, so that every process can be started from
         here. Only the lab can set rules."""
@@ -198,7 +275,7 @@ class Cluster:
             "--shards",
             scenario.shards,
             "--cooperatives",
-            scenario.cooperatives,
+            scenario.cooperatives + scenario.bystanders,
             "--accounts-per-cooperative",
             scenario.members,
             "--opening-balance",

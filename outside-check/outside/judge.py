@@ -39,6 +39,11 @@ PROMISES = {
     26: "Answers are as documented, and tokens and owners are respected",
     27: "Only a wrong clock is called one",
     28: "A payroll file that is run again pays everyone once",
+    29: "The Python client says what happened to the money",
+    30: "A changed receipt proves nothing",
+    34: "A new disk is refilled",
+    35: "A payroll that is edited or copied pays nobody twice",
+    36: "A malformed payroll sends nothing",
 }
 SYSTEM_FAILURES = ("expired", "too_late", "shard_unavailable")
 LOOKUPS = (
@@ -93,6 +98,9 @@ class Judge:
         return (
             call for call in self.record.calls if call["kind"] in kinds and call["status"] == 200
         )
+
+    def events(self, kind):
+        return [event for event in self.record.events if event["event"] == kind]
 
     # The truth, according to the final statements
 
@@ -170,7 +178,9 @@ class Judge:
             if event["event"] == "payroll"
             for line in event["lines"]
         }
-        for reference in self.of_reference.keys() - self.key_of.keys() - wages:
+        wages |= {event["family"] for event in self.events("version")}
+        orders = {line["reference"] for line in self.record.python if "key" in line}
+        for reference in self.of_reference.keys() - self.key_of.keys() - wages - orders:
             self.broken(2, f"nobody asked for {self.of_reference[reference][0]}")
         for reference, key in self.key_of.items():
             entries, body = self.of_reference.get(reference, []), key.bodies[reference]
@@ -243,6 +253,131 @@ class Judge:
                         f"the line {reference} of {amount} to {payee} was paid {len(paid)} times: "
                         f"{paid}",
                     )
+
+    def check_payroll_families(self):
+        versions, runs = defaultdict(list), defaultdict(list)
+        for kind, sorted_out in (("version", versions), ("version run", runs)):
+            for event in self.events(kind):
+                sorted_out[event["family"]].append(event)
+        for family in versions:
+            self.figures["payroll versions"] += len(versions[family])
+            self.figures["payroll runs"] += len(runs[family])
+            self.judge_family(family, versions[family], runs[family])
+
+    def judge_family(self, family, versions, runs):
+        entries, paid = self.of_reference.get(family, ()), defaultdict(list)
+        for entry in entries:
+            if entry["side"] == "credit":
+                paid[entry["account"]].append(entry["amount"])
+        evidence, changes = versions + runs, sorted({it["change"] for it in versions[1:]})
+        if versions[0]["change"] == "unclosed quote":
+            if entries or any(run["code"] == 0 for run in runs):
+                self.broken(36, f"{family} has an unclosed quote, and was not refused", evidence)
+            return
+        if twice := [payee for payee, amounts in paid.items() if len(amounts) > 1]:
+            self.broken(
+                35 if changes else 28,
+                f"{family} paid {len(twice)} payees twice or more, such as {twice[0]}: "
+                f"{paid[twice[0]]}. Its other versions: {', '.join(changes) or 'none'}",
+                evidence,
+            )
+            return
+        lines = {(payee, amount) for it in versions for _, payee, amount in it["lines"]}
+        if strays := [
+            (payee, amount) for payee, [amount] in paid.items() if (payee, amount) not in lines
+        ]:
+            self.broken(2, f"no version of {family} has the payment {strays[0]}", evidence)
+        finished = {run["version"] for run in runs if run["code"] == 0}
+        if not finished:
+            last = runs[-1]["output"] if runs else None
+            self.broken(28, f"no version of {family} could be finished: {last!r}", evidence)
+        for number in finished:
+            if unpaid := [
+                line
+                for line in versions[number]["lines"]
+                if owner(line[1]) in self.complete and paid.get(line[1]) != [line[2]]
+            ]:
+                self.broken(
+                    28,
+                    f"version {number} of {family} exited 0, and did not pay {unpaid[0]}",
+                    evidence,
+                )
+
+    def check_python_client(self):
+        """Keys that share a reference have the same body, so a payment is known by its id."""
+        orders = defaultdict(lambda: defaultdict(list))
+        for line in self.record.python:
+            if "key" in line:
+                orders[line["reference"]][line["key"]].append(line)
+                self.figures[f"Python {line['returned'] or 'raised'}"] += 1
+        whole = len(self.complete) == self.plan["cooperatives"]
+        for reference, keys in orders.items() if whole else ():
+            calls = [call for calls in keys.values() for call in calls]
+            legs = Counter(entry["transfer"] for entry in self.of_reference.get(reference, ()))
+            if set(legs.values()) - {2}:
+                self.broken(2, f"a payment of {reference} has not exactly its two legs", calls)
+            told = Counter(it["id"] for it in calls if it["returned"] in ("Committed", "Aborted"))
+            # An exception says nothing of an earlier call with its key.
+            may_pay = 0
+            for key, [*earlier, last] in keys.items():
+                returned, is_id = last["returned"], "/" not in key
+                may_pay += returned in ("Committed", "Unknown") or (not returned and bool(earlier))
+                if not returned and not earlier and key in legs:
+                    may_pay += 1
+                    self.broken(29, f"the call of {key} raised {last['raised']}, and paid", calls)
+                elif returned not in ("Committed", "Aborted"):
+                    continue
+                elif told[last["id"]] > 1 or (is_id and last["id"] != key):
+                    may_pay += returned == "Aborted"
+                    self.broken(29, f"{key} was {returned}, with an id of several keys", calls)
+                elif (last["id"] in legs) != (returned == "Committed"):
+                    self.broken(29, f"{key} was {returned}, and the statements differ", calls)
+            if len(legs) > may_pay:
+                self.broken(29, f"a call of {reference} raised or was aborted, and paid", calls)
+
+    def check_python_feed(self):
+        fed = [line for line in self.record.python if "entry" in line]
+        if fed and fed[0]["cooperative"] in self.complete:
+            statement = self.statements[fed[0]["cooperative"]]
+            if [line["entry"] for line in fed[1:]] != statement:
+                self.broken(
+                    29,
+                    f"the Python client's feed of {len(fed) - 1} entries is not the statement "
+                    f"of {len(statement)}",
+                )
+
+    def check_forgeries(self):
+        for event in self.events("forgeries"):
+            self.figures["changed receipts"] += event["tried"]
+            verifier, code = event["verifier"], event["code"]
+            due = 0 if event["committed"] or verifier == "python" else 1
+            if code != due:
+                self.broken(30, f"the {verifier} verifier gave a true receipt {code}", [event])
+            for kind, place, code in event["not_refused"]:
+                self.broken(
+                    30,
+                    f"the {verifier} verifier gave {code} after the change `{kind} {place}`",
+                    [event],
+                )
+
+    def check_replacements(self):
+        self.figures["whole shards replaced"] = len(self.events("every disk replaced"))
+        for event in self.events("replaced"):
+            figure = "longest refill, ms"
+            self.figures[figure] = max(self.figures[figure], int(event["seconds"] * 1000))
+            if event["lacking"]:
+                self.broken(
+                    34,
+                    f"a minute after its disk was replaced, {event['lacking'][0]} was not ready, "
+                    "or still lacked history",
+                )
+
+    def check_surroundings(self):
+        """No promise: these figures show that the scenario did what it says."""
+        self.figures["attacks"] = sum(event["count"] for event in self.events("attack ends"))
+        self.figures["delayed packets"] = sum(event["packets"] for event in self.events("wire"))
+        late_ms = [event["late_ms"] for event in self.events("wire")]
+        self.figures["wire's lateness, ms"] = max(late_ms, default=0)
 
     def check_final_balances(self):
         final = {call["account"]: call for call in self.answered("final balance")}

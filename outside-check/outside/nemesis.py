@@ -8,6 +8,8 @@ import time
 from contextlib import contextmanager
 from itertools import product
 
+from .cluster import CannotRun
+
 LIES = {
     "consensus": (
         "equivocate,invalid-block,wrong-roots,split-by-tags,withhold-block,plan-alone,"
@@ -24,6 +26,15 @@ LIES = {
         "hide-entries,forge-entries,stall-feeds,false-snapshot,endless-snapshot,inflated-view,"
         "nothing-new,reversed-history,altered-history"
     ),
+}
+# These liars always tell all their lies, and stand three places apart.
+PLOTS = {
+    "hiders": ("--lies", "withhold-block,selective-votes,stray-header,plan-alone,empty-blocks"),
+    "stallers": ("--strategies", "stall,filibuster,trickle"),
+    "droppers": ("--lies", "swallow-slices"),
+    "misdating droppers": ("--lies", "swallow-slices,time-forward,withhold-proofs"),
+    "chokers": ("--strategies", "choke,swallow,push-time"),
+    "deniers": ("--lies", "nothing-new,false-snapshot,false-too-old,hide-entries,altered-history"),
 }
 STRATEGIES = (
     "dawdle,swallow,keep-back,filibuster,stall,trickle,push-time,hold-time,starve,choke,mislead"
@@ -385,17 +396,29 @@ def starve(nemesis):
     cluster.pin(cluster.nodes, cluster.cores)
 
 
+def attack(nemesis):
+    """Lets the dishonest cooperative loose. It excuses nothing: no replica is faulty."""
+    cluster = nemesis.cluster
+    nemesis.wait(5)
+    cluster.note("attack")
+    count = cluster.attacker.communicate("begin\n", timeout=120)[0].strip()
+    if cluster.attacker.returncode or count == "0":
+        raise CannotRun("the dishonest cooperative did not attack")
+    cluster.note("attack ends", count=int(count))
+
+
 def audits(nemesis):
     while nemesis.wait(4, 8):
         nemesis.cluster.audit()
 
 
 def appoint_liars(cluster, kinds, count, seed):
-    """`kinds` has, for each shard, a name in LIES, or `colluders` or `twins`."""
+    """`kinds` has, for each shard, a name in LIES or PLOTS, or `colluders` or `twins`."""
     chance = random.Random(f"{seed}/liars")
     for replicas, kind in zip(cluster.shards, kinds, strict=False):
         first = chance.randrange(7)
-        indices = [first, (first + chance.choice((1, 1, 2, 3))) % 7][:count]
+        apart = 3 if kind in PLOTS else chance.choice((1, 1, 2, 3))
+        indices = [first, (first + apart) % 7][:count]
         for index in indices:
             peers = [str(other) for other in range(7) if other not in indices]
             accomplices = [
@@ -404,7 +427,9 @@ def appoint_liars(cluster, kinds, count, seed):
                 if other != index
                 for word in ("--accomplices", str(other))
             ]
-            if kind == "colluders":
+            if kind in PLOTS:
+                flags = PLOTS[kind]
+            elif kind == "colluders":
                 flags = ["--strategies", STRATEGIES]
             elif kind == "twins" and index == first:
                 flags = ["--twin-for", ",".join(chance.sample(peers, 2))]

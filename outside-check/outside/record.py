@@ -27,6 +27,7 @@ class Record:
         )
         self.feeds = [line for line in everything if "feed" in line]
         self.stalls = [line for line in everything if "stall" in line]
+        self.python = lines(folder / "python.jsonl") if (folder / "python.jsonl").exists() else []
 
 
 class Key:

@@ -4,6 +4,8 @@ from dataclasses import dataclass, field
 
 from . import nemesis as n
 from .nemesis import each_shard, gateways, lose_quorums, one_replica_at_a_time
+from .payrolls import meddle, rerun_across_a_minute
+from .turns import in_turn, with_a_hanging_store
 
 ANY = ("kill", "pause", "empty", "old")
 LITTLE_HISTORY = {
@@ -15,6 +17,26 @@ LITTLE_HISTORY = {
     "gateway_flags": ("--cached-entries", 2000),
 }
 FORGETFUL = LITTLE_HISTORY | {"rules": {"segment_bytes": 1 << 16, "remembered_ids": 256}}
+
+# A replica soon prunes its log, as one does that has run for a while.
+SHORT_LOGS = {"limits": {"snapshot_interval_bytes": 1 << 19, "log_segment_bytes": 1 << 16}}
+
+# For a machine that is busy with other tests. The rare stories still come often.
+LIGHT = {
+    "seconds": 15,
+    "rate": 60,
+    "cooperatives": 4,
+    "forgeries": 5,
+    "mix": {
+        "pay": 300,
+        "life_of_an_account": 15,
+        "read_a_statement": 15,
+        "trespass": 15,
+        "pay_nobody": 15,
+        "walk_away": 20,
+        "read_a_balance": 100,
+    },
+}
 
 SURGE = {"seconds": 40, "surge": 800, "overloaded": True, "payroll_files": False}
 
@@ -36,8 +58,15 @@ class Scenario:
     rules: dict = field(default_factory=dict)  # of network.toml
     limits: dict = field(default_factory=dict)  # of each replica.toml
     gateway_flags: tuple = ()
+    hanging_store: bool = False  # whether the replicas begin with a bucket that never answers
+    python_client: bool = False
+    forgeries: int = 20  # changes of each sort of receipt, for `tallyport verify`
+    round_trip_ms: int = 0  # really, between four sites
+    lost_in_1000: int = 0  # of the packets between those sites
+    attack: tuple = ()  # what a dishonest cooperative does, and its number
+    cooperatives: int = 8
+    bystanders: int = 0  # further cooperatives, which have no callers
     shards = 3
-    cooperatives = 8
     members = 100
     opening = 1_000_000
 
@@ -224,5 +253,138 @@ SCENARIOS = {
         liars=("answers", "consensus", "streams"),
         liars_per_shard=1,
         **FORGETFUL,
+    ),
+    "light": Scenario("No faults, and little load. The quick self-test doctors this.", **LIGHT),
+    "short": Scenario(
+        "Under little load, a replica of each shard, and a gateway, are killed or paused.",
+        each_shard(one_replica_at_a_time, ("kill", "pause")) + gateways("kill"),
+        **LIGHT,
+    ),
+    "in-turn": Scenario(
+        "After a burst, all disks of a shard are replaced in pairs. Then everything is killed.",
+        in_turn(2, after=12),
+        seconds=75,
+        rate=800,
+        burst_every=12,
+        payroll_files=False,
+        **SHORT_LOGS,
+    ),
+    "in-turn-busy": Scenario(
+        "The same under steady load, with little history on the replicas' disks.",
+        in_turn(2, after=15),
+        seconds=60,
+        **LITTLE_HISTORY,
+    ),
+    "in-turn-power": Scenario(
+        "The same while the store is away, and what follows is a power cut.",
+        in_turn(2, after=25, store_away=True),
+        seconds=60,
+        rate=100,
+        needs=("disks",),
+        **SHORT_LOGS,
+    ),
+    "in-turn-hanging": Scenario(
+        "The same while the store takes connections and never answers.",
+        with_a_hanging_store(*in_turn(2, after=45)),
+        seconds=60,
+        rate=100,
+        hanging_store=True,
+        **SHORT_LOGS,
+    ),
+    "in-turn-liar": Scenario(
+        "One replica of each shard denies its history, and six disks are replaced one by one.",
+        in_turn(1, after=15),
+        seconds=60,
+        rate=200,
+        liars=("deniers",) * 3,
+        liars_per_shard=1,
+        **SHORT_LOGS,
+    ),
+    "payrolls": Scenario(
+        "Payroll files are edited, sorted, copied and run again elsewhere, in both modes.",
+        [meddle] * 3,
+        seconds=30,
+        rate=50,
+    ),
+    "payroll-outages": Scenario(
+        "The same, while three to seven replicas of a shard are killed or paused.",
+        [meddle] * 4 + lose_quorums("kill", "pause") * 2,
+        seconds=70,
+        rate=50,
+    ),
+    "payroll-minute": Scenario(
+        "A payroll's home stops past its expiry, and another machine runs it as home returns.",
+        [rerun_across_a_minute],
+        seconds=135,
+        rate=5,
+        payroll_files=False,
+    ),
+    "forged-grants": Scenario(
+        "One of 400 cooperatives dials another's shard again and again, with forged grants.",
+        [n.attack],
+        rate=100,
+        attack=("grants", 10),
+        bystanders=392,
+    ),
+    "id-pile": Scenario(
+        "A cooperative piles up millions of ids that its home must forget at once, and goes.",
+        [n.attack],
+        seconds=170,
+        rate=50,
+        attack=("ids", 9),
+        bystanders=2,
+    ),
+    "hiders": Scenario(
+        "Two replicas of each shard, three places apart, show their blocks and votes to only some.",
+        seconds=60,
+        rate=200,
+        liars=("hiders", "stallers", "hiders"),
+    ),
+    "droppers": Scenario(
+        "Two replicas of each shard drop slices, and some misdate their blocks too.",
+        rate=200,
+        liars=("droppers", "misdating droppers", "chokers"),
+    ),
+    "python-client": Scenario(
+        "The Python client's answers are lost, spoiled and replayed, while nodes and quorums fail.",
+        lose_quorums("pause") + gateways("kill", "pause", "empty"),
+        rate=100,
+        python_client=True,
+    ),
+    "receipts": Scenario(
+        "No faults. Then thousands of receipts with one bit changed, or cut short, are verified.",
+        **LIGHT | {"forgeries": 1500},
+    ),
+    "distance": Scenario(
+        "Four sites are really 20 ms apart and lose a packet in 1,000, while nodes and disks fail.",
+        each_shard(one_replica_at_a_time, ANY, times=2) + gateways(*ANY),
+        rate=200,
+        round_trip_ms=20,
+        lost_in_1000=1,
+        needs=("firewall",),
+    ),
+    "far": Scenario(
+        "Four sites are really 200 ms apart, while nodes and disks fail.",
+        each_shard(one_replica_at_a_time, ANY) + gateways(*ANY),
+        seconds=60,
+        rate=100,
+        round_trip_ms=200,
+        needs=("firewall",),
+    ),
+    "distant-hiders": Scenario(
+        "Four sites are really 20 ms apart, and two replicas of each shard hide their blocks.",
+        seconds=60,
+        rate=100,
+        liars=("hiders", "stallers", "hiders"),
+        round_trip_ms=20,
+        needs=("firewall",),
+    ),
+    "far-droppers": Scenario(
+        "Four sites are really 200 ms apart, and two replicas of each shard drop slices.",
+        seconds=60,
+        rate=50,
+        liars=("droppers", "misdating droppers", "misdating droppers"),
+        round_trip_ms=200,
+        needs=("firewall",),
     ),
 }

@@ -396,6 +396,121 @@ def a_line_of_a_payroll_is_paid_twice(p):
     p.call("final statement")["answer"]["data"] += p.truth.of_reference["wages-0/0"]
 
 
+def family(p, payments, change="sorted", code=0):
+    """A payroll of one line and a second version of it, which paid so many times."""
+    key, at = p.simple_key(), p.record.plan["end"]
+    reference, legs = key.outcome["reference"], key.outcome["credits"]
+    lines = [(key.outcome["debits"][0]["account"], leg["account"], leg["amount"]) for leg in legs]
+    p.record.calls.remove(key.calls[0])
+    changes = [change] if change in ("original", "unclosed quote") else ["original", change]
+    for number, each in enumerate(changes):
+        p.happen(at, "version", family=reference, version=number, change=each, lines=lines)
+    p.happen(at, "version run", family=reference, version=0, code=code, output="")
+    p.call("final statement")["answer"]["data"] += p.entries(key) * (payments - 1)
+    if not payments:
+        p.remove(p.entries(key))
+
+
+@breaks(None)
+def an_edited_payroll_pays_once(p):
+    family(p, 1)
+
+
+@breaks(35)
+def an_edited_payroll_pays_twice(p):
+    family(p, 2)
+
+
+@breaks(35)
+def a_copy_of_a_payroll_pays_twice(p):
+    family(p, 2, "copy")
+
+
+@breaks(28)
+def a_payroll_that_is_only_run_again_pays_twice(p):
+    family(p, 2, "original")
+
+
+@breaks(28)
+def a_version_of_a_payroll_exits_0_unpaid(p):
+    family(p, 0)
+
+
+@breaks(28)
+def no_version_of_a_payroll_can_be_finished(p):
+    family(p, 1, code=2)
+
+
+@breaks(36)
+def a_malformed_payroll_pays(p):
+    family(p, 1, "unclosed quote", code=2)
+
+
+def python_calls(p, *returned, dated=False):
+    """Turns a payment into the Python client's, whose calls with its key returned these."""
+    key = p.key(lambda key: len(key.calls) == 1 and len(p.entries(key)) == 2)
+    p.record.calls.remove(key.calls[0])
+    about = {name: key.outcome[name] for name in ("id", "reference")}
+    about |= {"key": "1/rent" if dated else about["id"], "raised": "RuntimeError()"}
+    p.record.python += [about | {"returned": each} for each in returned]
+    return p.record.python[-1]
+
+
+@breaks(None)
+def the_python_client_is_unsure_and_then_right(p):
+    python_calls(p, "Unknown", "Committed")
+
+
+@breaks(29)
+def a_python_call_raises_and_pays(p):
+    python_calls(p, None)
+
+
+@breaks(29)
+def a_python_call_with_a_dated_key_raises_and_pays(p):
+    python_calls(p, None, dated=True)
+
+
+@breaks(29)
+def the_python_client_calls_a_payment_aborted(p):
+    python_calls(p, "Aborted")
+
+
+@breaks(29)
+def the_python_client_takes_another_keys_commit(p):
+    p.record.python.append(python_calls(p, "Committed", dated=True) | {"key": "2/rent"})
+
+
+def python_feed(p):
+    p.record.python += [{"entry": it, "cooperative": 0} for it in [None, *p.truth.statements[0]]]
+    return p.record.python
+
+
+@breaks(None)
+def the_python_clients_feed_is_whole(p):
+    python_feed(p)
+
+
+@breaks(29)
+def the_python_clients_feed_skips(p):
+    del python_feed(p)[-3]
+
+
+@breaks(30)
+def a_changed_receipt_is_accepted(p):
+    p.truth.events("forgeries")[0]["not_refused"].append(("bit", 200, 0))
+
+
+@breaks(30)
+def the_command_exits_0_for_an_abort(p):
+    next(it for it in p.truth.events("forgeries") if it["committed"])["committed"] = False
+
+
+@breaks(34)
+def a_new_disk_is_never_refilled(p):
+    p.happen(p.record.plan["end"], "replaced", nodes=["0-0"], lacking=["0-0"], seconds=60)
+
+
 def try_case(number):
     promise, doctor = CASES[number]
     doctor(patient)

@@ -5,16 +5,16 @@ import json
 import os
 import resource
 import shutil
-import subprocess
-import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from . import payrolls
 from .clerk import Clerk
 from .closing import close
-from .cluster import CannotRun, Cluster, faketime_library
+from .cluster import ATTACKER, CannotRun, Cluster, faketime_library
+from .forger import forge
 from .nemesis import Nemesis, appoint_liars, audits
 from .scenarios import SCENARIOS
 
@@ -29,10 +29,13 @@ def play(name, seed, record, binaries, cores, port, isolated):
         raise CannotRun("it needs root, and loop devices")
     if "faketime" in scenario.needs and not faketime_library():
         raise CannotRun("it needs the package faketime")
+    if scenario.round_trip_ms and not shutil.which("iptables"):
+        raise CannotRun("it needs the package iptables")
+    if scenario.attack and not (binaries / ATTACKER).exists():
+        raise CannotRun(f"it needs {ATTACKER}: build with `--bins --example dishonest`")
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
-    own = (
-        2 if len(cores) >= 8 else 1
-    )  # The recorder has cores of its own, so that it keeps time while the product starves.
+    # The recorder has cores of its own, so that it keeps time while the product starves.
+    own = max(1, len(cores) // 4)
     os.sched_setaffinity(0, cores[:own])
     with tempfile.TemporaryDirectory(prefix="network-", dir=record) as work:
         cluster = Cluster(binaries, Path(work), record, scenario, port, cores[own:] or cores)
@@ -40,7 +43,11 @@ def play(name, seed, record, binaries, cores, port, isolated):
             cluster.create(four_sites=seed % 2 == 0)
             appoint_liars(cluster, scenario.liars, scenario.liars_per_shard, seed)
             start_everything(cluster)
+            if scenario.attack:
+                cluster.prepare_attacker()
             conduct(cluster, write_plan(cluster, name, seed))
+            if cluster.wire and cluster.wire.poll() is not None:
+                raise CannotRun("the wire between the sites failed")
         finally:
             cluster.stop()
 
@@ -78,6 +85,7 @@ def write_plan(cluster, name, seed):
         "feeds": not scenario.surge,
         "gateways": {gateway.name: gateway.port for gateway in cluster.gateways},
         "tokens": cluster.tokens,
+        "proxy_port": cluster.first_port + 91,
     }
     (cluster.record / "plan.json").write_text(json.dumps(plan))
     return plan
@@ -85,11 +93,7 @@ def write_plan(cluster, name, seed):
 
 def conduct(cluster, plan):
     def spawn(module, *words):
-        command = [sys.executable, "-m", f"outside.{module}", cluster.record, *words]
-        cluster.helpers.append(
-            subprocess.Popen(command, cwd=Path(__file__).parents[1], process_group=0)
-        )
-        return cluster.helpers[-1]
+        return cluster.spawn(module, cluster.record, *words)
 
     def finish(processes):
         codes = [process.wait() for process in processes]
@@ -98,6 +102,7 @@ def conduct(cluster, plan):
 
     feeds = [spawn("feeds")] if plan["feeds"] else []
     callers = [spawn("callers", name) for name in ["everyday"] + ["surge"] * bool(plan["surge"])]
+    library = [spawn("library")] if cluster.scenario.python_client else []
     clerk = Clerk(cluster)
     faults = [audits, *cluster.scenario.faults] + [clerk.work] * cluster.scenario.payroll_files
     time.sleep(plan["start"] - time.monotonic())
@@ -115,12 +120,18 @@ def conduct(cluster, plan):
     start_everything(cluster)
     finish(callers)
     clerk.finish()
+    payrolls.finish(cluster.families)
+    while (
+        any(it.poll() is None for it in library) and not (cluster.record / "python.paid").exists()
+    ):
+        time.sleep(0.1)
     cluster.audit(final=True)
 
     cluster.note("closing")
     cluster.kill(*cluster.nodes, power_cut="disks" in cluster.scenario.needs)
     start_everything(cluster, gateway_disks="empty")
     asyncio.run(close(cluster.record, plan))
-    finish(feeds)
+    finish(feeds + library)
     cluster.audit(final=True)
     cluster.verify_archive()
+    forge(cluster, plan["seed"])

@@ -1,0 +1,30 @@
+"""Names the open known issue that a break looks like. That hides nothing: the break is printed,
+counted and kept as any other, and the check still exits 1."""
+
+import re
+import tomllib
+from fnmatch import fnmatch
+from pathlib import Path
+
+HERE = Path(__file__).parents[1]
+
+
+def open_issues():
+    """The entries of known-issues.toml whose ids the project's README still lists as open."""
+    readme = (HERE.parent / "README.md").read_text()
+    section = re.search(r"(?ms)^## Known issues$(.*?)(?=^## |\Z)", readme)
+    listed = re.findall(r"\*\*([A-Z]\d+)\b", section[1] if section else "")
+    issues = tomllib.loads((HERE / "known-issues.toml").read_text()).get("issue", [])
+    return [issue for issue in issues if issue["id"] in listed]
+
+
+def issues_of(issues, scenario, promise, text):
+    return sorted(
+        {
+            issue["id"]
+            for issue in issues
+            if promise in issue["promises"]
+            and any(fnmatch(scenario, pattern) for pattern in issue["scenarios"])
+            and re.search(issue["text"], text)
+        }
+    )

@@ -1,0 +1,215 @@
+"""A careless office. It edits, sorts and copies a payroll file, and runs each version on machines
+that lack the others' records, while earlier runs may be in doubt. A *family* is one file and all
+its versions, which share a reference. docs/payroll.md allows no payee of it to be paid twice."""
+
+import itertools
+import re
+import shutil
+import subprocess
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from .cluster import fetch
+
+EDITS = ("sorted", "line added") * 2 + ("line removed", "amount changed", "other mode")
+COPIES = ("copy", "copy in the other mode")
+PATIENCE = 150  # seconds for a run. It may have to wait out the minute of an earlier one.
+NUMBERS = itertools.count()
+
+
+class Version:
+    def __init__(self, family, change, lines, line_by_line, file="pay.csv"):
+        self.family, self.lines, self.line_by_line = family, lines, line_by_line
+        self.number = len(family.versions)
+        self.path = family.folder / str(self.number) / file
+        self.path.parent.mkdir()
+        rows = [f"{payer},{payee},{amount},{family.reference}" for payer, payee, amount in lines]
+        if change == "unclosed quote":
+            rows[-2] = rows[-2].replace(family.reference, f'"{family.reference}')
+        self.path.write_text("\n".join(["from,to,amount,reference", *rows, ""]))
+        family.versions.append(self)
+        family.cluster.note(
+            "version",
+            family=family.reference,
+            version=self.number,
+            change=change,
+            lines=lines,
+            line_by_line=line_by_line,
+        )
+
+
+class Family:
+    def __init__(self, cluster, chance, kind, payers=None, payees=None):
+        """`kind` is `edits`, `copies`, `reruns` or `malformed`."""
+        self.cluster, self.chance, self.kind = cluster, chance, kind
+        self.reference, self.versions = f"pay-{next(NUMBERS)}", []
+        self.folder = cluster.work / self.reference
+        self.folder.mkdir()
+        cooperatives, members = range(cluster.scenario.cooperatives), cluster.scenario.members
+        self.payers = payers or chance.sample(cooperatives, chance.choice((1, 2, 2)))
+        payees = [f"{c}:{member}" for c in payees or cooperatives for member in range(20, members)]
+        self.payees = chance.sample(payees, 40)
+        accounts = [f"{cooperative}:{chance.randrange(10, 20)}" for cooperative in self.payers]
+        lines = [
+            (payer, self.payees.pop(), chance.randint(1, 99))
+            for payer in accounts
+            for _ in range(chance.choice((2, 12)))
+        ]
+        # A name or a key says that the same payments are due again, so copies have neither.
+        self.flags = []
+        if naming := kind != "copies" and chance.choice((None, "--name", "--key")):
+            self.flags = [naming, self.reference if naming == "--name" else self.new_key()]
+        change = "unclosed quote" if kind == "malformed" else "original"
+        line_by_line = kind == "malformed" or (kind != "reruns" and chance.random() < 0.5)
+        self.original = Version(self, change, lines, line_by_line, f"{self.reference}.csv")
+
+    def new_key(self):
+        words = self.cluster.binaries / "tallyport", "key"
+        return subprocess.run(words, capture_output=True, text=True, check=True).stdout.strip()
+
+    def new_version(self):
+        lines, mode = list(self.original.lines), self.original.line_by_line
+        change = self.chance.choice(COPIES if self.kind == "copies" else EDITS)
+        place = self.chance.choice((0, self.chance.randrange(len(lines))))
+        match change:
+            case "sorted":
+                lines.reverse()
+            case "line added":
+                lines.insert(place, (lines[place][0], self.payees.pop(), 7))
+            case "line removed":
+                del lines[place]
+            case "amount changed":
+                lines[place] = (*lines[place][:2], lines[place][2] + 100)
+        file = self.original.path.name
+        if change in COPIES:
+            file = f"copy-{len(self.versions)}-of-{file}"
+        return Version(self, change, lines, mode != change.endswith("other mode"), file)
+
+    def new_machine(self):
+        folder = Path(tempfile.mkdtemp(prefix="machine-", dir=self.folder))
+        (folder / "cooperatives").mkdir()
+        for file in ("network.toml", *(f"cooperatives/{payer}.key" for payer in self.payers)):
+            shutil.copy(self.cluster.net / file, folder / file)
+        return folder
+
+
+class Run:
+    def __init__(self, version, machine, *flags):
+        self.version, self.machine, self.began = version, machine, time.monotonic()
+        cluster = version.family.cluster
+        words = [cluster.binaries / "tallyport", "transfer", "--dir", machine, *flags]
+        words += ["--csv", version.path, *version.family.flags]
+        self.process = subprocess.Popen(
+            cluster.pinned(*words, *["--line-by-line"] * version.line_by_line),
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+        )
+        cluster.helpers.append(self.process)
+
+    def end(self, patience):
+        """Kills it if it takes longer. Returns its exit code."""
+        try:
+            output = self.process.communicate(timeout=patience)[0]
+        except subprocess.TimeoutExpired:
+            self.process.kill()
+            output = self.process.communicate()[0]
+        self.version.family.cluster.note(
+            "version run",
+            family=self.version.family.reference,
+            version=self.version.number,
+            machine=self.machine.name,
+            began=self.began,
+            code=self.process.returncode,
+            output=output[-400:],
+        )
+        return self.process.returncode
+
+
+def meddle(nemesis):
+    cluster, chance = nemesis.cluster, nemesis.random
+    while nemesis.wait(0.5, 2):
+        kind = chance.choices(("edits", "copies", "malformed"), (12, 7, 1))[0]
+        family = Family(cluster, chance, kind)
+        cluster.families.append(family)
+        machines, version, runs = [family.new_machine()], family.original, []
+        for _ in range(1 if kind == "malformed" else chance.randint(2, 5)):
+            # One run at a time has a machine's record. Others go on beside the next.
+            for run in [run for run in runs if run.machine == machines[-1]]:
+                runs.remove(run)
+                run.end(0)
+            runs.append(Run(version, machines[-1]))
+            if kind != "malformed" and chance.random() < 0.25:
+                nemesis.wait(0.02, 0.5)
+            else:
+                runs.pop().end(chance.choice((0.15, 0.5, 2, 6)))
+            version = family.original if chance.random() < 0.3 else None
+            version = version or (kind != "malformed" and family.new_version())
+            machines.append(
+                chance.choice(machines) if chance.random() < 0.3 else family.new_machine()
+            )
+        for run in runs:
+            run.end(2)
+
+
+def rerun_across_a_minute(nemesis):
+    """Home stops while a payroll's attempt waits for a vote. It is back for a block or two after
+    that attempt has expired, and another machine runs the same command just then."""
+    cluster, chance = nemesis.cluster, nemesis.random
+    while nemesis.wait((52 - time.time()) % 60):
+        payer, payee = chance.sample(range(len(cluster.shards)), 2)
+        home, abroad = cluster.shards[payer], cluster.shards[payee][:3]
+        fifth, expiry = home[4], (time.time() // 60 + 1) * 60
+        families = [Family(cluster, chance, "reruns", [payer], [payee]) for _ in range(6)]
+        cluster.families += families
+        for replica in abroad:
+            cluster.pause(replica)
+        runs = [Run(family.original, family.new_machine(), "--full-vote") for family in families]
+        time.sleep(1)
+        for replica in home[4:]:
+            cluster.pause(replica)
+        for run in runs:
+            run.end(0.5)
+        nemesis.wait(expiry + 6 - time.time())
+        before = height(home[0])
+        for _ in range(300):
+            if height(home[0]) > before + 1:
+                break
+            cluster.resume(fifth)
+            time.sleep(0.004)
+            cluster.pause(fifth)
+            time.sleep(0.03)
+        for replica in abroad:
+            cluster.resume(replica)
+        runs = [Run(family.original, family.new_machine(), "--full-vote") for family in families]
+        time.sleep(3)
+        for replica in home[4:]:
+            cluster.resume(replica)
+        for run in runs:
+            run.end(10)
+        for family in families:
+            family.flags.append("--full-vote")
+
+
+def height(replica):
+    found = re.search(
+        r"(?m)^tallyport_replica_height\S* (\d+)", fetch(replica.monitor + "/metrics") or ""
+    )
+    return int(found[1]) if found else 0
+
+
+def finish(families):
+    """Once the faults are over, every version is run again on a new machine, and one of them must
+    finish what was begun."""
+
+    def see_through(family):
+        for pause in (0, 2, 4, 8):
+            time.sleep(pause)
+            codes = [Run(it, family.new_machine()).end(PATIENCE) for it in family.versions]
+            if 0 in codes or family.kind == "malformed":
+                return
+
+    with ThreadPoolExecutor(32) as threads:
+        list(threads.map(see_through, families))
