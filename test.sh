@@ -47,6 +47,7 @@ clients/generated/install
 
 cargo fmt --all --check
 (cd clients/python && ruff format --check && ruff check && mypy)
+(cd outside-check && ruff format --check && ruff check)
 ruff format --check --line-length 100 crates/console/tests clients/generated
 cargo clippy --workspace --all-targets --locked -- -D warnings
 RUSTDOCFLAGS="-D warnings" cargo doc --workspace --locked --no-deps --document-private-items
@@ -66,6 +67,7 @@ suite() {
   ((EUID == 0)) || for_root=(--skip silence::)
   case $1 in
     clients/*) output=$(cd "$1" && pytest --quiet 2>&1) ;;
+    outside-check) output=$(TALLYPORT_BIN=target/debug "$1/run" --quick 2>&1) ;;
     crates/*) output=$(pytest --quiet "$1" 2>&1) ;;
     --*) output=$(cargo test --workspace --locked --no-fail-fast "$1" -- "${for_root[@]}" 2>&1) ;;
   esac || status=1
@@ -81,7 +83,7 @@ status=0
 # Most suites wait on real networks, so a large machine runs several at once. The longest go first.
 {
   printf -- '--test=%s\n' attacks end_to_end runs shard
-  printf '%s\n' clients/python clients/generated crates/console/tests --lib --bins --doc
+  printf '%s\n' outside-check clients/python clients/generated crates/console/tests --lib --bins --doc
   cargo metadata --locked --no-deps --format-version 1 | python3 -c '
 import json, sys
 for package in json.load(sys.stdin)["packages"]:

@@ -44,6 +44,7 @@ PROMISES = {
     34: "A new disk is refilled",
     35: "A payroll that is edited or copied pays nobody twice",
     36: "A malformed payroll sends nothing",
+    37: "What was finally refused never pays",
 }
 SYSTEM_FAILURES = ("expired", "too_late", "shard_unavailable")
 LOOKUPS = (
@@ -523,6 +524,16 @@ class Judge:
                 f"{code_in(call) or shown['status']}",
                 key.calls,
             )
+
+    def check_final_refusals(self):
+        for key in self.keys:
+            for call in key.posts:
+                retry = (call.get("answer") or {}).get("retry")
+                paid = (call["body"] or {}).get("reference", 0) in self.of_reference
+                if paid and retry in ("never", "new_key"):
+                    self.broken(
+                        37, f"{key} got {code_in(call)}, with `{retry}`, and paid", key.calls
+                    )
 
     def check_saved_requests(self):
         for key in self.keys:

@@ -96,10 +96,10 @@ class Family:
 
 
 class Run:
-    def __init__(self, version, machine, *flags):
+    def __init__(self, version, machine):
         self.version, self.machine, self.began = version, machine, time.monotonic()
         cluster = version.family.cluster
-        words = [cluster.binaries / "tallyport", "transfer", "--dir", machine, *flags]
+        words = [cluster.binaries / "tallyport", "transfer", "--dir", machine]
         words += ["--csv", version.path, *version.family.flags]
         self.process = subprocess.Popen(
             cluster.pinned(*words, *["--line-by-line"] * version.line_by_line),
@@ -158,7 +158,8 @@ def rerun_across_a_minute(nemesis):
     """Home stops while a payroll's attempt waits for a vote. It is back for a block or two after
     that attempt has expired, and another machine runs the same command just then."""
     cluster, chance = nemesis.cluster, nemesis.random
-    while nemesis.wait((52 - time.time()) % 60):
+    # Shards that have been idle have no standing votes, so home must ask.
+    while nemesis.wait(12) and nemesis.wait((52 - time.time()) % 60):
         payer, payee = chance.sample(range(len(cluster.shards)), 2)
         home, abroad = cluster.shards[payer], cluster.shards[payee][:3]
         fifth, expiry = home[4], (time.time() // 60 + 1) * 60
@@ -166,7 +167,7 @@ def rerun_across_a_minute(nemesis):
         cluster.families += families
         for replica in abroad:
             cluster.pause(replica)
-        runs = [Run(family.original, family.new_machine(), "--full-vote") for family in families]
+        runs = [Run(family.original, family.new_machine()) for family in families]
         time.sleep(1)
         for replica in home[4:]:
             cluster.pause(replica)
@@ -183,14 +184,12 @@ def rerun_across_a_minute(nemesis):
             time.sleep(0.03)
         for replica in abroad:
             cluster.resume(replica)
-        runs = [Run(family.original, family.new_machine(), "--full-vote") for family in families]
+        runs = [Run(family.original, family.new_machine()) for family in families]
         time.sleep(3)
         for replica in home[4:]:
             cluster.resume(replica)
         for run in runs:
             run.end(10)
-        for family in families:
-            family.flags.append("--full-vote")
 
 
 def height(replica):

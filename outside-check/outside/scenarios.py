@@ -315,8 +315,8 @@ SCENARIOS = {
     "payroll-minute": Scenario(
         "A payroll's home stops past its expiry, and another machine runs it as home returns.",
         [rerun_across_a_minute],
-        seconds=135,
-        rate=5,
+        seconds=150,
+        burst_every=150,
         payroll_files=False,
     ),
     "forged-grants": Scenario(

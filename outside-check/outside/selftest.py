@@ -29,15 +29,22 @@ class Patient:
             if key.bodies and key.outcome.get("status") == status and test(key)
         )
 
-    def simple_key(self):
-        """A commit across shards, which had one call."""
-        return self.key(
+    def simple_key(self, test=lambda key: True):
+        """A commit across shards, which one call had within a second. Later calls are removed."""
+        key = self.key(
             lambda key: (
-                len(key.calls) == 1
+                key.calls[0] is key.answers[0]
+                and key.calls[0]["kind"] == "send"
+                and key.calls[0]["end"] < key.first_call + 1
+                and len(key.bodies) == len(key.outcome["debits"]) == 1
                 and len(key.outcome["heights"]) > 1
                 and key.first_call > self.record.plan["start"] + 5
+                and test(key)
             )
         )
+        while len(key.calls) > 1:
+            self.record.calls.remove(key.calls.pop())
+        return key
 
     def call(self, kind, test=lambda call: True):
         return next(
@@ -234,7 +241,10 @@ def a_wiped_replica_is_ready_before_it_has_caught_up(p):
 @breaks(7)
 def a_saved_request_is_dropped(p):
     key = p.key(lambda key: any(call["kind"] == "come back" for call in key.calls))
-    answer([call for call in key.calls if call["kind"] == "come back"][-1], 404, "not_found")
+    visit = [call for call in key.calls if call["kind"] == "come back"][-1]
+    visit.update(start=key.first_call + 11, end=key.first_call + 11.1)
+    answer(visit, 404, "not_found")
+    p.record.stalls.clear()
 
 
 @breaks(9)
@@ -286,7 +296,7 @@ def a_co_payer_is_debited_unasked(p):
 
 @breaks(17)
 def what_was_in_flight_is_aborted(p):
-    request_in(p.key(status="aborted").calls[0])["in_flight_to"] = [1]
+    request_in(p.key(status="aborted").answers[0])["in_flight_to"] = [1]
 
 
 @breaks(18)
@@ -356,7 +366,7 @@ def a_page_lacks_an_entry(p):
 
 @breaks(23)
 def a_feed_skips(p):
-    del p.record.feeds[100]
+    del p.record.feeds[len(p.record.feeds) // 2]
 
 
 @breaks(23)
@@ -448,7 +458,7 @@ def a_malformed_payroll_pays(p):
 
 def python_calls(p, *returned, dated=False):
     """Turns a payment into the Python client's, whose calls with its key returned these."""
-    key = p.key(lambda key: len(key.calls) == 1 and len(p.entries(key)) == 2)
+    key = p.simple_key(lambda key: len(p.entries(key)) == 2)
     p.record.calls.remove(key.calls[0])
     about = {name: key.outcome[name] for name in ("id", "reference")}
     about |= {"key": "1/rent" if dated else about["id"], "raised": "RuntimeError()"}
@@ -509,6 +519,11 @@ def the_command_exits_0_for_an_abort(p):
 @breaks(34)
 def a_new_disk_is_never_refilled(p):
     p.happen(p.record.plan["end"], "replaced", nodes=["0-0"], lacking=["0-0"], seconds=60)
+
+
+@breaks(37)
+def a_body_that_was_finally_refused_pays(p):
+    p.call("repeat").update(status=400, answer={"code": "invalid_request", "retry": "never"})
 
 
 def try_case(number):
