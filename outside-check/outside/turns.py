@@ -3,33 +3,24 @@ and then kills everything."""
 
 import re
 import time
-from pathlib import Path
 
-from .cluster import CannotRun, fetch
+from .cluster import fetch
 
-ALERTS = Path(__file__).parents[2] / "deploy/alerts.yml"
 REFILL = 60  # seconds for a new disk to be ready, and to lack nothing
+SIGNAL = {"ready": 1, "archive_missing_segments": 0}  # of docs/runbook.md, "A dead disk"
 
 
-def gauges_of_what_is_missing():
-    """Those that raise `ArchiveIncomplete`. The runbook says to wait until that has cleared."""
-    rule = re.search(r"alert: ArchiveIncomplete\n(.*?)labels:", ALERTS.read_text(), re.S)
-    if names := rule and re.findall(r"(tallyport_replica_\w+) > 0\b", rule[1]):
-        return names
-    raise CannotRun(f"{ALERTS.name} does not say when a replica's archive is incomplete")
-
-
-def lacks_nothing(replica, gauges):
-    if not (replica.ready.is_set() and fetch(replica.monitor + "/readyz")):
-        return False
-    metrics = fetch(replica.monitor + "/metrics") or ""
-    return all(re.search(rf"(?m)^{name}(\{{.*\}})? 0(\.0)?$", metrics) for name in gauges)
+def lacks_nothing(replica):
+    metrics = replica.ready.is_set() and fetch(replica.monitor + "/metrics")
+    return metrics and all(
+        re.search(rf"(?m)^tallyport_replica_{name}(\{{.*\}})? {value}(\.0)?$", metrics)
+        for name, value in SIGNAL.items()
+    )
 
 
 def replace(nemesis, replicas):
     """Says whether the runbook allows the next replacement in time."""
-    cluster, gauges = nemesis.cluster, gauges_of_what_is_missing()
-    began = time.monotonic()
+    cluster, began = nemesis.cluster, time.monotonic()
     cluster.kill(*replicas)
     # Frequent snapshots have pruned the old logs. On a new disk they would hide a missing sync.
     interval = "snapshot_interval_bytes"
@@ -37,7 +28,7 @@ def replace(nemesis, replicas):
     for replica in replicas:
         cluster.start(replica, "empty")
     waiting = replicas
-    while waiting := [replica for replica in waiting if not lacks_nothing(replica, gauges)]:
+    while waiting := [replica for replica in waiting if not lacks_nothing(replica)]:
         if time.monotonic() > began + REFILL or cluster.interrupted.wait(0.05):
             break
     cluster.note(
