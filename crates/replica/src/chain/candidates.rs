@@ -22,6 +22,8 @@ pub(super) struct Candidate {
     pub standing: Standing,
     pub draft: Option<Draft>,
     pub logged: Option<Position>,
+    /// Whether a quorum has voted for it, or for a descendant.
+    pub is_vouched: bool,
 }
 
 pub(super) enum Standing {
@@ -126,6 +128,7 @@ impl Chain {
         proofs: Vec<SliceProof>,
         draft: Option<Draft>,
         bytes: usize,
+        present_view: u64,
         now: Duration,
     ) -> Option<Digest> {
         let view = block.header.view;
@@ -138,7 +141,7 @@ impl Chain {
         let digest =
             self.add(Candidate { draft, ..Candidate::new(block, standing, bytes, now) })?;
         self.proposals.insert(view, digest);
-        self.make_room(view, memory_bytes);
+        self.make_room(view, memory_bytes, present_view.max(self.tip().view + 1));
         Some(digest)
     }
 
@@ -157,10 +160,10 @@ impl Chain {
         let digest = block.header.digest();
         self.proposals.insert(block.header.view, digest);
         let bytes = borsh::object_length(&block).unwrap_or_default();
-        let mut candidate =
+        let candidate =
             Candidate { draft: Some(draft), ..Candidate::new(block, Standing::Valid, bytes, now) };
-        candidate.log(log);
         self.candidates.insert(digest, candidate);
+        self.log_proposal(digest, log);
         digest
     }
 
@@ -178,13 +181,15 @@ impl Chain {
     }
 
     /// Counts a new proposal among those that are not in the log, and drops what then has no room.
-    fn make_room(&mut self, view: u64, bytes: usize) {
+    /// One that a final block has ruled out still has its view, and so it still counts.
+    fn make_room(&mut self, view: u64, bytes: usize, present_view: u64) {
         self.pending.insert(self.tip().shard, view, bytes);
         self.pending.retain(|view| {
-            let candidate = self.proposals.get(&view).and_then(|d| self.candidates.get(d));
-            candidate.is_some_and(|candidate| candidate.logged.is_none())
+            let is_unlogged =
+                |digest| self.candidates.get(digest).is_none_or(|c| c.logged.is_none());
+            self.proposals.get(&view).is_some_and(is_unlogged)
         });
-        while let Some(view) = self.pending.evict() {
+        while let Some(view) = self.pending.evict(present_view) {
             self.proposals.remove(&view).and_then(|digest| self.candidates.remove(&digest));
         }
     }
@@ -199,7 +204,16 @@ impl Chain {
 impl Candidate {
     fn new(block: Arc<Block>, standing: Standing, bytes: usize, arrived: Duration) -> Self {
         let weight = block.inputs.weight();
-        Self { block, bytes, weight, arrived, standing, draft: None, logged: None }
+        Self {
+            block,
+            bytes,
+            weight,
+            arrived,
+            standing,
+            draft: None,
+            logged: None,
+            is_vouched: false,
+        }
     }
 
     pub fn sighting(&self) -> Sighting {
@@ -219,6 +233,10 @@ impl Candidate {
     }
 
     pub fn log(&mut self, log: &Log) {
+        if self.logged.is_none() {
+            // Until now it may have been the length of a frame, with proofs that are not kept.
+            self.bytes = borsh::object_length(&self.block).unwrap_or_default();
+        }
         self.logged = Some(Record::Block(self.block.clone()).append_to(log));
     }
 }

@@ -76,8 +76,8 @@ impl Chain {
         verified.ok().inspect(|_| overhear(proofs))
     }
 
-    /// Executes and logs a block and its ancestors, all of which must be valid: validated here, or
-    /// vouched for by a quorum. There is no log while it is being replayed.
+    /// Executes and logs a block that a quorum has vouched for, and its ancestors. There is no log
+    /// while it is being replayed.
     pub fn execute(&mut self, digest: Digest, log: Option<&Log>) -> Result<Vec<Digest>, Gap> {
         let lineage = self.lineage(digest)?;
         for digest in &lineage {
@@ -93,6 +93,8 @@ impl Chain {
                 if draft.is_none() { self.on_branch(header.parent, execute) } else { None };
             let candidate = self.candidates.get_mut(digest).expect("it is in the lineage");
             candidate.draft = candidate.draft.take().or(executed);
+            // Any proofs that came with it go, since they are no longer counted among the pending.
+            (candidate.standing, candidate.is_vouched) = (Standing::Valid, true);
             if let Some(log) = log.filter(|_| candidate.logged.is_none()) {
                 candidate.log(log);
             }

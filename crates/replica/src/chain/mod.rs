@@ -6,12 +6,14 @@
 //! | [`pending`] | Waits for a first vote, in a room of bounded size |
 //! | [`speculation`] | Is executed from its plan, before its header has come |
 //! | [`execution`] | Is executed on top of its unfinalized ancestors, and logged |
+//! | [`piles`] | Stays in the log until some block is final, within its leader's share |
 //! | [`finality`] | Gets its certificate, and becomes part of the final state |
 
 mod candidates;
 mod execution;
 mod finality;
 pub(crate) mod pending;
+mod piles;
 mod speculation;
 
 use std::{
@@ -20,7 +22,9 @@ use std::{
 };
 
 use tallyport_ledger::{Branch, Draft, Ledger};
-use tallyport_protocol::{Block, Certificate, Certified, Digest, Header, Network};
+use tallyport_protocol::{
+    Block, Certificate, Certified, Digest, Header, Inputs, Network, REPLICAS,
+};
 
 use self::{candidates::Candidate, pending::PendingProposals, speculation::Speculations};
 pub(crate) use self::{
@@ -46,6 +50,8 @@ pub(crate) struct Chain {
     /// The first proposal of each view.
     proposals: BTreeMap<u64, Digest>,
     pending: PendingProposals,
+    /// The view and the digest of each leader's latest proposal in the log.
+    latest_logged: [(u64, Digest); REPLICAS],
     speculations: Speculations,
     /// Certificates of blocks that are final and not yet applied, by view.
     waiting: BTreeMap<u64, (Digest, Certificate)>,
@@ -73,6 +79,7 @@ impl Chain {
             candidates: BTreeMap::new(),
             proposals: BTreeMap::new(),
             pending: PendingProposals::default(),
+            latest_logged: Default::default(),
             speculations: Speculations::default(),
             waiting: BTreeMap::new(),
             logged: VecDeque::new(),
@@ -98,10 +105,7 @@ impl Chain {
 
     /// Whether a block has work in it, and is [too far](WORKING_DEPTH) from the tip for that.
     pub fn is_too_deep(&self, Block { header, inputs }: &Block) -> bool {
-        let is_empty = inputs.requests.is_empty()
-            && inputs.deliveries.is_empty()
-            && inputs.previews.is_empty();
-        header.height > self.tip().height + WORKING_DEPTH && !is_empty
+        header.height > self.tip().height + WORKING_DEPTH && has_work(inputs)
     }
 
     /// The candidates from the tip's child to `digest`.
@@ -157,4 +161,8 @@ impl Chain {
         let drafts = drafts.chain(speculated.map(Some)).collect::<Option<Vec<_>>>()?;
         Some(look(self.ledger.after(&drafts)))
     }
+}
+
+fn has_work(inputs: &Inputs) -> bool {
+    !(inputs.requests.is_empty() && inputs.deliveries.is_empty() && inputs.previews.is_empty())
 }

@@ -4,8 +4,11 @@
 //! it is full the one who has the most in it loses its earliest. So liars crowd out only each other,
 //! and what goes is fetched again if a quorum wants it.
 //!
-//! Its leader may not send it again. A view's time runs from its proposal's arrival, so a liar that
-//! could have its own dropped, and repeat it, would keep its view open for ever.
+//! A proposal that is lost once its view is near may not be sent again. A view's time runs from its
+//! proposal's arrival, so a liar that could have its own dropped, and repeat it, would keep its view open for ever.
+//!
+//! One for a far view leaves no trace when it goes, and a leader's proposal for its next turn goes
+//! last. So what a liar has sent does not cost it its turns for ever, once it is repaired.
 
 use std::{collections::BTreeMap, iter::zip};
 
@@ -21,7 +24,7 @@ const BLOCKS_PER_LEADER: usize = 32;
 pub(super) struct PendingProposals {
     /// Each leader's proposals: their views and their memory.
     held: [BTreeMap<u64, usize>; REPLICAS],
-    /// The latest view whose proposal each leader has lost.
+    /// The latest view whose proposal each leader has lost, other than for a far view.
     lost: [u64; REPLICAS],
 }
 
@@ -41,7 +44,8 @@ impl PendingProposals {
     }
 
     /// The view of a proposal that must go, if any must.
-    pub fn evict(&mut self) -> Option<u64> {
+    pub fn evict(&mut self, present_view: u64) -> Option<u64> {
+        let near = present_view..present_view + REPLICAS as u64;
         let bytes = |proposals: &BTreeMap<_, usize>| proposals.values().sum::<usize>();
         let is_full = self.held.iter().map(bytes).sum::<usize>() > BYTES;
         let mut leaders = zip(&mut self.held, &mut self.lost);
@@ -50,8 +54,12 @@ impl PendingProposals {
         } else {
             leaders.find(|(proposals, _)| proposals.len() > BLOCKS_PER_LEADER)
         }?;
-        (*lost, _) = proposals.pop_first()?;
-        Some(*lost)
+        let view = *proposals.keys().min_by_key(|&view| near.contains(view))?;
+        proposals.remove(&view);
+        if view < near.end {
+            *lost = view.max(*lost);
+        }
+        Some(view)
     }
 }
 

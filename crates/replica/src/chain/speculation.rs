@@ -90,11 +90,17 @@ impl Chain {
     }
 
     /// Makes a proposal of a peer's plan and its header. Returns its digest, if it is kept.
-    pub fn add_header(&mut self, peer: u8, header: Header, now: Duration) -> Option<Digest> {
+    pub fn add_header(
+        &mut self,
+        peer: u8,
+        header: Header,
+        present_view: u64,
+        now: Duration,
+    ) -> Option<Digest> {
         let waiting = &mut self.speculations.waiting[usize::from(peer)];
         let speculation = waiting.take_if(|speculation| speculation.plan.view == header.view)?;
         let Speculation { plan: Plan { inputs, proofs, .. }, frame_bytes, done, .. } = speculation;
         let (block, draft) = (Arc::new(Block { header, inputs }), done.map(|done| done.draft));
-        self.add_proposal(block, proofs, draft, frame_bytes, now)
+        self.add_proposal(block, proofs, draft, frame_bytes, present_view, now)
     }
 }

@@ -29,12 +29,13 @@ impl Consensus {
     pub fn on_proposal(&self, cx: &mut Context<'_>, peer: u8, header: Header) {
         let view = header.view;
         // What is left to do starts now, while the leader's vote is on its way to its disk.
-        if let Some(digest) = cx.chain.add_header(peer, header, cx.host.clock.elapsed())
+        if let Some(digest) = cx.chain.add_header(peer, header, self.view, cx.host.clock.elapsed())
             && view <= self.view + 1
             && cx.validate(digest) == Some(true)
             && view == self.view
+            && cx.chain.has_logged_parent(&digest)
         {
-            _ = cx.chain.execute(digest, Some(cx.storage.log()));
+            cx.chain.log_proposal(digest, cx.storage.log());
         }
     }
 }

@@ -341,7 +341,7 @@ impl Consensus {
         }
         let is_valid = cx.validate(digest).ok_or(Wait::Event)?;
         if is_valid {
-            cx.chain.execute(digest, Some(cx.storage.log()))?;
+            cx.chain.log_proposal(digest, cx.storage.log());
         }
         Ok(is_valid)
     }
@@ -366,12 +366,13 @@ impl Consensus {
 
 impl Context<'_> {
     /// A block whose date is not acceptable may yet become so, so it is not refused. One that
-    /// is too deep waits likewise.
+    /// is too deep, or would overfill its leader's pile, waits likewise.
     fn validate(&mut self, digest: Digest) -> Option<bool> {
         let block = self.chain.candidate(&digest)?;
         let parent_ms = self.chain.on_branch(block.header.parent, |it| it.header().time_ms)?;
         if !self.pacemaker.accepts_date(&*self.host.clock, parent_ms, block.header.time_ms)
             || self.chain.is_too_deep(block)
+            || self.chain.overfills_pile(block)
         {
             return None;
         }

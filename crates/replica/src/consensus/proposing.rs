@@ -126,6 +126,7 @@ impl Consensus {
             plan.inputs.ahead_ms = parent.header().ahead_of_ms(time_ms);
             // Half, since the others may have seen less become final than we have.
             if parent.header().height >= cx.chain.tip().height + WORKING_DEPTH / 2
+                || cx.chain.is_pile_half_full(view)
                 || throttle.is_shut()
             {
                 return Vec::new();

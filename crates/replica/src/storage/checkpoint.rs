@@ -96,7 +96,8 @@ impl Storage {
         let (least_bytes, size_bytes) = (limits.snapshot_interval_bytes, snapshot.len() as u64);
         self.checkpoints = Checkpoints {
             stretch_bytes: least_bytes.max(2 * size_bytes),
-            interval_bytes: least_bytes.max(size_bytes),
+            // What was logged again must not make the next one due.
+            interval_bytes: self.log.end().bytes_since(start) + least_bytes.max(size_bytes),
             owed: false,
             saving: true,
             ..self.checkpoints
