@@ -5,8 +5,8 @@
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    AccountId, BookRoots, Digest, Domain, Era, Network, Posting, REPLICAS, Rules, ShardId,
-    StreamHead, Ticket, allowance::Grant, catalog::Catalog, merkle::Tree,
+    BookRoots, Digest, Domain, Era, Network, Posting, REPLICAS, Rules, ShardId, StreamHead, Ticket,
+    allowance::Grant, catalog::Catalog, merkle::Tree,
 };
 
 use crate::{
@@ -98,11 +98,6 @@ impl Books {
     /// The promises and the pledges.
     pub fn yeses(&self) -> impl Iterator<Item = &Promise> {
         self.promises.values().chain(self.pledges.values())
-    }
-
-    /// Whether a yes vote names this account.
-    pub fn has_voted_for(&self, id: AccountId) -> bool {
-        self.postings().any(|posting| posting.account == id)
     }
 
     /// [`tallyport_protocol::Header::grant`].

@@ -9,7 +9,7 @@ use crate::{
     Admission, Decisions, Draft, Ledger,
     accounts::Workspace,
     books::Books,
-    commit::{Claim, Closing, Execution},
+    commit::{Claim, Closes, Closing, Execution},
     entries::Daybook,
     ids::{self, Ids},
 };
@@ -61,7 +61,7 @@ impl<'a> Branch<'a> {
 
     /// Whether a block at `time_ms` would leave a fresh request to wait for room at another shard.
     pub fn defers(&self, request: &Request, time_ms: u64) -> bool {
-        self.books.defers(&self.ledger.network, request, time_ms)
+        self.books.defers(&self.ledger.network, request, self.header.time_ms, time_ms)
     }
 
     /// The ids that this shard has voted for, and whose decision it has yet to record.
@@ -109,6 +109,7 @@ impl<'a> Branch<'a> {
             requests: Vec::with_capacity(inputs.requests.len()),
             daybook: Daybook::new(ledger.network.residents(parent.shard)),
             shares: None,
+            closes: Closes::default(),
         };
         let leader = leaders::leader(parent.shard, view);
         execution.run(parent.time_ms, leader, &inputs);

@@ -13,7 +13,10 @@ use tallyport_protocol::{
     Batch, Certified, Delivery, Message, Rules, Slice, SliceProof, StreamHead, merkle::Path,
 };
 
-use crate::{batch_queue::BatchQueue, commit::Outstanding};
+use crate::{
+    batch_queue::BatchQueue,
+    commit::{Asked, Outstanding},
+};
 
 /// The most that one block adds to another shard's silence. A longer gap between our own blocks is
 /// our outage, or a leader's jump in time, and says nothing about the other shard.
@@ -25,6 +28,8 @@ pub(crate) struct Stream {
     unacknowledged: BatchQueue,
     /// The credits among the unacknowledged batches and the one being filled.
     outstanding: Outstanding,
+    /// The prepares and draws among them.
+    asked: Asked,
     /// The batch being filled, and its weight. Empty between blocks.
     #[borsh(skip)]
     open: (Vec<Message>, u32),
@@ -71,6 +76,7 @@ impl Stream {
                 remaining_ms(self.counts.silence_ms, self.unacknowledged.batches().len());
             self.counts.load -= u64::from(link.weight);
             link.batch.credits().for_each(|credit| self.outstanding.remove(credit));
+            link.batch.messages.iter().for_each(|message| self.asked.remove(message));
         }
         let seen = self.counts.received.checked_sub(delivery.first);
         let fresh = seen.and_then(|seen| delivery.batches.get(seen as usize..)).unwrap_or_default();
@@ -91,6 +97,7 @@ impl Stream {
         if let Message::Credit(credit) = &message {
             self.outstanding.add(credit);
         }
+        self.asked.add(&message);
         self.open.0.push(message);
         self.open.1 += weight;
         self.counts.paid += net;
@@ -103,6 +110,10 @@ impl Stream {
 
     pub fn outstanding(&self) -> &Outstanding {
         &self.outstanding
+    }
+
+    pub fn asked(&self) -> &Asked {
+        &self.asked
     }
 
     /// Ends a block by closing every batch that is being filled. They are hashed together.
@@ -207,6 +218,6 @@ impl Stream {
     /// Commits to all of it.
     pub fn summary(&self) -> impl BorshSerialize {
         let chain = (self.unacknowledged.base(), self.unacknowledged.head());
-        (self.counts, &self.outstanding, chain)
+        (self.counts, &self.outstanding, &self.asked, chain)
     }
 }

@@ -9,7 +9,7 @@
 //! they make most correct leaders lose their turns.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{FAULTS, REPLICAS, Rules};
+use tallyport_protocol::{FAULTS, Header, REPLICAS, Rules};
 
 /// A longer step between two blocks is an outage, or a change of the clocks: a shard with a quorum
 /// answers within this.
@@ -40,24 +40,31 @@ impl Timers {
         step_ms
     }
 
-    /// Notes how far this block's leader finds its date ahead.
-    pub fn witness(&mut self, leader: u8, ahead_ms: u16) {
-        self.claimed_ms = self.elapsed_ms.saturating_sub(ahead_ms.into());
+    /// Notes how far this block's leader finds its date ahead. A date that has moved is the leader's
+    /// own, and one that stands still does so only for a while, so no greater figure can be true.
+    pub fn witness(&mut self, leader: u8, ahead_ms: u16, has_date_moved: bool) {
+        let most_ms = if has_date_moved { 0 } else { Header::MAX_STANDSTILL_MS };
+        self.claimed_ms = self.elapsed_ms.saturating_sub(most_ms.min(ahead_ms.into()));
         let claim_ms = &mut self.claims_ms[usize::from(leader)];
         *claim_ms = self.claimed_ms.max(*claim_ms);
         let witnessed_ms = self.witnessed_ms();
         self.claims_ms = self.claims_ms.map(|claim_ms| claim_ms.max(witnessed_ms));
     }
 
-    /// The elapsed time, by the word of this block's leader.
+    /// The elapsed time, by the word of this block's leader, unless a later one has been witnessed.
     pub fn claimed_ms(&self) -> u64 {
-        self.claimed_ms
+        self.claimed_ms.max(self.witnessed_ms())
     }
 
     /// An elapsed time that a correct leader has seen come. It is usually two blocks old.
     pub fn witnessed_ms(&self) -> u64 {
         let mut claims_ms = self.claims_ms;
         *claims_ms.select_nth_unstable(REPLICAS - 1 - FAULTS).1
+    }
+
+    /// The same as a date, given that of the block which these timers are of.
+    pub fn witnessed_date_ms(&self, date_ms: u64) -> u64 {
+        date_ms.saturating_sub(self.elapsed_ms - self.witnessed_ms())
     }
 
     pub fn elapsed_ms(&self) -> u64 {

@@ -32,7 +32,7 @@ pub struct Inputs {
     /// figure will do: see [`Grant::new`](crate::allowance::Grant::new).
     pub fullness_percent: u8,
     /// How far the block's time is [ahead](Header::ahead_of_ms) of its leader's date. Any figure
-    /// will do. It only keeps a liar's date from lengthening a standing vote's lease.
+    /// will do, and the ledger takes no more of it than could be true. It only keeps a liar's date from lengthening a standing vote's lease.
     pub ahead_ms: u16,
 }
 

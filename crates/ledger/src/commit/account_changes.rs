@@ -5,13 +5,20 @@
 //!
 //! A close withdraws those votes too, and *waits* until every home has heeded that. If one has not
 //! by the vote deadline, the close is aborted, and names that shard.
+//!
+//! One answer can free thousands of closes. Of each cooperative's, a block decides at most twice as many
+//! as a block can start, the oldest first, and the rest wait on.
 
-use std::{mem, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    AccountChange, AccountId, AccountStatus, Amount, Decision, Digest, Reason, Refusal, RequestKey,
-    ShardId, SignedRequest,
+    AccountChange, AccountId, AccountStatus, Action, Amount, Decision, Digest, Posting, Reason,
+    Refusal, RequestKey, ShardId, SignedRequest,
 };
 
 use super::{Execution, Started, outcome_of};
@@ -33,7 +40,30 @@ impl Closing {
     }
 }
 
+/// Indexes of the books, which one block makes and uses from its waiting closes to its last request.
+#[derive(Default)]
+pub(crate) struct Closes {
+    /// The accounts that a yes vote names, once a close has asked. No vote ends in that part of a block.
+    voted_for: Option<BTreeSet<AccountId>>,
+    /// The accounts that a close waits for.
+    waiting: BTreeSet<AccountId>,
+}
+
+impl Closes {
+    /// Notes home's own yes.
+    pub(super) fn note_vote(&mut self, postings: &[Posting]) {
+        if let Some(accounts) = &mut self.voted_for {
+            accounts.extend(postings.iter().map(|posting| posting.account));
+        }
+    }
+}
+
 impl Execution<'_> {
+    fn keep_waiting(&mut self, closing: Closing) {
+        self.closes.waiting.insert(closing.account);
+        self.books.closings.push(closing);
+    }
+
     pub(super) fn change(
         &mut self,
         signed: &SignedRequest,
@@ -50,7 +80,7 @@ impl Execution<'_> {
         {
             let deadline_ms = self.deadline_ms(signed.request.key);
             let signed = Arc::new(signed.without_tags());
-            self.books.closings.push(Closing { account, awaited, deadline_ms, request, signed });
+            self.keep_waiting(Closing { account, awaited, deadline_ms, request, signed });
             return Ok(Started::Waiting);
         }
         self.accounts.edit(account).status = status;
@@ -60,19 +90,27 @@ impl Execution<'_> {
 
     /// Decides each close whose account is free of standing votes, or whose time is up.
     pub(super) fn resume_closings(&mut self) {
-        let mut reprieved = Vec::new();
+        let weight = Action::Account(AccountId::new(0, 0), AccountChange::Close).weight();
+        let most = 2 * (self.network.rules().block_weight / weight);
+        let (mut reprieved, mut counts) = (Vec::new(), BTreeMap::new());
         for closing in mem::take(&mut self.books.closings) {
+            let decided = counts.entry(closing.account.cooperative).or_insert(0);
+            if *decided == most {
+                self.keep_waiting(closing);
+                continue;
+            }
             let Closing { account, awaited, deadline_ms, request, .. } = closing;
             let key = closing.key();
             let verdict = match self.books.standing.bound_to(account, awaited) {
                 _ if self.is_of_another_era(key) => Err(refusal(Reason::Expired)),
                 None => self.status_after(account, AccountChange::Close),
                 Some(awaited) if self.books.timers.witnessed_ms() < deadline_ms => {
-                    self.books.closings.push(Closing { awaited, ..closing });
+                    self.keep_waiting(Closing { awaited, ..closing });
                     continue;
                 }
                 Some(silent) => Err(Refusal { reason: Reason::ShardUnavailable, leg: silent.0 }),
             };
+            *decided += 1;
             match verdict {
                 Ok(status) => self.accounts.edit(account).status = status,
                 Err(_) => reprieved.push(account),
@@ -84,7 +122,11 @@ impl Execution<'_> {
         reprieved.into_iter().for_each(|account| self.offer_if_open(account));
     }
 
-    fn status_after(&self, id: AccountId, change: AccountChange) -> Result<AccountStatus, Refusal> {
+    fn status_after(
+        &mut self,
+        id: AccountId,
+        change: AccountChange,
+    ) -> Result<AccountStatus, Refusal> {
         let account = self.accounts.get(id);
         let possible = id.member < self.network.rules().member_limit;
         match (account.status, change) {
@@ -97,7 +139,7 @@ impl Execution<'_> {
             (_, AccountChange::Close) => {
                 // Pending credits are looked for here, not counted on each account, because
                 // closing is rare and a count would cost every credit a second write.
-                if account.balance != Amount::ZERO || self.books.has_voted_for(id) {
+                if account.balance != Amount::ZERO || self.has_voted_for(id) {
                     return Err(refusal(Reason::AccountInUse));
                 }
                 Ok(AccountStatus::Closed)
@@ -105,9 +147,15 @@ impl Execution<'_> {
         }
     }
 
+    /// Whether a yes vote names this account.
+    fn has_voted_for(&mut self, id: AccountId) -> bool {
+        let collect = || self.books.postings().map(|posting| posting.account).collect();
+        self.closes.voted_for.get_or_insert_with(collect).contains(&id)
+    }
+
     /// An account gets no new standing vote while a close waits for the old ones to end.
     fn offer_if_open(&mut self, id: AccountId) {
-        let is_closing = self.books.closings.iter().any(|closing| closing.account == id);
+        let is_closing = self.closes.waiting.contains(&id);
         if self.accounts.get(id).status == AccountStatus::Open && !is_closing {
             self.books.standing.offer(id);
         }

@@ -94,13 +94,17 @@ impl Execution<'_> {
                 return Err(Refusal { reason: Reason::ShardUnavailable, leg: postings[0].leg });
             }
         }
+        let is_covered = elsewhere
+            .iter()
+            .all(|(&it, legs)| !transfer.full_vote && self.can_rely_on(key, it, legs));
+        if !is_covered && !self.take_room_at_home(key.submitter, postings.len()) {
+            let leg = elsewhere.values().next().expect("some shard must be asked")[0].leg;
+            return Err(Refusal { reason: Reason::ShardUnavailable, leg });
+        }
         self.accounts.hold(&postings);
         let shards = 1 + elsewhere.len() as u16;
         elsewhere.keys().for_each(|&shard| self.keep_warm(shard));
-        if elsewhere
-            .iter()
-            .all(|(&it, legs)| !transfer.full_vote && self.can_rely_on(key, it, legs))
-        {
+        if is_covered {
             self.post(&postings, &transfer.reference);
             for (shard, postings) in elsewhere {
                 let reference = transfer.reference.clone();
@@ -109,6 +113,7 @@ impl Execution<'_> {
             return Ok(Started::Committed { shards });
         }
 
+        self.closes.note_vote(&postings);
         let (ticket, signed) = (self.books.next_ticket(), Arc::new(signed.without_tags()));
         let enlist = |(shard, postings): (ShardId, Few<Posting>)| {
             let weight =

@@ -61,10 +61,11 @@ use tallyport_protocol::{
 };
 
 pub(crate) use self::{
-    account_changes::Closing,
+    account_changes::{Closes, Closing},
     consent::Claim,
     home::Undecided,
     participant::Promise,
+    room::Asked,
     standing::{Outstanding, Standing},
 };
 use self::{home::Started, pledge::Uncounted};
@@ -88,8 +89,10 @@ pub(crate) struct Execution<'a> {
     pub requests: Vec<SignedRequest>,
     /// The entries that it has made so far.
     pub daybook: Daybook<'a>,
-    /// Counted only once a request meets a crowded stream. By then the block's votes are all in.
+    /// Counted only once a request needs them. By then the block's votes are all in.
     pub shares: Option<room::Shares>,
+    /// What its closes would otherwise each search the books for.
+    pub closes: Closes,
 }
 
 impl Execution<'_> {
@@ -98,7 +101,7 @@ impl Execution<'_> {
         self.prefetch(inputs);
         let rules = self.network.rules();
         let step_ms = self.books.timers.step(parent_ms, self.now_ms, rules);
-        self.books.timers.witness(leader, inputs.ahead_ms);
+        self.books.timers.witness(leader, inputs.ahead_ms, self.now_ms != parent_ms);
         self.books.streams.iter_mut().for_each(|stream| stream.wait(step_ms));
         if self.now_ms < parent_ms {
             self.books.begin_era();
@@ -168,7 +171,7 @@ impl Execution<'_> {
     /// it may have committed long ago, and only history can say.
     fn admit(&mut self, signed: &SignedRequest, digest: Digest) {
         let Request { key, action, .. } = &signed.request;
-        if self.books.defers(self.network, &signed.request, self.now_ms) {
+        if self.books.defers(self.network, &signed.request, self.now_ms, self.now_ms) {
             return;
         }
         let slot = self.network.slot(self.shard, key.submitter).expect("inputs are verified");

@@ -90,7 +90,8 @@ mod tests {
         let (log, _writer) = Log::create(MemoryDisk::new(), LogConfig::default()).await.unwrap();
         let mut propose = |view| {
             let inputs = Inputs::default();
-            let draft = chain.ledger.settled().execute(view, 1, Verified::vouched_by_quorum(&inputs));
+            let draft =
+                chain.ledger.settled().execute(view, 1, Verified::vouched_by_quorum(&inputs));
             let block = Arc::new(Block { header: draft.header().clone(), inputs });
             chain.add_own(block, draft, &log, Duration::ZERO)
         };

@@ -6,7 +6,8 @@
 //! A lapse only sends transfers to the full vote. It never frees the giver.
 //!
 //! Nor can home's leaders stretch a lease by their dates. A sending is dated at most a quarter of a
-//! lease after a time that a correct leader has seen, and a transfer is judged no earlier than its id's time.
+//! lease after a time that a correct leader has seen, and a transfer is judged no earlier than the latest
+//! such time, or than its id's.
 //!
 //! Traffic renews the lease by itself. Where there is a pause, home sends a heartbeat, but only
 //! while the pair is **warm**. Each transfer keeps it warm for one more lease, up to a limit. So a

@@ -80,10 +80,17 @@ impl Books {
             > self.standing.held[shard.index()].window / 2
     }
 
-    /// Whether a shard that is known to be up has no room in its window for this request.
-    pub fn awaits_window(&self, request: &Request, shard: ShardId) -> bool {
+    /// Whether a shard that is known to be up has no room in its window for this request. A
+    /// lapse aborts the request, so one leader's word for the time is not enough. `own_ms` is the date of these books.
+    pub fn awaits_window(&self, request: &Request, shard: ShardId, own_ms: u64) -> bool {
+        let now_ms = self.timers.witnessed_ms().max(self.made_ms(request.key, own_ms));
         !self.has_window(request.key.submitter, request.weight() as usize, shard)
-            && self.standing.held[shard.index()].lease.is_fresh(self.timers.claimed_ms())
+            && self.standing.held[shard.index()].lease.is_fresh(now_ms)
+    }
+
+    /// An id's time by the books' timers, given the books' date.
+    fn made_ms(&self, key: RequestKey, own_ms: u64) -> u64 {
+        (self.timers.elapsed_ms() + key.id.time_ms()).saturating_sub(own_ms)
     }
 }
 
@@ -105,7 +112,7 @@ impl Execution<'_> {
     ) -> bool {
         let (Held { covers, lease, .. }, timers) =
             (&self.books.standing.held[giver.index()], &self.books.timers);
-        let sent_ms = (timers.elapsed_ms() + key.id.time_ms()).saturating_sub(self.now_ms);
+        let sent_ms = self.books.made_ms(key, self.now_ms);
         lease.is_fresh(timers.claimed_ms().max(sent_ms))
             && self.books.has_window(key.submitter, postings.len(), giver)
             && postings.iter().all(|it| it.side == Side::Credit && covers.contains(it.account))
