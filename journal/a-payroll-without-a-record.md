@@ -5,7 +5,8 @@ entries, its *feed*, to see which lines have been paid. So any machine can finis
 [record on disk](payroll-from-a-file.md) is only a cache.
 
 **Status.** In force. Its first form could pay twice after block time had stepped back, which [eras](ids-bound-to-an-era.md)
-fixed.
+fixed. It could also pay twice [after an outage](bug-w1-payroll-after-an-outage.md), and when its file was
+[edited](bug-w3-edited-while-in-doubt.md).
 
 **Key numbers.** Finding earlier runs takes one pass over the feed, where looking up every earlier id would take 1,440 lookups
 for each line and day. Nothing here was timed.

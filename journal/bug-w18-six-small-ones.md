@@ -1,7 +1,17 @@
 # W18: six small ones
 
-Four are told here. The other two are about payrolls: receipts that were overwritten when a file's lines ended in a bare carriage return, and the
-dead end after the first pruning. Their tests are `reruns::each_line_of_a_file_with_carriage…` and `archive::after_pruning::`.
+## Overwritten receipts
+
+Every line of a payroll whose lines ended in a bare carriage return was line 1, so `--receipts` wrote each over the last. That now ends a line as a line feed does.
+
+Test: `reruns::each_line_of_a_file_with_carriage_returns_has_its_own_receipt`.
+
+## A payroll after the first pruning
+
+Without `--key` a payroll reads from its cooperative's first entry, so it exited 3 and advised `status`. It still cannot tell what was paid in the pruned years,
+and now says so, and that a new payroll needs a `--key`.
+
+Test: `archive::after_pruning::a_new_payroll_is_paid_or_told_what_it_needs`.
 
 ## Lost output with exit 0
 

@@ -11,7 +11,8 @@ with `"retry": "same_key"`, which callers already repeat. A 503 would have said 
 
 Then every answer was held against the same rule, and [docs/answers.md](../docs/answers.md) has the result. Problems of the call alone, such as
 a 401 or a 404, said `never` too, and now say `when_corrected`. A body that arrives too slowly is a 503. With a `--key`, and in `retry` and `lookup`,
-every failure exits 3, unless the body is malformed or the ledger has given the id to another. Payrolls check their keys by their own rules.
+every failure exits 3, unless the body is malformed or the ledger has given the id to another. A payroll looks at its key's time only if it has something left
+to send, and then exits 3, as it does for a wrong clock once it has a `--name` or a `--key` or has begun.
 
 Giving no 202 while the date is a guess was rejected without a trial. A gateway could then take nothing while its shard is halted, and a
 command on a fast machine could still leave a copy with a liar.

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyport_protocol::{
-    Account, BalanceProof, Decision, DecisionProof, Entry, Era, Few, Finality, Outcome, Receipt,
-    Request, ShardId, ShardProof, Signature, SignedRequest,
+    Account, BalanceProof, Decision, DecisionProof, Entry, Era, Few, Finality, Holds, Outcome,
+    Receipt, Request, ShardId, ShardProof, Signature, SignedRequest,
 };
 
 /// A verified [`ShardProof`] that shares its headers with the block's other decisions.
@@ -127,4 +127,6 @@ pub struct Statement {
     pub time_ms: u64,
     /// The era of the block that proved this answer.
     pub era: Era,
+    /// What that block holds of the cooperative's money for ids that are bound to an era.
+    pub holds: Option<Holds>,
 }

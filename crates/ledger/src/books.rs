@@ -5,8 +5,8 @@
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    BookRoots, Digest, Domain, Era, Network, Posting, REPLICAS, Rules, ShardId, StreamHead, Ticket,
-    allowance::Grant, catalog::Catalog, merkle::Tree,
+    BookRoots, CooperativeId, Digest, Domain, Era, Holds, Network, Posting, REPLICAS, Rules,
+    ShardId, Side, StreamHead, Ticket, allowance::Grant, catalog::Catalog, merkle::Tree,
 };
 
 use crate::{
@@ -113,16 +113,29 @@ impl Books {
         Tree::new(StreamHead::leaves(self.streams.iter().map(Stream::head)))
     }
 
-    /// The tree under [`BookRoots::counts`].
-    pub fn counts(&self) -> Tree {
-        BookRoots::tree_of_counts(&self.entry_counts, self.era)
+    /// The [`Holds`] of each of the shard's residents.
+    pub fn holds(&self, residents: &[CooperativeId]) -> Vec<Option<Holds>> {
+        let own = self.undecided.values().map(|undecided| (undecided.key.id, &undecided.postings));
+        let held = own.chain(self.yeses().map(|promise| (promise.key.id, &promise.postings)));
+        let mut holds = vec![None; residents.len()];
+        for (id, postings) in held.filter(|(id, _)| id.era().is_some()) {
+            let debits = postings.iter().filter(|posting| posting.side == Side::Debit);
+            for slot in debits.flat_map(|it| residents.binary_search(&it.account.cooperative)) {
+                let Holds { earliest_ms, latest_ms } =
+                    holds[slot].get_or_insert(Holds { earliest_ms: u64::MAX, latest_ms: 0 });
+                *earliest_ms = id.time_ms().min(*earliest_ms);
+                *latest_ms = id.time_ms().max(*latest_ms);
+            }
+        }
+        holds
     }
 
     /// What is under [`tallyport_protocol::Header::books`].
-    pub fn roots(&self) -> BookRoots {
+    pub fn roots(&self, residents: &[CooperativeId]) -> BookRoots {
         let working =
             WORKING.hash(&(self.working_digest(), self.catalog.digest(), self.fullness_percent));
-        let counts = self.counts().root();
+        let holds = self.holds(residents);
+        let counts = BookRoots::tree_of_counts(&self.entry_counts, self.era, &holds).root();
         BookRoots { working, counts, extracts: self.extracts, signatures: self.signatures }
     }
 

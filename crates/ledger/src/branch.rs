@@ -121,7 +121,7 @@ impl<'a> Branch<'a> {
         books.signatures = SignedRequest::digest_of_signatures(&requests);
         let (network, shard) = (&ledger.network, parent.shard);
         let filing = books.catalog.file(network, shard, time_ms, &decisions, &requests, &entries);
-        entries.roots = books.roots();
+        entries.roots = books.roots(network.residents(shard));
         let tree = Decision::tree(&decisions);
         let decisions = Decisions { list: decisions, tree, requests, entries, filing };
         let header = Header {

@@ -69,7 +69,7 @@ impl Ledger {
         {
             return Err(SnapshotError::Mismatch);
         }
-        let roots = books.roots();
+        let roots = books.roots(network.residents(header.shard));
         if roots.digest() != header.books {
             return Err(SnapshotError::Mismatch);
         }

@@ -64,7 +64,8 @@ pub struct BookRoots {
     /// The digest of the undecided transfers, the remembered ids, the streams' counters and the
     /// catalog.
     pub working: Digest,
-    /// The root over how many entries each of the shard's residents has had, each with the era.
+    /// The root over how many entries each of the shard's residents has had, each with the era
+    /// and its [`Holds`].
     pub counts: Digest,
     /// The root over this block's extracts.
     pub extracts: Digest,
@@ -80,9 +81,20 @@ impl BookRoots {
     }
 
     /// The tree under [`Self::counts`].
-    pub fn tree_of_counts(counts: &[u64], era: Era) -> Tree {
-        Tree::new(COUNT.hash_each(counts.iter().map(|&count| (count, era))))
+    pub fn tree_of_counts(counts: &[u64], era: Era, holds: &[Option<Holds>]) -> Tree {
+        let leaves = counts.iter().zip(holds).map(|(count, holds)| (count, era, holds));
+        Tree::new(COUNT.hash_each(leaves))
     }
+}
+
+/// The times of the ids that are bound to an era, and for whose transfers a shard holds debits of one
+/// cooperative. Each of those may yet make an entry, whatever the date.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct Holds {
+    /// The earliest of them.
+    pub earliest_ms: u64,
+    /// The latest.
+    pub latest_ms: u64,
 }
 
 /// How many entries a cooperative has had, as of a final block.
@@ -96,7 +108,9 @@ pub struct CountProof {
     pub count: u64,
     /// The block's era.
     pub era: Era,
-    /// The path of those two to [`BookRoots::counts`].
+    /// What the block holds of the cooperative's money for ids that are bound to an era, if anything.
+    pub holds: Option<Holds>,
+    /// The path of those three to [`BookRoots::counts`].
     pub path: Path,
 }
 
@@ -105,7 +119,8 @@ impl CountProof {
     pub fn check(&self, network: &Network, cooperative: CooperativeId) -> Result<(), ProofError> {
         let header = &self.certified.header;
         let slot = network.slot(header.shard, cooperative).ok_or(ProofError::Shard)?;
-        let root = self.path.root(COUNT.hash(&(self.count, self.era)), slot as u64);
+        let leaf = COUNT.hash(&(self.count, self.era, self.holds));
+        let root = self.path.root(leaf, slot as u64);
         let leads = root == Some(self.roots.counts) && self.roots.digest() == header.books;
         if leads { Ok(()) } else { Err(ProofError::Path) }
     }

@@ -46,7 +46,7 @@ pub use encoding::{
     with_encoding,
 };
 pub use entry::{
-    BlockEntries, BookRoots, CountProof, Entry, Extract, ExtractProof, Line, Movement,
+    BlockEntries, BookRoots, CountProof, Entry, Extract, ExtractProof, Holds, Line, Movement,
     PackedExtract,
 };
 pub use equivocation::{Equivocation, EquivocationError, SignedVote};

@@ -374,6 +374,18 @@ fn a_command_whose_clock_is_wrong_says_so_and_still_answers_an_old_key() {
     assert_eq!(scratch.balance("1:1"), (OPENING + 100, 0));
 }
 
+/// A machine whose clock is right may pay it at any moment.
+#[test]
+fn a_payroll_with_a_key_gets_no_final_no_for_a_clock() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    write(&scratch, "0:1,1:1,100\n");
+    let pay = |made_ms| format!("{AS_ONE} --key {made_ms}/wages");
+    Ran::of(scratch.command_with_clock(&pay(unix_ms()), "-1h")).exits(3).says("clock is wrong");
+    scratch.run(&pay(unix_ms() + 3_600_000)).exits(3).says("run the same command again");
+    assert_eq!(scratch.balance("1:1"), (OPENING, 0));
+}
+
 #[test]
 fn one_bad_line_refuses_the_whole_file() {
     let scratch = Scratch::new();

@@ -99,6 +99,7 @@ impl Core {
             return Err(Lie::Gap);
         }
         let Header { height, time_ms, .. } = latest.certified.header;
-        Ok(Statement { entries, latest: latest.count, height, time_ms, era: latest.era })
+        let (era, holds) = (latest.era, latest.holds);
+        Ok(Statement { entries, latest: latest.count, height, time_ms, era, holds })
     }
 }

@@ -7,6 +7,10 @@
 //! its digest. Marks are kept and forgotten exactly as ids are (`../ids/`), in a second queue for each
 //! cooperative. Only that cooperative's signature can add to its queue. A mark that is too old to
 //! be remembered is refused for ever.
+//!
+//! An id that is bound to an era names home's, and this shard's date may step back by itself. So for such
+//! an id the payer must also give a *permit*: it uses up the same id, bound to this shard's era. The
+//! next step back ends every permit, and so a debit that the date had ruled out stays ruled out.
 
 use tallyport_protocol::{Domain, Few, Network, Posting, RequestId, ShardId, Side, SignedRequest};
 
@@ -29,6 +33,8 @@ pub(crate) struct Claim<'a> {
     pub promise: Promise,
     /// Where the first of its payers on that shard keeps its marks.
     pub slot: usize,
+    /// Where it keeps its own ids.
+    own_slot: usize,
 }
 
 impl<'a> Claim<'a> {
@@ -47,7 +53,9 @@ impl<'a> Claim<'a> {
             postings,
             reference: transfer.reference.clone(),
         };
-        Some(Self { signed, home, promise, slot: ids::slot_of_marks(network, shard, payer)? })
+        let (slot, own_slot) =
+            (ids::slot_of_marks(network, shard, payer)?, network.slot(shard, payer)?);
+        Some(Self { signed, home, promise, slot, own_slot })
     }
 
     pub fn mark(&self, seen: Seen) -> RequestId {
@@ -63,7 +71,16 @@ impl Execution<'_> {
         let started_ms = self.now_ms.saturating_sub(self.network.rules().vote_deadline_ms.into());
         self.admission(claim, Seen::Drawn) == Admission::Fresh
             && !claim.signed.request.has_expired(started_ms)
+            && self.is_permitted(claim)
             && claim.signed.is_signed_on(self.network, self.shard, &claim.promise.request)
+    }
+
+    /// Whether the request has its payer's permit for this era, or needs none.
+    pub(super) fn is_permitted(&self, claim: &Claim<'_>) -> bool {
+        let (id, slot, rules) = (claim.promise.key.id, claim.own_slot, self.network.rules());
+        let admission =
+            |id| self.ids.of(slot).admission(&self.books.ids[slot], id, self.now_ms, rules);
+        id.era().is_none() || admission(self.books.era.bind(id)) == Admission::Used
     }
 
     pub(super) fn admission(&self, claim: &Claim<'_>, seen: Seen) -> Admission {

@@ -35,7 +35,8 @@
 //! # Invariants
 //!
 //! - **One outcome.** An id starts at most once, and a started id is decided exactly once.
-//! - **One era.** An id that is bound to an era commits in that era or never.
+//! - **One era.** An id that is bound to an era commits in that era or never. Another shard
+//!   holds a debit for it only in an era of its own that the payer has named.
 //! - **Backed.** An account's `held` is the sum of its undecided debits, and at most its balance.
 //! - **Able.** A yes vote can always be applied: its debits are held, and an account that is owed a
 //!   credit cannot close.

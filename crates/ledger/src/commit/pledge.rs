@@ -58,6 +58,7 @@ impl Execution<'_> {
         let Some(claim) = Claim::new(self.network, self.shard, signed) else { return };
         let admission = |seen| self.admission(&claim, seen);
         if !self.books.wants_preview(self.network, &claim, self.now_ms, admission)
+            || !self.is_permitted(&claim)
             || !signed.is_signed_on(self.network, self.shard, &claim.promise.request)
         {
             return;

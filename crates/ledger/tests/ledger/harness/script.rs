@@ -5,6 +5,7 @@
 //! | `sign a 0:0=30 -> 1:0=10 2:0=20` | Signs a transfer, and names it `a`. |
 //! | `sign b freeze 1:0` | The same for `open`, `freeze`, `unfreeze` and `close`. |
 //! | `bind a 2` | Signs `a` again, with an id that is bound to the era after two steps back. |
+//! | `permit a 1 2` | Cooperative 1 uses up the id of `a`, bound to its shard's era after two steps back. |
 //! | `insist a` | Signs `a` again, asking for the full vote. |
 //! | `submit a b` | One block at their home takes these requests. |
 //! | `send a ...` | `sign`, then `submit`. |
@@ -57,6 +58,13 @@ impl World {
                 let mut request = self.named[name].request.clone();
                 request.key.id = era.bind(request.key.id);
                 self.named.insert(name.to_owned(), self.sign(request));
+            }
+            ["permit", name, payer, steps] => {
+                let era =
+                    (0..steps.parse().unwrap()).fold(Era::default(), |era, _: u32| era.next());
+                let mut permit = self.request(action(&format!("{payer}:0=1 -> {payer}:1=1")));
+                permit.key.id = era.bind(self.named[name].request.key.id);
+                self.submit(&[self.sign(permit.withdrawal())]);
             }
             ["insist", name] => {
                 let mut request = self.named[name].request.clone();

@@ -9,7 +9,8 @@
 //!
 //! A run sends an attempt only if it knows that no earlier one paid. It knows that from home's abort,
 //! whose reason says which attempt is [next](Attempt::after), or from the [trail](super::trail). Two
-//! runs at once therefore send the same requests, and the ledger decides each only once.
+//! runs of one plan therefore send the same requests, and the ledger decides each only once. Runs of
+//! different plans are kept apart by [claims](super::claims).
 //!
 //! A chain is in order of [`Era`], then of minute, then of number. Block time never goes back within
 //! an era, and home commits no attempt outside its own. So one that is over stays over, whatever
@@ -19,12 +20,14 @@ use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_client::IdempotencyKey;
-use tallyport_protocol::{Action, Domain, Era, Reason, Request, RequestId, Rules, Transfer};
+use tallyport_protocol::{
+    Action, Digest, Domain, Era, Reason, Request, RequestId, Rules, Transfer,
+};
 
 const NAME: Domain = Domain::new("tallyport payroll name");
 
 /// When one minute's attempts expire, the next minute's can run.
-const MINUTE_MS: u64 = IdempotencyKey::LIFETIME_MS;
+pub const MINUTE_MS: u64 = IdempotencyKey::LIFETIME_MS;
 
 /// An attempt's number is the milliseconds of its id's time.
 const LAST_NUMBER: u16 = 999;
@@ -34,13 +37,18 @@ const NAME_MASK: u64 = (1 << 46) - 1;
 const VARIANT: u128 = 0b10 << 62;
 
 /// A payroll's name, as its ids have it.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize)]
 pub struct Name(u64);
 
 impl Name {
     pub fn of(name: &OsStr) -> Self {
-        let hash = NAME.hash(name.as_bytes()).0;
-        Self(u64::from_be_bytes(*hash.first_chunk().expect("a hash is longer")) & NAME_MASK)
+        Self::from(NAME.hash(name.as_bytes()))
+    }
+}
+
+impl From<Digest> for Name {
+    fn from(hash: Digest) -> Self {
+        Self(u64::from_be_bytes(*hash.0.first_chunk().expect("a hash is longer")) & NAME_MASK)
     }
 }
 
@@ -48,14 +56,23 @@ impl Name {
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserializeBounded)]
 pub struct Attempt {
     pub era: Era,
-    minute: u64,
+    pub minute: u64,
     number: u16,
 }
 
 impl Attempt {
+    /// The first link of a minute.
+    pub fn first(era: Era, minute: u64) -> Self {
+        Self { era, minute, number: 0 }
+    }
+
     pub fn of(id: RequestId) -> Self {
         let (minute, number) = (id.time_ms() / MINUTE_MS, (id.time_ms() % MINUTE_MS) as u16);
         Self { era: id.era().unwrap_or_default(), minute, number: number.min(LAST_NUMBER) }
+    }
+
+    pub fn in_era(self, era: Era) -> Self {
+        Self { era, ..self }
     }
 
     /// The link that follows one which was aborted for this reason.
@@ -72,15 +89,16 @@ impl Attempt {
         if self.era == open.era && self.minute >= open.minute { self } else { open }
     }
 
-    /// The first link that could commit after a block of this era and date. Every earlier one is of
-    /// an era that has ended, or has expired and its votes are overdue.
+    /// The first link for which a shard would still hold a debit, after a block of this era and date.
+    /// Home starts no earlier one, and a co-payer's shard votes no. One that it holds already may
+    /// commit at any later date.
     ///
     /// It is also late enough that no block dated before `since_ms` could admit it.
-    pub fn first_open(era: Era, time_ms: u64, since_ms: u64, rules: &Rules) -> Self {
+    pub fn first_admitted(era: Era, time_ms: u64, since_ms: u64, rules: &Rules) -> Self {
         let longest_ms = IdempotencyKey::LIFETIME_MS + u64::from(rules.vote_deadline_ms);
         let from_ms =
             time_ms.saturating_sub(longest_ms).max(since_ms + u64::from(rules.id_lead_ms));
-        Self { era, minute: from_ms.div_ceil(MINUTE_MS), number: 0 }
+        Self::first(era, from_ms.div_ceil(MINUTE_MS))
     }
 }
 

@@ -1,31 +1,39 @@
 //! `tallyport transfer --csv`: a file of payments, each made at most once however often the command
 //! is run, wherever it is killed, and on whichever machines.
 //!
-//! The [file](sheet) becomes one transfer, or one for each line. The payroll's name decides the ids
-//! of all [attempts] at each transfer, and the ledger's [trail] shows which have paid. The [record]
+//! The [file](sheet) becomes a [plan]: one transfer, or one for each line. The payroll's name decides
+//! the ids of all [attempts] at each transfer, and the ledger's [trail] shows which have paid and which
+//! are over. For the rest, [claims] have the ledger decide which plan the name stands for. The [record]
 //! on this machine keeps receipts and declines, and spares a finished payroll the search.
 
 mod attempts;
+mod claims;
+mod copies;
 mod paying;
+mod plan;
 mod record;
 mod report;
+mod shards;
 mod sheet;
+mod stop;
+#[cfg(test)]
+mod tests;
 mod trail;
 
-use std::{collections::BTreeMap, ffi::OsString, fs, path::PathBuf};
+use std::{ffi::OsString, fs, path::PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::ValueHint;
+use indicatif::{ProgressBar, ProgressStyle};
 use tallyport_client::{self as client, IdempotencyKey, unix_ms};
 
-use self::{
-    attempts::Name,
-    paying::Payer,
-    record::{Payment, Record},
-    sheet::Sheet,
-    trail::Trail,
+use self::{paying::Payer, plan::Plan, sheet::Sheet, stop::Stop};
+use crate::{
+    answer::{Answer, Verdict},
+    ending::{Doubt, Ending},
+    interrupt::Interrupt,
+    session::Session,
 };
-use crate::{answer::Answer, ending::Ending, interrupt::Interrupt};
 
 /// A payroll's runs are looked for from this long before its key's time, which allows for clocks.
 const KEY_MARGIN_MS: u64 = 600_000;
@@ -60,59 +68,78 @@ pub async fn run(
     let session = &ending.session;
     let file = args.csv.display();
     let sheet = Sheet::read(&args.csv, reference).with_context(|| format!("cannot use {file}"))?;
-    let transfers = if args.line_by_line {
-        Vec::from_iter(sheet.lines.iter().map(sheet::Line::transfer))
-    } else {
-        let advice = || format!("{file} cannot be one transfer, though --line-by-line would do");
-        vec![sheet.as_one_transfer().with_context(advice)?]
-    };
-    let payers = sheet.lines.iter().map(|line| (line.from.cooperative, line.from));
-    let client = session.connect_for(&Vec::from_iter(BTreeMap::from_iter(payers).into_values()))?;
+    let made_ms = key.as_ref().map(|key| key.id().time_ms());
+    let chosen = key.map(|key| key.id().to_string().into()).or(args.name);
+    let name = chosen.as_deref().or(args.csv.file_name()).unwrap_or_default();
+    ensure!(PathBuf::from(name).file_name() == Some(name), "a payroll's name is like a file's");
+    let plan = Plan::new(name.to_owned(), chosen.is_some(), sheet, args.line_by_line)
+        .with_context(|| {
+            format!("{file} cannot be one transfer, though --line-by-line would do")
+        })?;
+    let client = session.connect_for(&Vec::from_iter(plan.payers.values().copied()))?;
     if let Some(folder) = &args.receipts {
         let failure = || format!("cannot write receipts in {}", folder.display());
         fs::create_dir_all(folder).with_context(failure)?;
         tempfile::tempfile_in(folder).with_context(failure)?;
     }
 
-    let made_ms = key.as_ref().map(|key| key.id().time_ms());
-    ensure!(made_ms < Some(unix_ms() + KEY_MARGIN_MS / 2), "the key is dated in the future");
-    let chosen = key.map(|key| key.id().to_string().into()).or(args.name);
-    let name = chosen.as_deref().or(args.csv.file_name()).unwrap_or_default();
-    ensure!(PathBuf::from(name).file_name() == Some(name), "a payroll's name is like a file's");
-    let (payrolls, may_repeat) = (session.memory.payrolls()?, chosen.is_some());
-
+    let payrolls = session.memory.payrolls()?;
     let since_ms = made_ms.map(|made_ms| made_ms.saturating_sub(KEY_MARGIN_MS));
-    let mut trail = Trail::new(&client, Name::of(name), &transfers, since_ms);
-    if Record::is_new(&payrolls, name, may_repeat, &transfers)? {
-        // Ids keep a payroll from paying twice under one name. Only a fresh feed shows another name.
-        if !may_repeat && let Err(error) = trail.await_present(session.timeout).await {
-            return session.unanswered(error);
+    let mut payer = match Payer::begin(&client, &plan, &payrolls, since_ms, session.timeout).await {
+        Ok(payer) => payer,
+        Err(stop) => return unbegun(session, stop),
+    };
+    let may_have_paid =
+        |payer: &Payer<_>| payer.record.payments.iter().any(|it| it.progress.may_have_paid());
+    let paid_before = payer.paid();
+    if paid_before < plan.transfers.len() {
+        let checked = session.check_clock(&client, plan.sheet.lines[0].from.cooperative).await;
+        let checked = checked.and_then(|()| {
+            let is_due = made_ms < Some(unix_ms() + KEY_MARGIN_MS / 2);
+            is_due.then_some(()).context("by this machine's clock the key's time has yet to come")
+        });
+        match checked {
+            Ok(()) => {}
+            // Whoever took this for a final no would pay again under a new name.
+            Err(error) if plan.may_repeat || paid_before > 0 || may_have_paid(&payer) => {
+                let advice = "Another run of this payroll may have paid, or may yet. Check the \
+                              clock, and run the same command again. Do not give it a new name or key";
+                return Ok(Answer::error(Verdict::Unknown, format!("{error}. {advice}")));
+            }
+            Err(error) => return Err(error),
         }
-        if let Err(error) = trail.catch_up().await {
-            return session.unanswered(error.downcast::<client::Error>()?);
-        }
-        ensure!(
-            may_repeat || !trail.is_a_copy(),
-            "the ledger shows that these payments were begun under another name, so nothing was \
-             sent. To finish that payroll, give its --name or --key. To pay once more, give a new one"
-        );
-    }
-    let mut record = Record::open(&payrolls, name, may_repeat, &transfers, &sheet)?;
-    // Another machine may since have tried again what this one saw aborted.
-    if record.payments.iter().any(Payment::is_aborted)
-        && let Err(error) = trail.catch_up().await
-    {
-        return session.unanswered(error.downcast::<client::Error>()?);
-    }
-    let is_paid =
-        |(number, payment): &(u16, &Payment)| payment.is_paid() || trail.paid(*number).is_some();
-    let paid_before = (0..).zip(&record.payments).filter(is_paid).count();
-    if paid_before < transfers.len() {
-        session.check_clock(&client, sheet.lines[0].from.cooperative).await?;
     }
 
-    let payer = Payer { session, client: &client, retry_declined: args.retry_declined };
-    let stop = payer.pay(&mut record, trail, Interrupt::catch()?).await.err();
-    let run = report::Run { record: &record, ending: &ending, paid_before, stop };
-    Ok(if args.line_by_line { run.by_line(&sheet, args.receipts.as_deref()) } else { run.as_one() })
+    let style = ProgressStyle::with_template("{bar:28.green} {pos}/{len} transfers")?;
+    let bar = ProgressBar::new(plan.transfers.len() as u64).with_style(style);
+    let paid = Interrupt::catch()?.unless_raised(payer.pay(args.retry_declined, &bar)).await;
+    bar.finish_and_clear();
+    session.remember(&client);
+    let stop = match paid.unwrap_or(Err(Stop::Doubt(Doubt::Interrupted))) {
+        Err(Stop::Refusal(refusal)) if !may_have_paid(&payer) => bail!("{refusal}"),
+        paid => paid.err(),
+    };
+    let run = report::Run { record: &payer.record, ending: &ending, paid_before, stop };
+    let receipts = args.receipts.as_deref();
+    Ok(if args.line_by_line { run.by_line(&plan.sheet, receipts) } else { run.as_one() })
+}
+
+/// The answer of a run that stopped before it had sent anything.
+fn unbegun(session: &Session, stop: Stop) -> Result<Answer> {
+    let error = match stop {
+        Stop::Refusal(refusal) => anyhow!("{refusal}"),
+        Stop::Failure(error) => error,
+        Stop::Obstacle(_) | Stop::Doubt(_) => unreachable!("only paying waits"),
+    };
+    match error.downcast()? {
+        error @ client::Error::TooOld { .. } => Ok(Answer::error(
+            Verdict::Unknown,
+            format!(
+                "{error}. So nothing can show that this payroll was not paid back then. If it has \
+                 never been run, give it a new --key, as `tallyport key` prints, from which on the \
+                 entries are read. If it has, see in the statements what it paid"
+            ),
+        )),
+        error => session.unanswered(error),
+    }
 }

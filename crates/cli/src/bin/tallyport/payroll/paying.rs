@@ -1,186 +1,266 @@
-//! Paying a payroll, wave by wave: read the trail, sign, put on record, send, and put the outcomes on record.
+//! Paying a payroll, wave by wave: read the trail, sign, put on record, make the claims, send, and put
+//! the outcomes on record.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{mem, ops::Range, path::Path, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use tallyport_client::{Client, Error, Patience};
-use tallyport_protocol::{Outcome, Reason, Receipt, SignedRequest, Transfer};
-use tokio::time::{sleep, timeout};
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use indicatif::ProgressBar;
+use tallyport_client::Error;
+use tallyport_protocol::{Outcome, Reason, Receipt, Request, SignedRequest, Transfer};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    attempts::{Attempt, Place},
+    attempts::{Attempt, MINUTE_MS, Place},
+    claims::{Claims, Step},
+    plan::Plan,
     record::{Payment, Progress, Record},
-    trail::{Edited, Trail},
+    shards::Shards,
+    stop::{Obstacle, Refusal, Stop},
+    trail::Trail,
 };
-use crate::{ending::Doubt, interrupt::Interrupt, session::Session};
+use crate::ending::Doubt;
 
 /// How often one call sends a transfer whose aborts are nobody's fault.
 const TRIES: usize = 3;
 
-/// How long a request waits when the client has no room for it.
-const BACK_OFF: Duration = Duration::from_millis(50);
-
 /// How often a wave that is unanswered looks whether its shard's date has stepped back.
 const ERA_PATIENCE: Duration = Duration::from_secs(2);
 
-/// Why a payroll was left unfinished.
-pub enum Stop {
-    Doubt(Doubt),
-    Failure(anyhow::Error),
+/// How often a run looks whether an obstacle has gone.
+const OBSTACLE_PAUSE: Duration = Duration::from_millis(500);
+
+/// One run of a payroll.
+pub struct Payer<'a, S> {
+    shards: &'a S,
+    /// How long it waits for each answer.
+    patience: Duration,
+    trail: Trail<'a, S>,
+    claims: Claims,
+    pub record: Record,
 }
 
-impl<E: Into<anyhow::Error>> From<E> for Stop {
-    fn from(error: E) -> Self {
-        Self::Failure(error.into())
-    }
-}
-
-pub struct Payer<'a> {
-    pub session: &'a Session,
-    pub client: &'a Client,
-    pub retry_declined: bool,
-}
-
-impl Payer<'_> {
-    /// Pays what is still owed. It begins no wave while the network owes an answer to the last.
-    pub async fn pay(
-        &self,
-        record: &mut Record,
-        mut trail: Trail<'_>,
-        mut interrupt: Interrupt,
-    ) -> Result<(), Stop> {
-        let style = ProgressStyle::with_template("{bar:28.green} {pos}/{len} transfers")?;
-        let bar = ProgressBar::new(record.payments.len() as u64).with_style(style);
-        let bar = bar.with_finish(ProgressFinish::AndClear);
-        // From here on, no abort is reported of a transfer that the trail shows to have been paid.
-        for (number, payment) in (0..).zip(&mut record.payments).filter(|(_, it)| it.is_aborted()) {
-            self.sign(number, false, payment, &trail)?;
+impl<'a, S: Shards> Payer<'a, S> {
+    /// Opens the payroll's record in `payrolls`, and reads what that cannot know. Sends nothing.
+    /// No run of the payroll was before `since_ms`.
+    pub async fn begin(
+        shards: &'a S,
+        plan: &'a Plan,
+        payrolls: &Path,
+        since_ms: Option<u64>,
+        patience: Duration,
+    ) -> Result<Self, Stop> {
+        let mut trail = Trail::new(shards, plan, since_ms);
+        if Record::is_new(payrolls, plan)? {
+            // A record that is begun for a copy would stand in the way of the original.
+            if !plan.may_repeat {
+                trail.await_present(patience).await?;
+            }
+            trail.catch_up().await?;
+            trail.refuse_copy()?;
         }
-        for wave in record.waves() {
-            let (mut tries, mut declined_too) = (0, self.retry_declined);
-            loop {
-                let payments = &mut record.payments[wave.clone()];
-                let is_owed = |payment: &Payment| match payment.progress.outcome() {
-                    Some(Outcome::Aborted { reason, .. }) => {
-                        declined_too || (is_passing(reason) && tries < TRIES)
-                    }
-                    outcome => outcome.is_none(),
-                };
-                let owed = payments.iter().filter(|payment| is_owed(payment)).count();
-                bar.set_position((wave.end - owed) as u64);
-                if owed == 0 {
+        let record = Record::open(payrolls, plan)?;
+        // Another machine may since have tried again what this one saw aborted.
+        if record.payments.iter().any(Payment::is_aborted) {
+            trail.catch_up().await?;
+            trail.refuse_copy()?;
+        }
+        Ok(Self { shards, patience, trail, claims: Claims::default(), record })
+    }
+
+    /// How many transfers are known to be paid.
+    pub fn paid(&self) -> usize {
+        let is_paid =
+            |(number, it): &(u16, &Payment)| it.is_paid() || self.trail.paid(*number).is_some();
+        (0..).zip(&self.record.payments).filter(is_paid).count()
+    }
+
+    /// Pays what is still owed. It begins no wave while the network owes an answer to the last.
+    /// The future may be dropped at any time, which is the same as a kill.
+    pub async fn pay(&mut self, retry_declined: bool, bar: &ProgressBar) -> Result<(), Stop> {
+        // From here on, no abort is reported of a transfer that the trail shows to have been paid.
+        for number in 0..self.record.payments.len() {
+            if self.record.payments[number].is_aborted() {
+                self.sign(number, false)?;
+            }
+        }
+        for wave in self.record.waves() {
+            for tries in 0.. {
+                let is_owed =
+                    |&number: &usize| match self.record.payments[number].progress.outcome() {
+                        Some(Outcome::Aborted { reason, .. }) => {
+                            (retry_declined && tries == 0) || (is_passing(reason) && tries < TRIES)
+                        }
+                        outcome => outcome.is_none(),
+                    };
+                let owed = Vec::from_iter(wave.clone().filter(is_owed));
+                bar.set_position((wave.end - owed.len()) as u64);
+                if owed.is_empty() {
                     break;
                 }
-                let reading = interrupt.unless_raised(trail.catch_up()).await;
-                reading.ok_or(Stop::Doubt(Doubt::Interrupted))??;
-                for (number, payment) in (wave.start as u16..).zip(payments) {
-                    self.sign(number, is_owed(payment), payment, &trail)?;
-                }
-                self.pay_wave(record, &wave, &mut trail, &bar, &mut interrupt).await?;
-                (tries, declined_too) = (tries + 1, false);
+                self.prepare(&wave, &owed).await?;
+                self.send_wave(&wave, bar).await?;
             }
         }
         Ok(())
     }
 
+    /// Puts the wave's next attempts on record, and returns once the claims allow them to be sent.
+    async fn prepare(&mut self, wave: &Range<usize>, owed: &[usize]) -> Result<(), Stop> {
+        let mut blocked_since = None;
+        loop {
+            self.trail.catch_up().await?;
+            let mut replaced = Vec::new();
+            for number in wave.clone() {
+                let earlier = self.sign(number, owed.binary_search(&number).is_ok())?;
+                replaced.extend(earlier.map(|progress| (number, progress)));
+            }
+            let payments = (wave.start as u16..).zip(&self.record.payments[wave.clone()]);
+            let unpaid = payments.filter(|(number, _)| self.trail.paid(*number).is_none());
+            let mut attempts = Vec::from_iter(unpaid.filter_map(|(_, it)| in_doubt(it)));
+            attempts.retain(|(attempt, transfer)| !self.trail.is_over(*attempt, transfer));
+            let step = self.claims.step(&self.trail, &attempts);
+            match &step {
+                Ok(Step::Send) => return Ok(self.record.save(wave)?),
+                // If the claims go unanswered the attempts stay in doubt, as any other run of this
+                // plan may be sending the same.
+                Ok(Step::Claim(claims)) => self.claim(wave, claims).await?,
+                Ok(Step::Wait(_)) | Err(_) => {}
+            }
+            // They have not been sent, and must not keep the plan that has the name from this machine.
+            for (number, progress) in replaced {
+                self.record.payments[number].progress = progress;
+            }
+            self.record.save(wave)?;
+            if let Step::Wait(obstacle) = step? {
+                let since = blocked_since.get_or_insert_with(|| {
+                    self.shards.warn(format!("waiting, because {obstacle}"));
+                    Instant::now()
+                });
+                self.wait(obstacle, since.elapsed()).await?;
+            }
+        }
+    }
+
     /// Puts in doubt the attempt that the trail shows to have paid, since sending it fetches its
     /// receipt. If there is none and the payment is owed, it does so with the next attempt.
-    fn sign(
-        &self,
-        number: u16,
-        is_owed: bool,
-        Payment { transfer, progress }: &mut Payment,
-        trail: &Trail,
-    ) -> Result<(), Error> {
+    /// Returns what that has replaced.
+    fn sign(&mut self, number: usize, is_owed: bool) -> Result<Option<Progress>, Error> {
+        let (Payment { transfer, progress }, trail) =
+            (&mut self.record.payments[number], &self.trail);
         let has_outlived = |attempt| trail.has_outlived(attempt, transfer);
-        let attempt = match (trail.paid(number), progress.next_attempt()) {
-            _ if progress.outcome() == Some(Outcome::Committed) => return Ok(()),
+        let attempt = match (trail.paid(number as u16), progress.next_attempt()) {
+            _ if progress.outcome() == Some(Outcome::Committed) => return Ok(None),
             (Some(paid), _) => paid,
             (None, Some(next)) if is_owed => next.at_least(trail.first_open(transfer)),
             // Home would not even abort an attempt that a wrong clock dated, until its date came.
             (None, None) if progress.id().map(Attempt::of).is_some_and(has_outlived) => {
                 trail.first_open(transfer)
             }
-            (None, _) => return Ok(()),
+            (None, _) => return Ok(None),
         };
-        let request = Place { name: trail.name, transfer: number, attempt }.request(transfer);
-        *progress = Progress::InDoubt(self.client.sign_request(request, &BTreeMap::new())?.into());
+        let request =
+            Place { name: trail.name, transfer: number as u16, attempt }.request(transfer);
+        Ok(Some(mem::replace(progress, Progress::InDoubt(self.shards.sign(request)?.into()))))
+    }
+
+    /// Has claims decided, unless the era of the wave's attempts ends first.
+    async fn claim(&mut self, wave: &Range<usize>, claims: &[Request]) -> Result<(), Stop> {
+        self.record.save(wave)?;
+        let (shards, patience) = (self.shards, self.patience);
+        let deciding = try_join_all(
+            claims
+                .iter()
+                .map(async |claim| settle(shards, &shards.sign(claim.clone())?, patience).await),
+        );
+        let attempts = attempts_in_doubt(&self.record.payments[wave.clone()]);
+        let receipts = tokio::select! {
+            biased;
+            receipts = deciding => receipts?,
+            () = await_new_era(&mut self.trail, &attempts) => return Ok(()),
+        };
+        for (claim, receipt) in claims.iter().zip(&receipts) {
+            self.claims.note(claim, receipt.as_ref().map(|receipt| &receipt.request));
+        }
         Ok(())
     }
 
-    async fn pay_wave(
-        &self,
-        record: &mut Record,
-        wave: &Range<usize>,
-        trail: &mut Trail<'_>,
-        bar: &ProgressBar,
-        interrupt: &mut Interrupt,
-    ) -> Result<(), Stop> {
-        record.save(wave)?;
-        let payments = &mut record.payments[wave.clone()];
-        let in_doubt = Vec::from_iter(payments.iter().filter_map(|it| match &it.progress {
-            Progress::InDoubt(signed) => {
-                Some((Attempt::of(signed.request.key.id), it.transfer.clone()))
+    async fn wait(&mut self, obstacle: Obstacle, waited: Duration) -> Result<(), Stop> {
+        let lasts_ms = match obstacle {
+            // A run that has ended may have claimed this minute and the next.
+            Obstacle::OtherPlan | Obstacle::OtherName => {
+                2 * MINUTE_MS + u64::from(self.shards.network().rules().vote_deadline_ms)
             }
-            _ => None,
-        }));
-        let settling = async {
-            tokio::select! {
-                biased;
-                settled = self.settle(payments, bar) => settled,
-                () = await_new_era(trail, &in_doubt) => Ok(()),
-            }
+            Obstacle::Hold(_) | Obstacle::OldBlock(_) => 0,
         };
-        let settled = interrupt.unless_raised(settling).await;
-        self.session.remember(self.client);
-        record.save(wave)?;
-        settled.unwrap_or(Err(Stop::Doubt(Doubt::Interrupted)))
+        if waited >= self.patience + Duration::from_millis(lasts_ms) {
+            return Err(Stop::Obstacle(obstacle));
+        }
+        sleep(OBSTACLE_PAUSE).await;
+        // An idle shard makes no block unasked, and a liar would go on showing an old one.
+        self.trail.find_present().await;
+        Ok(())
     }
 
     /// Sends every request that is in doubt, and notes each outcome as it comes.
-    async fn settle(&self, payments: &mut [Payment], bar: &ProgressBar) -> Result<(), Stop> {
-        let mut sending = FuturesUnordered::from_iter(payments.iter_mut().map(async |payment| {
-            if let Progress::InDoubt(signed) = &payment.progress {
-                payment.progress = self.send(signed).await?;
-                bar.inc(1);
+    async fn send_wave(&mut self, wave: &Range<usize>, bar: &ProgressBar) -> Result<(), Stop> {
+        let (shards, patience) = (self.shards, self.patience);
+        let payments = &mut self.record.payments[wave.clone()];
+        let attempts = attempts_in_doubt(payments);
+        let settling = async {
+            let mut sending =
+                FuturesUnordered::from_iter(payments.iter_mut().map(async |payment| {
+                    if let Progress::InDoubt(signed) = &payment.progress {
+                        payment.progress =
+                            progress_of(signed, settle(shards, signed, patience).await?)?;
+                        bar.inc(1);
+                    }
+                    Ok(())
+                }));
+            let mut stop = None;
+            while let Some(sent) = sending.next().await {
+                stop = stop.or(sent.err());
             }
-            Ok(())
-        }));
-        let mut stop = None;
-        while let Some(sent) = sending.next().await {
-            stop = stop.or(sent.err());
-        }
-        stop.map_or(Ok(()), Err)
-    }
-
-    async fn send(&self, signed: &SignedRequest) -> Result<Progress, Stop> {
-        let admitted = async {
-            loop {
-                match self.client.settle(signed.clone(), Patience::default()).await {
-                    Err(Error::Refused) => sleep(BACK_OFF).await,
-                    answer => return answer,
-                }
-            }
+            stop.map_or(Ok(()), Err)
         };
-        let id = signed.request.key.id;
-        match timeout(self.session.timeout, admitted).await {
-            Ok(Ok(receipt)) => progress_of(signed, receipt),
-            Ok(Err(Error::NeverDecided(_))) => {
-                Ok(Progress::Unsent(Attempt::of(id).after(Reason::Expired)))
-            }
-            Ok(Err(error)) => Err(Stop::Doubt(Doubt::of(error)?)),
-            Err(_) => Err(Stop::Doubt(Doubt::Timeout)),
-        }
+        let settled = tokio::select! {
+            biased;
+            settled = settling => settled,
+            () = await_new_era(&mut self.trail, &attempts) => Ok(()),
+        };
+        self.record.save(wave)?;
+        settled
+    }
+}
+
+fn in_doubt(payment: &Payment) -> Option<(Attempt, &Transfer)> {
+    let Progress::InDoubt(signed) = &payment.progress else { return None };
+    Some((Attempt::of(signed.request.key.id), &payment.transfer))
+}
+
+fn attempts_in_doubt(payments: &[Payment]) -> Vec<(Attempt, Transfer)> {
+    payments.iter().filter_map(in_doubt).map(|(attempt, it)| (attempt, it.clone())).collect()
+}
+
+/// The receipt of a request's id, or `None` if it was never decided and never will be.
+async fn settle(
+    shards: &impl Shards,
+    signed: &SignedRequest,
+    patience: Duration,
+) -> Result<Option<Receipt>, Stop> {
+    match timeout(patience, shards.settle(signed)).await {
+        Ok(Ok(receipt)) => Ok(Some(receipt)),
+        Ok(Err(Error::NeverDecided(_))) => Ok(None),
+        Ok(Err(error)) => Err(Stop::Doubt(Doubt::of(error)?)),
+        Err(_) => Err(Stop::Doubt(Doubt::Timeout)),
     }
 }
 
 /// Resolves once the era of one of these attempts has ended. If the date stepped back, home will not
 /// answer such an attempt until its date comes again, so it must be replaced.
-async fn await_new_era(trail: &mut Trail<'_>, attempts: &[(Attempt, Transfer)]) {
+async fn await_new_era<S: Shards>(trail: &mut Trail<'_, S>, attempts: &[(Attempt, Transfer)]) {
     // One that the trail had outlived already is sent only to fetch its receipt.
     let is_over =
-        |trail: &Trail, (attempt, transfer): &(_, _)| trail.has_outlived(*attempt, transfer);
+        |trail: &Trail<S>, (attempt, transfer): &(_, _)| trail.has_outlived(*attempt, transfer);
     let current = Vec::from_iter(attempts.iter().filter(|it| !is_over(trail, it)));
     loop {
         sleep(ERA_PATIENCE).await;
@@ -190,15 +270,15 @@ async fn await_new_era(trail: &mut Trail<'_>, attempts: &[(Attempt, Transfer)]) 
     }
 }
 
-/// An earlier version of the file may have used the id.
-fn progress_of(sent: &SignedRequest, receipt: Receipt) -> Result<Progress, Stop> {
+/// Another version of the file may have used the id.
+fn progress_of(sent: &SignedRequest, receipt: Option<Receipt>) -> Result<Progress, Stop> {
     let id = sent.request.key.id;
+    let unsent = |reason| Ok(Progress::Unsent(Attempt::of(id).after(reason)));
+    let Some(receipt) = receipt else { return unsent(Reason::Expired) };
     match receipt.claimed_outcome() {
         _ if receipt.request == sent.request => Ok(Progress::Decided(receipt.into())),
-        Some(Outcome::Aborted { reason, .. }) => {
-            Ok(Progress::Unsent(Attempt::of(id).after(reason)))
-        }
-        _ => Err(anyhow::Error::msg(Edited(id)).into()),
+        Some(Outcome::Aborted { reason, .. }) => unsent(reason),
+        _ => Err(Stop::Refusal(Refusal::Edited(id))),
     }
 }
 

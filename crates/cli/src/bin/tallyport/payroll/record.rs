@@ -1,6 +1,7 @@
 //! What has been sent for a payroll, and what came of it, in `DIR/client/payrolls/NAME/`.
 //!
 //! - `plan` has the digest of its transfers, so that an edit of the file is noticed.
+//! - `payments` has the digest of what it pays, so that a copy of the file is noticed.
 //! - `original.csv` is the file as it was, for whoever has edited theirs.
 //! - `waves/N` has the [`Progress`] of [`WAVE`] consecutive transfers.
 //!
@@ -22,13 +23,12 @@ use tallyport_protocol::{
     Digest, Domain, Outcome, Receipt, RequestId, SignedRequest, Transfer, decode, encode,
 };
 
-use super::{attempts::Attempt, sheet::Sheet};
+use super::{attempts::Attempt, plan::Plan};
 use crate::{layout::quoted, memory::read_if_there};
 
 /// How many transfers are put on record together, and then under way together.
 const WAVE: usize = 256;
 
-const PLAN: Domain = Domain::new("tallyport payroll plan");
 const CHECKSUM: Domain = Domain::new("tallyport payroll wave");
 
 /// How far a transfer has come.
@@ -73,7 +73,7 @@ impl Progress {
         }
     }
 
-    fn may_have_paid(&self) -> bool {
+    pub fn may_have_paid(&self) -> bool {
         matches!(self, Self::InDoubt(_)) || self.outcome() == Some(Outcome::Committed)
     }
 }
@@ -97,40 +97,30 @@ pub struct Record {
 }
 
 impl Record {
-    /// Whether this machine has yet to begin the payroll `name`. It is refused if that name may have
-    /// paid for other transfers or, unless `may_repeat`, if these were begun under another name.
-    pub fn is_new(
-        payrolls: &Path,
-        name: &OsStr,
-        may_repeat: bool,
-        transfers: &[Transfer],
-    ) -> Result<bool> {
-        let (folder, plan) = (payrolls.join(name), PLAN.hash(transfers));
-        if has_plan(&folder, plan)? {
+    /// Whether this machine has yet to begin a payroll. It is refused if its name may have paid for
+    /// other transfers or, unless it may repeat them, if its payments were begun under another name.
+    pub fn is_new(payrolls: &Path, plan: &Plan) -> Result<bool> {
+        let folder = payrolls.join(&plan.name);
+        if has(&folder.join("plan"), plan.digest)? {
             return Ok(false);
         }
-        if !may_repeat {
+        if !plan.may_repeat {
             refuse_copy(payrolls, plan)?;
         }
-        refuse_edit(&folder, name).map(|()| true)
+        refuse_edit(&folder, &plan.name).map(|()| true)
     }
 
-    /// Begins or resumes the payroll `name`, unless [that is refused](Self::is_new).
-    pub fn open(
-        payrolls: &Path,
-        name: &OsStr,
-        may_repeat: bool,
-        transfers: &[Transfer],
-        sheet: &Sheet,
-    ) -> Result<Self> {
+    /// Begins or resumes a payroll, unless [that is refused](Self::is_new).
+    pub fn open(payrolls: &Path, plan: &Plan) -> Result<Self> {
+        let Plan { name, transfers, .. } = plan;
         // Two names for one plan must not be begun at once.
         let beginning = File::open(payrolls)?;
         beginning.lock()?;
         let folder = payrolls.join(name);
         let lock = lock(&folder)?;
         let failure = || format!("cannot write in {}", folder.display());
-        if Self::is_new(payrolls, name, may_repeat, transfers)? {
-            begin(&folder, PLAN.hash(transfers), sheet).with_context(failure)?;
+        if Self::is_new(payrolls, plan)? {
+            begin(&folder, plan).with_context(failure)?;
         }
         durable::create_folder(&folder.join("waves")).with_context(failure)?;
         let mut payments = Vec::with_capacity(transfers.len());
@@ -171,13 +161,14 @@ fn lock(folder: &Path) -> Result<File> {
 }
 
 /// The plan comes last, so that it never stands beside the waves of another.
-fn begin(folder: &Path, plan: Digest, sheet: &Sheet) -> Result<()> {
+fn begin(folder: &Path, plan: &Plan) -> Result<()> {
     let waves = folder.join("waves");
     if waves.exists() {
         fs::remove_dir_all(&waves)?;
     }
-    durable::replace(&folder.join("original.csv"), &sheet.bytes)?;
-    Ok(durable::replace(&folder.join("plan"), &plan.0)?)
+    durable::replace(&folder.join("original.csv"), &plan.sheet.bytes)?;
+    durable::replace(&folder.join("payments"), &plan.payments.0)?;
+    Ok(durable::replace(&folder.join("plan"), &plan.digest.0)?)
 }
 
 fn refuse_edit(folder: &Path, name: &OsStr) -> Result<()> {
@@ -185,18 +176,21 @@ fn refuse_edit(folder: &Path, name: &OsStr) -> Result<()> {
         !may_have_paid(folder)?,
         "the file was edited, or the flags changed, since payroll {name} was begun, so nothing was \
          sent. To finish it or see what it paid, use the same flags with --csv {} --name {name}. \
-         To pay something else, give it a --name of its own",
+         To pay something else, give it a --name of its own. If this file is the one that has paid, \
+         on another machine, remove {}",
         quoted(&folder.join("original.csv")),
+        quoted(folder),
         name = quoted(name.as_ref()),
     );
     Ok(())
 }
 
-fn refuse_copy(payrolls: &Path, plan: Digest) -> Result<()> {
+fn refuse_copy(payrolls: &Path, plan: &Plan) -> Result<()> {
     for other in fs::read_dir(payrolls)? {
         let (folder, name) = other.map(|other| (other.path(), other.file_name()))?;
         ensure!(
-            !(folder.is_dir() && has_plan(&folder, plan)?),
+            name == plan.name
+                || !(folder.is_dir() && has(&folder.join("payments"), plan.payments)?),
             "the same payments were begun as payroll {name}, so nothing was sent. To finish it or \
              see what it paid, add --name {name}. To pay them once more, give a new --name",
             name = quoted(name.as_ref()),
@@ -205,8 +199,8 @@ fn refuse_copy(payrolls: &Path, plan: Digest) -> Result<()> {
     Ok(())
 }
 
-fn has_plan(folder: &Path, plan: Digest) -> Result<bool> {
-    Ok(read_if_there(&folder.join("plan"))?.is_some_and(|bytes| bytes == plan.0))
+fn has(path: &Path, digest: Digest) -> Result<bool> {
+    Ok(read_if_there(path)?.is_some_and(|bytes| bytes == digest.0))
 }
 
 /// Waves are begun in order, so the first that is missing ends them.

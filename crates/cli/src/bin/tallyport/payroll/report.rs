@@ -7,9 +7,9 @@ use serde_json::{Value, json};
 use tallyport_protocol::{Amount, Outcome};
 
 use super::{
-    paying::Stop,
     record::{Payment, Progress, Record},
     sheet::{Line, Sheet},
+    stop::Stop,
 };
 use crate::{
     answer::{Answer, Verdict, keyword, warn},
@@ -30,7 +30,7 @@ impl Run<'_> {
     pub fn as_one(&self) -> Answer {
         let progress = &self.record.payments[0].progress;
         let answer = match progress {
-            Progress::Decided(receipt) => self.ending.decided(receipt),
+            Progress::Decided(receipt) if !self.is_cut_short() => self.ending.decided(receipt),
             _ => {
                 let headline = keyword(Verdict::Unknown, "Unknown");
                 let headline = format!("{headline}  Either everyone is paid, or nobody.");
@@ -50,7 +50,7 @@ impl Run<'_> {
         let paid = paid.fold(Amount::ZERO, Amount::saturating_add);
         let (verdict, word) = match (unknown + unsent, aborted) {
             (0, 0) => (Verdict::Success, "Paid"),
-            (0, _) => (Verdict::Negative, "Incomplete"),
+            (0, _) if !self.is_cut_short() => (Verdict::Negative, "Incomplete"),
             _ => (Verdict::Unknown, "Unfinished"),
         };
         let summary = format!(
@@ -78,9 +78,19 @@ impl Run<'_> {
         self.with_advice(answer)
     }
 
+    /// Whether it stopped while something was aborted, which another run may have paid since.
+    fn is_cut_short(&self) -> bool {
+        self.stop.is_some() && self.record.payments.iter().any(Payment::is_aborted)
+    }
+
     fn unfinished(&self, answer: Answer) -> Answer {
         let timeout = self.ending.session.timeout;
         let (doubt, why) = match &self.stop {
+            Some(Stop::Refusal(refusal)) => {
+                let why = format!("  It stopped: {refusal}.");
+                return answer.paragraph(why).field("doubt", "refused");
+            }
+            Some(Stop::Obstacle(obstacle)) => ("blocked", format!("It stopped: {obstacle}.")),
             Some(Stop::Failure(error)) => ("failure", format!("It stopped: {error:#}.")),
             Some(Stop::Doubt(doubt)) => doubt.describe(timeout),
             None => unreachable!("a run goes on until it stops or has every outcome"),

@@ -37,8 +37,9 @@ impl Sheet {
         let mut bytes = Vec::new();
         File::open(path)?.take(MAX_BYTES + 1).read_to_end(&mut bytes)?;
         ensure!(bytes.len() as u64 <= MAX_BYTES, "it is larger than {} MiB", MAX_BYTES >> 20);
-        // The reader would otherwise count a line that ends in both as the one before.
-        let text = str::from_utf8(&bytes).context("it is not UTF-8")?.replace("\r\n", "\n");
+        // The reader counts only line feeds, and a line that ends in both as the one before.
+        let text = str::from_utf8(&bytes).context("it is not UTF-8")?;
+        let text = text.replace("\r\n", "\n").replace('\r', "\n");
         let mut reader = read_csv(text.as_bytes())?;
         let heading = reader.headers()?.clone();
         let columns = BTreeSet::from_iter(heading.iter().filter(|&name| name != "reference"));
@@ -58,8 +59,9 @@ impl Sheet {
         Ok(Self { bytes, lines })
     }
 
-    /// All the lines together, with one leg for each account, in the order of their first lines.
-    pub fn as_one_transfer(&self) -> Result<Transfer> {
+    /// The first `count` lines together, with one leg for each account. The legs are sorted, so the
+    /// order of the lines makes no difference.
+    pub fn as_one_transfer(&self, count: usize) -> Result<Transfer> {
         let reference = self.lines[0].reference.clone();
         let mut transfer = Transfer {
             debits: Vec::new().into(),
@@ -67,11 +69,13 @@ impl Sheet {
             reference,
             full_vote: false,
         };
-        for Line { number, from, to, amount, reference } in &self.lines {
+        for Line { number, from, to, amount, reference } in &self.lines[..count] {
             ensure!(*reference == transfer.reference, "line {number} has another reference");
             add(&mut transfer.debits, *from, *amount)?;
             add(&mut transfer.credits, *to, *amount)?;
         }
+        transfer.debits.sort_unstable_by_key(|leg| leg.account);
+        transfer.credits.sort_unstable_by_key(|leg| leg.account);
         transfer.check()?;
         Ok(transfer)
     }

@@ -1,0 +1,51 @@
+//! What a run has been asked to pay, and under which name.
+
+use std::{collections::BTreeMap, ffi::OsString};
+
+use anyhow::Result;
+use tallyport_protocol::{AccountId, CooperativeId, Digest, Domain, Transfer};
+
+use super::sheet::{Line, Sheet};
+
+const PLAN: Domain = Domain::new("tallyport payroll plan");
+const PAYMENTS: Domain = Domain::new("tallyport payroll payments");
+
+pub struct Plan {
+    pub name: OsString,
+    /// Whether the name was chosen, which says that the payments are due even if another has made them.
+    pub may_repeat: bool,
+    pub sheet: Sheet,
+    /// Never empty.
+    pub transfers: Vec<Transfer>,
+    /// The digest of the transfers, in their order.
+    pub digest: Digest,
+    /// The digest of what each account pays and gets for each reference. It is the same for the lines
+    /// in any order, as one transfer or as many.
+    pub payments: Digest,
+    /// An account of each cooperative that pays.
+    pub payers: BTreeMap<CooperativeId, AccountId>,
+}
+
+impl Plan {
+    /// Fails only if the lines are to be one transfer, and cannot be.
+    pub fn new(name: OsString, may_repeat: bool, sheet: Sheet, by_line: bool) -> Result<Self> {
+        let transfers = if by_line {
+            Vec::from_iter(sheet.lines.iter().map(Line::transfer))
+        } else {
+            vec![sheet.as_one_transfer(sheet.lines.len())?]
+        };
+        let mut totals = BTreeMap::<_, (u128, u128)>::new();
+        for Line { from, to, amount, reference, .. } in &sheet.lines {
+            totals.entry((from, reference)).or_default().0 += u128::from(amount.0);
+            totals.entry((to, reference)).or_default().1 += u128::from(amount.0);
+        }
+        let (digest, payments) = (PLAN.hash(&transfers), PAYMENTS.hash(&Vec::from_iter(totals)));
+        let payers = sheet.lines.iter().map(|line| (line.from.cooperative, line.from)).collect();
+        Ok(Self { name, may_repeat, sheet, transfers, digest, payments, payers })
+    }
+}
+
+/// The cooperative whose ids a transfer's attempts have.
+pub fn submitter(transfer: &Transfer) -> CooperativeId {
+    transfer.debits[0].account.cooperative
+}

@@ -1,0 +1,71 @@
+//! Payrolls against real ledgers in simulated time, where minutes cost nothing and a shard can be
+//! stopped at any block. `tests/end_to_end` has the command itself.
+
+mod outages;
+mod random;
+mod world;
+
+use std::{fs, time::Duration};
+
+use indicatif::ProgressBar;
+use tallyport_protocol::{AccountId, Amount};
+use tempfile::TempDir;
+
+use self::world::{Link, World};
+use super::{
+    paying::Payer,
+    plan::Plan,
+    sheet::{Line, Sheet},
+};
+
+const PATIENCE: Duration = Duration::from_secs(15);
+
+/// A payer, a payee and an amount.
+type Payment = (AccountId, AccountId, Amount);
+
+fn plan(name: &str, is_named: bool, payments: &[Payment], by_line: bool) -> Plan {
+    let line =
+        |(number, &(from, to, amount))| Line { number, from, to, amount, reference: String::new() };
+    let sheet = Sheet { bytes: Vec::new(), lines: (2..).zip(payments).map(line).collect() };
+    Plan::new(name.into(), is_named, sheet, by_line).unwrap()
+}
+
+/// The machines that run payrolls.
+struct Office<'a> {
+    world: &'a World,
+    folder: TempDir,
+    /// What a key would say of the first run.
+    since_ms: Option<u64>,
+}
+
+impl<'a> Office<'a> {
+    fn new(world: &'a World) -> Self {
+        // Records are synced at every step, which takes long on a disk.
+        let folder = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
+        Self { world, folder, since_ms: None }
+    }
+
+    /// Returns whether the run says that everyone is paid.
+    async fn run(&self, plan: &Plan, machine: usize) -> bool {
+        self.run_with(plan, machine, 0, true).await
+    }
+
+    /// The same on a machine whose clock is ahead by `skew_ms`.
+    async fn run_with(
+        &self,
+        plan: &Plan,
+        machine: usize,
+        skew_ms: i64,
+        retry_declined: bool,
+    ) -> bool {
+        let link = Link::new(self.world, skew_ms);
+        let records = self.folder.path().join(machine.to_string());
+        fs::create_dir_all(&records).unwrap();
+        let Ok(mut payer) = Payer::begin(&link, plan, &records, self.since_ms, PATIENCE).await
+        else {
+            return false;
+        };
+        _ = payer.pay(retry_declined, &ProgressBar::hidden()).await;
+        payer.record.payments.iter().all(|payment| payment.is_paid())
+    }
+}

@@ -1,0 +1,128 @@
+//! An attempt that has expired may still pay, for as long as any shard holds money for it.
+
+use std::time::Duration;
+
+use tallyport_protocol::{Amount, ShardId};
+use tokio::time::sleep;
+
+use super::{Office, Payment, plan, world::World};
+
+const HOME: ShardId = ShardId(0);
+const OTHER: ShardId = ShardId(1);
+
+const HOUR: Duration = Duration::from_secs(3_600);
+
+/// Even cooperatives are at home.
+fn payment(from: &str, to: &str) -> Payment {
+    (from.parse().unwrap(), to.parse().unwrap(), Amount(100))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_payroll_that_is_run_again_on_the_first_block_after_an_outage_pays_once() {
+    let (world, wage) = (World::calm(), payment("0:1", "1:1"));
+    let (office, plan) = (Office::new(&world), plan("may", true, &[wage], false));
+    let story = async {
+        // Home starts the first attempt, and stops before it has the vote.
+        let outage = async {
+            world.await_hold(HOME).await;
+            world.halt(HOME, HOUR);
+        };
+        assert!(!tokio::join!(office.run(&plan, 0), outage).0);
+
+        // It is back for two blocks, long after that attempt's expiry. The third has the vote.
+        sleep(Duration::from_secs(180)).await;
+        world.deafen(HOME, HOUR);
+        world.block(HOME);
+        let comeback = async {
+            sleep(Duration::from_secs(8)).await;
+            world.block(HOME);
+            sleep(Duration::from_secs(2)).await;
+            world.end_faults();
+        };
+        assert!(tokio::join!(office.run(&plan, 1), comeback).0);
+    };
+    world.during(story).await;
+    assert_eq!(world.credits(wage.1).len(), 1);
+}
+
+/// The edit leaves out the submitter, whose feed alone shows the payment so far.
+async fn assert_a_debit_in_flight_is_not_paid_again(step_ms: i64) {
+    let (world, wages) = (World::calm(), [payment("0:1", "2:1"), payment("1:1", "3:1")]);
+    let (whole, edited) = (plan("may", true, &wages, false), plan("may", true, &wages[1..], false));
+    let office = Office::new(&world);
+    let story = async {
+        let cut = async {
+            world.await_hold(OTHER).await;
+            world.deafen(OTHER, HOUR);
+        };
+        assert!(!tokio::join!(office.run(&whole, 0), cut).0);
+        assert_eq!(world.credits(wages[0].1).len(), 1);
+
+        world.set_clocks(step_ms);
+        assert!(!office.run(&edited, 1).await);
+        world.deafen(OTHER, Duration::ZERO);
+        assert!(office.run(&whole, 2).await);
+    };
+    world.during(story).await;
+    assert_eq!(world.credits(wages[1].1).len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_co_payers_line_is_not_paid_again_while_its_shard_has_yet_to_hear_of_the_commit() {
+    assert_a_debit_in_flight_is_not_paid_again(600_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_is_it_if_the_date_has_stepped_back_to_before_that_attempt() {
+    assert_a_debit_in_flight_is_not_paid_again(-600_000).await;
+}
+
+/// An id names only its home's era.
+#[tokio::test(start_paused = true)]
+async fn nor_is_it_if_the_co_payers_date_alone_steps_back_to_an_attempt_that_it_had_not_heard_of() {
+    let (world, wages) = (World::calm(), [payment("0:1", "2:1"), payment("1:1", "3:1")]);
+    let (whole, edited) = (plan("may", true, &wages, false), plan("may", true, &wages[1..], false));
+    let (office, began_ms) = (Office::new(&world), world.now_ms());
+    let story = async {
+        world.deafen(OTHER, HOUR);
+        let outage = async {
+            world.await_hold(HOME).await;
+            world.halt(HOME, HOUR);
+        };
+        tokio::join!(office.run(&whole, 0), outage);
+        sleep(Duration::from_secs(180)).await;
+        office.run(&edited, 1).await;
+
+        world.lag(OTHER, world.now_ms() - began_ms);
+        world.end_faults();
+        sleep(Duration::from_secs(20)).await;
+    };
+    world.during(story).await;
+    assert_eq!(world.credits(wages[1].1).len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_that_has_paid_a_line_stands_for_its_whole_plan() {
+    let (world, wages) = (World::calm(), [payment("0:1", "2:1"), payment("0:1", "2:99")]);
+    let corrected = [wages[0], payment("0:1", "2:2")];
+    let office = Office::new(&world);
+    let story = async {
+        assert!(!office.run(&plan("may", true, &wages, true), 0).await);
+        sleep(HOUR).await;
+        assert!(!office.run(&plan("may", true, &corrected, true), 1).await);
+    };
+    world.during(story).await;
+    assert_eq!(corrected.map(|(_, payee, _)| world.credits(payee).len()), [1, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_that_has_paid_nothing_is_free_for_another_plan_once_its_minute_is_over() {
+    let (world, wages) = (World::calm(), [payment("0:1", "2:1"), payment("0:1", "2:99")]);
+    let office = Office::new(&world);
+    let story = async {
+        assert!(!office.run(&plan("may", true, &wages, false), 0).await);
+        assert!(!office.run(&plan("may", true, &wages, true), 0).await);
+    };
+    world.during(story).await;
+    assert_eq!(world.credits(wages[0].1).len(), 1);
+}

@@ -1,0 +1,397 @@
+//! Real ledgers without consensus, in simulated time, and a machine's view of them.
+//!
+//! The faults are all that liars and outages can do to a client that checks its proofs. A shard halts,
+//! or makes a single block and halts again. A stream between shards is held up. A request is kept back
+//! and put in a block at any later time. A read is of any block that the client has not seen past.
+
+use std::{cell::RefCell, collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tallyport_client::{Error, Page, Selection, Statement};
+use tallyport_ledger::{Admission, Ledger};
+use tallyport_protocol::{
+    AccountChange, AccountId, Action, Amount, Certificate, Certified, CooperativeId, DecisionProof,
+    Digest, Entry, Finality, Inputs, Keyring, Manifest, Network, Opening, Outcome, Receipt,
+    Request, RequestId, RequestKey, Rules, ShardId, ShardProof, Side, SignedRequest, Verified,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::payroll::shards::Shards;
+
+pub const COOPERATIVES: u32 = 4;
+pub const MEMBERS: u32 = 16;
+
+const START_MS: u64 = 1_800_000_000_000;
+const BLOCK: Duration = Duration::from_millis(300);
+
+pub struct World {
+    pub network: Arc<Network>,
+    keys: Keyring,
+    /// Nothing checks it.
+    certificate: Certificate,
+    began: Instant,
+    state: RefCell<State>,
+}
+
+struct State {
+    rng: ChaCha8Rng,
+    is_calm: bool,
+    /// What is added to the time since the world began, to give its date.
+    date_ms: u64,
+    shards: Vec<Shard>,
+    /// Requests, each with when it reaches a block.
+    waiting: Vec<(Instant, SignedRequest)>,
+    receipts: BTreeMap<RequestKey, Receipt>,
+    entries: BTreeMap<CooperativeId, Vec<Entry>>,
+}
+
+struct Shard {
+    ledger: Ledger,
+    /// What each of its blocks says of each of its cooperatives, by height.
+    blocks: Vec<BTreeMap<CooperativeId, Statement>>,
+    /// How far its clocks are behind everyone else's.
+    lag_ms: u64,
+    halted_until: Instant,
+    /// Until then it takes no other shard's messages.
+    deaf_until: Instant,
+    /// After each of this many more blocks, which have no such messages, it halts again.
+    stutters: u8,
+    pulse_until: Instant,
+}
+
+impl World {
+    pub fn new(seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let opening =
+            Opening::Generated { accounts_per_cooperative: MEMBERS, balance: Amount(1_000) };
+        let mut rules = Rules { member_limit: 64, ..Rules::new(2, MEMBERS) };
+        if rng.random() {
+            rules.standing_vote_ms = 0;
+        }
+        if rng.random() {
+            (rules.remembered_ids, rules.outage_grace_ms) = (2, 0);
+        }
+        let (manifest, keys) =
+            Manifest::generate(2, COOPERATIVES, opening, rules, 20_000, &mut rng);
+        let (network, began) = (Arc::new(Network::new(manifest).unwrap()), Instant::now());
+        let shards = Vec::from_iter(network.shards().map(|shard| Shard {
+            ledger: Ledger::genesis(network.clone(), shard, None).unwrap(),
+            blocks: Vec::new(),
+            lag_ms: 0,
+            halted_until: began,
+            deaf_until: began,
+            stutters: 0,
+            pulse_until: began,
+        }));
+        let signatures = [keys.replicas[0].sign(&Digest::ZERO); _];
+        let certificate = Certificate { signers: 0, signatures };
+        let date_ms = START_MS + rng.random_range(0..60_000);
+        let (waiting, receipts, entries) = Default::default();
+        let state =
+            State { rng, is_calm: false, date_ms, shards, waiting, receipts, entries }.into();
+        let world = Self { network, keys, certificate, began, state };
+        world.network.shards().for_each(|shard| world.block(shard));
+        world
+    }
+
+    /// A world with no faults but those that a test asks for.
+    pub fn calm() -> Self {
+        let world = Self::new(0);
+        world.end_faults();
+        world
+    }
+
+    pub fn now_ms(&self) -> u64 {
+        self.state.borrow().date_ms + self.began.elapsed().as_millis() as u64
+    }
+
+    /// Makes blocks and deals faults until a story is over.
+    pub async fn during<T>(&self, story: impl Future<Output = T>) -> T {
+        let mut story = pin!(story);
+        loop {
+            if let Ok(ending) = timeout(BLOCK, &mut story).await {
+                return ending;
+            }
+            self.deal_faults();
+            for shard in self.network.shards().filter(|&it| self.is_due(it)) {
+                self.block(shard);
+            }
+        }
+    }
+
+    /// Stops a shard for this long from now.
+    pub fn halt(&self, shard: ShardId, spell: Duration) {
+        self.state.borrow_mut().shards[shard.index()].halted_until = Instant::now() + spell;
+    }
+
+    /// Keeps other shards' messages from it for this long from now.
+    pub fn deafen(&self, shard: ShardId, spell: Duration) {
+        self.state.borrow_mut().shards[shard.index()].deaf_until = Instant::now() + spell;
+    }
+
+    /// Ends the faults. What was kept back still comes, in its time.
+    pub fn end_faults(&self) {
+        let state = &mut *self.state.borrow_mut();
+        state.is_calm = true;
+        for shard in &mut state.shards {
+            (shard.halted_until, shard.deaf_until, shard.stutters) = (self.began, self.began, 0);
+        }
+    }
+
+    /// Sets every clock forward or back.
+    pub fn set_clocks(&self, step_ms: i64) {
+        let state = &mut *self.state.borrow_mut();
+        state.date_ms = state.date_ms.strict_add_signed(step_ms);
+    }
+
+    /// Sets one shard's clocks back.
+    pub fn lag(&self, shard: ShardId, lag_ms: u64) {
+        self.state.borrow_mut().shards[shard.index()].lag_ms = lag_ms;
+    }
+
+    /// Resolves once a shard waits for a vote or a decision, and before its next block.
+    pub async fn await_hold(&self, shard: ShardId) {
+        while self.state.borrow().shards[shard.index()].ledger.settled().undecided().count() == 0 {
+            sleep(BLOCK / 2).await;
+        }
+    }
+
+    /// Resolves once a shard has made one block after an outage, and halted again.
+    pub async fn await_stutter(&self) {
+        sleep(BLOCK).await;
+        while self.state.borrow().shards.iter().all(|shard| shard.stutters != 1) {
+            sleep(BLOCK).await;
+        }
+    }
+
+    pub fn change(&self, account: AccountId, change: AccountChange) {
+        let id = RequestId((u128::from(self.now_ms()) << 80).to_be_bytes());
+        let request =
+            Request::new(account.cooperative, id, 60_000, Action::Account(account, change));
+        self.state.borrow_mut().waiting.push((self.began, self.sign(request)));
+    }
+
+    /// The ids of the transfers that have credited an account.
+    pub fn credits(&self, account: AccountId) -> Vec<RequestId> {
+        let state = self.state.borrow();
+        let entries = state.entries.values().flatten();
+        let credits = entries.filter(|it| it.account == account && it.side == Side::Credit);
+        credits.map(|entry| entry.key.id).collect()
+    }
+
+    fn sign(&self, request: Request) -> SignedRequest {
+        request.sign(&self.network, |payer| self.keys.cooperatives.get(payer.0 as usize)).unwrap()
+    }
+
+    /// Faults come at any time, but most often while a transfer is between its shards.
+    fn deal_faults(&self) {
+        let State { rng, shards, is_calm: false, .. } = &mut *self.state.borrow_mut() else {
+            return;
+        };
+        for shard in shards.iter_mut().filter(|it| it.halted_until <= Instant::now()) {
+            let is_exposed = shard.ledger.settled().undecided().next().is_some();
+            let chance = if is_exposed { 0.25 } else { 0.005 };
+            if rng.random_bool(chance) {
+                shard.halted_until = Instant::now() + spell(rng);
+                shard.stutters = if rng.random() { 2 } else { 0 };
+            } else if rng.random_bool(chance / 2.0) {
+                shard.deaf_until = Instant::now() + spell(rng);
+            }
+        }
+    }
+
+    /// An idle shard makes no blocks.
+    fn is_due(&self, id: ShardId) -> bool {
+        let (state, now) = (self.state.borrow(), Instant::now());
+        let (shard, other) = (&state.shards[id.index()], &state.shards[1 - id.index()]);
+        let has_work = now <= shard.pulse_until
+            || state.waiting.iter().any(|(due, it)| *due <= now && self.home(it.request.key) == id)
+            || shard.ledger.settled().undecided().next().is_some()
+            || shard.ledger.settled().awaits_acknowledgement(other.ledger.header().shard)
+            || other.ledger.settled().awaits_acknowledgement(id);
+        shard.halted_until <= now && has_work
+    }
+
+    fn home(&self, key: RequestKey) -> ShardId {
+        self.network.shard_of(key.submitter).unwrap()
+    }
+
+    /// Makes a block, even at a shard that is halted.
+    pub fn block(&self, id: ShardId) {
+        let (now, now_ms) = (Instant::now(), self.now_ms());
+        let State { rng, shards, waiting, receipts, entries, .. } = &mut *self.state.borrow_mut();
+        let slice = shards[1 - id.index()].ledger.slice(id, u32::MAX, &self.certificate);
+        let Shard { ledger, blocks, lag_ms, halted_until, deaf_until, stutters, .. } =
+            &mut shards[id.index()];
+        let hears = *deaf_until <= now && *stutters == 0;
+        if *stutters > 0 {
+            *stutters -= 1;
+            *halted_until = now + Duration::from_millis(rng.random_range(3_000..15_000));
+        }
+        let (tip, now_ms) = (ledger.settled(), now_ms - *lag_ms);
+        let is_taken = |(due, SignedRequest { request, .. }): &mut (Instant, _)| {
+            *due <= now
+                && tip.admission(request.key, now_ms).is_some_and(|it| it != Admission::Premature)
+                && !tip.defers(request, now_ms)
+        };
+        let inputs = Inputs {
+            deliveries: Vec::from_iter(hears.then_some(slice.delivery)),
+            requests: waiting.extract_if(.., is_taken).map(|(_, signed)| signed).collect(),
+            ahead_ms: tip.header().ahead_of_ms(now_ms),
+            ..Inputs::default()
+        };
+        let draft =
+            tip.execute(tip.header().view + 1, now_ms, Verified::vouched_by_quorum(&inputs));
+        let (header, certificate) = (draft.header().clone(), self.certificate.clone());
+        let (height, time_ms) = (header.height, header.time_ms);
+        let finality = Finality { ancestors: vec![], certified: Certified { header, certificate } };
+
+        let decided = ledger.finalize(draft);
+        for SignedRequest { request, .. } in decided.requests {
+            receipts.insert(request.key, Receipt { request, proofs: Vec::new() });
+        }
+        for (position, decision) in decided.list.iter().enumerate() {
+            let proofs = &mut receipts.get_mut(&decision.key).expect("home is first").proofs;
+            let decision = DecisionProof::new(&decided.list, &decided.tree, position);
+            proofs.push(ShardProof { finality: finality.clone(), decision });
+        }
+        blocks.push(BTreeMap::from_iter(self.network.residents(id).iter().map(|&cooperative| {
+            let feed = entries.entry(cooperative).or_default();
+            let prove =
+                |number| decided.entries.prove(cooperative, number, &decided.list, &finality);
+            while let Some(proof) = prove(feed.len() as u64 + 1) {
+                feed.extend(proof.into_entries());
+            }
+            let proof = ledger.prove_entry_count(cooperative, &self.certificate).unwrap();
+            let (latest, era, holds) = (proof.count, proof.era, proof.holds);
+            (cooperative, Statement { entries: vec![], latest, height, time_ms, era, holds })
+        })));
+    }
+}
+
+/// From a moment to two minutes.
+fn spell(rng: &mut ChaCha8Rng) -> Duration {
+    let longest_ms = if rng.random() { 8_000 } else { 120_000 };
+    Duration::from_millis(rng.random_range(0..longest_ms))
+}
+
+/// One run's connection.
+pub struct Link<'a> {
+    world: &'a World,
+    /// How far ahead this machine's clock is.
+    skew_ms: i64,
+    /// How many of each shard's blocks it knows to exist.
+    seen: RefCell<[usize; 2]>,
+}
+
+impl<'a> Link<'a> {
+    pub fn new(world: &'a World, skew_ms: i64) -> Self {
+        Self { world, skew_ms, seen: [1; 2].into() }
+    }
+
+    fn see(&self, shard: ShardId, blocks: usize) {
+        let seen = &mut self.seen.borrow_mut()[shard.index()];
+        *seen = blocks.max(*seen);
+    }
+
+    fn height(&self, shard: ShardId) -> usize {
+        self.world.state.borrow().shards[shard.index()].blocks.len()
+    }
+
+    /// The answer that home would give by now, if any.
+    fn answer(&self, key: RequestKey) -> Option<Result<Receipt, Error>> {
+        let (state, home) = (self.world.state.borrow(), self.world.home(key));
+        let Some(receipt) = state.receipts.get(&key) else {
+            let tip = state.shards[home.index()].ledger.settled();
+            let is_forgotten =
+                tip.admission(key, tip.header().time_ms) == Some(Admission::Forgotten);
+            return (is_forgotten && tip.undecided().all(|it| it != key))
+                .then_some(Err(Error::NeverDecided(key)));
+        };
+        let needed = match receipt.claimed_outcome() {
+            Some(Outcome::Committed) => receipt.request.shards(&self.world.network).len(),
+            _ => 1,
+        };
+        let headers = receipt.proofs.iter().map(|proof| proof.finality.header());
+        headers.for_each(|header| self.see(header.shard, header.height as usize));
+        (receipt.proofs.len() >= needed).then(|| Ok(receipt.clone()))
+    }
+}
+
+impl Shards for Link<'_> {
+    fn network(&self) -> &Network {
+        &self.world.network
+    }
+
+    fn now_ms(&self) -> u64 {
+        self.world.now_ms().strict_add_signed(self.skew_ms)
+    }
+
+    fn warn(&self, _: String) {}
+
+    fn sign(&self, request: Request) -> Result<SignedRequest, Error> {
+        request.check(&self.world.network)?;
+        Ok(self.world.sign(request))
+    }
+
+    async fn has_pulse(&self, shard: ShardId) -> bool {
+        let (enough, until) = (self.height(shard) + 3, Instant::now() + Duration::from_secs(5));
+        while self.height(shard) < enough {
+            if Instant::now() > until {
+                return false;
+            }
+            self.world.state.borrow_mut().shards[shard.index()].pulse_until =
+                Instant::now() + BLOCK;
+            sleep(BLOCK).await;
+        }
+        self.see(shard, enough);
+        true
+    }
+
+    async fn survey(&self, shard: ShardId) {
+        if self.world.state.borrow_mut().rng.random_bool(0.8) {
+            self.see(shard, self.height(shard));
+        }
+    }
+
+    async fn latest(&self, cooperative: CooperativeId) -> Result<Statement, Error> {
+        sleep(Duration::from_millis(20)).await;
+        let shard = self.world.network.shard_of(cooperative).unwrap();
+        let State { rng, shards, is_calm, .. } = &mut *self.world.state.borrow_mut();
+        let (blocks, seen) = (&shards[shard.index()].blocks, self.seen.borrow()[shard.index()]);
+        let is_true = *is_calm || rng.random();
+        let height = if is_true { blocks.len() } else { rng.random_range(seen..=blocks.len()) };
+        self.see(shard, height);
+        Ok(blocks[height - 1][&cooperative].clone())
+    }
+
+    async fn read(
+        &self,
+        cooperative: CooperativeId,
+        Selection { after, dates_ms, .. }: Selection,
+        mut reader: impl FnMut(&Page) -> bool,
+    ) -> Result<(), Error> {
+        let Statement { latest, height, .. } = self.latest(cooperative).await?;
+        let state = self.world.state.borrow();
+        let entries = state.entries[&cooperative][after as usize..latest as usize].iter();
+        let entries = entries.filter(|it| dates_ms.contains(&it.time_ms)).cloned().collect();
+        reader(&Page { entries, next: latest, latest, height });
+        Ok(())
+    }
+
+    async fn settle(&self, signed: &SignedRequest) -> Result<Receipt, Error> {
+        {
+            let State { rng, waiting, is_calm, .. } = &mut *self.world.state.borrow_mut();
+            let delay =
+                if !*is_calm && rng.random_bool(0.15) { spell(rng) } else { Duration::ZERO };
+            waiting.push((Instant::now() + delay, signed.clone()));
+        }
+        loop {
+            sleep(BLOCK).await;
+            if let Some(answer) = self.answer(signed.request.key) {
+                return answer;
+            }
+        }
+    }
+}

@@ -1,0 +1,27 @@
+# W1: a payroll that was run again after an outage paid twice
+
+**How it showed.** Home stopped while a payroll's attempt waited for a vote, and came back for two blocks after that attempt's minute.
+A second machine read one of them, and sent the attempt of the new minute. Both committed, so a payroll of 100 paid 200.
+
+**The cause.** A run took an attempt to be over once a block was dated `vote_deadline_ms` after its expiry. The ledger gives no such bound.
+Home counts a vote until three leaders have called it late, and a co-payer's shard applies a commit whenever it hears of it.
+
+**The fix.** An attempt is over only on a certified fact. The leaf that proves a cooperative's count of entries now also has the earliest and the
+latest time of the era-bound ids for which the shard holds that cooperative's money. A run sends nothing while money is held for a minute that it has
+not [claimed](bug-w3-edited-while-in-doubt.md).
+
+**What was not enough.**
+
+- Aborting at home by the block's date was rejected without a trial. It says nothing to a co-payer's shard that has yet to hear of a commit.
+- The first form proved only the earliest hold. A scripted case paid twice with it: the date stepped back, so the hold lay in the future.
+- With both times, another scripted case still paid twice. The date of a co-payer's shard alone stepped back to an attempt that it had not heard of,
+  and that its halted home still held. An id names only its home's era. So any other shard now wants a *permit*, which is the same id bound to its own era and
+  used up by the payer.
+
+**The tests.** `payroll::tests::outages` has those cases, and the one that first showed the bug, against real ledgers. Without the holds three of them
+fail, and so do 4 of the random test's 1,000 seeds. Without the permit one fails. The ledger's `dates::each_payers_shard_proves…` and
+`dates::a_co_payers_shard_holds_nothing…` test the two rules by themselves.
+
+**The cost.** The proof of a count has 1 or 17 more bytes, and every header's digest has changed. Each block, and each such proof, goes once through the shard's
+undecided transfers and promises. That was not timed. One transfer with payers on several shards takes one more round trip for each attempt. If its home stops
+while a co-payer holds money for it, that cooperative's other payrolls wait for home too.

@@ -1,0 +1,24 @@
+# W3: a file that was edited while a run was in doubt paid a payee twice
+
+**How it showed.** A run's lines were sent and undecided. A line was added at the top, and the file was run on another machine. The first run won
+ids 0 and 1, and the second won id 2, which was now the old second line.
+
+**The cause.** The ledger decided each line, and nothing about the payroll as a whole. Only a line that had paid showed an edit.
+
+**The fix.** Before it sends any line, a run [claims](../crates/cli/src/bin/tallyport/payroll/claims.rs) its name for the digest of its whole plan, for each minute
+that is still open, at every payer's cooperative. A claim is a withdrawal, so home decides it once and it leaves no entry. A run that loses waits until that minute is
+[over](bug-w1-payroll-after-an-outage.md), and then the entries show what the other paid. Any debit of the name leads to the claim of its minute, so a
+name that has paid stands for that plan for good.
+
+| Option, none of which was built | Why not |
+|---|---|
+| One claim for all time | An id has a date, and home will not decide one that it could have forgotten. A name has no date. |
+| A table of names in the ledger | It grows for ever. |
+| A claim that moves money, and so is in the feed | Statements would have entries that nobody asked for. |
+
+**The tests.** `reruns::a_line_that_is_added…`, and `payroll::tests::outages::a_name_that_has_paid…`. The random test, `payroll::tests::random`, runs the real
+payroll code against real ledgers, with files that are edited, sorted and copied. About 35 of its 1,000 seeds fail if a lost claim is ignored.
+
+**The cost.** One more round trip and two more writes of the record for each minute of a run, and one or two `expired` aborts at each payer's cooperative.
+A file that paid nothing and is then edited, or run in the other mode, waits until the minute is over, which may be longer than `--timeout`. That does not apply
+if both are one transfer with the same submitter. A halted shard of one payer now holds up the lines of the others.
