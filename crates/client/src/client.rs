@@ -19,6 +19,7 @@ use crate::{
     clock::Moment,
     core::{Answer, Core, Path, Submission},
     driver::{Driver, Shared},
+    pulse::Takings,
 };
 
 /// A connection to a whole network, for some cooperatives, the auditor, or both. Clones share it.
@@ -30,6 +31,7 @@ pub struct Client {
     pub(crate) network: Arc<Network>,
     pub(crate) credentials: Arc<Credentials>,
     pub(crate) shared: Arc<Shared>,
+    pub(crate) takings: Arc<Takings>,
     pub(crate) deadline: Duration,
     /// Where long computations go. Without one they run in place, which keeps them deterministic.
     pub(crate) runtime: Option<Handle>,
@@ -105,6 +107,7 @@ impl Client {
             ),
             credentials: Arc::new(credentials),
             shared,
+            takings: Arc::default(),
             deadline,
             runtime: None,
             lifetime_ms: lifetime.as_millis().try_into().unwrap_or(u64::MAX),

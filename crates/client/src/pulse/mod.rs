@@ -6,6 +6,7 @@
 //!
 //! No date comes into it, and no f replicas can make it succeed or fail.
 
+mod sharing;
 mod watch;
 
 use std::time::Duration;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use tallyport_protocol::{FAULTS, Header, ReplicaId, ShardId};
 
+pub(crate) use self::sharing::Takings;
 pub use self::watch::PulseWatch;
 use crate::{Client, Error};
 
@@ -37,15 +39,20 @@ impl Client {
     /// reflect all that the shard had committed before the call, to any client.
     ///
     /// Fails with [`Error::Unavailable`] after [`PULSE_PATIENCE`], or as soon as too few replicas
-    /// can be reached. So a caller that tries again should pause first.
+    /// can be reached. So a caller that tries again should pause first. Any number may call at once:
+    /// they share one taking of the pulse, which waits up to a second for any that is under way.
     pub async fn pulse(&self, shard: ShardId) -> Result<Pulse, Error> {
+        self.next_taking(shard).await.ok_or(Error::Unavailable(shard))
+    }
+
+    async fn take_pulse(&self, shard: ShardId) -> Option<Pulse> {
         let asked_ms = self.shared.clock.unix_ms();
         let asked = shard.replicas().map(|replica| self.next_block_of(replica, PULSE_PATIENCE));
         let led = FuturesUnordered::from_iter(asked).filter_map(|answer| ready(answer.ok()));
         let led: Vec<_> = led.take(FAULTS + 1).collect().await;
         let highest = led.iter().max_by_key(|header| header.height).filter(|_| led.len() > FAULTS);
-        let &Header { height, time_ms, .. } = highest.ok_or(Error::Unavailable(shard))?;
-        Ok(Pulse { height, time_ms, ahead_ms: self.ahead_ms(time_ms, asked_ms) })
+        let &Header { height, time_ms, .. } = highest?;
+        Some(Pulse { height, time_ms, ahead_ms: self.ahead_ms(time_ms, asked_ms) })
     }
 
     /// Waits for a final block that this replica has led, higher than any that this client had seen

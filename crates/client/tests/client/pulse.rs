@@ -1,11 +1,16 @@
 //! A shard has a pulse only if more than f different leaders prove new final blocks.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::SeqCst},
+};
+
 use tallyport_client::{Error, PulseWatch};
 use tallyport_protocol::{
     Finality, Header, ReplicaId,
     wire::{ToClient, ToReplica},
 };
-use tokio::time::Instant;
+use tokio::{spawn, time::Instant};
 
 use crate::stage::{HOME, Stage, pass};
 
@@ -77,4 +82,30 @@ async fn a_watch_answers_at_once_while_it_is_read_often_and_never_from_long_ago(
             assert_eq!(began.elapsed().is_zero(), is_prompt, "{read}");
         }
     }
+}
+
+/// A replica keeps eight questions of one client.
+#[tokio::test(start_paused = true)]
+async fn a_crowd_of_callers_displaces_no_question_and_none_takes_a_pulse_from_before_it_came() {
+    let (stage, questions) = (Stage::new(), Arc::new(AtomicUsize::new(0)));
+    let counted = questions.clone();
+    stage.script(move |ReplicaId { index, .. }, message| {
+        counted.fetch_add(usize::from(index == 0 && matches!(message, ToReplica::Lead(_))), SeqCst);
+        None
+    });
+    let call = || {
+        let client = stage.client.clone();
+        spawn(async move { client.pulse(HOME).await.map(|pulse| pulse.height).ok() })
+    };
+    let first = call();
+    for _ in 0..450 {
+        pass(10).await;
+        call();
+    }
+    assert!(questions.load(SeqCst) <= 8, "{questions:?}");
+
+    // Only questions that are sent from now on are answered.
+    answer_with(&stage, Vec::from_iter((7..10).map(|view| block(&stage, view, view))));
+    assert_eq!(call().await.unwrap(), Some(9));
+    assert_eq!(first.await.unwrap(), None);
 }
