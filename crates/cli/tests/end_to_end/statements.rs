@@ -6,7 +6,7 @@ use jiff::Timestamp;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Scratch, TWO_SHARDS, eventually};
+use crate::harness::{ONE_SHARD, Scratch, TWO_SHARDS, eventually, replica};
 
 /// Some fields of each entry.
 fn entries(statement: &Value) -> Value {
@@ -70,4 +70,21 @@ fn the_auditors_key_alone_reads_balances_and_statements_and_moves_nothing() {
     assert_eq!(entries(&scratch.json("statement --dir audit 1", 0)), credit);
     scratch.run("balance --dir audit 1:2 --as 1").exits(2);
     scratch.run("transfer --dir audit --from 1:2=1.00 --to 0:1=1.00").exits(2);
+}
+
+/// For all that the command can tell, the replicas that answer have been cut off from the others.
+#[test]
+fn a_statement_is_not_called_complete_while_the_shard_shows_no_new_block() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    scratch.json("transfer --from 0:1=5.00 --to 1:2=5.00", 0);
+    scratch.run("statement 1:2").exits(0).says("Certified complete");
+    let replicas = scratch.replicas();
+    ["0-0", "0-1", "0-2"].iter().for_each(|name| replicas.kill(replica(name)).unwrap());
+    let ran = scratch.run("statement 1:2 --timeout 4").exits(3);
+    assert!(!ran.stdout.contains("complete"), "{ran:#?}");
+    eventually("it lists what it can prove", || {
+        let ran = scratch.run("statement 1:2 --timeout 1").exits(3);
+        ran.stdout.contains("+5.00") && ran.stdout.contains("may not be all")
+    });
 }

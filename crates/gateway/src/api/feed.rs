@@ -20,6 +20,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::{
     Shared,
     entry::Entry,
+    fresh::await_present,
     input::Query,
     problem::{Answer, Kind},
 };
@@ -112,7 +113,7 @@ pub async fn check_cursor(gateway: &Gateway, cursor: u64) -> Answer<()> {
         return Ok(());
     }
     // The replica that answered may be behind the one that told another gateway.
-    client.pulse(gateway.shard).await?;
+    await_present(gateway).await?;
     match count().await?.latest {
         latest if cursor <= latest => Ok(()),
         latest => Err(Kind::InvalidRequest.because(format!("the latest cursor is {latest}"))),

@@ -48,6 +48,12 @@ impl FromRequestParts<Arc<Gateway>> for Fresh {
     }
 }
 
+/// Sees to it that what is read next reflects all that the shard had committed before this call.
+pub async fn await_present(gateway: &Gateway) -> Answer<()> {
+    gateway.dispatcher.client.pulse(gateway.shard).await?;
+    Ok(())
+}
+
 pub fn stamp(gateway: &Gateway, mut response: Response) -> Response {
     let seen = gateway.dispatcher.seen();
     gateway.floor.raise(seen);

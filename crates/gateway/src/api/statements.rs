@@ -2,6 +2,9 @@
 //!
 //! A page has every selected entry up to its `next`. An answer that cannot be whole is a problem,
 //! and a file that cannot be finished has its connection broken.
+//!
+//! A caller who has the whole of a period that ends does not ask for it again. So that is served only
+//! after a pulse.
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -22,7 +25,7 @@ use super::{
     Shared,
     entry::{COLUMNS, Entry},
     feed::check_cursor,
-    fresh::{Fresh, Seen},
+    fresh::{Fresh, Seen, await_present},
     guard::check_own,
     input::{Path, Query},
     problem::{Answer, Kind},
@@ -156,7 +159,11 @@ async fn show(
         return Err(Kind::InvalidRequest.because(format!("limit is 1 to {MAX_LIMIT}")));
     };
     let selection = select(gateway, account, Period { after, from_ms, before_ms }).await?;
-    let page = read(gateway, &selection, limit).await?;
+    let mut page = read(gateway, &selection, limit).await?;
+    if before_ms.is_some() && !page.has_more() {
+        await_present(gateway).await?;
+        page = read(gateway, &selection, limit).await?;
+    }
     let (has_more, Page { entries, next, height, .. }) = (page.has_more(), page);
     let data = entries.into_iter().map(Entry::from).collect();
     Ok(Json(Statement { data, has_more, next, height }))
@@ -167,7 +174,11 @@ async fn export(
     account: Option<AccountId>,
     period: Period,
 ) -> Answer<Response> {
+    let has_end = period.before_ms.is_some();
     let selection = select(&gateway, account, period).await?;
+    if has_end {
+        await_present(&gateway).await?;
+    }
     let first = read(&gateway, &selection, MAX_LIMIT).await?;
     // It ends with the page that reaches what was the latest entry when it began.
     let end = first.latest;

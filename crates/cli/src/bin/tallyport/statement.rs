@@ -1,18 +1,25 @@
 //! `tallyport statement`: a cooperative's or an account's certified debits and credits.
+//!
+//! One replica proves a list whole as of some block, and that block may be old. So a list is called
+//! complete only after the shard's pulse. Without one it is still shown, and the exit code is 3.
 
-use std::{num::NonZero, str::FromStr};
+use std::{num::NonZero, str::FromStr, time::Duration};
 
 use anyhow::{Result, ensure};
 use jiff::Timestamp;
 use serde_json::{Value, json};
 use tallyport_client::{Client, Error, Page, Selection};
 use tallyport_protocol::{AccountId, CooperativeId, Entry, Side};
+use tokio::time::{sleep, timeout};
 
 use crate::{
     answer::{Answer, Verdict},
     layout::table,
     session::{self, Session},
 };
+
+/// The pause before a shard that had no pulse is tried again.
+const PULSE_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -77,8 +84,16 @@ pub async fn run(Args { whose, after, from, before, limit, session }: Args) -> R
     let dates = String::from_iter([("from", from), ("before", before)].into_iter().flat_map(flag));
     let command = session.command(&format!("statement {name}{dates}"));
     let again = |after| format!("{command} --after {after}");
+    let shard = session.network().shard_of(whose.cooperative);
+    let shard = shard.ok_or(Error::NoSuchCooperative(whose.cooperative))?;
+    let pulse = async {
+        while client.pulse(shard).await.is_err() {
+            sleep(PULSE_PAUSE).await;
+        }
+    };
+    let is_fresh = timeout(session.timeout, pulse).await.is_ok();
     let read = read(&client, whose.cooperative, selection, limit.get()).await;
-    let Page { entries, next: through, latest, .. } = match read {
+    let Page { entries, next: through, latest, height } = match read {
         Ok(page) => page,
         Err(error @ Error::TooOld { resume_after, .. }) => {
             return Ok(Answer::error(Verdict::Negative, error)
@@ -97,6 +112,18 @@ pub async fn run(Args { whose, after, from, before, limit, session }: Args) -> R
         [] => "There are no such entries.".to_owned(),
         _ => table("rllrrll", &Vec::from_iter(rows)),
     };
+    if !is_fresh {
+        let doubt = format!(
+            "This may not be all. It goes up to entry {through} of the {latest} that cooperative {} had \
+             at block {height},\nand shard {shard} has not shown that it has no later block. To see \
+             what is running:\n  {}",
+            whose.cooperative,
+            session.command("status")
+        );
+        return Ok(Answer::new(Verdict::Unknown, text, json)
+            .field("as_of_height", height)
+            .paragraph(doubt));
+    }
     let ending = if through < latest {
         format!(
             "This is not all: it ends at entry {through} of cooperative {}'s {latest}. To go on:\n  {}",

@@ -7,9 +7,10 @@ use std::{
 };
 
 use serde_json::{Value, json};
+use tallyport_client::unix_ms;
 
 use super::caller::{Caller, Process, leg};
-use crate::harness::{ONE_SHARD, OPENING, Scratch, TWO_SHARDS};
+use crate::harness::{ONE_SHARD, OPENING, Scratch, TWO_SHARDS, replica};
 
 /// An open connection to the feed.
 pub struct Feed(Child, Lines<BufReader<ChildStdout>>);
@@ -144,6 +145,19 @@ fn the_feed_goes_on_beyond_one_page() {
     let cursors =
         Feed::after(&caller, 0).take(3_000).map(|entry| entry["cursor"].as_u64().unwrap());
     assert!(cursors.eq(1..=3_000));
+}
+
+/// For all that the gateway can tell, the replicas that answer have been cut off from the others.
+#[test]
+fn no_period_is_called_whole_while_the_shard_shows_no_new_block() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let (caller, replicas) = (Caller::spending(&scratch, 1), scratch.replicas());
+    caller.pay("rent", "1:1", "2:1", 100).is(200);
+    ["0-0", "0-1", "0-2"].iter().for_each(|name| replicas.kill(replica(name)).unwrap());
+    for path in ["/v1/statement", "/v1/statement.csv"] {
+        caller.get(&format!("{path}?before_ms={}", unix_ms())).is_problem(503, "unavailable");
+    }
 }
 
 /// Pays 999 members of a cooperative from 1:0, so many times.
