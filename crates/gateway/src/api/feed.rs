@@ -75,7 +75,7 @@ pub async fn follow_feed(
     let given = last_event_id(&headers)?.or(after);
     let latest = latest(&gateway).await?;
     let from_now = given.is_none() && start == Some(Start::Now);
-    let after = if from_now { latest } else { given.unwrap_or(0) };
+    let after = if from_now { present_cursor(&gateway).await? } else { given.unwrap_or(0) };
     check_cursor(&gateway, after).await?;
     let first = if after < latest { next_batch(&gateway, after).await? } else { Vec::new() };
 
@@ -99,7 +99,9 @@ pub async fn follow_feed(
 )]
 pub async fn get_progress(gateway: Shared) -> Answer<Json<Progress>> {
     latest(&gateway).await?;
-    Ok(Json(gateway.entries.progress().expect("the follower has started")))
+    let present = present_cursor(&gateway).await?;
+    let progress = gateway.entries.progress().expect("the follower has started");
+    Ok(Json(Progress { latest: progress.latest.max(present), ..progress }))
 }
 
 /// Refuses a cursor that no gateway can have shown.
@@ -107,17 +109,26 @@ pub async fn check_cursor(gateway: &Gateway, cursor: u64) -> Answer<()> {
     if cursor <= latest(gateway).await? {
         return Ok(());
     }
-    let client = &gateway.dispatcher.client;
-    let count = || client.statement(gateway.dispatcher.cooperative, u64::MAX);
-    if cursor <= count().await?.latest {
+    if cursor <= count(gateway).await? {
         return Ok(());
     }
     // The replica that answered may be behind the one that told another gateway.
-    await_present(gateway).await?;
-    match count().await?.latest {
+    match present_cursor(gateway).await? {
         latest if cursor <= latest => Ok(()),
         latest => Err(Kind::InvalidRequest.because(format!("the latest cursor is {latest}"))),
     }
+}
+
+/// A cursor that no entry from before this call is beyond. The follower's may be any one replica's, and old.
+async fn present_cursor(gateway: &Gateway) -> Answer<u64> {
+    await_present(gateway).await?;
+    count(gateway).await
+}
+
+/// The latest cursor, as of a block no older than any that the gateway has seen.
+async fn count(gateway: &Gateway) -> Answer<u64> {
+    let dispatcher = &gateway.dispatcher;
+    Ok(dispatcher.client.statement(dispatcher.cooperative, u64::MAX).await?.latest)
 }
 
 async fn latest(gateway: &Gateway) -> Answer<u64> {

@@ -59,7 +59,7 @@ pub struct Entries {
 /// to fetch them first.
 #[derive(Clone, Copy, Serialize, ToSchema)]
 pub struct Progress {
-    /// The cursor of the latest entry that it knows of.
+    /// The cursor of the latest entry. A feed that begins after it has nothing from before this call.
     pub latest: u64,
     /// How many entries it has.
     pub copied: u64,

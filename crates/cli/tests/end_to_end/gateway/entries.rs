@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tallyport_client::unix_ms;
 
 use super::caller::{Caller, Process, leg};
-use crate::harness::{ONE_SHARD, OPENING, Scratch, TWO_SHARDS, replica};
+use crate::harness::{ONE_SHARD, OPENING, Scratch, TWO_SHARDS, eventually, replica};
 
 /// An open connection to the feed.
 pub struct Feed(Child, Lines<BufReader<ChildStdout>>);
@@ -158,6 +158,27 @@ fn no_period_is_called_whole_while_the_shard_shows_no_new_block() {
     for path in ["/v1/statement", "/v1/statement.csv"] {
         caller.get(&format!("{path}?before_ms={}", unix_ms())).is_problem(503, "unavailable");
     }
+}
+
+/// As above.
+#[test]
+fn no_cursor_is_called_now_while_the_shard_shows_no_new_block() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    scratch.json("transfer --from 1:1=1.00 --to 2:1=1.00", 0);
+    let (replicas, out) = (scratch.replicas(), ["0-0", "0-1", "0-2"].map(replica));
+    out.iter().for_each(|&id| replicas.kill(id).unwrap());
+    let _gateway = Process::start(&scratch, "--as 1");
+    let caller = Caller::spending(&scratch, 1);
+    for path in ["/v1/entries/progress", "/v1/feed?start=now"] {
+        caller.get(path).is_problem(503, "unavailable");
+    }
+
+    out.iter().for_each(|&id| replicas.restart(id).unwrap());
+    eventually("it is ready", || caller.get("/readyz").status == 200);
+    let mut feed = Feed::from_now(&caller);
+    let paid = caller.pay("rent", "1:1", "2:1", 7).is(200);
+    assert_eq!(feed.next().unwrap()["transfer"], paid["id"]);
 }
 
 /// Pays 999 members of a cooperative from 1:0, so many times.
