@@ -11,14 +11,15 @@ use std::{io, sync::Arc, time::Duration};
 use axum::{
     Json,
     body::Body,
-    http::header::CONTENT_TYPE,
+    extract::FromRequestParts,
+    http::{Version, header::CONTENT_TYPE, request::Parts},
     response::{IntoResponse, Response},
 };
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tallyport_client::{Page, Selection};
 use tallyport_protocol::{self as protocol, AccountId, MAX_EXACT};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
@@ -28,7 +29,7 @@ use super::{
     fresh::{Fresh, Seen, await_present},
     guard::check_own,
     input::{Path, Query},
-    problem::{Answer, Kind},
+    problem::{Answer, Kind, Problem},
     shapes::AccountNumber,
 };
 use crate::Gateway;
@@ -40,6 +41,29 @@ const MAX_LIMIT: usize = 1_000;
 
 /// How long a page may take, with its waits behind other pages.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The last line of a file that cannot be finished, for a reader behind a proxy that hides the broken
+/// connection. Its quote is never closed.
+const CUT_SHORT: &str = "\"THIS STATEMENT IS CUT SHORT";
+
+/// How long that line is given to leave. Breaking a connection drops what has yet to be written.
+const FAREWELL: Duration = Duration::from_secs(1);
+
+/// Proof that the answer will be sent in chunks. Without them a broken connection looks like the file's end.
+pub struct Chunked;
+
+impl<S: Sync> FromRequestParts<S> for Chunked {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Answer<Self> {
+        if parts.version < Version::HTTP_11 {
+            return Err(Kind::InvalidRequest.because(
+                "HTTP/1.0 cannot show that a file was cut short, so use HTTP/1.1, from any proxy too",
+            ));
+        }
+        Ok(Self)
+    }
+}
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -120,7 +144,7 @@ pub async fn get_cooperative_statement(
 /// Export an account's statement
 ///
 /// A reference that a spreadsheet would take for a formula has `'` put before it. If the file cannot
-/// be finished, the connection is broken.
+/// be finished, the connection is broken. That cannot be seen in HTTP/1.0, which is refused.
 #[utoipa::path(
     get, path = "/v1/accounts/{account}/statement.csv", tag = "entries",
     params(("account" = AccountNumber, Path), Period, Seen),
@@ -130,6 +154,7 @@ pub async fn export_statement(
     gateway: Shared,
     Path(AccountNumber(account)): Path<AccountNumber>,
     Query(period): Query<Period>,
+    _: Chunked,
     _: Fresh,
 ) -> Answer<Response> {
     export(gateway.0, Some(account), period).await
@@ -145,6 +170,7 @@ pub async fn export_statement(
 pub async fn export_cooperative_statement(
     gateway: Shared,
     Query(period): Query<Period>,
+    _: Chunked,
     _: Fresh,
 ) -> Answer<Response> {
     export(gateway.0, None, period).await
@@ -194,7 +220,13 @@ async fn export(
         }
     });
     let lines = stream::iter([Ok(first.entries)]).chain(rest).and_then(async |page| to_csv(page));
-    let file = stream::iter([Ok(COLUMNS.into())]).chain(lines);
+    let file = stream::iter([Ok(COLUMNS.into())]).chain(lines).flat_map(|lines| match lines {
+        Ok(lines) => stream::iter([Ok(lines)]).left_stream(),
+        Err(error) => {
+            let breaking = sleep(FAREWELL).map(|()| Err(error));
+            stream::iter([Ok(CUT_SHORT.into())]).chain(stream::once(breaking)).right_stream()
+        }
+    });
     Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], Body::from_stream(file)).into_response())
 }
 

@@ -181,6 +181,39 @@ fn no_cursor_is_called_now_while_the_shard_shows_no_new_block() {
     assert_eq!(feed.next().unwrap()["transfer"], paid["id"]);
 }
 
+#[test]
+fn a_file_is_refused_over_http_1_0_where_it_could_be_cut_short_unseen() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let old = Caller { flags: vec!["--http1.0".to_owned()], ..Caller::reading(&scratch, 1) };
+    for path in ["/v1/statement", "/v1/accounts/1:1/statement"] {
+        old.get(&format!("{path}.csv")).is_problem(400, "invalid_request");
+        old.get(path).is(200);
+    }
+}
+
+#[test]
+fn a_file_that_cannot_be_finished_says_so_in_its_last_line_and_breaks_its_connection() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev("--shards 1 --cooperatives 4 --gateways 1");
+    let caller = Caller::spending(&scratch, 1);
+    // Sockets and pipes hold far less than these 25 MB, so the file waits for its reader.
+    let credits = Vec::from_iter((1..1_000).map(|member| leg(&format!("1:{member}"), 1)));
+    let reference = "\"".repeat(140);
+    let payroll =
+        json!({ "debits": [leg("1:0", 999)], "credits": credits, "reference": reference });
+    (0..70)
+        .for_each(|time| drop(caller.post("/v1/transfers", &time.to_string(), &payroll).is(200)));
+
+    let mut curl = caller.curl("/v1/statement.csv").stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(curl.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.next().unwrap().starts_with("cursor,"));
+    let replicas = scratch.replicas();
+    replicas.folder().replicas().for_each(|id| replicas.kill(id).unwrap());
+    assert_eq!(lines.last().unwrap(), "\"THIS STATEMENT IS CUT SHORT");
+    assert!(!curl.wait().unwrap().success());
+}
+
 /// Pays 999 members of a cooperative from 1:0, so many times.
 pub fn pay_everyone(caller: &Caller, cooperative: u32, times: u32) {
     let credits =
