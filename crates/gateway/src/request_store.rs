@@ -1,8 +1,16 @@
 //! The request store on disk: the requests that were shown without an outcome, until they have one.
 //!
 //! Losing it loses no money and no outcome. Such a request then goes on only when it is repeated.
+//!
+//! A new store is made under another name, and renamed once it is whole. So one that is in its place has
+//! been in use, and is never deleted for failing to open.
 
-use std::{path::Path, sync::Arc};
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind},
+    path::Path,
+    sync::Arc,
+};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use futures::{FutureExt, future::BoxFuture};
@@ -35,6 +43,25 @@ impl DiskRequestStore {
         owner: (Digest, u32),
         commit_seconds: Histogram,
     ) -> Result<Self, Error> {
+        let (draft, failure) = (path.with_extension("new"), |cause| Error::file(path, cause));
+        let folder = lock_folder_of(path).map_err(failure)?;
+        if !path.try_exists().map_err(failure)? {
+            match fs::remove_dir_all(&draft) {
+                Err(cause) if cause.kind() != ErrorKind::NotFound => return Err(failure(cause)),
+                _ => drop(Self::open_in_place(&draft, owner, commit_seconds.clone()).await?),
+            }
+            fs::rename(&draft, path).map_err(failure)?;
+        }
+        // Even if it was there: whoever renamed it may have been killed before this step.
+        folder.sync_all().map_err(failure)?;
+        Self::open_in_place(path, owner, commit_seconds).await
+    }
+
+    async fn open_in_place(
+        path: &Path,
+        owner: (Digest, u32),
+        commit_seconds: Histogram,
+    ) -> Result<Self, Error> {
         let store = Store::open(path, commit_seconds)?;
         let owners = store.table("owner")?;
         let claim = move |transaction: &mut Transaction| {
@@ -58,6 +85,16 @@ impl DiskRequestStore {
         };
         Ok(filed.into_iter().map(restore).collect())
     }
+}
+
+/// Makes the folder that a store is in, and keeps other gateways from opening a store there meanwhile.
+fn lock_folder_of(store: &Path) -> io::Result<File> {
+    let path = store.parent().expect("a store is in a gateway's folder");
+    fs::create_dir_all(path)?;
+    File::open(path.join(".."))?.sync_all()?;
+    let folder = File::open(path)?;
+    folder.lock()?;
+    Ok(folder)
 }
 
 impl RequestStore for DiskRequestStore {

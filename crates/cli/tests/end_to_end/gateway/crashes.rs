@@ -3,6 +3,8 @@
 use std::{
     collections::BTreeSet,
     fs,
+    path::Path,
+    process::Stdio,
     sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     thread,
     time::Duration,
@@ -143,6 +145,31 @@ fn a_transfer_whose_outcome_a_gateway_lost_long_ago_is_found_and_not_paid_again(
     gateway.restart();
     assert_eq!(pay(60).is(200)["status"], "committed");
     assert_eq!(caller.balance("3:1"), OPENING - 1);
+}
+
+#[test]
+fn a_gateway_that_is_killed_at_any_step_of_its_first_start_can_start_again() {
+    let scratch = Scratch::new();
+    let data = scratch.create().path().join("gateways/1/data");
+    drop(Process::start(&scratch, "--as 1"));
+    let (steps, url) = (count_files(&data), data.with_file_name("url"));
+    for step in 1..steps {
+        fs::remove_dir_all(&data).unwrap();
+        fs::remove_file(&url).unwrap();
+        let mut command = scratch.command("gateway --as 1 --listen 127.0.0.1:0");
+        let mut first = command.stdout(Stdio::null()).spawn().unwrap();
+        while count_files(&data) < step && !url.exists() {
+            assert!(first.try_wait().unwrap().is_none(), "the gateway ended");
+        }
+        first.kill().unwrap();
+        first.wait().unwrap();
+        drop(Process::start(&scratch, "--as 1"));
+    }
+}
+
+/// How many files and folders there are in a folder, at any depth.
+fn count_files(folder: &Path) -> usize {
+    folder.read_dir().into_iter().flatten().flatten().map(|it| 1 + count_files(&it.path())).sum()
 }
 
 /// Pays 1, and repeats the request until it is committed.
