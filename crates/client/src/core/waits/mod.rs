@@ -52,6 +52,9 @@ const LONGEST_QUEUE: Duration = Duration::from_secs(3);
 const INTERVAL_STEP: Duration = Duration::from_millis(250);
 const LONGEST_INTERVAL: Duration = Duration::from_secs(1);
 
+/// How long after home's decision a lookup asks for the request, if that has not come.
+const BODY_PATIENCE: Duration = Duration::from_millis(40);
+
 /// Retries fall on multiples of this, so that they share frames and wake-ups.
 const TICK_MS: u64 = 20;
 
@@ -167,9 +170,8 @@ impl Waits {
         let (mut deferred, mut settled, mut news) = (Vec::new(), Vec::new(), None);
         let mut committed = Vec::new();
         for (&id, wait) in self.waits.range_mut(all_on(decision.key)) {
-            if wait.wants(shard, &decision)
-                && let Some(part) = wait.missing(shard)
-            {
+            if wait.wants(shard, &decision) {
+                let part = wait.involve(shard);
                 part.evidence = Some(evidence.clone());
                 part.place.inspect(|&place| self.losses.answered(shard, place));
                 if shard == wait.path.home && decision.outcome == Outcome::Committed {
@@ -182,6 +184,11 @@ impl Waits {
                 }
                 if wait.is_settled() {
                     settled.push(id);
+                } else if wait.lacks_body() {
+                    // A decision that was asked for has its request just behind it. One that was not has none.
+                    self.schedule.remove(&(wait.due, id));
+                    wait.due = wait.due.min(on_tick(now + BODY_PATIENCE));
+                    self.schedule.insert((wait.due, id));
                 } else if routes.stays_home() {
                     committed.extend((shard == wait.path.home && !wait.is_lookup()).then_some(id));
                 } else if shard == wait.path.home

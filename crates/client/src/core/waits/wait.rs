@@ -169,7 +169,19 @@ impl Wait {
     /// Whether this decision on the wait's id would bring it nearer its end. Whatever home decided
     /// does; from another shard, only the commit that is awaited.
     pub fn wants(&self, shard: ShardId, decision: &Decision) -> bool {
-        self.lacks(shard) && (shard == self.path.home || self.is_awaited_commit(decision))
+        // Until a lookup has the request, only a shard's certificate says that the shard is involved.
+        let may_be_involved = self.lacks_body() && self.parts.iter().all(|it| it.shard != shard);
+        (self.lacks(shard) || may_be_involved)
+            && (shard == self.path.home || self.is_awaited_commit(decision))
+    }
+
+    /// The part for `shard`, which is added if there is none.
+    pub fn involve(&mut self, shard: ShardId) -> &mut Part {
+        let place = self.parts.partition_point(|part| part.shard < shard);
+        if self.parts.get(place).is_none_or(|part| part.shard != shard) {
+            self.parts.insert(place, Part::new(shard));
+        }
+        &mut self.parts[place]
     }
 
     pub fn is_settled(&self) -> bool {
@@ -239,9 +251,9 @@ impl Wait {
         if is_signed || body.spoiled_by.len() > FAULTS {
             body.known =
                 Some((signed.request.clone(), is_signed.then(|| signed.signatures.clone())));
-            let others = signed.request.shards(network).into_iter().filter(|&shard| shard != home);
-            self.parts.extend(others.map(Part::new));
-            self.parts.sort_by_key(|part| part.shard);
+            let shards = signed.request.shards(network);
+            self.parts.retain(|part| shards.contains(&part.shard));
+            shards.into_iter().for_each(|shard| _ = self.involve(shard));
         }
         true
     }
