@@ -4,7 +4,7 @@
 //! by number, and never by date.
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{BTreeSet, HashMap, VecDeque},
     sync::{Arc, atomic::AtomicUsize},
 };
 
@@ -14,6 +14,9 @@ use super::{Record, watched::Watched};
 
 /// How many legs of decided requests are kept. A receipt is usually fetched within a second.
 const KEPT_WEIGHT: u32 = 4_096;
+
+/// How many refused ids are remembered. Each matters only until its key is 2 s old.
+const KEPT_REFUSALS: usize = 16_384;
 
 /// One id's record, shared by its pursuit and by the callers who wait for it.
 pub struct Case {
@@ -34,6 +37,8 @@ pub struct Cases {
     /// Oldest first, with their weights.
     decided: VecDeque<(RequestId, u32)>,
     decided_weight: u32,
+    /// New keys that were refused without a lookup.
+    refused: BTreeSet<RequestId>,
 }
 
 impl Cases {
@@ -53,6 +58,16 @@ impl Cases {
             Case::new(record)
         });
         (case.clone(), is_new)
+    }
+
+    /// Returns whether this is the id's first refusal, as far as is remembered.
+    pub fn note_refusal(&mut self, id: RequestId) -> bool {
+        let is_first = self.refused.insert(id);
+        if self.refused.len() > KEPT_REFUSALS {
+            // Ids sort by their time.
+            self.refused.pop_first();
+        }
+        is_first
     }
 
     /// Notes how an open case has ended. Only a receipt is worth keeping.

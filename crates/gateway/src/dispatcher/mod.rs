@@ -378,17 +378,28 @@ impl Dispatcher {
         }
         if let Err(refusal) = self.make_room(request, now).await {
             // A repeat needs no room if its id has been decided, at another gateway or with another disk.
-            let age = Duration::from_millis(now.shard_ms.saturating_sub(key.id().time_ms()));
-            if age > client::PATIENCE
-                && let Some(Ok(found)) =
-                    self.within(REPEAT_PATIENCE, self.client.lookup(request.key)).await
+            if !self.may_be_a_repeat(key.id(), now) {
+                return Err(refusal);
+            }
+            if let Some(Ok(found)) =
+                self.within(REPEAT_PATIENCE, self.client.lookup(request.key)).await
             {
                 return Ok((Case::new(Record::decided(key.clone(), found.receipt())), false));
             }
-            return Err(refusal);
+            // Home's commit is enough, while another shard's proof is still to come.
+            if self.client.in_flight_to(request).is_none() {
+                return Err(refusal);
+            }
         }
         let record = Record::new(self.network(), key.clone(), request.clone(), Consents::new());
         Ok(self.take_up(record))
+    }
+
+    /// Whether a key for which there is no room is worth a lookup. One that looks new is spared that once,
+    /// since a surge is made of those. But a key may be dated ahead of its commit.
+    fn may_be_a_repeat(&self, id: RequestId, now: Now) -> bool {
+        let age = now.shard_ms.checked_sub(id.time_ms()).map(Duration::from_millis);
+        age.is_none_or(|age| age > client::PATIENCE) || !self.cases.lock().note_refusal(id)
     }
 
     /// Waits until a request is within the allowance, unless the gateway itself has no room for it.
