@@ -15,3 +15,10 @@ The bounds are those of `assemble`, and were not measured afresh. They are not i
 
 **Cost.** A deployment can no longer declare machines that are faster than 4,000 legs a second, or any other timing beyond the bounds.
 `join` cannot know the true round trip. `probe` measures it.
+
+## What the first fix missed
+
+**The other rules.** Only a `vote_deadline_ms` that was too long was refused. `keygen` took a plan with a `vote_deadline_ms` of 0, and nothing bounded
+`silence_limit_ms`, `stream_weight`, `standing_vote_ms` or the like. Those are in the network id, so they could never have been put right. A plan's
+[rules](../crates/cli/src/deploy/rules.rs) must now be those that `plan` writes, but for four, and a rule that is added later is held to its usual value too.
+The test is `coordinator::no_key_is_made_for_a_plan_whose_rules_would_spoil_the_network_for_good`. The cost is that a deployment cannot tune the other eight.

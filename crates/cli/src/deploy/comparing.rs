@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fmt};
 
 use serde::Serialize;
-use tallyport_protocol::{Digest, Domain, Network, Timing};
+use tallyport_protocol::{Digest, Domain, Network};
 
 const MANIFEST: Domain = Domain::new("tallyport manifest");
 
@@ -32,10 +32,11 @@ impl Change {
             [("address", &old.address, &new.address), ("site", &old.site, &new.site)]
                 .map(|(name, from, to)| Self::of(format!("replica {}'s {name}", old.id), from, to))
         });
-        moves.flatten().chain(Self::of_timing(old.timing(), new.timing())).collect()
+        moves.flatten().chain(Self::of_settings(old.timing(), new.timing())).collect()
     }
 
-    pub(super) fn of_timing(old: &Timing, new: &Timing) -> Vec<Self> {
+    /// All that differs between two timings, or two sets of rules.
+    pub(super) fn of_settings<T: Serialize>(old: &T, new: &T) -> Vec<Self> {
         let [old, new] = [old, new].map(|it| toml::Table::try_from(it).expect("it is a table"));
         let value = |table: &toml::Table, name: &String| {
             table.get(name).map_or("unset".to_owned(), ToString::to_string)

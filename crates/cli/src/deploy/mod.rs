@@ -17,6 +17,7 @@ mod part;
 pub mod party;
 mod placement;
 mod plan;
+mod rules;
 mod supervisor;
 mod timing;
 

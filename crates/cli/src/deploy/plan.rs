@@ -7,7 +7,7 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use tallyport_protocol::{Digest, Domain, Manifest, Opening, REPLICAS, Rules, ShardId, VERSION};
 
-use super::{Machine, Seat, placement, read_toml, timing};
+use super::{Machine, Seat, placement, read_toml, rules};
 use crate::terms::Terms;
 
 const PLAN: Domain = Domain::new("tallyport plan");
@@ -68,7 +68,7 @@ impl Plan {
         let ids = (0..self.shards()).flat_map(|shard| ShardId(shard).replicas());
         let is_whole = ids.eq(self.replicas.iter().map(|seat| seat.id));
         ensure!(is_whole, "each shard needs {REPLICAS} replicas, in order");
-        timing::check_rules(&self.rules)?;
+        rules::check(self)?;
         placement::check(&self.replicas)
     }
 

@@ -5,7 +5,7 @@
 //! may tune within bounds.
 
 use anyhow::{Result, ensure};
-use tallyport_protocol::{Network, Rules, Timing, allowance::PROMISE};
+use tallyport_protocol::{Network, Timing, allowance::PROMISE};
 
 use super::Change;
 
@@ -22,23 +22,13 @@ const SLOWEST: u32 = 10;
 pub fn check(network: &Network) -> Result<()> {
     let timing = network.timing();
     let nearest = nearest_accepted(network.shards().len() as u16, timing);
-    let changes = Vec::from_iter(Change::of_timing(timing, &nearest).iter().map(Change::to_string));
+    let changes =
+        Vec::from_iter(Change::of_settings(timing, &nearest).iter().map(Change::to_string));
     ensure!(
         changes.is_empty(),
         "the manifest's timing cannot keep the promise of an outcome within {PROMISE:?}. Have it \
          assembled again, or change {}",
         changes.join(", and ")
-    );
-    Ok(())
-}
-
-/// Refuses rules with which an abort would be late.
-pub fn check_rules(rules: &Rules) -> Result<()> {
-    let longest_ms = Rules::new(1, 0).vote_deadline_ms;
-    ensure!(
-        rules.vote_deadline_ms <= longest_ms,
-        "a vote_deadline_ms above {longest_ms} cannot keep the promise of an outcome within \
-         {PROMISE:?}"
     );
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fs};
 
 use serde_json::json;
 use tallyport::{deploy::Plan, folder::read_manifest};
-use tallyport_protocol::{Amount, Manifest, Network, Opening, REPLICAS, SecretKey, Timing};
+use tallyport_protocol::{Amount, Manifest, Network, Opening, REPLICAS, Rules, SecretKey, Timing};
 
 use crate::{deployment::Deployment, harness::Scratch};
 
@@ -152,6 +152,37 @@ fn a_timing_that_cannot_keep_the_ten_seconds_is_refused_at_every_join() {
     let patient = "sed -i 's/^vote_deadline_ms.*/vote_deadline_ms = 20000/' plan.toml";
     scratch.shell(patient).exits(0);
     scratch.run("deploy keygen --dir new --auditor").exits(2).says("cannot keep the promise");
+}
+
+#[test]
+fn no_key_is_made_for_a_plan_whose_rules_would_spoil_the_network_for_good() {
+    let deployment = Deployment::before("## 2. Make keys");
+    let scratch = &deployment.scratch;
+    let usual = Plan::read(&scratch.path("plan.toml")).unwrap();
+    type Edit = fn(&mut Rules);
+    let keygen = |edit: Edit| {
+        let mut plan = usual.clone();
+        edit(&mut plan.rules);
+        fs::write(scratch.path("plan.toml"), plan.to_toml()).unwrap();
+        scratch.shell("rm -rf keys; tallyport deploy keygen --dir keys --auditor")
+    };
+    let edits: [(&str, Edit); _] = [
+        ("vote_deadline_ms from 0", |it| it.vote_deadline_ms = 0),
+        ("silence_limit_ms", |it| it.silence_limit_ms = 0),
+        ("standing_vote_ms", |it| it.standing_vote_ms = u32::MAX),
+        ("stream_weight", |it| it.stream_weight = 0),
+        ("block_weight", |it| it.block_weight = 2_000),
+        ("remembered_ids", |it| it.remembered_ids = 0),
+        ("id_limit", |it| it.id_limit = it.remembered_ids + 1),
+        ("outage_grace_ms", |it| it.outage_grace_ms = 0),
+        ("id_lead_ms", |it| it.id_lead_ms = 0),
+        ("segment_bytes", |it| it.segment_bytes = 0),
+        ("member_limit", |it| it.member_limit = 16_384),
+    ];
+    for (words, edit) in edits {
+        keygen(edit).exits(2).says("cannot keep the promise").says(words);
+    }
+    keygen(|it| (it.member_limit, it.standing_vote_ms) = (1 << 20, 0)).exits(0);
 }
 
 #[test]
