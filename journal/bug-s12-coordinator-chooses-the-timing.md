@@ -22,3 +22,10 @@ The bounds are those of `assemble`, and were not measured afresh. They are not i
 `silence_limit_ms`, `stream_weight`, `standing_vote_ms` or the like. Those are in the network id, so they could never have been put right. A plan's
 [rules](../crates/cli/src/deploy/rules.rs) must now be those that `plan` writes, but for four, and a rule that is added later is held to its usual value too.
 The test is `coordinator::no_key_is_made_for_a_plan_whose_rules_would_spoil_the_network_for_good`. The cost is that a deployment cannot tune the other eight.
+
+**What may be tuned was not shown.** A first `join` said nothing of a retention of one day, of a `least_legs_per_s` of a tenth of the usual, or of cooperatives
+that were moved to one shard. Nor did it tell a cooperative that it had checked no opening balance. It now prints all of these. The test is
+`coordinator::a_first_join_shows_all_that_the_coordinator_was_free_to_choose`.
+
+The bound of 4,000 legs a second is the value that `assemble` has always written by itself, and [sizing](../docs/sizing.md) advises no other.
+The lab's [run at 800,000 a second](runs/a-million-a-second.md) declared 40,000, which a deployment now cannot.

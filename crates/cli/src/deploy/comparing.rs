@@ -3,7 +3,9 @@
 use std::{collections::BTreeSet, fmt};
 
 use serde::Serialize;
-use tallyport_protocol::{Digest, Domain, Network};
+use tallyport_protocol::{Digest, Domain, Network, Timing};
+
+use super::{Plan, rules};
 
 const MANIFEST: Domain = Domain::new("tallyport manifest");
 
@@ -33,6 +35,19 @@ impl Change {
                 .map(|(name, from, to)| Self::of(format!("replica {}'s {name}", old.id), from, to))
         });
         moves.flatten().chain(Self::of_settings(old.timing(), new.timing())).collect()
+    }
+
+    /// All that was edited by hand, within what `join` accepts: from what the commands write, to what
+    /// the manifest has.
+    pub fn by_hand(network: &Network) -> Vec<Self> {
+        let (plan, timing) = (Plan::of(network.manifest()), network.timing());
+        let usual = Timing::for_round_trip(plan.shards(), timing.round_trip_ms as u16);
+        let homes = network.shards().cycle().zip(&plan.cooperatives).enumerate();
+        let moved = homes.filter_map(|(number, (from, to))| {
+            Self::of(format!("cooperative {number}'s shard"), &from.to_string(), &to.to_string())
+        });
+        let rules = Self::of_settings(&rules::usual(&plan), &plan.rules);
+        moved.chain(rules).chain(Self::of_settings(&usual, timing)).collect()
     }
 
     /// All that differs between two timings, or two sets of rules.

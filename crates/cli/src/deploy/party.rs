@@ -62,6 +62,8 @@ pub struct Joined {
     pub holders: Vec<Holder>,
     /// How the manifest differs from the one that the party joined last.
     pub changes: Vec<Change>,
+    /// Whether the opening balances are in a file that this party has not been given.
+    pub has_unchecked_balances: bool,
 }
 
 /// Installs a manifest that follows the plan, has this party's keys, and can keep the 10 s. After
@@ -92,7 +94,8 @@ pub fn join(dir: &Path, network: &Network, opening_csv: Option<&Path>) -> Result
     timing::check(network)?;
 
     let has_replicas = part.holders().any(|holder| matches!(holder, Holder::Replica(_)));
-    let needs_balances = has_replicas && matches!(followed.opening, Opening::Imported { .. });
+    let is_imported = matches!(followed.opening, Opening::Imported { .. });
+    let needs_balances = has_replicas && is_imported;
     let installed = dir.join(OPENING);
     if let Some(path) = opening_csv.or(needs_balances.then_some(&installed)) {
         let (csv, balances) =
@@ -108,7 +111,8 @@ pub fn join(dir: &Path, network: &Network, opening_csv: Option<&Path>) -> Result
         .iter()
         .try_for_each(|it| durable::replace(&dir.join(it), text.as_bytes()))?;
     let changes = last.map(|last| Change::all(&last, network)).unwrap_or_default();
-    Ok(Joined { holders: part.holders().collect(), changes })
+    let has_unchecked_balances = is_imported && !has_replicas && opening_csv.is_none();
+    Ok(Joined { holders: part.holders().collect(), changes, has_unchecked_balances })
 }
 
 /// Creates a party's folder from a copy of it, with its keys and settings and none of its data.

@@ -23,7 +23,7 @@ pub fn check(plan: &Plan) -> Result<()> {
 }
 
 /// What `deploy plan` writes, with the room for members and the retention that this plan asks for.
-fn usual(plan: &Plan) -> Rules {
+pub(super) fn usual(plan: &Plan) -> Rules {
     let opened = match plan.opening {
         Opening::Generated { accounts_per_cooperative, .. } => accounts_per_cooperative,
         Opening::Imported { .. } => 0,

@@ -186,6 +186,29 @@ fn no_key_is_made_for_a_plan_whose_rules_would_spoil_the_network_for_good() {
 }
 
 #[test]
+fn a_first_join_shows_all_that_the_coordinator_was_free_to_choose() {
+    let deployment = Deployment::before("## 1. Plan");
+    let on = |host: &str, line: &str| deployment.on(host, line).exits(0);
+    let plan = "printf 'account,balance\\n0:3,70\\n1:3,5\\n' > true.csv
+        tallyport deploy plan --machines machines.csv --opening-csv true.csv --retention-days 1
+        sed -i 's/^standing_vote_ms.*/standing_vote_ms = 0/' plan.toml
+        tallyport deploy keygen --dir own --cooperative 0-1 --auditor";
+    on("", plan);
+    for host in &deployment.hosts {
+        on(host, "tallyport deploy keygen --dir $HOST --host $HOST");
+    }
+    on("", "tallyport deploy assemble --round-trip-ms 20 */part.toml");
+    on("", "sed -i 's/^least_legs_per_s.*/least_legs_per_s = 400/' network.toml");
+    on("", "tallyport deploy join --dir own")
+        .says("keeps history for 1 day")
+        .says("standing_vote_ms from 1500 to 0")
+        .says("least_legs_per_s from 4000 to 400")
+        .says("opening balances were not checked");
+    let checked = on("", "tallyport deploy join --dir own --opening-csv true.csv");
+    assert!(!checked.stdout.contains("not checked"));
+}
+
+#[test]
 fn a_later_manifest_shows_what_it_changes_and_has_another_fingerprint() {
     let (deployment, manifest) = assembled();
     let scratch = &deployment.scratch;

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 use tallyport::{
     deploy::{
-        Holder, Plan, fingerprint,
+        Change, Holder, Plan, fingerprint,
         party::{self, Joined},
     },
     folder::read_manifest,
@@ -112,30 +112,42 @@ pub fn keygen(args: &KeygenArgs) -> Result<Answer> {
 
 pub fn join(args: &JoinArgs) -> Result<Answer> {
     let network = read_manifest(&args.network)?;
-    let Joined { holders, changes } =
+    let Joined { holders, changes, has_unchecked_balances } =
         party::join(&args.dir, &network, args.opening_csv.as_deref())?;
     let (plan, fingerprint) = (Plan::of(network.manifest()), fingerprint(&network));
+    let (edits, retention_days) = (Change::by_hand(&network), plan.rules.retention_days);
     let headline = format!("{}  network {}.", keyword(Verdict::Success, "Joined"), network.id());
     let json = json!({
         "network": network.id(), "fingerprint": fingerprint, "holders": holders,
-        "timing": network.timing(), "changes": changes,
+        "timing": network.timing(), "changes": changes, "edits": edits,
+        "retention_days": retention_days, "has_unchecked_balances": has_unchecked_balances,
     });
-    let changes = String::from_iter(changes.iter().map(|change| format!("\n  {change}")));
+    let unchecked = "The opening balances were not checked, and the total does not show who has it. \
+                     Find your own accounts in the plan's file, and give that with --opening-csv.";
     let holders = Vec::from_iter(holders.iter().map(Holder::to_string)).join(", ");
     Ok(Answer::new(Verdict::Success, headline, json)
         .paragraph(format!(
-            "It opens with {} in all, and its timing is for round trips of up to {} ms.\n\
+            "It opens with {} in all, and keeps history for {}.\n\
+             Its timing is for round trips of up to {} ms.\n\
              The keys here are those of {holders}.",
             network.total(),
+            count(retention_days as usize, "day"),
             network.timing().round_trip_ms
         ))
+        .paragraph(if has_unchecked_balances { unchecked } else { "" })
+        .paragraph(listed("It was edited by hand:", &edits))
         .paragraph(format!(
             "Hear from the auditor, from {} by number, and from each of these machines:",
             count(plan.cooperatives.len(), "cooperative")
         ))
         .paragraph(table("lll", &seating(&plan)))
-        .paragraph(if changes.is_empty() { changes } else { format!("It changes:{changes}") })
+        .paragraph(listed("It changes:", &changes))
         .paragraph(format!("Each must have this same fingerprint: {fingerprint}")))
+}
+
+fn listed(heading: &str, changes: &[Change]) -> String {
+    let lines = String::from_iter(changes.iter().map(|change| format!("\n  {change}")));
+    if lines.is_empty() { lines } else { format!("{heading}{lines}") }
 }
 
 pub fn restore(args: &RestoreArgs) -> Result<Answer> {
