@@ -18,3 +18,10 @@ A copy of a running replica's folder may complain that `original.new` has vanish
 
 Still unnoticed are an image of the whole disk, a copy that leaves the mark out, a replica that is run without `supervise`, and a copy
 that was taken in the last second before the supervisor was killed. Each makes a rolled-back disk, which is one of a shard's two faults.
+
+## What the first fix missed
+
+**Data that was moved, and not copied.** `data` was moved aside, the replica ran without it, and it was moved back. Its mark was still the original, so
+`supervise` took it. A disk that is not mounted at one start and is at the next looks the same. New data now starts a new lineage: a random name that is
+in its mark, and in the file `lineage` beside `data`. Data of another lineage is refused. The test is `deploying::data_that_was_away_while_its_replica_ran_is_refused`.
+A replica's whole folder that is moved away and back, with that file in it, is still unnoticed.

@@ -7,6 +7,9 @@
 //! each time that the replica starts and stops, and every second in between, and an older copy gives
 //! it a date that is not its own.
 //!
+//! Data that was only away, as a disk is that did not mount, still has a true mark. So new data starts
+//! a new *lineage*, which is named in its mark and in a file beside the data.
+//!
 //! An image of the whole disk goes unnoticed, as does a copy of only some of the files, and any copy
 //! on a file system that keeps no such time.
 
@@ -19,32 +22,43 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
+
+use crate::durable;
 
 const MARK: &str = "data/original";
 const NEXT_MARK: &str = "data/original.new";
+const LINEAGE: &str = "lineage";
 
 /// How often the marks of running replicas are renewed.
 const PERIOD: Duration = Duration::from_secs(1);
 
-/// Refuses a replica's data if it is a copy. Data that has no mark gets one.
+/// Refuses a replica's data if it is a copy, or has had a successor. Data that has no mark gets one.
 pub fn vouch(replica: &Path) -> Result<()> {
     let (data, path) = (replica.join("data"), replica.join(MARK));
     let mut mark = fs::create_dir_all(&data)
         .and_then(|()| File::options().create(true).read(true).append(true).open(&path))
         .with_context(|| format!("cannot write {}", path.display()))?;
     if mark.metadata()?.len() == 0 {
-        return Ok(date(&mut mark)?);
+        // The mark comes last, so that a start which is cut short begins again.
+        let lineage = format!("{:016x}", rand::random::<u64>());
+        durable::replace(&replica.join(LINEAGE), lineage.as_bytes())?;
+        return Ok(date(&mut mark, &lineage)?);
     }
-    ensure!(
-        is_genuine(&mut mark)?,
-        "{} is a copy, and may lack votes that the replica has cast. Delete it, and the replica \
+    let flaw = match (genuine_lineage(&mut mark)?, fs::read_to_string(replica.join(LINEAGE))) {
+        (None, _) => "is a copy",
+        (Some(own), Ok(latest)) if own != latest => {
+            "is old: the replica has run with other data since"
+        }
+        _ => return Ok(()),
+    };
+    bail!(
+        "{} {flaw}. It may lack votes that the replica has cast. Delete it, and the replica \
          will catch up before it votes. Only if it was moved while the replica was stopped, and \
          the replica has not run since, delete just {}",
         data.display(),
         path.display()
-    );
-    Ok(())
+    )
 }
 
 /// Renews some replicas' marks: at once, every [`PERIOD`], and a last time when it is dropped.
@@ -78,9 +92,12 @@ impl Drop for Renewal {
 /// Replaces a genuine mark. Any other stays, so that the next start refuses it.
 fn renew(replica: &Path) -> io::Result<()> {
     let (path, next) = (replica.join(MARK), replica.join(NEXT_MARK));
+    let lineage = || File::open(&path).and_then(|mut mark| genuine_lineage(&mut mark));
+    let Some(own) = lineage()? else { return Ok(()) };
     _ = fs::remove_file(&next);
-    date(&mut File::create_new(&next)?)?;
-    if File::open(&path).and_then(|mut mark| is_genuine(&mut mark)).unwrap_or(false) {
+    date(&mut File::create_new(&next)?, &own)?;
+    // A copy may have arrived during that sync.
+    if lineage()? == Some(own) {
         fs::rename(next, path)?;
         File::open(replica.join("data"))?.sync_all()
     } else {
@@ -88,15 +105,18 @@ fn renew(replica: &Path) -> io::Result<()> {
     }
 }
 
-fn date(mark: &mut File) -> io::Result<()> {
-    mark.write_all(created(mark)?.unwrap_or_default().as_bytes())?;
+fn date(mark: &mut File, lineage: &str) -> io::Result<()> {
+    mark.write_all(format!("{} {lineage}", created(mark)?.unwrap_or_default()).as_bytes())?;
     mark.sync_all()
 }
 
-fn is_genuine(mark: &mut File) -> io::Result<bool> {
+/// The lineage that a mark names, unless the mark is a copy.
+fn genuine_lineage(mark: &mut File) -> io::Result<Option<String>> {
     let mut found = Vec::new();
     mark.read_to_end(&mut found)?;
-    Ok(created(mark)?.is_none_or(|created| found == created.as_bytes()))
+    let (found, created) = (String::from_utf8_lossy(&found), created(mark)?);
+    let is_own = |date: &str| created.as_ref().is_none_or(|it| it == date);
+    Ok(found.split_once(' ').filter(|(date, _)| is_own(date)).map(|(_, it)| it.to_owned()))
 }
 
 fn created(file: &File) -> io::Result<Option<String>> {

@@ -125,6 +125,26 @@ fn old_data_that_is_copied_over_a_folder_is_refused() {
 }
 
 #[test]
+fn data_that_was_away_while_its_replica_ran_is_refused() {
+    let mut deployment = Deployment::before("## 5. Run");
+    let (data, aside) = ("$HOST/replicas/0-0/data", "aside");
+    let mut start_after = |line: String| {
+        deployment.on(FIRST, &line).exits(0);
+        deployment.start(FIRST);
+        deployment.stop(FIRST);
+    };
+    start_after(format!("mv {data} {aside} && mv {aside} {data}"));
+    // A disk that is not mounted at one start, and is at the next, looks like this.
+    start_after(format!("mv {data} {aside}"));
+    deployment.on(FIRST, &format!("rm -r {data} && mv {aside} {data}")).exits(0);
+    let supervise = "timeout 20 tallyport supervise --dir $HOST";
+    deployment.on(FIRST, supervise).exits(2).says("has run with other data since");
+
+    deployment.on(FIRST, &format!("rm -r {data}")).exits(0);
+    deployment.start(FIRST);
+}
+
+#[test]
 fn a_manifest_needs_one_proved_key_for_each_place_in_its_own_plan() {
     let deployment = Deployment::before("## 3. Assemble");
     let assemble = |more| deployment.on(FIRST, &format!("{ASSEMBLE} *.part {more}"));
