@@ -16,7 +16,7 @@ The mark's time of change would have caught `cp` too. But `rsync` skips a file t
 **Cost.** Two small syncs a second for each supervised replica, on a thread of the supervisor's. Their effect on speed was not measured.
 A copy of a running replica's folder may complain that `original.new` has vanished.
 
-Still unnoticed are an image of the whole disk, a copy that leaves the mark out, a replica that is run without `supervise`, and a copy
+Still unnoticed are an image of the whole disk, a copy that leaves the mark out, a replica of `tallyport dev`, and a copy
 that was taken in the last second before the supervisor was killed. Each makes a rolled-back disk, which is one of a shard's two faults.
 
 ## What the first fix missed
@@ -25,3 +25,6 @@ that was taken in the last second before the supervisor was killed. Each makes a
 `supervise` took it. A disk that is not mounted at one start and is at the next looks the same. New data now starts a new lineage: a random name that is
 in its mark, and in the file `lineage` beside `data`. Data of another lineage is refused. The test is `deploying::data_that_was_away_while_its_replica_ran_is_refused`.
 A replica's whole folder that is moved away and back, with that file in it, is still unnoticed.
+
+**A replica that was run by hand** neither checked its mark nor renewed it, so a copy from before its run looked original to a later supervisor too. In a party's
+folder `tallyport replica` now does both. The test is `deploying::a_replica_that_is_run_by_hand_renews_its_mark_and_refuses_a_copy`.

@@ -11,4 +11,9 @@ agree. The supervisor checks that before each restart as well, and `restore` goe
 **Test.** `coordinator::a_manifest_that_is_saved_in_the_folder_is_checked_like_any_other_and_unused_until_then`.
 
 **Cost.** A manifest that is edited in a party's folder must be joined again before a command or a replica starts there. Each such command reads two manifests.
-A bare `tallyport replica` reads whichever manifest its settings name, and does not check this.
+
+## What the first fix missed
+
+`tallyport replica`, run by hand in a party's folder, started with a manifest that had never been joined, and whose `leader_timeout_ms` was 20,000. It now
+does the supervisor's checks itself. The test is `coordinator::a_replica_that_is_run_by_hand_takes_no_manifest_that_was_not_joined`.
+A `replica.toml` that names a manifest elsewhere is still obeyed.

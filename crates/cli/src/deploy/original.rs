@@ -24,7 +24,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 
-use crate::durable;
+use crate::{durable, folder::FolderLock};
 
 const MARK: &str = "data/original";
 const NEXT_MARK: &str = "data/original.new";
@@ -62,7 +62,7 @@ pub fn vouch(replica: &Path) -> Result<()> {
 }
 
 /// Renews some replicas' marks: at once, every [`PERIOD`], and a last time when it is dropped.
-pub(super) struct Renewal(Option<(mpsc::Sender<()>, JoinHandle<()>)>);
+pub struct Renewal(Option<(mpsc::Sender<()>, JoinHandle<()>)>);
 
 impl Renewal {
     pub(super) fn start(replicas: Vec<PathBuf>) -> Self {
@@ -91,6 +91,8 @@ impl Drop for Renewal {
 
 /// Replaces a genuine mark. Any other stays, so that the next start refuses it.
 fn renew(replica: &Path) -> io::Result<()> {
+    // A supervisor and a replica that was run by hand may both be at it.
+    let Ok(_lock) = FolderLock::acquire(replica) else { return Ok(()) };
     let (path, next) = (replica.join(MARK), replica.join(NEXT_MARK));
     let lineage = || File::open(&path).and_then(|mut mark| genuine_lineage(&mut mark));
     let Some(own) = lineage()? else { return Ok(()) };

@@ -19,7 +19,11 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use tallyport_protocol::{Network, Opening, SecretKey};
 
-use super::{Change, Holder, Part, Plan, original, timing};
+use super::{
+    Change, Holder, Part, Plan,
+    original::{self, Renewal},
+    timing,
+};
 use crate::{
     durable,
     folder::{
@@ -113,6 +117,18 @@ pub fn join(dir: &Path, network: &Network, opening_csv: Option<&Path>) -> Result
     let changes = last.map(|last| Change::all(&last, network)).unwrap_or_default();
     let has_unchecked_balances = is_imported && !has_replicas && opening_csv.is_none();
     Ok(Joined { holders: part.holders().collect(), changes, has_unchecked_balances })
+}
+
+/// Does a supervisor's checks for a replica that is run by hand, if it is in a party's folder. Its
+/// mark is renewed for as long as the answer is kept.
+pub fn admit_replica(replica: &Path) -> Result<Option<Renewal>> {
+    let dir = replica.join("../..");
+    if !dir.join(PART).exists() || !replica.join("key").exists() {
+        return Ok(None);
+    }
+    NetworkFolder::open(&dir.canonicalize()?)?;
+    original::vouch(replica)?;
+    Ok(Some(Renewal::start(vec![replica.to_owned()])))
 }
 
 /// Creates a party's folder from a copy of it, with its keys and settings and none of its data.

@@ -209,6 +209,15 @@ fn a_first_join_shows_all_that_the_coordinator_was_free_to_choose() {
 }
 
 #[test]
+fn a_replica_that_is_run_by_hand_takes_no_manifest_that_was_not_joined() {
+    let (deployment, manifest) = assembled();
+    let scratch = &deployment.scratch;
+    send(scratch, "127.0.1.1/network.toml", &manifest, |it| it.timing.leader_timeout_ms = 20_000);
+    let replica = scratch.shell("timeout 20 tallyport replica 127.0.1.1/replicas/0-0");
+    replica.exits(2).says("has not been joined");
+}
+
+#[test]
 fn a_later_manifest_shows_what_it_changes_and_has_another_fingerprint() {
     let (deployment, manifest) = assembled();
     let scratch = &deployment.scratch;

@@ -12,7 +12,7 @@ use tallyport_protocol::{Manifest, Network, SecretKey};
 
 use crate::{
     deployment::Deployment,
-    harness::{OPENING, Ran, Scratch, eventually},
+    harness::{OPENING, Ran, Scratch, eventually, replica},
 };
 
 const FIRST: &str = "127.0.1.1";
@@ -122,6 +122,19 @@ fn old_data_that_is_copied_over_a_folder_is_refused() {
         _ = replicas.kill(id);
         deployment.said(FIRST).contains("is a copy")
     });
+}
+
+#[test]
+fn a_replica_that_is_run_by_hand_renews_its_mark_and_refuses_a_copy() {
+    let deployment = Deployment::before("## 5. Run");
+    let (scratch, folder) = (&deployment.scratch, format!("{FIRST}/replicas/0-0"));
+    scratch.shell(&format!("cp -a {folder} backup")).exits(0);
+    let replicas = deployment.replicas(FIRST);
+    replicas.restart(replica("0-0")).unwrap();
+    eventually("the replica has written its pid", || scratch.path(&folder).join("pid").exists());
+    replicas.kill(replica("0-0")).unwrap();
+    scratch.shell(&format!("cp -a backup/. {folder}")).exits(0);
+    scratch.shell(&format!("timeout 20 tallyport replica {folder}")).exits(2).says("is a copy");
 }
 
 #[test]

@@ -136,7 +136,7 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Console(args) => block_on(console::run(args, format)),
         Command::Deploy(command) => deploy::run(command, matches, format),
         Command::Supervise(args) => block_on(supervise::run(args, format)),
-        Command::Replica(args) => Ok(replica::run(&args)),
+        Command::Replica(args) => replica::run(&args),
         Command::Completions(args) => completions::run(&args, Cli::command()),
     }
 }

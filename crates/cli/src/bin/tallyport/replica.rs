@@ -2,6 +2,9 @@
 
 use std::{env, io, os::unix::process::CommandExt, path::PathBuf, process, thread};
 
+use anyhow::Result;
+use tallyport::deploy::party;
+
 use crate::{
     answer::{Answer, Verdict},
     logging,
@@ -21,7 +24,7 @@ pub struct Args {
     exit_with_stdin: bool,
 }
 
-pub fn run(args: &Args) -> Answer {
+pub fn run(args: &Args) -> Result<Answer> {
     keep_freed_memory();
     logging::start();
     if args.exit_with_stdin {
@@ -31,13 +34,15 @@ pub fn run(args: &Args) -> Answer {
             process::exit(Verdict::Negative as i32)
         });
     }
-    match tallyport_replica::run(&args.folder) {
+    // A process that holds standard input is a supervisor, and has seen to this.
+    let _renewal = if args.exit_with_stdin { None } else { party::admit_replica(&args.folder)? };
+    Ok(match tallyport_replica::run(&args.folder) {
         Ok(()) => Answer::stopped(),
         Err(error) => {
             let verdict = if error.is_bad_input() { Verdict::BadInput } else { Verdict::Negative };
             Answer::error(verdict, error)
         }
-    }
+    })
 }
 
 /// Starts this process again with [`PURGE_DELAY`] set, unless it is. The allocator reads that before
