@@ -214,6 +214,24 @@ fn a_spoiled_object_that_may_have_had_a_later_block_refuses_the_way_back() {
 }
 
 #[test]
+fn a_later_segment_in_a_replicas_own_store_refuses_to_resume() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    past.pay_at([days_ago(5)]);
+    past.snapshot();
+    scratch.json("archive rebuild --shard 0 --out rebuilt", 0);
+    scratch.shell("rm -r tallyport-dev/replicas/*/data").exits(0);
+    let resume = || scratch.run("archive resume rebuilt/0.backup --accept-loss-after 2");
+
+    past.pay_at([days_ago(4)]);
+    resume().exits(1).says("archive has block 4");
+    fs::write(past.segment_path(1), [0; 100]).unwrap();
+    resume().exits(1).says("is spoiled");
+    fs::remove_file(past.segment_path(1)).unwrap();
+    resume().exits(0);
+}
+
+#[test]
 fn a_disk_that_has_lost_only_its_log_does_not_resume() {
     let scratch = Scratch::new();
     let mut past = Past::new(&scratch);

@@ -142,9 +142,9 @@ impl Backup {
         decode(bytes.strip_prefix(MAGIC)?).ok()
     }
 
-    /// The last block that it leads to, unless some of it proves nothing.
-    pub fn tip(&self, network: &Arc<Network>, rng: &mut impl CryptoRng) -> Option<Header> {
-        Some(self.replay(network, rng, drop)?.tip().clone())
+    /// The state that it leads to, unless some of it proves nothing.
+    pub fn state(&self, network: &Arc<Network>, rng: &mut impl CryptoRng) -> Option<Ledger> {
+        Some(self.replay(network, rng, drop)?.ledger().clone())
     }
 
     /// The block of its snapshot. It has the history only of those that follow.

@@ -142,7 +142,7 @@ fn read_receipt(network: &Network, path: &PathBuf) -> Result<Receipt> {
 
 /// The last block in any sound segment that had not ended by `ledger`. Any later segments
 /// that prove nothing are added to `spoiled`.
-async fn last_in_segments(
+pub(super) async fn last_in_segments(
     archives: &[Archive],
     ledger: &Ledger,
     spoiled: &mut Vec<String>,

@@ -17,7 +17,7 @@ use tallyport_replica::{
     backup::{Backup, Findings, Purpose},
 };
 
-use super::{date, source::open_location};
+use super::{date, rebuild::last_in_segments, source::open_location};
 use crate::{
     answer::{Answer, Verdict, keyword},
     layout::count,
@@ -74,17 +74,23 @@ pub async fn run(Args { file, dir, accept_loss_after }: Args) -> Result<Answer> 
     let (folder, name) = (NetworkFolder::open(&dir)?, file.display());
     let bytes = fs::read(&file).with_context(|| format!("cannot read {name}"))?;
     let backup = Backup::from_file(&bytes).with_context(|| format!("{name} is not a backup"))?;
-    let tip = backup.tip(folder.network(), &mut rand::rng());
-    let Header { shard, height, .. } = tip.with_context(|| format!("{name} proves nothing"))?;
+    let ledger = backup.state(folder.network(), &mut rand::rng());
+    let ledger = ledger.with_context(|| format!("{name} proves nothing"))?;
+    let &Header { shard, height, .. } = ledger.header();
     ensure!(accept_loss_after == height, "{name} ends at block {height}, not {accept_loss_after}");
     let held = Vec::from_iter(folder.held().into_iter().filter(|id| id.shard == shard));
     ensure!(!held.is_empty(), "{} has no replica of shard {shard}", dir.display());
 
     let mut disks = Vec::new();
     for &id in &held {
-        let disk = Folder::open(&folder.replica_path(id))?.lock_disk(Purpose::Resume).await?;
+        disks.push(Folder::open(&folder.replica_path(id))?.lock_disk(Purpose::Resume).await?);
+    }
+    for (id, disk) in held.iter().zip(&disks) {
         let findings = findings(disk.archive()).await?;
-        let latest = findings.latest.as_ref().map_or(0, |header| header.height);
+        let mut spoiled = Vec::from_iter(findings.spoiled_beyond(height).cloned());
+        let in_segments =
+            last_in_segments(slice::from_ref(disk.archive()), &ledger, &mut spoiled).await?;
+        let latest = findings.latest.map(|header| header.height).max(in_segments).unwrap_or(0);
         if latest > height {
             let why = format!(
                 "replica {id}'s archive has block {latest}. If the shard has resumed, just start \
@@ -92,14 +98,13 @@ pub async fn run(Args { file, dir, accept_loss_after }: Args) -> Result<Answer> 
             );
             return Ok(Answer::error(Verdict::Negative, why));
         }
-        if let Some(name) = findings.spoiled_beyond(height).next() {
+        if let Some(name) = spoiled.first() {
             let why = format!(
                 "{name} in replica {id}'s archive is spoiled, and may have had a later block. \
                  Rebuild again with that archive"
             );
             return Ok(Answer::error(Verdict::Negative, why));
         }
-        disks.push(disk);
     }
     for disk in disks {
         disk.install(&backup, &mut rand::rng()).await?;
