@@ -17,3 +17,6 @@ Looking only for a line break in a cell would not have been enough: cells are tr
 
 **Cost.** A reference in a payroll cannot have a line break. A column of names must be taken out of an opening file.
 A file that was cut short at the end of a line, or within a number, is still well formed, and nothing can tell.
+
+**What the first fix missed.** `deploy plan` said nothing of what it had read, so a file that was cut short showed only once every party had made its keys.
+It now prints the number of accounts and their total, which `deploying::imported_balances_reach_each_machine_unaltered` checks.

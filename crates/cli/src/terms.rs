@@ -20,6 +20,8 @@ pub struct Terms {
     pub(crate) rules: Rules,
     /// The file that the opening balances came from, if one did.
     pub(crate) csv: Option<Vec<u8>>,
+    /// How many accounts that file lists.
+    pub listed: usize,
 }
 
 impl Terms {
@@ -45,7 +47,7 @@ impl Terms {
             path.display()
         );
         let terms = Self::new(shards, cooperatives, members.unwrap_or(0), balances.opening())?;
-        Ok(Self { csv: Some(csv), ..terms })
+        Ok(Self { csv: Some(csv), listed: balances.balances().len(), ..terms })
     }
 
     /// The same terms, with history kept for this long.
@@ -60,6 +62,13 @@ impl Terms {
             "a network has 1 to {MAX_COOPERATIVES} cooperatives"
         );
         ensure!(members <= MAX_MEMBERS, "a cooperative starts with at most {MAX_MEMBERS} members");
-        Ok(Self { shards, cooperatives, opening, rules: Rules::new(shards, members), csv: None })
+        Ok(Self {
+            shards,
+            cooperatives,
+            opening,
+            rules: Rules::new(shards, members),
+            csv: None,
+            listed: 0,
+        })
     }
 }

@@ -24,7 +24,7 @@ pub struct Genesis {
 impl Genesis {
     /// Makes the keys, and gives the replicas consecutive ports on the loopback.
     pub fn new(terms: Terms, first_port: u16) -> Result<Self> {
-        let Terms { shards, cooperatives, opening, rules, csv } = terms;
+        let Terms { shards, cooperatives, opening, rules, csv, .. } = terms;
         let ports = usize::from(shards) * REPLICAS;
         ensure!(
             first_port > 0 && usize::from(first_port) + ports <= 1 << 16,

@@ -207,7 +207,8 @@ fn imported_balances_reach_each_machine_unaltered() {
     let deployment = Deployment::before("## 1. Plan");
     let on = |line: &str| deployment.on(FIRST, line);
     on("printf 'account,balance\\n0:3,70\\n' > true.csv; sed s/3/4/ true.csv > false.csv").exits(0);
-    on("tallyport deploy plan --machines machines.csv --opening-csv true.csv").exits(0);
+    let plan = on("tallyport deploy plan --machines machines.csv --opening-csv true.csv");
+    plan.exits(0).says("1 account, with 0.70 in all");
     on("tallyport deploy keygen --dir cooperatives --cooperative 0 --auditor").exits(0);
     for host in &deployment.hosts {
         deployment.on(host, "tallyport deploy keygen --dir $HOST --host $HOST").exits(0);

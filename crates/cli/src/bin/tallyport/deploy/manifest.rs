@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use clap::ArgMatches;
 use serde_json::json;
 use tallyport::deploy::{self, MAX_ROUND_TRIP_MS, Machine, Plan};
-use tallyport_protocol::Timing;
+use tallyport_protocol::{Opening, Timing};
 
 use crate::{
     answer::{Answer, Verdict, keyword},
@@ -51,7 +51,9 @@ pub struct AssembleArgs {
 
 pub fn plan(args: &PlanArgs, matches: &ArgMatches) -> Result<Answer> {
     let PlanArgs { machines, port, network, out } = args;
-    let plan = Plan::new(network.terms(matches)?, &Machine::read_all(machines)?, *port)?;
+    let terms = network.terms(matches)?;
+    let listed = terms.listed;
+    let plan = Plan::new(terms, &Machine::read_all(machines)?, *port)?;
     write(out, &plan.to_toml())?;
 
     let hosts = seating(&plan);
@@ -63,7 +65,13 @@ pub fn plan(args: &PlanArgs, matches: &ArgMatches) -> Result<Answer> {
         out.display()
     );
     let json = json!({ "plan": plan.digest(), "replicas": plan.replicas });
-    Ok(Answer::new(Verdict::Success, headline, json).paragraph(table("lll", &hosts)))
+    let answer = Answer::new(Verdict::Success, headline, json).paragraph(table("lll", &hosts));
+    // Nothing else can show that the file was cut short.
+    let Opening::Imported { total, .. } = plan.opening else { return Ok(answer) };
+    let accounts = count(listed, "account");
+    let text =
+        format!("The file lists {accounts}, with {total} in all. Compare that with your books.");
+    Ok(answer.paragraph(text).field("accounts", listed).field("total", total.0))
 }
 
 /// A row for each machine: its site, its host and its replicas.
