@@ -206,12 +206,15 @@ const WORK_MS: u32 = 20;
 const LATE_MS: u64 = 30;
 
 impl Timing {
+    /// The heartbeat, unless the round trip calls for a longer one.
+    pub const HEARTBEAT_MS: u32 = 200;
+
     /// Timing for `shards` shards that share one machine. A block's fixed cost grows with the
     /// number of shards that it hears from, so a larger network cuts blocks less often.
     pub fn local(shards: u16) -> Self {
         Self {
             block_interval_ms: (u32::from(shards) * 3 / 2).clamp(15, 200),
-            heartbeat_ms: 200,
+            heartbeat_ms: Self::HEARTBEAT_MS,
             leader_timeout_ms: 250,
             clock_tolerance_ms: 2_500,
             least_legs_per_s: usual_least_legs_per_s(),

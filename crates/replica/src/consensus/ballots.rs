@@ -19,6 +19,9 @@
 //! |---|---|
 //! | Nullified | Each correct replica tells everyone its own vote to nullify, or else the certificate |
 //! | Notarized | A peer that gives up on it is sent the certificate |
+//!
+//! The second takes as long as that peer waits. So in [plain mode](crate::pacemaker::Pacemaker::is_plain) every vote and certificate goes to
+//! everyone at once, and a vote for a block is repeated for as long as its view lasts.
 
 use std::{collections::VecDeque, mem, time::Duration};
 
@@ -111,7 +114,10 @@ impl Consensus {
                 self.ballots.nullified = vote.view;
                 return self.tell_everyone(cx, &message);
             }
-            VoteKind::Notarize { .. } => Phase::Notarize,
+            VoteKind::Notarize { .. } => {
+                cx.pacemaker.voted(vote.view);
+                Phase::Notarize
+            }
             VoteKind::Finalize { block, .. } => {
                 cx.post.deliver(cx.relay.share_tags(cx.host, cx.chain, leader, &vote, block));
                 Phase::Finalize
@@ -125,7 +131,7 @@ impl Consensus {
         if names_proposal {
             self.send_riders(cx, vote.view);
         }
-        if self.ballots.was_let_down_in(vote.view) {
+        if self.ballots.was_let_down_in(vote.view) || cx.pacemaker.is_plain(self.view) {
             self.tell_everyone(cx, &message);
         } else if names_proposal || is_thought_absent || !is_collected(cx) {
             cx.post.to_shard(&message);
@@ -184,6 +190,9 @@ impl Consensus {
             cx.post.to_peers(cx.pacemaker.quitters(view), &message);
         }
         self.ballots.hold((view, phase), message);
+        if cx.pacemaker.is_plain(self.view) && view + 1 >= self.view {
+            self.tell_certificates(cx);
+        }
     }
 
     /// Goes round leaders that are late with a certificate. Returns when to look again.
@@ -196,6 +205,17 @@ impl Consensus {
             tracing::debug!(view, "the leader is late with a certificate");
             self.ballots.let_down = self.ballots.let_down.max(view);
             self.tell_everyone(cx, &message);
+            let is_open =
+                (view, phase) == (self.view, Phase::Notarize) && self.ballots.nullified < view;
+            if is_open && cx.pacemaker.is_plain(view) {
+                let deadline = now + cx.pacemaker.pace().heartbeat();
+                self.ballots.entrusted.push(Entrusted {
+                    stage: (view, phase),
+                    message,
+                    sent,
+                    deadline,
+                });
+            }
         }
         self.ballots.entrusted.iter().map(|vote| vote.deadline).min()
     }
@@ -224,9 +244,14 @@ impl Consensus {
     }
 
     fn tell_everyone(&mut self, cx: &mut Context<'_>, vote: &PeerMessage) {
+        self.tell_certificates(cx);
+        cx.post.to_shard(vote);
+    }
+
+    /// Sends everyone the latest certificates, unless that has been done.
+    pub(super) fn tell_certificates(&mut self, cx: &mut Context<'_>) {
         self.ballots.untold().for_each(|(_, certificate)| cx.post.to_shard(certificate));
         self.ballots.untold = 0;
-        cx.post.to_shard(vote);
     }
 }
 

@@ -211,6 +211,7 @@ impl Consensus {
         signed @ SignedVote { vote, .. }: SignedVote,
     ) {
         cx.pacemaker.heard_vote(peer, &vote, self.view, cx.chain, cx.host.clock.elapsed());
+        cx.pacemaker.weigh_vote(peer, &vote, self.view, &*cx.host.clock);
         self.help_straggler(cx, peer, &vote);
         self.watch_vote(cx, peer, signed);
         if vote.kind == VoteKind::Nullify {
@@ -246,8 +247,10 @@ impl Consensus {
     fn enter_view(&mut self, cx: &mut Context<'_>, view: u64) {
         if view > self.view {
             self.view = view;
-            cx.pacemaker
-                .entered_view(view.saturating_sub(self.final_view), cx.host.clock.elapsed());
+            cx.pacemaker.entered_view(view, self.final_view, cx.host.clock.elapsed());
+            if cx.pacemaker.is_plain(view) {
+                self.tell_certificates(cx);
+            }
         }
     }
 
@@ -322,7 +325,7 @@ impl Consensus {
     ) -> Result<(), Wait> {
         cx.chain.execute(parent, Some(cx.storage.log()))?;
         let has_work = |parent: Branch<'_>, when| cx.mempool.has_work(parent, when);
-        let due = self.schedule(cx).proposal_time(parent, view, has_work);
+        let due = self.schedule(cx).proposal_time(parent, view, asked, has_work);
         let time = due.max(asked + self.proposer.delay(view));
         if time > cx.host.clock.elapsed() { Err(Wait::Time(time)) } else { Ok(()) }
     }

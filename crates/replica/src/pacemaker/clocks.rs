@@ -85,6 +85,14 @@ impl Pacemaker {
         self.clocks.heard(peer, unix_ms, now, self.network.timing());
     }
 
+    /// Whether a peer's clock is so far from ours that it may refuse the blocks that we accept.
+    pub(super) fn is_misdated(&self, peer: u8, clock: &dyn Clock) -> bool {
+        let tolerance_ms = u64::from(self.network.timing().clock_tolerance_ms);
+        let reading = self.clocks.heard[usize::from(peer)];
+        reading
+            .is_some_and(|it| it.run_on(clock.elapsed()).abs_diff(clock.unix_ms()) > tolerance_ms)
+    }
+
     /// What to tell the peers of our clock.
     pub fn tell_clock(&mut self, clock: &dyn Clock) -> Envelope {
         let reading = Reading { unix_ms: clock.unix_ms(), taken: clock.elapsed() };

@@ -9,6 +9,7 @@
 //! | `lag` | How late this replica's own loop runs |
 //! | `schedule` | Who proposes next, and when |
 //! | `timeouts` | Which wait applies to the present view |
+//! | `plain` | Doing without shortcuts, while the shard has no pulse |
 //! | `reputation` | Leaders that keep wasting their views |
 //! | `clocks` | The date, when a clock may be wrong |
 //! | `typical` | Measurements that f liars cannot move |
@@ -16,6 +17,7 @@
 mod clocks;
 mod lag;
 mod pace;
+mod plain;
 mod pressure;
 mod reputation;
 mod schedule;
@@ -29,7 +31,7 @@ use std::{sync::Arc, time::Duration};
 use tallyport_net::Clock;
 use tallyport_protocol::{Header, Network, ReplicaId};
 
-use self::{clocks::Clocks, pace::Pace, reputation::Reputation, timeouts::Timeouts};
+use self::{clocks::Clocks, pace::Pace, plain::Plain, reputation::Reputation, timeouts::Timeouts};
 pub(crate) use self::{
     schedule::{Progress, Schedule},
     timeouts::Verdict,
@@ -47,6 +49,7 @@ pub(crate) struct Pacemaker {
     pace: Pace,
     clocks: Clocks,
     timeouts: Timeouts,
+    plain: Plain,
     reputation: Reputation,
 }
 
@@ -56,6 +59,7 @@ impl Pacemaker {
             pace: Pace::new(&network, me.shard),
             clocks: Clocks::default(),
             timeouts: Timeouts::default(),
+            plain: Plain::default(),
             reputation: Reputation::new(network.timing()),
             network,
             me,
@@ -66,6 +70,11 @@ impl Pacemaker {
     /// The present block interval and timeouts.
     pub fn pace(&self) -> &Pace {
         &self.pace
+    }
+
+    /// Whether `view` is to be played [with no shortcut](plain).
+    pub fn is_plain(&self, view: u64) -> bool {
+        self.plain.is_on(view)
     }
 
     pub fn schedule<'a>(
@@ -116,6 +125,7 @@ impl Pacemaker {
 
     /// See [`Reputation::score`].
     pub fn score(&mut self, header: &Header, weight: u32, now: Duration) {
+        self.plain.saw_final(header);
         self.reputation.score(header, weight, now);
     }
 

@@ -11,6 +11,7 @@
 //! | Blocks are slow to execute | This replica gets little of a core | Smaller blocks, or they would be given up on |
 //! | This replica's own loop [lags](super::lag) | Leaders may be as slow as it is | Longer waits, at once |
 //! | Views pass with no final block | The waits are still too short | More of both, as far as the promised 10 s allow |
+//! | The shard has no pulse | Liars may be making correct leaders late | The waits of [plain mode](super::plain) |
 //! | The proposals of f + 1 leaders in a row come late, which liars cannot fake | The shard is too slow for that promise | Waits that are longer still |
 //!
 //! Each replica has evidence of its own. So that none is given up on for going by it, the interval grows
@@ -20,7 +21,11 @@
 
 use std::time::Duration;
 
-use tallyport_protocol::{FAULTS, Network, REPLICAS, ShardId, Timing, allowance::PROMISE, leaders};
+use tallyport_protocol::{
+    FAULTS, Network, REPLICAS, ShardId, Timing,
+    allowance::{BLOCKS, PROMISE},
+    leaders,
+};
 
 use super::{
     lag::Lag,
@@ -51,17 +56,34 @@ const WAKE_UPS: u32 = 4;
 const EARNED_SHARE: f32 = 1.0 / 4.0;
 
 /// No wait is longer than this unless leaders are late, since liars can slow both views and blocks.
-/// A lying leader wastes three whole waits, and two may lead in a row just as a quorum comes back.
-/// That must leave half of the promised 10 s for the transfer.
 const LONGEST_PATIENCE: Duration = Duration::from_millis(750);
-const _: () = assert!(3 * FAULTS as u128 * LONGEST_PATIENCE.as_millis() <= PROMISE.as_millis() / 2);
+
+/// Nor does a view last longer than a heartbeat and this, from when it was entered, whatever its leader sends.
+const LONGEST_TURN: Duration = Duration::from_millis(1_300);
+
+/// What a leader needs for a parent that was kept from it, besides a heartbeat and the crossings. It may ask
+/// both liars and another such replica before it asks one that has the block.
+const FETCH_TIME: Duration = Duration::from_millis(150);
 
 /// While nothing becomes final, blocks only pile up, and whoever comes back must fetch them all.
 const PILED_INTERVAL: Duration = Duration::from_millis(1_500);
 
-/// One slow voter that the shard needs looks like a liar. So that it does not stop the shard, votes
-/// may take twice as long in one view of so many. Each leader gets that view in turn.
-const LONG_VIEW_PERIOD: u64 = REPLICAS as u64 + 1;
+/// When a quorum comes back the view under way may be lost already, and each liar may lead one more.
+const LOST_VIEWS: u128 = FAULTS as u128 + 1;
+
+// With any heartbeat up to that of one site, those views leave half of the promise for the transfer.
+const _: () = assert!(
+    LOST_VIEWS * (Timing::HEARTBEAT_MS as u128 + LONGEST_TURN.as_millis())
+        <= PROMISE.as_millis() / 2
+);
+
+// On a pile they are longer, and the block that ends the pile is late and has no work in it.
+const _: () = assert!(
+    LOST_VIEWS * (PILED_INTERVAL.as_millis() + LONGEST_PATIENCE.as_millis())
+        + PILED_INTERVAL.as_millis()
+        + BLOCKS.as_millis()
+        <= PROMISE.as_millis()
+);
 
 #[derive(Debug)]
 pub(crate) struct Pace {
@@ -184,11 +206,22 @@ impl Pace {
     }
 
     /// How long a proposal has to be notarized, even if its leader fails to collect the votes.
-    pub fn voting_time(&self, view: u64) -> Duration {
-        let (wanted, most) =
-            (self.patience() * 2 + self.collection_time(), self.longest_patience() * 2);
-        let is_long = wanted >= most && view.is_multiple_of(LONG_VIEW_PERIOD);
-        if is_long { most * 2 } else { wanted.min(most) }
+    pub fn voting_time(&self) -> Duration {
+        (self.patience() * 2 + self.collection_time()).min(self.longest_patience() * 2)
+    }
+
+    /// How late a proposal may be in plain mode, after so many rounds of it. Its votes have as long again.
+    pub fn plain_patience(&self, rounds: u32) -> Duration {
+        let first = self.usual_patience() + FETCH_TIME + self.crossing * 2;
+        doubled(first, rounds).min(self.longest_patience())
+    }
+
+    /// The most that a view may take, if its block is due `pause` after it began. Only what
+    /// liars cannot fake adds to that: leaders that are truly late, and our own lag.
+    pub fn longest_view(&self, pause: Duration) -> Duration {
+        let slowness = self.longest_patience().div_duration_f64(LONGEST_PATIENCE);
+        let turn = LONGEST_TURN.mul_f64(slowness) + self.leeway().min(LONGEST_TURN);
+        (self.heartbeat + turn).max(pause + self.longest_patience())
     }
 
     /// The part of a full block that fits the present timeouts.
@@ -245,4 +278,9 @@ impl Pace {
             self.stretch = stretch.min(self.furthest_stretch());
         }
     }
+}
+
+/// A wait that has doubled so many times. No run lasts long enough to reach the limit.
+pub(super) fn doubled(wait: Duration, times: u32) -> Duration {
+    wait * (1 << times.min(u32::BITS - 1))
 }

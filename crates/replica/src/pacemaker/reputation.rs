@@ -13,7 +13,7 @@
 //! that is idle or short of CPU, since its blocks differ by themselves.
 //!
 //! All of this is advice: no more than f are ever passed over, none is for good, and reputation is ignored
-//! whenever the shard is not finalizing.
+//! whenever the shard is not finalizing, or [has no pulse](super::plain).
 
 use std::{cmp::Reverse, mem, time::Duration};
 

@@ -115,13 +115,17 @@ impl Schedule<'_> {
 
     /// When to propose a child of `parent`, which has been executed: when it is due, unless the
     /// parent had no work and there is still none. `has_work` is given the date and the time.
+    ///
+    /// Our turn came at `asked`. The others wait from then at the latest, however late the parent reached us.
     pub fn proposal_time(
         &self,
         parent: Digest,
         view: u64,
+        asked: Duration,
         has_work: impl FnOnce(Branch<'_>, (u64, Duration)) -> bool,
     ) -> Duration {
         let (now, sighting) = (self.clock.elapsed(), self.chain.sighting(&parent));
+        let sighting = Sighting { arrived: sighting.arrived.min(asked), ..sighting };
         let has_work = |parent: Branch<'_>| has_work(parent, (self.date_ms(), now));
         let paced = self.due_after(&sighting, view);
         if now < paced || sighting.is_busy || self.chain.on_branch(parent, has_work) == Some(true) {

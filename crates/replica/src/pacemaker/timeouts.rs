@@ -2,15 +2,20 @@
 //!
 //! The engine's own timeouts are fixed and count from the start of a view. These know when the
 //! next block is due, and skip at once a leader that is known to be gone. Giving up too early can
-//! waste a view, and never more.
+//! waste a view, and never more, since the first four rows apply only [while the shard has a pulse](super::plain).
+//! A closed link is no guess, and counts at all times.
 //!
 //! | The leader | Is waited for |
 //! |---|---|
-//! | Has closed its link, or has a bad [reputation](super::reputation) | Not at all |
+//! | Has a bad [reputation](super::reputation) | Not at all |
 //! | Missed its last turn, and has been silent for two views | Not at all |
 //! | Is two views behind a quorum with its votes | Not at all |
 //! | Is one view behind | Until its block is a little late |
+//! | Has closed its link | Not at all |
 //! | Any other | For all of the [patience](super::Pace::patience) |
+//!
+//! A plan and a header each earn more time, but nothing that a leader sends takes its view beyond
+//! [a bound](super::Pace::longest_view) that counts from when the view was entered.
 //!
 //! Only broadcast votes show who is behind. With them, a replica that loses power costs a whole wait
 //! only if it does so between its last vote and its own proposal. While this replica lags, a peer that
@@ -21,7 +26,7 @@ use std::time::Duration;
 use tallyport_net::Clock;
 use tallyport_protocol::{FAULTS, QUORUM, REPLICAS, Vote, VoteKind, Voting, leaders};
 
-use super::{Pacemaker, Progress, Schedule};
+use super::{Pacemaker, Progress, Schedule, pace::doubled};
 use crate::chain::Chain;
 
 /// A replica that is not heard for this many views may be gone.
@@ -33,6 +38,8 @@ pub(super) struct Timeouts {
     entered: Duration,
     /// The latest view given up on, and when.
     abandoned: (u64, Duration),
+    /// The latest view whose block we have voted for.
+    voted: u64,
     /// The latest view whose leader has been timed.
     timed: u64,
     /// The latest view in which each peer was heard to vote, in that view or the one before.
@@ -58,10 +65,27 @@ impl Pacemaker {
         self.timeouts.entered = now;
     }
 
-    pub fn entered_view(&mut self, views_since_final: u64, now: Duration) {
+    pub fn entered_view(&mut self, view: u64, final_view: u64, now: Duration) {
         let took = now.saturating_sub(self.timeouts.entered);
         self.timeouts.entered = now;
-        self.pace.entered_view(views_since_final, took);
+        self.pace.entered_view(view.saturating_sub(final_view), took);
+        self.plain.entered_view(view);
+    }
+
+    /// Notes that we have voted for the block of this view.
+    pub fn voted(&mut self, view: u64) {
+        self.timeouts.voted = view;
+    }
+
+    /// Notes what a peer's vote says about [overtime](super::plain). A peer with a wrong clock is as good as out.
+    pub fn weigh_vote(&mut self, peer: u8, vote: &Vote, view: u64, clock: &dyn Clock) {
+        if matches!(vote.kind, VoteKind::Notarize { .. }) && vote.view <= self.timeouts.abandoned.0
+        {
+            self.plain.vote_was_late();
+        }
+        if (view..=view + 1).contains(&vote.view) && !self.is_misdated(peer, clock) {
+            self.plain.took_part(peer, view, clock.elapsed());
+        }
     }
 
     /// Notes a peer's vote, which came while we were in `view`.
@@ -103,10 +127,11 @@ impl Pacemaker {
         progress: Progress,
         now: Duration,
     ) -> Verdict {
+        self.plain.saw_final(chain.tip());
+        self.plain.review(progress.view);
         let (schedule, view) = (self.schedule(chain, clock, progress), progress.view);
         let leader = leaders::leader(self.me.shard, view);
-        let has_no_chance = chain.proposal(view).is_none()
-            && (schedule.is_gone(leader) || schedule.is_excluded(leader, view));
+        let has_no_chance = chain.proposal(view).is_none() && schedule.is_passed_over(leader, view);
         let deadline = match self.timeouts.abandoned {
             // An engine that was still starting did not hear us. One that did just repeats its vote.
             (abandoned, when) if abandoned == view => {
@@ -135,23 +160,72 @@ impl Schedule<'_> {
         if self.pacemaker.quitters(view).count() > FAULTS {
             return entered;
         }
-        if let Some((arrived, is_invalid)) = self.chain.proposal(view) {
-            let wait = if is_invalid { Duration::ZERO } else { self.pace().voting_time(view) };
-            return entered.max(arrived) + wait;
+        if self.chain.proposal(view).is_some_and(|(_, is_invalid)| is_invalid) {
+            return entered;
         }
         let due = self.chain.possible_parents(view).map(|parent| {
             let expected = self.pace().expected_after(&parent) + self.pace().vacancy(&parent, view);
             let wait =
                 if parent.is_busy { expected } else { expected.max(self.pace().heartbeat()) };
-            parent.arrived + wait
+            parent.arrived.min(entered) + wait
         });
+        let due = due.fold(entered, Duration::max);
+        let (usual, longest) =
+            (self.usual_deadline(view, due), self.pace().longest_view(due - entered));
+        if self.pacemaker.is_plain(view) {
+            self.plain_deadline(view, due, usual, longest)
+        } else {
+            usual.min(entered + longest)
+        }
+    }
+
+    /// When to give up on a view whose block was due at this time, going by how fast the shard has been.
+    fn usual_deadline(&self, view: u64, due: Duration) -> Duration {
+        if let Some((arrived, _)) = self.chain.proposal(view) {
+            return self.pacemaker.timeouts.entered.max(arrived) + self.pace().voting_time();
+        }
         // A leader that has sent its plan is alive, and executing what took us until then.
         let planned = self.chain.speculated(view).map_or(Duration::ZERO, |plan| plan.ready);
-        let patience = match self.views_behind(leaders::leader(self.pacemaker.me.shard, view)) {
-            0 => self.pace().patience(),
-            _ => self.pace().patience() / 4 + self.pace().crossing(),
+        let is_behind = self.views_behind(leaders::leader(self.pacemaker.me.shard, view)) > 0;
+        let patience = match is_behind && !self.pacemaker.is_plain(view) {
+            true => self.pace().patience() / 4 + self.pace().crossing(),
+            false => self.pace().patience(),
         };
-        due.fold(entered.max(planned), Duration::max) + patience
+        due.max(planned) + patience
+    }
+
+    /// The same in plain mode, which is never sooner. The leader may build on a parent that we have not
+    /// seen, or have to fetch one that we have, so it has at least a heartbeat.
+    fn plain_deadline(
+        &self,
+        view: u64,
+        due: Duration,
+        usual: Duration,
+        longest: Duration,
+    ) -> Duration {
+        let Pacemaker { timeouts: Timeouts { entered, voted, .. }, plain, .. } = self.pacemaker;
+        let patience = self.pace().plain_patience(plain.rounds());
+        let has_begun =
+            self.chain.proposal(view).is_some() || self.chain.speculated(view).is_some();
+        let due = due.max(*entered + self.pace().heartbeat());
+        let deadline =
+            usual.max(due + patience * if has_begun { 2 } else { 1 }).min(*entered + longest);
+        if *voted != view {
+            return deadline;
+        }
+        let overtime =
+            (plain.overtime() > 0).then(|| *entered + doubled(longest, plain.overtime()));
+        // The vote that cancelled overtime may be the very one that the view was waiting for.
+        let last_vote = plain.cancelled().map(|then| then + self.pace().collection_time());
+        overtime.into_iter().chain(last_vote).fold(deadline, Duration::max)
+    }
+
+    /// Whether the leader of `view` is not waited for at all.
+    fn is_passed_over(&self, leader: u8, view: u64) -> bool {
+        if self.pacemaker.is_plain(view) {
+            return self.pacemaker.timeouts.hung_up[usize::from(leader)];
+        }
+        self.is_gone(leader) || self.is_excluded(leader, view)
     }
 
     /// By how many views the votes of a quorum are newer than this peer's, as far as we can tell. A

@@ -1,0 +1,124 @@
+//! Plain mode: Simplex with no shortcut, for as long as the shard has no pulse.
+//!
+//! Each of the pacemaker's shortcuts is a guess that a view is lost, and liars can make such guesses wrong.
+//! So the shortcuts apply only while the final chain shows that correct leaders get their turns. Liars
+//! can show that only by letting it be so. Otherwise:
+//!
+//! - No leader is passed over as silent, behind or of bad reputation.
+//! - Every vote and certificate goes to everyone, so all correct replicas enter a view together.
+//! - A leader has time to fetch a parent that was kept from it. That time doubles after each [`ROUND`]
+//!   up to the [longest view](super::pace), and no final block shortens it.
+//! - If votes come later than even that, a replica that has voted waits **overtime**, which doubles without limit.
+//!
+//! Liars can make overtime grow while a correct replica is out, and would spend it when that one is back. So a
+//! peer that comes back cancels it. Each time that one peer does so it leaves one more doubling in place,
+//! so liars that come and go can only put the growth off. `docs/protocol.md` has the whole argument.
+
+use std::time::Duration;
+
+use tallyport_protocol::{FAULTS, Header, QUORUM, REPLICAS, leaders};
+
+/// A rotation, and a view whose block is not final yet.
+const ROTATION: u64 = REPLICAS as u64 + 1;
+
+/// The pulse: so many different leaders have final blocks among so many of the latest views. The first keeps the gaps
+/// between correct leaders' blocks short. The second has f + 1 correct leaders, whom a deadline needs.
+const PULSE: [(usize, u64); 2] = [(QUORUM - 1, ROTATION), (QUORUM, ROTATION + REPLICAS as u64)];
+
+/// So many views bring the pulse back, if the waits are long enough.
+const ROUND: u32 = ROTATION as u32 + 1;
+
+/// A peer that has not voted in so many views in a row was out.
+const ABSENT_VIEWS: u64 = FAULTS as u64 + 1;
+
+#[derive(Default)]
+pub(super) struct Plain {
+    /// The latest view in which each leader is known to have a final block.
+    led: [u64; REPLICAS],
+    /// The latest view in which each peer voted before we had left it.
+    present: [u64; REPLICAS],
+    spell: Spell,
+}
+
+/// What has built up since the shard last had a pulse.
+#[derive(Default)]
+struct Spell {
+    /// How many views have been entered.
+    views: u32,
+    /// Whether a vote for a block has come in this round after we had given up on its view.
+    was_vote_late: bool,
+    /// How often overtime has doubled the time for a view.
+    overtime: u32,
+    /// How often each peer has cancelled overtime, and when one last did.
+    comebacks: [u32; REPLICAS],
+    cancelled: Option<Duration>,
+}
+
+impl Plain {
+    /// Whether the shard is without a pulse, to a replica that is in `view`.
+    pub fn is_on(&self, view: u64) -> bool {
+        PULSE.iter().any(|&(leaders, views)| self.leaders_within(views, view) < leaders)
+    }
+
+    fn leaders_within(&self, views: u64, view: u64) -> usize {
+        self.led.iter().filter(|&&led| led + views >= view).count()
+    }
+
+    /// Takes a final header. It tells of each leader's last turn, so a replica that has just started agrees with its peers.
+    pub fn saw_final(&mut self, header: &Header) {
+        for view in (0..=header.view).rev().take(REPLICAS) {
+            let leader = leaders::leader(header.shard, view);
+            if header.absent & (1 << leader) == 0 {
+                self.led[usize::from(leader)] = self.led[usize::from(leader)].max(view);
+            }
+        }
+    }
+
+    /// Forgets all that has grown, if the pulse is back.
+    pub fn review(&mut self, view: u64) {
+        if !self.is_on(view) {
+            self.spell = Spell::default();
+        }
+    }
+
+    pub fn entered_view(&mut self, view: u64) {
+        let is_stalled = self.leaders_within(ROTATION, view) <= FAULTS;
+        let spell = &mut self.spell;
+        spell.views = spell.views.saturating_add(1);
+        if spell.views.is_multiple_of(ROUND) {
+            spell.overtime += u32::from(is_stalled && spell.was_vote_late);
+            spell.was_vote_late = false;
+        }
+        self.review(view);
+    }
+
+    pub fn vote_was_late(&mut self) {
+        self.spell.was_vote_late = true;
+    }
+
+    /// Notes that a peer takes part in `view`, which we are in.
+    pub fn took_part(&mut self, peer: u8, view: u64, now: Duration) {
+        let (peer, spell) = (usize::from(peer), &mut self.spell);
+        let was_out = std::mem::replace(&mut self.present[peer], view) + ABSENT_VIEWS < view;
+        if was_out && spell.comebacks[peer] < spell.overtime + u32::from(spell.was_vote_late) {
+            (spell.overtime, spell.was_vote_late) = (spell.comebacks[peer], false);
+            spell.comebacks[peer] += 1;
+            spell.cancelled = Some(now);
+        }
+    }
+
+    /// How often the wait for a leader has doubled.
+    pub fn rounds(&self) -> u32 {
+        self.spell.views / ROUND
+    }
+
+    /// How often the time for a view that we have voted in has.
+    pub fn overtime(&self) -> u32 {
+        self.spell.overtime
+    }
+
+    /// When a peer last cancelled overtime.
+    pub fn cancelled(&self) -> Option<Duration> {
+        self.spell.cancelled
+    }
+}

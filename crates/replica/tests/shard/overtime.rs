@@ -1,0 +1,137 @@
+//! Waits that grow for as long as a vote is late, and liars that make them grow in order to spend them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use tallyport_protocol::{Digest, Inputs, REPLICAS, Vote, VoteKind, leaders};
+use tallyport_replica::messages::PeerMessage;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    puppets::{MS, News, Puppets, notarize},
+    shard::{ALL, Shard},
+    wires::{SHARD, vote_in},
+};
+
+const LIARS: [u8; 2] = [0, 1];
+const VICTIM: u8 = 5;
+
+/// How long a test waits to say how late an outcome is.
+const LIMIT: Duration = Duration::from_secs(600);
+
+/// Hears one frame. The liars second the fourth vote to give up a view.
+/// Just before, they vote for its block, as a slow replica would have.
+async fn vote_late(liars: &mut Puppets) {
+    if let News::Vote(vote) = liars.hear().await
+        && (vote.kind, liars.tally(&vote)) == (VoteKind::Nullify, 4)
+    {
+        let kind = VoteKind::Notarize { parent_view: 0, block: Digest::ZERO };
+        for vote in [Vote { kind, ..vote }, vote] {
+            for liar in LIARS {
+                let vote = liars.vote(liar, vote);
+                liars.correct().for_each(|to| liars.send(liar, to, &vote, Duration::ZERO));
+            }
+        }
+    }
+}
+
+/// Each liar shows a valid block to three replicas, as late as they allow, and then says nothing.
+async fn spend_turns(mut liars: Puppets) {
+    let mut led = 0;
+    loop {
+        liars.hear().await;
+        if liars.lead(liars.view) && led < liars.view {
+            led = liars.view;
+            let block = liars.build(led, liars.date_ms(), Inputs::default());
+            let leader = leaders::leader(SHARD, led);
+            let vote = liars.vote(leader, notarize(&block));
+            for message in PeerMessage::proposal(block, Vec::new()).into_iter().chain([vote]) {
+                (2..VICTIM).for_each(|to| liars.send(leader, to, &message, MS * 300));
+            }
+        }
+    }
+}
+
+/// The victim is back just after the view before the liars' has begun, so that one is lost too.
+async fn assert_not_spent(leave: fn(&mut Shard), come_back: fn(&mut Shard)) {
+    let mut shard = Shard::new(0).await;
+    let mut liars = Puppets::replace(&mut shard, LIARS);
+    leave(&mut shard);
+    let (mut view, mut entered, mut longest) = (0_u64, Instant::now(), Duration::ZERO);
+    let growing = async {
+        while longest < Duration::from_secs(20) || !(view + 1).is_multiple_of(REPLICAS as u64) {
+            vote_late(&mut liars).await;
+            if liars.view > view {
+                longest = longest.max(entered.elapsed());
+                (view, entered) = (liars.view, Instant::now());
+            }
+        }
+    };
+    timeout(LIMIT * 2, growing).await.expect("the waits grow");
+    sleep(MS * 300).await;
+    come_back(&mut shard);
+    tokio::spawn(spend_turns(liars));
+    shard.must_pay(LIMIT).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn liars_cannot_spend_waits_that_grew_while_a_replica_was_down() {
+    assert_not_spent(|shard| shard.kill(VICTIM), |shard| shard.start(VICTIM)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_while_it_was_cut_off() {
+    assert_not_spent(
+        |shard| shard.wires.state().cut_off = vec![VICTIM],
+        |shard| shard.wires.state().cut_off.clear(),
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_while_nobody_heard_it() {
+    assert_not_spent(
+        |shard| shard.wires.tap(|_, from, _, _| from != VICTIM),
+        |it| it.wires.untap(),
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_while_its_clock_was_wrong() {
+    assert_not_spent(
+        |shard| shard.wires.state().skews_ms[usize::from(VICTIM)] = -3_600_000,
+        |shard| shard.wires.state().skews_ms = Default::default(),
+    )
+    .await;
+}
+
+/// The liars second the fourth vote to give up a view, which ends it before the slow vote can come.
+/// They rest in four views of eight, so each seems to come back again and again.
+#[tokio::test(start_paused = true)]
+async fn liars_that_come_and_go_do_not_stop_a_shard_that_needs_a_slow_vote() {
+    let mut shard = Shard::new(0).await;
+    LIARS.into_iter().for_each(|liar| shard.kill(liar));
+    let mut quitters = BTreeMap::<u64, BTreeSet<u8>>::new();
+    shard.wires.tap(move |wires, from, to, message| {
+        if from == VICTIM {
+            wires.say(from, to, message, MS * 4_000);
+        } else if let Some((Vote { view, kind: VoteKind::Nullify, .. }, _)) = vote_in(message)
+            && view % 8 >= 4
+            && quitters.entry(view).or_default().insert(from)
+            && quitters[&view].len() == 4
+        {
+            for liar in LIARS {
+                ALL.for_each(|peer| wires.say(liar, peer, &wires.nullify_vote(liar, view), MS * 2));
+            }
+        }
+        from != VICTIM
+    });
+    let height = async || shard.status(2).await.tip.unwrap().header.height;
+    sleep(Duration::from_secs(10)).await;
+    let before = height().await;
+    sleep(LIMIT).await;
+    assert!(height().await > before, "no block in ten minutes");
+}

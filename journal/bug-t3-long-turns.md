@@ -1,0 +1,18 @@
+# T3: a liar kept its view open for five to seven waits, or for as long as the last stall
+
+**How it showed.** Two liars led just as a quorum came back. With two plans and a header each, a transfer took 10.75 s. With proposals for views long past, it took 34 s.
+
+**Cause.** A plan, a header and any proposal for an earlier view each started the wait again. The assertion counted three waits for each liar, and left out
+the heartbeat, the longer eighth view, and the view that was under way.
+
+**Fix.** A view ends at most a heartbeat and 1.3 s after it was entered. A parent's arrival counts only up to that moment. The assertions in
+`pacemaker/pace.rs` count three such views, with and without a pile. A correct leader's second plan still earns its time, within the bound.
+
+**Tests.** Both of `long_turns::`.
+
+**Failed attempts.** None was built.
+
+**Cost.** A view that needs between 1.5 and 2.45 s used to succeed once the waits had grown. It now needs late leaders, the replica's own lag, or [overtime](bug-h9-slow-votes.md).
+
+**Left.** The assertions are for one shard, and do not count liars at each later block of a transfer. Waits that grew because three leaders in a row were truly late
+stay long until a leader is prompt, so liars who lead just then can spend them.
