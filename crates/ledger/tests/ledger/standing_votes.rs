@@ -352,7 +352,10 @@ fn no_transfer_waits_for_room_longer_than_half_the_vote_deadline() {
 #[test]
 fn two_leaders_that_date_their_blocks_ahead_do_not_end_a_wait_for_the_window() {
     let lie = "wait 2500 \n submit a \n submit a \n rewind 2500";
-    let mut world = flooded_under(|rules| rules.silence_limit_ms = 10_000);
-    world.play("send a 0:0=1 -> 1:0=1").play(lie).play("settle \n submit a \n settle");
+    let mut world = flooded();
+    world
+        .play("send a 0:0=1 -> 1:0=1 \n expect a undecided")
+        .play(lie)
+        .play("settle \n submit a \n settle");
     world.play("expect a committed").aftermath();
 }
