@@ -3,6 +3,10 @@
 //! A replica vouches only for what it [holds](super::held). Asked about more, it sets about holding
 //! that: it syncs what is at hand, and reads in its store what it had only been told is there. So
 //! the asker gets a longer stretch when it asks again.
+//!
+//! The one exception is a segment that it did hold in its store, and that the store has lost. That
+//! could as well have happened just after the answer. No log reaches back to it, so the asker could
+//! never prove its own copy of the blocks, and would only wait for ever.
 
 use std::ops::Range;
 
@@ -49,7 +53,8 @@ impl History {
                     self.find_in_store(number).await;
                 }
             }
-            custody.until_decision = held();
+            let is_lost = summary.index.is_none() && self.holdings().has_lost(number);
+            custody.until_decision = if is_lost { summary.decisions.end } else { held() };
             if custody.until_decision < summary.decisions.end {
                 break;
             }

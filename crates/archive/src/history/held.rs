@@ -6,7 +6,8 @@
 //!
 //! | Who relies on it | How |
 //! |---|---|
-//! | A peer that jumps, and seeding | [`Custody`] names only what is held |
+//! | A peer that jumps | [`Custody`] names only what is held, or was until the store lost it |
+//! | Seeding | It syncs the history of the disk's own log first |
 //! | An operator who replaces disks | Something is missing for as long as a sync is [owed](Held::owe) |
 //! | Pruning the log | It waits for a sync |
 //! | Dropping a file or a fragment | It waits until the segment has been read in the store |
@@ -41,6 +42,8 @@ pub struct Inventory {
     pub files: Vec<Range<u64>>,
     /// The segments that were read in the store.
     pub verified: Vec<Range<u64>>,
+    /// Those that ever were.
+    pub once_verified: Vec<Range<u64>>,
     /// The store was believed to have every segment below this.
     pub archived_below: u64,
     /// The segment that was open, and how far `loose` has it.
@@ -57,6 +60,7 @@ pub struct Held {
     decisions: RangeSet<u64>,
     open: Custody,
     verified: RangeSet<u64>,
+    once_verified: RangeSet<u64>,
     /// How often a sync has come to be owed, and how often it had when the last finished one began.
     debts: u64,
     debts_paid: u64,
@@ -103,11 +107,17 @@ impl Held {
     }
 
     pub fn verify(&mut self, numbers: Range<u64>) {
-        if self.verified.len() >= MAX_RUNS {
-            let long = self.verified.iter().filter(|run| run.end - run.start >= SHORT_RUN);
-            self.verified = long.cloned().collect();
+        for runs in [&mut self.verified, &mut self.once_verified] {
+            if runs.len() >= MAX_RUNS {
+                *runs =
+                    runs.iter().filter(|run| run.end - run.start >= SHORT_RUN).cloned().collect();
+            }
+            runs.insert(numbers.clone());
         }
-        self.verified.insert(numbers);
+    }
+
+    pub fn once_verified(&self) -> &RangeSet<u64> {
+        &self.once_verified
     }
 
     pub fn doubt(&mut self, numbers: Range<u64>) {

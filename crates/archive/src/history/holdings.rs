@@ -178,6 +178,7 @@ impl Holdings {
             loose: self.loose.clone(),
             files: files.into_iter().collect(),
             verified: self.held.verified().iter().cloned().collect(),
+            once_verified: self.held.once_verified().iter().cloned().collect(),
             archived_below: self.archived_below(),
             open: Custody { from_segment: open, until_decision },
         };
@@ -195,6 +196,8 @@ impl Holdings {
     pub fn resume(&mut self, inventory: Inventory, bytes: u64) {
         self.synced(&inventory, 0, bytes);
         self.loose = inventory.loose;
+        inventory.once_verified.into_iter().for_each(|run| self.verify(run));
+        self.doubt(0..u64::MAX);
         inventory.verified.into_iter().for_each(|run| self.verify(run));
         self.presume(0..inventory.archived_below);
         Vec::from_iter(self.loose.keys().copied())
@@ -284,6 +287,11 @@ impl Holdings {
 
     pub fn is_archived(&self, number: u64) -> bool {
         self.archived.contains(&number)
+    }
+
+    /// Whether this replica once read a segment in its store, and now has it neither there nor in a file.
+    pub fn has_lost(&self, number: u64) -> bool {
+        self.held.once_verified().contains(&number) && !self.is_kept(number)
     }
 
     /// The store is believed to have every segment below this.
