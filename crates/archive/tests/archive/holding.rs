@@ -148,7 +148,7 @@ async fn a_store_that_hangs_holds_up_a_whole_refill_for_less_than_a_second() {
     rig.stores.iter().for_each(|store| store.read_ms.store(3_600_000, Relaxed));
     let mut rig = rig.run(1..REPLICAS).await;
     // The first peer to be asked has lost a file, and must not look for it in its store.
-    rig.disks[1].remove("history-000000000039").await.unwrap();
+    rig.disks[1].remove("history-000000000030").await.unwrap();
     restart_on(&mut rig, MemoryDisk::new()).await;
     sleep(Duration::from_millis(1_100)).await;
     assert_eq!(rig.history(0).health().missing_segments, 0);
