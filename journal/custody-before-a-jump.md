@@ -3,7 +3,7 @@
 **Decision.** A replica that catches up from a snapshot *jumps* over blocks. It does not jump over a block that it has logged,
 unless three peers say that they have that block's history.
 
-**Status.** In force.
+**Status.** In force. [L1](bug-l1-vouching-from-memory.md) and [H6](bug-h6-lost-segment.md) changed what a peer vouches for.
 
 **Key numbers.** Before, two liars could use three snapshots to make all five correct replicas drop one block, whose transfers
 could then never be proved. The rule was not timed.

@@ -88,12 +88,14 @@ fn seeding_every_replica_keeps_the_history_that_was_only_in_their_logs() {
     eventually("all have the payment", || SHARD.replicas().all(|id| height(id) > reached + 2));
     eventually("the backup is gone", || fs::remove_dir_all(&backup).is_ok());
     eventually("it has a new snapshot", || {
+        let is_snapshot = |name: &str| name.starts_with("snapshot") && !name.contains('#');
         let mut objects = backup.read_dir().into_iter().flatten().flatten();
-        objects.any(|it| {
-            it.file_name()
-                .to_str()
-                .is_some_and(|it| it.starts_with("snapshot") && !it.contains('#'))
-        })
+        let has_one = objects.any(|it| it.file_name().to_str().is_some_and(is_snapshot));
+        if !has_one {
+            // A shipment that was under way may have written the old backup's head again.
+            _ = fs::remove_file(backup.join("head"));
+        }
+        has_one
     });
 
     let replicas = scratch.replicas();

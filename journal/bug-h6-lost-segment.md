@@ -1,0 +1,22 @@
+# H6: one lost segment kept a replica out for ever, in silence
+
+**Status.** Fixed, but for the last case below.
+
+**How it showed.** A shared store lost one segment. A replica that had been killed under load, or had lost its snapshot, never jumped, and logged nothing.
+
+**Cause.** A peer named only its latest stretch of history without a gap, and the asker wanted one that reached back to its own open segment.
+
+**Fix.**
+
+- A peer whose latest stretch does not cover the blocks at risk is asked about just those, with `WantCustody`. It reads up to four segments from its store for one answer.
+- Only logged blocks that follow from the replica's tip are at risk. One without its snapshot can execute none of its log, and is a fault already.
+- A peer also vouches for a segment that it once proved in its store, and that the store has lost. The store could as well have lost it just after the answer.
+- A jump that is refused for 10 s is logged, and the runbook says what to do.
+
+**Tests.** `custody::`. Asking about just the blocks at risk was not enough for `a_replica_comes_back_although_the_very_segment_of_its_last_block_is_lost`, which needs the third point.
+
+**Still open.** The segment of the replica's last logged block is lost for good, and four of its peers have had new disks since. They never held the segment, and look just like peers that
+liars have led over it, so the replica waits until it is given an empty disk. `custody::it_does_so_even_if_its_peers_have_all_had_new_disks_since` is marked as expected to fail.
+One way is left to try: a final block with work in it, over 64 blocks later, shows that one of the block's voters saw it final. An idle shard has no such block.
+
+**Cost.** A new message. A liar can have a peer prove four segments for each question, which is charged to its share of that peer's time.

@@ -1,0 +1,18 @@
+# L2: a refilled open segment was lost in a restart of all
+
+**How it showed.** Seven disks were replaced, two at a time, within the 10 s for which a segment is open. Each pair was ready and reported no missing segment.
+Then all seven were killed, and nobody could prove a payment in that segment.
+
+**Cause.** Refilled blocks are in no log, and reached the disk only with the next snapshot, 16 MiB of log later.
+
+**Fix.** A refill owes a sync, by [the rule of L1](bug-l1-vouching-from-memory.md), and `archive_missing_segments` is at least 1 until that sync has ended.
+Syncs are made in batches, 0.5 s apart, since each writes the whole open segment.
+
+**Tests.** `replacements::a_refilled_open_segment_survives_a_restart_of_all`, and the planted bug `refill-unsynced`. On real processes,
+`archive::replacing::` replaces all seven disks under load, kills every replica, and fetches every receipt and entry. With a store that works it passed before the fix too,
+since its short logs bring snapshots often. `sim --in-turn` passes seeds 1, 10112, 10119, 10210, 70140, 70143, 70210 and 70233, which had failed.
+
+`a_refill_ends_within_the_limit_and_with_the_newest_on_the_disk` compares the files of a replica that refilled with those of one that did not. Only the first had
+synced, so the test now has both sync before it compares.
+
+**Cost.** See L1.
