@@ -11,6 +11,6 @@ and then after 32, and so on, so that years which are only in a dead store do no
 
 **Tests.** `hanging::disks_that_are_lost_in_turn_lose_nothing_while_the_stores_hang`, `holding::a_store_that_hangs_holds_up_a_whole_refill_for_less_than_a_second`, and on real
 processes under load `archive::replacing::that_loses_nothing_while_the_store_hangs_either`. `holding::what_only_a_slow_store_has_is_still_found_there` guards the second loop.
-The new beginning after 16 failures has no test. In a quarter of the seeds of `sim --in-turn` stores now hang, and in a sixth one shard has two liars. Seeds 0 to 7 draw neither.
+`holding::old_segments_that_no_peer_gives_do_not_keep_a_new_one_from_being_asked_for_again` shows the new beginning. In a quarter of the seeds of `sim --in-turn` stores now hang, and in a sixth one shard has two liars. Seeds 0 to 7 draw neither.
 
 **Cost.** With a store that takes over 0.5 s for a segment, peers serve history that the store has too. A hanging store still delays the first segment by 0.5 s.

@@ -1,6 +1,9 @@
 //! A replica vouches for, and reports as whole, only what a power cut would leave it.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -177,4 +180,20 @@ async fn blocks_that_a_seeded_replica_goes_past_are_copied_from_the_store_or_fou
     let disk = rig.disks[0].lose_power(&mut ChaCha8Rng::seed_from_u64(0));
     restart_on(&mut rig, disk).await;
     assert_eq!(rig.look_up(0, rig.key_in(1)).await.found.len(), 1);
+}
+
+/// Five peers are down, so each segment that is not to be had takes five seconds.
+#[tokio::test(start_paused = true)]
+async fn old_segments_that_no_peer_gives_do_not_keep_a_new_one_from_being_asked_for_again() {
+    static FIRST_GIVEN: AtomicU64 = AtomicU64::new(u64::MAX);
+    let mut rig = without_stores(100).run(1..2).await;
+    rig.wires.lock().lies[1] = Some(|offer| {
+        let Offer::Blocks(blocks) = offer else { return };
+        blocks.retain(|block| block.numbers().start >= FIRST_GIVEN.load(Relaxed));
+    });
+    restart_on(&mut rig, MemoryDisk::new()).await;
+    pass(20).await;
+    FIRST_GIVEN.store(rig.books.blocks_of(99)[0].numbers().start, Relaxed);
+    pass(180).await;
+    assert_eq!(rig.look_up(0, rig.key_in(99)).await.found.len(), 1);
 }
