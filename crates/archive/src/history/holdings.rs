@@ -83,7 +83,7 @@ pub struct Holdings {
     loose_bytes: u64,
     /// The segments of which that file has blocks.
     saved: Vec<u64>,
-    /// What the disk had free when a file was last written.
+    /// What the disk had free when it was last measured.
     pub free_bytes: Option<u64>,
     /// The segments that are believed to be in the store. It directs work, and proves nothing.
     archived: RangeSet<u64>,

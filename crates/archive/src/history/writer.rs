@@ -27,6 +27,9 @@ const LOOSE: &str = "history-loose";
 /// for, are at least this far apart.
 const SYNC_PAUSE: Duration = Duration::from_millis(500);
 
+/// How often the disk's room is measured while there is nothing to write.
+const MEASURE_PAUSE: Duration = Duration::from_secs(1);
+
 pub fn file_name(number: u64) -> String {
     format!("{PREFIX}{number:012}")
 }
@@ -66,11 +69,24 @@ impl History {
                 return error;
             }
             self.0.uploading.notify_one();
+            if let Err(error) = self.await_writing(rested).await {
+                return error;
+            }
+        }
+    }
+
+    /// Waits for work, and meanwhile keeps measuring the disk's room. Others take and free room too,
+    /// and a shard that has none left writes nothing.
+    async fn await_writing(&self, rested: Duration) -> Result<(), StoreError> {
+        loop {
+            let free_bytes = self.0.setup.disk.free_bytes().await?;
+            self.holdings().free_bytes = free_bytes;
             let is_sync_due = self.holdings().is_sync_due();
             tokio::select! {
                 biased;
-                () = self.0.writing.notified() => {}
-                () = self.0.setup.clock.sleep_until(rested), if is_sync_due => {}
+                () = self.0.writing.notified() => return Ok(()),
+                () = self.0.setup.clock.sleep_until(rested), if is_sync_due => return Ok(()),
+                () = self.sleep(MEASURE_PAUSE), if free_bytes.is_some() => {}
             }
         }
     }

@@ -116,7 +116,6 @@ async fn three_disks_that_filled_while_the_store_was_away_come_back_with_it() {
 }
 
 #[tokio::test(start_paused = true)]
-#[known_issue(H14)]
 async fn a_shard_that_ran_out_of_room_goes_on_once_its_disks_are_larger() {
     let (mut shard, store) = small_shard().await;
     store.is_away.store(true, Relaxed);
