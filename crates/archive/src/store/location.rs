@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs, io,
-    path::{self, Path, PathBuf},
+    path::{self, Component, Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
@@ -44,7 +44,16 @@ impl<'a> Location<'a> {
         }
     }
 
-    /// The one name of the same store, from anywhere, if a path was meant from `base`.
+    /// A name of the same store, if a path was meant from `base`. It looks at no file.
+    pub fn seen_from(self, base: &Path) -> String {
+        match self {
+            Self::Url(url) => url.to_owned(),
+            Self::Bucket(path) | Self::Folder(path) => base.join(path).display().to_string(),
+        }
+    }
+
+    /// The one name of the same store, from anywhere, if a path was meant from `base`. It follows
+    /// links, and so waits for a mount that hangs.
     pub fn resolved(self, base: &Path) -> String {
         match self {
             Self::Url(url) => url.to_owned(),
@@ -77,7 +86,7 @@ impl<'a> Location<'a> {
                 Err(format!("the only kind of URL is {SCHEME}BUCKET/PREFIX"))
             }
             Self::Folder(path) => {
-                let path = resolve(path).map_err(|error| error.to_string())?;
+                let path = without_ascents(path).map_err(|error| error.to_string())?;
                 let prefix = object_store::path::Path::from_absolute_path(path);
                 let files = LocalFileSystem::new().with_fsync(true);
                 Ok(Arc::new(PrefixStore::new(files, prefix.map_err(|error| error.to_string())?)))
@@ -93,6 +102,20 @@ fn resolve(path: &Path) -> io::Result<PathBuf> {
         Some((parent, name)) => Ok(resolve(parent)?.join(name)),
         None => Err(error),
     })
+}
+
+/// The same path from the root, without `..`. It looks at nothing that comes after the last of
+/// those, since the store itself may be on a mount that hangs.
+fn without_ascents(path: &Path) -> io::Result<PathBuf> {
+    let path = path::absolute(path)?;
+    let parts = Vec::from_iter(path.components());
+    let Some(last) = parts.iter().rposition(|part| *part == Component::ParentDir) else {
+        return Ok(parts.iter().collect());
+    };
+    let (ascent, rest) = parts.split_at(last + 1);
+    let mut path = PathBuf::from_iter(ascent).canonicalize()?;
+    path.extend(rest);
+    Ok(path)
 }
 
 fn plain(value: toml::Value) -> String {

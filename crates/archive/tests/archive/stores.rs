@@ -1,6 +1,6 @@
 //! A folder and the store in memory behave alike.
 
-use std::{process::Command, sync::Arc, time::Duration};
+use std::{fs, os::unix::fs::symlink, process::Command, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tallyport_archive::{Archive, ArchiveError, MemoryStore, Store, open_store};
@@ -43,6 +43,18 @@ async fn keeps_a_shards_segments(store: Arc<dyn Store>) {
 async fn a_folder_keeps_a_shards_segments() {
     let folder = tempfile::tempdir().unwrap();
     keeps_a_shards_segments(open_store(folder.path().join("new").to_str().unwrap()).unwrap()).await;
+}
+
+#[tokio::test]
+async fn so_does_one_that_is_named_through_links_and_parents() {
+    let scratch = tempfile::tempdir().unwrap();
+    let path = |name| scratch.path().join(name);
+    ["far/replica", "far/store"].map(path).iter().for_each(|it| fs::create_dir_all(it).unwrap());
+    symlink(path("far/replica"), path("replica")).unwrap();
+    symlink("store", path("far/archive")).unwrap();
+    let store = open_store(path("replica/../archive/./new/").to_str().unwrap()).unwrap();
+    keeps_a_shards_segments(store).await;
+    assert!(path("far/store/new").is_dir());
 }
 
 #[tokio::test]

@@ -67,7 +67,6 @@ fn within(seconds: u64, mut holds: impl FnMut() -> bool) -> bool {
 
 /// It hangs as NFS does when its server is gone.
 #[test]
-#[known_issue(H10)]
 fn three_replicas_start_again_while_the_mount_of_their_store_hangs() {
     let scratch = Scratch::new();
     fs::create_dir_all(scratch.path("mnt/archive")).unwrap();

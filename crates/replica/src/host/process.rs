@@ -129,7 +129,7 @@ impl Folder {
             Opening::Generated { .. } => None,
         };
         let monitor = settings.monitor.unwrap_or_else(|| default_monitor(&network, id));
-        let archive = Location::of(&settings.archive).resolved(path);
+        let archive = Location::of(&settings.archive).seen_from(path);
         let (network, limits) = (Arc::new(network), settings.limits);
         Ok(Self { path: path.to_owned(), network, id, key, opening, archive, monitor, limits })
     }
