@@ -20,17 +20,18 @@ fn drop_if_over_a_frame(offer: &mut Offer) {
     }
 }
 
-/// Each payroll has one payee on the other shard, which pauses for a second and then votes on all.
+/// Thirty cooperatives send fifteen payrolls each. Every payroll has one payee on the other shard,
+/// which pauses for a second and then votes on all.
 #[tokio::test(start_paused = true)]
 #[known_issue(L8)]
 async fn payrolls_that_all_get_their_votes_in_one_block_can_be_refilled() {
-    let mut books = Books::new(1 << 20);
+    let mut books = Books::among(64, 1 << 20);
     let staff = (0..998).map(|member| AccountId::new(2, member));
     let payees = Vec::from_iter(staff.chain([AccountId::new(1, 0)]));
-    for first in (0..480).step_by(30) {
+    for member in 0..15 {
         books.now_ms += 60;
-        let pay = |member| books.transfer(books.now_ms, AccountId::new(0, member), &payees);
-        let payrolls = Vec::from_iter((first..first + 30).map(pay));
+        let pay = |home| books.transfer(books.now_ms, AccountId::new(home, member), &payees);
+        let payrolls = Vec::from_iter((4..64).step_by(2).map(pay));
         books.block(SHARD.0, payrolls);
     }
     (0..200).for_each(|_| books.step(0));
