@@ -26,3 +26,12 @@ Four new vectors hold both verifiers to the id.
 
 **Cost.** The manifest has a new field, and [a deployed network's id](../docs/receipt.md#the-network-id) a new format. A verifier from before refuses such a manifest.
 Parties must still read the plan, and hear from each other.
+
+## What the first fix missed
+
+The coordinator could put a seat on a misspelt host, make its key, and have everyone join. When the slip was noticed, it sent a second manifest with the address put right,
+as for a replica that has moved. Every `join` took that, with one fingerprint and with only true machines in its list, and the key was still the coordinator's.
+
+A machine's `join` now refuses a manifest that puts a replica on that machine whose key is not in its folder. The test is
+`coordinator::a_seat_that_was_kept_by_a_slip_in_its_name_is_not_handed_over_by_putting_the_name_right`. The cost is that a replica's folder must move before the two machines join,
+and that two parties' folders cannot share a host's name.

@@ -29,3 +29,7 @@ that were moved to one shard. Nor did it tell a cooperative that it had checked 
 
 The bound of 4,000 legs a second is the value that `assemble` has always written by itself, and [sizing](../docs/sizing.md) advises no other.
 The lab's [run at 800,000 a second](runs/a-million-a-second.md) declared 40,000, which a deployment now cannot.
+
+In `tallyport-lab latency`, 40 shards that were 20 ms apart took 50,000 transfers a second for 3 s with no failure, at either bound of `least_legs_per_s`.
+A round trip that is understated still costs. On 4 shards with colluders, declaring 0 ms for a true 200 ms had 8% of transfers fail in place of 1%, and the longest wait
+was 9.4 s in place of 8.0 s. Each figure is of one seed.

@@ -20,7 +20,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tallyport_protocol::{Network, Opening, SecretKey};
 
 use super::{
-    Change, Holder, Part, Plan,
+    Change, Holder, Part, Plan, Seat,
     original::{self, Renewal},
     timing,
 };
@@ -96,6 +96,7 @@ pub fn join(dir: &Path, network: &Network, opening_csv: Option<&Path>) -> Result
     }
     followed.check().context("the manifest")?;
     timing::check(network)?;
+    check_own_machines(dir, &followed.replicas)?;
 
     let has_replicas = part.holders().any(|holder| matches!(holder, Holder::Replica(_)));
     let is_imported = matches!(followed.opening, Opening::Imported { .. });
@@ -117,6 +118,23 @@ pub fn join(dir: &Path, network: &Network, opening_csv: Option<&Path>) -> Result
     let changes = last.map(|last| Change::all(&last, network)).unwrap_or_default();
     let has_unchecked_balances = is_imported && !has_replicas && opening_csv.is_none();
     Ok(Joined { holders: part.holders().collect(), changes, has_unchecked_balances })
+}
+
+/// Refuses a seat on this party's machine whose key is another's. A move changes no key, so a seat that
+/// the plan put on a misspelt host must not come to look like the rightful machine's.
+fn check_own_machines(dir: &Path, seats: &[Seat]) -> Result<()> {
+    let is_here = |seat: &&Seat| replica_folder(dir, seat.id).join("key").exists();
+    let hosts = BTreeSet::from_iter(seats.iter().filter(is_here).map(Seat::host));
+    if let Some(seat) = seats.iter().find(|seat| hosts.contains(seat.host()) && !is_here(seat)) {
+        bail!(
+            "the manifest puts replica {} on {}, beside this folder's, but its key is not here. If \
+             the replica is moving, move its folder first. If nobody known made that key, the \
+             coordinator may have it, and only a new plan puts that right",
+            seat.id,
+            seat.host()
+        );
+    }
+    Ok(())
 }
 
 /// Does a supervisor's checks for a replica that is run by hand, if it is in a party's folder. Its

@@ -99,6 +99,35 @@ fn a_seat_cannot_be_kept_from_its_machine_by_another_spelling() {
 }
 
 #[test]
+fn a_seat_that_was_kept_by_a_slip_in_its_name_is_not_handed_over_by_putting_the_name_right() {
+    let deployment = Deployment::before("## 2. Make keys");
+    let (scratch, first) = (&deployment.scratch, &deployment.hosts[0]);
+    let mut plan = Plan::read(&scratch.path("plan.toml")).unwrap();
+    let right = plan.replicas[0].address.clone();
+    plan.replicas[0].address = right.replace(first, "127.0.11.1");
+    fs::write(scratch.path("plan.toml"), plan.to_toml()).unwrap();
+    for host in deployment.hosts.iter().map(String::as_str).chain(["127.0.11.1"]) {
+        deployment.on(host, "tallyport deploy keygen --dir $HOST --host $HOST").exits(0);
+    }
+    scratch.json("deploy keygen --dir auditor --auditor --cooperative 0-3", 0);
+    scratch.shell("tallyport deploy assemble --round-trip-ms 20 */part.toml").exits(0);
+    let manifest = read_manifest(&scratch.path("network.toml")).unwrap().manifest().clone();
+    for party in [first, "127.0.11.1"] {
+        scratch.json(&format!("deploy join --dir {party}"), 0);
+    }
+
+    // Every machine that `join` lists would now be answered for, with the coordinator's key in 0-0.
+    send(scratch, "sent.toml", &manifest, |it| it.replicas[0].address = right);
+    let join = || scratch.run(&format!("deploy join --dir {first} --network sent.toml"));
+    join().exits(2).says("replica 0-0").says("its key is not here");
+
+    // A replica that truly moves brings its folder.
+    scratch.shell(&format!("mv 127.0.11.1/replicas/0-0 {first}/replicas")).exits(0);
+    join().exits(0);
+    scratch.json("deploy join --dir 127.0.11.1 --network sent.toml", 0);
+}
+
+#[test]
 fn a_manifest_that_is_saved_in_the_folder_is_checked_like_any_other_and_unused_until_then() {
     let (deployment, manifest) = assembled();
     let scratch = &deployment.scratch;
