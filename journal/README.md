@@ -201,26 +201,59 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 
 | Entry | Status |
 |---|---|
+| [L1. A replica vouched for history that it had only in memory](bug-l1-vouching-from-memory.md) | Fixed |
+| [L2. A refilled open segment was lost in a restart of all](bug-l2-refilled-open-segment.md) | Fixed |
+| [L3. A refilled file was not synced, so a power cut lost it](bug-l3-refilled-file.md) | Fixed |
+| [L4. A replica said that it lacked nothing while it lacked the newest 10 s](bug-l4-open-segment-uncounted.md) | Fixed |
+| [L5. A store that hung held up the refill, and disks that were replaced in turn lost history](bug-l5-hanging-store.md) | Fixed |
 | [L6. A quote that was never closed dropped the rest of a CSV file](bug-l6-unclosed-quote.md) | Fixed |
+| [L7. `archive seed` dropped history that was only in the log](bug-l7-seeding.md) | Fixed |
+| [L9. A file of history that could not be read was never repaired or reported](bug-l9-unreadable-file.md) | Fixed |
 | [L11. `supervise` took old data that was copied over the folder](bug-l11-copied-back.md) | Fixed |
 | [L13. `rebuild` and `resume` went on past two traces of a later block](bug-l13-traces-of-a-later-block.md) | Fixed |
+| [W1. A payroll that was run again after an outage paid twice](bug-w1-payroll-after-an-outage.md) | Fixed |
+| [W2. A payroll whose lines were sorted was paid again](bug-w2-sorted-lines.md) | Fixed |
+| [W3. A file that was edited while a run was in doubt paid a payee twice](bug-w3-edited-while-in-doubt.md) | Fixed |
+| [W4. Two kinds of copy of a payroll were paid](bug-w4-copies.md) | Fixed |
 | [W5. `retry` and `lookup` meant the first body that was tried with a key](bug-w5-one-key-two-bodies.md) | Fixed |
 | [W6. A double click on the console's Send paid twice](bug-w6-double-click.md) | Fixed |
 | [W7. The Python client took another key's outcome for its own](bug-w7-another-keys-outcome.md) | Fixed |
 | [W8. A joint transfer that had paid was called unsent](bug-w8-stale-proposals.md) | Fixed |
 | [W9. A key that was refused as premature later paid](bug-w9-premature-keys.md) | Fixed |
 | [W11. The Python client raised from a call that paid](bug-w11-raising-after-paying.md) | Fixed |
+| [W12. `statement` said "Certified complete" and left payments out](bug-w12-stale-statements.md) | Fixed |
+| [W13. A CSV statement that was cut short looked whole over HTTP/1.0](bug-w13-a-file-cut-short.md) | Fixed |
+| [W14. The feed "from now" began in the past](bug-w14-a-now-in-the-past.md) | Fixed |
 | [W15. `archive export` believed a store's `pruned`](bug-w15-export-trusts-pruned.md) | Fixed |
 | [W16. The console showed two false things as certified](bug-w16-console-shows-what-is-not-so.md) | Fixed |
-| [W18. Six small ones](bug-w18-six-small-ones.md) | Open |
+| [W17. One lying leader committed on a lapsed standing vote](bug-w17-lapsed-vote.md) | Fixed |
+| [W18. Six small ones](bug-w18-six-small-ones.md) | Fixed |
+| [H1. Two liars stopped their shard by choosing who saw their blocks](bug-h1-late-parents.md) | Fixed |
+| [H2. A restarted replica waited for ever for a block that its peers no longer called final](bug-h2-lost-tips.md) | Fixed |
 | [H3. One cooperative stopped any shard with forged grants](bug-h3-forged-grants.md) | Fixed |
 | [H4. One block had to forget millions of ids](bug-h4-piled-ids.md) | Fixed |
+| [H5. Liars with short links made every correct leader seem gone](bug-h5-racing-views.md) | Fixed |
+| [H6. One lost segment kept a replica out for ever, in silence](bug-h6-lost-segment.md) | Open |
+| [H9. A shard that needed a vote which took over 3 s stopped for good](bug-h9-slow-votes.md) | Fixed |
+| [H10. A replica could not start while its folder store hung](bug-h10-hung-mount.md) | Fixed |
+| [H12. Blocks that were never notarized filled memory, and were written again and again](bug-h12-piled-blocks.md) | Fixed |
+| [H13. Proposals for far views leaked memory, and kept a repaired leader from leading](bug-h13-far-views.md) | Fixed |
+| [H14. A shard that ran out of room stayed shut after it was given more](bug-h14-stale-free-space.md) | Fixed |
+| [H15. A gateway that was killed in its first start could never start](bug-h15-a-half-made-store.md) | Fixed |
 | [S1. Whoever coordinated a deployment could take six of a shard's keys](bug-s1-coordinator-takes-a-shard.md) | Fixed |
 | [S2. `join` skipped the plan if the manifest was already in the folder](bug-s2-join-skips-the-plan.md) | Fixed |
 | [S3. Every user of the machine could read the ledger from `DIR/archive`](bug-s3-readable-archive.md) | Fixed |
+| [S6. One liar made a refilled history 320 times as large](bug-s6-padded-refill.md) | Fixed |
 | [S9. A stranger held gigabytes of a console's memory](bug-s9-bodies-at-the-console.md) | Fixed |
 | [S10. Each liar cost a console 200 MiB](bug-s10-padded-status.md) | Fixed |
+| [S11. One cooperative filled a stream with the prepares of aborted payrolls](bug-s11-aborted-prepares.md) | Fixed |
 | [S12. The coordinator chose the timing, and nobody checked it](bug-s12-coordinator-chooses-the-timing.md) | Fixed |
+| [T3. A liar kept its view open for five to seven waits, or for as long as the last stall](bug-t3-long-turns.md) | Fixed |
+| [T5. A read at a second gateway got a 503 after 5 s, with no fault](bug-t5-displaced-pulses.md) | Fixed |
+| [T6. A repeat of a decided key got a 429](bug-t6-a-429-for-a-decided-key.md) | Open |
+| [T11. One leader's date aborted a transfer that waited for a window](bug-t11-wait-for-a-window.md) | Fixed |
+| [T12. Closes that had waited made one light block take seconds](bug-t12-waiting-closes.md) | Fixed |
+| [T14. A lookup dropped a proof that came before the request](bug-t14-early-proofs.md) | Fixed |
 
 ### Other systems
 
