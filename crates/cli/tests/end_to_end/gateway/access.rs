@@ -150,9 +150,10 @@ fn a_read_token_that_opens_a_feed_in_every_place_keeps_no_payment_out() {
         let mut feed = TcpStream::connect(caller.url.trim_start_matches("http://")).unwrap();
         feed.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
         feed.write_all(call.as_bytes()).unwrap();
-        feed.read(&mut [0]).is_ok().then_some(feed)
+        feed
     };
-    let _held = Vec::from_iter((0..FILES / 4).map_while(open_feed));
+    let mut held = Vec::from_iter((0..FILES / 4).map(open_feed));
+    _ = held.iter_mut().try_for_each(|feed| feed.read_exact(&mut [0]));
     (0..5).for_each(|number| _ = caller.pay(&number.to_string(), "1:1", "2:1", 100).is(200));
 }
 
