@@ -3,15 +3,13 @@ that lack the others' records, while earlier runs may be in doubt. A *family* is
 its versions, which share a reference. docs/payroll.md allows no payee of it to be paid twice."""
 
 import itertools
-import re
+import json
 import shutil
 import subprocess
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-
-from .cluster import fetch
 
 EDITS = ("sorted", "line added") * 2 + ("line removed", "amount changed", "other mode")
 COPIES = ("copy", "copy in the other mode")
@@ -96,10 +94,10 @@ class Family:
 
 
 class Run:
-    def __init__(self, version, machine):
+    def __init__(self, version, machine, *flags):
         self.version, self.machine, self.began = version, machine, time.monotonic()
         cluster = version.family.cluster
-        words = [cluster.binaries / "tallyport", "transfer", "--dir", machine]
+        words = [cluster.binaries / "tallyport", "transfer", "--dir", machine, *flags]
         words += ["--csv", version.path, *version.family.flags]
         self.process = subprocess.Popen(
             cluster.pinned(*words, *["--line-by-line"] * version.line_by_line),
@@ -154,6 +152,32 @@ def meddle(nemesis):
             run.end(2)
 
 
+def change_while_in_doubt(nemesis):
+    """Home, or the payees' shard, stalls. A payroll is sent and killed, and another machine runs
+    another version before anything is decided."""
+    cluster, chance = nemesis.cluster, nemesis.random
+    while nemesis.wait(8):
+        payer, payee = chance.sample(range(len(cluster.shards)), 2)
+        stalled = cluster.shards[chance.choice((payer, payer, payee))][:3]
+        families = [
+            Family(cluster, chance, kind, [payer], [payee])
+            for kind in ["edits"] * 7 + ["copies"] * 2
+        ]
+        cluster.families += families
+        for replica in stalled:
+            cluster.pause(replica)
+        runs = [Run(family.original, family.new_machine()) for family in families]
+        time.sleep(chance.choice((1, 1, 4)))
+        for run in runs:
+            run.end(0.01)
+        runs = [Run(family.new_version(), family.new_machine()) for family in families]
+        time.sleep(chance.choice((1, 1, 4)))
+        for replica in stalled:
+            cluster.resume(replica)
+        for run in runs:
+            run.end(2)
+
+
 def rerun_across_a_minute(nemesis):
     """Home stops while a payroll's attempt waits for a vote. It is back for a block or two after
     that attempt has expired, and another machine runs the same command just then."""
@@ -168,35 +192,37 @@ def rerun_across_a_minute(nemesis):
         for replica in abroad:
             cluster.pause(replica)
         runs = [Run(family.original, family.new_machine()) for family in families]
-        time.sleep(1)
+        accounts, deadline = [it.original.lines[0][0] for it in families], time.monotonic() + 3
+        while not read(cluster, accounts[-1]).get("held") and time.monotonic() < deadline:
+            pass
         for replica in home[4:]:
             cluster.pause(replica)
         for run in runs:
             run.end(0.5)
         nemesis.wait(expiry + 6 - time.time())
-        before = height(home[0])
-        for _ in range(300):
-            if height(home[0]) > before + 1:
+        before = read(cluster, accounts[0]).get("height", 0)
+        for _ in range(100):
+            if read(cluster, accounts[0]).get("height", 0) > before + 1:
                 break
             cluster.resume(fifth)
             time.sleep(0.004)
             cluster.pause(fifth)
             time.sleep(0.03)
+        cluster.note("home stirred", before=before, payers=[read(cluster, it) for it in accounts])
         for replica in abroad:
             cluster.resume(replica)
-        runs = [Run(family.original, family.new_machine()) for family in families]
-        time.sleep(3)
+        runs = [Run(family.original, family.new_machine(), "--timeout", 30) for family in families]
+        time.sleep(12)  # Long enough for them to give up on a pulse, and to send.
         for replica in home[4:]:
             cluster.resume(replica)
         for run in runs:
             run.end(10)
 
 
-def height(replica):
-    found = re.search(
-        r"(?m)^tallyport_replica_height\S* (\d+)", fetch(replica.monitor + "/metrics") or ""
-    )
-    return int(found[1]) if found else 0
+def read(cluster, account):
+    """Its balance, from a shard that need not be deciding, or {}."""
+    answer = cluster.command("balance", account, "--timeout", 1)
+    return {} if answer["code"] else json.loads(answer["output"])
 
 
 def finish(families):

@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 from . import nemesis as n
 from .nemesis import each_shard, gateways, lose_quorums, one_replica_at_a_time
-from .payrolls import meddle, rerun_across_a_minute
+from .payrolls import change_while_in_doubt, meddle, rerun_across_a_minute
 from .turns import in_turn, with_a_hanging_store
 
 ANY = ("kill", "pause", "empty", "old")
@@ -311,6 +311,13 @@ SCENARIOS = {
         [meddle] * 4 + lose_quorums("kill", "pause") * 2,
         seconds=70,
         rate=50,
+    ),
+    "payroll-doubt": Scenario(
+        "A payroll is sent into a stall, and another machine at once runs an edit or a copy.",
+        [change_while_in_doubt],
+        seconds=70,
+        burst_every=70,
+        payroll_files=False,
     ),
     "payroll-minute": Scenario(
         "A payroll's home stops past its expiry, and another machine runs it as home returns.",
