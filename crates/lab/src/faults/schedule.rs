@@ -48,6 +48,8 @@ pub enum Faults {
     /// The same, while one correct replica per shard at a time is killed and restarted with its disk
     /// intact. Nothing is excused for that: every transfer still has 10 s.
     ColludersAndRestarts,
+    /// The same, but the colluders aim at the pacemaker, and keep each strategy up for a minute.
+    Campaign,
     /// A random mix of all these, with one-way and two-way partitions. At most two replicas of a
     /// shard lie or have a damaged disk, but more may be down or cut off for a while.
     Mayhem,
@@ -97,7 +99,7 @@ impl Faults {
             Self::TwoDown => (0..shards)
                 .for_each(|shard| draw.group(third_us, shard, TOLERATED, Harm::Kill, None)),
             Self::Liars | Self::Colluders => {}
-            Self::ColludersAndRestarts => {
+            Self::ColludersAndRestarts | Self::Campaign => {
                 let liars = self.liars(shards, seed);
                 (0..shards).for_each(|shard| draw.restarts(shard, duration_us, &liars));
             }

@@ -4,8 +4,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_protocol::{
-    FAULTS, Header, REPLICAS, ReplicaId, RequestKey, ShardId, SignedRequest, Vote, VoteKind,
-    leaders, wire::ToClient,
+    Digest, FAULTS, Header, REPLICAS, ReplicaId, RequestKey, ShardId, SignedRequest, Vote,
+    VoteKind, leaders, wire::ToClient,
 };
 use tallyport_replica::{
     Plan,
@@ -240,9 +240,17 @@ impl Liar {
                 *ended =
                     (view, now, if view == ended.0 + 1 { now - ended.1 } else { Duration::ZERO });
             }
-            remember(&mut self.colluder.usurped, view, (), USURPED);
-            self.cast(view, VoteKind::Nullify);
+            if !self.is_ours(view) && self.plays(Strategy::Straggle) {
+                self.cast(view, VoteKind::Notarize { parent_view: 0, block: Digest::ZERO });
+            }
+            self.overrule(view, VoteKind::Nullify);
         }
+    }
+
+    /// Casts this vote, and lets out no more of the replica's in that view.
+    pub(super) fn overrule(&mut self, view: u64, kind: VoteKind) {
+        remember(&mut self.colluder.usurped, view, (), USURPED);
+        self.cast(view, kind);
     }
 
     fn cast(&mut self, view: u64, kind: VoteKind) {
@@ -260,7 +268,7 @@ impl Liar {
         self.colluder.usurped.contains_key(&view)
     }
 
-    fn vote_in(&self, message: &PeerMessage) -> Option<Vote> {
+    pub(super) fn vote_in(&self, message: &PeerMessage) -> Option<Vote> {
         let PeerMessage::Engine(Channel::Votes, bytes) = message else { return None };
         read_vote(self.me.shard, bytes).map(|(_, vote, _)| vote)
     }
@@ -306,7 +314,7 @@ impl Liar {
     }
 
     /// Whether a strategy is in force, which then counts as played.
-    fn plays(&mut self, strategy: Strategy) -> bool {
+    pub(super) fn plays(&mut self, strategy: Strategy) -> bool {
         let is_in_force = self.script.follows(strategy);
         if is_in_force {
             *self.tally.played.entry(strategy).or_default() += 1;
@@ -336,12 +344,12 @@ impl Liar {
         Duration::from_millis(self.network.timing().heartbeat_ms.into())
     }
 
-    fn leader_timeout(&self) -> Duration {
+    pub(super) fn leader_timeout(&self) -> Duration {
         Duration::from_millis(self.network.timing().leader_timeout_ms.into())
     }
 
     /// How late a leader may be.
-    fn slack(&self) -> Duration {
+    pub(super) fn slack(&self) -> Duration {
         self.leader_timeout() - self.heartbeat()
     }
 

@@ -97,6 +97,7 @@ impl Proposer for LyingProposer {
             liar.count(lie);
         }
         liar.rig(plan);
+        liar.weight_down(plan);
         // It tries by turns to choke its shard's allowances and to raise them.
         plan.inputs.fullness_percent = if plan.view & 64 == 0 { u8::MAX } else { 0 };
     }

@@ -22,7 +22,9 @@
 //! | `catch_up` | To a peer that is catching up |
 //! | `noise` | Garbage, to anyone |
 //! | `colluder` | Whatever the strategy in force calls for, which `plot` decides |
+//! | `campaign` | The same, for the strategies that aim at the pacemaker |
 
+mod campaign;
 mod carrier;
 mod catch_up;
 mod colluder;
@@ -191,6 +193,7 @@ struct Liar {
     /// Rung when a frame has been delayed.
     bell: Arc<Notify>,
     colluder: colluder::Memory,
+    campaign: campaign::Memory,
     leader: leader::Memory,
     planner: planner::Memory,
     voter: voter::Memory,
@@ -218,6 +221,7 @@ impl Liar {
             delayed: BTreeMap::new(),
             bell: Arc::default(),
             colluder: colluder::Memory::default(),
+            campaign: campaign::Memory::default(),
             leader: leader::Memory::default(),
             planner: planner::Memory::default(),
             voter: voter::Memory::default(),
@@ -241,7 +245,9 @@ impl Liar {
             }
             Peer::Replica(to) => {
                 let mut message = decode(frame).expect("the replica encoded it");
-                let fate = self.intercept(to, &mut message);
+                let fate = self
+                    .manoeuvre(to, &mut message)
+                    .unwrap_or_else(|| self.intercept(to, &mut message));
                 self.dispatch(fate, |liar| liar.speak_to_replica(to, message));
             }
         }
@@ -297,9 +303,14 @@ impl Liar {
     fn hear(&mut self, from: Peer, frame: &Bytes) -> bool {
         match from {
             Peer::Client(client) => decode(frame).is_ok_and(|m| self.hear_client(client, m)),
-            Peer::Replica(from) if self.is_accomplice(from) => true,
+            Peer::Replica(from) if self.is_accomplice(from) => {
+                self.overhear_accomplice(from, frame);
+                true
+            }
             Peer::Replica(from) => decode(frame).is_ok_and(|message| {
-                self.spy_on(from, &message) && self.hear_replica(from, message)
+                self.reconnoitre(from, &message)
+                    && self.spy_on(from, &message)
+                    && self.hear_replica(from, message)
             }),
         }
     }

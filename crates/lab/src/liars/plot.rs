@@ -51,6 +51,17 @@ impl Default for Plot {
     }
 }
 
+impl Plot {
+    /// One in which each of these strategies is kept up for a minute at a time.
+    pub fn campaign(strategies: Vec<Strategy>) -> Self {
+        Self {
+            strategies,
+            act_ms: NonZero::new(60_000).expect("it is not zero"),
+            ..Self::default()
+        }
+    }
+}
+
 /// What a colluder may see, and answer.
 pub(super) enum Cue {
     Restart(Nonce),
@@ -87,7 +98,8 @@ impl Script {
             self.act = (number, unprompted.choose(&mut rng).copied(), rng.random());
         }
         self.answers.retain(|_, until| now < *until);
-        let in_force = self.answers.keys().copied().chain(self.act.1).collect();
+        let act = self.act.1.into_iter().chain(self.act.1.and_then(Strategy::builds_on));
+        let in_force = self.answers.keys().copied().chain(act).collect();
         let is_changed = in_force != self.in_force;
         self.in_force = in_force;
         is_changed

@@ -36,12 +36,37 @@ pub enum Strategy {
     Choke,
     /// Give a peer that is catching up false snapshots and false history.
     Mislead,
+    /// Keep their blocks from the next two correct leaders, who then lead too late, and give up every
+    /// correct leader's view as soon as anyone does. Their own blocks become final, and decide nothing.
+    Eclipse,
+    /// Eclipse only so many leaders that the shard keeps its pulse, and with it its shortcuts.
+    Ration,
+    /// Filibuster until the headers call every correct leader absent. Then end each view at its third correct
+    /// vote, so that views pass faster than correct replicas hear of each other.
+    Race,
+    /// Stall, and vote for each block once it has been given up on, as a slow replica would. The waits grow
+    /// while a correct replica is out, to be spent when it is back.
+    Straggle,
 }
 
 impl Strategy {
-    /// Every strategy.
-    pub fn all() -> Vec<Self> {
-        Self::value_variants().to_vec()
+    /// Those that do their harm within seconds.
+    pub fn brief() -> Vec<Self> {
+        Self::value_variants().iter().copied().filter(|it| !Self::lasting().contains(it)).collect()
+    }
+
+    /// Those that must be kept up for long, and through a correct replica's absence.
+    pub fn lasting() -> Vec<Self> {
+        vec![Self::Eclipse, Self::Ration, Self::Race, Self::Straggle]
+    }
+
+    /// The strategy that is in force along with this one.
+    pub(super) fn builds_on(self) -> Option<Self> {
+        match self {
+            Self::Race => Some(Self::Filibuster),
+            Self::Straggle => Some(Self::Stall),
+            _ => None,
+        }
     }
 
     /// The part of it that a liar can also do alone.

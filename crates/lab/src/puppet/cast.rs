@@ -24,7 +24,9 @@ impl Faults {
         let mut cast = Cast::new();
         for shard in 0..shards {
             let count = match self {
-                Self::Liars | Self::Colluders | Self::ColludersAndRestarts => TOLERATED,
+                Self::Liars | Self::Colluders | Self::ColludersAndRestarts | Self::Campaign => {
+                    TOLERATED
+                }
                 Self::Mayhem => rng.random_range(0..=TOLERATED),
                 _ => 0,
             };
@@ -32,9 +34,9 @@ impl Faults {
             let gap = if shard % 2 == 0 { 1 } else { rng.random_range(2..REPLICAS - 1) };
             let pair = [first, (first + gap) % REPLICAS];
             for index in pair.into_iter().take(count) {
-                if matches!(self, Self::Colluders | Self::ColludersAndRestarts) {
+                if let Some(plot) = self.plot() {
                     let accomplices = pair.into_iter().filter(|&other| other != index).collect();
-                    let plot = Plot { strategies: Strategy::all(), accomplices, ..Plot::default() };
+                    let plot = Plot { accomplices, ..plot };
                     cast.insert((shard, index), Role { plot, seed, ..Role::default() });
                     continue;
                 }
@@ -46,5 +48,16 @@ impl Faults {
             }
         }
         cast
+    }
+
+    /// What its liars have agreed on, if they collude.
+    fn plot(self) -> Option<Plot> {
+        match self {
+            Self::Colluders | Self::ColludersAndRestarts => {
+                Some(Plot { strategies: Strategy::brief(), ..Plot::default() })
+            }
+            Self::Campaign => Some(Plot::campaign(Strategy::lasting())),
+            _ => None,
+        }
     }
 }
