@@ -11,6 +11,13 @@ Syncs are made in batches, 0.5 s apart, since each writes the whole open segment
 **Tests.** `replacements::a_refilled_open_segment_survives_a_restart_of_all`, and the planted bug `refill-unsynced`. On real processes,
 `archive::replacing::` replaces all seven disks under load, kills every replica, and fetches every receipt and entry. With a store that works it passed before the fix too,
 since its short logs bring snapshots often. `sim --in-turn` passes seeds 1, 10112, 10119, 10210, 70140, 70143, 70210 and 70233, which had failed.
+Any change of timing can do that, so these runs say more:
+
+| `tallyport-lab sim --in-turn` with | Seeds that failed | The same, without the syncs that are owed and the gauge's new cases |
+|---|---|---|
+| `--set segment_bytes=1048576 --seed 30000 --seeds 190` | 0 | 8, of which one only for the room that history took |
+| `--seed 500000 --seeds 100`, `--seed 600000 --seeds 200` and `--seed 800000 --seeds 200` | 0 | Not run |
+| `--seed 700000 --seeds 160` | Not run | 0 |
 
 `a_refill_ends_within_the_limit_and_with_the_newest_on_the_disk` compares the files of a replica that refilled with those of one that did not. Only the first had
 synced, so the test now has both sync before it compares.
