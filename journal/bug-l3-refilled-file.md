@@ -12,3 +12,7 @@ is read, checked and synced, and the gauge is at least 1 until then.
 every step of a refill, and of a file's rewriting. The disk is `MemoryDisk`. No real power was cut.
 
 **Cost.** One sync for each refilled file. A replica whose `history-loose` is lost reads and syncs all its files before its next snapshot.
+
+**What the first fix missed.** Nothing held the refill back while the writer synced. With a disk that is slower than the peer, whole segments piled up in memory, outside
+every limit, and each sync wrote them all into `history-loose`: 111 of 200 in `holding::a_refill_does_not_pile_up_in_memory_while_the_disk_syncs`.
+The refill now waits while eight segments have no file.

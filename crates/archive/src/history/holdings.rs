@@ -146,6 +146,11 @@ impl Holdings {
         blocks.into_iter().for_each(|block| self.loose.entry(number).or_default().insert(block));
     }
 
+    /// How many whole segments wait in memory for their files.
+    pub fn unwritten(&self) -> usize {
+        self.loose.values().filter(|loose| loose.is_whole()).count()
+    }
+
     /// The files that the next sync must make durable.
     pub fn unsynced(&self) -> Vec<File> {
         let gaps = self.held.files().gaps(&(0..u64::MAX));

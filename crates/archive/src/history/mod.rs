@@ -108,6 +108,7 @@ struct Shared {
     rng: Mutex<ChaCha20Rng>,
     writing: Notify,
     uploading: Notify,
+    refilling: Notify,
     wants: mpsc::UnboundedSender<(u8, Want)>,
     /// The peer that was asked last, and the way to the refill that waits for it.
     asked: Mutex<Option<(u8, oneshot::Sender<Offer>)>>,
@@ -128,6 +129,7 @@ impl History {
             rng: Mutex::new(ChaCha20Rng::from_seed(setup.seed)),
             writing: Notify::new(),
             uploading: Notify::new(),
+            refilling: Notify::new(),
             asked: Mutex::new(None),
             is_store_slow: AtomicBool::new(false),
             store,

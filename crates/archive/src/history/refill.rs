@@ -60,6 +60,9 @@ const HEAD_START: Duration = Duration::from_millis(500);
 /// After so many segments that were not to be had, the newest are tried again. It doubles each time.
 const FIRST_FAILURES: u64 = 16;
 
+/// The refill waits while so many segments have no file. A disk that syncs can be slower than a peer.
+const MAX_UNWRITTEN: usize = 8;
+
 /// What one replica asks of another.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Want {
@@ -115,6 +118,9 @@ impl History {
         let (mut tried, mut failures, mut most_failures) = (RangeSet::new(), 0, FIRST_FAILURES);
         let (mut open_tried, mut archived_below) = (None, None);
         loop {
+            while self.holdings().unwritten() >= MAX_UNWRITTEN {
+                self.0.refilling.notified().await;
+            }
             let catalog = self.holdings().catalog.clone();
             let open = catalog.summaries().next_back().expect("one segment is open");
             if open_tried.replace(open.last_segment()) != Some(open.last_segment()) {

@@ -69,6 +69,7 @@ impl History {
                 return error;
             }
             self.0.uploading.notify_one();
+            self.0.refilling.notify_one();
             if let Err(error) = self.await_writing(rested).await {
                 return error;
             }

@@ -197,3 +197,22 @@ async fn old_segments_that_no_peer_gives_do_not_keep_a_new_one_from_being_asked_
     pass(180).await;
     assert_eq!(rig.look_up(0, rig.key_in(99)).await.found.len(), 1);
 }
+
+/// Each step takes this disk 50 ms, and the peer gives a segment in 20 ms.
+#[tokio::test(start_paused = true)]
+async fn a_refill_does_not_pile_up_in_memory_while_the_disk_syncs() {
+    let mut rig = without_stores(200).run(1..2).await;
+    rig.disks[1].set_delay(|| sleep(2 * STEP));
+    rig.disks[0].set_delay(|| sleep(5 * STEP));
+    rig.start(0).await;
+    rig.record(0, 0..0);
+    let mut most_bytes = 0;
+    for _ in 0..1_000 {
+        sleep(10 * STEP).await;
+        let inventory = rig.disks[0].files().into_iter().find(|(name, _)| name == "history-loose");
+        most_bytes = most_bytes.max(inventory.map_or(0, |(_, bytes)| bytes));
+    }
+    assert_eq!(rig.history(0).health().missing_segments, 0);
+    let segments = most_bytes / rig.books.segment(0).bytes().len() as u64;
+    assert!(segments <= 20, "one sync wrote as much as {segments} segments that had no file");
+}
