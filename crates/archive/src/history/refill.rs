@@ -109,8 +109,13 @@ impl History {
                 let index = self.index_for_peer(catalog, carrier, digest).await;
                 Offer::Index(index.map(Arc::unwrap_or_clone))
             }
-            Want::Archived => Offer::Archived(self.holdings().archived_below()),
+            Want::Archived => Offer::Archived(self.archived_below()),
         }
+    }
+
+    /// The answer to [`Want::Archived`], which must not wait behind a read of a store that hangs.
+    pub fn archived_below(&self) -> u64 {
+        self.holdings().archived_below()
     }
 
     pub(super) async fn refill(&self) -> Infallible {
@@ -178,17 +183,19 @@ impl History {
             return true;
         }
         if archived_below.is_none() {
-            *archived_below = Some(self.archived_by_peers(asking).await);
+            *archived_below = Some(self.archived_by_peers(&[], asking).await);
         }
         Some(number) >= *archived_below
             && unarchived_bytes < self.holdings().health(u64::MAX).room_bytes
     }
 
-    /// A number below which the store of some correct peer has every segment.
-    async fn archived_by_peers(&self, asking: &mut Asking) -> u64 {
+    /// A number below which the store of some correct peer has every segment, leaving out these peers.
+    async fn archived_by_peers(&self, left_out: &[u8], asking: &mut Asking) -> u64 {
         let mut claims = Vec::new();
-        let note = |offer| {
-            if let Offer::Archived(below) = offer {
+        let note = |peer, offer| {
+            if let Offer::Archived(below) = offer
+                && !left_out.contains(&peer)
+            {
                 claims.push(below);
             }
             None::<()>
@@ -254,7 +261,7 @@ impl History {
             let index = match self.index(carrier, digest, reach).await {
                 Some(index) => index,
                 None => {
-                    let is_it = |offer| match offer {
+                    let is_it = |_, offer| match offer {
                         Offer::Index(index) => index.filter(|index| index.digest() == digest),
                         Offer::Blocks(_) | Offer::Archived(_) => None,
                     };
@@ -281,7 +288,7 @@ impl History {
             let Some(gap) = self.holdings().gap(number, next..summary.decisions.end) else {
                 break Some(());
             };
-            let Some(blocks) = self.ask_for_blocks(&gap, asking).await else { break None };
+            let Some(blocks) = self.ask_for_blocks(number, &gap, asking).await else { break None };
             next = blocks.last().map_or(gap.end, |last| last.numbers().end);
             fetched.extend(blocks.into_iter().map(Block::new));
         };
@@ -291,17 +298,22 @@ impl History {
     }
 
     /// The first blocks of a gap, from the first peer whose proofs are short, or else each with its shortest.
+    ///
+    /// Long proofs that only liars may have sent are the last resort. The other peers must have had time
+    /// to go to their stores, and no correct one may be known to have the segment there.
     async fn ask_for_blocks(
         &self,
+        number: u64,
         gap: &Range<u64>,
         asking: &mut Asking,
     ) -> Option<Vec<BlockDecisions>> {
-        let mut shortest = Vec::<BlockDecisions>::new();
-        let take = |offer| {
+        let (mut shortest, mut senders) = (Vec::<BlockDecisions>::new(), Vec::new());
+        let take = |peer, offer| {
             let blocks = self.check_blocks(offer, gap)?;
             if ancestors(&blocks) <= USUAL_ANCESTORS * blocks.len() {
                 return Some(blocks);
             }
+            senders.push(peer);
             // A liar's proof of a block that another peer left out would have no rival.
             let rivals = mem::take(&mut shortest);
             shortest = if rivals.is_empty() {
@@ -312,7 +324,13 @@ impl History {
             None
         };
         let short = self.ask(Want::Blocks(gap.clone()), asking, take).await;
-        short.or((!shortest.is_empty()).then_some(shortest))
+        if short.is_some() || shortest.is_empty() {
+            return short;
+        }
+        let is_best = senders.len() > FAULTS
+            || (asking.patience == SLOW_PATIENCE
+                && self.archived_by_peers(&senders, asking).await <= number);
+        is_best.then_some(shortest)
     }
 
     /// The blocks of an offer, if they are true, and the first of those in the gap.
@@ -337,7 +355,7 @@ impl History {
         &self,
         want: Want,
         asking: &mut Asking,
-        mut take: impl FnMut(Offer) -> Option<T>,
+        mut take: impl FnMut(u8, Offer) -> Option<T>,
     ) -> Option<T> {
         for _ in 0..REPLICAS {
             if asking.peer != self.0.setup.index {
@@ -349,7 +367,7 @@ impl History {
                     offer = answer => offer.ok(),
                     () = self.sleep(asking.patience) => None,
                 };
-                if let Some(taken) = offer.and_then(&mut take) {
+                if let Some(taken) = offer.and_then(|offer| take(asking.peer, offer)) {
                     // A liar could give one true block at a time, each as late as it dares.
                     asking.peer = (asking.peer + u8::from(self.now() - began > PATIENCE / 4))
                         % REPLICAS as u8;

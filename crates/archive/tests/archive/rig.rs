@@ -1,6 +1,7 @@
 //! The histories of one shard's replicas, wired to each other, in tokio's paused time.
 
 use std::{
+    collections::BTreeMap,
     ops::Range,
     sync::{
         Arc,
@@ -18,12 +19,12 @@ use futures::{
 use parking_lot::Mutex;
 use tallyport_archive::{
     Archive, MemoryStore, Reply, Store, StoreFailure,
-    history::{Entries, History, Lookup, Offer, Reach, Setup, Wants},
+    history::{Entries, History, Lookup, Offer, Reach, Setup, Want, Wants},
 };
 use tallyport_net::{Clock, TokioClock};
 use tallyport_protocol::{CooperativeId, REPLICAS, RequestKey, catalog::Catalog};
 use tallyport_store::MemoryDisk;
-use tokio::task::AbortHandle;
+use tokio::task::{AbortHandle, JoinHandle};
 
 use crate::books::{Books, SHARD, START_MS};
 
@@ -137,6 +138,8 @@ pub struct Wires {
     catalog: Catalog,
     /// What each does to its offers.
     pub lies: [Option<fn(&mut Offer)>; REPLICAS],
+    /// Whether a question need not wait for another peer's answer.
+    pub are_parallel: bool,
 }
 
 pub struct Rig {
@@ -303,14 +306,23 @@ impl Rig {
 
 /// Takes one history's questions to its peers, and brings their answers.
 async fn carry(wires: Arc<Mutex<Wires>>, asker: History, mut wants: Wants) {
+    let mut answering = BTreeMap::<u8, JoinHandle<()>>::new();
     while let Some((peer, want)) = wants.next().await {
         let (history, catalog, lie) = {
-            let Wires { histories, catalog, lies } = &*wires.lock();
+            let Wires { histories, catalog, lies, .. } = &*wires.lock();
             (histories[usize::from(peer)].clone(), catalog.clone(), lies[usize::from(peer)])
         };
         let Some(history) = history else { continue };
-        let mut offer = history.offer(&catalog, want).await;
-        lie.into_iter().for_each(|lie| lie(&mut offer));
-        asker.heard(peer, offer);
+        let (asker, is_prompt) = (asker.clone(), want == Want::Archived);
+        let answer = async move {
+            let mut offer = history.offer(&catalog, want).await;
+            lie.into_iter().for_each(|lie| lie(&mut offer));
+            asker.heard(peer, offer);
+        };
+        if is_prompt || !wires.lock().are_parallel {
+            answer.await;
+        } else if answering.get(&peer).is_none_or(JoinHandle::is_finished) {
+            answering.insert(peer, tokio::spawn(answer));
+        }
     }
 }

@@ -94,7 +94,7 @@ impl Node {
 
             WantHistory(start, end) => self.on_want_history(peer, Want::Blocks(start..end)),
             WantIndex(carrier, digest) => self.on_want_history(peer, Want::Index(carrier, digest)),
-            WantArchived => self.on_want_history(peer, Want::Archived),
+            WantArchived => post.to_peers([peer], &Archived(storage.history().archived_below())),
             History(blocks) => storage.history().heard(peer, Offer::Blocks(blocks)),
             Index(index) => storage.history().heard(peer, Offer::Index(index)),
             Archived(below) => storage.history().heard(peer, Offer::Archived(below)),
