@@ -15,6 +15,10 @@
 
 **Tests.** `custody::`. Asking about just the blocks at risk was not enough for `a_replica_comes_back_although_the_very_segment_of_its_last_block_is_lost`, which needs the third point.
 
+**What the first fix missed.** Every sixteenth segment carries the index of those before it. If that one was lost, and the peers were restarted together, they could not tell which segment had the
+blocks at risk, and never vouched for them. They now vouch for the whole run if each of its segments is held, or was until the store lost it.
+`custody::a_replica_comes_back_although_the_lost_segment_had_the_index_of_its_last_block` shows it.
+
 **Still open.** The segment of the replica's last logged block is lost for good, and four of its peers have had new disks since. They never held the segment, and look just like peers that
 liars have led over it, so the replica waits until it is given an empty disk. `custody::it_does_so_even_if_its_peers_have_all_had_new_disks_since` is marked as expected to fail.
 One way is left to try: a final block with work in it, over 64 blocks later, shows that one of the block's voters saw it final. An idle shard has no such block.

@@ -53,8 +53,10 @@ impl History {
                     self.find_in_store(number).await;
                 }
             }
-            let is_lost = summary.index.is_none() && self.holdings().has_lost(number);
-            custody.until_decision = if is_lost { summary.decisions.end } else { held() };
+            // A lost segment can take the index of those before it along, and they then count together.
+            let segments = summary.segments.start.max(from_segment)..summary.segments.end;
+            let is_covered = self.holdings().holds_or_has_lost(segments);
+            custody.until_decision = if is_covered { summary.decisions.end } else { held() };
             if custody.until_decision < summary.decisions.end {
                 break;
             }

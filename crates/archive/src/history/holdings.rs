@@ -294,9 +294,14 @@ impl Holdings {
         self.archived.contains(&number)
     }
 
-    /// Whether this replica once read a segment in its store, and now has it neither there nor in a file.
-    pub fn has_lost(&self, number: u64) -> bool {
-        self.held.once_verified().contains(&number) && !self.is_kept(number)
+    /// Whether each of these segments is held, or was once read in the store and is now neither there nor in a file.
+    pub fn holds_or_has_lost(&self, numbers: Range<u64>) -> bool {
+        let is_lost = |run: Range<u64>| {
+            self.held.once_verified().gaps(&run).next().is_none()
+                && !(self.filed.overlaps(&run) || self.archived.overlaps(&run))
+        };
+        let mut unfiled = self.held.files().gaps(&numbers);
+        unfiled.all(|run| self.held.verified().gaps(&run).all(is_lost))
     }
 
     /// The store is believed to have every segment below this.
