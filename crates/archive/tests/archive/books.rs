@@ -1,4 +1,4 @@
-//! Two real ledgers that pay each other. The tests keep the history of shard 0.
+//! Real ledgers, usually two, that pay each other. The tests keep the history of shard 0.
 
 use std::sync::Arc;
 
@@ -25,10 +25,12 @@ pub fn rng() -> ChaCha8Rng {
 
 pub struct Books {
     pub network: Arc<Network>,
-    pub ledgers: [Ledger; 2],
+    pub ledgers: Vec<Ledger>,
     pub now_ms: u64,
     /// Every block of [`SHARD`], with or without decisions.
     pub blocks: Vec<(Filing, BlockDecisions)>,
+    /// Whether new transfers ask every shard first.
+    pub full_vote: bool,
     keys: Keyring,
     rng: ChaCha8Rng,
 }
@@ -39,14 +41,27 @@ impl Books {
     }
 
     pub fn among(cooperatives: u32, segment_bytes: u32) -> Self {
+        Self::on(2, cooperatives, segment_bytes)
+    }
+
+    pub fn on(shards: u16, cooperatives: u32, segment_bytes: u32) -> Self {
         let opening =
             Opening::Generated { accounts_per_cooperative: MEMBERS, balance: Amount(1_000_000) };
-        let rules = Rules { segment_bytes, ..Rules::new(2, MEMBERS) };
+        let rules = Rules { segment_bytes, ..Rules::new(shards, MEMBERS) };
         let (manifest, keys) =
-            Manifest::generate(2, cooperatives, opening, rules, 20_000, &mut rng());
+            Manifest::generate(shards, cooperatives, opening, rules, 20_000, &mut rng());
         let network = Arc::new(Network::new(manifest).unwrap());
-        let ledgers = [0, 1].map(|it| Ledger::genesis(network.clone(), ShardId(it), None).unwrap());
-        Self { network, ledgers, now_ms: START_MS, blocks: Vec::new(), keys, rng: rng() }
+        let genesis = |shard| Ledger::genesis(network.clone(), shard, None).unwrap();
+        let ledgers = network.shards().map(genesis).collect();
+        Self {
+            network,
+            ledgers,
+            now_ms: START_MS,
+            blocks: Vec::new(),
+            full_vote: false,
+            keys,
+            rng: rng(),
+        }
     }
 
     /// Runs until so many segments have ended, with `each` requests in each shard's blocks.
@@ -66,10 +81,12 @@ impl Books {
     }
 
     pub fn block(&mut self, shard: u16, requests: Vec<SignedRequest>) {
-        let (ledger, other) =
-            (&self.ledgers[usize::from(shard)], &self.ledgers[usize::from(1 - shard)]);
-        let slice = other.slice(ShardId(shard), u32::MAX, &self.certify(other.header(), 0));
-        let inputs = Inputs { deliveries: vec![slice.delivery], requests, ..Inputs::default() };
+        let ledger = &self.ledgers[usize::from(shard)];
+        let others = self.ledgers.iter().filter(|other| other.header().shard != ShardId(shard));
+        let slices =
+            others.map(|it| it.slice(ShardId(shard), u32::MAX, &self.certify(it.header(), 0)));
+        let deliveries = slices.map(|slice| slice.delivery).collect();
+        let inputs = Inputs { deliveries, requests, ..Inputs::default() };
         let (view, inputs) = (ledger.header().view + 1, Verified::vouched_by_quorum(&inputs));
         let draft = ledger.settled().execute(view, self.now_ms, inputs);
         let (header, certificate) = (draft.header().clone(), self.certify(draft.header(), 0));
@@ -120,7 +137,7 @@ impl Books {
         let reference =
             if self.rng.random_ratio(1, 4) { format!("№ {amount}") } else { String::new() };
         let transfer =
-            Transfer { debits: vec![debit].into(), credits, reference, full_vote: false };
+            Transfer { debits: vec![debit].into(), credits, reference, full_vote: self.full_vote };
         self.sign(id_ms, payer, Action::Transfer(transfer))
     }
 

@@ -34,8 +34,30 @@ async fn payrolls_that_all_get_their_votes_in_one_block_can_be_refilled() {
         let payrolls = Vec::from_iter((4..64).step_by(2).map(pay));
         books.block(SHARD.0, payrolls);
     }
-    (0..200).for_each(|_| books.step(0));
+    assert_refilled(books).await;
+}
 
+/// Each of 38 homes has 15 payrolls for this shard, with one more payee on a shard that pauses and then
+/// votes on all. A commit has a weight of one, so this shard takes them all in one block.
+#[tokio::test(start_paused = true)]
+#[known_issue(L8)]
+async fn payrolls_whose_commits_all_reach_a_participant_in_one_block_can_be_refilled() {
+    let mut books = Books::on(40, 200, 1 << 20);
+    books.full_vote = true;
+    let staff = (0..998).map(|member| AccountId::new(0, member));
+    let payees = Vec::from_iter(staff.chain([AccountId::new(1, 0)]));
+    for payer in (0..200).filter(|payer| payer % 40 > 1) {
+        let pay = |member| books.transfer(books.now_ms, AccountId::new(payer, member), &payees);
+        let payrolls = Vec::from_iter((0..3).map(pay));
+        books.block(payer as u16 % 40, payrolls);
+        books.block(SHARD.0, Vec::new());
+    }
+    (1..40).for_each(|shard| books.block(shard, Vec::new()));
+    assert_refilled(books).await;
+}
+
+async fn assert_refilled(mut books: Books) {
+    (0..200).for_each(|_| books.step(0));
     let mut rig = Rig::of(books).run(1..2).await;
     rig.wires.lock().lies[1] = Some(drop_if_over_a_frame);
     rig.start(0).await;
