@@ -10,6 +10,12 @@ greater of that and the undecided weight, plus the credits. A sum would have hal
 
 **Test.** `attacks::piles::one_cooperative_cannot_fill_a_stream_with_the_prepares_of_aborted_payrolls`.
 
+**What the first fix missed.** A prepare that a standing vote made needless took its room only once. If the vote no longer served when the other
+shards had answered, the prepare was sent after all, and took that room again with no check. So 9,190 legs of one cooperative filled a stream of 16,384
+to a healthy shard. Now the room for the message is taken when the transfer starts (`take_room`), and sending it adds nothing.
+The test is `attacks::piles::one_cooperative_cannot_fill_a_stream_with_prepares_that_are_sent_late`.
+
 **Failed attempts.** None.
 
-**Cost.** The state and its snapshots have one more field for each stream.
+**Cost.** The state and its snapshots have one more field for each stream. A transfer that waits for one shard takes twice the room it did
+in the stream to another that gave a standing vote, which is what it takes on the full vote.

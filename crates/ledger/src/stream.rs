@@ -41,7 +41,7 @@ struct Counts {
     acknowledged: u64,
     /// Batches taken from it.
     received: u64,
-    /// The weight of unacknowledged messages, plus that of undecided prepares.
+    /// The weight of unacknowledged messages, plus that of undecided prepares, and again of those not sent yet.
     load: u64,
     /// For how long it has owed an acknowledgement and given none, or too few to keep up.
     silence_ms: u64,

@@ -146,7 +146,9 @@ impl Execution<'_> {
         for (at, prepare) in prepares {
             let participant = &mut undecided.participants[at];
             participant.vote = Vote::Awaited;
-            self.books.streams[participant.shard.index()].send(prepare, 0);
+            let stream = &mut self.books.streams[participant.shard.index()];
+            stream.unreserve(participant.weight);
+            stream.send(prepare, 0);
         }
         any
     }
@@ -210,7 +212,7 @@ impl Execution<'_> {
         }
         for Participant { shard, postings, weight, vote } in &undecided.participants {
             let stream = &mut self.books.streams[shard.index()];
-            stream.unreserve(*weight);
+            stream.unreserve(if *vote == Vote::Unasked { 2 * weight } else { *weight });
             match (verdict, vote) {
                 (Ok(()), Vote::Unasked) => {
                     let (postings, reference) = (postings.clone(), transfer.reference.clone());

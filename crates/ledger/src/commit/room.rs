@@ -107,9 +107,10 @@ impl Execution<'_> {
         true
     }
 
-    /// Counts a prepare against its stream, and against its submitter's share.
+    /// Counts a prepare against its stream, and against its submitter's share. The stream also keeps
+    /// room for the message itself, which may be sent much later and cannot be refused then.
     pub(super) fn take_room(&mut self, submitter: CooperativeId, shard: ShardId, weight: u32) {
-        self.books.streams[shard.index()].reserve(weight);
+        self.books.streams[shard.index()].reserve(2 * weight);
         self.add_to_share(submitter, shard, weight);
     }
 
