@@ -13,7 +13,12 @@ and every block copies and hashes them.
 
 **Tests.** In `attacks::piles`: `closes_that_have_waited_do_not_make_one_block_far_slower_than_any_full_one`, and the three after it.
 
+**What the first fix missed.** A transfer beyond the limit on legs was aborted at once. An honest cooperative could reach that limit with every shard healthy:
+a leader gives it 16 payrolls a block, and a client's limit of 12,000 counts requests and not legs. Such a transfer now waits unstarted, as it does for a window.
+The books count those legs, so that a leader can tell. The test is `attacks::piles::payrolls_that_find_no_room_at_home_wait_for_it`.
+
 **Failed attempts.** A limit on how many closes may wait was built and taken out. A close weighs 256, so their weight already bounds them.
 Without the bound on a block's decisions, the first test failed 3 times in 40 on a busy machine, when that block took about 20 ms and not 4.
+That test now goes by the thread's own time.
 
-**Cost.** One more reason for `shard_unavailable`. The limit on legs, 16,384, is above the 12,000 that one client lets a cooperative have outstanding.
+**Cost.** One more reason for a wait of up to 2.5 s, and then for `shard_unavailable`. The state and its snapshots have one more field.

@@ -11,7 +11,7 @@ use tallyport_protocol::{
 
 use crate::{
     accounts::Table,
-    commit::{Closing, Promise, Standing, Undecided},
+    commit::{Closing, HomeLegs, Promise, Standing, Undecided},
     ids::{self, Tally},
     roster::Roster,
     stream::Stream,
@@ -26,6 +26,8 @@ pub(crate) struct Books {
     tickets_issued: u64,
     /// Transfers whose home is here.
     pub undecided: Roster<Ticket, Undecided>,
+    /// How many legs they have here.
+    pub home_legs: HomeLegs,
     /// Yes votes given to other homes.
     pub promises: Roster<(ShardId, Ticket), Promise>,
     /// Yes votes with a hold, given before their homes asked, by the request's digest.
@@ -60,6 +62,7 @@ impl Books {
         Self {
             tickets_issued: 0,
             undecided: Roster::new(),
+            home_legs: HomeLegs::default(),
             promises: Roster::new(),
             pledges: Roster::new(),
             standing: Standing::new(network, shard, accounts),
@@ -146,7 +149,7 @@ impl Books {
         let standing = (self.standing.summary(), &self.closings);
         BOOKS.hash(&(
             tickets_issued,
-            undecided,
+            (undecided, &self.home_legs),
             (promises, &self.pledges),
             standing,
             streams,

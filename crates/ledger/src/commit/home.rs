@@ -97,7 +97,9 @@ impl Execution<'_> {
         let is_covered = elsewhere
             .iter()
             .all(|(&it, legs)| !transfer.full_vote && self.can_rely_on(key, it, legs));
-        if !is_covered && !self.take_room_at_home(key.submitter, postings.len()) {
+        if !is_covered
+            && !self.books.home_legs.has_room(key.submitter, postings.len(), self.network.rules())
+        {
             let leg = elsewhere.values().next().expect("some shard must be asked")[0].leg;
             return Err(Refusal { reason: Reason::ShardUnavailable, leg });
         }
@@ -114,6 +116,7 @@ impl Execution<'_> {
         }
 
         self.closes.note_vote(&postings);
+        self.books.home_legs.add(key.submitter, postings.len());
         let (ticket, signed) = (self.books.next_ticket(), Arc::new(signed.without_tags()));
         let enlist = |(shard, postings): (ShardId, Few<Posting>)| {
             let weight =
@@ -205,6 +208,7 @@ impl Execution<'_> {
     fn decide(&mut self, ticket: Ticket, verdict: Result<(), Refusal>) {
         let undecided = self.books.undecided.remove(&ticket).expect("a ticket is decided once");
         let (key, request, transfer) = (undecided.key, undecided.request, undecided.transfer());
+        self.books.home_legs.remove(key.submitter, undecided.postings.len());
         let shards = if verdict.is_ok() { undecided.shards() } else { 1 };
         match verdict {
             Ok(()) => self.post(&undecided.postings, &transfer.reference),

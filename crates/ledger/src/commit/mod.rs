@@ -66,7 +66,7 @@ pub(crate) use self::{
     consent::Claim,
     home::Undecided,
     participant::Promise,
-    room::Asked,
+    room::{Asked, HomeLegs},
     standing::{Outstanding, Standing},
 };
 use self::{home::Started, pledge::Uncounted};

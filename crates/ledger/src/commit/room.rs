@@ -7,18 +7,17 @@
 //! acknowledged. The second half of that room is only for cooperatives that have little in it, so that no flood can fill it against the others.
 //!
 //! Home's own legs are in no stream, but every block copies those that wait, and one block may apply
-//! them all. So each cooperative has a limit for them too.
+//! them all. So each cooperative has a limit for them too, and a transfer waits for that room as for a window.
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{CooperativeId, MAX_LEGS, Message, Network, Request, ShardId};
+use tallyport_protocol::{CooperativeId, MAX_LEGS, Message, Network, Request, Rules, ShardId};
 
 use super::{Execution, Undecided};
 use crate::books::Books;
 
-/// The weight of each cooperative's undecided prepares to each shard. For home itself it is the legs
-/// that wait there, but for the first of each transfer, which the streams bound.
+/// The weight of each cooperative's undecided prepares to each shard.
 pub(crate) type Shares = BTreeMap<(CooperativeId, ShardId), u64>;
 
 /// The weight of each cooperative's prepares and draws that one shard has not acknowledged.
@@ -45,6 +44,32 @@ impl Asked {
     }
 }
 
+/// Each cooperative's legs that wait at home for votes, but for the first of each transfer, which the streams bound.
+#[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
+pub(crate) struct HomeLegs(BTreeMap<CooperativeId, u32>);
+
+impl HomeLegs {
+    /// The last transfer may overfill the room.
+    pub(super) fn has_room(&self, submitter: CooperativeId, legs: usize, rules: &Rules) -> bool {
+        let limit = (rules.block_weight / 2).max(2 * MAX_LEGS as u32);
+        legs <= 1 || self.0.get(&submitter).is_none_or(|&own| own < limit)
+    }
+
+    pub(super) fn add(&mut self, submitter: CooperativeId, legs: usize) {
+        if legs > 1 {
+            *self.0.entry(submitter).or_default() += legs as u32 - 1;
+        }
+    }
+
+    pub(super) fn remove(&mut self, submitter: CooperativeId, legs: usize) {
+        if legs > 1
+            && let Some(own) = self.0.remove(&submitter).filter(|&own| own >= legs as u32)
+        {
+            self.0.insert(submitter, own - (legs as u32 - 1));
+        }
+    }
+}
+
 fn asker(message: &Message) -> Option<CooperativeId> {
     match message {
         Message::Prepare { key, .. } => Some(key.submitter),
@@ -63,15 +88,28 @@ impl Books {
         let Some(transfer) = request.transfer() else { return false };
         let rules = network.rules();
         let (wait_ms, made_ms) = (u64::from(rules.vote_deadline_ms / 2), request.key.id.time_ms());
+        let is_young = || self.timers.witnessed_date_ms(own_ms) < made_ms + wait_ms;
         let may_make_room = |shard: ShardId| {
             let overdue_ms = self.streams[shard.index()].overdue_ms(rules);
             (overdue_ms.is_some_and(|it| it < wait_ms) && date_ms < made_ms + wait_ms)
-                || (self.awaits_window(request, shard, own_ms)
-                    && self.timers.witnessed_date_ms(own_ms) < made_ms + wait_ms)
+                || (self.awaits_window(request, shard, own_ms) && is_young())
         };
         let mut shards =
             transfer.legs().filter_map(|leg| network.shard_of(leg.account.cooperative));
-        made_ms.saturating_sub(date_ms) < wait_ms && shards.any(may_make_room)
+        made_ms.saturating_sub(date_ms) < wait_ms
+            && (shards.any(may_make_room)
+                || (self.lacks_room_at_home(network, request) && is_young()))
+    }
+
+    /// Whether a transfer involves another shard, and its own legs would have no room to wait for votes.
+    fn lacks_room_at_home(&self, network: &Network, request: &Request) -> bool {
+        let (submitter, rules) = (request.key.submitter, network.rules());
+        let legs = || request.transfer().into_iter().flat_map(|transfer| transfer.legs());
+        let own = || {
+            let home = network.shard_of(submitter);
+            legs().filter(|leg| network.shard_of(leg.account.cooperative) == home).count()
+        };
+        !self.home_legs.has_room(submitter, MAX_LEGS, rules) && (2..legs().count()).contains(&own())
     }
 }
 
@@ -95,42 +133,25 @@ impl Execution<'_> {
         share < u64::from(rules.stream_weight / 8).max(2 * MAX_LEGS as u64)
     }
 
-    /// Counts home's own legs of a transfer that is to wait for votes, if they have room.
-    pub(super) fn take_room_at_home(&mut self, submitter: CooperativeId, legs: usize) -> bool {
-        if legs > 1 {
-            let limit = u64::from(self.network.rules().block_weight / 2).max(2 * MAX_LEGS as u64);
-            if self.share(submitter, self.shard) >= limit {
-                return false;
-            }
-            self.add_to_share(submitter, self.shard, legs as u32 - 1);
-        }
-        true
-    }
-
     /// Counts a prepare against its stream, and against its submitter's share. The stream also keeps
     /// room for the message itself, which may be sent much later and cannot be refused then.
     pub(super) fn take_room(&mut self, submitter: CooperativeId, shard: ShardId, weight: u32) {
         self.books.streams[shard.index()].reserve(2 * weight);
-        self.add_to_share(submitter, shard, weight);
-    }
-
-    fn share(&mut self, submitter: CooperativeId, shard: ShardId) -> u64 {
-        let count = || shares(self.shard, self.books.undecided.values());
-        self.shares.get_or_insert_with(count).get(&(submitter, shard)).copied().unwrap_or(0)
-    }
-
-    fn add_to_share(&mut self, submitter: CooperativeId, shard: ShardId, weight: u32) {
         if let Some(shares) = &mut self.shares {
             *shares.entry((submitter, shard)).or_default() += u64::from(weight);
         }
     }
+
+    fn share(&mut self, submitter: CooperativeId, shard: ShardId) -> u64 {
+        let count = || shares(self.books.undecided.values());
+        self.shares.get_or_insert_with(count).get(&(submitter, shard)).copied().unwrap_or(0)
+    }
 }
 
-fn shares<'a>(home: ShardId, transfers: impl Iterator<Item = &'a Undecided>) -> Shares {
+fn shares<'a>(transfers: impl Iterator<Item = &'a Undecided>) -> Shares {
     let mut shares = Shares::new();
     for undecided in transfers {
-        let own = (home, undecided.postings.len().saturating_sub(1) as u32);
-        for (shard, weight) in undecided.prepares().chain([own]) {
+        for (shard, weight) in undecided.prepares() {
             *shares.entry((undecided.key.submitter, shard)).or_default() += u64::from(weight);
         }
     }
