@@ -10,9 +10,17 @@ was waiting for room in the window was aborted as `shard_unavailable`.
 **Tests.** `attacks::misdating::a_leader_that_dates_its_block_ahead_cannot_abort_a_transfer_that_waits_for_a_window`, and
 `standing_votes::two_leaders_that_date_their_blocks_ahead_do_not_end_a_wait_for_the_window`.
 
+**What the first fix missed.** A stream's silence goes by the date, and liars may put that 2.5 s ahead. That aborted healthy transfers in two more ways.
+
+- Two liars made a healthy shard seem half way to its limit of silence, so a cooperative with much in that stream was refused. Now the time that has not been witnessed does not count for that.
+- After 1 s of true silence they made it pass the limit, and the same dates ended the wait that should have followed. That wait too now ends by the witnessed time.
+
+The tests are the two named `attacks::misdating::two_leaders_that_date_their_blocks_ahead_…`. Two older tests expected these aborts on one leader's word, and
+now let two more leaders give the same date first: `streams::a_transfer_waits_for_a_silent_shard_only_while_both_are_recent` and `standing_votes::a_shard_that_falls_behind_is_refused_first_…`.
+
 **Failed attempts.** With the witnessed time alone, a transfer that was made after the lapse waited too, and
 `a_transfer_beyond_the_window_of_a_shard_that_is_out_is_refused_and_sends_nothing` failed.
 
-**Cost.** A transfer that is aborted for want of a window is aborted about two blocks later.
+**Cost.** A transfer that is aborted after waiting for a window, or for a silent shard, is aborted about two blocks later.
 
-**Left as it was.** A stream's silence still goes by the date, by at most 1 s a block, and so does the wait for a shard that has been silent for 3 s.
+**Left as it was.** Home stops waiting for a shard that has been silent for 5.5 s by the date. Liars can bring that forward by 2.5 s, but only for a shard that has truly passed the limit of 3 s.

@@ -149,19 +149,18 @@ impl Stream {
         self.counts.silence_ms.checked_sub(rules.silence_limit_ms.into())
     }
 
-    /// Whether it is at least half way to being unavailable, by either measure.
-    pub fn is_crowded(&self, rules: &Rules) -> bool {
-        self.counts.load >= (rules.stream_weight / 2).into() || self.is_quiet(rules)
+    /// Whether it is at least half way to being unavailable, by either measure. The last `doubted_ms`
+    /// of its silence do not count.
+    pub fn is_crowded(&self, rules: &Rules, doubted_ms: u64) -> bool {
+        self.counts.load >= (rules.stream_weight / 2).into()
+            || self.counts.silence_ms.saturating_sub(doubted_ms)
+                >= (rules.silence_limit_ms / 2).into()
     }
 
     /// Whether clients should send it no more than it is taking, so that it stays available.
     pub fn is_behind(&self, rules: &Rules) -> bool {
         self.counts.load >= (rules.stream_weight / 2).into()
             || self.counts.silence_ms >= (rules.silence_limit_ms / 3).into()
-    }
-
-    fn is_quiet(&self, rules: &Rules) -> bool {
-        self.counts.silence_ms >= (rules.silence_limit_ms / 2).into()
     }
 
     /// Counts a prepare against the stream until it is decided, even once it is acknowledged.

@@ -45,7 +45,7 @@ impl Books {
         date_ms: u64,
         admission: impl Fn(Seen) -> Admission,
     ) -> bool {
-        !self.streams[claim.home.index()].is_crowded(network.rules())
+        !self.streams[claim.home.index()].is_crowded(network.rules(), 0)
             && !claim.signed.request.has_expired(date_ms)
             && admission(Seen::Previewed) == Admission::Fresh
             && admission(Seen::Drawn) == Admission::Fresh

@@ -82,23 +82,22 @@ impl Books {
     /// Whether a block at this date leaves a request's id unused, to wait for room at a shard that is
     /// busy, or that may only have stalled. The wait ends in time for an outcome within the promised 10 s.
     ///
-    /// A shard that is only busy is healthy, so it takes a witnessed date to end the wait for its window.
+    /// The end of the wait aborts the request, so it takes a witnessed date.
     /// `own_ms` is the date of these books.
     pub fn defers(&self, network: &Network, request: &Request, own_ms: u64, date_ms: u64) -> bool {
         let Some(transfer) = request.transfer() else { return false };
         let rules = network.rules();
         let (wait_ms, made_ms) = (u64::from(rules.vote_deadline_ms / 2), request.key.id.time_ms());
-        let is_young = || self.timers.witnessed_date_ms(own_ms) < made_ms + wait_ms;
+        let is_young = self.timers.witnessed_date_ms(own_ms) < made_ms + wait_ms;
         let may_make_room = |shard: ShardId| {
             let overdue_ms = self.streams[shard.index()].overdue_ms(rules);
-            (overdue_ms.is_some_and(|it| it < wait_ms) && date_ms < made_ms + wait_ms)
-                || (self.awaits_window(request, shard, own_ms) && is_young())
+            overdue_ms.is_some_and(|it| it < wait_ms) || self.awaits_window(request, shard, own_ms)
         };
         let mut shards =
             transfer.legs().filter_map(|leg| network.shard_of(leg.account.cooperative));
         made_ms.saturating_sub(date_ms) < wait_ms
-            && (shards.any(may_make_room)
-                || (self.lacks_room_at_home(network, request) && is_young()))
+            && is_young
+            && (shards.any(may_make_room) || self.lacks_room_at_home(network, request))
     }
 
     /// Whether a transfer involves another shard, and its own legs would have no room to wait for votes.
@@ -124,7 +123,7 @@ impl Execution<'_> {
         if !self.books.has_window(submitter, legs, shard) || !stream.is_available(rules) {
             return false;
         }
-        if !stream.is_crowded(rules) {
+        if !stream.is_crowded(rules, self.books.timers.unwitnessed_ms()) {
             return true;
         }
         let (asked, credited) = (stream.asked().of(submitter), stream.outstanding().of(submitter));

@@ -330,6 +330,7 @@ fn a_shard_that_falls_behind_is_refused_first_to_the_cooperative_whose_credits_f
             wait 800
             block 0
             wait 800
+            block 0 0               # it takes three leaders' word
             send a 0:0=1 -> 1:0=1
             expect a shard_unavailable at leg 1
             send modest 3:0=1 -> 1:0=1

@@ -69,9 +69,11 @@ fn a_transfer_waits_for_a_silent_shard_only_while_both_are_recent() {
         wait 1000
         block 0
         wait 999
+        block 0 0
         submit old
         expect old undecided
         wait 1
+        block 0 0                   # it takes three leaders' word
         submit old
         expect old shard_unavailable at leg 1
         wait 499
