@@ -11,7 +11,7 @@ freed it. Each checkpoint logged all such blocks again, and counted that towards
 - A replica logs and votes for a block with work only while the rest of its leader's pile is under 8 MiB. A correct leader
   proposes empty blocks from 4 MiB. No logged block is dropped, since it may have been notarized.
 - A proposal is logged on arrival only if its parent is in the log. Before, its ancestors were logged with it, which would let a liar
-  overfill its pile with many blocks at once. No test shows this part.
+  overfill its pile with many blocks at once. `liars_cannot_have_long_blocks_logged_as_the_parents_of_empty_ones` shows this part.
 - Of a leader's blocks that no quorum has vouched for, only the latest keeps its draft. A draft has a copy of the books, even for an empty block.
 - The next checkpoint is counted from the end of what was logged again.
 
