@@ -19,6 +19,6 @@ The books count those legs, so that a leader can tell. The test is `attacks::pil
 
 **Failed attempts.** A limit on how many closes may wait was built and taken out. A close weighs 256, so their weight already bounds them.
 Without the bound on a block's decisions, the first test failed 3 times in 40 on a busy machine, when that block took about 20 ms and not 4.
-That test now goes by the thread's own time.
+That test now goes by the thread's own time, and takes the least of three executions of that block.
 
 **Cost.** One more reason for a wait of up to 2.5 s, and then for `shard_unavailable`. The state and its snapshots have one more field.
