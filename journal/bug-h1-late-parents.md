@@ -16,10 +16,18 @@ in the last 8 views, and five in the last 15. A leader now counts its interval f
 | Certificates go to everyone | Liars could otherwise keep the next leader in their own view for as long as a view lasts, however long the waits grew. |
 | A closed link still costs its leader the turn | No liar can close the link between two others, and a shard with two dead processes stays quick. |
 
-**Tests.** The four of `late_parents::`. With the planted bug `any-block-is-a-pulse` all four fail. On real processes, in a test build,
+**Tests.** The four of `late_parents::`. With the planted bug `any-block-is-a-pulse` three of them fail. On real processes, in a test build,
 `processes::liars_that_show_their_blocks_late_do_not_stop_real_replicas` passed in both of two runs, and the transfer took 0.41 and 0.35 s.
 
-**Failed attempts.** None was built.
+The lab's colluders now have `eclipse`. With the planted bug, `tallyport-lab sim --campaign 20 --strategies eclipse --seeds 40` failed 6 seeds.
+
+**Failed attempts.** With the first fix, seed 36 of those still failed. Turns that correct leaders had lost during an outage kept two of them on the bench afterwards, and the
+other three drained the backlog too slowly. Turns that are lost without a pulse no longer count (`turns::turns_that_were_lost_without_a_pulse_put_nobody_on_the_bench`).
+All 40 then passed, and the longest wait fell from 9.7 to 7.7 s.
+
+**Left.** Liars can still get two correct leaders benched while the shard has its pulse, and so lead two blocks in five. One transfer across shards then took 9.5 s in the simulator.
 
 **Cost.** In plain mode a silent leader costs 400 ms or more in every rotation, and every vote and certificate is sent six times. A shard with two silent replicas is in plain mode for about
-a rotation after two more turns are lost in one rotation, and for as long as a third replica cannot lead. The tail at 40 shards under load has not been measured.
+a rotation after two more turns are lost in one rotation, and for as long as a third replica cannot lead. With `tallyport-lab latency --shards 4 --cooperatives 8 --rate 400 --seconds 21 --run-up 1`, one seed each,
+the first fix left every figure as it was when healthy, under `two-down` and under `--mishaps power-cut,pause,site-cut`. Under `leader-churn` p99 went from 486 to 482 ms, and the longest wait from 787 to 982 ms.
+Under `liars` p99 went from 359 to 337 ms, and under `colluders` from 369 to 362 ms. The tail at 40 shards on real processes has not been measured.

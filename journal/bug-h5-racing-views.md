@@ -8,8 +8,10 @@ every leader seem gone, and skipping them kept the views fast.
 
 **Fix.** That of [H1](bug-h1-late-parents.md). After five views without a final block nobody is skipped as silent or behind, and then liars cannot hurry a correct leader's view.
 
-**Test.** `racing::views_that_race_do_not_make_every_correct_leader_seem_gone`. The planted bug is `skip-without-a-pulse`.
+**Test.** `racing::views_that_race_do_not_make_every_correct_leader_seem_gone`. The planted bug is `skip-without-a-pulse`. With it,
+`tallyport-lab sim --campaign 8 --strategies race` broke the 10 s in seeds 3, 4 and 8 of the first 16, after a minute or two of CPU each. Without it all 16 pass.
 
 **Failed attempts.** The first planted bug only skipped silent leaders in plain mode, with its other rules left in force. The test did not fail, so the bug now turns the mode off.
+The colluders' first races broke off within seconds, whenever a disk stalled for 30 ms. A campaign's replicas now have long logs, and mostly quick disks.
 
 **Cost.** That of H1.

@@ -125,8 +125,8 @@ impl Pacemaker {
 
     /// See [`Reputation::score`].
     pub fn score(&mut self, header: &Header, weight: u32, now: Duration) {
+        self.reputation.score(header, weight, !self.plain.is_on(header.view), now);
         self.plain.saw_final(header);
-        self.reputation.score(header, weight, now);
     }
 
     /// Notes how much a peer would add to the block interval.

@@ -65,10 +65,11 @@ impl Reputation {
     }
 
     /// Scores the leaders of a block that has just become final, and of the views since its parent's.
-    pub fn score(&mut self, header: &Header, weight: u32, now: Duration) {
+    /// Without a pulse correct leaders fail too, so their turns are not held against them.
+    pub fn score(&mut self, header: &Header, weight: u32, has_pulse: bool, now: Duration) {
         let leader = |view| usize::from(leaders::leader(header.shard, view));
         for view in (header.parent_view + 1..header.view).take(REPLICAS) {
-            if self.passed_over[leader(view)] < view {
+            if has_pulse && self.passed_over[leader(view)] < view {
                 self.blame(leader(view), WASTE);
             }
         }

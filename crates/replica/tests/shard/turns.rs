@@ -54,6 +54,19 @@ fn keep_leaders_in_the_dark(shard: &Shard) {
     });
 }
 
+/// While one replica is down only the liars' blocks become final, and every correct leader's turn is wasted.
+#[tokio::test(start_paused = true)]
+async fn turns_that_were_lost_without_a_pulse_put_nobody_on_the_bench() {
+    let mut shard = Shard::new(0).await;
+    shard.wires.state().liars = vec![1, 4];
+    shard.kill(6);
+    sleep(Duration::from_secs(15)).await;
+    shard.wires.state().liars.clear();
+    shard.start(6);
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(shard.status(2).await.tip.unwrap().header.absent, 0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn attack_17_liars_keep_one_leader_after_another_from_seeing_its_view_begin() {
     for round_trip_ms in [20, 10, 0] {
