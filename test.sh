@@ -90,7 +90,7 @@ for package in json.load(sys.stdin)["packages"]:
     for target in package["targets"]:
         if target["kind"] == ["test"]:
             print("--test=" + target["name"])'
-} | awk '!seen[$0]++' | grep -vxF "$(printf -- '%s\n' "${alone[@]}")" |
+} | awk '!seen[$0]++' | grep -vxF -e "$(printf -- '%s\n' "${alone[@]}")" |
   xargs -P $((($(nproc) + 7) / 8)) -I{} bash -c 'suite "$1"' _ {} || status=1
 for name in "${alone[@]}"; do suite "$name" || status=1; done
 ((EUID == 0)) || echo "NOT RUN: the tests in crates/net/tests/tcp/silence.rs, which need root." >&2

@@ -226,7 +226,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W14. The feed "from now" began in the past](bug-w14-a-now-in-the-past.md) | Fixed |
 | [W15. `archive export` believed a store's `pruned`](bug-w15-export-trusts-pruned.md) | Fixed |
 | [W16. The console showed two false things as certified](bug-w16-console-shows-what-is-not-so.md) | Fixed |
-| [W17. One lying leader committed on a lapsed standing vote](bug-w17-lapsed-vote.md) | Fixed |
+| [W17. One lying leader committed on a lapsed standing vote](bug-w17-lapsed-vote.md) | Open |
 | [W18. Six small ones](bug-w18-six-small-ones.md) | Fixed |
 | [H1. Two liars stopped their shard by choosing who saw their blocks](bug-h1-late-parents.md) | Fixed |
 | [H2. A restarted replica waited for ever for a block that its peers no longer called final](bug-h2-lost-tips.md) | Fixed |
