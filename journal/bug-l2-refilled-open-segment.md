@@ -23,3 +23,6 @@ Any change of timing can do that, so these runs say more:
 synced, so the test now has both sync before it compares.
 
 **Cost.** See L1.
+
+**What the first fix missed.** A restart can leave the history with a whole segment that the ledger has yet to end. The refill then had that file written again every second, which now owed a sync each time,
+so the gauge kept returning to 1 until the ledger moved on. Such a file is left alone, as `holding::a_file_of_the_segment_that_the_ledger_has_yet_to_end_is_not_written_again_and_again` shows.

@@ -138,7 +138,9 @@ impl Holdings {
         if self.is_kept(number) || !(are_all || self.loose.contains_key(&number)) {
             return;
         }
-        let recent = self.recent.remove(&number);
+        // One that has ended needs its file again. One that is open has a file only if the ledger is behind.
+        let has_ended = number < self.catalog.open_segment();
+        let recent = has_ended.then(|| self.recent.remove(&number)).flatten();
         if recent.is_some() || !blocks.is_empty() {
             self.held.owe();
         }

@@ -216,3 +216,24 @@ async fn a_refill_does_not_pile_up_in_memory_while_the_disk_syncs() {
     let segments = most_bytes / rig.books.segment(0).bytes().len() as u64;
     assert!(segments <= 20, "one sync wrote as much as {segments} segments that had no file");
 }
+
+/// A restart can leave the history ahead of the ledger, which stays so while the shard is stalled.
+#[tokio::test(start_paused = true)]
+async fn a_file_of_the_segment_that_the_ledger_has_yet_to_end_is_not_written_again_and_again() {
+    static STEPS: AtomicU64 = AtomicU64::new(0);
+    let mut rig = without_stores(1);
+    rig.start(0).await;
+    for (filing, block) in rig.books.blocks.iter().filter(|(filing, _)| filing.segment == 0) {
+        rig.history(0).record(filing.clone(), (!block.decisions.is_empty()).then(|| block.clone()));
+    }
+    pass(10).await;
+    rig.disks[0].set_delay(|| async {
+        STEPS.fetch_add(1, Relaxed);
+        sleep(STEP).await;
+    });
+    for _ in 0..1_000 {
+        sleep(STEP).await;
+        assert_eq!(rig.history(0).health().missing_segments, 0);
+    }
+    assert!(STEPS.load(Relaxed) < 30, "{STEPS:?} steps in 10 s");
+}
