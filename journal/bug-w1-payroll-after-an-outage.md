@@ -22,6 +22,12 @@ not [claimed](bug-w3-edited-while-in-doubt.md).
 fail, and so do 4 of the random test's 1,000 seeds. Without the permit one fails. The ledger's `dates::each_payers_shard_proves…` and
 `dates::a_co_payers_shard_holds_nothing…` test the two rules by themselves.
 
-**The cost.** The proof of a count has 1 or 17 more bytes, and every header's digest has changed. Each block, and each such proof, goes once through the shard's
-undecided transfers and promises. That was not timed. One transfer with payers on several shards takes one more round trip for each attempt. If its home stops
+**The cost.** The proof of a count has 1 or 17 more bytes, and every header's digest has changed. Each block goes once more through the shard's
+undecided transfers and promises. One transfer with payers on several shards takes one more round trip for each attempt. If its home stops
 while a co-payer holds money for it, that cooperative's other payrolls wait for home too.
+
+## What the first fix missed
+
+**Every proof of a count searched the shard's undecided transfers.** Each answer to a feed has such a proof, and its reader is charged for the time. With 30,000
+waiting transfers of one cooperative, a neighbour's proof took 316 µs in place of 0.8 µs. Now a block notes the holds once, in the books. That search is
+about 1% of such a block, which took 33 ms. A snapshot has 1 or 17 more bytes for each cooperative. Test: the ledger's `dates::a_neighbours_waiting_transfers…`.

@@ -49,6 +49,9 @@ pub(crate) struct Books {
     pub eras: Vec<u64>,
     /// How often block time has stepped back.
     pub era: Era,
+    /// What the transfers above hold for bound ids, by slot. It is noted once in each block, so that
+    /// no cooperative can make another's proofs dear.
+    pub holds: Vec<Option<Holds>>,
     /// The root over the latest block's entries, which the state does not keep.
     pub extracts: Digest,
     /// The digest of the signatures that the latest block left to history.
@@ -74,6 +77,7 @@ impl Books {
             entry_counts: vec![0; network.residents(shard).len()],
             eras: vec![0; network.residents(shard).len()],
             era: Era::default(),
+            holds: vec![None; network.residents(shard).len()],
             extracts: Digest::ZERO,
             signatures: Digest::ZERO,
             catalog: Catalog::default(),
@@ -116,8 +120,8 @@ impl Books {
         Tree::new(StreamHead::leaves(self.streams.iter().map(Stream::head)))
     }
 
-    /// The [`Holds`] of each of the shard's residents.
-    pub fn holds(&self, residents: &[CooperativeId]) -> Vec<Option<Holds>> {
+    /// Brings [`Self::holds`] up to date, at the end of a block.
+    pub fn note_holds(&mut self, residents: &[CooperativeId]) {
         let own = self.undecided.values().map(|undecided| (undecided.key.id, &undecided.postings));
         let held = own.chain(self.yeses().map(|promise| (promise.key.id, &promise.postings)));
         let mut holds = vec![None; residents.len()];
@@ -130,15 +134,19 @@ impl Books {
                 *latest_ms = id.time_ms().max(*latest_ms);
             }
         }
-        holds
+        self.holds = holds;
+    }
+
+    /// The tree under [`BookRoots::counts`].
+    pub fn counts(&self) -> Tree {
+        BookRoots::tree_of_counts(&self.entry_counts, self.era, &self.holds)
     }
 
     /// What is under [`tallyport_protocol::Header::books`].
-    pub fn roots(&self, residents: &[CooperativeId]) -> BookRoots {
+    pub fn roots(&self) -> BookRoots {
         let working =
             WORKING.hash(&(self.working_digest(), self.catalog.digest(), self.fullness_percent));
-        let holds = self.holds(residents);
-        let counts = BookRoots::tree_of_counts(&self.entry_counts, self.era, &holds).root();
+        let counts = self.counts().root();
         BookRoots { working, counts, extracts: self.extracts, signatures: self.signatures }
     }
 

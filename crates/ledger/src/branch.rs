@@ -121,7 +121,8 @@ impl<'a> Branch<'a> {
         books.signatures = SignedRequest::digest_of_signatures(&requests);
         let (network, shard) = (&ledger.network, parent.shard);
         let filing = books.catalog.file(network, shard, time_ms, &decisions, &requests, &entries);
-        entries.roots = books.roots(network.residents(shard));
+        books.note_holds(network.residents(shard));
+        entries.roots = books.roots();
         let tree = Decision::tree(&decisions);
         let decisions = Decisions { list: decisions, tree, requests, entries, filing };
         let header = Header {

@@ -105,7 +105,7 @@ impl Ledger {
     ) -> Result<Self, GenesisError> {
         let accounts = Table::genesis(&network, shard, imported)?;
         let books = Books::new(&network, shard, &accounts);
-        let (roots, heads) = (books.roots(network.residents(shard)), books.heads());
+        let (roots, heads) = (books.roots(), books.heads());
         let header = Header {
             shard,
             epoch: 0,
@@ -178,15 +178,14 @@ impl Ledger {
         certificate: &Certificate,
     ) -> Option<CountProof> {
         let slot = self.network.slot(self.header.shard, cooperative)?;
-        let (books, residents) = (&self.books, self.network.residents(self.header.shard));
-        let (counts, holds) = (&books.entry_counts, books.holds(residents));
+        let books = &self.books;
         Some(CountProof {
             certified: self.certified(certificate),
             roots: self.roots,
-            count: counts[slot],
+            count: books.entry_counts[slot],
             era: books.era,
-            holds: holds[slot],
-            path: BookRoots::tree_of_counts(counts, books.era, &holds).path(slot),
+            holds: books.holds[slot],
+            path: books.counts().path(slot),
         })
     }
 

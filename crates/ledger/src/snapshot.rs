@@ -61,7 +61,7 @@ impl Ledger {
         let is_padded = |pages: &[Page]| pages.last() == Some(&Page::default());
         // Hashing takes memory too, so the lengths that the manifest fixes come first.
         let residents = network.residents(header.shard).len();
-        if [registers.len(), books.entry_counts.len()] != [residents; 2]
+        if [registers.len(), books.entry_counts.len(), books.holds.len()] != [residents; 3]
             || [ids.len(), books.ids.len()] != [ids::slots(&network, header.shard); 2]
             || books.streams.len() != network.shards().len()
             || !books.standing.fits(network.shards().len())
@@ -69,7 +69,7 @@ impl Ledger {
         {
             return Err(SnapshotError::Mismatch);
         }
-        let roots = books.roots(network.residents(header.shard));
+        let roots = books.roots();
         if roots.digest() != header.books {
             return Err(SnapshotError::Mismatch);
         }
