@@ -31,3 +31,11 @@ while a co-payer holds money for it, that cooperative's other payrolls wait for 
 **Every proof of a count searched the shard's undecided transfers.** Each answer to a feed has such a proof, and its reader is charged for the time. With 30,000
 waiting transfers of one cooperative, a neighbour's proof took 316 µs in place of 0.8 µs. Now a block notes the holds once, in the books. That search is
 about 1% of such a block, which took 33 ms. A snapshot has 1 or 17 more bytes for each cooperative. Test: the ledger's `dates::a_neighbours_waiting_transfers…`.
+
+**A debit could be dated before the payroll's key.** A co-payer's shard held its money, its date stepped back by over 10 minutes, and then it applied home's commit.
+A run with a `--key` reads entries by their dates, so an edit that left out the submitter missed that debit and paid its line again. Now the leaf of a count also says
+after which entry such debits lie, and the latest time of their ids. A run whose key is no later than that reads every entry from there on.
+Tests: `payroll::tests::outages::nor_is_it_if_its_debit_is_dated…` and the ledger's `dates::a_debit_that_is_dated_before…`.
+
+The leaf has 1 or 17 more bytes. It keeps only the first such place, so after a second step of that kind, runs with earlier keys read from the first.
+If those entries have been pruned, they exit 3.

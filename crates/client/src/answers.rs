@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyport_protocol::{
-    Account, BalanceProof, Decision, DecisionProof, Entry, Era, Few, Finality, Holds, Outcome,
-    Receipt, Request, ShardId, ShardProof, Signature, SignedRequest,
+    Account, Backdated, BalanceProof, Decision, DecisionProof, Entry, Era, Few, Finality, Holds,
+    Outcome, Receipt, Request, ShardId, ShardProof, Signature, SignedRequest,
 };
 
 /// A verified [`ShardProof`] that shares its headers with the block's other decisions.
@@ -129,4 +129,6 @@ pub struct Statement {
     pub era: Era,
     /// What that block holds of the cooperative's money for ids that are bound to an era.
     pub holds: Option<Holds>,
+    /// Its debits for such ids that a search by date would miss.
+    pub backdated: Option<Backdated>,
 }

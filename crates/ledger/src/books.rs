@@ -5,8 +5,8 @@
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    BookRoots, CooperativeId, Digest, Domain, Era, Holds, Network, Posting, REPLICAS, Rules,
-    ShardId, Side, StreamHead, Ticket, allowance::Grant, catalog::Catalog, merkle::Tree,
+    Backdated, BookRoots, CooperativeId, Digest, Domain, Era, Holds, Network, Posting, REPLICAS,
+    Rules, ShardId, Side, StreamHead, Ticket, allowance::Grant, catalog::Catalog, merkle::Tree,
 };
 
 use crate::{
@@ -52,6 +52,8 @@ pub(crate) struct Books {
     /// What the transfers above hold for bound ids, by slot. It is noted once in each block, so that
     /// no cooperative can make another's proofs dear.
     pub holds: Vec<Option<Holds>>,
+    /// The debits for bound ids that are dated before their ids, by slot.
+    pub backdated: Vec<Option<Backdated>>,
     /// The root over the latest block's entries, which the state does not keep.
     pub extracts: Digest,
     /// The digest of the signatures that the latest block left to history.
@@ -78,6 +80,7 @@ impl Books {
             eras: vec![0; network.residents(shard).len()],
             era: Era::default(),
             holds: vec![None; network.residents(shard).len()],
+            backdated: vec![None; network.residents(shard).len()],
             extracts: Digest::ZERO,
             signatures: Digest::ZERO,
             catalog: Catalog::default(),
@@ -139,7 +142,7 @@ impl Books {
 
     /// The tree under [`BookRoots::counts`].
     pub fn counts(&self) -> Tree {
-        BookRoots::tree_of_counts(&self.entry_counts, self.era, &self.holds)
+        BookRoots::tree_of_counts(&self.entry_counts, self.era, &self.holds, &self.backdated)
     }
 
     /// What is under [`tallyport_protocol::Header::books`].

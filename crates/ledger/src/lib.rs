@@ -185,6 +185,7 @@ impl Ledger {
             count: books.entry_counts[slot],
             era: books.era,
             holds: books.holds[slot],
+            backdated: books.backdated[slot],
             path: books.counts().path(slot),
         })
     }

@@ -62,6 +62,7 @@ impl Ledger {
         // Hashing takes memory too, so the lengths that the manifest fixes come first.
         let residents = network.residents(header.shard).len();
         if [registers.len(), books.entry_counts.len(), books.holds.len()] != [residents; 3]
+            || books.backdated.len() != residents
             || [ids.len(), books.ids.len()] != [ids::slots(&network, header.shard); 2]
             || books.streams.len() != network.shards().len()
             || !books.standing.fits(network.shards().len())

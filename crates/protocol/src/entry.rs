@@ -64,8 +64,8 @@ pub struct BookRoots {
     /// The digest of the undecided transfers, the remembered ids, the streams' counters and the
     /// catalog.
     pub working: Digest,
-    /// The root over how many entries each of the shard's residents has had, each with the era
-    /// and its [`Holds`].
+    /// The root over how many entries each of the shard's residents has had, each with the era,
+    /// its [`Holds`] and what is [`Backdated`].
     pub counts: Digest,
     /// The root over this block's extracts.
     pub extracts: Digest,
@@ -81,8 +81,14 @@ impl BookRoots {
     }
 
     /// The tree under [`Self::counts`].
-    pub fn tree_of_counts(counts: &[u64], era: Era, holds: &[Option<Holds>]) -> Tree {
-        let leaves = counts.iter().zip(holds).map(|(count, holds)| (count, era, holds));
+    pub fn tree_of_counts(
+        counts: &[u64],
+        era: Era,
+        holds: &[Option<Holds>],
+        backdated: &[Option<Backdated>],
+    ) -> Tree {
+        let each = counts.iter().zip(holds).zip(backdated);
+        let leaves = each.map(|((count, holds), backdated)| (count, era, holds, backdated));
         Tree::new(COUNT.hash_each(leaves))
     }
 }
@@ -94,6 +100,16 @@ pub struct Holds {
     /// The earliest of them.
     pub earliest_ms: u64,
     /// The latest.
+    pub latest_ms: u64,
+}
+
+/// A cooperative's debits for bound ids whose blocks are dated too early to have admitted those ids, so
+/// that a search by date would miss them. The date stepped back while the shard waited for home's commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct Backdated {
+    /// All of them come after the entry of this number.
+    pub after: u64,
+    /// The latest time of their ids.
     pub latest_ms: u64,
 }
 
@@ -110,7 +126,9 @@ pub struct CountProof {
     pub era: Era,
     /// What the block holds of the cooperative's money for ids that are bound to an era, if anything.
     pub holds: Option<Holds>,
-    /// The path of those three to [`BookRoots::counts`].
+    /// Its debits for such ids that a search by date would miss, if there have ever been any.
+    pub backdated: Option<Backdated>,
+    /// The path of those four to [`BookRoots::counts`].
     pub path: Path,
 }
 
@@ -119,7 +137,7 @@ impl CountProof {
     pub fn check(&self, network: &Network, cooperative: CooperativeId) -> Result<(), ProofError> {
         let header = &self.certified.header;
         let slot = network.slot(header.shard, cooperative).ok_or(ProofError::Shard)?;
-        let leaf = COUNT.hash(&(self.count, self.era, self.holds));
+        let leaf = COUNT.hash(&(self.count, self.era, self.holds, self.backdated));
         let root = self.path.root(leaf, slot as u64);
         let leads = root == Some(self.roots.counts) && self.roots.digest() == header.books;
         if leads { Ok(()) } else { Err(ProofError::Path) }

@@ -46,8 +46,8 @@ pub use encoding::{
     with_encoding,
 };
 pub use entry::{
-    BlockEntries, BookRoots, CountProof, Entry, Extract, ExtractProof, Holds, Line, Movement,
-    PackedExtract,
+    Backdated, BlockEntries, BookRoots, CountProof, Entry, Extract, ExtractProof, Holds, Line,
+    Movement, PackedExtract,
 };
 pub use equivocation::{Equivocation, EquivocationError, SignedVote};
 pub use few::Few;

@@ -99,7 +99,7 @@ impl Core {
             return Err(Lie::Gap);
         }
         let Header { height, time_ms, .. } = latest.certified.header;
-        let (era, holds) = (latest.era, latest.holds);
-        Ok(Statement { entries, latest: latest.count, height, time_ms, era, holds })
+        let (era, holds, backdated) = (latest.era, latest.holds, latest.backdated);
+        Ok(Statement { entries, latest: latest.count, height, time_ms, era, holds, backdated })
     }
 }

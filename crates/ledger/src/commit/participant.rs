@@ -5,8 +5,8 @@
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    Decision, Digest, Few, Message, Outcome, Posting, Reason, Refusal, RequestKey, ShardId, Side,
-    SignedRequest, Ticket,
+    Backdated, Decision, Digest, Few, Message, Outcome, Posting, Reason, Refusal, RequestKey,
+    ShardId, Side, SignedRequest, Ticket,
 };
 
 use super::{
@@ -81,9 +81,24 @@ impl Execution<'_> {
     /// replica is shown in a view long past, and such a block must fail its vote, not the replica.
     pub(super) fn obey_commit(&mut self, home: ShardId, ticket: Ticket) {
         if let Some(promise) = self.books.promises.remove(&(home, ticket)) {
+            self.note_if_backdated(&promise);
             self.post(&promise.postings, &promise.reference);
             let Promise { key, request, shards, .. } = promise;
             self.decisions.push(Decision { key, request, outcome: Outcome::Committed, shards });
+        }
+    }
+
+    /// Only a participant can apply a bound id in a later era than the one that admitted it.
+    fn note_if_backdated(&mut self, Promise { key, postings, .. }: &Promise) {
+        let (time_ms, lead_ms) = (key.id.time_ms(), self.network.rules().id_lead_ms.into());
+        if key.id.era().is_none() || time_ms.saturating_sub(lead_ms) <= self.now_ms {
+            return;
+        }
+        let debits = postings.iter().filter(|posting| posting.side == Side::Debit);
+        for slot in debits.flat_map(|it| self.network.slot(self.shard, it.account.cooperative)) {
+            let first = Backdated { after: self.books.entry_counts[slot], latest_ms: time_ms };
+            let Backdated { latest_ms, .. } = self.books.backdated[slot].get_or_insert(first);
+            *latest_ms = time_ms.max(*latest_ms);
         }
     }
 

@@ -158,7 +158,6 @@ impl<'a, S: Shards> Trail<'a, S> {
 
     async fn read(&mut self, payer: CooperativeId) -> Result<Open, Error> {
         let (shards, since_ms) = (self.shards, self.since_ms.unwrap_or(0));
-        // The entries are read afterwards, and so reach at least this block.
         let block = shards.latest(payer).await?;
         let after = self.cursors.get(&payer).copied().unwrap_or(0);
         if self.since_ms.is_none() && block.latest.saturating_sub(after) > MANY_ENTRIES {
@@ -168,13 +167,10 @@ impl<'a, S: Shards> Trail<'a, S> {
                 block.latest
             ));
         }
-        let selection = Selection { member: None, after, dates_ms: since_ms..u64::MAX };
-        let reader = |page: &Page| {
-            page.entries.iter().for_each(|entry| self.note(entry));
-            self.cursors.insert(payer, page.next);
-            self.stranger.is_none()
-        };
-        shards.read(payer, selection, reader).await?;
+        // Where a debit of this payroll may be dated before its key, dates are no guide.
+        let backdated = block.backdated.filter(|it| it.latest_ms >= since_ms);
+        self.read_until(payer, backdated.map_or(block.latest, |it| it.after), since_ms).await?;
+        self.read_until(payer, block.latest, 0).await?;
 
         // No run makes an attempt that could pay in a block dated before the search begins.
         let (time_ms, rules) = (block.time_ms.min(shards.now_ms()), shards.network().rules());
@@ -184,6 +180,26 @@ impl<'a, S: Shards> Trail<'a, S> {
         let first = overdue.map_or(admitted, |minute| Attempt::first(block.era, minute));
         let last_held = block.holds.map(|holds| holds.latest_ms / MINUTE_MS);
         Ok(Open { first, is_overdue: overdue.is_some(), last_held })
+    }
+
+    /// Takes in the entries up to number `until` that are dated `since_ms` or later.
+    async fn read_until(
+        &mut self,
+        payer: CooperativeId,
+        until: u64,
+        since_ms: u64,
+    ) -> Result<(), Error> {
+        let (shards, after) = (self.shards, self.cursors.get(&payer).copied().unwrap_or(0));
+        if after >= until || self.stranger.is_some() {
+            return Ok(());
+        }
+        let selection = Selection { member: None, after, dates_ms: since_ms..u64::MAX };
+        let reader = |page: &Page| {
+            page.entries.iter().filter(|it| it.number <= until).for_each(|it| self.note(it));
+            self.cursors.insert(payer, page.next.min(until));
+            page.next < until && self.stranger.is_none()
+        };
+        shards.read(payer, selection, reader).await
     }
 
     /// A debit counts whoever submitted it, since its cooperative has signed. A credit proves nothing.

@@ -6,6 +6,7 @@ use tallyport_protocol::{Amount, ShardId};
 use tokio::time::sleep;
 
 use super::{Office, Payment, plan, world::World};
+use crate::payroll::KEY_MARGIN_MS;
 
 const HOME: ShardId = ShardId(0);
 const OTHER: ShardId = ShardId(1);
@@ -75,6 +76,26 @@ async fn a_co_payers_line_is_not_paid_again_while_its_shard_has_yet_to_hear_of_t
 #[tokio::test(start_paused = true)]
 async fn nor_is_it_if_the_date_has_stepped_back_to_before_that_attempt() {
     assert_a_debit_in_flight_is_not_paid_again(-600_000).await;
+}
+
+/// A run that has a key reads the entries by their dates, and this debit's is earlier than any of those.
+#[tokio::test(start_paused = true)]
+async fn nor_is_it_if_its_debit_is_dated_before_the_payrolls_key() {
+    let (world, wages) = (World::calm(), [payment("0:1", "2:1"), payment("1:1", "3:1")]);
+    let (whole, edited) = (plan("may", true, &wages, false), plan("may", true, &wages[1..], false));
+    let office = Office { since_ms: Some(world.now_ms() - KEY_MARGIN_MS), ..Office::new(&world) };
+    let story = async {
+        let step_back = async {
+            world.await_hold(OTHER).await;
+            world.lag(OTHER, 2 * KEY_MARGIN_MS);
+        };
+        assert!(tokio::join!(office.run(&whole, 0), step_back).0);
+        world.lag(OTHER, 0);
+        sleep(HOUR).await;
+        office.run(&edited, 1).await;
+    };
+    world.during(story).await;
+    assert_eq!(world.credits(wages[1].1).len(), 1);
 }
 
 /// An id names only its home's era.

@@ -11,9 +11,10 @@ use rand_chacha::ChaCha8Rng;
 use tallyport_client::{Error, Page, Selection, Statement};
 use tallyport_ledger::{Admission, Ledger};
 use tallyport_protocol::{
-    AccountChange, AccountId, Action, Amount, Certificate, Certified, CooperativeId, DecisionProof,
-    Digest, Entry, Finality, Inputs, Keyring, Manifest, Network, Opening, Outcome, Receipt,
-    Request, RequestId, RequestKey, Rules, ShardId, ShardProof, Side, SignedRequest, Verified,
+    AccountChange, AccountId, Action, Amount, Certificate, Certified, CooperativeId, CountProof,
+    DecisionProof, Digest, Entry, Finality, Inputs, Keyring, Manifest, Network, Opening, Outcome,
+    Receipt, Request, RequestId, RequestKey, Rules, ShardId, ShardProof, Side, SignedRequest,
+    Verified,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -264,8 +265,11 @@ impl World {
                 feed.extend(proof.into_entries());
             }
             let proof = ledger.prove_entry_count(cooperative, &self.certificate).unwrap();
-            let (latest, era, holds) = (proof.count, proof.era, proof.holds);
-            (cooperative, Statement { entries: vec![], latest, height, time_ms, era, holds })
+            let CountProof { count: latest, era, holds, backdated, .. } = proof;
+            (
+                cooperative,
+                Statement { entries: vec![], latest, height, time_ms, era, holds, backdated },
+            )
         })));
     }
 }
