@@ -22,3 +22,17 @@ payroll code against real ledgers, with files that are edited, sorted and copied
 **The cost.** One more round trip and two more writes of the record for each minute of a run, and one or two `expired` aborts at each payer's cooperative.
 A file that paid nothing and is then edited, or run in the other mode, waits until the minute is over, which may be longer than `--timeout`. That does not apply
 if both are one transfer with the same submitter. A halted shard of one payer now holds up the lines of the others.
+
+## What the first fix missed
+
+**A run reported a decline while another machine's try could still pay.** A payroll was declined, and later run on a machine without its record, which tries again
+unasked. That run was killed with its request held at a halted shard, or kept back by a liar. The first machine then found nothing in the entries and exited 1, and the request paid.
+
+Now a run ends by *fencing* each transfer that it saw aborted. It follows the chain and withdraws the first unused link, under the same claims as an attempt.
+A later try steps over a withdrawn link to the next of the same minute. A look at the holds, after a pulse, was rejected without a trial: it cannot see a request that is kept back.
+
+**The tests.** Three in `payroll::tests::declines` fail without the fence. The random test now also checks that no decline hides an earlier request. Without the fence
+3 of 6,000 seeds fail that, and with it none, also with waves of two transfers.
+
+**The cost.** A run that exits 1 takes one more round trip for each wave that has an abort, and one more for each earlier fence of that minute. It makes one more `expired` abort for each aborted line.
+To report an old decline now needs every payer's shard to be deciding, and claims the name for that minute.

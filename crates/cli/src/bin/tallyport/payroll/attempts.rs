@@ -77,10 +77,19 @@ impl Attempt {
 
     /// The link that follows one which was aborted for this reason.
     pub fn after(self, reason: Reason) -> Self {
-        match reason {
-            _ if self.number == LAST_NUMBER => Self { minute: self.minute + 1, number: 0, ..self },
-            Reason::Expired => Self { minute: self.minute + 1, number: 0, ..self },
-            _ => Self { number: self.number + 1, ..self },
+        self.next(reason == Reason::Expired)
+    }
+
+    /// The same if another body has used this link. A withdrawal expires at any date, and so ends no minute.
+    pub fn after_abort(self, body: &Request, reason: Reason) -> Self {
+        self.next(reason == Reason::Expired && !body.is_withdrawal())
+    }
+
+    fn next(self, ends_minute: bool) -> Self {
+        if ends_minute || self.number == LAST_NUMBER {
+            Self { minute: self.minute + 1, number: 0, ..self }
+        } else {
+            Self { number: self.number + 1, ..self }
         }
     }
 

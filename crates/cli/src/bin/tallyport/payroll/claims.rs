@@ -138,6 +138,11 @@ impl Claims {
     }
 }
 
+/// Uses up a link of a transfer's chain. No other run makes the same, so its receipt shows who was first.
+pub fn fence(place: Place, transfer: &Transfer) -> Request {
+    withdrawal(submitter(transfer), place, format!("payroll fence {:x}", rand::random::<u128>()))
+}
+
 /// Only a plan's one transfer can have several payers.
 fn permits<S: Shards>(trail: &Trail<S>, attempt: Attempt, transfer: &Transfer) -> Vec<Request> {
     let shard_of = |payer| trail.shards.network().shard_of(payer);

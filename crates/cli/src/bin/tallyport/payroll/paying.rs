@@ -1,17 +1,17 @@
 //! Paying a payroll, wave by wave: read the trail, sign, put on record, make the claims, send, and put
-//! the outcomes on record.
+//! the outcomes on record. Last, fence off what was aborted.
 
-use std::{mem, ops::Range, path::Path, time::Duration};
+use std::{collections::BTreeMap, mem, ops::Range, path::Path, time::Duration};
 
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use indicatif::ProgressBar;
 use tallyport_client::Error;
-use tallyport_protocol::{Outcome, Reason, Receipt, Request, SignedRequest, Transfer};
+use tallyport_protocol::{Outcome, Reason, Receipt, Request, ShardProof, SignedRequest, Transfer};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     attempts::{Attempt, MINUTE_MS, Place},
-    claims::{Claims, Step},
+    claims::{self, Claims, Step},
     plan::Plan,
     record::{Payment, Progress, Record},
     shards::Shards,
@@ -84,7 +84,8 @@ impl<'a, S: Shards> Payer<'a, S> {
             }
         }
         for wave in self.record.waves() {
-            for tries in 0.. {
+            let mut tries = 0;
+            loop {
                 let is_owed =
                     |&number: &usize| match self.record.payments[number].progress.outcome() {
                         Some(Outcome::Aborted { reason, .. }) => {
@@ -99,9 +100,57 @@ impl<'a, S: Shards> Payer<'a, S> {
                 }
                 self.prepare(&wave, &owed).await?;
                 self.send_wave(&wave, bar).await?;
+                // To step over a fence is no try.
+                tries += usize::from(owed.iter().any(|&it| self.record.payments[it].is_aborted()));
+            }
+        }
+        for wave in self.record.waves() {
+            if self.fence(&wave).await? {
+                self.send_wave(&wave, bar).await?;
             }
         }
         Ok(())
+    }
+
+    /// Another run may have tried again what this one saw aborted, and a liar may be keeping that back.
+    /// So this follows each such chain, and withdraws the first link that nobody has used. Then no attempt
+    /// that was sent before can pay. Returns whether one has paid, and so is now in doubt.
+    async fn fence(&mut self, wave: &Range<usize>) -> Result<bool, Stop> {
+        let next =
+            |number: usize| Some((number, self.record.payments[number].progress.next_attempt()?));
+        // Each link is with whether this run has withdrawn it.
+        let mut links =
+            BTreeMap::from_iter(wave.clone().filter_map(next).map(|(n, it)| (n, (it, false))));
+        let (mut blocked_since, mut has_paid) = (None, false);
+        while !links.is_empty() {
+            self.trail.catch_up().await?;
+            for (number, (link, is_withdrawn)) in mem::take(&mut links) {
+                let open = self.trail.first_open(&self.record.payments[number].transfer);
+                if self.trail.paid(number as u16).is_some() {
+                    has_paid |= self.sign(number, false)?.is_some();
+                } else if !is_withdrawn || link.era != open.era {
+                    links.insert(number, (link.at_least(open), false));
+                }
+            }
+            // A withdrawal would also do as a permit, so it obeys the claims as an attempt does.
+            let transfer = |number: usize| &self.record.payments[number].transfer;
+            let attempts = Vec::from_iter(links.iter().map(|(&n, &(link, _))| (link, transfer(n))));
+            match self.claims.step(&self.trail, &attempts)? {
+                Step::Claim(claims) => self.claim(wave, &claims).await?,
+                Step::Wait(obstacle) => self.wait(obstacle, &mut blocked_since).await?,
+                Step::Send => {
+                    let (shards, patience, name) = (self.shards, self.patience, self.trail.name);
+                    try_join_all(links.iter_mut().map(async |(&number, link)| {
+                        let place = Place { name, transfer: number as u16, attempt: link.0 };
+                        let fence = shards.sign(claims::fence(place, transfer(number)))?;
+                        *link = beyond(&fence.request, settle(shards, &fence, patience).await?);
+                        Ok::<_, Stop>(())
+                    }))
+                    .await?;
+                }
+            }
+        }
+        Ok(has_paid)
     }
 
     /// Puts the wave's next attempts on record, and returns once the claims allow them to be sent.
@@ -132,11 +181,7 @@ impl<'a, S: Shards> Payer<'a, S> {
             }
             self.record.save(wave)?;
             if let Step::Wait(obstacle) = step? {
-                let since = blocked_since.get_or_insert_with(|| {
-                    self.shards.warn(format!("waiting, because {obstacle}"));
-                    Instant::now()
-                });
-                self.wait(obstacle, since.elapsed()).await?;
+                self.wait(obstacle, &mut blocked_since).await?;
             }
         }
     }
@@ -184,7 +229,11 @@ impl<'a, S: Shards> Payer<'a, S> {
         Ok(())
     }
 
-    async fn wait(&mut self, obstacle: Obstacle, waited: Duration) -> Result<(), Stop> {
+    async fn wait(&mut self, obstacle: Obstacle, since: &mut Option<Instant>) -> Result<(), Stop> {
+        let since = since.get_or_insert_with(|| {
+            self.shards.warn(format!("waiting, because {obstacle}"));
+            Instant::now()
+        });
         let lasts_ms = match obstacle {
             // A run that has ended may have claimed this minute and the next.
             Obstacle::OtherPlan | Obstacle::OtherName => {
@@ -192,7 +241,7 @@ impl<'a, S: Shards> Payer<'a, S> {
             }
             Obstacle::Hold(_) | Obstacle::OldBlock(_) => 0,
         };
-        if waited >= self.patience + Duration::from_millis(lasts_ms) {
+        if since.elapsed() >= self.patience + Duration::from_millis(lasts_ms) {
             return Err(Stop::Obstacle(obstacle));
         }
         sleep(OBSTACLE_PAUSE).await;
@@ -270,14 +319,34 @@ async fn await_new_era<S: Shards>(trail: &mut Trail<'_, S>, attempts: &[(Attempt
     }
 }
 
-/// Another version of the file may have used the id.
+/// Where a chain goes on from a fence, given the receipt of its id, and whether it ends there.
+fn beyond(fence: &Request, receipt: Option<Receipt>) -> (Attempt, bool) {
+    let link = Attempt::of(fence.key.id);
+    let Some(receipt) = receipt else { return (link.after(Reason::Expired), false) };
+    let is_late = |proof: &ShardProof| proof.finality.header().time_ms / MINUTE_MS > link.minute;
+    match receipt.claimed_outcome() {
+        // Other runs may have gone on to the next minute without this link.
+        _ if receipt.request == *fence && receipt.proofs.iter().any(is_late) => {
+            (link.after(Reason::Expired), false)
+        }
+        _ if receipt.request == *fence => (link, true),
+        Some(Outcome::Aborted { reason, .. }) => {
+            (link.after_abort(&receipt.request, reason), false)
+        }
+        // The trail will show it.
+        _ => (link, false),
+    }
+}
+
+/// Another version of the file, or a fence, may have used the id.
 fn progress_of(sent: &SignedRequest, receipt: Option<Receipt>) -> Result<Progress, Stop> {
-    let id = sent.request.key.id;
-    let unsent = |reason| Ok(Progress::Unsent(Attempt::of(id).after(reason)));
-    let Some(receipt) = receipt else { return unsent(Reason::Expired) };
+    let (id, link) = (sent.request.key.id, Attempt::of(sent.request.key.id));
+    let Some(receipt) = receipt else { return Ok(Progress::Unsent(link.after(Reason::Expired))) };
     match receipt.claimed_outcome() {
         _ if receipt.request == sent.request => Ok(Progress::Decided(receipt.into())),
-        Some(Outcome::Aborted { reason, .. }) => unsent(reason),
+        Some(Outcome::Aborted { reason, .. }) => {
+            Ok(Progress::Unsent(link.after_abort(&receipt.request, reason)))
+        }
         _ => Err(Stop::Refusal(Refusal::Edited(id))),
     }
 }

@@ -1,15 +1,17 @@
 //! Payrolls against real ledgers in simulated time, where minutes cost nothing and a shard can be
 //! stopped at any block. `tests/end_to_end` has the command itself.
 
+mod declines;
 mod outages;
 mod random;
 mod world;
 
-use std::{fs, time::Duration};
+use std::{cell::RefCell, fs, time::Duration};
 
 use indicatif::ProgressBar;
 use tallyport_protocol::{AccountId, Amount};
 use tempfile::TempDir;
+use tokio::time::Instant;
 
 use self::world::{Link, World};
 use super::{
@@ -36,13 +38,15 @@ struct Office<'a> {
     folder: TempDir,
     /// What a key would say of the first run.
     since_ms: Option<u64>,
+    /// Each payee that a run which exited 1 called unpaid, with when that run began.
+    declines: RefCell<Vec<(AccountId, Instant)>>,
 }
 
 impl<'a> Office<'a> {
     fn new(world: &'a World) -> Self {
         // Records are synced at every step, which takes long on a disk.
         let folder = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
-        Self { world, folder, since_ms: None }
+        Self { world, folder, since_ms: None, declines: RefCell::default() }
     }
 
     /// Returns whether the run says that everyone is paid.
@@ -50,7 +54,14 @@ impl<'a> Office<'a> {
         self.run_with(plan, machine, 0, true).await
     }
 
-    /// The same on a machine whose clock is ahead by `skew_ms`.
+    /// Returns whether the run, without `--retry-declined`, exits 1.
+    async fn reports_a_decline(&self, plan: &Plan, machine: usize) -> bool {
+        let before = self.declines.borrow().len();
+        self.run_with(plan, machine, 0, false).await;
+        self.declines.borrow().len() > before
+    }
+
+    /// [`Self::run`] on a machine whose clock is ahead by `skew_ms`.
     async fn run_with(
         &self,
         plan: &Plan,
@@ -58,14 +69,18 @@ impl<'a> Office<'a> {
         skew_ms: i64,
         retry_declined: bool,
     ) -> bool {
-        let link = Link::new(self.world, skew_ms);
+        let (link, began) = (Link::new(self.world, skew_ms), Instant::now());
         let records = self.folder.path().join(machine.to_string());
         fs::create_dir_all(&records).unwrap();
         let Ok(mut payer) = Payer::begin(&link, plan, &records, self.since_ms, PATIENCE).await
         else {
             return false;
         };
-        _ = payer.pay(retry_declined, &ProgressBar::hidden()).await;
+        if payer.pay(retry_declined, &ProgressBar::hidden()).await.is_ok() {
+            let aborted = payer.record.payments.iter().filter(|payment| payment.is_aborted());
+            let payees = aborted.flat_map(|payment| &payment.transfer.credits);
+            self.declines.borrow_mut().extend(payees.map(|leg| (leg.account, began)));
+        }
         payer.record.payments.iter().all(|payment| payment.is_paid())
     }
 }

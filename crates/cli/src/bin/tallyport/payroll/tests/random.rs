@@ -1,6 +1,6 @@
 //! Payrolls at random: files that are edited, sorted, copied and run in both modes, on several machines
-//! at once, with lost records, kills, wrong clocks and [faults](super::world). No payee is paid twice, and
-//! once the faults are over some file can be finished.
+//! at once, with lost records, kills, wrong clocks and [faults](super::world). No payee is paid twice, no
+//! decline hides an earlier request, and once the faults are over some file can be finished.
 //!
 //! Each payee has one line, which is the same in every file that has it. A seed's files have either
 //! one name or the same lines, since a file with another name and other lines is another payroll.
@@ -98,6 +98,11 @@ async fn play(seed: u64) -> Result<(), String> {
         let is_due = finished.iter().flat_map(|it| &it.sheet.lines).any(|line| line.to == payee);
         if credits.len() > 1 || (is_due && credits.is_empty()) {
             return Err(format!("{payee} was paid {} times: {credits:?}", credits.len()));
+        }
+    }
+    for &(payee, began) in office.declines.borrow().iter() {
+        if world.was_on_its_way(payee, began) {
+            return Err(format!("{payee} was called unpaid, and an earlier request paid it"));
         }
     }
     if finished.is_empty() { Err("no file could be finished".to_owned()) } else { Ok(()) }

@@ -43,6 +43,8 @@ struct State {
     shards: Vec<Shard>,
     /// Requests, each with when it reaches a block.
     waiting: Vec<(Instant, SignedRequest)>,
+    /// When each request was first sent, by its digest.
+    sent: BTreeMap<Digest, Instant>,
     receipts: BTreeMap<RequestKey, Receipt>,
     entries: BTreeMap<CooperativeId, Vec<Entry>>,
 }
@@ -88,9 +90,9 @@ impl World {
         let signatures = [keys.replicas[0].sign(&Digest::ZERO); _];
         let certificate = Certificate { signers: 0, signatures };
         let date_ms = START_MS + rng.random_range(0..60_000);
-        let (waiting, receipts, entries) = Default::default();
+        let (waiting, sent, receipts, entries) = Default::default();
         let state =
-            State { rng, is_calm: false, date_ms, shards, waiting, receipts, entries }.into();
+            State { rng, is_calm: false, date_ms, shards, waiting, sent, receipts, entries }.into();
         let world = Self { network, keys, certificate, began, state };
         world.network.shards().for_each(|shard| world.block(shard));
         world
@@ -166,6 +168,18 @@ impl World {
         }
     }
 
+    /// Resolves once a transfer has been sent, and keeps it out of blocks for this long.
+    pub async fn keep_back_a_transfer(&self, spell: Duration) {
+        let is_transfer = |it: &Request| it.transfer().is_some() && !it.is_withdrawal();
+        loop {
+            sleep(Duration::from_millis(1)).await;
+            let waiting = &mut self.state.borrow_mut().waiting;
+            if let Some((due, _)) = waiting.iter_mut().find(|(_, it)| is_transfer(&it.request)) {
+                return *due += spell;
+            }
+        }
+    }
+
     pub fn change(&self, account: AccountId, change: AccountChange) {
         let id = RequestId((u128::from(self.now_ms()) << 80).to_be_bytes());
         let request =
@@ -179,6 +193,14 @@ impl World {
         let entries = state.entries.values().flatten();
         let credits = entries.filter(|it| it.account == account && it.side == Side::Credit);
         credits.map(|entry| entry.key.id).collect()
+    }
+
+    /// Whether a request that was sent before `time` has credited an account.
+    pub fn was_on_its_way(&self, account: AccountId, time: Instant) -> bool {
+        let state = self.state.borrow();
+        let entries = state.entries.values().flatten();
+        let mut credits = entries.filter(|it| it.account == account && it.side == Side::Credit);
+        credits.any(|entry| state.sent[&entry.request] < time)
     }
 
     fn sign(&self, request: Request) -> SignedRequest {
@@ -386,7 +408,8 @@ impl Shards for Link<'_> {
 
     async fn settle(&self, signed: &SignedRequest) -> Result<Receipt, Error> {
         {
-            let State { rng, waiting, is_calm, .. } = &mut *self.world.state.borrow_mut();
+            let State { rng, waiting, sent, is_calm, .. } = &mut *self.world.state.borrow_mut();
+            sent.entry(signed.request.digest(&self.world.network)).or_insert_with(Instant::now);
             let delay =
                 if !*is_calm && rng.random_bool(0.15) { spell(rng) } else { Duration::ZERO };
             waiting.push((Instant::now() + delay, signed.clone()));

@@ -1,0 +1,79 @@
+//! Whoever is told of a decline pays in some other way. So none is reported while the try of another
+//! machine may still pay, and a machine without a record tries again unasked.
+
+use std::time::Duration;
+
+use tallyport_protocol::{AccountChange, Amount, ShardId};
+use tokio::time::{sleep, timeout};
+
+use super::{Office, plan, world::World};
+
+const HOME: ShardId = ShardId(0);
+
+const HOUR: Duration = Duration::from_secs(3_600);
+
+/// The second machine's run is killed once `fault` has struck. Its transfer pays all the same.
+async fn assert_a_retry_is_not_hidden(fault: impl AsyncFn(&World)) {
+    let (world, payee) = (World::calm(), "2:1".parse().unwrap());
+    let wages = ["0:1", "1:1"].map(|payer| (payer.parse().unwrap(), payee, Amount(100)));
+    let (office, plan) = (Office::new(&world), plan("may", true, &wages, false));
+    let story = async {
+        world.change(payee, AccountChange::Freeze);
+        assert!(office.reports_a_decline(&plan, 0).await);
+        world.change(payee, AccountChange::Unfreeze);
+        sleep(Duration::from_millis(190_000 - world.now_ms() % 60_000)).await;
+
+        tokio::select! {
+            biased;
+            () = fault(&world) => {}
+            _ = office.run_with(&plan, 1, 0, false) => panic!("the fault never struck"),
+        }
+        let is_declined = office.reports_a_decline(&plan, 0).await;
+        world.end_faults();
+        sleep(HOUR / 60).await;
+        is_declined
+    };
+    let is_declined = world.during(story).await;
+    assert!(!is_declined || world.credits(payee).is_empty(), "it was declined, and then paid");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_decline_is_not_reported_while_money_is_held_for_another_try() {
+    assert_a_retry_is_not_hidden(async |world| {
+        world.await_hold(HOME).await;
+        world.halt(HOME, HOUR);
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_while_its_shard_is_halted_with_that_try_at_its_door() {
+    assert_a_retry_is_not_hidden(async |world| {
+        world.keep_back_a_transfer(Duration::ZERO).await;
+        world.halt(HOME, HOUR);
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_while_a_liar_keeps_that_try_back() {
+    let spell = Duration::from_secs(20);
+    assert_a_retry_is_not_hidden(async |world| world.keep_back_a_transfer(spell).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_decline_that_was_reported_again_and_again_is_retried_without_a_wait() {
+    let (world, wage) =
+        (World::calm(), ("0:1".parse().unwrap(), "2:1".parse().unwrap(), Amount(1)));
+    let (office, plan) = (Office::new(&world), plan("may", true, &[wage], true));
+    let story = async {
+        sleep(Duration::from_millis(70_000 - world.now_ms() % 60_000)).await;
+        world.change(wage.1, AccountChange::Freeze);
+        for _ in 0..5 {
+            assert!(office.reports_a_decline(&plan, 0).await);
+        }
+        world.change(wage.1, AccountChange::Unfreeze);
+        assert!(timeout(Duration::from_secs(10), office.run(&plan, 0)).await.unwrap());
+    };
+    world.during(story).await;
+}
