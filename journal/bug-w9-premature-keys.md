@@ -22,3 +22,9 @@ and the last two of `questions::`.
 
 **The cost.** A status and some exit codes have changed, and `retry` has a fourth value. A caller whose keys are far in the future now repeats
 them until they are due, where it used to fail at once.
+
+## What the first fix missed
+
+A payroll still exited 2 for a fault of the machine, even with a `--key` and with lines in doubt: another process was paying it, its record was damaged, its receipts
+could not be written, or its folder was gone. So did one without a `--name` for a wrong clock. Every payroll has a name, and may have been run elsewhere. Now only
+a refusal of the file exits 2, and every other failure exits 3. Test: `payrolls::a_payroll_that_is_in_doubt_gets_no_final_no…`. Three older assertions in `payrolls::` expected 2, and now expect 3.

@@ -162,7 +162,7 @@ fn an_interrupted_payroll_says_what_is_unknown_and_finishes_later() {
     write(&scratch, &"0:1,1:1,1\n".repeat(300));
     let run = start(&scratch, &format!("{BY_LINE} {NAMED}"));
     wait_for_wave(&scratch, 0);
-    scratch.run(BY_LINE).exits(2).says("another process is paying");
+    scratch.run(BY_LINE).exits(3).says("another process is paying");
     kill_process(Pid::from_child(&run), Signal::INT).unwrap();
     let output = run.wait_with_output().unwrap();
     assert_eq!(output.status.code(), Some(3));
@@ -227,7 +227,10 @@ fn an_edit_a_copy_and_a_damaged_record_are_noticed() {
     // A bit of the first id, which still decodes.
     bytes[55] ^= 1;
     fs::write(&wave, bytes).unwrap();
-    assert_refused(&scratch, &[(&original, "is damaged")]);
+    let before = scratch.contents();
+    assert_eq!(scratch.run(&original).exits(3).says("is damaged").stdout, "");
+    assert!(scratch.json(&original, 3)["error"].as_str().unwrap().contains("is damaged"));
+    assert!(scratch.contents() == before, "a run with a damaged record changed a file");
 }
 
 #[test]
@@ -364,7 +367,7 @@ fn a_command_whose_clock_is_wrong_says_so_and_still_answers_an_old_key() {
     let run = |arguments: &str, error| Ran::of(scratch.command_with_clock(arguments, error));
     for error in ["-3m", "+3m"] {
         run(pay, error).exits(2).says("clock is wrong").says("or its shard's");
-        run(BY_LINE, error).exits(2).says("clock is wrong");
+        run(BY_LINE, error).exits(3).says("clock is wrong");
     }
     let keyed = format!("{pay} --key {}/rent", unix_ms());
     scratch.json(&keyed, 0);
@@ -384,6 +387,18 @@ fn a_payroll_with_a_key_gets_no_final_no_for_a_clock() {
     Ran::of(scratch.command_with_clock(&pay(unix_ms()), "-1h")).exits(3).says("clock is wrong");
     scratch.run(&pay(unix_ms() + 3_600_000)).exits(3).says("run the same command again");
     assert_eq!(scratch.balance("1:1"), (OPENING, 0));
+}
+
+#[test]
+fn a_payroll_that_is_in_doubt_gets_no_final_no_for_a_fault_of_this_machine() {
+    let scratch = Scratch::new();
+    scratch.create();
+    write(&scratch, "0:1,1:1,100\n");
+    let pay = format!("{BY_LINE} {NAMED} --timeout 0.1");
+    scratch.run(&pay).exits(3);
+    for fault in ["--receipts pay.csv", "--dir unmounted"] {
+        scratch.run(&format!("{pay} {fault}")).exits(3).says("run the same command again");
+    }
 }
 
 #[test]

@@ -87,7 +87,7 @@ fn parse_leg(text: &str) -> Result<Leg> {
 pub async fn transfer(args: TransferArgs) -> Result<Answer> {
     let reference = args.reference.unwrap_or_default();
     if let Some(payroll) = args.payroll {
-        return payroll::run(payroll, args.key, &reference, Ending::prepare(args.ending)?).await;
+        return payroll::run(payroll, args.key, &reference, args.ending).await;
     }
     let transfer = Transfer {
         debits: args.from.into(),

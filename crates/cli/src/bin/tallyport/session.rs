@@ -63,8 +63,8 @@ impl Session {
         self.folder.network()
     }
 
-    /// A client with the keys of these accounts' cooperatives.
-    pub fn connect_for(&self, accounts: &[AccountId]) -> Result<Client> {
+    /// Fails if the manifest or `--as` rules out the owner of one of these accounts.
+    pub fn check_owners(&self, accounts: &[AccountId]) -> Result<()> {
         for account in accounts {
             let owner = account.cooperative;
             let only = self.only.unwrap_or(owner);
@@ -72,7 +72,14 @@ impl Session {
                 owner == only,
                 "account {account} belongs to cooperative {owner}, and --as {only} has no key for it"
             );
+            ensure!(self.network().cooperative(owner).is_some(), "there is no cooperative {owner}");
         }
+        Ok(())
+    }
+
+    /// A client with the keys of these accounts' cooperatives.
+    pub fn connect_for(&self, accounts: &[AccountId]) -> Result<Client> {
+        self.check_owners(accounts)?;
         self.connect(self.folder.credentials_of(accounts.iter().map(|a| a.cooperative))?)
     }
 

@@ -22,15 +22,20 @@ mod trail;
 
 use std::{ffi::OsString, fs, path::PathBuf};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::ValueHint;
 use indicatif::{ProgressBar, ProgressStyle};
 use tallyport_client::{self as client, IdempotencyKey, unix_ms};
 
-use self::{paying::Payer, plan::Plan, sheet::Sheet, stop::Stop};
+use self::{
+    paying::Payer,
+    plan::Plan,
+    sheet::Sheet,
+    stop::{Refusal, Stop},
+};
 use crate::{
     answer::{Answer, Verdict},
-    ending::{Doubt, Ending},
+    ending::{self, Doubt, Ending},
     interrupt::Interrupt,
     session::Session,
 };
@@ -63,20 +68,42 @@ pub async fn run(
     args: Args,
     key: Option<IdempotencyKey>,
     reference: &str,
-    ending: Ending,
+    ending: ending::Args,
 ) -> Result<Answer> {
-    let session = &ending.session;
     let file = args.csv.display();
     let sheet = Sheet::read(&args.csv, reference).with_context(|| format!("cannot use {file}"))?;
     let made_ms = key.as_ref().map(|key| key.id().time_ms());
-    let chosen = key.map(|key| key.id().to_string().into()).or(args.name);
+    let chosen = key.map(|key| key.id().to_string().into()).or(args.name.clone());
     let name = chosen.as_deref().or(args.csv.file_name()).unwrap_or_default();
     ensure!(PathBuf::from(name).file_name() == Some(name), "a payroll's name is like a file's");
     let plan = Plan::new(name.to_owned(), chosen.is_some(), sheet, args.line_by_line)
         .with_context(|| {
             format!("{file} cannot be one transfer, though --line-by-line would do")
         })?;
-    let client = session.connect_for(&Vec::from_iter(plan.payers.values().copied()))?;
+
+    // Whoever took a failure for a final no would pay again under a new name.
+    let advice = "This is not an outcome: another run of this payroll may have paid, or may yet.\n\
+                  Put it right, and run the same command again. Do not give it a new name or key.";
+    match pay(&args, &plan, made_ms, ending).await {
+        Ok(answer) => Ok(answer),
+        Err(Stop::Refusal(refusal)) => bail!("{refusal}"),
+        Err(Stop::Failure(error)) => Ok(Answer::error(Verdict::Unknown, error).paragraph(advice)),
+        Err(Stop::Obstacle(_) | Stop::Doubt(_)) => unreachable!("a report tells of those"),
+    }
+}
+
+/// `made_ms` is the time of the payroll's key.
+async fn pay(
+    args: &Args,
+    plan: &Plan,
+    made_ms: Option<u64>,
+    ending: ending::Args,
+) -> Result<Answer, Stop> {
+    let ending = Ending::prepare(ending)?;
+    let session = &ending.session;
+    let payers = Vec::from_iter(plan.payers.values().copied());
+    session.check_owners(&payers).map_err(|it| Stop::Refusal(Refusal::Other(it.to_string())))?;
+    let client = session.connect_for(&payers)?;
     if let Some(folder) = &args.receipts {
         let failure = || format!("cannot write receipts in {}", folder.display());
         fs::create_dir_all(folder).with_context(failure)?;
@@ -85,29 +112,18 @@ pub async fn run(
 
     let payrolls = session.memory.payrolls()?;
     let since_ms = made_ms.map(|made_ms| made_ms.saturating_sub(KEY_MARGIN_MS));
-    let mut payer = match Payer::begin(&client, &plan, &payrolls, since_ms, session.timeout).await {
+    let mut payer = match Payer::begin(&client, plan, &payrolls, since_ms, session.timeout).await {
         Ok(payer) => payer,
-        Err(stop) => return unbegun(session, stop),
+        Err(Stop::Failure(error)) => return Ok(unbegun(session, error)?),
+        Err(stop) => return Err(stop),
     };
     let may_have_paid =
         |payer: &Payer<_>| payer.record.payments.iter().any(|it| it.progress.may_have_paid());
     let paid_before = payer.paid();
     if paid_before < plan.transfers.len() {
-        let checked = session.check_clock(&client, plan.sheet.lines[0].from.cooperative).await;
-        let checked = checked.and_then(|()| {
-            let is_due = made_ms < Some(unix_ms() + KEY_MARGIN_MS / 2);
-            is_due.then_some(()).context("by this machine's clock the key's time has yet to come")
-        });
-        match checked {
-            Ok(()) => {}
-            // Whoever took this for a final no would pay again under a new name.
-            Err(error) if plan.may_repeat || paid_before > 0 || may_have_paid(&payer) => {
-                let advice = "Another run of this payroll may have paid, or may yet. Check the \
-                              clock, and run the same command again. Do not give it a new name or key";
-                return Ok(Answer::error(Verdict::Unknown, format!("{error}. {advice}")));
-            }
-            Err(error) => return Err(error),
-        }
+        session.check_clock(&client, plan.sheet.lines[0].from.cooperative).await?;
+        let is_due = made_ms < Some(unix_ms() + KEY_MARGIN_MS / 2);
+        is_due.then_some(()).context("by this machine's clock the key's time has yet to come")?;
     }
 
     let style = ProgressStyle::with_template("{bar:28.green} {pos}/{len} transfers")?;
@@ -116,7 +132,9 @@ pub async fn run(
     bar.finish_and_clear();
     session.remember(&client);
     let stop = match paid.unwrap_or(Err(Stop::Doubt(Doubt::Interrupted))) {
-        Err(Stop::Refusal(refusal)) if !may_have_paid(&payer) => bail!("{refusal}"),
+        Err(Stop::Refusal(refusal)) if !may_have_paid(&payer) => {
+            return Err(Stop::Refusal(refusal));
+        }
         paid => paid.err(),
     };
     let run = report::Run { record: &payer.record, ending: &ending, paid_before, stop };
@@ -125,12 +143,7 @@ pub async fn run(
 }
 
 /// The answer of a run that stopped before it had sent anything.
-fn unbegun(session: &Session, stop: Stop) -> Result<Answer> {
-    let error = match stop {
-        Stop::Refusal(refusal) => anyhow!("{refusal}"),
-        Stop::Failure(error) => error,
-        Stop::Obstacle(_) | Stop::Doubt(_) => unreachable!("only paying waits"),
-    };
+fn unbegun(session: &Session, error: anyhow::Error) -> Result<Answer> {
     match error.downcast()? {
         error @ client::Error::TooOld { .. } => Ok(Answer::error(
             Verdict::Unknown,

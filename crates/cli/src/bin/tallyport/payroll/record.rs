@@ -16,14 +16,18 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport::durable;
 use tallyport_protocol::{
     Digest, Domain, Outcome, Receipt, RequestId, SignedRequest, Transfer, decode, encode,
 };
 
-use super::{attempts::Attempt, plan::Plan};
+use super::{
+    attempts::Attempt,
+    plan::Plan,
+    stop::{Refusal, Stop},
+};
 use crate::{layout::quoted, memory::read_if_there};
 
 /// How many transfers are put on record together, and then under way together.
@@ -99,7 +103,7 @@ pub struct Record {
 impl Record {
     /// Whether this machine has yet to begin a payroll. It is refused if its name may have paid for
     /// other transfers or, unless it may repeat them, if its payments were begun under another name.
-    pub fn is_new(payrolls: &Path, plan: &Plan) -> Result<bool> {
+    pub fn is_new(payrolls: &Path, plan: &Plan) -> Result<bool, Stop> {
         let folder = payrolls.join(&plan.name);
         if has(&folder.join("plan"), plan.digest)? {
             return Ok(false);
@@ -111,7 +115,7 @@ impl Record {
     }
 
     /// Begins or resumes a payroll, unless [that is refused](Self::is_new).
-    pub fn open(payrolls: &Path, plan: &Plan) -> Result<Self> {
+    pub fn open(payrolls: &Path, plan: &Plan) -> Result<Self, Stop> {
         let Plan { name, transfers, .. } = plan;
         // Two names for one plan must not be begun at once.
         let beginning = File::open(payrolls)?;
@@ -171,9 +175,11 @@ fn begin(folder: &Path, plan: &Plan) -> Result<()> {
     Ok(durable::replace(&folder.join("plan"), &plan.digest.0)?)
 }
 
-fn refuse_edit(folder: &Path, name: &OsStr) -> Result<()> {
-    ensure!(
-        !may_have_paid(folder)?,
+fn refuse_edit(folder: &Path, name: &OsStr) -> Result<(), Stop> {
+    if !may_have_paid(folder)? {
+        return Ok(());
+    }
+    Err(Stop::Refusal(Refusal::Other(format!(
         "the file was edited, or the flags changed, since payroll {name} was begun, so nothing was \
          sent. To finish it or see what it paid, use the same flags with --csv {} --name {name}. \
          To pay something else, give it a --name of its own. If this file is the one that has paid, \
@@ -181,20 +187,21 @@ fn refuse_edit(folder: &Path, name: &OsStr) -> Result<()> {
         quoted(&folder.join("original.csv")),
         quoted(folder),
         name = quoted(name.as_ref()),
-    );
-    Ok(())
+    ))))
 }
 
-fn refuse_copy(payrolls: &Path, plan: &Plan) -> Result<()> {
+fn refuse_copy(payrolls: &Path, plan: &Plan) -> Result<(), Stop> {
     for other in fs::read_dir(payrolls)? {
         let (folder, name) = other.map(|other| (other.path(), other.file_name()))?;
-        ensure!(
-            name == plan.name
-                || !(folder.is_dir() && has(&folder.join("payments"), plan.payments)?),
+        if name == plan.name || !(folder.is_dir() && has(&folder.join("payments"), plan.payments)?)
+        {
+            continue;
+        }
+        return Err(Stop::Refusal(Refusal::Other(format!(
             "the same payments were begun as payroll {name}, so nothing was sent. To finish it or \
              see what it paid, add --name {name}. To pay them once more, give a new --name",
             name = quoted(name.as_ref()),
-        );
+        ))));
     }
     Ok(())
 }

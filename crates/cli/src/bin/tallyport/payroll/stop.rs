@@ -26,6 +26,8 @@ pub enum Refusal {
     Edited(RequestId),
     /// Its payments have been made under another name than this one.
     Copy(OsString),
+    /// This machine's records show one of those, or the command cannot act for a payer. The text says which.
+    Other(String),
 }
 
 /// Why a run cannot yet tell that it would pay nobody twice.
@@ -56,6 +58,7 @@ impl fmt::Display for Refusal {
                  payroll, give its --name or --key. To pay them once more, add --name {}",
                 quoted(name.as_ref())
             ),
+            Self::Other(text) => f.write_str(text),
         }
     }
 }
