@@ -266,6 +266,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 
 | Entry | Status |
 |---|---|
+| [What the fixes cost, in turn with `a315713`](runs/what-the-fixes-cost.md) | Record |
 | [A machine for each replica](runs/a-machine-for-each-replica.md) | Record |
 | [Through 400 gateways, in turn with `1a76bef`](runs/four-hundred-gateways.md) | Record |
 | [On one machine, in turn with `1a76bef`](runs/one-machine.md) | Record |

@@ -1,0 +1,75 @@
+# What the fixes cost, in turn with `a315713`
+
+**Finding.** `136e28a`, which has most of the fixes for the bugs found in `a315713`, still carries 50,000 transfers a second, healthy and under three
+schedules of faults. Its replicas spend 4% more CPU when healthy. **Under `colluders` its tail is longer**: p99 by 28%, and the longest wait by 2.2 times.
+Three of its twelve runs refused a few transfers as `overloaded`, and none of `a315713`'s did.
+
+**Status.** A record of runs. The causes of these costs were not looked for. Later fixes, some of them to the pacemaker and the ledger, are not measured here.
+Nor are gateways, overload, or runs longer than 20 s.
+
+**Key numbers.** Each figure is the median of three runs, with their range. A median above `a315713`'s range is in bold.
+
+| Faults | Commit | p50 | p99 | Longest | Replica µs | Client µs |
+|---|---|--:|--:|--:|--:|--:|
+| None | `a315713` | 71 (65-84) | 246 (208-307) | 535 (391-686) | 352 (349-357) | 93 (92-93) |
+| | `136e28a` | 67 (67-79) | 228 (196-406) | 499 (491-891) | **366** (365-368) | **94** (93-95) |
+| `leader-churn` | `a315713` | 68 (65-80) | 234 (214-327) | 553 (539-735) | 354 (353-372) | 93 (92-93) |
+| | `136e28a` | 72 (67-73) | 217 (207-228) | 630 (593-683) | **374** (367-374) | 93 (92-95) |
+| `liars` | `a315713` | 148 (147-171) | 746 (688-880) | 1,870 (1,855-2,676) | 426 (413-426) | 79 (79-81) |
+| | `136e28a` | 156 (149-170) | 854 (783-1,140) | 2,573 (2,310-3,811) | 426 (424-426) | 80 (79-80) |
+| `colluders` | `a315713` | 93 (89-105) | 346 (342-349) | 1,353 (894-1,478) | 402 (376-402) | 89 (87-90) |
+| | `136e28a` | 88 (86-94) | **444** (424-472) | **3,032** (1,629-3,263) | **408** (399-410) | 89 (88-90) |
+
+**Words.** Times are in ms from the due time. *Replica µs* and *client µs* are CPU time for a transfer. *Stolen* counts the cores that the machine's
+host took, over the whole command.
+
+## How it was measured
+
+The network has 40 x 7 replicas, 400 cooperatives and 20 million accounts. Pooled clients play `clearing` at 50,000 transfers a second for 20 s, from a cold start.
+All of it shares one 32-core AMD EPYC that ran nothing else. The two commits took turns, `a315713` first, with a new seed for each turn.
+
+    cargo build --release
+    scripts/measure healthy --seed S --seconds 20 --within 90
+    scripts/measure leader-churn --seed S --seconds 20 --within 90 --faults leader-churn
+    scripts/measure liars --seed S --seconds 20 --within 90 --faults liars
+    scripts/measure colluders --seed S --seconds 20 --within 90 --faults colluders
+
+Each commit ran its own lab. The lab's liars, colluders and schedules of faults have the same source in both. The colluders' strategies
+that aim at the pacemaker came after `136e28a`, so neither commit met them here.
+
+## Every run
+
+About 1% of the transfers are rightly declined, so 49,500 commits a second is the whole load.
+
+| Faults | Seed | Commit | Committed/s | p50 | p99 | Longest | Failed | Replica µs | Client µs | Blocks/s | Stolen | Violations |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| None | 9401 | `a315713` | 49,548 | 84 | 246 | 535 | 0 | 357 | 93 | 14.8 | 1.2 | 0 |
+| | | `136e28a` | 49,548 | 79 | 228 | 499 | 0 | 368 | 93 | 15.5 | 0.6 | 0 |
+| | 9402 | `a315713` | 49,482 | 65 | 208 | 391 | 0 | 352 | 93 | 16.7 | 0.0 | 0 |
+| | | `136e28a` | 49,482 | 67 | 406 | 891 | 0 | 365 | 95 | 16.7 | 0.0 | 0 |
+| | 9403 | `a315713` | 49,490 | 71 | 307 | 686 | 0 | 349 | 92 | 16.1 | 0.0 | 0 |
+| | | `136e28a` | 49,490 | 67 | 196 | 491 | 0 | 366 | 94 | 16.6 | 0.0 | 0 |
+| `leader-churn` | 9401 | `a315713` | 49,548 | 80 | 234 | 553 | 0 | 372 | 93 | 15.3 | 0.5 | 0 |
+| | | `136e28a` | 49,548 | 72 | 217 | 630 | 0 | 374 | 93 | 16.0 | 0.1 | 0 |
+| | 9402 | `a315713` | 49,482 | 68 | 327 | 735 | 0 | 353 | 93 | 16.5 | 0.0 | 0 |
+| | | `136e28a` | 49,482 | 73 | 228 | 593 | 0 | 374 | 95 | 15.8 | 0.2 | 0 |
+| | 9403 | `a315713` | 49,490 | 65 | 214 | 539 | 0 | 354 | 92 | 16.6 | 0.0 | 0 |
+| | | `136e28a` | 49,490 | 67 | 207 | 683 | 0 | 367 | 92 | 16.5 | 0.0 | 0 |
+| `liars` | 9401 | `a315713` | 49,548 | 171 | 880 | 2,676 | 0 | 413 | 79 | 8.2 | 0.4 | 0 |
+| | | `136e28a` | 49,548 | 156 | 854 | 2,310 | 0 | 424 | 79 | 8.7 | 0.1 | 0 |
+| | 9402 | `a315713` | 49,482 | 148 | 746 | 1,855 | 0 | 426 | 81 | 9.7 | 0.0 | 0 |
+| | | `136e28a` | 49,482 | 170 | 1,140 | 3,811 | 0.0004% | 426 | 80 | 8.9 | 0.1 | 0 |
+| | 9403 | `a315713` | 49,490 | 147 | 688 | 1,870 | 0 | 426 | 79 | 9.4 | 0.0 | 0 |
+| | | `136e28a` | 49,490 | 149 | 783 | 2,573 | 0 | 426 | 80 | 9.5 | 0.0 | 0 |
+| `colluders` | 9401 | `a315713` | 49,548 | 105 | 349 | 894 | 0 | 376 | 87 | 11.6 | 0.6 | 0 |
+| | | `136e28a` | 49,548 | 88 | 472 | 3,032 | 0.0006% | 399 | 88 | 13.8 | 0.0 | 0 |
+| | 9402 | `a315713` | 49,482 | 89 | 342 | 1,478 | 0 | 402 | 89 | 13.6 | 0.0 | 0 |
+| | | `136e28a` | 49,478 | 94 | 424 | 3,263 | 0.0091% | 410 | 90 | 13.5 | 0.1 | 0 |
+| | 9403 | `a315713` | 49,490 | 93 | 346 | 1,353 | 0 | 402 | 90 | 13.4 | 0.1 | 0 |
+| | | `136e28a` | 49,490 | 86 | 444 | 1,629 | 0 | 408 | 89 | 14.3 | 0.0 | 0 |
+
+- **Every failure was a refusal as `overloaded`**: 4 under `liars`, and 6 and 91 under `colluders`, each out of about a million transfers.
+- **Under `colluders`, every run of `136e28a` had a higher p99 and a longer wait than any of `a315713`.** Seed by seed, its p99 is 2.07, 1.04 and 2.27 times
+  its healthy p99, where `a315713`'s is 1.42, 1.64 and 1.13 times. The median thus misses [the earlier bar](one-machine.md#earlier-at-d58d38e) of twice, though the healthy p99 is noisy.
+- Under `liars`, the medians stay within `a315713`'s range, but one run's p99 was over 1 s. Three runs cannot tell whether that tail has grown.
+- The longest wait of all was 3.8 s, against the promise of 10 s.
