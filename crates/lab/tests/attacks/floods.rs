@@ -73,7 +73,11 @@ impl Flood {
         let transfers = |time_ms| Vec::from_iter((0..256).map(|_| sign(time_ms, pay(1))));
         let requests = match self {
             Self::Transfers | Self::Retries => transfers(now_ms),
-            Self::Payrolls => Vec::from_iter((0..8).map(|_| sign(now_ms, pay(999)))),
+            // The first is too old to wait for room. A fast machine may make room for all the others in time.
+            Self::Payrolls => {
+                let times_ms = [now_ms - 3_000].into_iter().chain([now_ms; 8]);
+                times_ms.map(|time_ms| sign(time_ms, pay(999))).collect()
+            }
             Self::FutureIds => [transfers(now_ms + 9_000), transfers(now_ms + 3_600_000)].concat(),
             Self::BadSignatures => {
                 let spoil = |signed| SignedRequest {
