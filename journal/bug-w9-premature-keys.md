@@ -28,3 +28,7 @@ them until they are due, where it used to fail at once.
 A payroll still exited 2 for a fault of the machine, even with a `--key` and with lines in doubt: another process was paying it, its record was damaged, its receipts
 could not be written, or its folder was gone. So did one without a `--name` for a wrong clock. Every payroll has a name, and may have been run elsewhere. Now only
 a refusal of the file exits 2, and every other failure exits 3. Test: `payrolls::a_payroll_that_is_in_doubt_gets_no_final_no…`. Three older assertions in `payrolls::` expected 2, and now expect 3.
+
+Two more failures came before the rule was applied, and exited 2 for a key that may have paid. One was a flag that
+cannot be parsed, such as the `--timeout 0` of a script whose time has run out. The other was a process with no file descriptors left. Both now exit 3,
+as `questions::a_wrong_flag_on_a_repeat…` and `questions::a_command_that_cannot_even_start…` show. Legs that cannot be parsed still exit 2.

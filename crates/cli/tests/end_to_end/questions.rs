@@ -93,3 +93,32 @@ fn a_clock_that_forbids_sending_a_key_leaves_its_outcome_unknown() {
     scratch.run(&pay(unix_ms() + 600_000)).exits(3).says("behind the key's time");
     assert_eq!(scratch.balance("1:1"), (OPENING, 0));
 }
+
+#[test]
+fn a_command_that_cannot_even_start_leaves_a_keys_outcome_unknown() {
+    let scratch = Scratch::new();
+    scratch.create();
+    let pay = format!("tallyport transfer --from 1:7=1 --to 2:9=1 --key {}/rent", unix_ms());
+    scratch.shell(&format!("exec 3>&-; ulimit -n 4; {pay}")).exits(3).says("Too many open files");
+}
+
+/// A script that passes the seconds which it has left comes to `--timeout 0` only after earlier calls.
+#[test]
+fn a_wrong_flag_on_a_repeat_is_not_its_outcome() {
+    let scratch = Scratch::new();
+    let key = format!("{}/rent", unix_ms());
+    let pay = "transfer --from 1:7=1.00 --to 2:9=1.00";
+    for (arguments, words, code) in [
+        (format!("{pay} --timeout 0 --key {key}"), "seconds", 3),
+        (format!("--json {pay} --key={key} --hurry"), "--hurry", 3),
+        (format!("account open 1:5000 --key {key} --as one"), "--as", 3),
+        (format!("retry {SOME_ID} --body 17"), "16 hexadecimal digits", 3),
+        (format!("lookup {SOME_ID} --timeout 0"), "seconds", 3),
+        (format!("transfer --from 1:7=1.005 --to 2:9=1.005 --key {key}"), "not an amount", 2),
+        (format!("transfer --from 1:7=1.00 --key {key}"), "--to", 2),
+        (format!("account melt 1:7 --key {key}"), "melt", 2),
+        (format!("balance {SOME_ID} --timeout 0"), "not an account", 2),
+    ] {
+        scratch.run(&arguments).exits(code).says(words);
+    }
+}

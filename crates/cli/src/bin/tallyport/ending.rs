@@ -4,7 +4,7 @@
 //! the request can ever commit: the ledger's word, a body that no replica would take, or an id that was
 //! made by this call and never left it. Whatever else goes wrong, the outcome is [left open](leave_open).
 
-use std::{path::PathBuf, time::Duration};
+use std::{fmt::Display, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use serde_json::json;
@@ -81,9 +81,14 @@ pub fn leave_open(error: anyhow::Error) -> Result<Answer> {
     if let Some(Error::IdReused(_)) = error.downcast_ref() {
         return Err(error);
     }
+    Ok(left_open(error))
+}
+
+/// Reports a failure, and says that it is not the request's outcome.
+pub fn left_open(error: impl Display) -> Answer {
     let advice = "This is not an outcome: if the request was ever sent, it may have applied, or may \
         yet.\nAsk again with the same key or id, and do not make a new request.";
-    Ok(Answer::error(Verdict::Unknown, error).field("outcome", "unknown").paragraph(advice))
+    Answer::error(Verdict::Unknown, error).field("outcome", "unknown").paragraph(advice)
 }
 
 impl Ending {

@@ -147,7 +147,11 @@ fn innermost(matches: &ArgMatches) -> &ArgMatches {
 }
 
 fn block_on(command: impl Future<Output = Result<Answer>>) -> Result<Answer> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = match tokio::runtime::Builder::new_current_thread().enable_all().build() {
+        Ok(runtime) => runtime,
+        // The input is not at fault, and an earlier call may have sent its request.
+        Err(error) => return Ok(Answer::error(Verdict::Unknown, error)),
+    };
     let answer = runtime.block_on(command);
     // The answer must not wait for abandoned work, such as a name that will not resolve.
     runtime.shutdown_background();
@@ -156,10 +160,17 @@ fn block_on(command: impl Future<Output = Result<Answer>>) -> Result<Answer> {
 
 /// Prints help, the version, or what is wrong with the arguments.
 fn refuse_arguments(error: &clap::Error) -> ExitCode {
-    if error.use_stderr() && env::args_os().any(|argument| argument == "--json") {
-        let text = error.to_string();
-        let message = text.split("\n\n").next().unwrap_or(&text).trim_start_matches("error: ");
-        return Answer::error(Verdict::BadInput, message).print(Format::Json);
+    let arguments =
+        Vec::from_iter(env::args_os().skip(1).map(|it| it.to_string_lossy().into_owned()));
+    let format =
+        if arguments.iter().any(|it| it == "--json") { Format::Json } else { Format::Text };
+    let text = error.to_string();
+    let message = text.split("\n\n").next().unwrap_or(&text).trim_start_matches("error: ");
+    if error.use_stderr() && request::is_named(&arguments, error) {
+        return ending::left_open(message).print(format);
+    }
+    if error.use_stderr() && format == Format::Json {
+        return Answer::error(Verdict::BadInput, message).print(format);
     }
     let _ = error.print();
     ExitCode::from(if error.use_stderr() { Verdict::BadInput } else { Verdict::Success } as u8)

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use clap::error::ContextKind;
 use tallyport_client::{Client, Error, IdempotencyKey, Patience, unix_ms};
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Leg, RequestId, SignedRequest, Transfer,
@@ -82,6 +83,17 @@ pub struct AgainArgs {
 fn parse_leg(text: &str) -> Result<Leg> {
     let (account, amount) = text.split_once('=').context("expected a leg such as 1:7=12.50")?;
     Ok(Leg { account: account.parse()?, amount: amount.parse()? })
+}
+
+/// Whether arguments that cannot be parsed still name a request: they have a key or an id, and the
+/// fault is not in the body.
+pub fn is_named(arguments: &[String], error: &clap::Error) -> bool {
+    let verb = arguments.iter().map(String::as_str).find(|it| !it.starts_with('-'));
+    let is_key = |it: &String| it.trim_start_matches("--key=").parse::<IdempotencyKey>().is_ok();
+    let at_fault = error.get(ContextKind::InvalidArg).map(ToString::to_string).unwrap_or_default();
+    matches!(verb, Some("transfer" | "account" | "retry" | "lookup"))
+        && arguments.iter().any(is_key)
+        && !["<ACCOUNT", "<CHANGE"].iter().any(|value| at_fault.contains(value))
 }
 
 pub async fn transfer(args: TransferArgs) -> Result<Answer> {
