@@ -17,3 +17,7 @@ No quorum can prove that no other gateway holds a complete copy. So `awaiting_si
 
 **The cost.** Each `awaiting_signatures` waits for one round trip to five of home's replicas. That was not measured. A caller that has its
 co-payers sign side by side with the first call overlaps it. While fewer than five replicas of home answer, a gateway hands out no proposal.
+
+**What the first fix missed.** Only a `GET` read `Tallyport-Seen`. So two liars and three replicas that lag could make a `POST` say
+`awaiting_signatures` to a caller who had seen the commit. Both `POST`s now hold the five replicas to the caller's block too.
+`final_answers::a_post_is_not_said_to_await_signatures…` shows it, with a block that no replica has reached. It was not run with liars.

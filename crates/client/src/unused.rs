@@ -30,8 +30,13 @@ impl Client {
     /// Whether a quorum of its home says that no final block has used an id, and that one could.
     /// Each must have got as far as the latest block that this client has seen.
     pub async fn is_unused(&self, key: RequestKey) -> bool {
+        self.is_unused_as_of(key, 0).await
+    }
+
+    /// Like [`Self::is_unused`], and each must have got as far as this height too.
+    pub async fn is_unused_as_of(&self, key: RequestKey, height: u64) -> bool {
         let Ok(home) = self.readable(key.submitter) else { return false };
-        let (clock, seen) = (&self.shared.clock, self.height(home));
+        let (clock, seen) = (&self.shared.clock, self.height(home).max(height));
         let deadline = clock.elapsed().saturating_add(self.deadline);
         let ask = |replica| async move {
             while clock.elapsed() < deadline {

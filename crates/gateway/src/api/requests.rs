@@ -31,6 +31,7 @@ const RECEIPT_WAIT: Duration = Duration::from_secs(5);
 /// Make a transfer
 ///
 /// It applies on all of its shards or on none. An abort is a 402, whose `code` is the reason.
+/// With a `Tallyport-Seen` header, it is not said to await signatures as of an older block.
 #[utoipa::path(
     post, path = "/v1/transfers", tag = "transfers",
     params(IdempotencyKey, Wait), request_body = NewTransfer,
@@ -43,11 +44,12 @@ pub async fn create_transfer(
     gateway: Shared,
     key: IdempotencyKey,
     Query(wait): Query<Wait>,
+    Seen(seen): Seen,
     Body(transfer): Body<NewTransfer>,
 ) -> Answer<Response> {
     let transfer = Transfer::try_from(transfer)?;
     check_own(&gateway, transfer.debits[0].account)?;
-    submit(&gateway, key, Action::Transfer(transfer), wait).await
+    submit(&gateway, key, Action::Transfer(transfer), wait, seen).await
 }
 
 /// Open, freeze, unfreeze or close an account
@@ -66,7 +68,7 @@ pub async fn change_account(
     Query(wait): Query<Wait>,
 ) -> Answer<Response> {
     check_own(&gateway, account)?;
-    submit(&gateway, key, Action::Account(account, change.into()), wait).await
+    submit(&gateway, key, Action::Account(account, change.into()), wait, None).await
 }
 
 /// Look up a transfer
@@ -128,9 +130,10 @@ async fn submit(
     IdempotencyKey(key): IdempotencyKey,
     action: Action,
     wait: Wait,
+    seen: Option<u64>,
 ) -> Answer<Response> {
     let wait = wait.or(USUAL_WAIT)?;
-    let Accepted { record, is_replay } = gateway.dispatcher.submit(key, action, wait).await?;
+    let Accepted { record, is_replay } = gateway.dispatcher.submit(key, action, wait, seen).await?;
     let mut response = report(gateway, &record);
     if is_replay {
         response.headers_mut().insert("idempotent-replayed", HeaderValue::from_static("true"));

@@ -11,6 +11,7 @@ use utoipa::ToSchema;
 
 use super::{
     Shared,
+    fresh::Seen,
     input::{Body, Path, Query, Wait},
     problem::{Answer, Kind},
     requests::{not_here, report},
@@ -82,9 +83,10 @@ pub async fn add_signature(
     gateway: Shared,
     Path(Id(id)): Path<Id>,
     Query(wait): Query<Wait>,
+    Seen(seen): Seen,
     Body(consent): Body<Consent>,
 ) -> Answer<Response> {
     let consent = (CooperativeId(consent.cooperative), Signature(consent.signature));
-    let record = gateway.dispatcher.add_signature(id, consent, wait.or(USUAL_WAIT)?).await?;
+    let record = gateway.dispatcher.add_signature(id, consent, wait.or(USUAL_WAIT)?, seen).await?;
     Ok(report(&gateway, &*record.ok_or_else(|| not_here(id))?))
 }

@@ -226,22 +226,24 @@ impl Dispatcher {
     }
 
     /// Makes the request that `key` and `action` stand for, and waits up to `wait` for its outcome.
+    /// It is not said to lack signatures as of a block before the one that the caller has `seen`.
     pub async fn submit(
         &self,
         key: IdempotencyKey,
         action: Action,
         wait: Duration,
+        seen: Option<u64>,
     ) -> Result<Accepted, Refusal> {
         let request = key.request(self.cooperative, action);
         request.check(self.network()).map_err(client::Error::from)?;
-        let (seen, known) = (self.seen(), self.cases.lock().get(key.id()));
+        let (height, known) = (self.seen(), self.cases.lock().get(key.id()));
         let (case, is_new) = match known {
             Some(case) => (case, false),
             None => self.admit(&key, &request).await?,
         };
         self.await_history(&case, wait).await?;
         let mut record = if case.record.get().request.action == request.action {
-            self.show(&case, wait).await?
+            self.show(&case, wait, seen).await?
         } else {
             // This body may have been decided through another gateway, so only the ledger can refuse it.
             let ended = self.within(wait, case.record.once(|record| !record.is_open())).await;
@@ -258,7 +260,7 @@ impl Dispatcher {
         }
         let proofs = record.receipt().into_iter().flat_map(|receipt| &receipt.proofs);
         let mut blocks = proofs.map(|proof| proof.finality.header());
-        let was_decided = blocks.any(|block| block.shard == self.shard && block.height <= seen);
+        let was_decided = blocks.any(|block| block.shard == self.shard && block.height <= height);
         Ok(Accepted { record, is_replay: !is_new || was_decided })
     }
 
@@ -277,7 +279,7 @@ impl Dispatcher {
         let Some(case) = case.ok_or(client::Error::Unavailable(self.shard))?? else {
             return Ok(None);
         };
-        let record = self.show(&case, wait).await?;
+        let record = self.show(&case, wait, seen).await?;
         // Another gateway may have had the outcome first. "Pending" stays true if the ledger cannot say.
         if record.is_pending()
             && seen.is_some()
@@ -295,6 +297,7 @@ impl Dispatcher {
         id: RequestId,
         (payer, signature): (CooperativeId, Signature),
         wait: Duration,
+        seen: Option<u64>,
     ) -> Result<Option<Arc<Record>>, Refusal> {
         let Some(case) = self.case_of(id).await? else { return Ok(None) };
         let (network, action) = (self.network(), case.record.get().request.action.clone());
@@ -305,7 +308,7 @@ impl Dispatcher {
             return Err(Refusal::FalseSignature(id));
         }
         case.record.update(|record| Arc::make_mut(record).add_consent(network, payer, signature));
-        let record = self.show(&case, wait).await?;
+        let record = self.show(&case, wait, seen).await?;
         // Meanwhile another body may have taken the id, through another gateway.
         if record.request.action != proposal.action {
             return Err(Refusal::KeyReused(id));
@@ -419,8 +422,8 @@ impl Dispatcher {
     }
 
     /// Makes sure that a request which lacks signatures here has not been completed elsewhere, up to
-    /// the latest block that the gateway has seen. If it has, its record moves on.
-    async fn confirm_collecting(&self, case: &Case) -> Result<(), Refusal> {
+    /// the latest block that the gateway or its caller has `seen`. If it has, its record moves on.
+    async fn confirm_collecting(&self, case: &Case, seen: u64) -> Result<(), Refusal> {
         let record = case.record.get();
         if !record.is_collecting() {
             return Ok(());
@@ -436,7 +439,7 @@ impl Dispatcher {
                 biased;
                 _ = case.record.once(|record| !record.is_collecting()) => {}
                 () = flight => {}
-                true = self.client.is_unused(record.request.key) => {}
+                true = self.client.is_unused_as_of(record.request.key, seen) => {}
             }
         };
         self.within(COMPLETION_PATIENCE, known).await.ok_or(Refusal::Unconfirmed(record.id()))
@@ -494,8 +497,13 @@ impl Dispatcher {
     }
 
     /// A request once it is no longer pending, or else after `wait`. If it is open, it is on file.
-    async fn show(&self, case: &Case, wait: Duration) -> Result<Arc<Record>, Refusal> {
-        self.confirm_collecting(case).await?;
+    async fn show(
+        &self,
+        case: &Case,
+        wait: Duration,
+        seen: Option<u64>,
+    ) -> Result<Arc<Record>, Refusal> {
+        self.confirm_collecting(case, seen.unwrap_or(0)).await?;
         self.within(wait, case.record.once(|record| !record.is_pending())).await;
         let record = case.record.get();
         let signatures = 1 + record.consents.len();

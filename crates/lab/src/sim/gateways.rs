@@ -260,7 +260,7 @@ impl<'a> Gateways<'a> {
         other.reference.push('?');
         let other = Action::Transfer(other);
         let asked = self.pair[0]
-            .call(async |dispatcher| dispatcher.submit(key.clone(), other, PAUSE).await);
+            .call(async |dispatcher| dispatcher.submit(key.clone(), other, PAUSE, None).await);
         if let Some(Ok(answer)) = asked.await
             && !answer.record.is_open()
         {
@@ -404,7 +404,7 @@ impl<'a> Gateway<'a> {
     ) -> Result<Arc<dispatcher::Record>, Refusal> {
         let (scenario, Payment { key, action, collector, .. }) = (&self.world.scenario, payment);
         let wait = pick(&mut self.world.rng(), [Duration::ZERO, PAUSE, PROMISE]);
-        let record = dispatcher.submit(key.clone(), action.clone(), wait).await?.record;
+        let record = dispatcher.submit(key.clone(), action.clone(), wait, None).await?.record;
         let payer = record.missing(&scenario.network).next();
         let Some(payer) = payer.filter(|_| record.is_collecting() && *collector == Some(self.host))
         else {
@@ -412,7 +412,7 @@ impl<'a> Gateway<'a> {
         };
         let digest = record.request.digest(&scenario.network);
         let consent = (payer, scenario.keys.cooperatives[payer.0 as usize].sign(&digest));
-        Ok(dispatcher.add_signature(key.id(), consent, wait).await?.unwrap_or(record))
+        Ok(dispatcher.add_signature(key.id(), consent, wait, None).await?.unwrap_or(record))
     }
 
     /// `None` if the gateway is down, or dies before it has answered.

@@ -108,3 +108,23 @@ fn another_bodys_commit_is_not_called_ones_own_in_flight_or_afterwards() {
     signed.is_problem(409, "idempotency_key_reused");
     assert_eq!(scratch.balance("1:2"), (OPENING, 0));
 }
+
+/// Two liars and three replicas that lag can call an id unused, though the caller has seen it pay.
+#[test]
+fn a_post_is_not_said_to_await_signatures_as_of_an_older_block_than_its_caller_has_seen() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let [one, two] = [1, 2].map(|cooperative| Caller::spending(&scratch, cooperative));
+    let debits = [leg("1:1", 5), leg("2:1", 5), leg("3:1", 5)];
+    let (key, body) = (uuid(0), json!({ "debits": debits, "credits": [leg("1:2", 15)] }));
+    let made = one.post("/v1/transfers", &key, &body);
+    let consent = two.post("/v1/signatures", "", &made.is(202)["proposal"]).is(200);
+
+    let ahead = having_seen(&one, seen_in(&made) + 1_000_000);
+    ahead.post("/v1/transfers", &key, &body).is_problem(503, "unavailable");
+    let signatures = format!("/v1/transfers/{key}/signatures");
+    ahead.post(&signatures, "", &consent).is_problem(503, "unavailable");
+    ahead.pay("rent", "1:1", "2:1", 100).is(200);
+    let level = having_seen(&one, seen_in(&made));
+    assert_eq!(level.post(&signatures, "", &consent).is(202)["missing_signatures"], json!([3]));
+}
