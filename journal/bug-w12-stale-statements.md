@@ -12,3 +12,6 @@ still lists what it can prove, names the block, says that this may not be all, a
 **The tests.** `statements::a_statement_is_not_called_complete…` and `gateway::entries::no_period_is_called_whole…`.
 
 **The cost.** Those statements wait for three blocks. While a shard is halted the command takes its whole timeout, and the gateway answers a period with a 503.
+
+**What the first fix missed.** A CSV file without `before_ms` took no pulse, and unlike a page it does not name its block. Every file now waits for
+one, and so is a 503 while the shard is halted. The test is `gateway::entries::no_file_is_served…`.

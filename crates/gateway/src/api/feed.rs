@@ -120,7 +120,7 @@ pub async fn check_cursor(gateway: &Gateway, cursor: u64) -> Answer<()> {
 }
 
 /// A cursor that no entry from before this call is beyond. The follower's may be any one replica's, and old.
-async fn present_cursor(gateway: &Gateway) -> Answer<u64> {
+pub async fn present_cursor(gateway: &Gateway) -> Answer<u64> {
     await_present(gateway).await?;
     count(gateway).await
 }

@@ -1,21 +1,21 @@
 //! Statements: the entries of an account or of the cooperative, in pages or as one file.
 //!
 //! A page has every selected entry up to its `next`. An answer that cannot be whole is a problem,
-//! and a file that cannot be finished has its connection broken.
+//! and a file that cannot be finished is shorter than its `Content-Length`. No other sign gets through
+//! every proxy when the gateway is killed, so a file is measured before it is sent.
 //!
-//! A caller who has the whole of a period that ends does not ask for it again. So that is served only
-//! after a pulse.
+//! A caller who has the whole of a period that ends does not ask for it again, and a file does not say
+//! as of which block it is whole. So those are served only after a pulse.
 
 use std::{io, sync::Arc, time::Duration};
 
 use axum::{
     Json,
     body::Body,
-    extract::FromRequestParts,
-    http::{Version, header::CONTENT_TYPE, request::Parts},
+    http::header::{CONTENT_LENGTH, CONTENT_TYPE},
     response::{IntoResponse, Response},
 };
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tallyport_client::{Page, Selection};
 use tallyport_protocol::{self as protocol, AccountId, MAX_EXACT};
@@ -25,11 +25,11 @@ use utoipa::{IntoParams, ToSchema};
 use super::{
     Shared,
     entry::{COLUMNS, Entry},
-    feed::check_cursor,
+    feed::{check_cursor, present_cursor},
     fresh::{Fresh, Seen, await_present},
     guard::check_own,
     input::{Path, Query},
-    problem::{Answer, Kind, Problem},
+    problem::{Answer, Kind},
     shapes::AccountNumber,
 };
 use crate::Gateway;
@@ -42,28 +42,12 @@ const MAX_LIMIT: usize = 1_000;
 /// How long a page may take, with its waits behind other pages.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The last line of a file that cannot be finished, for a reader behind a proxy that hides the broken
-/// connection. Its quote is never closed.
+/// The last line of a file that cannot be finished, for a reader that ignores its length. Its quote is
+/// never closed, and it is shorter than any entry's line.
 const CUT_SHORT: &str = "\"THIS STATEMENT IS CUT SHORT";
 
 /// How long that line is given to leave. Breaking a connection drops what has yet to be written.
 const FAREWELL: Duration = Duration::from_secs(1);
-
-/// Proof that the answer will be sent in chunks. Without them a broken connection looks like the file's end.
-pub struct Chunked;
-
-impl<S: Sync> FromRequestParts<S> for Chunked {
-    type Rejection = Problem;
-
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Answer<Self> {
-        if parts.version < Version::HTTP_11 {
-            return Err(Kind::InvalidRequest.because(
-                "HTTP/1.0 cannot show that a file was cut short, so use HTTP/1.1, from any proxy too",
-            ));
-        }
-        Ok(Self)
-    }
-}
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -144,7 +128,7 @@ pub async fn get_cooperative_statement(
 /// Export an account's statement
 ///
 /// A reference that a spreadsheet would take for a formula has `'` put before it. If the file cannot
-/// be finished, the connection is broken. That cannot be seen in HTTP/1.0, which is refused.
+/// be finished, the connection is broken before its `Content-Length` has come.
 #[utoipa::path(
     get, path = "/v1/accounts/{account}/statement.csv", tag = "entries",
     params(("account" = AccountNumber, Path), Period, Seen),
@@ -154,7 +138,6 @@ pub async fn export_statement(
     gateway: Shared,
     Path(AccountNumber(account)): Path<AccountNumber>,
     Query(period): Query<Period>,
-    _: Chunked,
     _: Fresh,
 ) -> Answer<Response> {
     export(gateway.0, Some(account), period).await
@@ -170,7 +153,6 @@ pub async fn export_statement(
 pub async fn export_cooperative_statement(
     gateway: Shared,
     Query(period): Query<Period>,
-    _: Chunked,
     _: Fresh,
 ) -> Answer<Response> {
     export(gateway.0, None, period).await
@@ -200,34 +182,41 @@ async fn export(
     account: Option<AccountId>,
     period: Period,
 ) -> Answer<Response> {
-    let has_end = period.before_ms.is_some();
     let selection = select(&gateway, account, period).await?;
-    if has_end {
-        await_present(&gateway).await?;
-    }
-    let first = read(&gateway, &selection, MAX_LIMIT).await?;
-    // It ends with the page that reaches what was the latest entry when it began.
-    let end = first.latest;
-    let rest = stream::try_unfold(first.next, move |after| {
+    let end = present_cursor(&gateway).await?;
+    let measure = async |length, lines: Vec<u8>| Ok(length + lines.len());
+    let length = lines(gateway.clone(), selection.clone(), end).try_fold(0, measure).await?;
+    let file = lines(gateway, selection, end).flat_map(|lines| match lines {
+        Ok(lines) => stream::iter([Ok(lines)]).left_stream(),
+        Err(_) => {
+            let breaking =
+                sleep(FAREWELL).map(|()| Err(io::Error::other("the statement cannot be finished")));
+            stream::iter([Ok(CUT_SHORT.into())]).chain(stream::once(breaking)).right_stream()
+        }
+    });
+    let (kind, length) = ([(CONTENT_TYPE, "text/csv; charset=utf-8")], [(CONTENT_LENGTH, length)]);
+    Ok((kind, length, Body::from_stream(file)).into_response())
+}
+
+/// The file of the selected entries up to the cursor `end`, a page at a time. It is always the same.
+fn lines(
+    gateway: Arc<Gateway>,
+    selection: Selection,
+    end: u64,
+) -> impl Stream<Item = Answer<Vec<u8>>> {
+    let pages = stream::try_unfold(selection.after, move |after| {
         let (gateway, selection) = (gateway.clone(), Selection { after, ..selection.clone() });
         async move {
             if after >= end {
                 return Ok(None);
             }
-            let page = read(&gateway, &selection, MAX_LIMIT).await;
-            let page = page.map_err(|_| io::Error::other("the statement cannot be finished"))?;
-            Ok(Some((page.entries, page.next)))
+            let Page { mut entries, next, .. } = read(&gateway, &selection, MAX_LIMIT).await?;
+            entries.retain(|entry| entry.number <= end);
+            let lines = to_csv(entries).map_err(|error| Kind::Unavailable.because(error))?;
+            Ok(Some((lines, next)))
         }
     });
-    let lines = stream::iter([Ok(first.entries)]).chain(rest).and_then(async |page| to_csv(page));
-    let file = stream::iter([Ok(COLUMNS.into())]).chain(lines).flat_map(|lines| match lines {
-        Ok(lines) => stream::iter([Ok(lines)]).left_stream(),
-        Err(error) => {
-            let breaking = sleep(FAREWELL).map(|()| Err(error));
-            stream::iter([Ok(CUT_SHORT.into())]).chain(stream::once(breaking)).right_stream()
-        }
-    });
-    Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], Body::from_stream(file)).into_response())
+    stream::iter([Ok(COLUMNS.into())]).chain(pages)
 }
 
 async fn select(

@@ -160,6 +160,19 @@ fn no_period_is_called_whole_while_the_shard_shows_no_new_block() {
     }
 }
 
+/// As above. A page names its block, but a file cannot.
+#[test]
+fn no_file_is_served_while_the_shard_shows_no_new_block() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let (caller, replicas) = (Caller::spending(&scratch, 1), scratch.replicas());
+    caller.pay("rent", "1:1", "2:1", 100).is(200);
+    ["0-0", "0-1", "0-2"].iter().for_each(|name| replicas.kill(replica(name)).unwrap());
+    for path in ["/v1/statement", "/v1/accounts/1:1/statement"] {
+        caller.get(&format!("{path}.csv?from_ms=1")).is_problem(503, "unavailable");
+    }
+}
+
 /// As above.
 #[test]
 fn no_cursor_is_called_now_while_the_shard_shows_no_new_block() {
@@ -181,15 +194,24 @@ fn no_cursor_is_called_now_while_the_shard_shows_no_new_block() {
     assert_eq!(feed.next().unwrap()["transfer"], paid["id"]);
 }
 
+/// Any proxy on the way may speak HTTP/1.0, in which a connection's end is no sign of anything.
 #[test]
-fn a_file_is_refused_over_http_1_0_where_it_could_be_cut_short_unseen() {
+fn a_file_says_its_length_first_so_that_a_killed_gateway_cannot_pass_for_its_end() {
     let scratch = Scratch::new();
-    let _dev = scratch.dev(ONE_SHARD);
-    let old = Caller { flags: vec!["--http1.0".to_owned()], ..Caller::reading(&scratch, 1) };
-    for path in ["/v1/statement", "/v1/accounts/1:1/statement"] {
-        old.get(&format!("{path}.csv")).is_problem(400, "invalid_request");
-        old.get(path).is(200);
-    }
+    let _dev = scratch.dev("--shards 1 --cooperatives 4 --no-gateways");
+    let mut gateway = Process::start(&scratch, "--as 1");
+    let caller = Caller::spending(&scratch, 1);
+    pay_more_than_sockets_hold(&caller);
+    let whole = caller.get("/v1/statement.csv");
+    let length = format!("content-length: {}", whole.body.len());
+    assert!(whole.head.lines().any(|line| line == length), "{}", whole.head);
+
+    let old = Caller { flags: vec!["--http1.0".to_owned()], ..caller.clone() };
+    let [(mut first, lines), (mut second, cut_lines)] = [(); 2].map(|()| begin_download(&old));
+    caller.pay("later", "1:1", "1:2", 1).is(200);
+    assert!(lines.eq(whole.text().lines().skip(1)) && first.wait().unwrap().success());
+    gateway.kill();
+    assert!(cut_lines.count() < 70_000 && !second.wait().unwrap().success());
 }
 
 #[test]
@@ -197,21 +219,30 @@ fn a_file_that_cannot_be_finished_says_so_in_its_last_line_and_breaks_its_connec
     let scratch = Scratch::new();
     let _dev = scratch.dev("--shards 1 --cooperatives 4 --gateways 1");
     let caller = Caller::spending(&scratch, 1);
-    // Sockets and pipes hold far less than these 25 MB, so the file waits for its reader.
+    pay_more_than_sockets_hold(&caller);
+    let (mut curl, lines) = begin_download(&caller);
+    let replicas = scratch.replicas();
+    replicas.folder().replicas().for_each(|id| replicas.kill(id).unwrap());
+    assert_eq!(lines.last().unwrap(), "\"THIS STATEMENT IS CUT SHORT");
+    assert!(!curl.wait().unwrap().success());
+}
+
+/// Makes 70,000 entries. Sockets and pipes hold far less than their 25 MB, so the file waits for its reader.
+fn pay_more_than_sockets_hold(caller: &Caller) {
     let credits = Vec::from_iter((1..1_000).map(|member| leg(&format!("1:{member}"), 1)));
     let reference = "\"".repeat(140);
     let payroll =
         json!({ "debits": [leg("1:0", 999)], "credits": credits, "reference": reference });
     (0..70)
         .for_each(|time| drop(caller.post("/v1/transfers", &time.to_string(), &payroll).is(200)));
+}
 
+/// A download of the cooperative's file, and its lines after the first.
+fn begin_download(caller: &Caller) -> (Child, impl Iterator<Item = String> + use<>) {
     let mut curl = caller.curl("/v1/statement.csv").stdout(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(curl.stdout.take().unwrap()).lines().map(Result::unwrap);
     assert!(lines.next().unwrap().starts_with("cursor,"));
-    let replicas = scratch.replicas();
-    replicas.folder().replicas().for_each(|id| replicas.kill(id).unwrap());
-    assert_eq!(lines.last().unwrap(), "\"THIS STATEMENT IS CUT SHORT");
-    assert!(!curl.wait().unwrap().success());
+    (curl, lines)
 }
 
 /// Pays 999 members of a cooperative from 1:0, so many times.
