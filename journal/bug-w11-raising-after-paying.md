@@ -12,3 +12,6 @@ but for the gateway's refusal of a first attempt. A `Tallyport-Seen` that is too
 the fix.
 
 **Cost.** Each body is encoded once more.
+
+**What the first fix missed.** A 401 or a 403 on the repeat of a key that had paid raised the same `Refused` as a final "no". It now has `is_final`,
+and otherwise a note that says to keep the key. It is still raised, so a caller must look. The test is `test_a_refusal_says_whether_it_is_an_outcome`.

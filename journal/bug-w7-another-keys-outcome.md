@@ -15,3 +15,7 @@ other.
 
 **Cost.** The rule for ids is now written in two languages. The client refuses, unsent, a key whose time is neither RFC 3339 nor Unix milliseconds,
 though the gateway would take some other ISO 8601 spellings.
+
+**What the first fix missed.** A gateway reads more spellings of a time than the client, such as `+0100` for `+01:00`. The client called such a key
+`idempotency_key_undated`, which is final, even if it had paid through another caller. It now returns `Unknown`, and says how to spell the same
+key. The test is `test_a_key_that_has_paid_in_another_spelling…`.

@@ -6,7 +6,7 @@ from functools import partial
 
 import pytest
 from harness import OPENING, Dev, Gateway, Meddler, fresh, key_of
-from httpx import Response
+from httpx import Response, post
 
 from tallyport import (
     Aborted,
@@ -126,6 +126,41 @@ def test_a_co_payers_request_with_the_same_id_is_not_taken_for_ours(
 def test_the_gateway_gives_a_key_the_id_that_the_client_expects(client: Client, time: str) -> None:
     late = client.transfer({fresh(1): 1}, {"3:1": 1}, idempotency_key=f"{time}/rent/42")
     assert isinstance(late, Aborted)
+
+
+@pytest.mark.parametrize(
+    "spelling", ["%Y-%m-%dT%H:%M:%S%z", "%Y%m%dT%H%M%SZ", "%Y-%m-%dT%H:%M:%S+00:00[UTC]"]
+)
+def test_a_key_that_has_paid_in_another_spelling_is_not_called_undated(
+    dev: Dev, client: Client, spelling: str
+) -> None:
+    payer, created = fresh(1), datetime.now(UTC).replace(microsecond=0)
+    key = f"{created:{spelling}}/{payer}"
+    legs = [[{"account": account, "amount": 5}] for account in (payer, "3:1")]
+    token = dev.gateway_file(1, "spend.token")
+    paid = post(
+        f"{dev.gateway_file(1, 'url')}/v1/transfers?wait=60",
+        headers={"Authorization": f"Bearer {token}", "Idempotency-Key": key},
+        json={"debits": legs[0], "credits": legs[1]},
+        timeout=90,
+    )
+    assert paid.json()["status"] == "committed"
+
+    repeat = partial(client.transfer, {payer: 5}, {"3:1": 5})
+    assert isinstance(repeat(idempotency_key=key), Unknown)
+    assert isinstance(repeat(idempotency_key=dated_key(payer, created)), Committed)
+    assert client.account(payer).balance == OPENING - 5
+
+
+def test_a_refusal_says_whether_it_is_an_outcome(dev: Dev, client: Client) -> None:
+    payer = fresh(1)
+    assert_pays_once(client, payer)
+    with dev.client(1, "read") as reader, pytest.raises(Refused, match="keep the key") as refusal:
+        pay(reader, payer)
+    assert not refusal.value.is_final
+    with pytest.raises(Refused) as refusal:
+        client.transfer({payer: 6}, {"3:1": 6}, idempotency_key=key_of(payer))
+    assert refusal.value.is_final
 
 
 def test_a_client_that_is_closed_in_mid_transfer_does_not_raise(

@@ -28,7 +28,8 @@ class Submission:
     network: Network
     patience: Patience
     action: Action
-    id: UUID
+    id: UUID | None
+    """Without one no answer could be believed, so nothing is sent."""
     headers: Mapping[str, str]
     is_acknowledged: bool = False
     """Whether the gateway has answered about this request."""
@@ -36,6 +37,12 @@ class Submission:
     def post(self, path: str, body: Any) -> Outcome:
         if not self.is_acknowledged:
             self._check_sendable(path, body)
+        if self.id is None:
+            return Unknown(
+                None,
+                "this call sent nothing, since the key's time is not in RFC 3339. Repeat it with "
+                "the same instant and name, as dated_key() spells them: that is the same key",
+            )
         try:
             while (request := self._attempt(path, body)).status == "pending":
                 self.patience.pause("the network has not decided it yet")
@@ -43,6 +50,8 @@ class Submission:
         except Refused as refusal:
             if self.is_acknowledged or self.patience.has_repeated:
                 return self._unknown(str(refusal))
+            if not refusal.is_final:
+                refusal.add_note("This is not an outcome: put the call right, and keep the key.")
             raise
         except Exception as error:
             return self._unknown(str(error))
@@ -77,7 +86,7 @@ class Submission:
             return AwaitingSignatures(request.id, request.missing_signatures, proposal)
         if request.reason == "too_late":
             return Aborted(request.id, "too_late", None, None)
-        receipt = fetch_receipt(self.http, self.network, self.patience, self.id)
+        receipt = fetch_receipt(self.http, self.network, self.patience, request.id)
         if (receipt.submitter, receipt.action) != (_submitter(self.action), self.action):
             return Unknown(request.id, "the gateway gave the receipt of another request")
         if receipt.reason is None:

@@ -17,7 +17,7 @@ from ._http import Patience, Seen, call
 from ._submission import Submission, fetch_receipt
 from .books import Account, Entry, Progress
 from .errors import Refused, Unavailable
-from .keys import request_id
+from .keys import may_be_dated, request_id
 from .network import Network
 from .outcomes import AwaitingSignatures, Consent, Outcome, Proposal
 from .receipt import Receipt
@@ -163,8 +163,7 @@ class Client:
 
     def _submission(self, action: Action, key: str) -> Submission:
         headers = {"Idempotency-Key": _visible("an idempotency key", key)}
-        if (id := request_id(key)) is None:
-            # Without its id, no answer about it could be believed.
+        if (id := request_id(key)) is None and not may_be_dated(key):
             detail = "a key is a UUIDv7, or TIME/NAME with a TIME in RFC 3339 or Unix milliseconds"
             advice = "Make keys with new_key() or dated_key()."
             raise Refused(400, "idempotency_key_undated", detail, advice, None)

@@ -24,9 +24,9 @@ class InvalidReceipt(TallyportError):
 class Refused(TallyportError):
     """The gateway turned this call down, and it changed nothing.
 
-    That says nothing of an earlier call with the same key. `code` is what to match on, such as
-    `unauthorized` or `idempotency_key_reused`, and `next` says what to do. With `cursor_too_old`,
-    `resume_after` is where entries go on, beyond those past the network's retention.
+    Unless it `is_final`, that says nothing of an earlier call with the same key. `code` is what to
+    match on, such as `unauthorized` or `idempotency_key_reused`, and `next` says what to do. With
+    `cursor_too_old`, `resume_after` is where entries go on, beyond those past the retention.
     """
 
     def __init__(
@@ -38,6 +38,11 @@ class Refused(TallyportError):
         self.detail = detail
         self.next = next
         self.resume_after = resume_after
+
+    @property
+    def is_final(self) -> bool:
+        """Whether this key can never pay for this body, so that a new key cannot pay twice."""
+        return self.code in ("idempotency_key_reused", "idempotency_key_undated", "no_receipt")
 
     def __str__(self) -> str:
         return f"{self.code}: {self.detail}. {self.next}"

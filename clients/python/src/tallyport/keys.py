@@ -20,6 +20,7 @@ _RFC_3339 = re.compile(
     r"(?i)(?P<minute>\d{4}-\d\d-\d\dT\d\d:\d\d):(?P<second>[0-5]\d|60)"
     r"(\.(?P<fraction>\d{1,9}))?(?P<zone>Z|[+-]\d\d:[0-5]\d)"
 )
+_OTHER_SPELLING = re.compile(r"(?i)([+-]\d{12}|[+-]?[\d-]{8,}T[\d:.,]+[Z+-].*)/.+")
 
 
 def new_key() -> str:
@@ -50,6 +51,11 @@ def request_id(key: str) -> UUID | None:
     hashed = time_ns.to_bytes(16, "little"), len(name).to_bytes(4, "little"), name.encode()
     bits = int.from_bytes(keyed_hash("tallyport idempotency key", *hashed)[:10]) & _FREE_BITS
     return UUID(int=time_ns // 1_000_000 << 80 | _VERSION_7 | _RFC_VARIANT | bits)
+
+
+def may_be_dated(key: str) -> bool:
+    """Whether a gateway, which takes much of ISO 8601, might read a time in this key."""
+    return _OTHER_SPELLING.fullmatch(key) is not None
 
 
 def _unix_ns(text: str) -> int | None:
