@@ -8,7 +8,7 @@ This is fixed in part. A 429 is no outcome, so nothing here ever paid twice.
 commit would do. And a gateway that is short of CPU refuses before it asks anything.
 
 **The fix.** A key that is dated ahead is looked up, and so is any key that the gateway has refused before. A commit that is in flight admits the repeat
-without room. That last part has no test of its own.
+without room. `in_flight::a_repeat_of_a_transfer_in_flight…` shows that last part.
 
 **What is left.** The first refusal of a key that is 0 to 2 s old has no lookup, since a surge is made of such keys and lookups would add to it. A gateway
 that is short of CPU still refuses whatever the key.

@@ -1,8 +1,12 @@
 //! What is said of a transfer that home has committed on the standing vote of a shard that is out.
 
 use serde_json::json;
+use tallyport_client::unix_ms;
 
-use super::caller::{Caller, payment};
+use super::{
+    caller::{Caller, Process, payment},
+    keys::{new_folder, uuid},
+};
 use crate::harness::{OPENING, Scratch, eventually, replica};
 
 #[test]
@@ -44,4 +48,35 @@ fn a_commit_that_an_outage_catches_is_in_flight_everywhere_and_lands_when_that_e
     assert_eq!(scratch.balance("1:1"), (OPENING + 400, 0));
     assert_eq!(scratch.json("audit", 0)["in_flight"], 0);
     scratch.json("account close 0:5000", 0);
+}
+
+#[test]
+fn a_repeat_of_a_transfer_in_flight_needs_no_room() {
+    let scratch = Scratch::new();
+    scratch.create_shards(2, |rules| rules.standing_vote_ms = 600_000);
+    let _dev = scratch.dev("--gateways 1");
+    new_folder(&scratch, "full");
+    let _gateway = Process::start(&scratch, "--as 1 --dir full --max-disk-gib 0");
+    let (one, full) =
+        (Caller::spending(&scratch, 1), Caller::with(&scratch, "full", 1, "spend.token"));
+    eventually("it has no room", || full.pay(&uuid(0), "1:5", "1:6", 1).status == 503);
+    scratch.json("transfer --from 0:3=1.00 --to 1:3=1.00", 0);
+    scratch.json("transfer --from 1:3=1.00 --to 0:3=1.00", 0);
+    let (replicas, out) = (scratch.replicas(), ["0-0", "0-3", "0-4"].map(replica));
+    out.iter().for_each(|&id| replicas.pause(id).unwrap());
+
+    let key = uuid(0);
+    let post = |caller: &Caller, amount| {
+        caller.post("/v1/transfers?wait=0", &key, &payment("1:1", "0:1", amount))
+    };
+    eventually("it is in flight", || post(&one, 700).is(202)["in_flight_to"] == json!([0]));
+    let latest_ms = post(&one, 700).is(202)["expires_ms"].as_u64().unwrap() - 5_000;
+    (0..2).for_each(|_| drop(post(&full, 701).is_problem(503, "unavailable")));
+    eventually("the full gateway says so too", || {
+        assert!(unix_ms() < latest_ms, "once the key has expired, any repeat needs no room");
+        let reply = post(&full, 700);
+        reply.status == 202 && reply.is(202)["in_flight_to"] == json!([0])
+    });
+    out.iter().for_each(|&id| replicas.resume(id).unwrap());
+    assert_eq!(full.get(&format!("/v1/transfers/{key}?wait=60")).is(200)["status"], "committed");
 }
