@@ -1,5 +1,9 @@
 //! The engine's ends of our links. Where its votes and certificates go is for
 //! [`ballots`](crate::consensus::ballots) to say.
+//!
+//! A replica that has missed views cannot vote until it has their certificates. The engine asks one peer for
+//! each, waits for a fixed time, and ignores an answer that comes later. So each question goes to f more peers,
+//! and every answer counts as a certificate that its sender has passed on, whoever was asked and however late.
 
 use std::{
     convert::Infallible,
@@ -9,12 +13,13 @@ use std::{
 };
 
 use commonware_actor::{Feedback, Unreliable};
+use commonware_codec::{Copying, DecodeRangeExt};
 use commonware_p2p::{BlockedSubscription, CheckedSender, LimitedSender, Message, Recipients};
 use commonware_runtime::IoBufs;
 use commonware_utils::{channel::ring, ordered::Set, sync::Mutex};
 use futures::{StreamExt, channel::mpsc};
 use tallyport_net::Clock;
-use tallyport_protocol::{REPLICAS, ShardId};
+use tallyport_protocol::{FAULTS, REPLICAS, ReplicaId};
 
 use super::{
     Call, Journal, QUEUE,
@@ -28,10 +33,15 @@ const MUTE: Duration = Duration::from_secs(2);
 /// No message of the engine's is longer.
 pub(crate) const MAX_MESSAGE_BYTES: usize = 1024;
 
+/// A message on [`Channel::Resolver`] has an id of this many bytes, and then one of these tags.
+const ID_BYTES: usize = 8;
+const QUESTION: u8 = 0;
+const ANSWER: u8 = 1;
+
 #[derive(Clone)]
 pub(super) struct Sender {
     pub channel: Channel,
-    pub shard: ShardId,
+    pub me: ReplicaId,
     pub post: Post,
     pub journal: Journal,
     pub calls: mpsc::UnboundedSender<Call>,
@@ -61,19 +71,25 @@ impl CheckedSender for Addressed<'_> {
     }
 
     fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
-        let Self(Sender { channel, shard, post, journal, calls }, indices) = self;
+        let Self(Sender { channel, me, post, journal, calls }, mut indices) = self;
         let bytes = message.into().coalesce().as_ref().to_vec();
         match channel {
             Channel::Votes => {
                 journal.vote_sent();
-                let (_, vote, _) = read_vote(*shard, &bytes).expect("the engine wrote it");
+                let (_, vote, _) = read_vote(me.shard, &bytes).expect("the engine wrote it");
                 _ = calls.unbounded_send(Call::Vote { vote, bytes });
             }
             Channel::Certificates => {
                 let (view, phase) = read_certificate(&bytes).expect("the engine wrote it");
                 _ = calls.unbounded_send(Call::Certificate { view, phase, bytes });
             }
-            Channel::Resolver => post.to_peers(indices, &PeerMessage::Engine(*channel, bytes)),
+            Channel::Resolver => {
+                if let (Some(&QUESTION), &[asked]) = (bytes.get(ID_BYTES), &indices[..]) {
+                    let next = (1..REPLICAS as u8).map(|step| (asked + step) % REPLICAS as u8);
+                    indices.extend(next.filter(|&peer| peer != me.index).take(FAULTS));
+                }
+                post.to_peers(indices, &PeerMessage::Engine(*channel, bytes));
+            }
         }
         Unreliable::new(Feedback::Ok)
     }
@@ -105,6 +121,12 @@ impl Inbound {
     /// Drops the message, and says no, if its sender has filled its own part of the queue. The engine
     /// repeats what matters.
     pub fn deliver(&mut self, from: u8, channel: Channel, bytes: Vec<u8>) -> bool {
+        if channel == Channel::Resolver
+            && let Some([ANSWER, value @ ..]) = bytes.get(ID_BYTES..)
+            && let Ok(certificate) = Vec::decode_range(Copying(value), ..=MAX_MESSAGE_BYTES)
+        {
+            self.deliver(from, Channel::Certificates, certificate);
+        }
         let Blocker { clock, muted_until, .. } = &self.blocker;
         let is_muted = muted_until.lock()[usize::from(from)] > clock.elapsed();
         let (queue, waiting) = &self.queues[channel as usize];

@@ -78,8 +78,7 @@ impl Engine {
         let (context, tasks) = Context::new(time.clone(), journal.clone(), seed);
         let (inbound, receivers) = Inbound::new(clock);
         let application = Application::new(calls.clone());
-        let (shard, votes_journal) = (me.shard, journal.clone());
-        let sender = Sender { channel: Channel::Votes, shard, post, journal: votes_journal, calls };
+        let sender = Sender { channel: Channel::Votes, me, post, journal: journal.clone(), calls };
         let config = simplex::Config {
             scheme: Scheme::new(network, me, signer, journal.clone()),
             elector: Rotation(me.shard),
