@@ -20,3 +20,17 @@ unheard or misdated. With the planted bug `keep-overtime` their transfers took 4
 
 **Cost.** Liars can spend overtime where a shard recovers without any peer seeming to come back, as when a slow voter turns quick, or after one replica has come back several times in one
 stall. The protocol's document says why no rule avoids all such cases.
+
+## What the first fix missed
+
+**A slow disk.** With two replicas down, and one that took 1.6 s or more to save a vote, no block became final in twenty minutes. Its peers waited overtime. But it saw no late vote,
+so it gave up on each view as soon as its own vote had left. To give up on a block that gets its quorum now counts as a late vote too.
+The test is `overtime::a_replica_whose_disk_is_slow_learns_to_wait_for_its_own_vote`.
+
+**Missed views.** A replica whose messages took 1.2 s, and that had missed some nullified views, never voted again. The engine asked one peer for each certificate, and
+ignored an answer that took over 1 s. At a round trip of 200 ms each question to a silent liar cost 2.7 s, and a transfer took 10.25 s after a stall of 40 s.
+Each question now goes to three peers, and every answer counts. The longest of 142 runs with random liars at that distance then took 8.5 s. That triples the messages of catching up. The tests are
+`overtime::a_slow_replica_that_has_missed_nullified_views_comes_to_vote_again` and `comebacks::a_replica_asks_a_correct_peer_for_each_certificate_that_it_missed`.
+
+**Open, as T18.** The cost above breaks the 10 s. After four returns of one replica in one stall a transfer took 18 s:
+`overtime::liars_cannot_spend_waits_that_grew_while_a_replica_came_and_went`. No cure was built. It needs a vote for a block after one to nullify its view, which the engine does not cast.

@@ -170,6 +170,9 @@ impl Consensus {
     ) {
         let message = PeerMessage::Engine(Channel::Certificates, bytes);
         let leader = leaders::leader(cx.host.me.shard, view);
+        if phase == Phase::Notarize {
+            cx.pacemaker.notarized(view);
+        }
         let entrusted = &mut self.ballots.entrusted;
         let own = entrusted.iter().find(|vote| vote.stage == (view, phase));
         if let Some(vote) = own.filter(|_| phase == Phase::Finalize) {

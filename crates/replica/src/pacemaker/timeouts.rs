@@ -40,6 +40,8 @@ pub(super) struct Timeouts {
     abandoned: (u64, Duration),
     /// The latest view whose block we have voted for.
     voted: u64,
+    /// The latest view whose block is known to have a quorum's votes.
+    notarized: u64,
     /// The latest view whose leader has been timed.
     timed: u64,
     /// The latest view in which each peer was heard to vote, in that view or the one before.
@@ -75,6 +77,20 @@ impl Pacemaker {
     /// Notes that we have voted for the block of this view.
     pub fn voted(&mut self, view: u64) {
         self.timeouts.voted = view;
+    }
+
+    /// Notes that the block of this view has a quorum's votes.
+    pub fn notarized(&mut self, view: u64) {
+        self.timeouts.notarized = self.timeouts.notarized.max(view);
+        self.note_if_hasty(view);
+    }
+
+    /// To give up on a block that gets its quorum shows that some vote was late. It may be our own,
+    /// and then no peer's vote shows it.
+    fn note_if_hasty(&mut self, view: u64) {
+        if (self.timeouts.notarized, self.timeouts.abandoned.0) == (view, view) {
+            self.plain.vote_was_late();
+        }
     }
 
     /// Notes what a peer's vote says about [overtime](super::plain). A peer with a wrong clock is as good as out.
@@ -145,6 +161,7 @@ impl Pacemaker {
         }
         tracing::debug!(view, waited = ?now.saturating_sub(self.timeouts.entered), "giving up");
         self.timeouts.abandoned = (view, now);
+        self.note_if_hasty(view);
         if has_no_chance {
             self.reputation.pass_over(leader, view);
         }

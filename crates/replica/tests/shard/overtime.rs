@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::{Digest, Inputs, REPLICAS, Vote, VoteKind, leaders};
 use tallyport_replica::messages::PeerMessage;
 use tokio::time::{Instant, sleep, timeout};
@@ -134,4 +135,75 @@ async fn liars_that_come_and_go_do_not_stop_a_shard_that_needs_a_slow_vote() {
     let before = height().await;
     sleep(LIMIT).await;
     assert!(height().await > before, "no block in ten minutes");
+}
+
+/// Whether a block becomes final in the second of two such spans.
+async fn assert_goes_on(shard: &Shard, span: Duration) {
+    let height = async || shard.status(2).await.tip.unwrap().header.height;
+    sleep(span).await;
+    let before = height().await;
+    sleep(span).await;
+    assert!(height().await > before, "no block in {span:?}");
+}
+
+/// Its peers wait for its vote. But its own time is over when that has been saved, and no peer's vote is late.
+#[tokio::test(start_paused = true)]
+async fn a_replica_whose_disk_is_slow_learns_to_wait_for_its_own_vote() {
+    // Saving a vote takes two steps.
+    for step_ms in [800, 1_600] {
+        let mut shard = Shard::new(0).await;
+        LIARS.into_iter().for_each(|index| shard.kill(index));
+        shard.disks[usize::from(VICTIM)].set_delay(move || sleep(MS * step_ms));
+        assert_goes_on(&shard, Duration::from_secs(180)).await;
+        ALL.skip(2).for_each(|index| shard.kill(index));
+    }
+}
+
+/// It cannot vote without their certificates, and each answer takes longer than its engine waits for one.
+#[tokio::test(start_paused = true)]
+async fn a_slow_replica_that_has_missed_nullified_views_comes_to_vote_again() {
+    let mut shard = Shard::new(0).await;
+    shard.kill(0);
+    shard.wires.state().liars = vec![1];
+    shard.wires.state().skews_ms[1] = -3_600_000;
+    shard.wires.state().cut_off = vec![VICTIM];
+    sleep(Duration::from_secs(20)).await;
+    shard.kill(1);
+    shard.wires.state().cut_off.clear();
+    shard.wires.tap(|wires, from, to, message| {
+        if from == VICTIM {
+            wires.say(from, to, message, MS * 1_200);
+        }
+        from != VICTIM
+    });
+    assert_goes_on(&shard, Duration::from_secs(120)).await;
+}
+
+/// The victim is back for a moment after every few views, and each return cancels less overtime.
+#[tokio::test(start_paused = true)]
+#[known_issue(T18)]
+async fn liars_cannot_spend_waits_that_grew_while_a_replica_came_and_went() {
+    let mut shard = Shard::new(0).await;
+    let mut liars = Puppets::replace(&mut shard, LIARS);
+    for _ in 0..3 {
+        shard.wires.state().cut_off = vec![VICTIM];
+        // The liars lead these two views, so it takes part in no view that could succeed.
+        let turn = (liars.view + 28).next_multiple_of(REPLICAS as u64);
+        while liars.view < turn {
+            vote_late(&mut liars).await;
+        }
+        shard.wires.state().cut_off.clear();
+        while liars.view < turn + 2 {
+            liars.hear().await;
+        }
+    }
+    shard.wires.state().cut_off = vec![VICTIM];
+    let turn = (liars.view + 28).next_multiple_of(REPLICAS as u64);
+    while liars.view < turn - 1 {
+        vote_late(&mut liars).await;
+    }
+    sleep(MS * 300).await;
+    shard.wires.state().cut_off.clear();
+    tokio::spawn(spend_turns(liars));
+    shard.must_pay(LIMIT).await;
 }
