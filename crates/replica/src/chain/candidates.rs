@@ -71,6 +71,12 @@ impl Chain {
         })
     }
 
+    /// Whether the latest block that a quorum has vouched for [tops a pile](Sighting::is_piled), however it came here.
+    pub fn is_piled(&self) -> bool {
+        let (view, height) = self.latest_vouched;
+        view > self.tip().view && height > self.tip().height + WORKING_DEPTH
+    }
+
     /// The sighting of the likeliest parent of a block in `view`.
     pub fn newest_before(&self, view: u64) -> Sighting {
         self.proposals.range(..view).next_back().map_or(self.sighting, |(_, d)| self.sighting(d))

@@ -83,6 +83,7 @@ impl Chain {
         for digest in &lineage {
             let Candidate { block, draft, .. } = &self.candidates[digest];
             let Block { header, inputs } = &**block;
+            self.latest_vouched = self.latest_vouched.max((header.view, header.height));
             let execute = |parent: Branch<'_>| {
                 let inputs = Verified::vouched_by_quorum(inputs);
                 let draft = parent.execute(header.view, header.time_ms, inputs);

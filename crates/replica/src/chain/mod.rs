@@ -52,6 +52,8 @@ pub(crate) struct Chain {
     pending: PendingProposals,
     /// The view and the digest of each leader's latest proposal in the log.
     latest_logged: [(u64, Digest); REPLICAS],
+    /// The view and the height of the latest block that a quorum has vouched for, of those executed.
+    latest_vouched: (u64, u64),
     speculations: Speculations,
     /// Certificates of blocks that are final and not yet applied, by view.
     waiting: BTreeMap<u64, (Digest, Certificate)>,
@@ -80,6 +82,7 @@ impl Chain {
             proposals: BTreeMap::new(),
             pending: PendingProposals::default(),
             latest_logged: Default::default(),
+            latest_vouched: (0, 0),
             speculations: Speculations::default(),
             waiting: BTreeMap::new(),
             logged: VecDeque::new(),

@@ -66,7 +66,7 @@ const LONGEST_TURN: Duration = Duration::from_millis(1_300);
 const FETCH_TIME: Duration = Duration::from_millis(150);
 
 /// While nothing becomes final, blocks only pile up, and whoever comes back must fetch them all.
-const PILED_INTERVAL: Duration = Duration::from_millis(1_500);
+pub(super) const PILED_INTERVAL: Duration = Duration::from_millis(1_500);
 
 /// When a quorum comes back the view under way may be lost already, and each liar may lead one more.
 const LOST_VIEWS: u128 = FAULTS as u128 + 1;

@@ -26,7 +26,10 @@ use std::time::Duration;
 use tallyport_net::Clock;
 use tallyport_protocol::{FAULTS, QUORUM, REPLICAS, Vote, VoteKind, Voting, leaders};
 
-use super::{Pacemaker, Progress, Schedule, pace::doubled};
+use super::{
+    Pacemaker, Progress, Schedule,
+    pace::{PILED_INTERVAL, doubled},
+};
 use crate::chain::Chain;
 
 /// A replica that is not heard for this many views may be gone.
@@ -186,7 +189,9 @@ impl Schedule<'_> {
                 if parent.is_busy { expected } else { expected.max(self.pace().heartbeat()) };
             parent.arrived.min(entered) + wait
         });
-        let due = due.fold(entered, Duration::max);
+        // On a pile the leader may have had to fetch its parent, and then it pauses from when its turn came.
+        let pause = if self.chain.is_piled() { PILED_INTERVAL } else { Duration::ZERO };
+        let due = due.fold(entered + pause, Duration::max);
         let (usual, longest) =
             (self.usual_deadline(view, due), self.pace().longest_view(due - entered));
         if self.pacemaker.is_plain(view) {
