@@ -31,3 +31,14 @@ All 40 then passed, and the longest wait fell from 9.7 to 7.7 s.
 a rotation after two more turns are lost in one rotation, and for as long as a third replica cannot lead. With `tallyport-lab latency --shards 4 --cooperatives 8 --rate 400 --seconds 21 --run-up 1`, one seed each,
 the first fix left every figure as it was when healthy, under `two-down` and under `--mishaps power-cut,pause,site-cut`. Under `leader-churn` p99 went from 486 to 482 ms, and the longest wait from 787 to 982 ms.
 Under `liars` p99 went from 359 to 337 ms, and under `colluders` from 369 to 362 ms. The tail at 40 shards on real processes has not been measured.
+
+## What the first fix missed
+
+**Replicas that disagree on whether a pile is final.** After a stall the liars showed the certificate of a pile to four correct replicas, in an answer that nobody passes on. Those put work in their
+blocks. To the fifth that was too deep, so it did not vote, and it asked nobody. As a leader it paused for longer than the others waited. A transfer had no outcome after 120 s.
+A replica that refuses a block for its depth, or for its leader's pile, now asks that leader what is final. An answer that stops short of the tip comes with the tip's certificate.
+The test is `split_tips::a_replica_that_has_not_heard_a_pile_is_final_does_not_refuse_its_peers_blocks`.
+
+**A pause that nobody expected.** Replicas told a pile by the proposals that they had been sent. A leader that had fetched its parent paused for 1.5 s, and lost its turn in plain mode. Now
+every leader on a pile has that pause, so a silent one costs the 2.25 s that the sum allows, and no less.
+The test is `split_tips::a_leader_that_was_not_shown_the_top_of_a_pile_still_gets_its_turn`.

@@ -19,8 +19,13 @@ use super::{Chain, has_work, pending::footprint};
 const PILE_BYTES: usize = 8 << 20;
 
 impl Chain {
+    /// Whether a block can have no vote until a later one than the tip is final.
+    pub fn awaits_finality(&self, block: &Block) -> bool {
+        self.is_too_deep(block) || self.overfills_pile(block)
+    }
+
     /// Whether a block has work in it, and the rest of its leader's pile is full.
-    pub fn overfills_pile(&self, block: &Block) -> bool {
+    fn overfills_pile(&self, block: &Block) -> bool {
         has_work(&block.inputs) && self.pile_bytes(block.header.view) >= PILE_BYTES
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tallyport_protocol::{Header, leaders};
 
 use super::{Consensus, Context};
-use crate::{Plan, chain::Speculated};
+use crate::{Plan, chain::Speculated, messages::PeerMessage};
 
 impl Consensus {
     pub fn on_plan(&self, cx: &mut Context<'_>, peer: u8, plan: Arc<Plan>, frame_bytes: usize) {
@@ -28,9 +28,14 @@ impl Consensus {
 
     pub fn on_proposal(&self, cx: &mut Context<'_>, peer: u8, header: Header) {
         let view = header.view;
+        let added = cx.chain.add_header(peer, header, self.view, cx.host.clock.elapsed());
+        let Some(digest) = added else { return };
+        // A correct leader has then seen more become final than we have, and liars can keep that from us.
+        if cx.chain.candidate(&digest).is_some_and(|block| cx.chain.awaits_finality(block)) {
+            cx.post.to_peers([peer], &PeerMessage::WantChain(cx.chain.tip().height));
+        }
         // What is left to do starts now, while the leader's vote is on its way to its disk.
-        if let Some(digest) = cx.chain.add_header(peer, header, self.view, cx.host.clock.elapsed())
-            && view <= self.view + 1
+        if view <= self.view + 1
             && cx.validate(digest) == Some(true)
             && view == self.view
             && cx.chain.has_logged_parent(&digest)

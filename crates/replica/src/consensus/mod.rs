@@ -374,8 +374,7 @@ impl Context<'_> {
         let block = self.chain.candidate(&digest)?;
         let parent_ms = self.chain.on_branch(block.header.parent, |it| it.header().time_ms)?;
         if !self.pacemaker.accepts_date(&*self.host.clock, parent_ms, block.header.time_ms)
-            || self.chain.is_too_deep(block)
-            || self.chain.overfills_pile(block)
+            || self.chain.awaits_finality(block)
         {
             return None;
         }

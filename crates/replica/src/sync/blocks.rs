@@ -11,8 +11,9 @@ use super::{Synchronizer, next_peer};
 use crate::{
     Error,
     chain::{Chain, WORKING_DEPTH, pending},
+    consensus::engine::write_finalization,
     host::Host,
-    messages::{Envelope, PeerMessage, Post},
+    messages::{Channel, Envelope, PeerMessage, Post},
     storage::{Storage, recovery::Record},
 };
 
@@ -160,6 +161,13 @@ impl Synchronizer {
         });
         let mut wanted = wanted.unwrap_or_default();
         wanted.truncate(wanted.iter().rposition(|a| a.certificate.is_some()).map_or(0, |i| i + 1));
+        // The asker may have the rest, and lack only the news that they are final.
+        if let Some(certificate) = chain.certificate()
+            && after.saturating_add(wanted.len() as u64) < chain.tip().height
+        {
+            let bytes = write_finalization(chain.tip(), certificate);
+            post.to_peers([peer], &PeerMessage::Engine(Channel::Certificates, bytes));
+        }
         if wanted.is_empty() && after < chain.tip().height {
             say_pruned(post, peer, storage.history());
             return None;

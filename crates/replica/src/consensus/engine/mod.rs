@@ -36,6 +36,7 @@ pub(crate) use self::{
     application::{Call, Phase, Reply},
     channels::MAX_MESSAGE_BYTES,
     journal::{Journal, Sections},
+    scheme::write_finalization,
 };
 use crate::{
     Signer,

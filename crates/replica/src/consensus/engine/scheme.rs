@@ -280,6 +280,11 @@ pub(super) fn finalization(
     Finalization { proposal, certificate: Quorum(certificate.clone()) }
 }
 
+/// The same, as a message of [`Channel::Certificates`](crate::messages::Channel::Certificates).
+pub(crate) fn write_finalization(header: &Header, certificate: &Certificate) -> Vec<u8> {
+    simplex::Certificate::Finalization(finalization(header, certificate)).encode().to_vec()
+}
+
 /// Reads a message of [`Channel::Votes`](crate::messages::Channel::Votes) from a replica of
 /// `shard`: the signer's index, its vote, and its unchecked signature.
 pub fn read_vote(shard: ShardId, bytes: &[u8]) -> Option<(u8, Vote, Signature)> {
