@@ -92,6 +92,9 @@ impl Node {
                 shard.replicas().for_each(|replica| self.post.connect(replica));
             }
         }
+        if !self.consensus.is_voting() {
+            self.storage.flush_log();
+        }
         self.post.deliver(self.sync.ask_to_rejoin());
         self.post.deliver(self.pacemaker.retell_clock(&*self.host.clock, now));
         self.with_service(|service, cx| {

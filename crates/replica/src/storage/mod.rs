@@ -137,6 +137,14 @@ impl Storage {
         self.is_marking = false;
     }
 
+    /// Starts to put the log on disk, for a replica that has no votes to do so. The mark of amnesia
+    /// goes first, since these blocks would hide the lost votes from a restart.
+    pub fn flush_log(&self) {
+        if !self.is_marking {
+            drop(self.log.sync());
+        }
+    }
+
     /// See [`Shipper::reached`].
     pub fn backup_height(&self) -> u64 {
         self.shipper.reached()

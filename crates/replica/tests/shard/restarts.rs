@@ -2,7 +2,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tallyport_known_issue::known_issue;
 use tallyport_protocol::Outcome::Committed;
 use tallyport_store::Disk;
 use tokio::time::sleep;
@@ -71,7 +70,6 @@ async fn it_votes_again_once_the_shard_has_moved_on_without_it() {
 
 /// These are the runbook's steps for three disks that are lost at once.
 #[tokio::test(start_paused = true)]
-#[known_issue(H11)]
 async fn a_shard_with_three_old_disks_goes_on_once_one_replica_is_told_to_vote_regardless() {
     let (mut shard, rolled_back, chosen) = (Shard::new(0).await, 0..3, 0);
     let height = async |shard: &Shard, index| shard.status(index).await.tip.unwrap().header.height;
