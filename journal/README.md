@@ -220,6 +220,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W7. The Python client took another key's outcome for its own](bug-w7-another-keys-outcome.md) | Fixed |
 | [W8. A joint transfer that had paid was called unsent](bug-w8-stale-proposals.md) | Fixed |
 | [W9. A key that was refused as premature later paid](bug-w9-premature-keys.md) | Fixed |
+| [W10. After a stall, one lying leader committed a key that "never pays"](bug-w10-late-keys.md) | Fixed |
 | [W11. The Python client raised from a call that paid](bug-w11-raising-after-paying.md) | Fixed |
 | [W12. `statement` said "Certified complete" and left payments out](bug-w12-stale-statements.md) | Fixed |
 | [W13. A CSV statement that was cut short looked whole over HTTP/1.0](bug-w13-a-file-cut-short.md) | Fixed |
@@ -236,6 +237,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H6. One lost segment kept a replica out for ever, in silence](bug-h6-lost-segment.md) | Open |
 | [H9. A shard that needed a vote which took over 3 s stopped for good](bug-h9-slow-votes.md) | Fixed |
 | [H10. A replica could not start while its folder store hung](bug-h10-hung-mount.md) | Fixed |
+| [H11. The runbook's way out of three lost disks left the shard stalled](bug-h11-three-disks.md) | Fixed |
 | [H12. Blocks that were never notarized filled memory, and were written again and again](bug-h12-piled-blocks.md) | Fixed |
 | [H13. Proposals for far views leaked memory, and kept a repaired leader from leading](bug-h13-far-views.md) | Fixed |
 | [H14. A shard that ran out of room stayed shut after it was given more](bug-h14-stale-free-space.md) | Fixed |

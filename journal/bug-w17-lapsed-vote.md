@@ -18,3 +18,4 @@ home itself, so the ledger also takes `ahead_ms` only as far as it can be true: 
 **Still open.** In the first two blocks after a stall of home, a liar can still take up to 5 s off the time, and can give its block an old date
 if voters accept that. The ledger cannot tell either from a correct leader's word.
 So the promised 1.9 s does not hold then. `a_lying_leader_cannot_commit_an_old_key_just_after_a_short_stall_of_home` shows both ways, 4 s into an outage.
+Voters now [refuse a block that is overdue](bug-w10-late-keys.md), which leaves a liar at most 2.5 s beyond the lapse, or 4.4 s in all.

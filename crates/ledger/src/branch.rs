@@ -110,10 +110,12 @@ impl<'a> Branch<'a> {
             daybook: Daybook::new(ledger.network.residents(parent.shard)),
             shares: None,
             closes: Closes::default(),
+            good_until_ms: u64::MAX,
         };
         let leader = leaders::leader(parent.shard, view);
         execution.run(parent.time_ms, leader, &inputs);
 
+        let good_until_ms = execution.good_until_ms;
         let Execution { accounts, ids, mut books, decisions, requests, daybook, .. } = execution;
         books.fullness_percent[usize::from(leader)] = inputs.fullness_percent;
         let (accounts, ids, heads) = (accounts.seal(), ids.seal(), books.heads());
@@ -143,6 +145,6 @@ impl<'a> Branch<'a> {
             decisions: decisions.tree.root(),
             streams: heads.root(),
         };
-        Draft { header, accounts, ids, books, heads, decisions }
+        Draft { header, accounts, ids, books, heads, decisions, good_until_ms }
     }
 }

@@ -64,6 +64,7 @@ pub struct Draft {
     books: Books,
     heads: Tree,
     decisions: Decisions,
+    good_until_ms: u64,
 }
 
 /// What a block decided.
@@ -93,6 +94,13 @@ impl Draft {
     /// The block's header.
     pub fn header(&self) -> &Header {
         &self.header
+    }
+
+    /// The last date at which the requests that it starts have not expired, and the standing votes
+    /// that it commits on have not lapsed. The ledger has only the leader's word for the date, so
+    /// voters compare this with their clocks. It is no part of the state.
+    pub fn good_until_ms(&self) -> u64 {
+        self.good_until_ms
     }
 }
 

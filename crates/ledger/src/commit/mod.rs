@@ -94,6 +94,8 @@ pub(crate) struct Execution<'a> {
     pub shares: Option<room::Shares>,
     /// What its closes would otherwise each search the books for.
     pub closes: Closes,
+    /// See [`crate::Draft::good_until_ms`].
+    pub good_until_ms: u64,
 }
 
 impl Execution<'_> {
@@ -189,6 +191,9 @@ impl Execution<'_> {
             Action::Account(account, change) => self.change(signed, digest, *account, *change),
             Action::Transfer(transfer) => self.start(signed, digest, transfer),
         };
+        if started.is_ok() {
+            self.good_until_ms = self.good_until_ms.min(signed.request.expires_ms);
+        }
         let (outcome, shards) = match started {
             Ok(Started::Waiting) => return,
             Ok(Started::Committed { shards }) => (Outcome::Committed, shards),

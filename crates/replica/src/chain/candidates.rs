@@ -95,6 +95,12 @@ impl Chain {
         Some((candidate.arrived, matches!(candidate.standing, Standing::Invalid)))
     }
 
+    /// An executed candidate's [`Draft::good_until_ms`], and when it arrived.
+    pub fn timeliness(&self, digest: &Digest) -> Option<(u64, Duration)> {
+        let candidate = self.candidates.get(digest)?;
+        Some((candidate.draft.as_ref()?.good_until_ms(), candidate.arrived))
+    }
+
     /// A view's proposal, if it has been executed.
     pub fn executed_proposal(&self, view: u64) -> Option<Digest> {
         let digest = self.proposals.get(&view)?;

@@ -369,7 +369,8 @@ impl Consensus {
 
 impl Context<'_> {
     /// A block whose date is not acceptable may yet become so, so it is not refused. One that
-    /// is too deep, or would overfill its leader's pile, waits likewise.
+    /// is too deep, or would overfill its leader's pile, waits likewise, and so does one that is overdue.
+    /// Only our vote to notarize depends on this. What a quorum has vouched for is just executed.
     fn validate(&mut self, digest: Digest) -> Option<bool> {
         let block = self.chain.candidate(&digest)?;
         let parent_ms = self.chain.on_branch(block.header.parent, |it| it.header().time_ms)?;
@@ -379,6 +380,10 @@ impl Context<'_> {
             return None;
         }
         let overhear = |proofs: &[_]| self.relay.overhear(proofs);
-        self.chain.validate(digest, &self.host.tag_keys, self.rng, overhear)
+        if !self.chain.validate(digest, &self.host.tag_keys, self.rng, overhear)? {
+            return Some(false);
+        }
+        let (good_until_ms, arrived) = self.chain.timeliness(&digest)?;
+        (!self.pacemaker.is_overdue(&*self.host.clock, good_until_ms, arrived)).then_some(true)
     }
 }

@@ -77,8 +77,11 @@ impl Consensus {
         cx: &mut Context<'_>,
         Turn { view, parent, reply }: Turn,
     ) -> bool {
-        let fits = |Built { block, .. }: &Built| {
+        // One that was built before a stall may be overdue, and would lose the view.
+        let fits = |Built { block, draft, .. }: &Built| {
+            let clock = &*cx.host.clock;
             (block.header.view, block.header.parent) == (view, parent)
+                && !cx.pacemaker.is_overdue(clock, draft.good_until_ms(), clock.elapsed())
         };
         let (mut built, mut has_planned) = (self.ahead.1.take().filter(fits), false);
         // The first try trusts what is waiting. The second checks each source by itself.

@@ -18,6 +18,12 @@
 //!
 //! So once a quorum's clocks are right, the next correct leader's block is accepted, whatever the
 //! clocks did before. Liars alone cannot move the date by more than the tolerance.
+//!
+//! **Old dates.** After a stall a liar can date its block just after the parent. That does harm only
+//! if the block starts a request that has since expired, or commits on a standing vote that has since
+//! lapsed. Such a block is **overdue** if it came more than the tolerance after that, and gets no vote.
+//! A correct leader's next block aborts the request or asks for the vote, so nothing waits on this.
+//! A clock that is ahead would find every block overdue, so three peers' clocks must bear it out.
 
 use std::{cmp::Ordering, time::Duration};
 
@@ -47,6 +53,9 @@ impl Reading {
 pub(super) struct Clocks {
     /// Each peer's latest.
     heard: [Option<Reading>; REPLICAS],
+    /// Each peer's furthest on, since its clock last agreed with ours. A reading that was held up
+    /// in a stall looks like a clock that has been set back, and must not excuse an old block.
+    furthest: [Option<Reading>; REPLICAS],
     told: Option<Reading>,
 }
 
@@ -60,11 +69,20 @@ impl Clocks {
         *heard = Some(Reading { unix_ms, taken: now });
     }
 
-    /// A peer that has not been heard counts as agreeing with us.
-    fn median_ms(&self, own_ms: u64, now: Duration) -> u64 {
-        let mut readings = self.heard.map(|reading| reading.map_or(own_ms, |it| it.run_on(now)));
-        *readings.select_nth_unstable(REPLICAS / 2).1
+    fn keep_furthest(&mut self, peer: u8, unix_ms: u64, own: Reading, timing: &Timing) {
+        let furthest = &mut self.furthest[usize::from(peer)];
+        let unix_ms = match disagree(own.unix_ms, unix_ms, timing) {
+            true => unix_ms.max(furthest.map_or(0, |it| it.run_on(own.taken))),
+            false => unix_ms.max(own.unix_ms),
+        };
+        *furthest = Some(Reading { unix_ms, ..own });
     }
+}
+
+/// A peer that has not been heard counts as agreeing with us.
+fn median_ms(readings: &[Option<Reading>; REPLICAS], own_ms: u64, now: Duration) -> u64 {
+    let mut readings = readings.map(|reading| reading.map_or(own_ms, |it| it.run_on(now)));
+    *readings.select_nth_unstable(REPLICAS / 2).1
 }
 
 /// Whether two clocks disagree. A heartbeat is longer than a reading's way here.
@@ -76,13 +94,16 @@ impl Pacemaker {
     /// The time by which we date blocks and judge their age.
     pub fn date_ms(&self, clock: &dyn Clock) -> u64 {
         let (own_ms, timing) = (clock.unix_ms(), self.network.timing());
-        let median_ms = self.clocks.median_ms(own_ms, clock.elapsed() + self.pace.crossing());
+        let median_ms =
+            median_ms(&self.clocks.heard, own_ms, clock.elapsed() + self.pace.crossing());
         let is_distant = timing.crossing_ms() > 0;
         if is_distant || disagree(own_ms, median_ms, timing) { median_ms } else { own_ms }
     }
 
-    pub fn heard_clock(&mut self, peer: u8, unix_ms: u64, now: Duration) {
-        self.clocks.heard(peer, unix_ms, now, self.network.timing());
+    pub fn heard_clock(&mut self, peer: u8, unix_ms: u64, clock: &dyn Clock) {
+        let own = Reading { unix_ms: clock.unix_ms(), taken: clock.elapsed() };
+        self.clocks.heard(peer, unix_ms, own.taken, self.network.timing());
+        self.clocks.keep_furthest(peer, unix_ms, own, self.network.timing());
     }
 
     /// Whether a peer's clock is so far from ours that it may refuse the blocks that we accept.
@@ -107,6 +128,16 @@ impl Pacemaker {
                 || disagree(told.run_on(now), clock.unix_ms(), self.network.timing())
         };
         self.clocks.told.is_none_or(is_stale).then(|| self.tell_clock(clock))
+    }
+
+    /// Whether a block that is good until this date was overdue when it `arrived`. So a slow vote
+    /// does not make it so.
+    pub fn is_overdue(&self, clock: &dyn Clock, good_until_ms: u64, arrived: Duration) -> bool {
+        let (own_ms, now) = (clock.unix_ms(), clock.elapsed());
+        let date_ms = own_ms.min(median_ms(&self.clocks.furthest, own_ms, now));
+        let arrived_ms = date_ms.saturating_sub(now.saturating_sub(arrived).as_millis() as u64);
+        let tolerance_ms = u64::from(self.network.timing().clock_tolerance_ms);
+        arrived_ms.saturating_sub(good_until_ms) > tolerance_ms
     }
 
     /// Whether we would now vote for a block of this date, on a parent of that one.

@@ -275,3 +275,36 @@ async fn a_shard_with_nothing_to_send_acknowledges_unasked_and_with_a_quorums_ta
     assert_eq!((delivery.acknowledged, delivery.batches.len()), (1, 0));
     assert!(proof.tags.len() >= QUORUM, "its certificate would have to be checked");
 }
+
+/// The payee's shard stops as home stalls. Five seconds later a liar dates its block just after the parent.
+#[tokio::test(start_paused = true)]
+async fn a_leader_cannot_commit_on_a_lapsed_standing_vote_by_dating_its_block_before_a_stall() {
+    let stall = Duration::from_secs(5);
+    for liar in ALL {
+        let mut shard = Shard::one_of_two().await;
+        let (wires, mut other) = (shard.wires.clone(), Participant::new(&shard.wires));
+        for view in 1..=20 {
+            shard.ask_all(&ToReplica::Submit(vec![transfer(&wires, (0, 1), 1, &mut other.rng)]));
+            sleep(Duration::from_millis(100)).await;
+            let slices = mem::take(&mut wires.state().slices);
+            let deliveries = Vec::from_iter(slices.into_iter().last().map(|(_, it)| it.delivery));
+            other.finalize(view, wires.true_date_ms(), &Inputs { deliveries, ..Inputs::default() });
+            other.send_slice(2, ALL);
+        }
+        let payment = transfer(&wires, (0, 1), 1, &mut other.rng);
+        let key = payment.request.key;
+        wires.state().cut_off = ALL.collect();
+        sleep(stall).await;
+
+        wires.state().misdating = (vec![liar], -(stall.as_millis() as i64));
+        shard.ask_all(&ToReplica::Submit(vec![payment]));
+        wires.state().cut_off.clear();
+        sleep(Duration::from_secs(15)).await;
+        shard.ask_all(&ToReplica::Lookup(vec![key]));
+        sleep(Duration::from_millis(100)).await;
+        let decision = wires.state().decisions.iter().find(|it| it.key == key).copied();
+        let outcome = decision.map(|it| it.outcome);
+        assert!(matches!(outcome, Some(Outcome::Aborted { .. })), "{outcome:?}, as {liar} lies");
+        ALL.for_each(|index| shard.kill(index));
+    }
+}

@@ -43,6 +43,10 @@ impl Lease {
         now_ms < self.ends_ms
     }
 
+    pub fn ends_ms(&self) -> u64 {
+        self.ends_ms
+    }
+
     /// Notes a transfer to the giver.
     pub fn warm(&mut self, now_ms: u64, lease_ms: u64) {
         let until_ms = self.warm_until_ms.max(now_ms) + lease_ms;

@@ -120,6 +120,10 @@ impl Execution<'_> {
 
     /// Tells a giver of a commit that [relied](Self::can_rely_on) on it.
     pub(in crate::commit) fn credit(&mut self, giver: ShardId, credit: Credit) {
+        let ends_ms = self.books.standing.held[giver.index()].lease.ends_ms();
+        let lapse_ms =
+            self.now_ms.saturating_add(ends_ms).saturating_sub(self.books.timers.elapsed_ms());
+        self.good_until_ms = self.good_until_ms.min(lapse_ms);
         let net = credit.postings.iter().map(|posting| i128::from(posting.amount.0)).sum();
         self.books.streams[giver.index()].send(Message::Credit(credit), net);
     }
