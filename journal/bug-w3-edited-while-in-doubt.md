@@ -36,3 +36,6 @@ A later try steps over a withdrawn link to the next of the same minute. A look a
 
 **The cost.** A run that exits 1 takes one more round trip for each wave that has an abort, and one more for each earlier fence of that minute. It makes one more `expired` abort for each aborted line.
 To report an old decline now needs every payer's shard to be deciding, and claims the name for that minute.
+
+**What the fence missed.** When it found that another machine's try had paid, the run fetched that receipt only once. A step back of the date cut that short, and left the run with
+no outcome and no reason to stop, which its report takes for impossible. The run now asks until it has the receipt or its patience ends. The test is `declines::a_try_that_the_fence_finds_paid…`.

@@ -105,7 +105,9 @@ impl<'a, S: Shards> Payer<'a, S> {
             }
         }
         for wave in self.record.waves() {
-            if self.fence(&wave).await? {
+            self.fence(&wave).await?;
+            // A new era cuts the sending short.
+            while !attempts_in_doubt(&self.record.payments[wave.clone()]).is_empty() {
                 self.send_wave(&wave, bar).await?;
             }
         }
@@ -114,20 +116,20 @@ impl<'a, S: Shards> Payer<'a, S> {
 
     /// Another run may have tried again what this one saw aborted, and a liar may be keeping that back.
     /// So this follows each such chain, and withdraws the first link that nobody has used. Then no attempt
-    /// that was sent before can pay. Returns whether one has paid, and so is now in doubt.
-    async fn fence(&mut self, wave: &Range<usize>) -> Result<bool, Stop> {
+    /// that was sent before can pay. One that has paid is put in doubt.
+    async fn fence(&mut self, wave: &Range<usize>) -> Result<(), Stop> {
         let next =
             |number: usize| Some((number, self.record.payments[number].progress.next_attempt()?));
         // Each link is with whether this run has withdrawn it.
         let mut links =
             BTreeMap::from_iter(wave.clone().filter_map(next).map(|(n, it)| (n, (it, false))));
-        let (mut blocked_since, mut has_paid) = (None, false);
+        let mut blocked_since = None;
         while !links.is_empty() {
             self.trail.catch_up().await?;
             for (number, (link, is_withdrawn)) in mem::take(&mut links) {
                 let open = self.trail.first_open(&self.record.payments[number].transfer);
                 if self.trail.paid(number as u16).is_some() {
-                    has_paid |= self.sign(number, false)?.is_some();
+                    self.sign(number, false)?;
                 } else if !is_withdrawn || link.era != open.era {
                     links.insert(number, (link.at_least(open), false));
                 }
@@ -150,7 +152,7 @@ impl<'a, S: Shards> Payer<'a, S> {
                 }
             }
         }
-        Ok(has_paid)
+        Ok(())
     }
 
     /// Puts the wave's next attempts on record, and returns once the claims allow them to be sent.

@@ -3,12 +3,17 @@
 
 use std::time::Duration;
 
+use indicatif::ProgressBar;
 use tallyport_protocol::{AccountChange, Amount, ShardId};
 use tokio::time::{sleep, timeout};
 
-use super::{Office, plan, world::World};
+use super::{
+    Office, PATIENCE, Payer, plan,
+    world::{Link, World},
+};
 
 const HOME: ShardId = ShardId(0);
+const OTHER: ShardId = ShardId(1);
 
 const HOUR: Duration = Duration::from_secs(3_600);
 
@@ -74,6 +79,37 @@ async fn a_decline_that_was_reported_again_and_again_is_retried_without_a_wait()
         }
         world.change(wage.1, AccountChange::Unfreeze);
         assert!(timeout(Duration::from_secs(10), office.run(&plan, 0)).await.unwrap());
+    };
+    world.during(story).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_try_that_the_fence_finds_paid_is_waited_for_even_if_the_date_steps_back() {
+    let (world, payee) = (World::calm(), "2:1".parse().unwrap());
+    let wages = ["0:1", "1:1"].map(|payer| (payer.parse().unwrap(), payee, Amount(100)));
+    let (office, plan) = (Office::new(&world), plan("may", true, &wages, false));
+    let story = async {
+        world.change(payee, AccountChange::Freeze);
+        assert!(office.reports_a_decline(&plan, 0).await);
+        world.change(payee, AccountChange::Unfreeze);
+        sleep(Duration::from_millis(190_000 - world.now_ms() % 60_000)).await;
+
+        let (link, records) = (Link::new(&world, 0), office.folder.path().join("0"));
+        let mut payer = Payer::begin(&link, &plan, &records, None, PATIENCE).await.ok().unwrap();
+        let cut = async {
+            world.await_hold(OTHER).await;
+            world.deafen(OTHER, HOUR);
+        };
+        assert!(!tokio::join!(office.run(&plan, 1), cut).0);
+        let step_back = async {
+            sleep(Duration::from_secs(1)).await;
+            world.set_clocks(-600_000);
+            sleep(Duration::from_secs(8)).await;
+            world.end_faults();
+        };
+        let bar = ProgressBar::hidden();
+        assert!(tokio::join!(payer.pay(false, &bar), step_back).0.is_ok());
+        assert!(payer.record.payments[0].is_paid(), "it ended, with no outcome and no reason");
     };
     world.during(story).await;
 }
