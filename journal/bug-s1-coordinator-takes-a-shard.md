@@ -35,3 +35,7 @@ as for a replica that has moved. Every `join` took that, with one fingerprint an
 A machine's `join` now refuses a manifest that puts a replica on that machine whose key is not in its folder. The test is
 `coordinator::a_seat_that_was_kept_by_a_slip_in_its_name_is_not_handed_over_by_putting_the_name_right`. The cost is that a replica's folder must move before the two machines join,
 and that two parties' folders cannot share a host's name.
+
+**That move locked both machines out of a restore.** `deploy restore` took its list of keys from the party's part, which no move changes. On the machine that had gained a replica
+it left that key out, with exit 0. On the other it looked for a key that was gone. `join` also named the wrong places as held. Both commands now go by the replicas' folders that are there.
+The test is `deploying::after_a_replica_has_moved…`. The cost is that `restore` no longer notices a backup from which one replica's whole folder is missing. It prints the replicas that it restored.

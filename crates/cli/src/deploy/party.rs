@@ -98,7 +98,8 @@ pub fn join(dir: &Path, network: &Network, opening_csv: Option<&Path>) -> Result
     timing::check(network)?;
     check_own_machines(dir, &followed.replicas)?;
 
-    let has_replicas = part.holders().any(|holder| matches!(holder, Holder::Replica(_)));
+    let holders = holders_in(dir, &part, network);
+    let has_replicas = holders.iter().any(|holder| matches!(holder, Holder::Replica(_)));
     let is_imported = matches!(followed.opening, Opening::Imported { .. });
     let needs_balances = has_replicas && is_imported;
     let installed = dir.join(OPENING);
@@ -117,7 +118,14 @@ pub fn join(dir: &Path, network: &Network, opening_csv: Option<&Path>) -> Result
         .try_for_each(|it| durable::replace(&dir.join(it), text.as_bytes()))?;
     let changes = last.map(|last| Change::all(&last, network)).unwrap_or_default();
     let has_unchecked_balances = is_imported && !has_replicas && opening_csv.is_none();
-    Ok(Joined { holders: part.holders().collect(), changes, has_unchecked_balances })
+    Ok(Joined { holders, changes, has_unchecked_balances })
+}
+
+/// The places whose keys a party's folder has. Its part does not show which replicas have moved since.
+fn holders_in(dir: &Path, part: &Part, network: &Network) -> Vec<Holder> {
+    let replicas = network.manifest().replicas.iter().map(|replica| replica.id);
+    let here = replicas.filter(|&id| replica_folder(dir, id).exists()).map(Holder::Replica);
+    part.holders().filter(|holder| !matches!(holder, Holder::Replica(_))).chain(here).collect()
 }
 
 /// Refuses a seat on this party's machine whose key is another's. A move changes no key, so a seat that
@@ -152,14 +160,17 @@ pub fn admit_replica(replica: &Path) -> Result<Option<Renewal>> {
 /// Creates a party's folder from a copy of it, with its keys and settings and none of its data.
 pub fn restore(dir: &Path, backup: &Path) -> Result<NetworkFolder> {
     let part = Part::read(&backup.join(PART))?;
-    ensure!(read_joined(backup)?.is_some(), "{} has not joined a network", backup.display());
+    let network = read_joined(backup)?
+        .with_context(|| format!("{} has not joined a network", backup.display()))?;
+    let holders = holders_in(backup, &part, &network);
+    ensure!(!holders.is_empty(), "{} has no keys", backup.display());
     let copy = |from: &Path, to: &Path| {
         let bytes = fs::read(from).with_context(|| format!("cannot read {}", from.display()))?;
         anyhow::Ok(write_file(to, &bytes, 0o600)?)
     };
     let copy_named = |name: &str| copy(&backup.join(name), &dir.join(name));
     creation::create(dir, "copy of the keys", || {
-        for holder in part.holders() {
+        for holder in holders {
             match holder {
                 Holder::Auditor => copy_named(AUDITOR_KEY)?,
                 Holder::Cooperative(id) => {

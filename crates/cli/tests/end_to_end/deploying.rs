@@ -95,6 +95,34 @@ fn no_command_gives_an_old_key_a_log_that_looks_complete() {
 }
 
 #[test]
+fn after_a_replica_has_moved_both_machines_can_be_restored_with_the_keys_that_they_had() {
+    let deployment = Deployment::before("## 5. Run");
+    let scratch = &deployment.scratch;
+    let held = |host: &str| deployment.replicas(host).folder().held();
+    let mut manifest = read_manifest(&scratch.path("network.toml")).unwrap().manifest().clone();
+    // One machine has no replica of shard 0, and the next or the last is in its site.
+    let spare = deployment.hosts.iter().position(|it| held(it)[0].shard.0 != 0).unwrap();
+    let (from, to) = (&deployment.hosts[spare ^ 1], &deployment.hosts[spare]);
+    let moved = held(from)[0];
+    manifest.replicas.iter_mut().find(|it| it.id == moved).unwrap().address = format!("{to}:1");
+    fs::write(scratch.path("network.toml"), Network::new(manifest).unwrap().to_toml()).unwrap();
+    scratch.shell(&format!("mv {from}/replicas/{moved} {to}/replicas")).exits(0);
+
+    for host in [to, from] {
+        let (before, join) = (held(host), format!("deploy join --dir {host}"));
+        let joined = scratch.json(&join, 0);
+        deployment.on(host, "mv $HOST $HOST.backup").exits(0);
+        deployment.on(host, "tallyport deploy restore --dir $HOST --from $HOST.backup").exits(0);
+        assert_eq!(held(host), before);
+        assert_eq!(joined["holders"].as_array().unwrap().len(), before.len());
+        scratch.json(&join, 0);
+    }
+    deployment.on(to, "rm -r $HOST $HOST.backup/replicas/*").exits(0);
+    let restore = "tallyport deploy restore --dir $HOST --from $HOST.backup";
+    deployment.on(to, restore).exits(2).says("has no keys");
+}
+
+#[test]
 fn old_data_that_is_copied_over_a_folder_is_refused() {
     let mut deployment = Deployment::before("## 5. Run");
     let (save, copy_back) = ("rm -rf backup; cp -a $HOST backup", "cp -a backup/. $HOST");

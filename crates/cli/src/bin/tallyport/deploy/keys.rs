@@ -155,10 +155,13 @@ pub fn restore(args: &RestoreArgs) -> Result<Answer> {
     let (word, held) = (keyword(Verdict::Success, "Restored"), folder.held());
     let headline = format!("{word}  the keys in {}, without any data.", args.dir.display());
     let json = json!({ "network": folder.network().id(), "replicas": held });
-    let advice = "Each replica will catch up before it votes. The old machine must stay off.";
+    let advice = format!(
+        "The replicas here are {}. Each will catch up before it votes. The old machine must stay off.",
+        Vec::from_iter(held.iter().map(ToString::to_string)).join(", ")
+    );
     Ok(Answer::new(Verdict::Success, headline, json).paragraph(if held.is_empty() {
         ""
     } else {
-        advice
+        &advice
     }))
 }
