@@ -77,13 +77,14 @@ suite() {
 export -f suite
 
 # These flood or starve real processes, so they have the machine to themselves.
-alone=(--test=denial --test=ten_seconds)
+# A flooder that is short of CPU fills no queue, and the console then has nothing to show.
+alone=(crates/console/tests --test=denial --test=ten_seconds)
 status=0
 
 # Most suites wait on real networks, so a large machine runs several at once. The longest go first.
 {
   printf -- '--test=%s\n' attacks end_to_end runs shard
-  printf '%s\n' outside-check clients/python clients/generated crates/console/tests --lib --bins --doc
+  printf '%s\n' outside-check clients/python clients/generated --lib --bins --doc
   cargo metadata --locked --no-deps --format-version 1 | python3 -c '
 import json, sys
 for package in json.load(sys.stdin)["packages"]:
