@@ -1,4 +1,4 @@
-//! The documents' links lead somewhere, and the commits that they cite exist.
+//! The documents' links lead somewhere, the commits that they cite exist, and the known issues have tests.
 
 use std::{
     collections::BTreeSet,
@@ -59,14 +59,14 @@ fn anchor(heading: String) -> String {
     heading.to_lowercase().chars().filter(is_kept).collect::<String>().replace(' ', "-")
 }
 
-/// The project's Markdown files, but none that a build or a package manager has brought.
-fn documents() -> Vec<PathBuf> {
-    let (mut unread, mut documents) = (vec![ROOT.clone()], Vec::new());
+/// The project's files of one kind, but none that a build or a package manager has brought.
+fn files(suffix: &str) -> Vec<PathBuf> {
+    let (mut unread, mut files) = (vec![ROOT.clone()], Vec::new());
     while let Some(folder) = unread.pop() {
         for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {
             let name = entry.file_name().into_string().unwrap();
-            if name.ends_with(".md") {
-                documents.push(entry.path());
+            if name.ends_with(suffix) {
+                files.push(entry.path());
             } else if entry.file_type().unwrap().is_dir()
                 && !name.starts_with('.')
                 && !BUILT.contains(&&*name)
@@ -75,6 +75,11 @@ fn documents() -> Vec<PathBuf> {
             }
         }
     }
+    files
+}
+
+fn documents() -> Vec<PathBuf> {
+    let documents = files(".md");
     assert!(documents.contains(&ROOT.join("docs/protocol.md")));
     documents
 }
@@ -112,6 +117,24 @@ fn the_journals_index_lists_every_entry() {
     };
     let unlisted = Vec::from_iter(documents().into_iter().filter(is_unlisted));
     assert!(unlisted.is_empty(), "{unlisted:#?}");
+}
+
+/// The ids that follow `mark` at the start of a line.
+fn ids_after(mark: &str, paths: Vec<PathBuf>) -> BTreeSet<String> {
+    let id = |line: &str| {
+        let rest = line.trim_start().strip_prefix(mark)?;
+        Some(String::from_iter(rest.chars().take_while(char::is_ascii_alphanumeric)))
+    };
+    let texts = paths.iter().map(|path| fs::read_to_string(path).unwrap());
+    let ids = texts.flat_map(|text| Vec::from_iter(text.lines().filter_map(id)));
+    ids.filter(|id| id.get(1..).is_some_and(|number| number.parse::<u32>().is_ok())).collect()
+}
+
+#[test]
+fn the_known_issues_are_those_whose_tests_are_expected_to_fail() {
+    let mut marked = ids_after("#[known_issue(", files(".rs"));
+    marked.extend(ids_after("@pytest.mark.xfail(reason=\"known issue ", files(".py")));
+    assert_eq!(ids_after("- **", vec![ROOT.join("README.md")]), marked);
 }
 
 #[test]
