@@ -32,3 +32,6 @@ a refusal of the file exits 2, and every other failure exits 3. Test: `payrolls:
 Two more failures came before the rule was applied, and exited 2 for a key that may have paid. One was a flag that
 cannot be parsed, such as the `--timeout 0` of a script whose time has run out. The other was a process with no file descriptors left. Both now exit 3,
 as `questions::a_wrong_flag_on_a_repeat…` and `questions::a_command_that_cannot_even_start…` show. Legs that cannot be parsed still exit 2.
+
+That still exited 2 for a wrong flag beside a payroll's id, which is no key, and for a flag that cannot go with legs, which the parser blames on the legs.
+Both now exit 3, and are two more cases of `questions::a_wrong_flag_on_a_repeat…`.

@@ -114,6 +114,8 @@ fn a_wrong_flag_on_a_repeat_is_not_its_outcome() {
         (format!("account open 1:5000 --key {key} --as one"), "--as", 3),
         (format!("retry {SOME_ID} --body 17"), "16 hexadecimal digits", 3),
         (format!("lookup {SOME_ID} --timeout 0"), "seconds", 3),
+        (format!("lookup {} --timeout 0", SOME_ID.replace("-7f00-", "-8f00-")), "seconds", 3),
+        (format!("{pay} --key {key} --line-by-line"), "cannot be used with", 3),
         (format!("transfer --from 1:7=1.005 --to 2:9=1.005 --key {key}"), "not an amount", 2),
         (format!("transfer --from 1:7=1.00 --key {key}"), "--to", 2),
         (format!("account melt 1:7 --key {key}"), "melt", 2),

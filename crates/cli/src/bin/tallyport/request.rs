@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use clap::error::ContextKind;
+use clap::error::{ContextKind, ErrorKind};
 use tallyport_client::{Client, Error, IdempotencyKey, Patience, unix_ms};
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Leg, RequestId, SignedRequest, Transfer,
@@ -91,9 +91,17 @@ pub fn is_named(arguments: &[String], error: &clap::Error) -> bool {
     let verb = arguments.iter().map(String::as_str).find(|it| !it.starts_with('-'));
     let is_key = |it: &String| it.trim_start_matches("--key=").parse::<IdempotencyKey>().is_ok();
     let at_fault = error.get(ContextKind::InvalidArg).map(ToString::to_string).unwrap_or_default();
-    matches!(verb, Some("transfer" | "account" | "retry" | "lookup"))
-        && arguments.iter().any(is_key)
-        && !["<ACCOUNT", "<CHANGE"].iter().any(|value| at_fault.contains(value))
+    // A flag that cannot go with the legs is blamed on them.
+    let is_in_body = error.kind() != ErrorKind::ArgumentConflict
+        && ["<ACCOUNT", "<CHANGE"].iter().any(|value| at_fault.contains(value));
+    match verb {
+        Some("transfer" | "account") => arguments.iter().any(is_key) && !is_in_body,
+        // A payroll's id is no key.
+        Some("retry" | "lookup") => {
+            arguments.iter().any(|it| is_key(it) || it.parse::<RequestId>().is_ok())
+        }
+        _ => false,
+    }
 }
 
 pub async fn transfer(args: TransferArgs) -> Result<Answer> {
