@@ -19,3 +19,22 @@ The test is `attacks::piles::one_cooperative_cannot_fill_a_stream_with_prepares_
 
 **Cost.** The state and its snapshots have one more field for each stream. A transfer that waits for one shard takes twice the room it did
 in the stream to another that gave a standing vote, which is what it takes on the full vote.
+
+## The test of a flood of payrolls
+
+`attack_22_a_cooperative_floods_a_stream_with_payrolls` failed 2 runs in 20 after these fixes. The test was wrong, and had been before them.
+
+The other cooperatives were served in every run. What failed was the last assertion, that some payroll of the flooder's was aborted. No promise says so: it was
+there to show that the flood had met a limit. But a payroll waits 2.5 s for room and the flood lasts 3 s, so only the tail of the queue is aborted, and sometimes none of it.
+These runs were on four busy cores, with the old workload:
+
+| Code | Runs | Payrolls aborted in a run, of about 270 decided | Median | Runs with none |
+|---|---|---|---|---|
+| a315713 | 31 | 0 to 94 | 19 | 1 |
+| With the fixes | 15 | 5 to 51 | 19 | 0 |
+
+The first repair put a payroll that was too old to wait into every volley. That changed the load under which the others are served, and one moment with a full window
+was enough to pass, so it was undone. The flood is now what it was for as long as the others pay. Only afterwards, and only if nothing has been aborted, the flooder sends payrolls that cannot wait.
+Every old assertion stands, and a new one shows the pressure directly: most of the flooder's commits must be in blocks whose headers call the other shard behind.
+
+That share was at least 91% in 23 runs, three of them on two cores, and all passed. With the window and the cooperatives' shares taken out of the ledger, a neighbour's transfer failed in 3 runs of 3.

@@ -13,7 +13,7 @@ use tallyport_client::{Client, Config};
 use tallyport_net::{Credentials, Event, Links, Peer, tcp};
 use tallyport_protocol::{
     AccountId, Action, Amount, CooperativeId, Leg, Network, Outcome, Request, RequestId, SecretKey,
-    Signature, SignedRequest, decode, encode,
+    ShardId, Signature, SignedRequest, decode, encode,
     wire::{MAX_ITEMS, ToClient, ToReplica},
 };
 use tokio::{
@@ -23,16 +23,21 @@ use tokio::{
     time::{interval, sleep, timeout},
 };
 
-use crate::arena::{Arena, HOME, Setup, payment, until};
+use crate::arena::{Arena, HOME, PATIENCE, Setup, payment, until};
 
 /// It shares its shard with cooperative 2, and the others are on the other shard.
 const FLOODER: CooperativeId = CooperativeId(0);
+
+const OTHER: ShardId = ShardId(1);
 
 /// How often the flooder sends a volley to every replica of its shard.
 const VOLLEY_PERIOD: Duration = Duration::from_millis(25);
 
 /// The silence after which a flooder has heard all that it will.
 const QUIET: Duration = Duration::from_secs(1);
+
+/// A request of this age waits for no room.
+const OLD_MS: u64 = 3_000;
 
 /// For how many rounds of payments and reads, 50 ms apart, the others must be served.
 const ROUNDS: u32 = 60;
@@ -56,11 +61,13 @@ struct Toll {
     committed: usize,
     busy: usize,
     balances: usize,
+    /// Those committed in a block whose header calls the other shard behind.
+    filling: usize,
 }
 
 impl Flood {
-    fn volley(self, network: &Network, key: &SecretKey) -> Vec<ToReplica> {
-        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    fn volley(self, network: &Network, key: &SecretKey, age_ms: u64) -> Vec<ToReplica> {
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - age_ms;
         let sign = |time_ms, action: Action| {
             let request =
                 Request::new(FLOODER, RequestId::new(time_ms, &mut rand::rng()), 30_000, action);
@@ -73,11 +80,7 @@ impl Flood {
         let transfers = |time_ms| Vec::from_iter((0..256).map(|_| sign(time_ms, pay(1))));
         let requests = match self {
             Self::Transfers | Self::Retries => transfers(now_ms),
-            // The first is too old to wait for room. A fast machine may make room for all the others in time.
-            Self::Payrolls => {
-                let times_ms = [now_ms - 3_000].into_iter().chain([now_ms; 8]);
-                times_ms.map(|time_ms| sign(time_ms, pay(999))).collect()
-            }
+            Self::Payrolls => Vec::from_iter((0..8).map(|_| sign(now_ms, pay(999)))),
             Self::FutureIds => [transfers(now_ms + 9_000), transfers(now_ms + 3_600_000)].concat(),
             Self::BadSignatures => {
                 let spoil = |signed| SignedRequest {
@@ -129,7 +132,7 @@ impl Flood {
         };
         send(&ToReplica::Follow(true));
         let key = &keys.cooperatives[&FLOODER];
-        let (mut toll, mut volley) = (Toll::default(), self.volley(network, key));
+        let (mut toll, mut volley) = (Toll::default(), self.volley(network, key, 0));
         let (mut stop, mut beat) = (pin!(stop), interval(VOLLEY_PERIOD));
         loop {
             tokio::select! {
@@ -139,11 +142,21 @@ impl Flood {
                     volley.iter().for_each(send);
                     toll.volleys += 1;
                     if !matches!(self, Self::Retries) {
-                        volley = self.volley(network, key);
+                        volley = self.volley(network, key, 0);
                     }
                 }
             }
         }
+        // Payrolls wait for room, and a fast machine may have found it for all. These cannot wait.
+        let refusal = async {
+            while matches!(self, Self::Payrolls) && toll.committed == toll.decided {
+                tokio::select! {
+                    Some(Event::Frame(_, frame)) = events.recv() => toll.note(decode(&frame).unwrap()),
+                    _ = beat.tick() => self.volley(network, key, OLD_MS).iter().for_each(send),
+                }
+            }
+        };
+        _ = timeout(PATIENCE, refusal).await;
         // A flooder that is short of CPU falls behind with its answers.
         while let Ok(Some(event)) = timeout(QUIET, events.recv()).await {
             if let Event::Frame(_, frame) = event {
@@ -157,10 +170,14 @@ impl Flood {
 impl Toll {
     fn note(&mut self, answer: ToClient) {
         match answer {
-            ToClient::Decisions { proofs, .. } => {
+            ToClient::Decisions { finality, proofs } => {
                 self.decided += proofs.len();
                 let outcomes = proofs.iter().map(|proof| proof.decision.outcome);
-                self.committed += outcomes.filter(|&outcome| outcome == Outcome::Committed).count();
+                let committed = outcomes.filter(|&outcome| outcome == Outcome::Committed).count();
+                self.committed += committed;
+                if finality.header().grant.is_behind(OTHER) {
+                    self.filling += committed;
+                }
             }
             ToClient::Busy(keys) => self.busy += keys.len(),
             ToClient::Balance(..) => self.balances += 1,
@@ -218,6 +235,7 @@ async fn attack_22_a_cooperative_floods_transfers() {
 async fn attack_22_a_cooperative_floods_a_stream_with_payrolls() {
     let toll = withstand(Flood::Payrolls).await;
     assert!(0 < toll.committed && toll.committed < toll.decided, "{toll:?}");
+    assert!(2 * toll.filling > toll.committed, "{toll:?}");
 }
 
 #[tokio::test]
