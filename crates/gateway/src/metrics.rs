@@ -87,7 +87,7 @@ impl Metrics {
     pub(crate) fn count_outcome(&self, record: &Record) {
         let outcome = match (record.outcome(), &record.stage) {
             (Some(Outcome::Committed), _) => "committed".to_owned(),
-            (Some(_), _) if record.request.is_withdrawal() => "unsigned".to_owned(),
+            (Some(_), _) if record.is_unsigned() => "unsigned".to_owned(),
             (Some(Outcome::Aborted { reason, .. }), _) => reason.to_string(),
             (None, Stage::TooLate) => "too_late".to_owned(),
             (None, _) => "unknown".to_owned(),

@@ -102,7 +102,7 @@ pub enum Status {
 #[derive(Clone, Copy, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AbortReason {
-    /// Home certified its withdrawal.
+    /// Home certified the withdrawal of a transfer with co-payers.
     Unsigned,
     /// Home never decided it, and never will.
     TooLate,
@@ -118,7 +118,7 @@ pub struct Request {
     /// As it was sent. A gateway that knows only the id gives that, which is a key for it too.
     idempotency_key: String,
     created_ms: u64,
-    /// After this the network will not start on it. It is 0 if it was withdrawn as `unsigned`.
+    /// After this the network will not start on it. It is 0 if it was withdrawn, as `unsigned` or for being late.
     expires_ms: u64,
     /// A transfer's payers.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -195,7 +195,7 @@ impl Request {
                 let receipt = Some(format!("/v1/receipts/{}", record.id()));
                 Self { heights, receipt, ..pending }.end(
                     network,
-                    request,
+                    record,
                     decided.proofs[0].decision.decision.outcome,
                 )
             }
@@ -236,14 +236,15 @@ impl Request {
         }
     }
 
-    fn end(self, network: &Network, request: &protocol::Request, outcome: Outcome) -> Self {
+    fn end(self, network: &Network, record: &Record, outcome: Outcome) -> Self {
+        let request = &record.request;
         let Outcome::Aborted { reason, leg } = outcome else {
             return Self { status: Status::Committed, ..self };
         };
         let at_fault = request.account_of(leg).filter(|_| reason != Reason::Expired);
         let silent = request.unavailable_shard(network, leg);
         let silent = silent.filter(|_| reason == Reason::ShardUnavailable);
-        let reason = match request.is_withdrawal() {
+        let reason = match record.is_unsigned() {
             true => AbortReason::Unsigned,
             false => AbortReason::Certified(reason),
         };

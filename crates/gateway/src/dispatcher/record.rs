@@ -35,7 +35,7 @@ pub struct Record {
 pub enum Stage {
     /// Some co-payers have yet to sign.
     Collecting,
-    /// It may have been sent, from here or elsewhere. If a signature is missing, its withdrawal may.
+    /// It may have been sent, from here or elsewhere. If a signature is missing or it is late, its withdrawal may.
     Sending,
     /// The verified outcome.
     Decided(Box<Receipt>),
@@ -91,6 +91,13 @@ impl Record {
     /// Its certified outcome, if it has one.
     pub fn outcome(&self) -> Option<Outcome> {
         self.receipt()?.claimed_outcome()
+    }
+
+    /// Whether this is the withdrawal of a transfer with co-payers. That of any other request was only late.
+    pub fn is_unsigned(&self) -> bool {
+        let debits = self.request.transfer().map_or(&[][..], |transfer| &transfer.debits);
+        self.request.is_withdrawal()
+            && debits.iter().any(|leg| leg.account.cooperative != self.request.key.submitter)
     }
 
     /// The co-payers that have yet to sign.

@@ -228,12 +228,16 @@ async fn sign_and_send(
     send(&ending, &client, signed, interrupt).await
 }
 
+/// Of a request that has expired only the withdrawal leaves, since a lying leader can date a block a little behind.
 async fn send(
     ending: &Ending,
     client: &Client,
-    signed: SignedRequest,
+    mut signed: SignedRequest,
     mut interrupt: Interrupt,
 ) -> Result<Answer> {
+    if signed.request.has_expired(unix_ms()) {
+        signed = client.sign_request(signed.request.withdrawal(), &BTreeMap::new())?;
+    }
     let (question, action) = (Question::from(&signed.request), signed.request.action.clone());
     let decided = interrupt.unless_raised(client.settle(signed, Patience::default())).await;
     ending.session.remember(client);

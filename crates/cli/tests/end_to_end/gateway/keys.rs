@@ -1,6 +1,6 @@
 //! One key has one outcome, at any of a cooperative's gateways and whatever becomes of their disks.
 
-use std::fs;
+use std::{fs, thread, time::Duration};
 
 use serde_json::{Value, json};
 use tallyport_client::unix_ms;
@@ -83,6 +83,42 @@ fn a_key_that_cannot_be_made_safe_is_refused_and_one_that_is_late_never_pays() {
 
     // The caller's clock is only a little fast.
     caller.post("/v1/transfers?wait=60", &uuid(12), &body).is(200);
+}
+
+/// This shard's date is as a lying leader could make it, so the request itself would commit.
+#[test]
+fn a_late_key_never_pays_at_a_shard_whose_date_is_behind() {
+    let scratch = Scratch::new();
+    scratch.create();
+    let _dev = scratch.dev_with_clock("--no-gateways", "-10");
+    let (_gateway, caller) = new_gateway(&scratch, "right");
+    let late = caller.pay(&uuid(-61), "1:1", "2:1", 100).is_problem(402, "expired");
+    assert_eq!(proved(&scratch, &caller, &late["request"], 1)["reason"], "expired");
+
+    let key = uuid(-61);
+    let command = format!("transfer --from 1:1=1.00 --to 2:1=1.00 --key {key}");
+    for command in [&command, &command, &format!("retry {key}")] {
+        assert_eq!(scratch.abort_reason(command), "expired");
+    }
+    caller.pay(&key, "1:1", "2:1", 100).is_problem(402, "expired");
+    assert_eq!(caller.balance("1:1"), OPENING);
+}
+
+#[test]
+fn a_key_that_was_in_time_keeps_its_outcome_once_it_has_expired() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --gateways 1"));
+    let (caller, key) = (Caller::spending(&scratch, 1), uuid(-40));
+    let paid = caller.pay(&key, "1:1", "2:1", 100).is(200);
+    let expires_ms = paid["expires_ms"].as_u64().unwrap();
+    thread::sleep(Duration::from_millis((expires_ms + 500).saturating_sub(unix_ms())));
+
+    let (_other, other) = new_gateway(&scratch, "other");
+    assert_eq!(other.pay(&key, "1:1", "2:1", 100).is(200), paid);
+    let command = format!("transfer --from 1:1=1.00 --to 2:1=1.00 --key {key}");
+    scratch.run(&command).exits(0).says("Committed");
+    scratch.run(&format!("retry {key}")).exits(0).says("Committed");
+    assert_eq!(caller.balance("1:1"), OPENING - 100);
 }
 
 #[test]
