@@ -19,11 +19,12 @@ impl Node {
     pub(super) fn advance(&mut self) -> Duration {
         let now = self.host.clock.elapsed();
         self.pacemaker.ran(now);
+        self.check_tip_for_lost_vote();
         if self.next_tick <= now {
             self.next_tick = now + TICK;
             self.tick(now);
         }
-        if self.storage.log().backlog_bytes() > MAX_LOG_BACKLOG_BYTES {
+        if self.storage.log().backlog_bytes() > MAX_LOG_BACKLOG_BYTES || self.storage.is_marking() {
             return self.next_tick;
         }
         let mut missing = Vec::from_iter(self.apply_final_blocks());
@@ -60,19 +61,20 @@ impl Node {
         self.relay.next_proofs_due()
     }
 
+    /// The tip may have come as a snapshot.
+    fn check_tip_for_lost_vote(&mut self) {
+        if let Some(certificate) = self.chain.certificate() {
+            let view = self.chain.tip().view;
+            self.on_lost_vote(self.sync.lost_vote(self.host.me, view, certificate));
+        }
+    }
+
     /// Starts the engine once that is safe, or necessary.
     fn rejoin_if_ready(&mut self) {
         if self.consensus.is_voting() {
             return;
         }
-        // The tip may have come as a snapshot.
-        if let Some(certificate) = self.chain.certificate() {
-            self.on_lost_vote(self.sync.lost_vote(
-                self.host.me,
-                self.chain.tip().view,
-                certificate,
-            ));
-        }
+        self.check_tip_for_lost_vote();
         let amnesia = self.storage.has_amnesia();
         if let Some(overheard) = self.sync.rejoin_if_ready(&self.chain, amnesia) {
             // The blocks that it has caught up with may be in nothing but the log's buffer.

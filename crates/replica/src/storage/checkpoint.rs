@@ -81,8 +81,9 @@ impl Storage {
         self.prune_log(chain);
         let Checkpoints { latest, interval_bytes, owed, saving, .. } = self.checkpoints;
         let start = self.log.end();
-        let cured = self.amnesia && !self.is_marking && is_past_lost_votes;
-        if saving || !(owed || cured || start.bytes_since(latest) >= interval_bytes) {
+        let cured = self.amnesia && is_past_lost_votes;
+        let is_due = owed || cured || start.bytes_since(latest) >= interval_bytes;
+        if saving || self.is_marking || !is_due {
             return None;
         }
         let certified = chain.certified()?;

@@ -137,12 +137,15 @@ impl Storage {
         self.is_marking = false;
     }
 
-    /// Starts to put the log on disk, for a replica that has no votes to do so. The mark of amnesia
-    /// goes first, since these blocks would hide the lost votes from a restart.
+    /// Whether the mark of amnesia is on its way to the disk. Until it is there no block may be logged
+    /// as final and no snapshot saved, since either would hide the lost votes from a restart.
+    pub fn is_marking(&self) -> bool {
+        self.is_marking
+    }
+
+    /// Starts to put the log on disk, for a replica that has no votes to do so.
     pub fn flush_log(&self) {
-        if !self.is_marking {
-            drop(self.log.sync());
-        }
+        drop(self.log.sync());
     }
 
     /// See [`Shipper::reached`].

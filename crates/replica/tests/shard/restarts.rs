@@ -1,8 +1,16 @@
 //! A replica that starts again, when its shard cannot do without it.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
+use tallyport_archive::MemoryStore;
 use tallyport_protocol::Outcome::Committed;
+use tallyport_replica::{Limits, messages::PeerMessage};
 use tallyport_store::Disk;
 use tokio::time::sleep;
 
@@ -52,6 +60,40 @@ async fn a_replica_that_finds_a_vote_of_its_own_missing_from_its_log_never_trust
     assert!(!shard.status(5).await.voting);
 
     // Its log now has the blocks that gave it away, and looks whole.
+    shard.restart(5).await;
+    assert_eq!(shard.pay().await, None);
+    assert!(!shard.status(5).await.voting);
+}
+
+/// The mark of amnesia never reaches the disk, and every later write does.
+#[tokio::test(start_paused = true)]
+async fn nor_does_it_after_a_crash_that_loses_its_note_of_that() {
+    let limits = Limits { snapshot_interval_bytes: 64 << 10, ..Limits::default() };
+    let mut shard = Shard::with(0, limits, Arc::new(MemoryStore::default())).await;
+    [0, 3].into_iter().for_each(|index| shard.kill(index));
+    let old = shard.disks[5].copy();
+    for _ in 0..90 {
+        assert_eq!(shard.pay().await, Some(Committed));
+    }
+    shard.kill(5);
+
+    let (answered, hung) = (Arc::new(AtomicBool::new(false)), AtomicBool::new(false));
+    let is_answered = answered.clone();
+    old.set_delay(move || {
+        let hangs = is_answered.load(SeqCst) && !hung.swap(true, SeqCst);
+        sleep(Duration::from_secs(if hangs { 3_600 } else { 0 }))
+    });
+    shard.wires.tap(move |_, _, to, message| {
+        let is_answer = matches!(message, PeerMessage::Chain(_) | PeerMessage::Pruned);
+        answered.fetch_or(to == 5 && is_answer, SeqCst);
+        true
+    });
+    shard.disks[5] = Arc::new(old);
+    shard.start(5);
+    sleep(Duration::from_secs(5)).await;
+    assert!(!shard.status(5).await.voting);
+    assert!(shard.disks[5].files().iter().all(|(name, _)| name != "amnesia"));
+
     shard.restart(5).await;
     assert_eq!(shard.pay().await, None);
     assert!(!shard.status(5).await.voting);
