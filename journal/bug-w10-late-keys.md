@@ -10,7 +10,7 @@ A replica does not vote to notarize a block that arrived more than `clock_tolera
 
 - The rule is about the harm, and not the date. So an empty block is never overdue, and nor is one that a correct leader has just made.
 - It goes by the block's arrival, so a slow vote still counts. Execution on a quorum's word, and the vote to finalize, do not ask.
-- A replica's clock counts only as far as three peers bear it out, or a fast clock would refuse every request. Each peer counts with its furthest
+- A replica's clock counts only as far as four peers bear it out, or a fast clock would refuse every request. Each peer counts with its furthest
   reading, since one that was held up in the stall looks like a clock that was set back.
 - A leader builds again if the block that it built ahead has become overdue. No test shows that.
 
@@ -20,5 +20,28 @@ A replica does not vote to notarize a block that arrived more than `clock_tolera
 
 **Cost.** A proposal that takes over 2.5 s to arrive can lose its view. Speed was not measured: the work is one comparison for each request and credit.
 
-**What remains.** Voters cannot tell 2.5 s from the error of a clock. So a key is sure never to pay from 62.5 s after its time, and not from 60 s,
-and [W17](bug-w17-lapsed-vote.md) stays open for those 2.5 s. SECURITY.md says which clocks the promise rests on.
+## What the first fix missed
+
+**It left 2.5 s.** Voters cannot tell that from the error of a clock, so a liar could still commit a key that was 60 s to 62.5 s old. Now the gateway and the
+command send only the withdrawal of a request that has expired, so no replica gets anything that can commit. A repeat of a key that was in time finds its id
+used, and looks the decision up. [W17](bug-w17-lapsed-vote.md) stays open for those 2.5 s.
+
+**It brought four halts.** In each, correct voters refused correct leaders' blocks.
+
+| When | Cause | Fix |
+|---|---|---|
+| Two clocks are ahead, and two peers have never been heard | Four clocks were enough to call a block overdue | It takes five |
+| Two clocks are ahead, and two liars bear them out | The same | The same |
+| Four clocks were set back, a replica is down, and requests are about to expire | The others kept the furthest readings for ever | Readings that keep pace for 1 s replace them |
+| Links take 3 s, and a cooperative keeps sending requests that are about to expire | Each block was overdue when it came | A leader leaves those requests out, by a margin that grows with its parent's age |
+
+**Tests.** In `end_to_end`, `gateway::keys::a_late_key_never_pays_at_a_shard_whose_date_is_behind`. In `late_keys`, one for each row. These five failed before.
+`a_key_that_was_in_time_keeps_its_outcome_once_it_has_expired` guards the repeats.
+
+**Failed attempt.** Counting a peer that was never heard as bearing nothing out let two liars commit a late request as a whole shard started again.
+`two_liars_cannot_commit_an_expired_request_as_a_whole_shard_starts_again` shows that.
+
+**Cost.** A repeat of an expired key takes one more lookup. A gateway or a command whose clock is ahead aborts keys that much sooner. The receipt of a late key is its
+withdrawal's, with an `expires_ms` of 0, and a gateway calls that `unsigned` if the transfer has co-payers.
+
+**What remains.** Three clocks that are a minute ahead stop a shard until they are put right, if two more peers lie or have never been heard. That was found by reading.

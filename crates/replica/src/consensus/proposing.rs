@@ -135,7 +135,13 @@ impl Consensus {
                 return Vec::new();
             }
             let filling = Filling { room, throttle, is_wary, now };
-            cx.mempool.fill(cx.host, parent, &mut plan, filling, cx.rng)
+            let left_out = cx.mempool.fill(cx.host, parent, &mut plan, filling, cx.rng);
+            // These wait for a quicker block, or for one that can abort them.
+            let parent_ms = parent.header().time_ms;
+            let requests = &mut plan.inputs.requests;
+            requests
+                .retain(|it| !cx.pacemaker.risks_being_overdue(&it.request, parent_ms, time_ms));
+            left_out
         })?;
         hand_over(cx, view, left_out);
         self.proposer.amend(&mut plan);

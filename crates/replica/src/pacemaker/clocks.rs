@@ -23,18 +23,22 @@
 //! if the block starts a request that has since expired, or commits on a standing vote that has since
 //! lapsed. Such a block is **overdue** if it came more than the tolerance after that, and gets no vote.
 //! A correct leader's next block aborts the request or asks for the vote, so nothing waits on this.
-//! A clock that is ahead would find every block overdue, so three peers' clocks must bear it out.
+//! A clock that is ahead would find every block overdue, so four peers' clocks must bear it out. And a
+//! slow shard's leaders leave out the requests that would be overdue by the time their block came.
 
 use std::{cmp::Ordering, time::Duration};
 
 use tallyport_net::Clock;
-use tallyport_protocol::{Header, REPLICAS, Timing};
+use tallyport_protocol::{Header, QUORUM, REPLICAS, Request, Timing, allowance::PROMISE};
 
 use super::Pacemaker;
 use crate::messages::{Envelope, PeerMessage};
 
 /// A reading is told again after this long, in case it was lost. Usually proposals carry it sooner.
 const RETELL: Duration = Duration::from_secs(2);
+
+/// Readings that keep pace with our clock for this long are not the backlog of a stall.
+const STEADY: Duration = Duration::from_secs(1);
 
 /// What a clock showed, and when by our monotonic clock.
 #[derive(Clone, Copy)]
@@ -53,9 +57,11 @@ impl Reading {
 pub(super) struct Clocks {
     /// Each peer's latest.
     heard: [Option<Reading>; REPLICAS],
-    /// Each peer's furthest on, since its clock last agreed with ours. A reading that was held up
-    /// in a stall looks like a clock that has been set back, and must not excuse an old block.
+    /// Each peer's furthest on, since its clock last agreed with ours or ran [steadily](STEADY). A reading
+    /// that was held up in a stall looks like a clock that has been set back, and must not excuse an old block.
     furthest: [Option<Reading>; REPLICAS],
+    /// Each peer's earliest with which all its later ones agree.
+    steady_since: [Option<Reading>; REPLICAS],
     told: Option<Reading>,
 }
 
@@ -70,19 +76,30 @@ impl Clocks {
     }
 
     fn keep_furthest(&mut self, peer: u8, unix_ms: u64, own: Reading, timing: &Timing) {
+        let since = &mut self.steady_since[usize::from(peer)];
+        since.take_if(|it| disagree(it.run_on(own.taken), unix_ms, timing));
+        let is_steady = since.get_or_insert(Reading { unix_ms, ..own }).taken + STEADY <= own.taken;
         let furthest = &mut self.furthest[usize::from(peer)];
         let unix_ms = match disagree(own.unix_ms, unix_ms, timing) {
+            true if is_steady => unix_ms,
             true => unix_ms.max(furthest.map_or(0, |it| it.run_on(own.taken))),
             false => unix_ms.max(own.unix_ms),
         };
         *furthest = Some(Reading { unix_ms, ..own });
     }
-}
 
-/// A peer that has not been heard counts as agreeing with us.
-fn median_ms(readings: &[Option<Reading>; REPLICAS], own_ms: u64, now: Duration) -> u64 {
-    let mut readings = readings.map(|reading| reading.map_or(own_ms, |it| it.run_on(now)));
-    *readings.select_nth_unstable(REPLICAS / 2).1
+    /// A peer that has not been heard counts as agreeing with us.
+    fn median_ms(&self, own_ms: u64, now: Duration) -> u64 {
+        let mut readings = self.heard.map(|reading| reading.map_or(own_ms, |it| it.run_on(now)));
+        *readings.select_nth_unstable(REPLICAS / 2).1
+    }
+
+    /// The latest date that a quorum's clocks have reached, ours among them. A peer that has not
+    /// been heard counts as agreeing with us, or liars could excuse an old block as a shard starts again.
+    fn reached_ms(&self, own_ms: u64, now: Duration) -> u64 {
+        let mut readings = self.furthest.map(|reading| reading.map_or(own_ms, |it| it.run_on(now)));
+        own_ms.min(*readings.select_nth_unstable(REPLICAS - QUORUM).1)
+    }
 }
 
 /// Whether two clocks disagree. A heartbeat is longer than a reading's way here.
@@ -94,8 +111,7 @@ impl Pacemaker {
     /// The time by which we date blocks and judge their age.
     pub fn date_ms(&self, clock: &dyn Clock) -> u64 {
         let (own_ms, timing) = (clock.unix_ms(), self.network.timing());
-        let median_ms =
-            median_ms(&self.clocks.heard, own_ms, clock.elapsed() + self.pace.crossing());
+        let median_ms = self.clocks.median_ms(own_ms, clock.elapsed() + self.pace.crossing());
         let is_distant = timing.crossing_ms() > 0;
         if is_distant || disagree(own_ms, median_ms, timing) { median_ms } else { own_ms }
     }
@@ -133,11 +149,20 @@ impl Pacemaker {
     /// Whether a block that is good until this date was overdue when it `arrived`. So a slow vote
     /// does not make it so.
     pub fn is_overdue(&self, clock: &dyn Clock, good_until_ms: u64, arrived: Duration) -> bool {
-        let (own_ms, now) = (clock.unix_ms(), clock.elapsed());
-        let date_ms = own_ms.min(median_ms(&self.clocks.furthest, own_ms, now));
+        let now = clock.elapsed();
+        let date_ms = self.clocks.reached_ms(clock.unix_ms(), now);
         let arrived_ms = date_ms.saturating_sub(now.saturating_sub(arrived).as_millis() as u64);
         let tolerance_ms = u64::from(self.network.timing().clock_tolerance_ms);
         arrived_ms.saturating_sub(good_until_ms) > tolerance_ms
+    }
+
+    /// Whether starting this request could make a block of this date overdue, if the block's way to
+    /// the voters takes as long as has passed since its parent. Each lost view adds to that.
+    pub fn risks_being_overdue(&self, request: &Request, parent_ms: u64, time_ms: u64) -> bool {
+        let tolerance_ms = u64::from(self.network.timing().clock_tolerance_ms);
+        let margin_ms = time_ms.saturating_sub(parent_ms).saturating_sub(tolerance_ms);
+        let margin_ms = margin_ms.min(PROMISE.as_millis() as u64);
+        !request.has_expired(time_ms) && request.has_expired(time_ms.saturating_add(margin_ms))
     }
 
     /// Whether we would now vote for a block of this date, on a parent of that one.
