@@ -253,6 +253,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T3. A liar kept its view open for five to seven waits, or for as long as the last stall](bug-t3-long-turns.md) | Fixed |
 | [T5. A read at a second gateway got a 503 after 5 s, with no fault](bug-t5-displaced-pulses.md) | Fixed |
 | [T6. A repeat of a decided key got a 429](bug-t6-a-429-for-a-decided-key.md) | Open |
+| [T9. After a long stall, the shard's return takes over 10 s](bug-t9-long-stalls.md) | Open |
 | [T11. One leader's date aborted a transfer that waited for a window](bug-t11-wait-for-a-window.md) | Fixed |
 | [T12. Closes that had waited made one light block take seconds](bug-t12-waiting-closes.md) | Fixed |
 | [T14. A lookup dropped a proof that came before the request](bug-t14-early-proofs.md) | Fixed |
