@@ -42,3 +42,8 @@ The test is `split_tips::a_replica_that_has_not_heard_a_pile_is_final_does_not_r
 **A pause that nobody expected.** Replicas told a pile by the proposals that they had been sent. A leader that had fetched its parent paused for 1.5 s, and lost its turn in plain mode. Now
 every leader on a pile has that pause, so a silent one costs the 2.25 s that the sum allows, and no less.
 The test is `split_tips::a_leader_that_was_not_shown_the_top_of_a_pile_still_gets_its_turn`.
+
+**One replica that alone knows a pile is final.** The liars showed the certificate to one correct replica, whose turn came last. It gave up on each leader that paused, and the others asked it
+nothing until they saw its block. Each liar had a late block notarized, so that the next leader paused too. Five views were lost, and a transfer took 10.25 s. A replica on a pile now asks
+each peer that gives up on a view what is final. That costs a question and an answer for each such vote, and only on a pile. The view under way is still lost.
+The test is `split_tips::a_replica_that_alone_has_heard_a_pile_is_final_does_not_cost_its_peers_their_turns`.

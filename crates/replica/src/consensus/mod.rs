@@ -42,7 +42,7 @@ use crate::{
     chain::{Chain, Gap},
     host::Host,
     mempool::Mempool,
-    messages::{Channel, Post},
+    messages::{Channel, PeerMessage, Post},
     pacemaker::{Pacemaker, Progress, Schedule, Verdict},
     relay::Relay,
     storage::Storage,
@@ -216,6 +216,10 @@ impl Consensus {
         self.watch_vote(cx, peer, signed);
         if vote.kind == VoteKind::Nullify {
             self.trust.doubt(vote.view, &cx.host.network, cx.host.clock.elapsed(), cx.rng);
+            // A peer that has heard our pile is final does not wait out a leader's pause.
+            if cx.chain.is_piled() {
+                cx.post.to_peers([peer], &PeerMessage::WantChain(cx.chain.tip().height));
+            }
         }
     }
 
