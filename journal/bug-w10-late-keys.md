@@ -44,4 +44,8 @@ used, and looks the decision up. [W17](bug-w17-lapsed-vote.md) stays open for th
 **Cost.** A repeat of an expired key takes one more lookup. A gateway or a command whose clock is ahead aborts keys that much sooner. The receipt of a late key is its
 withdrawal's, with an `expires_ms` of 0, and a gateway calls that `unsigned` if the transfer has co-payers.
 
-**What remains.** Three clocks that are a minute ahead stop a shard until they are put right, if two more peers lie or have never been heard. That was found by reading.
+**The withdrawal gave a wrong reason.** A joint transfer that had all its signatures in time, and then waited out a stall, was withdrawn too, and so read `unsigned`.
+Now a gateway takes no signature after the expiry, and sends a transfer that has them all as it is. In `gateway::keys`, `a_joint_transfer_that_was_signed_in_time…` failed before.
+`a_late_signature_completes_nothing…` guards the 60 s, and `a_joint_transfer_that_paid…` the repeats. Another gateway, which lacks the signatures, can still be first with the withdrawal.
+
+**What remains.** Three clocks that are a minute ahead stop a shard until they are put right, if two more peers lie or have never been heard. That is [H19](bug-h19-three-fast-clocks.md).

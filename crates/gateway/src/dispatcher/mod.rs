@@ -307,7 +307,11 @@ impl Dispatcher {
         if !signer.is_some_and(|signer| signer.key.signed(&proposal.digest(network), &signature)) {
             return Err(Refusal::FalseSignature(id));
         }
-        case.record.update(|record| Arc::make_mut(record).add_consent(network, payer, signature));
+        let is_late = Self::is_late(&proposal, self.now().await);
+        case.record.update(|record| match is_late {
+            true => Arc::make_mut(record).stop_collecting(),
+            false => Arc::make_mut(record).add_consent(network, payer, signature),
+        });
         let record = self.show(&case, wait, seen).await?;
         // Meanwhile another body may have taken the id, through another gateway.
         if record.request.action != proposal.action {
@@ -463,6 +467,11 @@ impl Dispatcher {
     /// An expired request pays nobody, so sending it is only a question, and is always allowed.
     fn is_question(request: &Request, now: Now) -> bool {
         request.has_expired(now.local_ms.min(now.shard_ms))
+    }
+
+    /// Whether a request has expired by either clock.
+    fn is_late(request: &Request, now: Now) -> bool {
+        request.has_expired(now.local_ms.max(now.shard_ms))
     }
 
     /// Why the clocks forbid sending a request, if they do.

@@ -12,7 +12,7 @@ use futures::{
 use tallyport_client::{self as client, Found, Patience};
 use tallyport_protocol::Receipt;
 
-use super::{Dispatcher, Record, Stage, cases::Case, timekeeper::Now};
+use super::{Dispatcher, Record, Stage, cases::Case};
 
 /// The pause before a request that the client had no room for, or gave up on, is sent again.
 const RESEND_PAUSE: Duration = Duration::from_millis(250);
@@ -82,12 +82,14 @@ impl Dispatcher {
 
     /// Sends the request or, if a signature is missing or it has expired, its withdrawal. A lying leader
     /// can date a block a little behind, so it must not get hold of a late key's request.
+    /// Signatures are taken only in time, so a request that has them all is never late.
     async fn send(&self, record: &Record) -> Result<Receipt, client::Error> {
-        let Now { local_ms, shard_ms, .. } = self.now().await;
-        let is_late = record.request.has_expired(local_ms.max(shard_ms));
+        let is_late =
+            record.consents.is_empty() && Self::is_late(&record.request, self.now().await);
         let request = match record.missing(self.network()).next() {
-            None if !is_late => record.request.clone(),
-            _ => record.request.clone().withdrawal(),
+            None if is_late => record.request.clone().withdrawal(),
+            None => record.request.clone(),
+            Some(_) => record.request.clone().withdrawal(),
         };
         let signed = self.client.sign_request(request, &record.consents)?;
         self.client.settle(signed, Patience::Promised).await

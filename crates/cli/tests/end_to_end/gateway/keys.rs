@@ -180,6 +180,71 @@ fn only_the_ledger_calls_a_transfer_unsigned() {
 }
 
 #[test]
+fn a_joint_transfer_that_was_signed_in_time_and_outlasts_a_stall_is_not_called_unsigned() {
+    let scratch = Scratch::new();
+    let dev = scratch.dev(&format!("{TWO_SHARDS} --gateways 2"));
+    let ((mut gateway, one), two) = (new_gateway(&scratch, "one"), Caller::spending(&scratch, 2));
+    let body = json!({ "debits": [leg("1:1", 1), leg("2:1", 1)], "credits": [leg("0:1", 2)] });
+    let key = uuid(-30);
+    let made = one.post("/v1/transfers", &key, &body).is(202);
+    let consent = two.post("/v1/signatures", "", &made["proposal"]).is(200);
+    drop(dev);
+    let signed = one.post(&format!("/v1/transfers/{key}/signatures?wait=0"), "", &consent).is(202);
+    assert_eq!(signed["status"], "pending");
+    gateway.kill();
+    let expires_ms = made["expires_ms"].as_u64().unwrap();
+    thread::sleep(Duration::from_millis((expires_ms + 500).saturating_sub(unix_ms())));
+
+    let _dev = scratch.dev("--no-gateways");
+    gateway.restart();
+    one.post("/v1/transfers?wait=60", &key, &body).is_problem(402, "expired");
+}
+
+/// By the shard's date the key has 9 s left.
+#[test]
+fn a_late_signature_completes_nothing_at_a_shard_whose_date_is_behind() {
+    let scratch = Scratch::new();
+    scratch.create();
+    let _dev = scratch.dev_with_clock("--gateways 2", "-10");
+    let ((_gateway, one), two) = (new_gateway(&scratch, "right"), Caller::spending(&scratch, 2));
+    let body = json!({ "debits": [leg("1:1", 1), leg("2:1", 1)], "credits": [leg("0:1", 2)] });
+    let key = uuid(-61);
+    let mut proposal = body.clone();
+    proposal["id"] = json!(key);
+    proposal["reference"] = json!("");
+    proposal["expires_ms"] = json!(key.parse::<RequestId>().unwrap().time_ms() + 60_000);
+    let consent = two.post("/v1/signatures", "", &proposal).is(200);
+    one.post("/v1/transfers", &key, &body);
+    one.post(&format!("/v1/transfers/{key}/signatures"), "", &consent).is_problem(402, "unsigned");
+    assert_eq!(one.balance("1:1"), OPENING);
+}
+
+#[test]
+fn a_joint_transfer_that_paid_keeps_its_receipt_and_its_key_once_it_has_expired() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --gateways 1,2"));
+    let [one, two] = [1, 2].map(|cooperative| Caller::spending(&scratch, cooperative));
+    let body = json!({ "debits": [leg("1:1", 1), leg("2:1", 1)], "credits": [leg("0:1", 2)] });
+    let key = uuid(-40);
+    let made = one.post("/v1/transfers", &key, &body).is(202);
+    let consent = two.post("/v1/signatures", "", &made["proposal"]).is(200);
+    let paid = one.post(&format!("/v1/transfers/{key}/signatures"), "", &consent).is(200);
+    let expires_ms = paid["expires_ms"].as_u64().unwrap();
+    thread::sleep(Duration::from_millis((expires_ms + 500).saturating_sub(unix_ms())));
+
+    let [(_a, first), (_b, second)] = ["a", "b"].map(|dir| new_gateway(&scratch, dir));
+    second.pay(&key, "1:1", "2:1", 100).is_problem(409, "idempotency_key_reused");
+    for caller in [&first, &second] {
+        assert_eq!(caller.post("/v1/transfers", &key, &body).is(200), paid);
+        assert_eq!(proved(&scratch, caller, &paid, 0), proved(&scratch, &one, &paid, 0));
+    }
+    scratch.run(&format!("transfer --from 1:1=1.00 --to 2:1=1.00 --key {key}")).exits(2);
+    let command = format!("transfer --from 1:1=0.01 --from 2:1=0.01 --to 0:1=0.02 --key {key}");
+    scratch.run(&command).exits(0).says("Committed");
+    assert_eq!([one.balance("1:1"), two.balance("2:1")], [OPENING - 1; 2]);
+}
+
+#[test]
 fn a_joint_transfer_that_was_completed_elsewhere_asks_for_no_signatures() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(TWO_SHARDS);
