@@ -32,6 +32,9 @@ a rotation after two more turns are lost in one rotation, and for as long as a t
 the first fix left every figure as it was when healthy, under `two-down` and under `--mishaps power-cut,pause,site-cut`. Under `leader-churn` p99 went from 486 to 482 ms, and the longest wait from 787 to 982 ms.
 Under `liars` p99 went from 359 to 337 ms, and under `colluders` from 369 to 362 ms. The tail at 40 shards on real processes has not been measured.
 
+Plain mode may also cost something when replicas are starved of CPU. In ten noisy runs of the outside check's `slump`, 14,420 transfers took over 10 s, against 8,250 with the mode switched off.
+In five of those ten the bound on a view's time was off too. With all the fixes, `slump` was [not measurably worse](../docs/promises.md#did-the-fixes-make-slump-worse) than on `a315713`.
+
 ## What the first fix missed
 
 **Replicas that disagree on whether a pile is final.** After a stall the liars showed the certificate of a pile to four correct replicas, in an answer that nobody passes on. Those put work in their
