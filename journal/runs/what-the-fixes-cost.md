@@ -4,8 +4,8 @@
 schedules of faults. Its replicas spend 4% more CPU when healthy. **Under `colluders` its tail is longer**: p99 by 28%, and the longest wait by 2.2 times.
 Three of its twelve runs refused a few transfers as `overloaded`, and none of `a315713`'s did.
 
-**Status.** A record of runs. The causes of these costs were not looked for. Later fixes, some of them to the pacemaker and the ledger, are not measured here.
-Nor are gateways, overload, or runs longer than 20 s.
+**Status.** A record of runs. The causes of these costs were not looked for. Later fixes, some of them to the pacemaker and the ledger, have only
+[a shorter series, at `36faa92`](#again-at-36faa92). Gateways, overload, and runs longer than 20 s are not measured here.
 
 **Key numbers.** Each figure is the median of three runs, with their range. A median above `a315713`'s range is in bold.
 
@@ -73,3 +73,40 @@ About 1% of the transfers are rightly declined, so 49,500 commits a second is th
   its healthy p99, where `a315713`'s is 1.42, 1.64 and 1.13 times. The median thus misses [the earlier bar](one-machine.md#earlier-at-d58d38e) of twice, though the healthy p99 is noisy.
 - Under `liars`, the medians stay within `a315713`'s range, but one run's p99 was over 1 s. Three runs cannot tell whether that tail has grown.
 - The longest wait of all was 3.8 s, against the promise of 10 s.
+
+## Again, at `36faa92`
+
+`36faa92` has the later fixes too. **It carried 50,000 transfers a second in each of its seven runs**, with no failure, no violation, and p99 under 1 s.
+Its one run under `colluders` had the long wait again: 2.9 s, against 1.3 s.
+
+**The series is incomplete.** Three seeds were planned, but the time allowed ran out after 15 of the 24 runs. Seed 9743 was not run,
+nor was `36faa92` under `colluders` on seed 9742. No run that began is left out. The commands, the size and the kind of machine were as above.
+Each commit again ran its own lab. `colluders` draws from the same strategies in both: those that aim at the pacemaker belong to `campaign`, which was not run.
+
+| Faults | Seed | Commit | Committed/s | p50 | p99 | Longest | Failed | Replica µs | Client µs | Blocks/s | Stolen | Violations |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| None | 9741 | `a315713` | 49,540 | 116 | 385 | 948 | 0 | 369 | 91 | 11.5 | 1.5 | 0 |
+| | | `36faa92` | 49,540 | 64 | 166 | 499 | 0 | 353 | 91 | 16.7 | 0.0 | 0 |
+| | 9742 | `a315713` | 49,548 | 70 | 238 | 592 | 0 | 360 | 94 | 16.3 | 0.0 | 0 |
+| | | `36faa92` | 49,548 | 67 | 216 | 447 | 0 | 368 | **95** | 16.7 | 0.1 | 0 |
+| `leader-churn` | 9741 | `a315713` | 49,540 | 141 | 479 | 1,208 | 0 | 346 | 87 | 9.7 | 2.9 | 0 |
+| | | `36faa92` | 49,540 | 72 | 250 | 766 | 0 | 366 | 91 | 15.9 | 0.1 | 0 |
+| | 9742 | `a315713` | 49,548 | 74 | 230 | 707 | 0 | 372 | 93 | 15.5 | 0.4 | 0 |
+| | | `36faa92` | 49,548 | 66 | 224 | 525 | 0 | 362 | 92 | 16.6 | 0.0 | 0 |
+| `liars` | 9741 | `a315713` | 49,406 | 207 | 1,336 | 3,655 | 0.0001% | 386 | 79 | 7.1 | 1.7 | 0 |
+| | | `36faa92` | 49,540 | 138 | 832 | 2,537 | 0 | 417 | 79 | 9.9 | 0.1 | 0 |
+| | 9742 | `a315713` | 49,528 | 141 | 1,085 | 3,743 | 0.0387% | 417 | 80 | 9.8 | 0.0 | 0 |
+| | | `36faa92` | 49,548 | 142 | 706 | 2,448 | 0 | **421** | **82** | 9.6 | 0.1 | 0 |
+| `colluders` | 9741 | `a315713` | 49,540 | 146 | 540 | 1,307 | 0 | 362 | 83 | 9.3 | 2.7 | 0 |
+| | | `36faa92` | 49,540 | 86 | 403 | **2,915** | 0 | **394** | **89** | 14.1 | 0.0 | 0 |
+| | 9742 | `a315713` | 49,548 | 95 | 420 | 1,258 | 0 | 385 | 87 | 12.8 | 0.0 | 0 |
+
+A time or a CPU cost above both of `a315713`'s runs is in bold. Two runs make a poor range, so no medians are given.
+
+- **Seed 9741 is not a fair comparison.** The host took 1.5 to 2.9 cores during `a315713`'s runs, and at most 0.1 during `36faa92`'s.
+  The lower latencies of `36faa92` on that seed do not show a gain.
+- On seed 9742, `36faa92`'s replicas spent 2% more CPU when healthy, 3% less under `leader-churn`, and 1% more under `liars`.
+- **Under `colluders`, the longest wait was 2.2 times the longer of `a315713`'s two**, much as at `136e28a`. The p99 was below both of `a315713`'s,
+  but it was 2.43 times the same seed's healthy p99, and so again misses the bar of twice. This is one run.
+- This time only `a315713` refused transfers as `overloaded`: 1 and 387, under `liars`, where both of its runs had a p99 over 1 s.
+  Such refusals are thus not new with the fixes.
