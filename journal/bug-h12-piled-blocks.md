@@ -25,3 +25,6 @@ the blocks of correct leaders who knew nothing of it.
 **Cost.** After a long stall under load, the first final block may be empty, so transfers wait a block or two longer.
 
 **Left as it was.** Each wasted view still leaves an empty block of some hundred bytes, beside its votes, until a block is final.
+
+**On real processes.** At `a89dbf2`, `processes::real_replicas_recover_from_blocks_that_nobody_voted_for` passed. Through 280 s of lying a correct replica stayed
+at 88 to 126 MiB and wrote 14 MiB, where it had taken 1,155 MiB and written 62 GB. The first transfer afterwards took 3.1 s.
