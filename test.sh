@@ -77,7 +77,6 @@ suite() {
 export -f suite
 
 # These flood or starve real processes, so they have the machine to themselves.
-# A flooder that is short of CPU fills no queue, and the console then has nothing to show.
 alone=(crates/console/tests --test=denial --test=ten_seconds)
 status=0
 

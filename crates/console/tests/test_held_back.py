@@ -1,5 +1,8 @@
 """What the console shows while one cooperative floods its shard."""
 
+import re
+from collections.abc import Iterator
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -13,6 +16,21 @@ def shards() -> int:
     return 1
 
 
+@pytest.fixture
+def short_queues(network: Network) -> Iterator[None]:
+    """Every volley overfills these. Quick replicas drain the usual ones as fast as they fill."""
+    with ExitStack() as replicas:
+        for folder in sorted((network.folder / "replicas").iterdir()):
+            settings = folder / "replica.toml"
+            text, edits = re.subn(r"queue_weight = \d+", "queue_weight = 100", settings.read_text())
+            assert edits == 1
+            settings.write_text(text)
+            network.kill(folder.name)
+            replicas.enter_context(running("replica", folder))
+        yield
+
+
+@pytest.mark.usefixtures("short_queues")
 def test_a_flooder_is_shown_held_back_but_not_to_strangers(
     network: Network, page: Page, tmp_path: Path
 ) -> None:
