@@ -69,6 +69,10 @@ impl Deployment {
             Some("stop tallyport") => self.stop(host),
             Some("start tallyport" | "enable --now tallyport") => self.start(host),
             _ => {
+                // Five replicas of a shard suffice for a transfer, so the others may still be starting.
+                if command.contains("deploy probe") {
+                    self.wait_until_all_vote();
+                }
                 let command = command.replace("7400", &self.scratch.port().to_string());
                 let ran = self.on(host, &command).exits(0);
                 assert!(matches(shown, &ran.stdout), "the guide shows\n{shown}\nbut {ran:#?}");
