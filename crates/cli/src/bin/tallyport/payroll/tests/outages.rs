@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::{Amount, ShardId};
 use tokio::time::sleep;
 
@@ -146,4 +147,22 @@ async fn a_name_that_has_paid_nothing_is_free_for_another_plan_once_its_minute_i
     };
     world.during(story).await;
     assert_eq!(world.credits(wages[0].1).len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+#[known_issue(W19)]
+async fn another_machine_finishes_a_payroll_in_the_minute_in_which_an_outage_aborted_it() {
+    let (world, wage) = (World::calm(), payment("0:1", "1:1"));
+    let (office, plan) = (Office::new(&world), plan("may", true, &[wage], false));
+    let story = async {
+        sleep(Duration::from_millis(110_000 - world.now_ms() % 60_000)).await;
+        world.halt(OTHER, HOUR);
+        sleep(Duration::from_secs(22)).await;
+        assert!(office.reports_a_decline(&plan, 0).await);
+        world.end_faults();
+        sleep(Duration::from_secs(5)).await;
+        assert!(office.run(&plan, 1).await, "it reports the first run's aborts, and sends nothing");
+    };
+    world.during(story).await;
+    assert_eq!(world.credits(wage.1).len(), 1);
 }
