@@ -72,6 +72,9 @@ impl Deployment {
                 // Five replicas of a shard suffice for a transfer, so the others may still be starting.
                 if command.contains("deploy probe") {
                     self.wait_until_all_vote();
+                    for said in self.hosts.iter().map(|host| self.said(host)) {
+                        assert!(!said.contains("again in"), "a replica has crashed: {said}");
+                    }
                 }
                 let command = command.replace("7400", &self.scratch.port().to_string());
                 let ran = self.on(host, &command).exits(0);
