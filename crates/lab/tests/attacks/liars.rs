@@ -133,12 +133,20 @@ async fn attack_17_leaders_dawdle_propose_nothing_and_censor() {
 
 #[tokio::test]
 async fn attack_18_block_time_stays_near_the_clock_and_never_goes_back() {
-    let lies = [Lie::TimeForward, Lie::TimeLeap, Lie::TimeBack];
-    let arena = Arena::with_lies(&lies).await;
+    // Liars that waste their first turns are benched, and may get no date ahead into a block for minutes.
+    if !watch_block_time(&[Lie::TimeForward, Lie::TimeLeap, Lie::TimeBack]).await {
+        assert!(watch_block_time(&[Lie::TimeForward]).await, "block time never ran ahead");
+    }
+}
+
+/// Returns whether block time ran ahead of the clock.
+async fn watch_block_time(lies: &[Lie]) -> bool {
+    let arena = Arena::with_lies(lies).await;
     let client = arena.client();
     let tolerance_ms = u64::from(client.network().timing().clock_tolerance_ms);
     let (mut latest_ms, mut has_run_ahead) = (0, false);
-    let watching = until("block time ran ahead", async || {
+    let given_up = tokio::time::Instant::now() + crate::arena::PATIENCE * 3 / 4;
+    let watching = until("every lie about time was told", async || {
         let tip = client.status(HOME.replica(0)).await.unwrap().tip.unwrap();
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
         assert!((latest_ms..=now_ms + tolerance_ms).contains(&tip.header.time_ms));
@@ -146,11 +154,14 @@ async fn attack_18_block_time_stays_near_the_clock_and_never_goes_back() {
         has_run_ahead |= latest_ms > now_ms;
         // Half of the leaps are to the end of time, so by now one of those has met a transfer.
         let leaps = arena.tally().told.get(&Lie::TimeLeap).copied();
-        has_run_ahead && arena.has_told(&lies) && leaps >= Some(60)
+        (has_run_ahead || tokio::time::Instant::now() > given_up)
+            && arena.has_told(lies)
+            && (leaps >= Some(60) || !lies.contains(&Lie::TimeLeap))
     });
     // A jump in time may cost an abort, so this asks only for certified outcomes.
     tokio::join!(watching, arena.checked_load("--seconds 8"));
     arena.assert_unharmed().await;
+    has_run_ahead
 }
 
 #[tokio::test]
