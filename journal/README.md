@@ -209,6 +209,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [L5. A store that hung held up the refill, and disks that were replaced in turn lost history](bug-l5-hanging-store.md) | Fixed |
 | [L6. A quote that was never closed dropped the rest of a CSV file](bug-l6-unclosed-quote.md) | Fixed |
 | [L7. `archive seed` dropped history that was only in the log](bug-l7-seeding.md) | Fixed |
+| [L8. A block with very many entries could not be refilled](bug-l8-long-blocks.md) | Fixed |
 | [L9. A file of history that could not be read was never repaired or reported](bug-l9-unreadable-file.md) | Fixed |
 | [L11. `supervise` took old data that was copied over the folder](bug-l11-copied-back.md) | Fixed |
 | [L13. `rebuild` and `resume` went on past two traces of a later block](bug-l13-traces-of-a-later-block.md) | Fixed |

@@ -147,6 +147,11 @@ impl Summary {
         find(&self.entries, cooperative).cloned().unwrap_or_default()
     }
 
+    /// How many entries these segments have in all.
+    pub fn entry_count(&self) -> u64 {
+        self.entries.iter().map(|(_, numbers)| numbers.end - numbers.start).sum()
+    }
+
     /// The last of its segments, which is the one that carries its index.
     pub fn last_segment(&self) -> u64 {
         self.segments.end - 1

@@ -24,7 +24,8 @@ pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
     bytes
 }
 
-/// The value that [`encode`] was given, unless the bytes have changed.
+/// The value that [`encode`] was given, unless the bytes have changed. It was in memory before, so it is
+/// never too large.
 pub fn decode<T: BorshDeserializeBounded>(bytes: &[u8]) -> Option<T> {
-    tallyport_protocol::decode(check(bytes)?).ok()
+    tallyport_protocol::decode_within(check(bytes)?, usize::MAX).ok()
 }

@@ -12,7 +12,7 @@
 //! | [`held`], [`custody`] | What a restart cannot take back, and vouching for it |
 //! | [`writer`] | The local disk |
 //! | [`upload`] | Putting files in the store, and dropping them once they are verified there |
-//! | [`refill`] | Getting what is nowhere from peers |
+//! | [`refill`], [`pieces`] | Getting what is nowhere from peers |
 //! | [`scrub`] | Reading the whole archive, slowly |
 //! | [`sources`], [`walk`] | Finding a segment by the catalog, and reading it from the nearest place |
 //! | [`roster`], [`bookmarks`] | Not reading or proving one segment again and again |
@@ -35,6 +35,7 @@ mod held;
 mod holdings;
 mod lookup;
 mod loose;
+mod pieces;
 mod refill;
 mod roster;
 mod scrub;
@@ -67,6 +68,7 @@ pub use self::{
     held::Custody,
     holdings::Health,
     lookup::{Lookup, MAX_SEGMENTS_PER_LOOKUP},
+    pieces::{Piece, Progress},
     refill::{Offer, Want, Wants},
     sources::Reach,
 };

@@ -12,6 +12,7 @@
 //! other may be on nothing but disks, and is fetched for as long as this disk has space.
 
 use std::{
+    collections::BTreeSet,
     convert::Infallible,
     iter, mem,
     ops::Range,
@@ -23,7 +24,7 @@ use futures::channel::{mpsc, oneshot};
 use rangemap::RangeSet;
 use tallyport_net::MAX_FRAME_BYTES;
 use tallyport_protocol::{
-    BlockDecisions, Digest, FAULTS, Header, REPLICAS, SignatureBatch,
+    BlockDecisions, Digest, FAULTS, Finality, Header, REPLICAS, SignatureBatch,
     catalog::{Catalog, Closing, Index, Summary},
 };
 
@@ -31,6 +32,7 @@ use super::{
     Health, History, Reach,
     entries::overlap,
     loose::Block,
+    pieces::{Gathering, Piece, Progress, is_long},
     walk::{Step, Walk},
 };
 use crate::{ArchiveError, Flaw};
@@ -68,6 +70,8 @@ const MAX_UNWRITTEN: usize = 8;
 pub enum Want {
     /// The first of the blocks with these decisions.
     Blocks(Range<u64>),
+    /// The next piece of the long block whose first decision has this number.
+    Piece(u64, Progress),
     /// The index with this digest, which that segment carries.
     Index(u64, Digest),
     /// The number below which the other's store has every segment.
@@ -79,6 +83,8 @@ pub enum Want {
 #[expect(missing_docs, reason = "each answers the `Want` of its name")]
 pub enum Offer {
     Blocks(Vec<BlockDecisions>),
+    /// A first piece also answers [`Want::Blocks`], if the first of those is long.
+    Piece(Option<Box<Piece>>),
     Index(Option<Index>),
     Archived(u64),
 }
@@ -91,6 +97,8 @@ struct Asking {
     /// The last one that helped, or was asked.
     peer: u8,
     patience: Duration,
+    /// How many entries the segment has whose blocks are being asked for.
+    most_entries: u64,
 }
 
 impl History {
@@ -104,7 +112,8 @@ impl History {
     /// Answers a peer.
     pub async fn offer(&self, catalog: &Catalog, want: Want) -> Offer {
         match want {
-            Want::Blocks(numbers) => Offer::Blocks(self.first_blocks(catalog, numbers).await),
+            Want::Blocks(numbers) => self.first_blocks(catalog, numbers).await,
+            Want::Piece(first, sent) => Offer::Piece(self.piece(catalog, first, sent).await),
             Want::Index(carrier, digest) => {
                 let index = self.index_for_peer(catalog, carrier, digest).await;
                 Offer::Index(index.map(Arc::unwrap_or_clone))
@@ -119,7 +128,7 @@ impl History {
     }
 
     pub(super) async fn refill(&self) -> Infallible {
-        let mut asking = Asking { peer: self.0.setup.index, patience: PATIENCE };
+        let mut asking = Asking { peer: self.0.setup.index, patience: PATIENCE, most_entries: 0 };
         let (mut tried, mut failures, mut most_failures) = (RangeSet::new(), 0, FIRST_FAILURES);
         let (mut open_tried, mut archived_below) = (None, None);
         loop {
@@ -263,7 +272,7 @@ impl History {
                 None => {
                     let is_it = |_, offer| match offer {
                         Offer::Index(index) => index.filter(|index| index.digest() == digest),
-                        Offer::Blocks(_) | Offer::Archived(_) => None,
+                        Offer::Blocks(_) | Offer::Piece(_) | Offer::Archived(_) => None,
                     };
                     self.keep_index(
                         digest,
@@ -282,6 +291,7 @@ impl History {
     /// Fills the gaps among a segment's loose blocks, unless some block is not to be had.
     async fn fetch_blocks(&self, summary: &Summary, asking: &mut Asking) -> Option<()> {
         let number = summary.last_segment();
+        asking.most_entries = summary.entry_count();
         let mut fetched = Vec::new();
         let mut next = summary.decisions.start;
         let result = loop {
@@ -359,13 +369,13 @@ impl History {
     ) -> Option<T> {
         for _ in 0..REPLICAS {
             if asking.peer != self.0.setup.index {
-                let ((reply, answer), began) = (oneshot::channel(), self.now());
-                *self.0.asked.lock() = Some((asking.peer, reply));
-                _ = self.0.wants.unbounded_send((asking.peer, want.clone()));
-                let offer = tokio::select! {
-                    biased;
-                    offer = answer => offer.ok(),
-                    () = self.sleep(asking.patience) => None,
+                let began = self.now();
+                let offer = match (self.ask_one(want.clone(), asking).await, &want) {
+                    (Some(Offer::Piece(Some(first))), Want::Blocks(gap)) => {
+                        let block = self.gather(*first, gap, asking).await;
+                        block.map(|block| Offer::Blocks(vec![block]))
+                    }
+                    (offer, _) => offer,
                 };
                 if let Some(taken) = offer.and_then(|offer| take(asking.peer, offer)) {
                     // A liar could give one true block at a time, each as late as it dares.
@@ -379,25 +389,84 @@ impl History {
         None
     }
 
-    async fn first_blocks(&self, catalog: &Catalog, numbers: Range<u64>) -> Vec<BlockDecisions> {
-        let has_first = |summary: &Summary| summary.decisions.contains(&numbers.start);
-        let mut walk = Walk::oldest_first(catalog, self.reach_for_peers(), has_first);
-        let Some(Step::Segment(summary, reach)) = walk.next(self, has_first).await else {
-            return Vec::new();
+    /// Asks the peer whose turn it is.
+    async fn ask_one(&self, want: Want, asking: &Asking) -> Option<Offer> {
+        let (reply, answer) = oneshot::channel();
+        *self.0.asked.lock() = Some((asking.peer, reply));
+        _ = self.0.wants.unbounded_send((asking.peer, want));
+        tokio::select! {
+            biased;
+            offer = answer => offer.ok(),
+            () = self.sleep(asking.patience) => None,
+        }
+    }
+
+    /// Asks the same peer for the rest of a gap's first block, which is not checked.
+    async fn gather(
+        &self,
+        mut piece: Piece,
+        gap: &Range<u64>,
+        asking: &Asking,
+    ) -> Option<BlockDecisions> {
+        let is_near =
+            |it: &Finality| it.ancestors.len() <= MAX_ANCESTORS && it.header().decided <= gap.end;
+        let outline = piece.outline.take().filter(|(finality, _)| is_near(finality))?;
+        let home = (self.network(), self.shard());
+        let mut gathering =
+            Gathering::new(outline, gap.start, asking.most_entries, home, &mut self.rng())?;
+        loop {
+            let is_last = !piece.is_full();
+            gathering.add(piece, home)?;
+            if is_last {
+                return Some(gathering.block);
+            }
+            let want = Want::Piece(gap.start, gathering.progress());
+            let Offer::Piece(next) = self.ask_one(want, asking).await? else { return None };
+            piece = *next?;
+        }
+    }
+
+    /// The segment with this decision, and how far to go for it on a peer's behalf.
+    async fn segment_for_peer(&self, catalog: &Catalog, decision: u64) -> Option<(Summary, Reach)> {
+        let has_it = |summary: &Summary| summary.decisions.contains(&decision);
+        let mut walk = Walk::oldest_first(catalog, self.reach_for_peers(), has_it);
+        let Step::Segment(summary, reach) = walk.next(self, has_it).await? else { return None };
+        Some((summary, reach))
+    }
+
+    async fn piece(&self, catalog: &Catalog, first: u64, sent: Progress) -> Option<Box<Piece>> {
+        let (summary, reach) = self.segment_for_peer(catalog, first).await?;
+        let mut blocks = self.select_in_memory(&summary, |own, _| own.contains(&first)).blocks;
+        if blocks.is_empty() {
+            // This keeps the block for the next piece.
+            blocks = self.select_numbered(&summary, reach, BTreeSet::from([first])).await.blocks;
+        }
+        Some(Box::new(Piece::of(&blocks.first()?.contents, sent)))
+    }
+
+    async fn first_blocks(&self, catalog: &Catalog, numbers: Range<u64>) -> Offer {
+        let Some((summary, reach)) = self.segment_for_peer(catalog, numbers.start).await else {
+            return Offer::Blocks(Vec::new());
         };
         let is_wanted = |own: Range<u64>, _| overlap(&own, &numbers);
         let mut blocks = self.select_in_memory(&summary, is_wanted).blocks;
         if blocks.first().is_none_or(|first| first.contents.numbers().start != numbers.start) {
             blocks = self.select(&summary, reach, is_wanted).await.blocks;
         }
+        if let Some(Block { contents: first, .. }) = blocks.first().map(Arc::as_ref)
+            && first.numbers().start == numbers.start
+            && is_long(first)
+        {
+            return Offer::Piece(Some(Box::new(Piece::of(first, Progress::default()))));
+        }
         let (mut bytes, mut next) = (0, numbers.start);
         let fitting = blocks.into_iter().take_while(|block| {
             let fits = bytes < ANSWER_BYTES && block.contents.numbers().start == next;
             bytes += borsh::object_length(&block.contents).expect("counting cannot fail");
             next = block.contents.numbers().end;
-            fits
+            fits && !is_long(&block.contents)
         });
-        fitting.map(|block| Arc::unwrap_or_clone(block).contents).collect()
+        Offer::Blocks(fitting.map(|block| Arc::unwrap_or_clone(block).contents).collect())
     }
 
     /// Only an index that the catalog names is looked for, so a liar cannot have a segment called spoiled.

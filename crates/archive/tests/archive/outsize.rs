@@ -23,7 +23,6 @@ fn drop_if_over_a_frame(offer: &mut Offer) {
 /// Thirty cooperatives send fifteen payrolls each. Every payroll has one payee on the other shard,
 /// which pauses for a second and then votes on all.
 #[tokio::test(start_paused = true)]
-#[known_issue(L8)]
 async fn payrolls_that_all_get_their_votes_in_one_block_can_be_refilled() {
     let mut books = Books::among(64, 1 << 20);
     let staff = (0..998).map(|member| AccountId::new(2, member));
@@ -40,7 +39,6 @@ async fn payrolls_that_all_get_their_votes_in_one_block_can_be_refilled() {
 /// Each of 38 homes has 15 payrolls for this shard, with one more payee on a shard that pauses and then
 /// votes on all. A commit has a weight of one, so this shard takes them all in one block.
 #[tokio::test(start_paused = true)]
-#[known_issue(L8)]
 async fn payrolls_whose_commits_all_reach_a_participant_in_one_block_can_be_refilled() {
     let mut books = Books::on(40, 200, 1 << 20);
     books.full_vote = true;

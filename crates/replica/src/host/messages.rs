@@ -6,7 +6,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use strum::{EnumDiscriminants, FromRepr};
-use tallyport_archive::history::Custody;
+use tallyport_archive::history::{Custody, Piece, Progress};
 use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::{
     Block, BlockDecisions, Certificate, CooperativeId, DecisionProof, Digest, Finality, Header,
@@ -101,6 +101,10 @@ pub enum PeerMessage {
     SecondHand(Vec<SignedRequest>),
     /// Asks how much of this stretch of history the receiver holds. `Custody` is the answer.
     WantCustody(Custody),
+    /// Asks for more of the long block whose first decision has this number.
+    WantPiece(u64, Progress),
+    /// The answer to that, if the sender can give one. A first piece answers `WantHistory`.
+    Piece(Option<Box<Piece>>),
 }
 
 /// Which of a shard's proofs a relay wants.

@@ -93,9 +93,11 @@ impl Node {
             Chunk(chunk) => self.on_chunk(peer, chunk),
 
             WantHistory(start, end) => self.on_want_history(peer, Want::Blocks(start..end)),
+            WantPiece(first, sent) => self.on_want_history(peer, Want::Piece(first, sent)),
             WantIndex(carrier, digest) => self.on_want_history(peer, Want::Index(carrier, digest)),
             WantArchived => post.to_peers([peer], &Archived(storage.history().archived_below())),
             History(blocks) => storage.history().heard(peer, Offer::Blocks(blocks)),
+            Piece(piece) => storage.history().heard(peer, Offer::Piece(piece)),
             Index(index) => storage.history().heard(peer, Offer::Index(index)),
             Archived(below) => storage.history().heard(peer, Offer::Archived(below)),
         }

@@ -30,6 +30,7 @@ pub(crate) async fn next_want(mut wants: Wants) -> Result<(u8, Want, Wants), Err
 pub(crate) fn ask_for_history(peer: u8, want: Want) -> Envelope {
     let question = match want {
         Want::Blocks(numbers) => PeerMessage::WantHistory(numbers.start, numbers.end),
+        Want::Piece(first, sent) => PeerMessage::WantPiece(first, sent),
         Want::Index(carrier, digest) => PeerMessage::WantIndex(carrier, digest),
         Want::Archived => PeerMessage::WantArchived,
     };
@@ -78,6 +79,7 @@ impl Synchronizer {
         self.refill.answering[usize::from(peer)] = false;
         let answer = match offer {
             Offer::Blocks(blocks) => PeerMessage::History(blocks),
+            Offer::Piece(piece) => PeerMessage::Piece(piece),
             Offer::Index(index) => PeerMessage::Index(index),
             Offer::Archived(below) => PeerMessage::Archived(below),
         };
