@@ -84,11 +84,12 @@ impl<'a, S: Shards> Payer<'a, S> {
             }
         }
         for wave in self.record.waves() {
-            let mut tries = 0;
+            let mut tries = vec![0; wave.len()];
             loop {
                 let is_owed =
                     |&number: &usize| match self.record.payments[number].progress.outcome() {
                         Some(Outcome::Aborted { reason, .. }) => {
+                            let tries = tries[number - wave.start];
                             (retry_declined && tries == 0) || (is_passing(reason) && tries < TRIES)
                         }
                         outcome => outcome.is_none(),
@@ -100,8 +101,12 @@ impl<'a, S: Shards> Payer<'a, S> {
                 }
                 self.prepare(&wave, &owed).await?;
                 self.send_wave(&wave, bar).await?;
-                // To step over a fence is no try.
-                tries += usize::from(owed.iter().any(|&it| self.record.payments[it].is_aborted()));
+                // To step over a fence, or over an earlier run's abort, is no try.
+                for number in owed {
+                    if let Progress::Decided(receipt) = &self.record.payments[number].progress {
+                        tries[number - wave.start] += usize::from(self.trail.is_news(receipt));
+                    }
+                }
             }
         }
         for wave in self.record.waves() {

@@ -15,7 +15,7 @@ use std::{
 
 use futures::future::{join_all, try_join_all};
 use tallyport_client::{Error, Page, Selection};
-use tallyport_protocol::{CooperativeId, Entry, RequestId, ShardId, Side, Transfer};
+use tallyport_protocol::{CooperativeId, Entry, Receipt, RequestId, ShardId, Side, Transfer};
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -49,6 +49,8 @@ pub struct Trail<'a, S> {
     copies: Copies<'a>,
     /// The shards that are known to have been read as of a block from after this run began.
     present: BTreeSet<ShardId>,
+    /// The height of each payer's shard when this run first read it.
+    first_heights: BTreeMap<ShardId, u64>,
 }
 
 /// The attempts, of any payroll, that may yet debit a cooperative.
@@ -65,8 +67,20 @@ pub struct Open {
 impl<'a, S: Shards> Trail<'a, S> {
     pub fn new(shards: &'a S, plan: &'a Plan, since_ms: Option<u64>) -> Self {
         let (name, copies) = (Name::of(&plan.name), Copies::new(shards.network(), &plan.sheet));
-        let (cursors, open, paid, stranger, present) = Default::default();
-        Self { shards, plan, name, since_ms, cursors, open, paid, stranger, copies, present }
+        let (cursors, open, paid, stranger, present, first_heights) = Default::default();
+        Self {
+            shards,
+            plan,
+            name,
+            since_ms,
+            cursors,
+            open,
+            paid,
+            stranger,
+            copies,
+            present,
+            first_heights,
+        }
     }
 
     /// Waits for a pulse of each payer's shard, after which no read can miss what was paid before this call.
@@ -144,6 +158,12 @@ impl<'a, S: Shards> Trail<'a, S> {
             || self.has_outlived(attempt, transfer)
     }
 
+    /// Whether an abort may have been decided after this run began.
+    pub fn is_news(&self, abort: &Receipt) -> bool {
+        let mut headers = abort.proofs.iter().map(|proof| proof.finality.header());
+        headers.any(|it| self.first_heights.get(&it.shard).is_none_or(|&first| first < it.height))
+    }
+
     /// Refuses payments that have been begun under another name and not under this one, unless they may repeat.
     pub fn refuse_copy(&self) -> Result<(), Stop> {
         if !self.plan.may_repeat && self.paid.is_empty() && self.copies.is_found() {
@@ -159,6 +179,9 @@ impl<'a, S: Shards> Trail<'a, S> {
     async fn read(&mut self, payer: CooperativeId) -> Result<Open, Error> {
         let (shards, since_ms) = (self.shards, self.since_ms.unwrap_or(0));
         let block = shards.latest(payer).await?;
+        if let Some(home) = shards.network().shard_of(payer) {
+            self.first_heights.entry(home).or_insert(block.height);
+        }
         let after = self.cursors.get(&payer).copied().unwrap_or(0);
         if self.since_ms.is_none() && block.latest.saturating_sub(after) > MANY_ENTRIES {
             shards.warn(format!(

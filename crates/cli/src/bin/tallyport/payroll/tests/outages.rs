@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use tallyport_known_issue::known_issue;
-use tallyport_protocol::{Amount, ShardId};
+use tallyport_protocol::{AccountChange, Amount, ShardId};
 use tokio::time::sleep;
 
 use super::{Office, Payment, plan, world::World};
@@ -150,7 +149,6 @@ async fn a_name_that_has_paid_nothing_is_free_for_another_plan_once_its_minute_i
 }
 
 #[tokio::test(start_paused = true)]
-#[known_issue(W19)]
 async fn another_machine_finishes_a_payroll_in_the_minute_in_which_an_outage_aborted_it() {
     let (world, wage) = (World::calm(), payment("0:1", "1:1"));
     let (office, plan) = (Office::new(&world), plan("may", true, &[wage], false));
@@ -162,6 +160,23 @@ async fn another_machine_finishes_a_payroll_in_the_minute_in_which_an_outage_abo
         world.end_faults();
         sleep(Duration::from_secs(5)).await;
         assert!(office.run(&plan, 1).await, "it reports the first run's aborts, and sends nothing");
+    };
+    world.during(story).await;
+    assert_eq!(world.credits(wage.1).len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_it_does_if_the_payee_was_frozen_and_it_is_asked_to_retry_declines() {
+    let (world, wage) = (World::calm(), payment("0:1", "2:1"));
+    let (office, plan) = (Office::new(&world), plan("may", true, &[wage], false));
+    let story = async {
+        sleep(Duration::from_millis(130_000 - world.now_ms() % 60_000)).await;
+        world.change(wage.1, AccountChange::Freeze);
+        sleep(Duration::from_secs(2)).await;
+        assert!(office.reports_a_decline(&plan, 0).await);
+        world.change(wage.1, AccountChange::Unfreeze);
+        sleep(Duration::from_secs(2)).await;
+        assert!(office.run(&plan, 1).await, "it reports the first run's decline");
     };
     world.during(story).await;
     assert_eq!(world.credits(wage.1).len(), 1);
