@@ -50,6 +50,7 @@ cargo fmt --all --check
 (cd outside-check && ruff format --check && ruff check)
 ruff format --check --line-length 100 crates/console/tests clients/generated
 cargo clippy --workspace --all-targets --locked -- -D warnings
+cargo check --manifest-path fuzz/Cargo.toml --target-dir target --all-targets --no-default-features --locked
 RUSTDOCFLAGS="-D warnings" cargo doc --workspace --locked --no-deps --document-private-items
 cargo test --workspace --locked --no-run
 if [[ -v garage_build ]]; then

@@ -3,7 +3,7 @@
 use tallyport_ledger::{Ledger, SnapshotError};
 use tallyport_protocol::{PAGE_ACCOUNTS, Page, Ticket, encode};
 
-use crate::{harness::World, standing_votes::with_standing_votes};
+use crate::harness::{World, with_standing_votes};
 
 /// Shard 0 has something of every kind: forgotten and remembered ids, undecided transfers,
 /// promises, acknowledged and unacknowledged batches, and accounts in every state.

@@ -1,18 +1,14 @@
 //! Standing votes: how they are given, used, renewed and withdrawn.
 
-use tallyport_protocol::{Amount, Manifest, Message, Opening, Outcome, Reason, Rules, ShardId};
+use tallyport_protocol::{Amount, Message, Opening, Outcome, Reason, Rules, ShardId};
 
-use crate::harness::World;
+use crate::harness::{World, with_standing_votes};
 
 /// Shard 0 holds a fresh standing vote from each other shard.
 pub const INTRODUCED: &str = "
     send hello 0:9=2 -> 1:9=1 2:9=1
     settle
 ";
-
-pub fn with_standing_votes(manifest: &mut Manifest) {
-    manifest.rules.standing_vote_ms = 1_500;
-}
 
 pub fn introduced() -> World {
     let mut world = World::with(with_standing_votes);

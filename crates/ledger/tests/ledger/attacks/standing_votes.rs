@@ -9,8 +9,8 @@ use tallyport_protocol::{
 };
 
 use crate::{
-    harness::World,
-    standing_votes::{INTRODUCED, introduced, with_standing_votes},
+    harness::{World, with_standing_votes},
+    standing_votes::{INTRODUCED, introduced},
 };
 
 #[test]

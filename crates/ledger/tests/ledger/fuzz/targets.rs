@@ -15,8 +15,7 @@ use tallyport_protocol::{
     wire::{ToClient, ToReplica},
 };
 
-use crate::harness::{World, manifest, rng};
-use crate::standing_votes::with_standing_votes;
+use crate::harness::{World, manifest, rng, with_standing_votes};
 
 /// Takes any bytes, and says whether they were accepted.
 pub type Target = fn(&[u8]) -> bool;

@@ -38,6 +38,11 @@ pub fn manifest(shards: u16) -> (Manifest, Keyring) {
     manifest_among(shards, 2 * u32::from(shards))
 }
 
+/// Gives a manifest the standing votes that the usual one lacks.
+pub fn with_standing_votes(manifest: &mut Manifest) {
+    manifest.rules.standing_vote_ms = 1_500;
+}
+
 fn manifest_among(shards: u16, cooperatives: u32) -> (Manifest, Keyring) {
     let opening =
         Opening::Generated { accounts_per_cooperative: 10, balance: Amount(OPENING_BALANCE) };

@@ -4,7 +4,7 @@ use stateright::Property;
 use tallyport_protocol::Reason;
 
 use super::{Scenario, State, aborted, committed, explore, previewed, scenario};
-use crate::standing_votes::with_standing_votes;
+use crate::harness::with_standing_votes;
 
 /// The first `prelude` requests have ended before the search begins, and left fresh votes behind.
 fn check(shards: u16, prelude: usize, requests: &[&str], witnesses: Vec<Property<Scenario>>) {
