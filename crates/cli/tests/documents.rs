@@ -138,6 +138,16 @@ fn the_known_issues_are_those_whose_tests_are_expected_to_fail() {
 }
 
 #[test]
+fn every_test_that_security_md_names_exists() {
+    let sources = files(".rs").into_iter().map(|path| fs::read_to_string(path).unwrap());
+    let sources = String::from_iter(sources);
+    let is_sentence = |code: &String| code.split('_').count() > 4 && !code.contains(' ');
+    let named = Document::read(&ROOT.join("SECURITY.md")).code.into_iter().filter(is_sentence);
+    let missing = Vec::from_iter(named.filter(|name| !sources.contains(&format!("fn {name}("))));
+    assert!(missing.is_empty(), "{missing:#?}");
+}
+
+#[test]
 fn every_cited_commit_is_in_the_history() {
     if !is_in_history(BASELINE) {
         return eprintln!("NOT CHECKED: this copy of the sources has no history");

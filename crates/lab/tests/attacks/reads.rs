@@ -52,3 +52,20 @@ async fn a_replica_shows_a_cooperative_no_entries_but_its_own() {
     until("it was shown its own", async || is_shown(own).await).await;
     assert!(!is_shown(neighbour).await);
 }
+
+#[tokio::test]
+async fn a_replica_shows_a_cooperative_no_balances_but_its_own() {
+    let arena = Arena::new(Setup::default()).await;
+    let [own, neighbour] = [0, 2].map(|cooperative| AccountId::new(cooperative, 7));
+    let credentials = arena.folder().credentials_of([own.cooperative]).unwrap();
+    let (links, mut events) = tcp::client(arena.folder().network().clone(), &credentials);
+    let mut is_shown = async |account| {
+        let question = ToReplica::Read { serial: 0, account, min_height: 0 };
+        links.send(Peer::Replica(HOME.replica(0)), encode(&question).into());
+        let event = timeout(PATIENCE, events.recv()).await.unwrap();
+        let Some(Event::Frame(_, frame)) = event else { panic!("{event:?}") };
+        decode::<ToClient>(&frame).unwrap() != ToClient::Unavailable(0)
+    };
+    until("it was shown its own", async || is_shown(own).await).await;
+    assert!(!is_shown(neighbour).await);
+}
