@@ -4,6 +4,9 @@
 //! But certificates are not checked until a leader needs them, so the latest is kept *from each
 //! sender*, and a liar's cannot displace a correct one. A false slice spoils a leader's batch of
 //! signatures, so whoever sends one is a suspect for a good while.
+//!
+//! A liar can also cut a true slice at either end, and have a correct replica pass it on. So none is
+//! passed on that leaves out the batch that is due, and none that was passed on replaces a longer one.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -32,6 +35,11 @@ fn place(sender: ReplicaId, slice: &Slice) -> Place {
     (sender, slice.delivery.batches.is_empty())
 }
 
+/// Ranks the slices of one place, by how far their batches go and then by their acknowledgement.
+fn extent(Slice { delivery, .. }: &Slice) -> (Option<u64>, u64) {
+    (delivery.batches.last().map(|_| delivery.end()), delivery.acknowledged)
+}
+
 #[derive(Default)]
 pub(super) struct Inbox {
     /// By source.
@@ -43,7 +51,12 @@ pub(super) struct Inbox {
 impl Inbox {
     /// Keeps a slice whose source is another shard of the network.
     pub fn insert(&mut self, sender: ReplicaId, slice: Slice) {
-        self.slices.entry(slice.delivery.source).or_default().insert(place(sender, &slice), slice);
+        let (source, place) = (slice.delivery.source, place(sender, &slice));
+        let slices = self.slices.entry(source).or_default();
+        let is_passed_on = sender.shard != source;
+        if !is_passed_on || slices.get(&place).is_none_or(|last| extent(last) <= extent(&slice)) {
+            slices.insert(place, slice);
+        }
     }
 
     /// Whether the sender's last slice of its kind was of this one's block, or of a later block.
@@ -180,7 +193,8 @@ impl Mempool {
             return None;
         }
         let proposers @ [next, _] = schedule.reachable_proposers();
-        let is_passed_on = is_direct && next != host.me.index;
+        let is_usable = slice.delivery.first <= settled.received(source);
+        let is_passed_on = is_direct && is_usable && next != host.me.index;
         // A forgery passed on in our name would displace a true slice that we passed on.
         let keys = Some(&host.tag_keys).filter(|_| !is_suspect);
         if (is_passed_on || is_suspect || frame_bytes > UNCHECKED_BYTES)
@@ -293,6 +307,18 @@ mod tests {
         full.delivery.batches.push(Arc::new(Batch { messages: vec![Message::Heartbeat], paid: 0 }));
         [full, bare].into_iter().for_each(|slice| inbox.insert(ShardId(1).replica(0), slice));
         assert!(inbox.has_batches(home.settled()));
+    }
+
+    #[test]
+    fn a_slice_that_is_passed_on_does_not_displace_a_longer_one() {
+        let ([home, source], certificate) = two_shards();
+        let mut long = source.slice(ShardId(0), 0, &certificate);
+        let batch = Arc::new(Batch { messages: vec![Message::Heartbeat], paid: 0 });
+        long.delivery.batches = vec![batch; 2];
+        let (mut short, mut inbox) = (long.clone(), Inbox::default());
+        short.delivery.batches.pop();
+        [long.clone(), short].into_iter().for_each(|it| inbox.insert(ShardId(0).replica(1), it));
+        assert_eq!(inbox.select(home.settled(), Batch::MAX_WEIGHT, 0), [long]);
     }
 
     #[test]

@@ -94,7 +94,10 @@ impl Node {
                 shard.replicas().for_each(|replica| self.post.connect(replica));
             }
         }
-        if !self.consensus.is_voting() {
+        if self.consensus.is_voting() {
+            let interval = self.pacemaker.pace().interval();
+            self.post.deliver(self.relay.due_copies(&self.host, &self.chain, interval));
+        } else {
             self.storage.flush_log();
         }
         self.post.deliver(self.sync.ask_to_rejoin());

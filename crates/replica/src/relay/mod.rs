@@ -6,8 +6,10 @@
 //! |---|---|
 //! | `relayer` | The slices of this shard's streams, and when they are repeated |
 //! | `deputies` | Which replica sends a new one |
+//! | `copies` | Which replicas send one that must not be lost |
 //! | `proofs` | Other shards' proofs, for clients that talk only to this one |
 
+mod copies;
 mod deputies;
 mod proofs;
 mod relayer;

@@ -8,6 +8,8 @@
 //! block's slice goes to a replica chosen at random, whether or not it has anything new. If nothing
 //! at all is being acknowledged, it goes to the likely proposer too. See [`Route::urgency`].
 //!
+//! All of that goes by blocks, and by one sender. Where it would take too long, there are also [`copies`].
+//!
 //! With its finalize vote each replica gives the proposer its [tags](Tags) on that vote, for those
 //! shards, and gives each [deputy](crate::relay::deputies) its share. They go in the slices, and spare
 //! the receivers the certificate.
@@ -17,16 +19,16 @@
 //! lost, the sender's repeat fetches another: a slice that repeats several batches already taken, or
 //! has nothing else, is answered with an empty slice.
 
-use std::{ops::Range, time::Duration};
+use std::{mem, ops::Range, time::Duration};
 
 use rand::{Rng, seq::IteratorRandom};
-use tallyport_ledger::Branch;
+use tallyport_ledger::{Branch, Ledger};
 use tallyport_protocol::{
-    Delivery, Digest, Header, Network, REPLICAS, ReplicaId, ShardId, SliceProof, Tags, Vote,
-    leaders,
+    Certificate, Delivery, Digest, Header, Network, REPLICAS, ReplicaId, ShardId, SliceProof, Tags,
+    Vote, leaders,
 };
 
-use super::{Relay, deputies::deputy};
+use super::{Relay, copies, deputies::deputy};
 use crate::{
     chain::Chain,
     host::Host,
@@ -80,6 +82,8 @@ struct Route {
     awaited: (u64, Duration),
     /// How many of that shard's batches the last slice acknowledged.
     answered: u64,
+    /// When copies were last sent, and how often that has been since the latest block.
+    copied: (Duration, usize),
 }
 
 /// Why a block's slice is sent, which decides who gets it.
@@ -157,6 +161,11 @@ impl Route {
     fn owes_acknowledgement(&self, received: u64, now: Duration, patience: Duration) -> bool {
         received > self.answered && self.sent.1 + patience <= now
     }
+
+    /// Whether batches are owed, and have been neither acknowledged nor copied for so long.
+    fn is_silent(&self, now: Duration, silence: Duration) -> bool {
+        self.sent.0 > self.acknowledged.0 && self.moved.max(self.copied.0) + silence <= now
+    }
 }
 
 impl Relayer {
@@ -181,6 +190,25 @@ impl Relayer {
             Some((sender, tags[at].1))
         });
         found.collect()
+    }
+
+    /// The latest final block's slice, with as much as the receiver is likely to take.
+    fn slice(&self, ledger: &Ledger, receiver: ShardId, certificate: &Certificate) -> PeerMessage {
+        let window = (WINDOW + 2 * self.routes[receiver.index()].acknowledged.1) as usize;
+        let room = ledger.unacknowledged_weight(receiver, window).clamp(LIGHT_SLICE, SLICE_WEIGHT);
+        let mut slice = Box::new(ledger.slice(receiver, room, certificate));
+        slice.proof.tags = self.tags_for(receiver, ledger.header().view);
+        PeerMessage::Slice(slice)
+    }
+
+    /// Begins a round of [`copies`]. Returns ours, if we have a part in it.
+    fn copy(&mut self, host: &Host, chain: &Chain, receiver: ShardId) -> Option<Envelope> {
+        let (ledger, certificate) = (chain.ledger(), chain.certificate()?);
+        let Route { heard, copied, .. } = &mut self.routes[receiver.index()];
+        let (_, round) = mem::replace(copied, (host.clock.elapsed(), copied.1 + 1));
+        let (timing, block) = (host.network.timing(), ledger.header());
+        let taker = copies::recipient(timing, block, heard.as_ref(), self.me.index, round)?;
+        Some(Envelope::Outsiders(receiver, vec![taker], self.slice(ledger, receiver, certificate)))
     }
 
     /// The two replicas of another shard that are likely to propose next. Any will do for a shard
@@ -264,6 +292,13 @@ impl Relay {
             let urgency = route.urgency(ledger.unacknowledged(receiver), now, patience);
             let received = ledger.settled().received(receiver);
             let is_owed = route.owes_acknowledgement(received, now, patience[0]);
+            let has_news = received > route.answered || !ledger.unacknowledged(receiver).is_empty();
+            route.copied.1 = 0;
+            if has_news && copies::is_far(timing) {
+                route.answered = received;
+                envelopes.extend(self.relayer.copy(host, chain, receiver));
+            }
+            let route = &mut self.relayer.routes[receiver.index()];
             let Some(urgency) = urgency.or(is_owed.then_some(Urgency::New)) else { continue };
             route.answered = received;
             let deputy = deputy(&host.network, ledger.header(), route.heard.as_ref());
@@ -279,15 +314,24 @@ impl Relay {
             let copies = if urgency == Urgency::Stuck { 2 } else { 1 };
             let others = (0..REPLICAS as u8).filter(|&index| Some(index) != likely);
             let random = others.sample(rng, copies - likely.iter().len());
-            let window = (WINDOW + 2 * route.acknowledged.1) as usize;
-            let room =
-                ledger.unacknowledged_weight(receiver, window).clamp(LIGHT_SLICE, SLICE_WEIGHT);
-            let mut slice = Box::new(ledger.slice(receiver, room, certificate));
-            slice.proof.tags = self.relayer.tags_for(receiver, view);
             let takers = likely.into_iter().chain(random).collect();
-            envelopes.push(Envelope::Outsiders(receiver, takers, PeerMessage::Slice(slice)));
+            let slice = self.relayer.slice(ledger, receiver, certificate);
+            envelopes.push(Envelope::Outsiders(receiver, takers, slice));
         }
         envelopes
+    }
+
+    /// Our copies of the streams that have fallen silent. A shard that is short of CPU waits longer,
+    /// by the two blocks that an acknowledgement takes.
+    pub fn due_copies(&mut self, host: &Host, chain: &Chain, interval: Duration) -> Vec<Envelope> {
+        let usual = Duration::from_millis(host.network.timing().block_interval_ms.into());
+        let silence = copies::SILENCE + 2 * interval.saturating_sub(usual);
+        let (now, relayer) = (host.clock.elapsed(), &mut self.relayer);
+        let copy = |receiver: ShardId| {
+            let is_due = relayer.routes[receiver.index()].is_silent(now, silence);
+            is_due.then(|| relayer.copy(host, chain, receiver))?
+        };
+        host.network.shards().filter_map(copy).collect()
     }
 }
 

@@ -4,7 +4,6 @@ mod pair;
 
 use std::time::Duration;
 
-use tallyport_known_issue::known_issue;
 use tallyport_protocol::Outcome;
 use tokio::{spawn, time::sleep};
 
@@ -51,25 +50,21 @@ async fn and_among_liars_20_ms_apart() {
 }
 
 #[tokio::test(start_paused = true)]
-#[known_issue(T4)]
 async fn liars_that_drop_slices_abort_nothing_200_ms_apart() {
     must_commit_in_time(200, 3_100, DROPPING).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[known_issue(T4)]
 async fn liars_that_also_date_ahead_abort_and_delay_nothing_200_ms_apart() {
     must_commit_in_time(200, 3_100, STEERING).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[known_issue(T4)]
 async fn liars_that_also_displace_slices_abort_and_delay_nothing_200_ms_apart() {
     must_commit_in_time(200, 1_100, DISPLACING).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[known_issue(T4)]
 async fn liars_that_also_displace_slices_abort_nothing_100_ms_apart() {
     must_commit_in_time(100, 1_100, DISPLACING).await;
 }

@@ -47,6 +47,17 @@ async fn attack_26_a_liar_of_another_shard_repeats_a_true_slice_without_end() {
     assert_eq!(passed_on(&mut stage, 3, 1).await, 1, "a correct replica is still heard");
 }
 
+/// It would take the place of a useful one, at a proposer that keeps one from each peer.
+#[tokio::test(start_paused = true)]
+async fn a_true_slice_that_leaves_out_the_batch_that_is_due_is_not_passed_on() {
+    let mut stage = Stage::new().await;
+    let PeerMessage::Slice(whole) = slice(&stage) else { unreachable!() };
+    let useless = PeerMessage::Slice(Box::new(whole.trimmed(1, u32::MAX).unwrap()));
+    stage.deliver(Peer::Replica(SOURCE.replica(2)), encode(&useless));
+    let sent = stage.sent_to_replicas(Duration::from_millis(10)).await;
+    assert!(!sent.iter().any(|(_, message)| matches!(message, PeerMessage::Slice(_))));
+}
+
 /// The frame in which a source answers a relay that has asked for all that it may.
 fn full_answer(stage: &Stage) -> Vec<u8> {
     let decisions = Vec::from_iter((0..MAX_ITEMS as u128).map(|number| Decision {

@@ -276,6 +276,24 @@ async fn a_shard_with_nothing_to_send_acknowledges_unasked_and_with_a_quorums_ta
     assert!(proof.tags.len() >= QUORUM, "its certificate would have to be checked");
 }
 
+/// The block with the prepare is the last, so no later one can repeat it.
+#[tokio::test(start_paused = true)]
+async fn a_silent_stream_is_copied_to_five_replicas_though_no_block_becomes_final() {
+    let mut shard = Shard::one_of_two().await;
+    shard.must_pay(Duration::from_secs(5)).await;
+    let (wires, rng) = (shard.wires.clone(), &mut StdRng::seed_from_u64(1));
+    shard.ask_all(&ToReplica::Submit(vec![transfer(&wires, (0, 1), 1, rng)]));
+    while wires.state().slices.is_empty() {
+        sleep(Duration::from_millis(1)).await;
+    }
+    sleep(Duration::from_millis(10)).await;
+    wires.tap(|_, _, _, _| false);
+    wires.state().slices.clear();
+    sleep(Duration::from_millis(900)).await;
+    let takers = BTreeSet::from_iter(wires.state().slices.iter().map(|(to, _)| *to));
+    assert_eq!(takers.len(), QUORUM);
+}
+
 /// The payee's shard stops as home stalls. Five seconds later a liar dates its block just after the parent.
 #[tokio::test(start_paused = true)]
 async fn a_leader_cannot_commit_on_a_lapsed_standing_vote_by_dating_its_block_before_a_stall() {
