@@ -20,11 +20,18 @@ pub enum Error {
     Damaged(#[from] DecodeError),
     #[error("the gateway's store has stopped")]
     Stopped,
+    #[error("the gateway's disk is full")]
+    DiskFull,
     #[error(transparent)]
     Client(#[from] tallyport_client::Error),
 }
 
 impl Error {
+    /// Whether a full disk could be the cause.
+    pub(crate) fn is_of_writing(&self) -> bool {
+        matches!(self, Self::File { .. } | Self::Store(_) | Self::Stopped)
+    }
+
     pub(crate) fn file(path: impl Into<PathBuf>, cause: io::Error) -> Self {
         Self::File { path: path.into(), cause }
     }

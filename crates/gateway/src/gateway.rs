@@ -3,6 +3,7 @@
 use std::{
     convert::Infallible,
     fs::DirBuilder,
+    mem,
     os::unix::fs::DirBuilderExt,
     path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -24,10 +25,11 @@ use crate::{
     metrics::Metrics,
     request_store::DiskRequestStore,
     server,
+    store::has_room,
 };
 
-/// How often the store of requests is measured.
-const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
+/// How often the disk is looked at.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What a gateway starts with.
 pub struct Settings {
@@ -63,6 +65,8 @@ pub struct Gateway {
     pub(crate) floor: Floor,
     /// For co-payers' proposals.
     pub(crate) key: SecretKey,
+    /// Why it cannot count on its disk, while it cannot.
+    pub(crate) disk_fault: Mutex<Option<String>>,
     request_store: Arc<DiskRequestStore>,
     /// The dispatcher's work, until [`Self::serve`] takes it.
     work: Mutex<Option<BoxFuture<'static, Infallible>>>,
@@ -70,7 +74,8 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// Opens or creates its folder, and takes up the requests that were left unsettled.
+    /// Opens or creates its folder, and takes up the requests that were left unsettled. If the disk
+    /// is full, that waits until it has room.
     pub async fn open(settings: Settings) -> Result<Self, Error> {
         let Settings { folder, network, cooperative, key, limits } = settings;
         let shard = network.shard_of(cooperative);
@@ -81,7 +86,13 @@ impl Gateway {
         let metrics = Arc::new(Metrics::default());
         let (path, owner) = (folder.join("data/requests"), (network.id(), cooperative.0));
         let timer = metrics.commit_seconds("requests");
-        let request_store = Arc::new(DiskRequestStore::open(&path, owner, timer).await?);
+        let request_store = Arc::new(DiskRequestStore::new(path, owner, timer));
+        let unsettled = match request_store.open(&network).await {
+            Err(error) if error.is_of_writing() && !has_room(&request_store.path).await => {
+                Vec::new()
+            }
+            unsettled => unsettled?,
+        };
         let floor = Floor::open(&folder.join("data/height"))?;
         let tokens = Tokens::open(&folder)?;
 
@@ -91,7 +102,7 @@ impl Gateway {
         let config = Config { heights, coalesces_wakeups: true, ..Config::default() };
         let (dispatcher, work) = Dispatcher::open(Parts {
             cooperative,
-            unsettled: request_store.unsettled(&network).await?,
+            unsettled,
             client: Client::connect(network, credentials, config)?,
             clock: Box::new(TokioClock::default()),
             request_store: request_store.clone(),
@@ -117,6 +128,7 @@ impl Gateway {
             tokens,
             floor,
             key,
+            disk_fault: Mutex::default(),
             request_store,
             work,
             limits,
@@ -137,7 +149,7 @@ impl Gateway {
         }
     }
 
-    /// Answers callers until its disk fails. Its tasks end with the runtime.
+    /// Answers callers for ever, whatever becomes of its disk. Its tasks end with the runtime.
     pub async fn serve(self, listener: TcpListener, tls: Option<Tls>) -> Result<Infallible, Error> {
         let gateway = Arc::new(self);
         let (router, connections) = (api::router(&gateway), gateway.metrics.connections.clone());
@@ -148,19 +160,39 @@ impl Gateway {
         let following = tokio::spawn(async move { follower.entries.run().await });
         tokio::select! {
             never = server::serve(listener, tls, router, tokens, connections, || gateway.dispatcher.stand_in_line()) => Ok(never),
-            failure = gateway.sweep() => failure,
+            never = gateway.watch_disk() => Ok(never),
             _ = following => Err(Error::Stopped),
             _ = work => Err(Error::Stopped),
-            () = gateway.request_store.store.stopped() => Err(Error::Stopped),
         }
     }
 
-    async fn sweep(&self) -> Result<Infallible, Error> {
+    async fn watch_disk(&self) -> Infallible {
         loop {
-            let bytes = self.request_store.store.disk_bytes()?;
-            self.metrics.disk_bytes.set(bytes as i64);
-            self.dispatcher.is_full.store(bytes > self.limits.disk_bytes, Relaxed);
+            let fault = self.sweep().await.err().map(|error| error.to_string());
+            if mem::replace(&mut *self.disk_fault.lock(), fault.clone()) != fault {
+                match fault {
+                    Some(error) => {
+                        tracing::error!(error, "not ready, since it cannot keep requests")
+                    }
+                    None => tracing::info!("it can keep requests again"),
+                }
+            }
             sleep(SWEEP_INTERVAL).await;
         }
+    }
+
+    /// Opens the request store again if it has failed, and measures it.
+    async fn sweep(&self) -> Result<(), Error> {
+        let Self { request_store, dispatcher, .. } = self;
+        if !has_room(&request_store.path).await {
+            return Err(Error::DiskFull);
+        }
+        if !request_store.is_open() {
+            dispatcher.resume(request_store.open(dispatcher.network()).await?).await;
+        }
+        let bytes = request_store.disk_bytes()?;
+        self.metrics.disk_bytes.set(bytes as i64);
+        dispatcher.is_full.store(bytes > self.limits.disk_bytes, Relaxed);
+        Ok(())
     }
 }

@@ -8,23 +8,33 @@
 use std::{
     fs::{self, File},
     io::{self, ErrorKind},
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use futures::{FutureExt, future::BoxFuture};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, ready},
+};
 use prometheus_client::metrics::histogram::Histogram;
 use tallyport_protocol::{Digest, Network, Request, RequestId};
 
 use crate::{
     Error,
     dispatcher::{Consents, Record, RequestStore},
-    store::{Keeping, Store, Table, Transaction},
+    store::{Keeping, Slot, Store, Table, Transaction},
 };
 
 pub struct DiskRequestStore {
-    pub store: Store,
+    pub path: PathBuf,
+    owner: (Digest, u32),
+    commit_seconds: Histogram,
+    disk: Slot<Disk>,
+}
+
+struct Disk {
+    store: Store,
     /// By id.
     open: Arc<Table<Filed>>,
 }
@@ -37,8 +47,36 @@ struct Filed {
 }
 
 impl DiskRequestStore {
-    /// Opens a cooperative's request store. `owner` names it and its network.
-    pub async fn open(
+    /// A cooperative's request store, which is not open yet. `owner` names it and its network.
+    pub fn new(path: PathBuf, owner: (Digest, u32), commit_seconds: Histogram) -> Self {
+        Self { path, owner, commit_seconds, disk: Slot::empty() }
+    }
+
+    /// Opens it, for the first time or after a failure, and returns the requests that it has.
+    pub async fn open(&self, network: &Network) -> Result<Vec<Record>, Error> {
+        self.disk.close().await;
+        let (path, owner, timer) = (self.path.clone(), self.owner, self.commit_seconds.clone());
+        let disk = self.disk.open(async move { Disk::open(&path, owner, timer).await }).await?;
+        let unsettled = disk.unsettled(network).await;
+        drop(disk);
+        if unsettled.is_err() {
+            self.disk.close().await;
+        }
+        unsettled
+    }
+
+    /// Whether it is open, and no write has failed since.
+    pub fn is_open(&self) -> bool {
+        self.disk.get().is_ok_and(|disk| !disk.store.has_stopped())
+    }
+
+    pub fn disk_bytes(&self) -> Result<u64, Error> {
+        self.disk.get()?.store.disk_bytes()
+    }
+}
+
+impl Disk {
+    async fn open(
         path: &Path,
         owner: (Digest, u32),
         commit_seconds: Histogram,
@@ -75,7 +113,7 @@ impl DiskRequestStore {
         Ok(Self { open: store.table("unsettled")?.into(), store })
     }
 
-    pub async fn unsettled(&self, network: &Network) -> Result<Vec<Record>, Error> {
+    async fn unsettled(&self, network: &Network) -> Result<Vec<Record>, Error> {
         let open = self.open.clone();
         let filed: Vec<_> =
             self.store.read(move |view| open.range::<&[u8]>(view, ..).collect()).await?;
@@ -99,7 +137,8 @@ fn lock_folder_of(store: &Path) -> io::Result<File> {
 
 impl RequestStore for DiskRequestStore {
     fn keep(&self, record: Arc<Record>) -> BoxFuture<'_, Result<(), Error>> {
-        let open = self.open.clone();
+        let Ok(disk) = self.disk.get() else { return ready(Err(Error::Stopped)).boxed() };
+        let open = disk.open.clone();
         let file = move |transaction: &mut Transaction| {
             let Record { key, request, mut consents, .. } = Arc::unwrap_or_clone(record);
             let id = request.key.id;
@@ -108,15 +147,16 @@ impl RequestStore for DiskRequestStore {
             open.put(transaction, id.0, &Filed { key: key.to_string(), request, consents });
             Ok(())
         };
-        self.store.write(Keeping::Durable, file).boxed()
+        async move { disk.store.write(Keeping::Durable, file).await }.boxed()
     }
 
     fn remove(&self, id: RequestId) -> BoxFuture<'_, ()> {
-        let open = self.open.clone();
+        let Ok(disk) = self.disk.get() else { return ready(()).boxed() };
+        let open = disk.open.clone();
         let remove = move |transaction: &mut Transaction| {
             open.remove(transaction, id.0);
             Ok(())
         };
-        self.store.write(Keeping::Unsynced, remove).map(drop).boxed()
+        async move { _ = disk.store.write(Keeping::Unsynced, remove).await }.boxed()
     }
 }

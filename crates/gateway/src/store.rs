@@ -4,18 +4,26 @@
 //! transaction, syncs it if any of them must be [durable](Keeping::Durable), and only then answers them.
 //! So each is atomic and sees all before it, and one sync serves however many arrived during the last.
 //!
-//! The first failure stops the writer for good: after a failed sync, nobody knows what is on disk.
+//! The first failure stops the writer: after a failed sync, nobody knows what is on disk. The store's
+//! owner keeps it in a [`Slot`], and opens it afresh once the disk [has room](has_room).
 
-use std::{iter, marker::PhantomData, ops::RangeBounds, path::Path, thread, time::Instant};
+use std::{
+    iter, marker::PhantomData, ops::RangeBounds, path::Path, sync::Arc, thread, time::Instant,
+};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use fjall::{
     CompressionType, KeyspaceCreateOptions, PersistMode, Readable, SingleWriterTxDatabase,
     SingleWriterTxKeyspace, Snapshot, config::CompressionPolicy,
 };
+use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 use tallyport_protocol::{decode, encode};
-use tokio::sync::{mpsc, oneshot};
+use tokio::{
+    runtime::Handle,
+    sync::{mpsc, oneshot},
+    task::spawn_blocking,
+};
 
 use crate::Error;
 
@@ -27,6 +35,9 @@ const MEMTABLE_BYTES: u64 = 4 << 20;
 
 /// The most journal that a start has to replay.
 const JOURNAL_BYTES: u64 = 256 << 20;
+
+/// With less than this free, a disk counts as full.
+const LEAST_FREE_BYTES: u64 = 256 << 10;
 
 pub type Transaction<'a> = fjall::SingleWriterWriteTx<'a>;
 
@@ -111,7 +122,7 @@ impl Store {
         question: impl FnOnce(&Snapshot) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let snapshot = self.database.read_tx();
-        let answer = tokio::task::spawn_blocking(move || question(&snapshot));
+        let answer = spawn_blocking(move || question(&snapshot));
         answer.await.map_err(|_| Error::Stopped)?
     }
 
@@ -119,9 +130,44 @@ impl Store {
         Ok(self.database.disk_space()?)
     }
 
-    /// Resolves when a write has failed.
-    pub async fn stopped(&self) {
-        self.writes.closed().await;
+    /// Whether a write has failed.
+    pub fn has_stopped(&self) -> bool {
+        self.writes.is_closed()
+    }
+}
+
+/// Whether the disk that a store is on, or would be on, has room to write. It has, if nobody can say.
+pub async fn has_room(store: &Path) -> bool {
+    let store = store.to_owned();
+    let measure = move || store.ancestors().find_map(|folder| rustix::fs::statvfs(folder).ok());
+    let disk = spawn_blocking(measure).await.ok().flatten().filter(|disk| disk.f_blocks > 0);
+    disk.is_none_or(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) >= LEAST_FREE_BYTES)
+}
+
+/// A store with its tables, or nothing from a failure until the next opening.
+pub struct Slot<T>(Mutex<Option<Arc<T>>>);
+
+impl<T: Send + Sync + 'static> Slot<T> {
+    pub fn empty() -> Self {
+        Self(Mutex::default())
+    }
+
+    pub fn get(&self) -> Result<Arc<T>, Error> {
+        self.0.lock().clone().ok_or(Error::Stopped)
+    }
+
+    /// Runs `opening` on a thread that may wait for the disk, and keeps what it has opened.
+    pub async fn open(
+        &self,
+        opening: impl Future<Output = Result<T, Error>> + Send + 'static,
+    ) -> Result<Arc<T>, Error> {
+        let opened = spawn_blocking(|| Handle::current().block_on(opening)).await;
+        Ok(self.0.lock().insert(opened.map_err(|_| Error::Stopped)??.into()).clone())
+    }
+
+    pub async fn close(&self) {
+        let open = self.0.lock().take();
+        _ = spawn_blocking(|| drop(open)).await;
     }
 }
 

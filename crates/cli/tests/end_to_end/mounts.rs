@@ -11,7 +11,7 @@ use std::{
 };
 
 use serde_json::json;
-use tallyport_known_issue::known_issue;
+use tallyport::ports::Ports;
 
 use crate::{
     gateway::caller::{Caller, leg},
@@ -94,7 +94,6 @@ fn three_replicas_start_again_while_the_mount_of_their_store_hangs() {
 }
 
 #[test]
-#[known_issue(H16)]
 fn a_gateway_whose_disk_is_full_goes_on_and_says_that_it_is_not_ready() {
     let scratch = Scratch::new();
     let data = scratch.create().path().join("gateways/1/data");
@@ -123,4 +122,58 @@ fn a_gateway_whose_disk_is_full_goes_on_and_says_that_it_is_not_ready() {
     }
     assert!(within(20, || caller.get("/readyz").status == 503), "it says that it is ready");
     assert_eq!(gateway.child.try_wait().unwrap(), None);
+}
+
+/// The whole of the gateway's folder is on the small disk, and the shell starts it again when it is killed.
+#[test]
+fn a_gateway_starts_on_a_full_disk_and_comes_back_by_itself_once_there_is_room() {
+    const MOUNT: &str = "mount -t tmpfs -o size=4m small tallyport-dev/gateways/1";
+    let (scratch, port) = (Scratch::new(), Ports::reserve(1).unwrap());
+    let folder = scratch.create().path().join("gateways/1");
+    fs::create_dir_all(&folder).unwrap();
+    if !can_mount(&mut apart(&scratch, MOUNT), "a gateway's start on a full disk") {
+        return;
+    }
+    let _dev = scratch.dev("--no-gateways");
+    let start = format!("\"$0\" gateway --as 1 --listen 127.0.0.1:{}", port.first());
+    let line = format!("{MOUNT} && {{ {start} & read again; kill -9 $!; wait; exec {start}; }}");
+    let mut command = apart(&scratch, &line);
+    let child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut shell = Running { child, fuse: None };
+    let mut said = BufReader::new(shell.child.stdout.take().unwrap()).lines();
+    let mut await_start = || assert!(said.next().expect("it has ended").unwrap().contains("ready"));
+    await_start();
+    let inside = format!("/proc/{}/root{}", shell.child.id(), folder.display());
+    let caller = Caller::with(&scratch, &format!("{inside}/../.."), 1, "spend.token");
+
+    let filler = format!("{inside}/filler");
+    let fill = || fs::write(&filler, vec![1; 8 << 20]).unwrap_err();
+    let is_ready = || caller.get("/readyz").status == 200;
+    let joint = json!({ "debits": [leg("1:1", 1), leg("2:1", 1)], "credits": [leg("0:1", 2)] });
+    let propose = |name: &str| caller.post("/v1/transfers", name, &joint);
+    let overfill = |name: &str| {
+        fill();
+        assert!((0..1_000).any(|number| propose(&format!("{name}{number}")).status == 503));
+        eventually("it says why", || caller.get("/readyz").text().contains("disk is full"));
+    };
+    eventually("it is ready", is_ready);
+    let first = propose("first").is(202);
+
+    overfill("early");
+    caller.pay("rent", "1:1", "2:1", 100).is(200);
+    fs::remove_file(&filler).unwrap();
+    eventually("it is ready again", is_ready);
+    let second = propose("second").is(202);
+
+    overfill("late");
+    drop(shell.child.stdin.take());
+    await_start();
+    eventually("it says why", || caller.get("/readyz").text().contains("disk is full"));
+    caller.pay("fees", "1:1", "2:1", 100).is(200);
+    fs::remove_file(&filler).unwrap();
+    eventually("it is ready after its start", is_ready);
+    for accepted in [first, second] {
+        caller.get(&format!("/v1/transfers/{}", accepted["id"].as_str().unwrap())).is(200);
+    }
+    propose("third").is(202);
 }

@@ -63,6 +63,9 @@ pub async fn get_health() -> &'static str {
     ),
 )]
 pub async fn get_readiness(gateway: Shared) -> Answer<&'static str> {
+    if let Some(fault) = gateway.disk_fault.lock().clone() {
+        return Err(Kind::Unavailable.because(fault));
+    }
     if gateway.dispatcher.is_full.load(Relaxed) {
         return Err(Refusal::Full.into());
     }

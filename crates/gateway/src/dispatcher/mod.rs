@@ -102,7 +102,7 @@ pub trait RequestStore: Send + Sync + 'static {
     /// Resolves once the record is durable. Signatures that are on file already stay.
     fn keep(&self, record: Arc<Record>) -> BoxFuture<'_, Result<(), Error>>;
 
-    /// Drops a request that has ended. If that fails, the next start finds its outcome again.
+    /// Drops a request that has ended. If that fails, its outcome is found again when the store is next opened.
     fn remove(&self, id: RequestId) -> BoxFuture<'_, ()>;
 }
 
@@ -213,6 +213,24 @@ impl Dispatcher {
         let time =
             async move { timer.timekeeper.run(&timer.client, &*timer.clock, timer.shard).await };
         Ok((dispatcher, join3(pursuits, moving, time).map(|((), (), never)| never)))
+    }
+
+    /// Takes up what is in a request store that has been opened again. Meanwhile some of those requests
+    /// have ended, and others may have been repeated.
+    pub async fn resume(&self, unsettled: Vec<Record>) {
+        for filed in unsettled {
+            let (case, _) = self.take_up(filed.clone());
+            if case.record.get().request == filed.request {
+                for (&payer, &its) in &filed.consents {
+                    case.record
+                        .update(|it| Arc::make_mut(it).add_consent(self.network(), payer, its));
+                }
+                case.filed.fetch_max(1 + filed.consents.len(), SeqCst);
+            }
+            if !case.record.get().is_open() {
+                self.request_store.remove(filed.id()).await;
+            }
+        }
     }
 
     /// The network that it belongs to.

@@ -1,9 +1,16 @@
 //! The gateway's copies of entries: the latest in memory, and many more on disk.
 //!
 //! Nothing here is ever the only copy, so no write is synced. A store that cannot be opened, or is
-//! another's, is deleted, and an entry that cannot be read counts as not kept.
+//! another's, is deleted, and an entry that cannot be read counts as not kept. While the disk is full
+//! the store may be closed, and then only the memory has any.
 
-use std::{collections::VecDeque, fs, ops::Range, path::Path, sync::Arc};
+use std::{
+    collections::VecDeque,
+    fs,
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use fjall::Snapshot;
 use parking_lot::Mutex;
@@ -14,7 +21,7 @@ use tallyport_protocol::{CooperativeId, Digest, Entry};
 
 use crate::{
     Error,
-    store::{Keeping, Store, Table, Transaction},
+    store::{Keeping, Slot, Store, Table, Transaction, has_room},
 };
 
 /// How many of the follower's entries stay in memory. They take about 2 MB.
@@ -32,7 +39,15 @@ const CONTENTS: &str = "contents";
 
 /// Clones share it. Only one task may save and forget.
 #[derive(Clone)]
-pub struct Cache(Arc<Disk>, Arc<Mutex<Recent>>);
+pub struct Cache(Arc<Parts>);
+
+struct Parts {
+    path: PathBuf,
+    owner: Owner,
+    commit_seconds: Histogram,
+    disk: Slot<Disk>,
+    recent: Mutex<Recent>,
+}
 
 /// The follower's latest entries, which are consecutive.
 #[derive(Default)]
@@ -53,26 +68,56 @@ struct Disk {
 
 impl Cache {
     pub async fn open(path: &Path, owner: Owner, commit_seconds: Histogram) -> Result<Self, Error> {
-        let disk = match Disk::open(path, owner, commit_seconds.clone()).await {
-            Err(error @ (Error::Foreign(_) | Error::Store(_) | Error::Damaged(_))) => {
-                tracing::warn!(%error, "the cache of entries will be filled again");
-                fs::remove_dir_all(path).map_err(|cause| Error::file(path, cause))?;
-                Disk::open(path, owner, commit_seconds).await?
+        let (path, disk, recent) = (path.to_owned(), Slot::empty(), Mutex::default());
+        let cache = Self(Arc::new(Parts { path, owner, commit_seconds, disk, recent }));
+        match cache.open_disk().await {
+            Err(error) if !error.is_of_writing() || has_room(&cache.0.path).await => Err(error),
+            _ => Ok(cache),
+        }
+    }
+
+    /// Opens the store again, if it has failed and the disk has room.
+    pub async fn mend(&self) -> Result<(), Error> {
+        if !has_room(&self.0.path).await {
+            return Err(Error::DiskFull);
+        }
+        if self.0.disk.get().is_ok_and(|disk| !disk.store.has_stopped()) {
+            return Ok(());
+        }
+        self.0.disk.close().await;
+        self.open_disk().await
+    }
+
+    async fn open_disk(&self) -> Result<(), Error> {
+        let parts = self.0.clone();
+        let opening = async move {
+            let Parts { path, owner, commit_seconds, .. } = &*parts;
+            match Disk::open(path, *owner, commit_seconds.clone()).await {
+                Err(error @ (Error::Foreign(_) | Error::Store(_) | Error::Damaged(_))) => {
+                    tracing::warn!(%error, "the cache of entries will be filled again");
+                    fs::remove_dir_all(path).map_err(|cause| Error::file(path, cause))?;
+                    Disk::open(path, *owner, commit_seconds.clone()).await
+                }
+                opened => opened,
             }
-            opened => opened?,
         };
-        Ok(Self(disk, Arc::default()))
+        self.0.disk.open(opening).await.map(drop)
+    }
+
+    /// The cursors between which every entry is on disk.
+    fn held(&self) -> RangeSet<u64> {
+        self.0.disk.get().map(|disk| disk.held.lock().clone()).unwrap_or_default()
     }
 
     /// Keeps new entries in memory.
     pub fn note(&self, entries: Vec<Entry>) {
-        let mut recent = self.1.lock();
+        let mut recent = self.0.recent.lock();
         entries.into_iter().for_each(|entry| recent.put(entry));
     }
 
     /// The stretches between these cursors that are not on disk, in order.
     pub fn gaps(&self, cursors: Range<u64>) -> Vec<Range<u64>> {
-        self.0.held.lock().gaps(&cursors).collect()
+        self.held().gaps(&cursors).collect()
     }
 
     /// Puts consecutive entries on disk.
@@ -86,7 +131,7 @@ impl Cache {
 
     async fn save_some(&self, entries: Vec<Entry>) -> Result<(), Error> {
         let Some((first, last)) = entries.first().zip(entries.last()) else { return Ok(()) };
-        let mut held = self.0.held.lock().clone();
+        let mut held = self.held();
         held.insert(first.number - 1..last.number);
         self.change(held, move |disk, transaction| {
             for entry in &entries {
@@ -102,7 +147,7 @@ impl Cache {
     /// Removes from the disk the entries up to a cursor.
     pub async fn forget(&self, until: u64) -> Result<(), Error> {
         loop {
-            let mut held = self.0.held.lock().clone();
+            let mut held = self.held();
             let Some(after) = held.first().map(|run| run.start).filter(|&after| after < until)
             else {
                 return Ok(());
@@ -127,13 +172,14 @@ impl Cache {
         held: RangeSet<u64>,
         change: impl FnOnce(&Disk, &mut Transaction) -> Result<(), Error> + Send + 'static,
     ) -> Result<(), Error> {
-        let (disk, list) = (self.0.clone(), held.iter().cloned().collect());
+        let open = self.0.disk.get()?;
+        let (disk, list) = (open.clone(), held.iter().cloned().collect());
         let write = move |transaction: &mut Transaction| {
             disk.contents.put(transaction, CONTENTS, &(disk.owner, list));
             change(&disk, transaction)
         };
-        self.0.store.write(Keeping::Unsynced, write).await?;
-        *self.0.held.lock() = held;
+        open.store.write(Keeping::Unsynced, write).await?;
+        *open.held.lock() = held;
         Ok(())
     }
 
@@ -141,8 +187,9 @@ impl Cache {
         &self,
         question: impl FnOnce(&Disk, &Snapshot) -> Result<Vec<Entry>, Error> + Send + 'static,
     ) -> Vec<Entry> {
-        let disk = self.0.clone();
-        let entries = self.0.store.read(move |view| question(&disk, view)).await;
+        let Ok(open) = self.0.disk.get() else { return Vec::new() };
+        let disk = open.clone();
+        let entries = open.store.read(move |view| question(&disk, view)).await;
         entries
             .inspect_err(|error| tracing::warn!(%error, "cannot read cached entries"))
             .unwrap_or_default()
@@ -151,8 +198,8 @@ impl Cache {
 
 impl Copies for Cache {
     async fn consecutive(&self, after: u64, until: u64) -> Vec<Entry> {
-        let recent = self.1.lock().consecutive(after, until);
-        if !recent.is_empty() || !self.0.held.lock().contains(&after) {
+        let recent = self.0.recent.lock().consecutive(after, until);
+        if !recent.is_empty() || !self.held().contains(&after) {
             return recent;
         }
         let read = move |disk: &Disk, view: &Snapshot| {
@@ -165,7 +212,7 @@ impl Copies for Cache {
     }
 
     async fn of_member(&self, member: u32, after: u64, limit: usize) -> Vec<Entry> {
-        let recent = self.1.lock().of_member(member, after, limit);
+        let recent = self.0.recent.lock().of_member(member, after, limit);
         let read = move |disk: &Disk, view: &Snapshot| {
             let places = place(member, after + 1)..=place(member, u64::MAX);
             let numbers = disk.accounts.range(view, places).take(limit);
@@ -200,24 +247,23 @@ impl Recent {
 }
 
 impl Disk {
-    async fn open(path: &Path, owner: Owner, timer: Histogram) -> Result<Arc<Self>, Error> {
+    async fn open(path: &Path, owner: Owner, timer: Histogram) -> Result<Self, Error> {
         let store = Store::open(path, timer)?;
-        let disk = Arc::new(Self {
-            entries: store.table("entries")?,
-            accounts: store.table("accounts")?,
-            contents: store.table("contents")?,
-            held: Mutex::default(),
-            store,
-            owner,
-        });
-        let reader = disk.clone();
-        let contents = disk.store.read(move |view| reader.contents.get(view, CONTENTS)).await?;
-        let (found, held) = contents.unwrap_or((owner, Vec::new()));
+        let contents = store.table("contents")?;
+        let reader = store.table::<(Owner, Vec<Range<u64>>)>("contents")?;
+        let found = store.read(move |view| reader.get(view, CONTENTS)).await?;
+        let (found, held) = found.unwrap_or((owner, Vec::new()));
         if found != owner {
             return Err(Error::Foreign(path.to_owned()));
         }
-        disk.held.lock().extend(held);
-        Ok(disk)
+        Ok(Self {
+            entries: store.table("entries")?,
+            accounts: store.table("accounts")?,
+            contents,
+            held: Mutex::new(held.into_iter().collect()),
+            store,
+            owner,
+        })
     }
 }
 

@@ -142,14 +142,15 @@ impl Entries {
         }
     }
 
-    /// Ends if the disk fails. The gateway then goes on with what the cache has.
-    async fn copy(&self) {
+    /// While the disk fails, the gateway goes on with what the cache has.
+    async fn copy(&self) -> Infallible {
         // The network's retention has ended for the entries up to this cursor.
         let mut gone = 0;
         loop {
             let (latest, until) = (self.reaches(0).await, Instant::now() + COPY_INTERVAL);
             let wanted = self.wanted(latest);
             let round = async {
+                self.cache.mend().await?;
                 self.cache.forget(wanted.start).await?;
                 self.fill(wanted.start.max(gone).min(latest)..latest, until).await
             };
@@ -159,7 +160,7 @@ impl Entries {
                     gone = resume_after;
                 }
                 Err(Error::Client(error)) => tracing::debug!(%error, "cannot copy entries for now"),
-                Err(error) => return tracing::error!(%error, "no more entries will be cached"),
+                Err(error) => tracing::warn!(%error, "cannot cache entries for now"),
             }
             let _ = timeout_at(until, self.reaches(latest + COPY_ENTRIES)).await;
         }

@@ -2,7 +2,7 @@
 
 use std::{
     convert::Infallible,
-    io,
+    fs, io,
     net::{Ipv4Addr, SocketAddr},
     path::PathBuf,
     sync::{Arc, OnceLock},
@@ -190,8 +190,12 @@ impl Thread {
             }
             let listener = listen(address).or_else(|error| fallback.map_or(Err(error), listen))?;
             let url = web::url(&listener, tls.as_ref())?;
-            durable::replace(&file, format!("{url}\n").as_bytes())
-                .with_context(|| format!("cannot write {}", file.display()))?;
+            let line = format!("{url}\n");
+            // A full disk must not keep a gateway from starting where it listened before.
+            if fs::read_to_string(&file).ok().as_ref() != Some(&line) {
+                durable::replace(&file, line.as_bytes())
+                    .with_context(|| format!("cannot write {}", file.display()))?;
+            }
             let [spend_token, read_token] = [Scope::Spend, Scope::Read]
                 .map(|scope| gateway.tokens().first(scope).unwrap_or_default().to_owned());
             let door = Door { cooperative, url, spend_token, read_token };
