@@ -17,7 +17,7 @@ use tallyport_protocol::{CooperativeId, Network, SecretKey, ShardId};
 use tokio::{net::TcpListener, time::sleep};
 
 use crate::{
-    Error, Tls, Tokens,
+    Counts, Error, Tls, Tokens,
     api::{self, Readiness},
     dispatcher::{Dispatcher, Parts},
     entries::Entries,
@@ -152,14 +152,19 @@ impl Gateway {
     /// Answers callers for ever, whatever becomes of its disk. Its tasks end with the runtime.
     pub async fn serve(self, listener: TcpListener, tls: Option<Tls>) -> Result<Infallible, Error> {
         let gateway = Arc::new(self);
-        let (router, connections) = (api::router(&gateway), gateway.metrics.connections.clone());
-        let tokens = gateway.tokens.clone();
+        let (router, tokens) = (api::router(&gateway), gateway.tokens.clone());
+        let counts = Counts {
+            connections: gateway.metrics.connections.clone(),
+            refused_for_cpu: gateway.metrics.refused_for_cpu.clone(),
+        };
+        let dispatcher = gateway.dispatcher.clone();
+        let backlog = move || dispatcher.stand_in_line();
         // Tasks of their own, so that their frequent wake-ups do not poll all that is below.
         let work = tokio::spawn(gateway.work.lock().take().expect("a gateway serves once"));
         let follower = gateway.clone();
         let following = tokio::spawn(async move { follower.entries.run().await });
         tokio::select! {
-            never = server::serve(listener, tls, router, tokens, connections, || gateway.dispatcher.stand_in_line()) => Ok(never),
+            never = server::serve(listener, tls, router, tokens, counts, backlog) => Ok(never),
             never = gateway.watch_disk() => Ok(never),
             _ = following => Err(Error::Stopped),
             _ = work => Err(Error::Stopped),

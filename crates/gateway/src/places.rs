@@ -1,28 +1,21 @@
-//! The places for connections, which strangers must not be able to hold against callers.
+//! The places for connections, which nobody without the spending token can hold against those who have it.
 //!
-//! A connection is a stranger's until it has shown a token. When every place is taken and strangers
-//! have many of them, the oldest stranger makes room for the newest connection.
+//! A connection is whoever's made its latest call, since a proxy may put anybody's calls on it.
 //!
-//! The first places are on the gateway's own thread, and the rest with its [`Workers`].
+//! - It is a **stranger's** until it has shown a token. When every place is taken and strangers have over
+//!   a quarter, the oldest stranger makes room for the newest connection.
+//! - **Readers** may have half of the places.
+//! - So a quarter are always left for **spenders**. Their first places are on the gateway's own thread.
 
-use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-};
+use std::{collections::BTreeMap, sync::Arc};
 
-use futures::future::{AbortHandle, Abortable};
+use futures::future::AbortHandle;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use rustix::process::{Resource, getrlimit};
-use tokio::{
-    runtime::Handle,
-    sync::{OwnedSemaphorePermit, Semaphore},
-};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::workers::Workers;
+use crate::Scope;
 
 /// One for each request that can be outstanding.
 const MAX_PLACES: u64 = 16_384;
@@ -30,66 +23,48 @@ const MAX_PLACES: u64 = 16_384;
 /// A transfer holds its connection until it is answered, so this many carry some thousands a second.
 const OWN_THREAD_PLACES: usize = 256;
 
-/// Files that are kept for the stores and the links. A store that cannot open one stops the gateway.
+/// Files that are kept for the stores and the links. A store that cannot open one fails.
 const KEPT_FILES: u64 = 3_072;
-
-type Strangers = Arc<Mutex<BTreeMap<u64, AbortHandle>>>;
 
 pub struct Places {
     count: usize,
     free: Arc<Semaphore>,
-    /// In order of arrival.
-    strangers: Strangers,
-    arrivals: u64,
-    taken: Gauge,
+    for_readers: Arc<Semaphore>,
     on_own_thread: Arc<Semaphore>,
-    workers: Workers,
+    /// In order of arrival.
+    strangers: Mutex<BTreeMap<u64, AbortHandle>>,
+    taken: Gauge,
 }
 
 /// One connection's place, until it is dropped.
 pub struct Place {
+    places: Arc<Places>,
     number: u64,
-    is_kept: AtomicBool,
-    strangers: Strangers,
-    taken: Gauge,
+    closer: AbortHandle,
+    /// Whose threads it is on, and its part of their bound. It has none at the door.
+    seat: Mutex<Option<(Scope, Option<OwnedSemaphorePermit>)>>,
     _permit: OwnedSemaphorePermit,
-    on_own_thread: Option<OwnedSemaphorePermit>,
 }
 
 impl Places {
     /// As many as the process has files for. `taken` counts those in use.
-    pub fn new(taken: Gauge) -> Self {
+    pub fn new(taken: Gauge) -> Arc<Self> {
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let count = files.saturating_sub(KEPT_FILES).max(files / 4).min(MAX_PLACES) as usize;
-        let [free, on_own_thread] = [count, OWN_THREAD_PLACES].map(Semaphore::new).map(Arc::new);
-        let (strangers, workers) = Default::default();
-        Self { count, free, strangers, arrivals: 0, taken, on_own_thread, workers }
+        let [free, for_readers, on_own_thread] =
+            [count, count / 2, OWN_THREAD_PLACES].map(Semaphore::new).map(Arc::new);
+        let strangers = Mutex::default();
+        Arc::new(Self { count, free, for_readers, on_own_thread, strangers, taken })
     }
 
-    /// Waits for a free place.
-    pub async fn free(&self) -> OwnedSemaphorePermit {
+    /// Waits for a place for the connection that came as `number`. `closer` ends its conversation.
+    pub async fn take(self: &Arc<Self>, number: u64, closer: AbortHandle) -> Place {
         self.make_room();
-        self.free.clone().acquire_owned().await.expect("it is never closed")
-    }
-
-    /// Starts a stranger's conversation in a free place.
-    pub fn seat<F>(&mut self, _permit: OwnedSemaphorePermit, converse: impl FnOnce(Place) -> F)
-    where
-        F: Future<Output = ()> + Send + 'static,
-    {
-        self.arrivals += 1;
+        let _permit = self.free.clone().acquire_owned().await.expect("it is never closed");
         self.taken.inc();
-        let (number, strangers, taken) =
-            (self.arrivals, self.strangers.clone(), self.taken.clone());
-        // It is listed before it starts, since it may leave the list at once.
-        let (handle, registration) = AbortHandle::new_pair();
-        self.strangers.lock().insert(number, handle);
-        let on_own_thread = self.on_own_thread.clone().try_acquire_owned().ok();
-        let place =
-            Place { number, is_kept: false.into(), strangers, taken, _permit, on_own_thread };
-        let threads =
-            if place.on_own_thread.is_some() { Handle::current() } else { self.workers.handle() };
-        threads.spawn(Abortable::new(converse(place), registration));
+        let place = Place { places: self.clone(), number, closer, seat: Mutex::default(), _permit };
+        place.expose();
+        place
     }
 
     /// A few strangers may well be callers who have only just come, and those are left alone.
@@ -105,20 +80,39 @@ impl Places {
 }
 
 impl Place {
-    /// Notes that the connection has shown a token.
-    pub fn keep(&self) {
-        self.strangers.lock().remove(&self.number);
-        self.is_kept.store(true, Relaxed);
+    /// Makes it a stranger's, which may be closed to make room.
+    pub fn expose(&self) {
+        *self.seat.lock() = None;
+        self.places.strangers.lock().insert(self.number, self.closer.clone());
     }
 
-    pub fn is_kept(&self) -> bool {
-        self.is_kept.load(Relaxed)
+    /// Notes that the connection has shown a token, and must not be closed.
+    pub fn keep(&self) {
+        self.places.strangers.lock().remove(&self.number);
+    }
+
+    pub fn is_seated_for(&self, scope: Scope) -> bool {
+        self.seat.lock().as_ref().is_some_and(|(seated, _)| *seated == scope)
+    }
+
+    /// Makes it a reader's, unless readers have all that they may. Returns whether it did.
+    pub fn seat_reader(&self) -> bool {
+        let Ok(permit) = self.places.for_readers.clone().try_acquire_owned() else { return false };
+        self.keep();
+        *self.seat.lock() = Some((Scope::Read, Some(permit)));
+        true
+    }
+
+    /// Makes it a spender's. Returns whether it is to be on the gateway's own thread.
+    pub fn seat_spender(&self) -> bool {
+        let permit = self.places.on_own_thread.clone().try_acquire_owned().ok();
+        self.seat.lock().insert((Scope::Spend, permit)).1.is_some()
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.strangers.lock().remove(&self.number);
-        self.taken.dec();
+        self.keep();
+        self.places.taken.dec();
     }
 }

@@ -1,11 +1,34 @@
-//! HTTP/1.1, with or without TLS, and the bounds on connections.
+//! HTTP/1.1, with or without TLS, and which thread serves whom.
+//!
+//! Nobody without the spending token is served on a thread that makes payments. Every connection begins at
+//! the *door*, a thread that accepts it, shakes hands and reads the head of its call. The token then decides.
+//!
+//! | The call has | It is served |
+//! |---|---|
+//! | No token | At the door, in the strangers' [share](Share) unless it is a health check. Its connection is then closed. |
+//! | A read token | On the readers' thread, if readers have a [place](crate::places) left. |
+//! | The spending token | On the gateway's own thread, or beyond its places by the workers. |
+//!
+//! The door never waits for those threads. So calls do not age unseen in the kernel's queue: if the threads
+//! are slow to take a connection, the door itself refuses the call, before its body is parsed.
 
 use std::{
-    convert::Infallible, future::poll_fn, io, net, path::Path, pin::pin, sync::Arc, time::Duration,
+    convert::Infallible,
+    io, net,
+    path::Path,
+    sync::{Arc, Weak},
+    time::Duration,
 };
 
-use axum::Router;
-use futures::{FutureExt, future::join};
+use axum::{
+    Router,
+    http::{HeaderValue, header::CONNECTION},
+    response::{IntoResponse, Response},
+};
+use futures::{
+    FutureExt,
+    future::{AbortHandle, Abortable, ready},
+};
 use hyper::{
     Request,
     body::Incoming,
@@ -16,12 +39,13 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
-use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
+    runtime::Handle,
     sync::Semaphore,
-    task::{coop::unconstrained, yield_now},
+    task::yield_now,
     time::{sleep, timeout},
 };
 use tokio_rustls::{
@@ -34,9 +58,14 @@ use tokio_rustls::{
 };
 
 use crate::{
-    Error, Tokens,
+    Error, Scope, Tokens,
+    api::{Kind, Problem},
+    dispatcher::Refusal,
+    moving::{Mover, Socket},
     places::{Place, Places},
+    share::Share,
     tokens::bearer,
+    workers::Workers,
 };
 
 /// How long a handshake may take.
@@ -51,9 +80,21 @@ const HEAD_BYTES: usize = 32 << 10;
 /// The pause after a failure to accept, which usually means that there are no descriptors left.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-/// How many accepted connections may wait for a thread to start on them. More would lengthen the wait
+/// How many connections the door accepts before it attends to those that it has.
+const ACCEPTS: u64 = 32;
+
+/// How many spenders' connections may wait for a thread to start on them. More would lengthen the wait
 /// of the calls that have been taken.
 const UNSTARTED: usize = 32;
+
+/// How long a further one waits at the door, before its call is refused.
+const DOOR_PATIENCE: Duration = Duration::from_millis(500);
+
+/// With more than this, the gateway's own thread would be the limit.
+const MAX_WORKERS: usize = 3;
+
+/// These cost less than their connections do, and must not wait behind strangers.
+const HEALTH_CHECKS: [&str; 2] = ["/healthz", "/readyz"];
 
 /// A certificate chain and its key.
 #[derive(Clone)]
@@ -76,100 +117,188 @@ impl Tls {
     }
 }
 
-/// Serves `router` for ever, and counts the open connections in `connections`. One that has shown any
-/// of `tokens` is never closed to make room.
+/// What a server counts.
+#[derive(Clone, Default)]
+pub struct Counts {
+    /// The open connections.
+    pub connections: Gauge,
+    /// The calls that were refused because no thread took them in time.
+    pub refused_for_cpu: Counter,
+}
+
+/// Serves `router` for ever, with this thread as its own. Callers are told apart by `tokens`.
 ///
-/// What `backlog` returns is kept for as long as connections wait to be served, in the kernel or here.
-pub async fn serve<Backlog: Send + Sync + 'static>(
+/// What `backlog` returns is kept for as long as a spender's connection waits for a thread.
+pub async fn serve<Backlog: Send + 'static>(
     listener: TcpListener,
     tls: Option<Tls>,
     router: Router,
     tokens: Tokens,
-    connections: Gauge,
-    backlog: impl Fn() -> Backlog,
+    counts: Counts,
+    backlog: impl Fn() -> Backlog + Send + Sync + 'static,
 ) -> Infallible {
-    let (mut places, server) = (Places::new(connections), Arc::new(Server { tls, router, tokens }));
-    let (mut waiting, unstarted) = (None, Arc::new(Semaphore::new(UNSTARTED)));
-    loop {
-        let turn = unstarted.clone().acquire_owned().await.expect("it is never closed");
-        let accepted = without_pause(listener.accept(), &mut waiting).await;
-        match accepted.and_then(|(stream, _)| stream.into_std()) {
-            Ok(stream) => {
-                // A wait for a place says nothing of the CPU.
-                let free = without_pause(places.free(), &mut waiting).await;
-                let waiting = Arc::clone(waiting.get_or_insert_with(|| backlog().into()));
-                // A call that came with the connection is read in the thread's next round.
-                let starting = async move {
-                    drop(turn);
-                    yield_now().await;
-                    yield_now().await;
-                    drop(waiting);
-                };
-                let attend = |place| join(server.clone().attend(stream, place), starting).map(drop);
-                places.seat(free, attend);
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                waiting = None;
-                sleep(ACCEPT_PAUSE).await;
-            }
-        }
-    }
+    let threads = Arc::new(Threads {
+        own: Handle::current(),
+        door: Workers::new("door", 1),
+        readers: Workers::new("readers", 1),
+        workers: Workers::new("worker", MAX_WORKERS),
+    });
+    let server = Arc::new(Server {
+        tls,
+        router: TowerToHyperService::new(router),
+        tokens,
+        counts,
+        backlog: Box::new(move || Box::new(backlog())),
+        threads: Arc::downgrade(&threads),
+        unstarted: Arc::new(Semaphore::new(UNSTARTED)),
+        strangers: Share::new(),
+    });
+    let listener = listener.into_std().expect("a listener can leave its thread");
+    threads.door.handle().spawn(server.accept(listener)).await.expect("the door stays open")
 }
 
-/// Awaits a step of accepting. If that has to pause, nothing is waiting for this thread.
-async fn without_pause<F: Future, T>(step: F, waiting: &mut Option<T>) -> F::Output {
-    let mut step = pin!(unconstrained(step));
-    poll_fn(|cx| {
-        let poll = step.as_mut().poll(cx);
-        waiting.take_if(|_| poll.is_pending());
-        poll
-    })
-    .await
+struct Threads {
+    own: Handle,
+    door: Workers,
+    readers: Workers,
+    workers: Workers,
 }
 
 struct Server {
     tls: Option<Tls>,
-    router: Router,
+    router: TowerToHyperService<Router>,
     tokens: Tokens,
+    counts: Counts,
+    backlog: Box<dyn Fn() -> Box<dyn Send> + Send + Sync>,
+    /// Their tasks own the server, so the server must not own them.
+    threads: Weak<Threads>,
+    unstarted: Arc<Semaphore>,
+    strangers: Share,
+}
+
+/// One connection.
+struct Visit {
+    server: Arc<Server>,
+    place: Place,
+    mover: Arc<Mover>,
 }
 
 impl Server {
-    async fn attend(self: Arc<Self>, stream: net::TcpStream, place: Place) {
-        if let Err(error) = self.open(stream, &place).await {
+    async fn accept(self: Arc<Self>, listener: net::TcpListener) -> Infallible {
+        let listener = TcpListener::from_std(listener).expect("the door can take a listener");
+        let (places, mut arrivals) = (Places::new(self.counts.connections.clone()), 0);
+        loop {
+            match listener.accept().await {
+                Ok((stream, _)) => {
+                    arrivals += 1;
+                    let (closer, closing) = AbortHandle::new_pair();
+                    let (place, mover) =
+                        (places.take(arrivals, closer).await, Arc::<Mover>::default());
+                    let visit = Visit { server: self.clone(), place, mover: mover.clone() };
+                    let conversation = Abortable::new(visit.attend(stream), closing);
+                    tokio::spawn(mover.host(conversation.map(drop).boxed()));
+                    if arrivals % ACCEPTS == 0 {
+                        yield_now().await;
+                    }
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(ACCEPT_PAUSE).await;
+                }
+            }
+        }
+    }
+}
+
+impl Visit {
+    async fn attend(self, stream: TcpStream) {
+        if let Err(error) = self.open(stream).await {
             tracing::debug!(%error, "a connection ended");
         }
     }
 
-    async fn open(&self, stream: net::TcpStream, place: &Place) -> io::Result<()> {
-        // From here on it wakes whichever threads it has been given to.
-        let stream = TcpStream::from_std(stream)?;
+    async fn open(&self, stream: TcpStream) -> io::Result<()> {
         stream.set_nodelay(true)?;
-        match &self.tls {
+        let socket = Socket::new(stream, self.mover.clone());
+        match &self.server.tls {
             Some(Tls(tls)) => {
-                self.converse(timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await??, place).await
+                let shaken = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).boxed();
+                self.converse(shaken.await??).boxed().await
             }
-            None => self.converse(stream, place).await,
+            None => self.converse(socket).await,
         }
     }
 
-    async fn converse(
-        &self,
-        stream: impl AsyncRead + AsyncWrite + Unpin,
-        place: &Place,
-    ) -> io::Result<()> {
-        let router = TowerToHyperService::new(self.router.clone());
-        let service = service_fn(|request: Request<Incoming>| {
-            let scope = || self.tokens.scope_of(bearer(request.headers())?);
-            if !place.is_kept() && scope().is_some() {
-                place.keep();
-            }
-            router.call(request)
-        });
+    async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+        let service = service_fn(|request| self.answer(request));
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(HEAD_BYTES);
         // An answer is short, so copying it into one buffer costs less than a vectored write.
         http.writev(false);
         http.serve_connection(TokioIo::new(stream), service).await.map_err(io::Error::other)
     }
+
+    async fn answer(&self, request: Request<Incoming>) -> Result<Response, Infallible> {
+        let Server { router, tokens, strangers, counts, .. } = &*self.server;
+        match bearer(request.headers()).and_then(|token| tokens.scope_of(token)) {
+            None => {
+                self.place.expose();
+                let is_health_check = HEALTH_CHECKS.contains(&request.uri().path());
+                let call = router.call(request);
+                if is_health_check { call.await } else { strangers.spend_on(call).await }.map(last)
+            }
+            Some(scope) if self.place.is_seated_for(scope) => router.call(request).await,
+            Some(Scope::Read) if self.join_readers().await => router.call(request).await,
+            Some(Scope::Read) => {
+                self.place.expose();
+                let problem =
+                    Kind::Overloaded.because("readers have all the connections that they may");
+                Ok(last(problem.into_response()))
+            }
+            Some(Scope::Spend) if self.join_spenders().await => router.call(request).await,
+            Some(Scope::Spend) => {
+                counts.refused_for_cpu.inc();
+                Ok(Problem::from(Refusal::Behind).into_response())
+            }
+        }
+    }
+
+    /// Moves to the readers' thread, if there is a place. Returns whether it did.
+    async fn join_readers(&self) -> bool {
+        let is_seated = self.place.seat_reader();
+        if is_seated {
+            self.mover.move_to(self.threads(|it| it.readers.handle()), ready(()).boxed()).await;
+        }
+        is_seated
+    }
+
+    /// Moves to a thread that makes payments, if that can take it soon. Returns whether it did.
+    async fn join_spenders(&self) -> bool {
+        self.place.keep();
+        let (waiting, turn) =
+            ((self.server.backlog)(), self.server.unstarted.clone().acquire_owned());
+        let Ok(turn) = timeout(DOOR_PATIENCE, turn).await else { return false };
+        // The call's body is read in the thread's next round.
+        let arrival = async move {
+            drop(turn);
+            yield_now().await;
+            yield_now().await;
+            drop(waiting);
+        };
+        let is_own = self.place.seat_spender();
+        let threads = self.threads(|it| if is_own { it.own.clone() } else { it.workers.handle() });
+        self.mover.move_to(threads, arrival.boxed()).await;
+        true
+    }
+
+    /// The chosen threads, unless the server is stopping.
+    fn threads(&self, choose: impl FnOnce(&Threads) -> Handle) -> Handle {
+        self.server.threads.upgrade().map_or_else(Handle::current, |threads| choose(&threads))
+    }
+}
+
+/// Makes an answer the last of its connection.
+fn last(mut response: Response) -> Response {
+    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    response
 }

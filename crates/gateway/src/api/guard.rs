@@ -1,21 +1,23 @@
 //! Who may ask for what. Any token may `GET`, and only a spending token may do anything else.
 
-use axum::extract::Request;
+use axum::http::{HeaderMap, Method};
 use tallyport_protocol::AccountId;
 
 use super::problem::{Answer, Kind};
 use crate::{Gateway, Scope, tokens::bearer};
 
-pub fn check_token(gateway: &Gateway, request: &Request) -> Answer<()> {
-    let Some(token) = bearer(request.headers()) else {
+/// Checks a call's token, before its body is read. A reader then waits its turn.
+pub async fn let_in(gateway: &Gateway, method: &Method, headers: &HeaderMap) -> Answer<()> {
+    let Some(token) = bearer(headers) else {
         return Err(Kind::Unauthorized.because("the request has no bearer token"));
     };
     match gateway.tokens.scope_of(token) {
         None => Err(Kind::Unauthorized.because("the token is not one of this gateway's")),
-        Some(Scope::Read) if !request.method().is_safe() => {
+        Some(Scope::Read) if !method.is_safe() => {
             Err(Kind::ReadOnlyToken.because("this token may only read"))
         }
-        Some(_) => Ok(()),
+        Some(Scope::Read) => Ok(gateway.dispatcher.take_readers_turn().await?),
+        Some(Scope::Spend) => Ok(()),
     }
 }
 

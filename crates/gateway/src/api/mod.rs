@@ -33,8 +33,11 @@ use utoipa::{
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-pub use self::operations::Readiness;
-use self::problem::{Document, Kind};
+use self::problem::Document;
+pub use self::{
+    operations::Readiness,
+    problem::{Kind, Problem},
+};
 use crate::Gateway;
 
 type Shared = State<Arc<Gateway>>;
@@ -114,7 +117,7 @@ fn describe_guard(document: &mut openapi::OpenApi) {
 
 async fn attend_guarded(gateway: Shared, request: Request, next: Next) -> Response {
     let call = Call::begin(&request);
-    let response = match guard::check_token(&gateway, &request) {
+    let response = match guard::let_in(&gateway, request.method(), request.headers()).await {
         Ok(()) => fresh::stamp(&gateway, next.run(request).await),
         Err(problem) => problem.into_response(),
     };

@@ -56,6 +56,7 @@ use tallyport_protocol::{
     AccountId, Action, CooperativeId, Network, Request, RequestId, RequestKey, ShardId, Signature,
     allowance::PROMISE,
 };
+use tokio::sync::Semaphore;
 
 pub use self::record::{Consents, Record, Stage};
 use self::{
@@ -68,6 +69,9 @@ use crate::{Error, Metrics};
 
 /// While this many requests are open, further ones are refused.
 const MAX_OPEN: usize = 16_000;
+
+/// How many calls with a read token may wait for their first turn in the line.
+const READERS_IN_LINE: usize = 32;
 
 /// A key may be dated this far ahead of the shard. Its request is held until home would take it.
 const KEY_LEAD_MS: u64 = 60_000;
@@ -137,6 +141,7 @@ pub struct Dispatcher {
     metrics: Arc<Metrics>,
     timekeeper: Timekeeper,
     line: Line,
+    readers: Semaphore,
     vigils: Vigils,
     cases: Mutex<Cases>,
     /// Bounded by [`MAX_OPEN`].
@@ -202,6 +207,7 @@ impl Dispatcher {
             metrics,
             timekeeper: Timekeeper::default(),
             line,
+            readers: Semaphore::new(READERS_IN_LINE),
             vigils: Vigils::default(),
             cases: Mutex::default(),
             to_pursue,
@@ -368,6 +374,13 @@ impl Dispatcher {
     /// Stands in the line for connections that wait to be served.
     pub(crate) fn stand_in_line(&self) -> line::Waiting {
         self.line.stand(self.clock.elapsed())
+    }
+
+    /// Waits in the line, as every call with a read token must before it does anything. Only a few of
+    /// them stand there at once, so however many there are, they cannot make it long.
+    pub(crate) async fn take_readers_turn(&self) -> Result<(), Refusal> {
+        let _permit = self.readers.acquire().await;
+        self.take_turn().await
     }
 
     /// Waits in the line, as every new request and every read must.

@@ -10,10 +10,9 @@ use std::{
 };
 
 use serde_json::{Value, json};
-use tallyport_known_issue::known_issue;
 
 use super::caller::{Caller, Process, leg, payment};
-use crate::harness::{ONE_SHARD, OPENING, Scratch};
+use crate::harness::{ONE_SHARD, OPENING, Scratch, eventually};
 
 #[test]
 fn a_missing_wrong_or_read_only_token_and_another_cooperatives_account_are_refused() {
@@ -133,7 +132,6 @@ fn attack_23_a_stranger_holds_more_connections_than_a_gateway_has_places_or_file
 }
 
 #[test]
-#[known_issue(S8)]
 fn a_read_token_that_opens_a_feed_in_every_place_keeps_no_payment_out() {
     // With so many files, a gateway has a quarter as many places.
     const FILES: u32 = 512;
@@ -155,6 +153,39 @@ fn a_read_token_that_opens_a_feed_in_every_place_keeps_no_payment_out() {
     let mut held = Vec::from_iter((0..FILES / 4).map(open_feed));
     _ = held.iter_mut().try_for_each(|feed| feed.read_exact(&mut [0]));
     (0..5).for_each(|number| _ = caller.pay(&number.to_string(), "1:1", "2:1", 100).is(200));
+}
+
+/// A proxy puts anybody's calls on the connections that it has.
+#[test]
+fn feeds_on_connections_that_have_shown_the_spending_token_keep_no_payment_out() {
+    const FILES: u32 = 512;
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let _gateway = Process::start_with_files(&scratch, "--as 1", FILES);
+    let flags = ["--max-time", "20"].map(str::to_owned).into();
+    let (caller, reader) =
+        (Caller { flags, ..Caller::spending(&scratch, 1) }, Caller::reading(&scratch, 1));
+    caller.pay("before", "1:1", "2:1", 100).is(200);
+
+    let open_feed = |_| {
+        let mut feed = TcpStream::connect(caller.url.trim_start_matches("http://")).unwrap();
+        feed.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+        let mut status_of = |start: &str, caller: &Caller| {
+            let token = caller.token.as_ref().unwrap();
+            let call = format!("{start} HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
+            feed.write_all(call.as_bytes()).unwrap();
+            let head = BufReader::new(&feed).lines().map(Result::unwrap);
+            Vec::from_iter(head.take_while(|line| !line.is_empty())).remove(0)
+        };
+        status_of("HEAD /v1/network", &caller);
+        (status_of("GET /v1/feed", &reader), feed)
+    };
+    let held = Vec::from_iter((0..FILES / 4).map(open_feed));
+    caller.pay("during", "1:1", "2:1", 100).is(200);
+    assert_eq!(held.last().unwrap().0, "HTTP/1.1 429 Too Many Requests");
+    reader.get("/v1/network").is_problem(429, "overloaded");
+    drop(held);
+    eventually("readers have room again", || reader.get("/v1/network").status == 200);
 }
 
 #[test]

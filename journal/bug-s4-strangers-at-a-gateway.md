@@ -1,0 +1,20 @@
+# S4: a stranger made a gateway refuse every payment
+
+**How it showed.** A stranger asked for `/metrics` without pause on 250 connections, with 0.5 MB/s. All 50 of the cooperative's payments got a 429.
+
+**The cause.** The first 256 connections ran on the thread that makes payments, whoever had opened them. A stranger's calls made each round of that thread so long
+that the line refused everybody. Two more ways did the same: a read token's calls, and a flood of new connections, which stood in the line before any had shown a token.
+
+**The fix.** [Every connection begins at the door](../crates/gateway/src/server.rs), a thread that accepts it, shakes hands and reads the head of its call. Only the
+spending token moves it to a thread that makes payments, and only then does it stand in the line. Readers have a thread of their own, and 32 places in the line.
+Calls without a token stay at the door, where they have [a tenth of the time](../crates/gateway/src/share.rs) among them and one call on a connection.
+Health checks do not wait for that share. The console has the same server.
+
+**What was not done.** Keeping the text of `/metrics` for a second would have cured only that route. Making new connections wait for the strangers' share would
+have put every new payer behind the flood.
+
+**The tests.** In `denial`: `a_stranger_asks_a_gateway_for_its_metrics…`, `a_stranger_opens_a_connection…` and `a_read_token_asks_a_gateway_for_the_manifest…`.
+All three failed before. The second failed by only one payment of 25.
+
+**The cost.** One more thread, and two once a read token is used. A new connection wakes a second thread once, and a reader's call crosses threads twice more. A caller without a token, such as a
+browser that loads the console, needs a new connection for each call. A flood of TLS handshakes still delays new connections, since nothing tells them apart.
