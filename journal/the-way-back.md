@@ -50,5 +50,5 @@ block would leave:
 
 So a busy shard that loses seven disks in the same second is lost, and the command says so. When disks fail one after another, the third stalls the shard, and the four that are left ship its last block.
 
-**What is left open.** Certificates of the lost empty blocks stay valid, since a shard has one epoch. When a
-shard can change epoch, resuming should begin a new one.
+**What this missed.** Certificates of the lost blocks stayed valid, so another shard could take a slice of one later, and make money.
+A resume now [voids them](bug-l12-void-after-a-resume.md).

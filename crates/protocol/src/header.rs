@@ -126,14 +126,14 @@ pub enum VoteKind {
 }
 
 impl Vote {
-    /// What is signed. It covers the network id.
+    /// What is signed. It covers the network id, and [each resume](crate::Resume) before its view.
     pub fn digest(&self, network: &Network) -> Digest {
-        VOTE.hash(&(network.id(), self))
+        VOTE.hash(&(network.signing_id(self.shard, self.view), self))
     }
 
     /// The digest of each vote.
     pub(crate) fn digests(network: &Network, votes: &[Self]) -> Vec<Digest> {
-        VOTE.hash_each(votes.iter().map(|vote| (network.id(), vote)))
+        VOTE.hash_each(votes.iter().map(|vote| (network.signing_id(vote.shard, vote.view), vote)))
     }
 }
 

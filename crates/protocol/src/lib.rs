@@ -31,6 +31,7 @@ mod network;
 mod opening;
 mod receipt;
 mod request;
+mod resume;
 mod standing;
 mod stream;
 mod tags;
@@ -67,6 +68,7 @@ pub use request::{
     AccountChange, Action, Leg, MAX_LEGS, MAX_LIFETIME_MS, MAX_REFERENCE_BYTES, Malformed, Request,
     SignedRequest, Transfer,
 };
+pub use resume::Resume;
 pub use standing::{Cover, Credit, StandingVote};
 pub use stream::{Batch, Delivery, Slice, SliceProof, StreamHead};
 pub use tags::{TagKeys, Tagger, Tags};
@@ -77,7 +79,7 @@ pub const VERSION: u8 = 1;
 
 /// The version of all that is said on links. Programs that differ in it refuse each other, and
 /// those that do not may run side by side. Unlike [`VERSION`], it is no part of the network id.
-pub const WIRE_VERSION: u8 = 3;
+pub const WIRE_VERSION: u8 = 4;
 
 /// Replicas in a shard: 3f + 1.
 pub const REPLICAS: usize = 7;

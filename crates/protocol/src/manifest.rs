@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amount, Digest, Header, MAX_LEGS, Opening, PAGE_ACCOUNTS, PublicKey, REPLICAS, ReplicaId,
-    SecretKey, ShardId, VERSION,
+    Resume, SecretKey, ShardId, VERSION,
     allowance::{BLOCKS, GROWTH_ABROAD, HORIZON, PATIENCE, PROMISE},
 };
 
@@ -34,6 +34,9 @@ pub struct Manifest {
     pub cooperatives: Vec<Cooperative>,
     /// The replicas, in order from 0-0.
     pub replicas: Vec<Replica>,
+    /// Each time that a shard has gone on from a backup, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub resumes: Vec<Resume>,
 }
 
 /// A cooperative's entry in the manifest.
@@ -327,6 +330,7 @@ impl Manifest {
                     site: "local".to_owned(),
                 })
                 .collect(),
+            resumes: Vec::new(),
         };
         (manifest, keyring)
     }
@@ -355,6 +359,8 @@ impl Manifest {
         require(!cooperatives.is_empty(), "it needs a cooperative")?;
         let placed = cooperatives.iter().all(|cooperative| cooperative.shard.index() < shards);
         require(placed, "a cooperative is on a shard that does not exist")?;
+        let resumed = self.resumes.iter().all(|resume| resume.shard.index() < shards);
+        require(resumed, "a resume is of a shard that does not exist")?;
 
         let keys = replicas.iter().map(|r| r.key).chain(cooperatives.iter().map(|c| c.key));
         let keys = BTreeSet::from_iter(keys.chain([self.auditor]));

@@ -1,6 +1,6 @@
 //! A manifest that has been checked, and its id.
 //!
-//! The manifest's genesis part (everything but addresses, sites and timing) hashes to the network
+//! The manifest's genesis part (everything but addresses, sites, timing and resumes) hashes to the network
 //! id, which is in everything signed. Addresses and sites may change, but the first ones are in the
 //! plan, whose digest is part of the genesis.
 

@@ -8,7 +8,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
     AccountId, BalanceProof, Block, Certified, CooperativeId, CountProof, DecisionProof,
-    DecodeError, Equivocation, ExtractProof, Finality, Network, ProofError, RequestKey,
+    DecodeError, Digest, Equivocation, ExtractProof, Finality, Network, ProofError, RequestKey,
     SignedRequest, StreamHead, Work, decode_within, merkle::Tree,
 };
 
@@ -188,6 +188,8 @@ pub struct Status {
     pub work: Work,
     /// The cooperatives that it has lately held back, of those that the asker may read.
     pub held_back: Vec<(CooperativeId, Hindrance)>,
+    /// Its manifest's [`crate::Network::resumes_digest`].
+    pub resumes: Digest,
 }
 
 /// Why a replica holds a cooperative back, mildest first.

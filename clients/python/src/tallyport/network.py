@@ -29,6 +29,8 @@ class Network:
     """By the cooperative's number."""
     replica_keys: tuple[bytes, ...] = field(repr=False)
     """Replica `i` of shard `s` is number `7s + i`."""
+    resumes: tuple[tuple[int, int, bytes], ...] = field(default=(), repr=False)
+    """The shard, the view and the encoding of each, oldest first."""
 
     @classmethod
     def load(cls, path: str | PathLike[str]) -> Self:
@@ -53,7 +55,16 @@ class Network:
             id=network_id.hex(),
             cooperative_shards=tuple(cooperative.shard for cooperative in manifest.cooperatives),
             replica_keys=tuple(bytes.fromhex(replica.key) for replica in manifest.replicas),
+            resumes=tuple((it.shard, it.view, it.encode()) for it in manifest.resumes),
         )
+
+    def signing_id(self, shard: int, view: int) -> bytes:
+        """What a shard's votes in a view are signed under."""
+        signing_id = bytes.fromhex(self.id)
+        for resumed, last_view, encoded in self.resumes:
+            if resumed == shard and last_view < view:
+                signing_id = keyed_hash("tallyport resume", signing_id, encoded)
+        return signing_id
 
     def shard_of(self, cooperative: int) -> int | None:
         """Where a cooperative's accounts are, if there is such a cooperative."""
@@ -123,6 +134,17 @@ class _Replica(_Table):
     key: _Hex
 
 
+class _Resume(_Table):
+    shard: _U16
+    height: _U64
+    view: _U64
+    block: _Hex
+
+    def encode(self) -> bytes:
+        numbers = _uint(16, self.shard) + _uint(64, self.height) + _uint(64, self.view)
+        return numbers + bytes.fromhex(self.block)
+
+
 class _Manifest(_Table):
     id: _Hex
     version: int = Field(ge=1, le=1)
@@ -132,6 +154,7 @@ class _Manifest(_Table):
     rules: _Rules
     cooperatives: list[_Cooperative] = Field(min_length=1)
     replicas: list[_Replica]
+    resumes: list[_Resume] = []
 
     def genesis(self) -> bytes:
         return (
@@ -176,6 +199,8 @@ def _check_shards(manifest: _Manifest) -> None:
     for number, cooperative in enumerate(manifest.cooperatives):
         if cooperative.shard >= shards:
             raise InvalidManifest(f"cooperative {number} is on a shard that does not exist")
+    if any(resume.shard >= shards for resume in manifest.resumes):
+        raise InvalidManifest("a resume is of a shard that does not exist")
 
 
 def _check_money(manifest: _Manifest) -> None:

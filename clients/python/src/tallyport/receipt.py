@@ -180,7 +180,8 @@ def _check_signatures(proof: Proof, network: Network) -> None:
     vote = struct.pack(
         "<HQQBQ", header.shard, header.epoch, header.view, _FINALIZE, header.parent_view
     )
-    digest = keyed_hash("tallyport vote", bytes.fromhex(network.id), vote, _digest(header))
+    signing_id = network.signing_id(header.shard, header.view)
+    digest = keyed_hash("tallyport vote", signing_id, vote, _digest(header))
     signers = [index for index in range(REPLICAS_PER_SHARD) if proof.signers >> index & 1]
     for index, signature in zip(signers, proof.signatures, strict=True):
         key = network.replica_keys[REPLICAS_PER_SHARD * header.shard + index]

@@ -3,14 +3,14 @@
 use std::{collections::BTreeSet, fmt};
 
 use serde::Serialize;
-use tallyport_protocol::{Digest, Domain, Network, Timing};
+use tallyport_protocol::{Digest, Domain, Network, Resume, Timing};
 
 use super::{Plan, rules};
 
 const MANIFEST: Domain = Domain::new("tallyport manifest");
 
 /// The one value that parties compare. It covers the whole manifest: the network id, and also the
-/// addresses, sites and timing, which may change under one id.
+/// addresses, sites, timing and resumes, which may change under one id.
 pub fn fingerprint(network: &Network) -> Digest {
     MANIFEST.hash(&network.to_toml())
 }
@@ -34,7 +34,24 @@ impl Change {
             [("address", &old.address, &new.address), ("site", &old.site, &new.site)]
                 .map(|(name, from, to)| Self::of(format!("replica {}'s {name}", old.id), from, to))
         });
-        moves.flatten().chain(Self::of_settings(old.timing(), new.timing())).collect()
+        let timing = Self::of_settings(old.timing(), new.timing());
+        moves.flatten().chain(timing).chain(Self::of_resumes(Some(old), new)).collect()
+    }
+
+    /// Each shard whose resumes differ from those of an earlier manifest, or from none.
+    pub(super) fn of_resumes(old: Option<&Network>, new: &Network) -> Vec<Self> {
+        let listed = |network: Option<&Network>, shard| {
+            let resumes = network.into_iter().flat_map(|network| network.resumes(shard));
+            let blocks = resumes.map(|Resume { height, view, block, .. }| {
+                format!("block {height} (view {view}, {block})")
+            });
+            blocks.reduce(|all, next| format!("{all} and {next}")).unwrap_or("none".to_owned())
+        };
+        let change = |shard| {
+            let what = format!("shard {shard}'s resumes");
+            Self::of(what, &listed(old, shard), &listed(Some(new), shard))
+        };
+        new.shards().filter_map(change).collect()
     }
 
     /// All that was edited by hand, within what `join` accepts: from what the commands write, to what

@@ -136,6 +136,7 @@ pub fn assemble(plan: &Plan, parts: &[impl AsRef<Path>], timing: Timing) -> Resu
         timing,
         cooperatives: (0..).zip(&plan.cooperatives).map(cooperative).collect(),
         replicas: plan.replicas.iter().cloned().map(replica).collect(),
+        resumes: Vec::new(),
     })?)
 }
 

@@ -72,10 +72,16 @@ pub struct Joined {
 
 /// Installs a manifest that follows the plan, has this party's keys, and can keep the 10 s. After
 /// the first, it takes only another with the same id, in which addresses, sites and timing may differ.
+/// Its resumes decide which certificates count, so a change in those must be accepted in so many words.
 ///
 /// What was agreed to is in the party's part and in its record of the last join. A `network.toml`
 /// that lies in the folder shows nothing, since anyone's file may have been saved there.
-pub fn join(dir: &Path, network: &Network, opening_csv: Option<&Path>) -> Result<Joined> {
+pub fn join(
+    dir: &Path,
+    network: &Network,
+    opening_csv: Option<&Path>,
+    accepts_resumes: bool,
+) -> Result<Joined> {
     let part = Part::read(&dir.join(PART))?;
     if let Some(holder) = part.missing_from(network) {
         bail!(
@@ -93,6 +99,14 @@ pub fn join(dir: &Path, network: &Network, opening_csv: Option<&Path>) -> Result
         ensure!(joined == network.id(), "{} has joined another network, {joined}", dir.display());
     } else {
         ensure!(followed.digest() == part.plan, "the manifest departs from the plan");
+    }
+    if let Some(change) = Change::of_resumes(last.as_ref(), network).first() {
+        ensure!(
+            accepts_resumes,
+            "the manifest changes {change}. Nothing that a shard certified after the block that it \
+             resumes from counts any more. If its operators say that it lost all its disks, and \
+             name that block, give --accept-resumes"
+        );
     }
     followed.check().context("the manifest")?;
     timing::check(network)?;

@@ -8,7 +8,7 @@ use std::{
 };
 
 use tallyport::{deploy::Plan, folder::read_manifest};
-use tallyport_protocol::{Manifest, Network, SecretKey};
+use tallyport_protocol::{Digest, Manifest, Network, Resume, SecretKey, ShardId};
 
 use crate::{
     deployment::Deployment,
@@ -228,6 +228,21 @@ fn a_party_joins_only_what_it_agreed_to_and_later_takes_only_new_addresses_and_t
     join(|m| m.replicas[1].address = "127.0.1.1:1".to_owned()).exits(2);
     join(|m| (m.replicas[1].address, m.timing.leader_timeout_ms) = ("b3:1".to_owned(), 670))
         .exits(0);
+}
+
+#[test]
+fn a_party_takes_a_resume_or_gives_one_up_only_when_it_says_so() {
+    let deployment = Deployment::before("## 5. Run");
+    let scratch = &deployment.scratch;
+    let resume = Resume { shard: ShardId(0), height: 7, view: 9, block: Digest::ZERO };
+    let resumed = read_manifest(&scratch.path("network.toml")).unwrap().resumed([resume]).unwrap();
+    fs::write(scratch.path("resumed.toml"), resumed.to_toml()).unwrap();
+    for (file, change) in [("resumed.toml", "from none to block 7"), ("network.toml", "to none")] {
+        let join = format!("deploy join --dir auditor --network {file}");
+        scratch.run(&join).exits(2).says(change);
+        scratch.run(&format!("{join} --accept-resumes")).exits(0).says(change);
+        scratch.run(&join).exits(0);
+    }
 }
 
 #[test]

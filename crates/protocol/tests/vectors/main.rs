@@ -8,6 +8,7 @@ mod forged;
 mod genuine;
 mod manifests;
 mod mint;
+mod resumes;
 mod signatures;
 
 use std::{collections::BTreeMap, env, fs};
@@ -52,7 +53,11 @@ fn generate() -> Value {
     let odd = signatures::with_odd_keys(&mint);
     cases.manifest = manifests::ODD;
     signatures::add_for_odd_keys(&mut cases, &odd);
-    json!({ "manifests": manifests::all(&mint.network, &odd.network), "receipts": cases.list })
+    let resumed = resumes::resumed(&mint);
+    cases.manifest = manifests::RESUMED;
+    resumes::add(&mut cases, &mint, &resumed);
+    let manifests = manifests::all(&mint.network, &odd.network, &resumed.network);
+    json!({ "manifests": manifests, "receipts": cases.list })
 }
 
 fn proved(Receipt { request, proofs }: &Receipt) -> Value {

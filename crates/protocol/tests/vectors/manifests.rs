@@ -10,8 +10,9 @@ use crate::signatures::UNREDUCED;
 
 pub const PLAIN: &str = "plain";
 pub const ODD: &str = "odd keys and imported balances";
+pub const RESUMED: &str = "shards that have resumed";
 
-pub fn all(plain: &Network, odd: &Network) -> Vec<Value> {
+pub fn all(plain: &Network, odd: &Network, resumed: &Network) -> Vec<Value> {
     let edited = |old, new| plain.to_toml().replacen(old, new, 1);
     let refused = |name, edit: fn(&mut Manifest)| case(name, with_true_id(plain, edit), None);
     let planned = |plan| Network::new(Manifest { plan: Some(plan), ..plain.manifest().clone() });
@@ -21,6 +22,12 @@ pub fn all(plain: &Network, odd: &Network) -> Vec<Value> {
         case(PLAIN, plain.to_toml(), Some(plain.id())),
         case(ODD, odd.to_toml(), Some(odd.id())),
         case("a replica that has moved", edited("127.0.0.1", "[::1]"), Some(plain.id())),
+        case(RESUMED, resumed.to_toml(), Some(plain.id())),
+        case(
+            "a resume of no shard",
+            resumed.to_toml().replace("shard = 2\nheight", "shard = 3\nheight"),
+            None,
+        ),
         case("a plan", planned.to_toml(), Some(planned.id())),
         case("another plan", planned.to_toml().replace(&"07".repeat(32), &"08".repeat(32)), None),
         case("a plan taken out", planned.to_toml().replace("plan =", "# plan ="), None),

@@ -180,7 +180,9 @@ pub enum Error {
     Genesis(#[from] GenesisError),
     #[error(transparent)]
     Listen(#[from] ListenError),
-    #[error("the data folder is that of another replica or network")]
+    #[error(
+        "the data folder is that of another replica or network, or the manifest has other resumes of its shard"
+    )]
     ForeignData,
     #[error("replica {0} has data, which may be newer than any backup; if it is not, move it away")]
     NotEmpty(ReplicaId),

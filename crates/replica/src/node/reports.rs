@@ -18,6 +18,7 @@ impl Node {
             equivocations: self.consensus.caught(),
             work: self.inspection.work().clone(),
             held_back: self.admission.held_back(asker, clock.elapsed()),
+            resumes: self.host.network.resumes_digest(),
         })
     }
 

@@ -2,7 +2,7 @@
 //!
 //! | File | Holds | If it is lost |
 //! |---|---|---|
-//! | `identity` | The network id and the replica's | Written again |
+//! | `identity` | The shard's [signing id](Network::signing_id) and the replica's id | Written again |
 //! | `log*` | [`Record`]s: blocks, certificates, and the engine's journal | Amnesia |
 //! | `snapshot` | A certified header, and the state after it | Fetched from peers |
 //! | `history*` | The newest segments of history | Read from the archive, or refilled from peers |
@@ -83,8 +83,11 @@ fn log_config(limits: &Limits) -> LogConfig {
 }
 
 /// Refuses a disk that another replica has written. One that names nobody known is claimed.
+///
+/// A disk from before its shard's resume is another's too, since it may have the lost blocks. So is
+/// one from after a resume that the manifest lacks.
 pub(crate) async fn claim(disk: &dyn Disk, network: &Network, me: ReplicaId) -> Result<(), Error> {
-    let identity = (network.id(), me);
+    let identity = (network.signing_id(me.shard, u64::MAX), me);
     let seal = |identity: &(Digest, ReplicaId)| IDENTITY_DOMAIN.hash(identity);
     let found = disk.read(IDENTITY).await?.and_then(|bytes| decode(&bytes).ok());
     match found.filter(|(identity, digest)| seal(identity) == *digest) {

@@ -54,6 +54,8 @@ pub struct Load {
 #[derive(Default)]
 struct Shared {
     is_stopping: AtomicBool,
+    /// What each attempt goes through.
+    client: Mutex<Option<Client>>,
     decided: Mutex<Vec<(SignedRequest, Outcome)>>,
 }
 
@@ -67,9 +69,15 @@ impl Load {
 
     pub fn resume(&mut self) {
         self.shared.is_stopping.store(false, Relaxed);
-        let client = self.client();
-        let sender = |_| self.runtime.spawn(send(client.clone(), self.shared.clone()));
+        *self.shared.client.lock().unwrap() = Some(self.client());
+        let sender = |_| self.runtime.spawn(send(self.shared.clone()));
         self.senders = (0..SENDERS).map(sender).collect();
+    }
+
+    /// Goes on with the manifest that the folder has now, as a gateway does that is restarted.
+    pub fn reread_manifest(&mut self) {
+        self.folder = NetworkFolder::open(self.folder.path()).unwrap();
+        *self.shared.client.lock().unwrap() = Some(self.client());
     }
 
     /// Waits for the outcome of all that was sent.
@@ -136,7 +144,8 @@ async fn entries(client: &Client, cooperative: CooperativeId) -> Vec<Entry> {
 }
 
 /// Three in four cross shards, and one in twenty is more than the payer has.
-async fn send(client: Client, shared: Arc<Shared>) {
+async fn send(shared: Arc<Shared>) {
+    let client = || shared.client.lock().unwrap().clone().unwrap();
     while !shared.is_stopping.load(Relaxed) {
         let action = {
             let mut rng = rand::rng();
@@ -147,11 +156,20 @@ async fn send(client: Client, shared: Arc<Shared>) {
             let amount = if rng.random_ratio(1, 20) { OPENING } else { rng.random_range(1..100) };
             transfer(&payer, &payees.each_ref().map(String::as_str), amount, &"r".repeat(140))
         };
-        let signed = client.sign(action).unwrap();
+        let signed = client().sign(action).unwrap();
         let outcome = loop {
             sleep(REST).await;
-            if let Ok(decided) = client.submit(signed.clone()).await {
-                break decided.outcome();
+            let used = client();
+            let replaced = async {
+                while Arc::ptr_eq(used.network(), client().network()) {
+                    sleep(REST * 10).await;
+                }
+            };
+            tokio::select! {
+                answer = used.submit(signed.clone()) => if let Ok(decided) = answer {
+                    break decided.outcome();
+                },
+                () = replaced => {}
             }
         };
         shared.decided.lock().unwrap().push((signed, outcome));

@@ -98,7 +98,7 @@ fn a_shard_that_lost_all_seven_disks_comes_back_with_all_that_it_certified() {
     let stranded = "transfer --from 1:1=1.00 --to 0:1=1.00";
     assert_eq!(scratch.abort_reason(stranded), "shard_unavailable");
 
-    let last = rebuild(&scratch);
+    let last = rebuild(&scratch, &mut load);
     scratch.run("archive resume rebuilt/0.backup").exits(2).says("--accept-loss-after");
     follow(&scratch, "resume", "HEIGHT=1").exits(2).says(&format!("ends at block {last}"));
     let resume = |height| follow(&scratch, "resume", &format!("HEIGHT={height}"));
@@ -117,7 +117,7 @@ fn a_shard_that_lost_all_seven_disks_comes_back_with_all_that_it_certified() {
     wait_for_backup(&folder, height(&scratch).unwrap());
     lose_every_disk(&scratch, &folder);
     resume(last).exits(1).says("archive has block");
-    resume(rebuild(&scratch)).exits(0);
+    resume(rebuild(&scratch, &mut load)).exits(0);
     LOST.replicas().for_each(|id| replicas.restart(id).unwrap());
     load.commit(500);
     load.stop();
@@ -128,9 +128,30 @@ fn a_shard_that_lost_all_seven_disks_comes_back_with_all_that_it_certified() {
     scratch.json("archive verify --live", 0);
 }
 
+fn install_manifest(scratch: &Scratch) {
+    scratch.shell("cp rebuilt/network.toml tallyport-dev").exits(0);
+}
+
 /// Returns the height that the shard is rebuilt to, with all of its history.
-fn rebuild(scratch: &Scratch) -> u64 {
-    let rebuilt = follow(scratch, "rebuild", "RECEIPTS=last.receipt").exits(0).json();
+fn rebuild(scratch: &Scratch, load: &mut Load) -> u64 {
+    let first = follow(scratch, "rebuild", "RECEIPTS=last.receipt").exits(0).json();
+    assert_eq!(first["shards"][0]["file"], Value::Null);
+    let confirm = || follow(scratch, "rebuild", "RECEIPTS='last.receipt --confirm'");
+    confirm().exits(2).says("the manifest does not say");
+    install_manifest(scratch);
+    load.reread_manifest();
+    let replicas = scratch.replicas();
+    let restart = |id| {
+        replicas.kill(id).unwrap();
+        replicas.restart(id).unwrap();
+    };
+    ShardId(1).replicas().take(4).for_each(restart);
+    confirm().exits(3).says("shard 1 may still take");
+    ShardId(1).replicas().skip(4).for_each(restart);
+    eventually("shard 1 is back", || {
+        scratch.run("status --json").json()["shards"][1]["voting"] == 7
+    });
+    let rebuilt = confirm().exits(0).json();
     assert_eq!(rebuilt["shards"][0]["missing_segments"], 0);
     rebuilt["shards"][0]["height"].as_u64().unwrap()
 }
@@ -210,6 +231,8 @@ fn a_spoiled_object_that_may_have_had_a_later_block_refuses_the_way_back() {
     fs::write(past.segment_path(2), [0; 100]).unwrap();
     refused(rebuild(), "is spoiled, and may have had a later one");
     fs::remove_file(past.segment_path(2)).unwrap();
+    resume().exits(2).says("manifest does not say that shard 0 resumes");
+    install_manifest(&scratch);
     resume().exits(0);
 }
 
@@ -228,7 +251,27 @@ fn a_later_segment_in_a_replicas_own_store_refuses_to_resume() {
     fs::write(past.segment_path(1), [0; 100]).unwrap();
     resume().exits(1).says("is spoiled");
     fs::remove_file(past.segment_path(1)).unwrap();
+    install_manifest(&scratch);
     resume().exits(0);
+}
+
+#[test]
+fn a_disk_and_a_manifest_must_agree_on_whether_their_shard_has_resumed() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    past.pay_at([days_ago(5)]);
+    past.snapshot();
+    scratch.json("archive seed 0-3", 0);
+    scratch.json("archive rebuild --shard 0 --out rebuilt", 0);
+    scratch.shell("cp tallyport-dev/network.toml old.toml").exits(0);
+    install_manifest(&scratch);
+    let start = || scratch.run("replica tallyport-dev/replicas/0-3");
+    start().exits(2).says("other resumes");
+
+    scratch.shell("rm -r tallyport-dev/replicas/*/data").exits(0);
+    scratch.json("archive resume rebuilt/0.backup --accept-loss-after 2", 0);
+    scratch.shell("cp old.toml tallyport-dev/network.toml").exits(0);
+    start().exits(2).says("other resumes");
 }
 
 #[test]

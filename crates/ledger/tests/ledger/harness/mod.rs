@@ -17,7 +17,7 @@ use tallyport_protocol::{
     Account, AccountId, Action, Amount, BalanceProof, BlockDecisions, Certificate, Certified,
     CooperativeId, Decision, DecisionProof, Finality, Inputs, InvalidInputs, Keyring,
     MAX_LIFETIME_MS, Manifest, Message, Network, Opening, Outcome, QUORUM, REPLICAS, Receipt,
-    Request, RequestId, RequestKey, Rules, ShardId, ShardProof, SignedRequest, Slice, Vote,
+    Request, RequestId, RequestKey, Resume, Rules, ShardId, ShardProof, SignedRequest, Slice, Vote,
 };
 
 pub use self::script::{action, play};
@@ -242,6 +242,13 @@ impl World {
         let ledger = &mut self.ledgers[shard.index()];
         let (header, snapshot) = (ledger.header().clone(), ledger.snapshot());
         *ledger = Ledger::restore(self.network.clone(), header, &snapshot).unwrap();
+    }
+
+    /// Gives everyone the manifest by which a shard goes on from its present state.
+    pub fn resume(&mut self, shard: ShardId) {
+        let resume = Resume::after(self.ledgers[shard.index()].header());
+        self.network = Arc::new(self.network.resumed([resume]).unwrap());
+        self.network.shards().for_each(|shard| self.restart(shard));
     }
 
     /// The shard that decides an id.

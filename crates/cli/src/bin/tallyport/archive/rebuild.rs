@@ -12,16 +12,22 @@
 //!
 //! A block that left none of these traces cannot be known of. The answer says so, and
 //! [`resume`](super::resume) makes each operator accept it.
+//!
+//! Another shard could still take a slice of such a block after it has been asked. So there are two
+//! runs. The first writes a manifest with the [`Resume`], under which the lost blocks' certificates are
+//! void. The second, `--confirm`, sees that five replicas of every other shard have that manifest, and
+//! only then asks those shards again. At most four are left to vote for such a slice, so that answer is
+//! final. Only the second run writes the backup, unless there is no other shard to ask.
 
 use std::{fs, path::PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tallyport::durable;
 use tallyport_archive::{Archive, ArchiveError, StoreFailure};
 use tallyport_client::health::survey_shard;
 use tallyport_ledger::Ledger;
-use tallyport_protocol::{Header, Network, Receipt};
+use tallyport_protocol::{Header, Network, QUORUM, Receipt, Resume};
 use tallyport_replica::backup::{Findings, Rebuilt};
 
 use super::{
@@ -47,9 +53,12 @@ pub struct Args {
     /// The latest receipts that its cooperatives hold
     #[arg(long, value_name = "FILE", num_args = 1..)]
     receipt: Vec<PathBuf>,
-    /// The folder for SHARD.backup, which its operators resume from
+    /// The folder for the new network.toml, and for SHARD.backup, which its operators resume from
     #[arg(long, value_name = "FOLDER")]
     out: PathBuf,
+    /// Every party has installed the first run's network.toml: check that, and write the backup
+    #[arg(long)]
+    confirm: bool,
     #[command(flatten)]
     session: session::Args,
 }
@@ -88,7 +97,14 @@ pub async fn run(args: Args) -> Result<Answer> {
             ("a segment", last_in_segments(&archives, &rebuilt.ledger, &mut spoiled).await?),
             ("a replica that still runs", survey_shard(&client, shard).await.height()),
             ("a receipt", headers.filter(|it| it.shard == shard).map(|it| it.height).max()),
+            ("an earlier resume", network.resumes(shard).map(|it| it.height).max()),
         ];
+        ensure!(
+            !args.confirm
+                || network.resumes(shard).last() == Some(&Resume::after(rebuilt.ledger.header())),
+            "the manifest does not say that shard {shard} resumes from block {height}: install the \
+             one that this command writes without --confirm"
+        );
         traces.extend(spoiled.iter().map(|name| {
             format!(
                 "Shard {shard} is rebuilt to block {height}, but {name} is spoiled, and may have had \
@@ -106,12 +122,18 @@ pub async fn run(args: Args) -> Result<Answer> {
     }
 
     let ledgers = Vec::from_iter(lost.iter().map(|lost| &lost.rebuilt.ledger));
-    let mut silent = None;
+    let (mut silent, mut unaware) = (None, None);
     for shard in network.shards() {
         let running;
         let other = match ledgers.iter().find(|ledger| ledger.header().shard == shard) {
             Some(ledger) => Some(*ledger),
             None => {
+                if args.confirm {
+                    let (health, ours) =
+                        (survey_shard(&client, shard).await, network.resumes_digest());
+                    let aware = health.statuses().filter(|it| it.resumes == ours).count();
+                    unaware = unaware.or((aware < QUORUM).then_some((shard, aware)));
+                }
                 running = latest_state(&session, shard).await?;
                 running.as_ref()
             }
@@ -123,6 +145,13 @@ pub async fn run(args: Args) -> Result<Answer> {
     }
     if !traces.is_empty() {
         return Ok(refusal(&traces));
+    }
+    if let Some((shard, aware)) = unaware {
+        let why = format!(
+            "shard {shard} may still take what the lost blocks sent: {aware} of its replicas run with \
+             this manifest, and {QUORUM} must"
+        );
+        return Ok(Answer::error(Verdict::Unknown, why));
     }
     if let Some(shard) = silent {
         let why = format!("shard {shard} makes no blocks, so nothing says what it was sent");
@@ -140,7 +169,7 @@ fn read_receipt(network: &Network, path: &PathBuf) -> Result<Receipt> {
     read().with_context(|| path.display().to_string())
 }
 
-/// The last block in any sound segment that had not ended by `ledger`. Any later segments
+/// The last block that is certified in any sound segment that had not ended by `ledger`. Any later segments
 /// that prove nothing are added to `spoiled`.
 pub(super) async fn last_in_segments(
     archives: &[Archive],
@@ -153,7 +182,8 @@ pub(super) async fn last_in_segments(
         for number in numbers.take_while(|&number| number >= open) {
             match walk::prove(archive, number, None).await {
                 Ok((proved, _)) => {
-                    let heights = proved.blocks.iter().map(|it| it.finality.header().height);
+                    let heights =
+                        proved.blocks.iter().map(|it| it.finality.certified.header.height);
                     last = last.max(heights.max());
                     break;
                 }
@@ -198,8 +228,22 @@ fn refusal(reasons: &[String]) -> Answer {
         .paragraph("Look for another operator's store, or for any replica's disk.")
 }
 
-fn publish(network: &Network, lost: &[Lost], Args { out, .. }: &Args) -> Result<Answer> {
+fn publish(network: &Network, lost: &[Lost], Args { out, confirm, .. }: &Args) -> Result<Answer> {
     durable::create_folder(out).with_context(|| format!("cannot create {}", out.display()))?;
+    let write = |path: &PathBuf, bytes: &[u8]| {
+        durable::replace(path, bytes).with_context(|| format!("cannot write {}", path.display()))
+    };
+    let (manifest, is_settled) =
+        (out.join("network.toml"), *confirm || lost.len() == network.shards().len());
+    let resumes =
+        lost.iter().filter(|_| !confirm).map(|it| Resume::after(it.rebuilt.ledger.header()));
+    write(&manifest, network.resumed(resumes)?.to_toml().as_bytes())?;
+    let install = format!(
+        "every party installs this manifest, and restarts its gateways and the other shards' replicas:\n  \
+         {} deploy join --dir DIR --network {} --accept-resumes",
+        program(),
+        quoted(&manifest)
+    );
     let word = keyword(Verdict::Success, "Rebuilt");
     let headline =
         format!("{word}  No trace of a later block was found, which is no proof of none.");
@@ -207,8 +251,19 @@ fn publish(network: &Network, lost: &[Lost], Args { out, .. }: &Args) -> Result<
     for Lost { rebuilt: Rebuilt { ledger, backup, .. }, missing_segments } in lost {
         let &Header { shard, height, time_ms, .. } = ledger.header();
         let path = out.join(format!("{shard}.backup"));
-        durable::replace(&path, &backup.to_file())
-            .with_context(|| format!("cannot write {}", path.display()))?;
+        if is_settled {
+            write(&path, &backup.to_file())?;
+        }
+        let resume = format!(
+            "on each of the shard's machines:\n  {} archive resume --dir DIR {} --accept-loss-after {height}",
+            program(),
+            quoted(&path)
+        );
+        let next = match (confirm, is_settled) {
+            (true, _) => resume,
+            (false, true) => format!("{install}\nThen, {resume}"),
+            (false, false) => format!("{install}\nThen run this command again, with --confirm."),
+        };
         let residents = network.residents(shard).iter();
         let entries =
             Vec::from_iter(residents.map(|&id| (id, ledger.entry_count(id).unwrap_or(0))));
@@ -228,17 +283,16 @@ fn publish(network: &Network, lost: &[Lost], Args { out, .. }: &Args) -> Result<
             ))
             .paragraph(table("rr", &Vec::from_iter([heading].into_iter().chain(rows))))
             .paragraph(if *missing_segments > 0 { &gone } else { "" })
-            .paragraph(format!(
-                "If none has, then on each of the shard's machines:\n  \
-                 {} archive resume --dir DIR {} --accept-loss-after {height}",
-                program(),
-                quoted(&path)
-            ));
+            .paragraph(format!("If none has, then {next}"));
         let entries = entries.iter().map(|(id, last)| (id.to_string(), Value::from(*last)));
         shards.push(json!({
-            "shard": shard, "height": height, "time_ms": time_ms, "file": path.to_string_lossy(),
+            "shard": shard, "height": height, "time_ms": time_ms,
+            "file": is_settled.then(|| path.to_string_lossy()),
             "last_entries": Value::from_iter(entries), "missing_segments": missing_segments,
         }));
     }
-    Ok(answer.field("rebuilt", true).field("shards", shards))
+    Ok(answer
+        .field("rebuilt", true)
+        .field("manifest", manifest.to_string_lossy())
+        .field("shards", shards))
 }

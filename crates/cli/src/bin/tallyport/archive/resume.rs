@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tallyport::folder::NetworkFolder;
 use tallyport_archive::Archive;
-use tallyport_protocol::{Header, ReplicaId};
+use tallyport_protocol::{Header, ReplicaId, Resume};
 use tallyport_replica::{
     Folder,
     backup::{Backup, Findings, Purpose},
@@ -105,6 +105,14 @@ pub async fn run(Args { file, dir, accept_loss_after }: Args) -> Result<Answer> 
             );
             return Ok(Answer::error(Verdict::Negative, why));
         }
+    }
+    let resume = Resume::after(ledger.header());
+    for (id, disk) in held.iter().zip(&disks) {
+        ensure!(
+            disk.archive().network().resumes(shard).last() == Some(&resume),
+            "replica {id}'s manifest does not say that shard {shard} resumes from block {height}: \
+             install the one that `archive rebuild` wrote"
+        );
     }
     for disk in disks {
         disk.install(&backup, &mut rand::rng()).await?;

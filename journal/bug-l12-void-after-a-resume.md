@@ -1,0 +1,32 @@
+# L12: after `resume`, a slice kept from the lost blocks made money
+
+**How it showed.** Shard 0 committed a transfer to shard 1, whose leader kept the slice back. Shard 0 lost its seven disks, and went on from a backup
+without that block. Shard 1 then took the slice. The payee was credited and the payer was not debited: 6,030 in a network of 6,000.
+
+**Cause.** Nothing told anyone that the shard had resumed, so the lost blocks' certificates stayed valid. `rebuild` asked the other shards
+what they had taken, but nothing kept them from taking more afterwards. The same certificates could stop one of the shard's own
+replicas, or make it look caught.
+
+**Fix.** The manifest records each [resume](../crates/protocol/src/resume.rs): the shard, and the block that it went on from. A vote in any later
+view is signed under a *signing id* that covers that record. Certificates, tags and proofs of equivocation are all checked through
+that one digest, by replicas, clients and both verifiers. What was certified up to that block stays valid, and the network id does not change.
+
+- **The other shards come first.** `rebuild` writes the new manifest, and no backup. `rebuild --confirm` writes the backup once five replicas of every other shard
+  say that they run with that manifest, and a state that each shard has made since then shows no trace. Three of the five are correct, so no quorum is left for an old slice.
+- `resume` refuses a manifest that lacks the record. A disk names its shard's signing id, so one from before the resume does not start after it, nor the other way round.
+- `deploy join` takes a change in the resumes only with `--accept-resumes`. A coordinator could otherwise void a running shard's blocks in a routine change of addresses.
+
+**Tests.** `resuming::a_slice_from_before_a_resume_makes_no_money` has one more line, in which everyone is given the new manifest. Without it the test
+showed shard 1 the same state and the same slice as an honest delivery does, so no fix could have passed it. Also
+`resuming::a_resume_voids_what_was_certified_after_its_block_and_nothing_else`, six receipts among the vectors,
+`deploying::a_party_takes_a_resume_or_gives_one_up_only_when_it_says_so`, and in `archive::way_back::`,
+`a_disk_and_a_manifest_must_agree_on_whether_their_shard_has_resumed` and `a_shard_that_lost_all_seven_disks_comes_back_with_all_that_it_certified`, which resumes twice on real processes.
+
+**Options that were not built.** The resumed shard could announce a new epoch on its streams. But an old slice can arrive before the announcement, and a replica with an empty disk
+or an offline verifier would never hear it. The header's `epoch` was left alone too: it is for a change of members, and the engine would have had to change epoch in mid-chain.
+
+**Cost.** The way back now needs every party to install a manifest, and every other shard's replicas and gateways to be restarted, one machine at a time.
+A status has 32 more bytes, and the wire format is version 4. Nothing changes in what a network signs until a shard resumes.
+
+**What is left.** Whoever keeps the old manifest still believes the lost blocks, and takes the new ones for forgeries. The manifest is all that a verifier has, so nothing else can tell it.
+A receipt of a block that was kept is void if a lost descendant's certificate proves it, and must be looked up again.
