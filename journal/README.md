@@ -253,6 +253,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [S3. Every user of the machine could read the ledger from `DIR/archive`](bug-s3-readable-archive.md) | Fixed |
 | [S4. A stranger made a gateway refuse every payment](bug-s4-strangers-at-a-gateway.md) | Fixed |
 | [S6. One liar made a refilled history 320 times as large](bug-s6-padded-refill.md) | Fixed |
+| [S7. One forged object in a store took a replica's memory, or a command's](bug-s7-forged-objects.md) | Fixed |
 | [S8. A read token took all of a gateway's connections](bug-s8-readers-take-every-place.md) | Fixed |
 | [S9. A stranger held gigabytes of a console's memory](bug-s9-bodies-at-the-console.md) | Fixed |
 | [S10. Each liar cost a console 200 MiB](bug-s10-padded-status.md) | Fixed |

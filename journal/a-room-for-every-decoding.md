@@ -45,5 +45,5 @@ Decoding a block of 100 requests and 150 messages went from 36.5 to 37.4 µs in 
 - **Work after decoding.** A snapshot's lists were hashed, and its ids indexed, before their lengths or hashes were checked. Now the checks come first.
 - **The gateway's JSON** needed nothing. A body has at most 256 KiB, and the shortest leg takes 16 bytes for its 10.
 - **An archive's segments** have a shorter encoding of their own, and even true ones take many times their size. A replica reads them only from its own
-  operator's store. One false record could cost the square of its size, since each entry copies the reference, so that length is checked first.
+  operator's store. One false record could cost the square of its size, since each entry copies the reference, so that length is checked first. [S7](bug-s7-forged-objects.md) bounded the rest.
 - **The Python client** trusts its cooperative's gateway for the size of an answer.

@@ -102,7 +102,16 @@ impl Archive {
     /// A segment whose checksums hold, and which says that it is this one. It is not
     /// [proved](Segment::prove).
     pub async fn get(&self, number: u64) -> Result<Segment, ArchiveError> {
-        let bytes = self.store.get(&self.segment_name(number), self.most_segment_bytes()).await?;
+        self.get_within(number, self.most_segment_bytes()).await
+    }
+
+    /// The same, but a longer object is [not a segment](Flaw::NotASegment).
+    pub(crate) async fn get_within(
+        &self,
+        number: u64,
+        most_bytes: u64,
+    ) -> Result<Segment, ArchiveError> {
+        let bytes = self.store.get(&self.segment_name(number), most_bytes).await?;
         let bytes = bytes.ok_or(ArchiveError::Missing(number))?;
         Segment::parse(&self.network, self.shard, number, bytes)
             .map_err(|flaw| ArchiveError::Spoiled(number, flaw))

@@ -14,6 +14,10 @@ use crate::{
     ids::{self, Used},
 };
 
+/// The most memory that one unit of a stream's weight brings with it: a message in a batch of its own,
+/// a vote on one of the other shard's, and what is kept of their two transfers.
+const BYTES_PER_WEIGHT: usize = 1 << 10;
+
 /// Why bytes are not the state that a header commits to.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each message says what its variant means")]
@@ -47,7 +51,13 @@ impl Ledger {
         Self::restore_within(network, header, snapshot, usual_room(snapshot.len()))
     }
 
-    /// The same, with this much memory for the decoded state.
+    /// Room enough for a true snapshot of this length, even if every stream is full.
+    pub fn ample_room(network: &Network, snapshot_bytes: usize) -> usize {
+        let weight = (network.shards().len() - 1) * network.rules().stream_weight as usize;
+        usual_room(snapshot_bytes).saturating_add(weight.saturating_mul(BYTES_PER_WEIGHT))
+    }
+
+    /// Like [`Self::restore`], with this much memory for the decoded state.
     pub fn restore_within(
         network: Arc<Network>,
         header: Header,

@@ -33,6 +33,9 @@ pub const FANOUT: usize = 16;
 /// A segment ends when block time is this far from that of its first block, however little it has.
 pub const SEGMENT_AGE_MS: u64 = 10_000;
 
+/// No block with decisions is [estimated](estimated_bytes) at less.
+pub const LEAST_BLOCK_BYTES: usize = 700;
+
 /// The earliest and the latest of some times.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Span {
@@ -305,7 +308,7 @@ impl Catalog {
 }
 
 /// About what a block adds to a segment. It decides the cuts, so it must not follow the encoding.
-fn estimated_bytes(
+pub fn estimated_bytes(
     decisions: &[Decision],
     requests: &[SignedRequest],
     entries: &BlockEntries,
@@ -318,5 +321,5 @@ fn estimated_bytes(
     let movements = entries.extracts.iter().map(|extract| 32 + 16 * extract.movements.len());
     let references = entries.references.values().map(String::len);
     let items = requests.iter().map(request).chain(movements).chain(references);
-    (700 + 48 * decisions.len() + items.sum::<usize>()) as u64
+    (LEAST_BLOCK_BYTES + 48 * decisions.len() + items.sum::<usize>()) as u64
 }

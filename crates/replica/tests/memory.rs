@@ -8,16 +8,18 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use futures::FutureExt;
 use rand::{SeedableRng, rngs::StdRng};
+use tallyport_archive::{Archive, MemoryStore};
 use tallyport_ledger::{Ledger, SnapshotError};
 use tallyport_net::{MAX_CLIENT_FRAME_BYTES, MAX_FRAME_BYTES};
 use tallyport_protocol::{
-    AccountId, Action, Amount, Batch, Block, CooperativeId, Delivery, Inputs, Leg, Manifest,
-    Network, Opening, Receipt, Request, RequestId, Rules, ShardId, Transfer, Verified, decode,
-    encode,
+    AccountId, Action, Amount, Batch, Block, Certificate, Certified, CooperativeId, Delivery,
+    Inputs, Leg, Manifest, Network, Opening, QUORUM, Receipt, Request, RequestId, Rules, ShardId,
+    Transfer, Verified, decode, encode,
     wire::{ToClient, ToReplica},
 };
-use tallyport_replica::messages::PeerMessage;
+use tallyport_replica::{backup::Findings, messages::PeerMessage};
 
 const MIB: usize = 1 << 20;
 
@@ -121,4 +123,30 @@ fn a_false_receipt_takes_under_three_times_its_size() {
     let request = busy_shard().1.inputs.requests[0].request.clone();
     let file = Receipt { request, proofs: Vec::new() }.to_file();
     assert!(worst_bytes(&file, 17 * MIB, |file| Receipt::from_file(file).is_ok()) < 3 * 17 * MIB);
+}
+
+/// It has a true certificate, and then nothing but empty lists of accounts.
+#[test]
+fn a_false_snapshot_in_a_store_takes_under_six_times_its_size() {
+    let opening = Opening::Generated { accounts_per_cooperative: 1, balance: Amount(1) };
+    let rng = &mut StdRng::seed_from_u64(0);
+    let (manifest, keys) = Manifest::generate(1, 1, opening, Rules::new(1, 1), 20_000, rng);
+    let network = Arc::new(Network::new(manifest).unwrap());
+    let header = Ledger::genesis(network.clone(), ShardId(0), None).unwrap().header().clone();
+    let vote = header.finalize_vote().digest(&network);
+    let signatures = std::array::from_fn(|index| keys.replicas[index].sign(&vote));
+    let certificate = Certificate { signers: (1 << QUORUM) - 1, signatures };
+    let certified = Certified { header, certificate };
+    certified.verify(&network, ShardId(0), rng).unwrap();
+    let forged = [encode(&(certified, 10 * MIB as u32)), vec![0; 40 * MIB]].concat();
+    let archives = [Archive::new(Arc::new(MemoryStore::default()), network, ShardId(0))];
+    let name = archives[0].name("backup/snapshot-000000000000");
+    archives[0].store().put(&name, forged.into()).now_or_never().unwrap().unwrap();
+
+    let read = || {
+        let findings = Findings::of(&archives, rng).now_or_never().unwrap().unwrap();
+        assert_eq!(findings.spoiled, [name]);
+    };
+    let taken = allocation_counter::measure(read).bytes_max as usize;
+    assert!(taken < 6 * 40 * MIB, "it took {} MiB", taken / MIB);
 }

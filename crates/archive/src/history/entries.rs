@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     Flaw,
-    segment::{self, Part},
+    segment::{self, ANSWER_ANCESTORS, Part},
 };
 
 /// An answer ends once it has this many entries, or is from this many segments.
@@ -26,10 +26,6 @@ const ANSWER_SEGMENTS: usize = 16;
 /// It also ends after this long, so that a slow store gives short answers. A long one would come
 /// after the reader had given up on it, every time.
 const ANSWER_TIME: Duration = Duration::from_millis(500);
-
-/// It also ends with the extract whose proof brings it to this many headers, about 1 MB. A block
-/// that became final with a far later one is proved by all those between, in each of its extracts.
-const ANSWER_ANCESTORS: usize = 4_096;
 
 /// What came of asking for entries.
 #[derive(Debug, PartialEq, Eq)]
@@ -108,14 +104,13 @@ impl History {
             return proofs;
         }
         let parse = |[blocks, own]: [Bytes; 2], source| {
-            let mut proofs = segment::extracts(
+            let proofs = segment::extracts(
                 self.network(),
                 cooperative,
                 wanted.clone(),
                 room,
                 [&blocks, &own],
             )?;
-            shorten(&mut proofs);
             if source == Reach::Store {
                 self.check_extracts(&proofs, wanted.start)?;
             }

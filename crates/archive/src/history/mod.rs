@@ -104,6 +104,8 @@ struct Shared {
     store: Arc<Impatient>,
     /// Whether the refill has stopped giving the store a head start.
     is_store_slow: AtomicBool,
+    /// Held while a segment of unusual length is read from the store.
+    long_read: tokio::sync::Mutex<()>,
     holdings: Mutex<Holdings>,
     caches: Mutex<Caches>,
     bookmarks: Mutex<Bookmarks>,
@@ -126,6 +128,7 @@ impl History {
         let (wants, wanted) = mpsc::unbounded();
         let shared = Shared {
             holdings: Mutex::new(writer::recover(&*setup.disk).await?),
+            long_read: tokio::sync::Mutex::default(),
             caches: Mutex::default(),
             bookmarks: Mutex::default(),
             rng: Mutex::new(ChaCha20Rng::from_seed(setup.seed)),

@@ -70,7 +70,7 @@ impl History {
         let summary = if is_thorough { self.summary(number).await } else { None };
         let read = match summary {
             Some(summary) => self.fetch(&summary).await.map(|(segment, _)| segment),
-            None => self.archive().get(number).await,
+            None => self.get(number).await,
         };
         if let Err(ArchiveError::Missing(_)) = read {
             self.learn_horizon().await;

@@ -29,8 +29,11 @@ use crate::{
     segment::{Head, Part},
 };
 
-/// How many segments that have been read stay in memory.
+/// How many segments that have been read stay in memory. One at most is of unusual length.
 const CACHED_SEGMENTS: usize = 8;
+
+/// A segment is of unusual length if it has this much beyond twice `[rules]` `segment_bytes`.
+const USUAL_SPARE_BYTES: u64 = 2 << 20;
 
 /// How many searched blocks do, and how many decisions and entries they may have together.
 const CACHED_BLOCKS: (usize, usize) = (256, 16_384);
@@ -218,18 +221,34 @@ impl History {
         parsed.inspect_err(|_| self.discard_damaged(file)).ok()
     }
 
+    /// A segment from the store, which is not proved. Those of unusual length are read one at a time,
+    /// or every question that waits for the store could hold the longest that is allowed.
+    pub(super) async fn get(&self, number: u64) -> Result<Segment, ArchiveError> {
+        match self.archive().get_within(number, self.usual_bytes()).await {
+            Err(ArchiveError::Spoiled(_, Flaw::NotASegment)) => {
+                let _turn = self.0.long_read.lock().await;
+                self.archive().get(number).await
+            }
+            usual => usual,
+        }
+    }
+
+    fn usual_bytes(&self) -> u64 {
+        2 * u64::from(self.network().rules().segment_bytes) + USUAL_SPARE_BYTES
+    }
+
     /// A segment from the store, proved to be all that the catalog says, but for its indexes, which
     /// come with it.
     pub(super) async fn fetch(
         &self,
         summary: &Summary,
     ) -> Result<(Segment, Vec<Index>), ArchiveError> {
-        self.prove(summary, self.archive().get(summary.last_segment()).await?)
+        self.prove(summary, self.get(summary.last_segment()).await?)
     }
 
     /// The same without the indexes, which needs no proof if these bytes have had one.
     async fn fetch_again(&self, summary: &Summary) -> Result<Segment, ArchiveError> {
-        let segment = self.archive().get(summary.last_segment()).await?;
+        let segment = self.get(summary.last_segment()).await?;
         if self.roster(summary).is_some_and(|roster| roster.is_of(&segment)) {
             return Ok(segment);
         }
@@ -256,6 +275,9 @@ impl History {
         segment: Segment,
     ) -> Result<(Segment, Vec<Index>), ArchiveError> {
         let number = summary.last_segment();
+        if segment.head().decisions != summary.decisions {
+            return Err(ArchiveError::Spoiled(number, Flaw::Incomplete));
+        }
         match segment.prove(self.network(), &mut self.rng()) {
             Ok(proved) if proved.summary == *summary => Ok((segment, proved.indexes)),
             Ok(_) => Err(ArchiveError::Spoiled(number, Flaw::Incomplete)),
@@ -283,7 +305,10 @@ impl History {
         if self.roster(summary).is_none() {
             self.enrol(&segment);
         }
-        remember(&mut self.0.caches.lock().segments, CACHED_SEGMENTS, number, segment.clone());
+        let is_usual = |it: &Segment| it.bytes().len() as u64 <= self.usual_bytes();
+        let cached = &mut self.0.caches.lock().segments;
+        cached.retain(|(_, other)| is_usual(other) || is_usual(&segment));
+        remember(cached, CACHED_SEGMENTS, number, segment.clone());
         Some(segment)
     }
 
@@ -302,6 +327,9 @@ impl History {
         }
         let head = Head::parse(self.network(), self.shard(), number, &start).map_err(spoiled)?;
         let places = parts.map(|part| head.place(part).ok_or(Flaw::Incomplete));
+        let bytes = places.iter().flatten().map(|it| it.range.end - it.range.start).sum::<u64>();
+        let is_long = source == Reach::Store && bytes > self.usual_bytes();
+        let _turn = if is_long { Some(self.0.long_read.lock().await) } else { None };
         let read = places.map(|place| async move {
             let place = place.map_err(spoiled)?;
             let bytes = self.read_range(number, place.range.clone(), source).await?;

@@ -150,7 +150,7 @@ impl History {
             let checked = found.check_against(own, self.network(), &mut self.rng());
             checked.map_err(|flaw| ArchiveError::Spoiled(number, flaw))
         };
-        match archive.get(number).await {
+        match self.get(number).await {
             Ok(found) => {
                 let Err(error) = check(&found) else { return Ok(false) };
                 self.lose(number, &error);
@@ -163,6 +163,6 @@ impl History {
             Err(error) => self.lose(number, &error),
         }
         archive.put(own).await?;
-        check(&archive.get(number).await?).map(|()| true)
+        check(&self.get(number).await?).map(|()| true)
     }
 }

@@ -4,7 +4,7 @@
 //! are small, and the rest of it is ids, digests and signatures, which no compressor can shorten.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{MAX_REFERENCE_BYTES, decode_first};
+use tallyport_protocol::{MAX_LEGS, MAX_REFERENCE_BYTES, decode_first};
 
 use super::Flaw;
 
@@ -72,11 +72,12 @@ impl<'a> Reader<'a> {
         decode_first(&mut self.0).map_err(|_| Flaw::Malformed)
     }
 
-    /// Items, after their count. Memory grows with those that are really there.
+    /// Items, after their count. No list of a record is longer than a transfer has legs.
     pub fn list<T, List: FromIterator<T>>(
         &mut self,
         mut item: impl FnMut(&mut Self) -> Result<T, Flaw>,
     ) -> Result<List, Flaw> {
-        (0..self.number::<u64>()?).map(|_| item(self)).collect()
+        let count = Some(self.number()?).filter(|&count| count <= MAX_LEGS);
+        (0..count.ok_or(Flaw::Malformed)?).map(|_| item(self)).collect()
     }
 }

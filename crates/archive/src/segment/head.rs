@@ -12,6 +12,9 @@ const MAGIC: &[u8] = b"tallyport segment 1\n";
 /// The magic, the head's length and its checksum.
 const PRELUDE_BYTES: usize = MAGIC.len() + 8;
 
+/// No head is longer. That is room for 160,000 cooperatives on one shard.
+const MAX_BYTES: u32 = 2 << 20;
+
 /// Something in a segment that can be read without the rest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub enum Part {
@@ -107,5 +110,6 @@ impl Head {
 
 fn prelude(start: &[u8]) -> Result<(u32, u32), Flaw> {
     let numbers = start.get(..PRELUDE_BYTES).and_then(|bytes| bytes.strip_prefix(MAGIC));
-    Ok(decode(numbers.ok_or(Flaw::NotASegment)?)?)
+    let (length, checksum) = decode(numbers.ok_or(Flaw::NotASegment)?)?;
+    if length <= MAX_BYTES { Ok((length, checksum)) } else { Err(Flaw::Malformed) }
 }

@@ -16,13 +16,16 @@
 //!
 //! The same blocks give the same bytes at every replica, except that two replicas can hold different
 //! certificates for one block. Checksums only catch accidents. [`Segment::prove`] catches the rest.
+//!
+//! A record takes up to twenty times its length in memory. So proving goes from what is short to what is
+//! long: the certificates first, and then one block at a time, of which a long one is hashed before it is kept.
 
 mod compact;
 mod head;
 mod record;
 mod share;
 
-use std::{borrow::Borrow, collections::BTreeMap, ops::Range};
+use std::{borrow::Borrow, collections::BTreeMap, mem, ops::Range};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
@@ -30,12 +33,23 @@ use rand::CryptoRng;
 use tallyport_protocol::{
     BlockDecisions, BlockEntries, BookRoots, CooperativeId, DecodeError, Digest, ExtractProof,
     Finality, Network, ProofError, ShardId, SignatureBatch,
-    catalog::{Index, Span, Summary},
+    catalog::{Index, LEAST_BLOCK_BYTES, Span, Summary, estimated_bytes},
     decode, encode,
+    merkle::Tree,
 };
 
 pub use self::head::{Head, Part, Place};
 use self::share::Share;
+
+/// The extracts that are read together end with the one whose proof brings them to this many headers,
+/// about 1 MB. A block that became final with a far later one is proved by all those between, in each of its extracts.
+pub(crate) const ANSWER_ANCESTORS: usize = 4_096;
+
+/// A block whose records are longer than this is not put together until its decisions have been proved.
+const UNPROVED_BYTES: usize = 1 << 20;
+
+/// No segment carries more indexes, since its number has no more digits in base 16.
+const MAX_INDEXES: usize = 16;
 
 /// What is wrong with a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -162,13 +176,7 @@ impl Segment {
         mut is_wanted: impl FnMut(Range<u64>, Span) -> bool,
     ) -> Result<Vec<BlockDecisions>, Flaw> {
         let proofs = self.proofs()?;
-        let mut shares = Vec::from_iter(proofs.iter().map(|_| Vec::new()));
-        for (part, place) in self.head.places() {
-            let Part::Cooperative(cooperative) = part else { continue };
-            for share in Share::read_all(cooperative, &self.bytes[within(&place)])? {
-                shares.get_mut(share.block).ok_or(Flaw::Malformed)?.push(share);
-            }
-        }
+        let shares = self.shares(network, proofs.len())?;
         let wanted =
             proofs.into_iter().zip(shares).filter(|(it, _)| is_wanted(it.numbers(), it.ids));
         wanted.map(|(proof, shares)| proof.assemble(network, &shares)).collect()
@@ -177,23 +185,44 @@ impl Segment {
     /// Checks every block against its certificate, and every other byte against the blocks.
     pub fn prove(&self, network: &Network, rng: &mut impl CryptoRng) -> Result<Proved, Flaw> {
         let Head { shard, number, ref decisions, .. } = self.head;
-        let blocks = self.blocks(network, |_, _| true)?;
-        let (mut summary, mut batch) =
-            (Summary::empty(number, decisions.start), SignatureBatch::default());
-        for block in &blocks {
-            block.check(network, shard, &mut batch)?;
-            if block.decisions.is_empty() || block.numbers().start != summary.decisions.end {
+        let (proofs, segment_bytes) = (self.proofs()?, u64::from(network.rules().segment_bytes));
+        if proofs.len() as u64 > 1 + segment_bytes / LEAST_BLOCK_BYTES as u64 {
+            return Err(Flaw::Incomplete);
+        }
+        let (mut batch, mut next) = (SignatureBatch::default(), decisions.start);
+        for proof in &proofs {
+            proof.check(network, shard, &mut batch)?;
+            if proof.numbers().is_empty() || proof.numbers().start != next {
                 return Err(Flaw::Incomplete);
             }
-            let time_ms = block.finality.header().time_ms;
-            summary.add(network, shard, time_ms, &block.decisions, &block.entries);
+            next = proof.numbers().end;
         }
         if !batch.verify(rng) {
             return Err(ProofError::Signature.into());
         }
+        if next != decisions.end {
+            return Err(Flaw::Incomplete);
+        }
+
+        let (mut summary, mut blocks) = (Summary::empty(number, decisions.start), Vec::new());
+        let (shares, mut bytes) = (self.shares(network, proofs.len())?, 0);
+        for (proof, shares) in proofs.into_iter().zip(shares) {
+            if !blocks.is_empty() && bytes >= segment_bytes {
+                return Err(Flaw::Incomplete);
+            }
+            if shares.iter().map(Share::bytes).sum::<usize>() > UNPROVED_BYTES {
+                proof.check_records(network, &shares)?;
+            }
+            let block = blocks.push_mut(proof.assemble(network, &shares)?);
+            // Its certificate's signatures were verified above.
+            block.check(network, shard, &mut SignatureBatch::default())?;
+            let time_ms = block.finality.header().time_ms;
+            summary.add(network, shard, time_ms, &block.decisions, &block.entries);
+            bytes += estimated_bytes(&block.decisions, &block.requests, &block.entries);
+        }
         let indexes = self.head.places().filter(|(part, _)| matches!(part, Part::Index(_)));
         let indexes = indexes.map(|(_, place)| decode(&self.bytes[within(&place)]));
-        let indexes = indexes.collect::<Result<Vec<Index>, _>>()?;
+        let indexes = indexes.take(MAX_INDEXES).collect::<Result<Vec<Index>, _>>()?;
         if blocks.is_empty() || Self::build(network, number, &blocks, &indexes).bytes != self.bytes
         {
             return Err(Flaw::Malformed);
@@ -228,6 +257,22 @@ impl Segment {
         if batch.verify(rng) { Ok(()) } else { Err(ProofError::Signature.into()) }
     }
 
+    /// The shares of each of so many blocks.
+    fn shares(&self, network: &Network, blocks: usize) -> Result<Vec<Vec<Share<'_>>>, Flaw> {
+        let (mut shares, mut last) = (Vec::from_iter((0..blocks).map(|_| Vec::new())), None);
+        for (part, place) in self.head.places() {
+            let Part::Cooperative(cooperative) = part else { continue };
+            let is_resident = network.shard_of(cooperative) == Some(self.head.shard);
+            if !is_resident || last.replace(cooperative) >= Some(cooperative) {
+                return Err(Flaw::Malformed);
+            }
+            for share in Share::read_all(cooperative, &self.bytes[within(&place)], blocks)? {
+                shares[share.block].push(share);
+            }
+        }
+        Ok(shares)
+    }
+
     fn all_but_proofs(&self) -> (Head, Vec<(Part, &[u8])>) {
         let parts = self.head.places().filter(|(part, _)| *part != Part::Proofs);
         let parts = parts.map(|(part, place)| (part, &self.bytes[within(&place)]));
@@ -240,7 +285,7 @@ impl Segment {
 }
 
 /// Proves up to `limit` extracts that have any of a cooperative's entries with these numbers, given
-/// only a segment's proofs and that cooperative's part. They have not been checked.
+/// only a segment's proofs and that cooperative's part. Long proofs make them fewer. They have not been checked.
 pub fn extracts(
     network: &Network,
     cooperative: CooperativeId,
@@ -249,11 +294,15 @@ pub fn extracts(
     [proofs, part]: [&[u8]; 2],
 ) -> Result<Vec<ExtractProof>, Flaw> {
     let (blocks, mut extracts) = (decode::<Vec<BlockProof>>(proofs)?, Vec::new());
-    for share in Share::read_all(cooperative, part)? {
-        let Range { start, end } = share.entries;
-        if extracts.len() < limit && start < numbers.end && numbers.start < end {
-            let block = blocks.get(share.block).ok_or(Flaw::Malformed)?;
-            extracts.append(&mut share.proofs(network, block, &numbers, limit - extracts.len())?);
+    let mut ancestors_left = ANSWER_ANCESTORS;
+    for share in Share::read_all(cooperative, part, blocks.len())? {
+        let (Range { start, end }, block) = (&share.entries, &blocks[share.block]);
+        let ancestors = block.finality.ancestors.len();
+        let room = (limit - extracts.len()).min(ancestors_left.div_ceil(ancestors.max(1)));
+        if room > 0 && start < end && *start < numbers.end && numbers.start < *end {
+            let mut proofs = share.proofs(network, block, &numbers, room)?;
+            ancestors_left = ancestors_left.saturating_sub(proofs.len() * ancestors);
+            extracts.append(&mut proofs);
         }
     }
     Ok(extracts)
@@ -275,13 +324,56 @@ impl BlockProof {
         end.saturating_sub(self.decisions.into())..end
     }
 
+    /// Checks that it is of a final block, but leaves its certificate's signatures to `batch`.
+    fn check(
+        &self,
+        network: &Network,
+        shard: ShardId,
+        batch: &mut SignatureBatch,
+    ) -> Result<(), ProofError> {
+        let Self { finality, roots, leaves, .. } = self;
+        if roots.digest() != finality.header().books
+            || Tree::new(leaves.iter().copied()).root() != roots.extracts
+        {
+            return Err(ProofError::Path);
+        }
+        finality.check_chain()?;
+        finality.certified.check(network, shard, batch)
+    }
+
+    /// Checks that these shares have the block's decisions and requests, and no more entries than its
+    /// extracts could have. It keeps only a digest of each decision.
+    fn check_records(&self, network: &Network, shares: &[Share<'_>]) -> Result<(), Flaw> {
+        let bytes = shares.iter().map(Share::bytes).sum::<usize>();
+        let extracts = shares.iter().map(Share::extracts).fold(0, usize::saturating_add);
+        let count = self.decisions as usize;
+        if count > bytes / size_of::<Digest>() || extracts != self.leaves.len() {
+            return Err(Flaw::Malformed);
+        }
+        let mut leaves = vec![Digest::ZERO; count];
+        for share in shares {
+            share.each_record(network, |record| {
+                let leaf = record.decision.leaf();
+                let slot = leaves.get_mut(record.position as usize).ok_or(Flaw::Malformed)?;
+                let earlier = mem::replace(slot, leaf);
+                if [Digest::ZERO, leaf].contains(&earlier) { Ok(()) } else { Err(Flaw::Malformed) }
+            })?;
+        }
+        let is_true = Tree::new(leaves).root() == self.finality.header().decisions;
+        if is_true { Ok(()) } else { Err(ProofError::Path.into()) }
+    }
+
     /// Puts a block together again from the cooperatives' shares of it.
     fn assemble(self, network: &Network, shares: &[Share<'_>]) -> Result<BlockDecisions, Flaw> {
         let Self { finality, roots, leaves, decisions: count, .. } = self;
         let (mut entries, mut records) =
             (BlockEntries { roots, leaves, ..Default::default() }, Vec::new());
         for share in shares {
-            let mut own = share.records(network)?;
+            let mut own = Vec::new();
+            share.each_record(network, |record| {
+                own.push(record);
+                Ok(())
+            })?;
             entries.extracts.append(&mut share.packed(&own));
             records.append(&mut own);
         }

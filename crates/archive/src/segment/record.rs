@@ -18,6 +18,9 @@ use super::{
     compact::{Reader, Writer},
 };
 
+/// How many records are read together, which is quicker for hashing their requests.
+const AT_ONCE: usize = 128;
+
 /// A decision, with all that one cooperative has to do with it.
 pub struct Record {
     /// The decision's place in its block.
@@ -38,15 +41,15 @@ pub enum Body<'a> {
 }
 
 impl Record {
-    /// Reads the records that one block gave a cooperative.
-    pub fn read_all(
+    /// Reads the next few of the records that one block gave a cooperative.
+    pub fn read_some(
         network: &Network,
         cooperative: CooperativeId,
-        mut reader: Reader<'_>,
+        reader: &mut Reader<'_>,
     ) -> Result<Vec<Self>, Flaw> {
         let mut records = Vec::new();
-        while !reader.is_done() {
-            records.push(Self::read(cooperative, &mut reader)?);
+        while !reader.is_done() && records.len() < AT_ONCE {
+            records.push(Self::read(cooperative, reader)?);
         }
         let bodies = records.iter().filter_map(|record| Some(&record.signed.as_ref()?.request));
         let digests = Request::digests(network, bodies);

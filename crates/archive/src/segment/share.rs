@@ -72,11 +72,16 @@ impl<'a> Share<'a> {
         }
     }
 
-    /// The shares in a cooperative's part.
-    pub fn read_all(cooperative: CooperativeId, part: &'a [u8]) -> Result<Vec<Self>, Flaw> {
-        let mut from = Reader(part);
-        let read = |from: &mut Reader<'a>| {
+    /// The shares in a cooperative's part of a segment with so many blocks. Each has one at most.
+    pub fn read_all(
+        cooperative: CooperativeId,
+        part: &'a [u8],
+        blocks: usize,
+    ) -> Result<Vec<Self>, Flaw> {
+        let (mut from, mut later) = (Reader(part), 0..blocks);
+        let mut read = |from: &mut Reader<'a>| {
             let (block, extract, first) = (from.number()?, from.number()?, from.number::<u64>()?);
+            later.find(|&it| it == block).ok_or(Flaw::Malformed)?;
             let entries = first..first.checked_add(from.number()?).ok_or(Flaw::Malformed)?;
             let (era, records) = (from.number()?, Reader(from.bytes()?));
             Ok(Self { cooperative, block, extract, entries, era, records })
@@ -84,15 +89,43 @@ impl<'a> Share<'a> {
         iter::from_fn(|| (!from.is_done()).then(|| read(&mut from))).collect()
     }
 
-    pub fn records(&self, network: &Network) -> Result<Vec<Record>, Flaw> {
-        Record::read_all(network, self.cooperative, self.records)
+    /// The length of its records.
+    pub fn bytes(&self) -> usize {
+        self.records.0.len()
+    }
+
+    /// Hands over its records, of which few are in memory at a time. Each is of a later decision than
+    /// the one before, and together they have all its entries.
+    pub fn each_record(
+        &self,
+        network: &Network,
+        mut take: impl FnMut(Record) -> Result<(), Flaw>,
+    ) -> Result<(), Flaw> {
+        let (mut from, mut last) = (self.records, None);
+        let mut left = self.entries.end - self.entries.start;
+        while !from.is_done() {
+            for record in Record::read_some(network, self.cooperative, &mut from)? {
+                left = left.checked_sub(record.movements.len() as u64).ok_or(Flaw::Malformed)?;
+                let is_idle = record.signed.is_none() && record.movements.is_empty();
+                if is_idle || last.replace(record.position) >= Some(record.position) {
+                    return Err(Flaw::Malformed);
+                }
+                take(record)?;
+            }
+        }
+        if left == 0 { Ok(()) } else { Err(Flaw::Malformed) }
+    }
+
+    /// How many extracts its entries make.
+    pub fn extracts(&self) -> usize {
+        ((self.entries.end - self.entries.start) as usize).div_ceil(Extract::MAX_LINES)
     }
 
     /// Its extracts as a block keeps them, given its records.
     pub fn packed(&self, records: &[Record]) -> Vec<PackedExtract> {
         let placed = records.iter().flat_map(|it| it.movements.iter().map(|&m| (it.position, m)));
         let cooperative = self.cooperative;
-        self.split(placed)
+        self.split(0, placed)
             .map(|(first, movements)| PackedExtract {
                 cooperative,
                 first,
@@ -111,11 +144,19 @@ impl<'a> Share<'a> {
         numbers: &Range<u64>,
         limit: usize,
     ) -> Result<Vec<ExtractProof>, Flaw> {
-        let records = self.records(network)?;
-        let count = records.iter().map(|record| record.movements.len() as u64).sum::<u64>();
-        if count != self.entries.end - self.entries.start || self.extract >= block.leaves.len() {
+        if self.extracts() > block.leaves.len().saturating_sub(self.extract) {
             return Err(Flaw::Malformed);
         }
+        let place_of = |number: u64| number.saturating_sub(self.entries.start) as usize;
+        let skipped = place_of(numbers.start) / Extract::MAX_LINES;
+        let end = place_of(numbers.end.min(self.entries.end)).div_ceil(Extract::MAX_LINES);
+        let wanted = skipped * Extract::MAX_LINES..end.min(skipped + limit) * Extract::MAX_LINES;
+        let (mut lines, mut places) = (Vec::new(), 0..);
+        self.each_record(network, |record| {
+            let placed = record.lines().zip(&mut places);
+            lines.extend(placed.filter(|(_, at)| wanted.contains(at)).map(|(line, _)| line));
+            Ok(())
+        })?;
         let (cooperative, tree) = (self.cooperative, Tree::new(block.leaves.iter().copied()));
         let prove = |((first, lines), position): (_, usize)| ExtractProof {
             finality: block.finality.clone(),
@@ -124,19 +165,20 @@ impl<'a> Share<'a> {
             position: position as u32,
             path: tree.path(position),
         };
-        let extracts = self.split(records.iter().flat_map(Record::lines)).zip(self.extract..);
-        let wanted = extracts.filter(|((first, lines), _)| {
-            *first < numbers.end && numbers.start < first.saturating_add(lines.len() as u64)
-        });
-        Ok(wanted.take(limit).map(prove).collect())
+        Ok(self
+            .split(skipped, lines.into_iter())
+            .zip(self.extract + skipped..)
+            .map(prove)
+            .collect())
     }
 
-    /// Cuts its entries into extracts, each with its first number.
+    /// Cuts the entries after so many extracts into more of them, each with its first number.
     fn split<T>(
         &self,
+        skipped: usize,
         mut entries: impl Iterator<Item = T>,
     ) -> impl Iterator<Item = (u64, Vec<T>)> {
-        let firsts = self.entries.clone().step_by(Extract::MAX_LINES);
+        let firsts = self.entries.clone().step_by(Extract::MAX_LINES).skip(skipped);
         let chunks =
             iter::repeat_with(move || Vec::from_iter(entries.by_ref().take(Extract::MAX_LINES)));
         firsts.zip(chunks.take_while(|chunk| !chunk.is_empty()))

@@ -1,7 +1,6 @@
 //! A block with very many entries, and a forged segment that takes far more to read than to store.
 
 use tallyport_archive::{Segment, history::Offer, segment::Part};
-use tallyport_known_issue::known_issue;
 use tallyport_net::MAX_FRAME_BYTES;
 use tallyport_protocol::{AccountId, CooperativeId, encode, wire::MAX_EXTRACTS};
 use tokio::runtime;
@@ -88,7 +87,6 @@ fn forge(books: &Books, whose: CooperativeId) -> Segment {
 }
 
 #[test]
-#[known_issue(S7)]
 fn a_forged_segment_in_the_store_does_not_take_a_replicas_memory() {
     let runtime = runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
     let (runtime, whose, mut books) = (runtime.unwrap(), CooperativeId(0), Books::new(1));

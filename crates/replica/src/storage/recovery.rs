@@ -179,8 +179,10 @@ pub(crate) async fn replay(
     history: &History,
     rng: &mut impl CryptoRng,
 ) -> Result<Replayed, Error> {
-    let saved =
-        disk.read(SNAPSHOT).await?.map(|bytes| load_snapshot(network, me.shard, &bytes, rng));
+    let saved = disk
+        .read(SNAPSHOT)
+        .await?
+        .map(|bytes| load_snapshot(network, me.shard, &bytes, OWN_ROOM_BYTES, rng));
     if matches!(saved, Some(None)) {
         tracing::warn!("the snapshot is damaged; the state will be fetched from peers");
     }
@@ -227,15 +229,16 @@ pub(crate) fn save_snapshot(certified: &Certified, ledger: &Ledger) -> Bytes {
     ledger.snapshot_after(certified).into()
 }
 
-/// Checks the file as it would a peer's snapshot.
+/// Checks the file as it would a peer's snapshot, with so much memory for the state.
 pub(crate) fn load_snapshot(
     network: &Arc<Network>,
     shard: ShardId,
     mut bytes: &[u8],
+    room_bytes: usize,
     rng: &mut impl CryptoRng,
 ) -> Option<(Ledger, Certificate)> {
     let certified: Certified = decode_first(&mut bytes).ok()?;
     certified.verify(network, shard, rng).ok()?;
-    let ledger = Ledger::restore_within(network.clone(), certified.header, bytes, OWN_ROOM_BYTES);
+    let ledger = Ledger::restore_within(network.clone(), certified.header, bytes, room_bytes);
     Some((ledger.ok()?, certified.certificate))
 }

@@ -115,6 +115,9 @@ async fn a_true_snapshot_that_outgrows_the_usual_room_is_installed_in_a_later_ro
     let (certified, bytes) = (stage.certify(ledger.header().clone()), ledger.snapshot());
     let cramped = Ledger::restore(stage.network.clone(), certified.header.clone(), &bytes);
     assert!(matches!(cramped, Err(SnapshotError::Decode(error)) if error.is_out_of_room()));
+    // What a store's snapshot gets is enough at once.
+    let (network, room_bytes) = (&stage.network, Ledger::ample_room(&stage.network, bytes.len()));
+    Ledger::restore_within(network.clone(), certified.header.clone(), &bytes, room_bytes).unwrap();
 
     let total_bytes = bytes.len() as u64;
     let chunk = Box::new(Chunk { certified: certified.clone(), total_bytes, offset: 0, bytes });

@@ -17,7 +17,7 @@ use tallyport_store::Disk;
 use super::Backup;
 use crate::{
     Error, Limits,
-    storage::recovery::{self, IDENTITY, SNAPSHOT, load_snapshot, save_snapshot},
+    storage::recovery::{self, IDENTITY, OWN_ROOM_BYTES, SNAPSHOT, load_snapshot, save_snapshot},
 };
 
 /// Why a replica is given a backup.
@@ -91,7 +91,8 @@ impl Installer {
 
         let certified = chain.certified().expect("a backup begins with a certificate");
         let saved = disk.read(SNAPSHOT).await?;
-        let saved = saved.and_then(|bytes| load_snapshot(network, me.shard, &bytes, rng));
+        let saved =
+            saved.and_then(|bytes| load_snapshot(network, me.shard, &bytes, OWN_ROOM_BYTES, rng));
         if saved.is_none_or(|(ledger, _)| ledger.header().height < certified.header.height) {
             disk.replace(SNAPSHOT, save_snapshot(&certified, chain.ledger())).await?;
         }

@@ -88,7 +88,7 @@ impl Object {
 }
 
 /// A block of a shipment. It stays as the log has it, so that shipping decodes nothing.
-#[derive(BorshSerialize, BorshDeserializeBounded)]
+#[derive(BorshSerialize)]
 struct Shipped {
     record: Vec<u8>,
     certificate: Option<Certificate>,

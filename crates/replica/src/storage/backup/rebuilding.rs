@@ -15,15 +15,14 @@ use rand::CryptoRng;
 use tallyport_archive::{Archive, StoreFailure};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    Block, Certificate, Certified, Header, Network, ShardId, decode, decode_first, decode_within,
-    encode_large,
+    Block, Certificate, Certified, Header, Network, ShardId, decode, decode_first, encode_large,
 };
-use tallyport_store::Position;
+use tallyport_store::{MAX_RECORD_BYTES, Position};
 
-use super::{Head, Object, Shipped};
+use super::{Head, Object};
 use crate::{
     chain::{Chain, Finalized},
-    storage::recovery::{OWN_ROOM_BYTES, Record, load_snapshot},
+    storage::recovery::{Record, load_snapshot},
 };
 
 const MAGIC: &[u8] = b"tallyport backup 1\n";
@@ -78,7 +77,7 @@ impl Findings {
             let Some(bytes) = object.get(archive).await? else { continue };
             // Only what is proved stays in memory, and only once, under however many names it is.
             if let Object::Snapshot { .. } = object {
-                let state = load_snapshot(network, shard, &bytes, rng);
+                let state = load_state(network, shard, &bytes, rng);
                 let header = state.map(|(ledger, _)| ledger.header().clone());
                 snapshots.extend(header.as_ref().map(|header| (header.height, (bytes, archive))));
                 findings.note(header, object.name(archive));
@@ -97,7 +96,7 @@ impl Findings {
             if Some(height) <= reached {
                 continue;
             }
-            let state = load_snapshot(network, shard, &snapshot, rng);
+            let state = load_state(network, shard, &snapshot, rng);
             let (ledger, certificate) = state.expect("it was loaded before");
             let begun = ledger.catalog().summaries().rfind(|it| !it.decisions.is_empty());
             let first_segment = begun.map_or(0, |summary| summary.segments.end);
@@ -161,7 +160,7 @@ impl Backup {
         rng: &mut impl CryptoRng,
         mut on_final: impl FnMut(Finalized),
     ) -> Option<Chain> {
-        let (ledger, certificate) = load_snapshot(network, self.shard, &self.snapshot, rng)?;
+        let (ledger, certificate) = load_state(network, self.shard, &self.snapshot, rng)?;
         let mut chain = Chain::new(network.clone(), ledger, Some(certificate));
         let mut shipments = self.shipments.iter();
         let is_whole = shipments.all(|it| advance(&mut chain, network, it, rng, &mut on_final));
@@ -193,23 +192,51 @@ fn advance(
     chain.tip().height > height
 }
 
+/// A snapshot's state, if it is true. It has as much memory as a true one could need.
+fn load_state(
+    network: &Arc<Network>,
+    shard: ShardId,
+    snapshot: &[u8],
+    rng: &mut impl CryptoRng,
+) -> Option<(Ledger, Certificate)> {
+    load_snapshot(network, shard, snapshot, Ledger::ample_room(network, snapshot.len()), rng)
+}
+
+/// The record and the certificate of each [block](super::Shipped) of a shipment, as far as it is well formed.
+fn shipped<'a>(
+    rest: &mut &'a [u8],
+) -> impl Iterator<Item = Option<(&'a [u8], Option<Certificate>)>> {
+    (0..decode_first::<u32>(rest).unwrap_or(0)).map(|_| {
+        let length = decode_first::<u32>(rest).ok()? as usize;
+        Some((rest.split_off(..length)?, decode_first(rest).ok()?))
+    })
+}
+
 /// A shipment's blocks, if they are a chain, whole, and final.
+///
+/// Inputs can take many times their length in memory, so none is decoded until all the headers are proved.
 fn unpack(
     shipment: &[u8],
     network: &Network,
     shard: ShardId,
     rng: &mut impl CryptoRng,
 ) -> Option<Vec<(Arc<Block>, Option<Certificate>)>> {
-    let mut blocks = Vec::<(Arc<Block>, _)>::new();
-    for Shipped { record, certificate } in decode::<Vec<Shipped>>(shipment).ok()? {
-        let Ok(Record::Block(block)) = decode_within(&record, OWN_ROOM_BYTES) else { return None };
-        let Block { header, inputs } = &*block;
-        let follows = blocks.last().is_none_or(|(it, _)| it.header.digest() == header.parent);
-        (follows && header.inputs == inputs.digest()).then_some(())?;
-        if let Some(certificate) = certificate.clone() {
-            Certified { header: header.clone(), certificate }.verify(network, shard, rng).ok()?;
+    let (mut rest, mut last) = (shipment, None);
+    for block in shipped(&mut rest) {
+        let (mut record, certificate) = block?;
+        let (_kind, header): (u8, Header) = decode_first(&mut record).ok()?;
+        last.is_none_or(|(digest, _)| digest == header.parent).then_some(())?;
+        last = Some((header.digest(), certificate.is_some()));
+        if let Some(certificate) = certificate {
+            Certified { header, certificate }.verify(network, shard, rng).ok()?;
         }
-        blocks.push((block, certificate));
     }
-    blocks.last()?.1.is_some().then_some(blocks)
+    let (_, is_final) = last?;
+    (is_final && rest.is_empty()).then_some(())?;
+    let whole = |block: Option<(&[u8], _)>| {
+        let (record, certificate) = block.filter(|(record, _)| record.len() <= MAX_RECORD_BYTES)?;
+        let Ok(Record::Block(block)) = decode(record) else { return None };
+        (block.header.inputs == block.inputs.digest()).then_some((block, certificate))
+    };
+    shipped(&mut &shipment[..]).map(whole).collect()
 }

@@ -174,7 +174,8 @@ impl Turn {
         let (height, snapshot_bytes) = (self.latest.header.height, snapshot.len() as u64);
         let object = Object::Snapshot { height };
         object.put(&self.archive, snapshot.clone()).await?;
-        if object.get(&self.archive).await?.as_ref() != Some(snapshot) {
+        let read = self.archive.store().get(&object.name(&self.archive), snapshot_bytes);
+        if read.await?.as_ref() != Some(snapshot) {
             self.archive.store().delete(&object.name(&self.archive)).await?;
             return Err(StoreFailure("a snapshot did not read back as it was written".to_owned()));
         }

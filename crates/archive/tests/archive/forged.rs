@@ -1,0 +1,66 @@
+//! Forged segments with true checksums, which are short to store and long to hold.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::future::join_all;
+use tallyport_archive::Segment;
+use tallyport_protocol::{Action, BlockDecisions, CooperativeId, Few};
+use tokio::{runtime, time::Instant};
+
+use crate::rig::Rig;
+
+/// The first segment, with its first block changed.
+fn forge(rig: &Rig, change: impl Fn(&mut BlockDecisions)) -> Segment {
+    let mut blocks = rig.books.blocks_of(0);
+    change(&mut blocks[0]);
+    rig.books.build(0, &blocks)
+}
+
+/// Adds requests with no legs and no signatures.
+fn add_hollow_requests(block: &mut BlockDecisions, count: usize) {
+    let at = block.requests.iter().position(|it| it.request.transfer().is_some()).unwrap();
+    let mut signed = block.requests[at].clone();
+    let decision = *block.decisions.iter().find(|it| it.key == signed.request.key).unwrap();
+    let Action::Transfer(transfer) = &mut signed.request.action else { unreachable!() };
+    (transfer.debits, transfer.credits, transfer.reference) = Default::default();
+    signed.signatures = Few::default();
+    block.decisions.extend(vec![decision; count]);
+    block.requests.extend(vec![signed; count]);
+}
+
+fn whose(rig: &Rig) -> CooperativeId {
+    let mut requests = rig.books.blocks_of(0).remove(0).requests.into_iter();
+    requests.find(|it| it.request.transfer().is_some()).unwrap().request.key.submitter
+}
+
+#[test]
+fn hollow_requests_take_little_more_memory_than_their_object() {
+    let runtime = runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+    let runtime = runtime.unwrap();
+    let rig = runtime.block_on(Rig::new(6).run(0..1));
+    let forged = forge(&rig, |block| add_hollow_requests(block, 200_000));
+    runtime.block_on(rig.archive(0).put(&forged)).unwrap();
+
+    let read = || {
+        runtime.block_on(rig.entries(0, whose(&rig), 1..2));
+        assert!(runtime.block_on(rig.look_up(0, rig.key_in(0))).found.is_empty());
+    };
+    let (taken, stored) = (allocation_counter::measure(read).bytes_max, forged.bytes().len());
+    assert!(taken < 4 * stored as u64, "an object of {stored} bytes took {taken}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_questions_read_a_long_object_one_at_a_time() {
+    const READERS: u64 = 10;
+    let rig = Rig::new(6).run(0..1).await;
+    let forged = forge(&rig, |block| add_hollow_requests(block, 100_000));
+    rig.archive(0).put(&forged).await.unwrap();
+    rig.stores[0].read_ms.store(1_000, Relaxed);
+
+    let began = Instant::now();
+    join_all((0..READERS).map(|_| rig.look_up(0, rig.key_in(0)))).await;
+    assert!(began.elapsed().as_secs() >= READERS);
+    let began = Instant::now();
+    join_all((0..READERS).map(|_| rig.entries(0, whose(&rig), 1..2))).await;
+    assert!(began.elapsed().as_secs() >= READERS);
+}
