@@ -247,6 +247,8 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H14. A shard that ran out of room stayed shut after it was given more](bug-h14-stale-free-space.md) | Fixed |
 | [H15. A gateway that was killed in its first start could never start](bug-h15-a-half-made-store.md) | Fixed |
 | [H16. A full disk ended a gateway](bug-h16-a-gateways-full-disk.md) | Fixed |
+| [H17. A repeat of a transfer across many shards got its receipt late, or never](bug-h17-repeats-across-many-shards.md) | Fixed |
+| [H18. A busy account's statement stayed empty for minutes](bug-h18-empty-statements.md) | Fixed |
 | [H19. Three fast clocks stop a shard that has two more faults](bug-h19-three-fast-clocks.md) | Open |
 | [S1. Whoever coordinated a deployment could take six of a shard's keys](bug-s1-coordinator-takes-a-shard.md) | Fixed |
 | [S2. `join` skipped the plan if the manifest was already in the folder](bug-s2-join-skips-the-plan.md) | Fixed |

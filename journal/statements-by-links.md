@@ -33,7 +33,7 @@ memory, and no more hashing of accounts. It adds 7 bytes to an account in a snap
 each entry's hash, and up to 5 to an entry in the archive.
 
 Links lead back in time, but a statement's pages go forward. For a busy account's old month, following every link from today would
-read more than the month itself. So the reader takes turns: 32 links back, then one read forward through the
+read more than the month itself. So the reader takes turns: 32 links back, or [250 ms of them](bug-h18-empty-statements.md), then one read forward through the
 cooperative's entries. It needs no guess of how busy the account is.
 
 The links also simplified the cache. It once listed its gaps, and every page had to stop at one. Now a statement

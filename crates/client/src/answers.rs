@@ -15,6 +15,12 @@ pub(crate) struct Evidence {
 }
 
 impl Evidence {
+    /// The memory that it keeps in use, if nothing shares its headers.
+    pub fn bytes(&self) -> usize {
+        let lists = size_of_val(&*self.finality.ancestors) + size_of_val(&*self.proof.path.0);
+        size_of::<Self>() + size_of::<Finality>() + lists
+    }
+
     fn to_proof(&self) -> ShardProof {
         ShardProof { finality: Finality::clone(&self.finality), decision: self.proof.clone() }
     }

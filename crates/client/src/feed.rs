@@ -36,7 +36,7 @@ const TURN: Duration = Duration::from_secs(1);
 /// The same, at most, when answers are slow.
 const LONGEST_TURN: Duration = Duration::from_secs(4);
 
-/// The same, until the first answer, which no replica has any reason to hold back.
+/// The same, for the first answer and for entries of the past, which no replica has any reason to hold back.
 const FIRST_TURN: Duration = Duration::from_millis(250);
 
 /// How many answers a standing question gets after its first. They are all that a slow reader keeps in memory.
@@ -207,7 +207,8 @@ impl Feed {
     /// Asks the next replica, if its time has come or nobody else is being asked.
     fn take_turn(&mut self, now: Moment) {
         if self.next_turn <= now {
-            let turn = if self.has_answered { self.turn } else { FIRST_TURN };
+            let is_live = self.has_answered && self.until == u64::MAX;
+            let turn = if is_live { self.turn } else { FIRST_TURN };
             (self.next_turn, self.fruitless) = (now + turn, self.fruitless + turn);
             self.spare_turns = REPLICAS - 1;
         } else if self.questions.is_empty() && self.spare_turns > 0 {

@@ -9,6 +9,9 @@
 //!
 //! Going back suits a quiet account, and going forward an old stretch of a busy one. Nothing says
 //! beforehand which this is, so the two take turns, and cost at most about twice the better one.
+//! Each step has a turn of both, so a page that ends after any step has moved its cursor.
+
+use std::time::Duration;
 
 use super::{
     Step,
@@ -19,23 +22,24 @@ use crate::Error;
 /// How many links are followed for each read forward, which costs about as much as they do.
 const LINKS_PER_TURN: usize = 32;
 
+/// At a distance a small read takes as long as a large one, so the links' turn also ends after this long.
+const LINKS_TIME: Duration = Duration::from_millis(250);
+
 /// A search for one account's entries.
 pub(super) struct Trail<'a, C> {
     sources: &'a Sources<C>,
     member: u32,
     /// The number of the account's latest entry, or 0.
     last: u64,
-    /// How many more links may be followed before the next read forward.
-    links_left: usize,
 }
 
 impl<'a, C: Copies> Trail<'a, C> {
     pub fn new(sources: &'a Sources<C>, member: u32, last: u64) -> Self {
-        Self { sources, member, last, links_left: LINKS_PER_TURN }
+        Self { sources, member, last }
     }
 
-    /// Goes on from `after`, towards `until`. A step back finds nothing itself, but leaves an entry
-    /// at hand for the next.
+    /// Goes on from `after`, towards `until`. The entries that it passes on the way back stay at hand
+    /// for later steps.
     pub async fn step(&mut self, after: u64, until: u64, room: usize) -> Result<Step, Error> {
         let mut step = Step { entries: Vec::new(), reached: after };
         let mut missing = self.last;
@@ -56,15 +60,20 @@ impl<'a, C: Copies> Trail<'a, C> {
         if !step.entries.is_empty() {
             return Ok(step);
         }
-        if self.links_left == 0 {
-            self.links_left = LINKS_PER_TURN;
-            return self.go_forward(after, until).await;
+        let turn_ends = self.sources.now() + LINKS_TIME;
+        for _ in 0..LINKS_PER_TURN {
+            let entry = self.sources.entry(missing).await?;
+            if entry.previous <= after {
+                let reached = until.min(entry.number);
+                step.entries.extend((entry.number <= until).then_some(entry));
+                return Ok(Step { reached, ..step });
+            }
+            missing = entry.previous;
+            if self.sources.now() >= turn_ends {
+                break;
+            }
         }
-        while missing > after && self.links_left > 0 {
-            missing = self.sources.entry(missing).await?.previous;
-            self.links_left -= 1;
-        }
-        Ok(step)
+        self.go_forward(after, until).await
     }
 
     async fn go_forward(&self, after: u64, until: u64) -> Result<Step, Error> {
@@ -75,6 +84,8 @@ impl<'a, C: Copies> Trail<'a, C> {
         };
         let reached = after + entries.len() as u64;
         entries.retain(|entry| entry.account.member == self.member);
+        // The page may have no room for them all.
+        self.sources.keep(&entries);
         Ok(Step { entries, reached })
     }
 }

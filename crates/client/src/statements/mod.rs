@@ -102,8 +102,9 @@ impl<C: Copies> Statements<C> {
     pub async fn page(&self, selection: &Selection, limit: usize) -> Result<Page, Error> {
         let count = self.client.statement(self.cooperative, u64::MAX).await?;
         let (next, latest, height) = (selection.after, count.latest, count.height);
+        self.sources.note_latest(latest);
         let page = Page { entries: Vec::new(), next, latest, height };
-        let mut draft = Draft { page, limit, deadline: self.now() + PAGE_TIME };
+        let mut draft = Draft { page, limit, deadline: self.sources.now() + PAGE_TIME };
         match self.fill(&mut draft, selection).await {
             Err(error) if draft.page.next == selection.after => Err(error),
             // The next page meets the error again, if it lasts.
@@ -136,7 +137,7 @@ impl<C: Copies> Statements<C> {
                     Some(trail) => trail.step(after, stretch.until, room).await?,
                     None => self.step(after, stretch.until, room).await?,
                 };
-                if !draft.take(step) || self.now() >= draft.deadline {
+                if !draft.take(step) || self.sources.now() >= draft.deadline {
                     return Ok(());
                 }
             }
@@ -149,10 +150,6 @@ impl<C: Copies> Statements<C> {
         let until = until.min(after.saturating_add(room.max(1) as u64));
         let entries = self.sources.consecutive(after, until).await?;
         Ok(Step { reached: after + entries.len() as u64, entries })
-    }
-
-    fn now(&self) -> Moment {
-        self.client.shared.clock.elapsed()
     }
 }
 

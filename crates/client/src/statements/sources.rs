@@ -6,17 +6,22 @@ use std::{
     time::Duration,
 };
 
-use tallyport_protocol::{CooperativeId, Entry, REPLICAS, ReplicaId, ShardId};
+use tallyport_protocol::{CooperativeId, Entry, REPLICAS, ReplicaId, ShardId, wire::MAX_EXTRACTS};
 use tokio::sync::Semaphore;
 
 use super::Shelf;
-use crate::{Client, Error};
+use crate::{Client, Error, clock::Moment};
 
 /// How many single entries are remembered from earlier searches. They take about 4 MB.
 const REMEMBERED: usize = 16_384;
 
 /// The most entries that are read at once.
 const RUN_ENTRIES: u64 = 2_048;
+
+/// A liar can be first with one entry at a time. So a read goes on, asking other replicas in turn,
+/// until it has as many as a full answer has at least, or for this long after its first answer.
+const FULL_ENTRIES: u64 = MAX_EXTRACTS as u64;
+const FILLING_TIME: Duration = Duration::from_secs(2);
 
 /// How many reads are with the network at once. A replica takes 16 from one client, and the
 /// client's feed needs some of those.
@@ -67,14 +72,27 @@ struct Memory {
     shelf: Shelf,
     favourite: Option<ReplicaId>,
     reads: usize,
+    /// The number of the latest entry that is known to exist.
+    latest: u64,
 }
 
 impl<C: Copies> Sources<C> {
     pub fn new(client: Client, cooperative: CooperativeId, copies: C) -> Result<Self, Error> {
         let shard = client.readable(cooperative)?;
-        let memory =
-            Mutex::new(Memory { shelf: Shelf::new(REMEMBERED), favourite: None, reads: 0 });
+        let shelf = Shelf::new(REMEMBERED);
+        let memory = Mutex::new(Memory { shelf, favourite: None, reads: 0, latest: 0 });
         Ok(Self { client, cooperative, shard, copies, memory, reading: Semaphore::new(READS) })
+    }
+
+    pub fn now(&self) -> Moment {
+        self.client.shared.clock.elapsed()
+    }
+
+    /// Notes a proved count of the entries, and returns the greatest so far.
+    pub fn note_latest(&self, count: u64) -> u64 {
+        let latest = &mut self.memory().latest;
+        *latest = count.max(*latest);
+        *latest
     }
 
     /// One entry, which must exist. It is at hand afterwards.
@@ -86,6 +104,12 @@ impl<C: Copies> Sources<C> {
         let entry = self.consecutive(number - 1, number).await?.swap_remove(0);
         self.memory().shelf.put(entry.clone());
         Ok(entry)
+    }
+
+    /// Keeps entries at hand.
+    pub fn keep(&self, entries: &[Entry]) {
+        let shelf = &mut self.memory().shelf;
+        entries.iter().for_each(|entry| shelf.put(entry.clone()));
     }
 
     /// Entry `after + 1`, which must exist, and some of those that follow it up to `until`.
@@ -118,15 +142,26 @@ impl<C: Copies> Sources<C> {
     async fn read(&self, after: u64, until: u64) -> Result<Vec<Entry>, Error> {
         let mut feed = self.client.feed(self.cooperative, after)?;
         feed.look_back(until, self.first_to_ask());
-        loop {
-            // A replica that lags can say truly that it has none.
-            let mut entries = feed.next().await?.entries;
-            if !entries.is_empty() {
-                self.memory().favourite = feed.favourite();
-                entries.retain(|entry| entry.number <= until);
-                return Ok(entries);
+        let mut answer = feed.next().await?;
+        // A replica that lags can say truly that it has none.
+        while answer.entries.is_empty() {
+            answer = feed.next().await?;
+        }
+        let enough = until.min(after + FULL_ENTRIES).min(self.note_latest(answer.latest));
+        let (mut entries, filling_ends) = (answer.entries, self.now() + FILLING_TIME);
+        while feed.cursor() < enough {
+            tokio::select! {
+                biased;
+                more = feed.next() => match more {
+                    Ok(more) => entries.extend(more.entries),
+                    Err(_) => break,
+                },
+                () = self.client.shared.clock.sleep_until(filling_ends) => break,
             }
         }
+        self.memory().favourite = feed.favourite();
+        entries.retain(|entry| entry.number <= until);
+        Ok(entries)
     }
 
     fn first_to_ask(&self) -> Vec<ReplicaId> {
