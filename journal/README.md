@@ -254,6 +254,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [S2. `join` skipped the plan if the manifest was already in the folder](bug-s2-join-skips-the-plan.md) | Fixed |
 | [S3. Every user of the machine could read the ledger from `DIR/archive`](bug-s3-readable-archive.md) | Fixed |
 | [S4. A stranger made a gateway refuse every payment](bug-s4-strangers-at-a-gateway.md) | Fixed |
+| [S5. One liar made a gateway keep megabytes for each repeated key](bug-s5-long-proofs.md) | Fixed |
 | [S6. One liar made a refilled history 320 times as large](bug-s6-padded-refill.md) | Fixed |
 | [S7. One forged object in a store took a replica's memory, or a command's](bug-s7-forged-objects.md) | Fixed |
 | [S8. A read token took all of a gateway's connections](bug-s8-readers-take-every-place.md) | Fixed |

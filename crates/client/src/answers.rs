@@ -56,6 +56,18 @@ impl Decided {
         let proofs = self.evidence.iter().map(Evidence::to_proof).collect();
         Receipt { request: self.request.clone(), proofs }
     }
+
+    /// The memory that its proofs keep in use. Decisions of one block may share some of that, while
+    /// each [receipt](Self::receipt) is a copy.
+    pub fn proof_bytes(&self) -> usize {
+        self.evidence.iter().map(Evidence::bytes).sum()
+    }
+}
+
+impl From<Found> for Decided {
+    fn from(Found { request, evidence, .. }: Found) -> Self {
+        Self { request, evidence }
+    }
 }
 
 /// The decision on an id, certified as a [`Decided`] is, with the request that used the id.

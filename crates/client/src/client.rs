@@ -278,15 +278,24 @@ impl Client {
         request: SignedRequest,
         patience: Patience,
     ) -> Result<Receipt, Error> {
+        Ok(self.decide(request, patience).await?.receipt())
+    }
+
+    /// The same, but the proofs are not copied into a receipt. Whoever keeps many should keep these.
+    pub async fn decide(
+        &self,
+        request: SignedRequest,
+        patience: Patience,
+    ) -> Result<Decided, Error> {
         let own = request.request.action.clone();
         match self.submit_with_patience(request, patience).await {
             Err(Error::IdReused(key)) => match self.lookup(key).await {
                 Err(Error::InFlight { action, .. }) if *action != own => {
                     Err(Error::Unknown { key, too_old: false })
                 }
-                found => Ok(found?.receipt()),
+                found => Ok(found?.into()),
             },
-            answer => Ok(answer?.receipt()),
+            answer => answer,
         }
     }
 

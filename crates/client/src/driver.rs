@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures::{FutureExt, future};
-use tallyport_net::{Events, Links, Peer};
+use tallyport_net::{Event, Events, Links, Peer};
 use tokio::sync::mpsc;
 
 use crate::{
@@ -20,6 +20,9 @@ use crate::{
 
 /// The most events in one turn, which bounds how long callers wait for the lock.
 const TURN_EVENTS: usize = 128;
+
+/// A turn also ends with the frame that brings it to this many bytes, since it holds all of them decoded.
+const TURN_BYTES: usize = 4 << 20;
 
 /// What the driver and the handles have in common.
 pub(crate) struct Shared {
@@ -87,7 +90,7 @@ impl<L: Links> Driver<L> {
                 },
             };
             let more = iter::from_fn(|| self.events.try_recv().ok());
-            let events = first.into_iter().chain(more).take(TURN_EVENTS);
+            let events = one_turn(first.into_iter().chain(more));
             let (outputs, due) = self.shared.with_state(|State { core, alarm_at }, now| {
                 let outputs = core.turn(now, events);
                 let idle = core.next_idle().filter(|_| has_handles);
@@ -116,8 +119,35 @@ impl<L: Links> Driver<L> {
     }
 }
 
+/// Takes as many events as one turn may have, and leaves the rest.
+fn one_turn(events: impl Iterator<Item = Event>) -> impl Iterator<Item = Event> {
+    let (mut events, mut bytes) = (events.take(TURN_EVENTS), 0);
+    iter::from_fn(move || {
+        let event = (bytes < TURN_BYTES).then(|| events.next())??;
+        if let Event::Frame(_, frame) = &event {
+            bytes += frame.len();
+        }
+        Some(event)
+    })
+}
+
 impl<L> Drop for Driver<L> {
     fn drop(&mut self) {
         self.shared.state.lock().unwrap_or_else(|poisoned| poisoned.into_inner()).core.stop();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_protocol::ShardId;
+
+    use super::*;
+
+    #[test]
+    fn a_turn_ends_with_a_long_frame_and_loses_none() {
+        let frame =
+            |bytes| Event::Frame(Peer::Replica(ShardId(0).replica(0)), vec![0; bytes].into());
+        let mut events = [100, TURN_BYTES, TURN_BYTES, 100, 100].into_iter().map(frame);
+        assert_eq!([(); 3].map(|()| one_turn(&mut events).count()), [2, 1, 2]);
     }
 }

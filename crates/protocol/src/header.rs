@@ -268,6 +268,10 @@ pub struct Finality {
 }
 
 impl Finality {
+    /// The most ancestors that a relay passes on, and that a client takes from one replica at once.
+    /// A true proof seldom has more, but a liar can prove any old block through all the headers since.
+    pub const USUAL_ANCESTORS: usize = 64;
+
     /// The header that this claims to be final.
     pub fn header(&self) -> &Header {
         self.ancestors.first().unwrap_or(&self.certified.header)

@@ -9,6 +9,7 @@ mod early_proofs;
 mod feeds;
 mod inspection;
 mod keys;
+mod long_proofs;
 mod pulse;
 mod reads;
 mod relays;

@@ -112,7 +112,7 @@ pub async fn get_account_change(
 pub async fn get_receipt(gateway: Shared, Path(Id(id)): Path<Id>, seen: Seen) -> Answer<Response> {
     let record = find(&gateway, id, RECEIPT_WAIT, seen).await?;
     let receipt = match &record.stage {
-        Stage::Decided(receipt) => receipt,
+        Stage::Decided(decided) => decided.receipt(),
         Stage::TooLate => {
             return Err(Kind::NoReceipt.because(format!("request {id} was never decided")));
         }

@@ -190,14 +190,10 @@ impl Request {
                 Self { status: Status::Aborted, reason: Some(AbortReason::TooLate), ..pending }
             }
             Stage::Decided(decided) => {
-                let blocks = decided.proofs.iter().map(|proof| proof.finality.header());
-                let heights = Some(blocks.map(|block| (block.shard.0, block.height)).collect());
+                let blocks = decided.heights().into_iter();
+                let heights = Some(blocks.map(|(shard, height)| (shard.0, height)).collect());
                 let receipt = Some(format!("/v1/receipts/{}", record.id()));
-                Self { heights, receipt, ..pending }.end(
-                    network,
-                    record,
-                    decided.proofs[0].decision.decision.outcome,
-                )
+                Self { heights, receipt, ..pending }.end(network, record, decided.outcome())
             }
         }
     }

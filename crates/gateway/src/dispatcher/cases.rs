@@ -1,19 +1,23 @@
 //! The ids that a gateway has in memory: those that are open, and the latest that were decided.
 //!
 //! Nothing depends on the decided ones. They only spare the network a question, so they are dropped
-//! by number, and never by date.
+//! by number and size, and never by date.
 
 use std::{
     collections::{BTreeSet, HashMap, VecDeque},
     sync::{Arc, atomic::AtomicUsize},
 };
 
+use tallyport_client::Decided;
 use tallyport_protocol::RequestId;
 
 use super::{Record, watched::Watched};
 
 /// How many legs of decided requests are kept. A receipt is usually fetched within a second.
 const KEPT_WEIGHT: u32 = 4_096;
+
+/// How much their proofs may take. Usual ones take a third of this.
+const KEPT_BYTES: usize = 16 << 20;
 
 /// How many refused ids are remembered. Each matters only until its key is 2 s old.
 const KEPT_REFUSALS: usize = 16_384;
@@ -34,9 +38,10 @@ impl Case {
 #[derive(Default)]
 pub struct Cases {
     by_id: HashMap<RequestId, Arc<Case>>,
-    /// Oldest first, with their weights.
-    decided: VecDeque<(RequestId, u32)>,
+    /// Oldest first, with their weights and bytes.
+    decided: VecDeque<(RequestId, u32, usize)>,
     decided_weight: u32,
+    decided_bytes: usize,
     /// New keys that were refused without a lookup.
     refused: BTreeSet<RequestId>,
 }
@@ -72,17 +77,19 @@ impl Cases {
 
     /// Notes how an open case has ended. Only a receipt is worth keeping.
     pub fn close(&mut self, ended: &Record) {
-        if ended.receipt().is_none() {
+        let Some(bytes) = ended.decision().map(Decided::proof_bytes) else {
             self.by_id.remove(&ended.id());
             return;
-        }
-        self.decided.push_back((ended.id(), ended.request.weight()));
+        };
+        self.decided.push_back((ended.id(), ended.request.weight(), bytes));
         self.decided_weight += ended.request.weight();
-        while self.decided_weight > KEPT_WEIGHT
-            && let Some((oldest, weight)) = self.decided.pop_front()
+        self.decided_bytes += bytes;
+        while (self.decided_weight > KEPT_WEIGHT || self.decided_bytes > KEPT_BYTES)
+            && let Some((oldest, weight, bytes)) = self.decided.pop_front()
         {
             self.by_id.remove(&oldest);
             self.decided_weight -= weight;
+            self.decided_bytes -= bytes;
         }
     }
 }

@@ -282,9 +282,8 @@ impl Dispatcher {
         if record.key != key {
             Arc::make_mut(&mut record).key = key;
         }
-        let proofs = record.receipt().into_iter().flat_map(|receipt| &receipt.proofs);
-        let mut blocks = proofs.map(|proof| proof.finality.header());
-        let was_decided = blocks.any(|block| block.shard == self.shard && block.height <= height);
+        let decided_at = record.decision().and_then(|it| it.heights().remove(&self.shard));
+        let was_decided = decided_at.is_some_and(|decided_at| decided_at <= height);
         Ok(Accepted { record, is_replay: !is_new || was_decided })
     }
 
@@ -310,7 +309,7 @@ impl Dispatcher {
             && let Some(Ok(Some(found))) =
                 self.within(COMPLETION_PATIENCE, self.client.find(self.key_of(id))).await
         {
-            return Ok(Some(Record::decided(record.key.clone(), found.receipt()).into()));
+            return Ok(Some(Record::decided(record.key.clone(), found.into()).into()));
         }
         Ok(Some(record))
     }
@@ -422,7 +421,7 @@ impl Dispatcher {
             if let Some(Ok(found)) =
                 self.within(REPEAT_PATIENCE, self.client.lookup(request.key)).await
             {
-                return Ok((Case::new(Record::decided(key.clone(), found.receipt())), false));
+                return Ok((Case::new(Record::decided(key.clone(), found.into())), false));
             }
             // Home's commit is enough, while another shard's proof is still to come.
             if self.client.in_flight_to(request).is_none() {
@@ -530,7 +529,7 @@ impl Dispatcher {
             return Ok(Some(case));
         }
         match self.client.find(self.key_of(id)).await {
-            Ok(found) => Ok(found.map(|it| Case::new(Record::decided(id.into(), it.receipt())))),
+            Ok(found) => Ok(found.map(|it| Case::new(Record::decided(id.into(), it.into())))),
             Err(client::Error::NeverDecided(_)) => Ok(None),
             Err(error) => Err(error.into()),
         }

@@ -9,8 +9,7 @@ use futures::{
     FutureExt,
     future::{Fuse, FusedFuture, OptionFuture},
 };
-use tallyport_client::{self as client, Found, Patience};
-use tallyport_protocol::Receipt;
+use tallyport_client::{self as client, Decided, Found, Patience};
 
 use super::{Dispatcher, Record, Stage, cases::Case};
 
@@ -30,12 +29,12 @@ impl Dispatcher {
             };
             let answer = tokio::select! {
                 biased;
-                found = &mut lookup => Result::map(found, |found: Found| found.receipt()),
+                found = &mut lookup => Result::map(found, |found: Found| found.into()),
                 answer = attempt => answer,
             };
             let record = case.record.get();
             let stage = match answer {
-                Ok(receipt) => break Record::decided(record.key.clone(), receipt),
+                Ok(decided) => break Record::decided(record.key.clone(), decided),
                 Err(client::Error::NeverDecided(_)) => Stage::TooLate,
                 Err(client::Error::Unknown { too_old: true, .. }) => Stage::Forgotten,
                 // Even a refusal ends nothing: another gateway may have sent the request.
@@ -60,7 +59,7 @@ impl Dispatcher {
         }
     }
 
-    async fn attempt(&self, case: &Case) -> Result<Receipt, client::Error> {
+    async fn attempt(&self, case: &Case) -> Result<Decided, client::Error> {
         let record = case.record.get();
         if record.is_collecting() {
             let _vigil = self.vigils.keep();
@@ -71,7 +70,7 @@ impl Dispatcher {
                     case.record.update(|record| Arc::make_mut(record).stop_collecting());
                 }
                 // Another gateway may have been given the signatures.
-                found = self.client.lookup(record.request.key) => return Ok(found?.receipt()),
+                found = self.client.lookup(record.request.key) => return Ok(found?.into()),
             }
         }
         // Home would call a request that is dated too far ahead busy, which slows all the others.
@@ -83,7 +82,7 @@ impl Dispatcher {
     /// Sends the request or, if a signature is missing or it has expired, its withdrawal. A lying leader
     /// can date a block a little behind, so it must not get hold of a late key's request.
     /// Signatures are taken only in time, so a request that has them all is never late.
-    async fn send(&self, record: &Record) -> Result<Receipt, client::Error> {
+    async fn send(&self, record: &Record) -> Result<Decided, client::Error> {
         let is_late =
             record.consents.is_empty() && Self::is_late(&record.request, self.now().await);
         let request = match record.missing(self.network()).next() {
@@ -92,7 +91,7 @@ impl Dispatcher {
             Some(_) => record.request.clone().withdrawal(),
         };
         let signed = self.client.sign_request(request, &record.consents)?;
-        self.client.settle(signed, Patience::Promised).await
+        self.client.decide(signed, Patience::Promised).await
     }
 
     /// Resolves once the shard's date has reached `time_ms`.

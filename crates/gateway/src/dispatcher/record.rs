@@ -11,8 +11,8 @@
 
 use std::collections::BTreeMap;
 
-use tallyport_client::IdempotencyKey;
-use tallyport_protocol::{CooperativeId, Network, Outcome, Receipt, Request, RequestId, Signature};
+use tallyport_client::{Decided, IdempotencyKey};
+use tallyport_protocol::{CooperativeId, Network, Outcome, Request, RequestId, Signature};
 
 /// Co-payers' signatures, which have been verified.
 pub type Consents = BTreeMap<CooperativeId, Signature>;
@@ -38,7 +38,7 @@ pub enum Stage {
     /// It may have been sent, from here or elsewhere. If a signature is missing or it is late, its withdrawal may.
     Sending,
     /// The verified outcome.
-    Decided(Box<Receipt>),
+    Decided(Box<Decided>),
     /// A quorum of home says that the id was never decided, and never will be.
     TooLate,
     /// The id is older than the network's retention.
@@ -58,9 +58,9 @@ impl Record {
         record
     }
 
-    pub(super) fn decided(key: IdempotencyKey, receipt: Receipt) -> Self {
-        let (request, consents) = (receipt.request.clone(), Consents::new());
-        Self { key, request, consents, stage: Stage::Decided(receipt.into()) }
+    pub(super) fn decided(key: IdempotencyKey, decided: Decided) -> Self {
+        let (request, consents) = (decided.request().clone(), Consents::new());
+        Self { key, request, consents, stage: Stage::Decided(decided.into()) }
     }
 
     /// The request's id.
@@ -83,14 +83,14 @@ impl Record {
         self.is_collecting() || self.is_pending()
     }
 
-    /// Its receipt, if it has been decided.
-    pub fn receipt(&self) -> Option<&Receipt> {
-        if let Stage::Decided(receipt) = &self.stage { Some(receipt) } else { None }
+    /// Its outcome with the proofs, if it has been decided.
+    pub fn decision(&self) -> Option<&Decided> {
+        if let Stage::Decided(decided) = &self.stage { Some(decided) } else { None }
     }
 
     /// Its certified outcome, if it has one.
     pub fn outcome(&self) -> Option<Outcome> {
-        self.receipt()?.claimed_outcome()
+        self.decision().map(Decided::outcome)
     }
 
     /// Whether this is the withdrawal of a transfer with co-payers. That of any other request was only late.

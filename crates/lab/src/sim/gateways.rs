@@ -228,7 +228,7 @@ impl<'a> Gateways<'a> {
     fn end_of(&self, payment: &Payment, record: &dispatcher::Record) -> End {
         let World { scenario, watch, findings, .. } = self.world;
         let receipt = match &record.stage {
-            Stage::Decided(receipt) => receipt,
+            Stage::Decided(decided) => decided.receipt(),
             Stage::TooLate => return End::TooLate,
             _ => return End::Unknown,
         };

@@ -19,17 +19,14 @@ use std::{
 use rand::CryptoRng;
 use tallyport_net::{ClientId, Setbacks};
 use tallyport_protocol::{
-    CooperativeId, Decision, DecisionProof, Network, ProofError, ReplicaId, Request, RequestKey,
-    ShardId,
+    CooperativeId, Decision, DecisionProof, Finality, Network, ProofError, ReplicaId, Request,
+    RequestKey, ShardId,
     allowance::PROMISE,
     wire::{MAX_ITEMS, WARY_FOR},
 };
 
 use super::source::Source;
-use crate::{
-    chain::WORKING_DEPTH,
-    messages::{Proofs, Subscription},
-};
+use crate::messages::{Proofs, Subscription};
 
 /// The most commits whose proofs are awaited. A client asks again for any beyond that.
 const MAX_COMMITS: usize = 65_536;
@@ -44,11 +41,6 @@ const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 /// commits, and for how long.
 const EARLY_ITEMS: usize = 256;
 const EARLY_FOR: Duration = Duration::from_secs(1);
-
-/// The most headers between a relayed proof's block and its certificate. A source can make up any
-/// number, and each client gets a copy. A block that has more above it was under a pile, and its
-/// clients ask its shard themselves.
-const MAX_ANCESTORS: usize = WORKING_DEPTH as usize;
 
 /// How many clients of one cooperative get its proofs here. A further one finds another relay.
 const CLIENTS_PER_COOPERATIVE: usize = 8;
@@ -250,7 +242,8 @@ impl Collector {
     fn take(&mut self, from: ReplicaId, block: Proofs, now: Duration, rng: &mut impl CryptoRng) {
         let (Proofs { finality, proofs }, shard) = (block, from.shard);
         let source = &self.sources[shard.index()];
-        if !source.is_subscribed_to(from) || finality.ancestors.len() > MAX_ANCESTORS {
+        // Each client gets a copy. Those of a block that was under a pile ask its shard themselves.
+        if !source.is_subscribed_to(from) || finality.ancestors.len() > Finality::USUAL_ANCESTORS {
             return;
         }
         let proofs = proofs.into_iter().take(MAX_ITEMS);
