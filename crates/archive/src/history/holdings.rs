@@ -224,6 +224,11 @@ impl Holdings {
         self.files.get(&number).copied()
     }
 
+    /// The files from this segment's on, and then those before it.
+    pub fn files_round_from(&self, number: u64) -> impl Iterator<Item = File> {
+        self.files.range(number..).chain(self.files.range(..number)).map(|(_, file)| *file)
+    }
+
     /// Notes a segment's new file, which takes the place of its loose blocks. Returns the blocks that
     /// leave memory for it, so that they can be freed without the lock that the replica's loop needs.
     pub fn add_file(

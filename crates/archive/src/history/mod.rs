@@ -12,6 +12,7 @@
 //! | [`held`], [`custody`] | What a restart cannot take back, and vouching for it |
 //! | [`writer`] | The local disk |
 //! | [`upload`] | Putting files in the store, and dropping them once they are verified there |
+//! | [`clearing`] | Doing only that, on a disk that is full |
 //! | [`refill`], [`pieces`] | Getting what is nowhere from peers |
 //! | [`scrub`] | Reading the whole archive, slowly |
 //! | [`sources`], [`walk`] | Finding a segment by the catalog, and reading it from the nearest place |
@@ -29,6 +30,7 @@
 //! ledger's catalog before it is used. Only the replica's own disk is trusted, behind checksums.
 
 mod bookmarks;
+mod clearing;
 mod custody;
 mod entries;
 mod held;

@@ -16,10 +16,10 @@ use crate::{ArchiveError, Segment, StoreFailure};
 const TURN: Duration = Duration::from_millis(500);
 
 /// How many segments are dealt with at once.
-const AT_ONCE: usize = 4;
+pub(super) const AT_ONCE: usize = 4;
 
 /// The pause after a failure.
-const RETRY: Duration = Duration::from_secs(1);
+pub(super) const RETRY: Duration = Duration::from_secs(1);
 
 /// The store is told how far this replica has got, each time that it is this many segments further.
 const REPORT_SEGMENTS: u64 = 16;
@@ -128,7 +128,7 @@ impl History {
     }
 
     /// Sees to it that the store has a file's segment. Returns whether it was just read there, true.
-    async fn secure(&self, file: File) -> bool {
+    pub(super) async fn secure(&self, file: File) -> bool {
         let written = self.holdings().written.take_if(|(its, _)| *its == file);
         let own = match written {
             Some((_, segment)) => Some(segment),

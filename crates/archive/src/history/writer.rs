@@ -116,10 +116,7 @@ impl History {
         if whole.keys().any(|&number| self.holdings().held.names(number)) {
             self.write_inventory().await?;
         }
-        let removals = mem::take(&mut self.holdings().removals);
-        for number in removals {
-            disk.remove(&file_name(number)).await?;
-        }
+        self.remove_files().await?;
         for (number, loose) in whole {
             let blocks = Vec::from_iter(loose.blocks().map(|block| &block.contents));
             let indexes = &loose.closing.as_ref().expect("it is whole").indexes;
@@ -132,6 +129,15 @@ impl History {
             let forgotten = holdings.add_file(number, bytes.len() as u64, Some(now));
             holdings.written = holdings.file(number).zip(Some(segment));
             drop((holdings, forgotten));
+        }
+        Ok(())
+    }
+
+    /// Removes the files that are discarded.
+    pub(super) async fn remove_files(&self) -> Result<(), StoreError> {
+        let removals = mem::take(&mut self.holdings().removals);
+        for number in removals {
+            self.0.setup.disk.remove(&file_name(number)).await?;
         }
         Ok(())
     }

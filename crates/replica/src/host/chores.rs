@@ -3,7 +3,7 @@
 use std::{future::poll_fn, mem, task::Poll};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, task::JoinSet};
 
 use super::parts::Error;
 
@@ -22,14 +22,19 @@ impl<T: Send + 'static> Chores<T> {
         self.running.push(chore.boxed());
     }
 
-    /// Starts a chore that keeps off the replica's thread, if there is another.
+    /// Starts a chore that keeps off the replica's thread, if there is another. It too ends when the
+    /// chores are dropped.
     pub fn start_in_background(
         &mut self,
         chore: impl Future<Output = Result<T, Error>> + Send + 'static,
     ) {
         match &self.background {
             Some(runtime) => {
-                self.start(runtime.spawn(chore).map(|it| it.unwrap_or(Err(Error::Broken))))
+                let mut task = JoinSet::new();
+                task.spawn_on(chore, runtime);
+                self.start(async move {
+                    task.join_next().await.and_then(Result::ok).unwrap_or(Err(Error::Broken))
+                });
             }
             None => self.start(chore),
         }

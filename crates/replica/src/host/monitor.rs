@@ -9,7 +9,16 @@
 //! Anything less is a 503 that says why. The port is a task on the replica's one thread, and the
 //! loop answers on its next tick, so a replica that nobody asks pays only for a listening socket.
 
-use std::{collections::BTreeMap, convert::Infallible, fmt, time::Duration};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    fmt,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::{
     StreamExt,
@@ -56,6 +65,7 @@ const PLAIN: &str = "text/plain; charset=utf-8";
 pub(crate) struct Monitor {
     pub me: ReplicaId,
     pub asker: mpsc::Sender<oneshot::Sender<Vitals>>,
+    pub is_making_room: Arc<AtomicBool>,
 }
 
 impl Monitor {
@@ -101,6 +111,9 @@ impl Monitor {
     }
 
     async fn vitals(&self) -> Result<Vitals, Refusal> {
+        if self.is_making_room.load(Relaxed) {
+            return Err(unavailable("its disk is full: it waits for its store, or for room"));
+        }
         let (reply, answer) = oneshot::channel();
         _ = self.asker.clone().try_send(reply);
         let vitals = timeout(PATIENCE, answer).await.ok().and_then(Result::ok);

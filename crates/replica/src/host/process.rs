@@ -177,7 +177,8 @@ impl Folder {
                 tokio::spawn(end_huge_pages());
                 tokio::spawn(dial_ahead(network.clone(), id, links.clone()));
                 let (asker, probes) = Probes::open();
-                tokio::spawn(Monitor { me: id, asker }.run(monitor));
+                let is_making_room = probes.is_making_room();
+                tokio::spawn(Monitor { me: id, asker, is_making_room }.run(monitor));
                 let replica = tokio::spawn(serve(adapt(Parts {
                     network,
                     id,

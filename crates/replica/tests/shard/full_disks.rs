@@ -12,7 +12,6 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, stream::BoxStream};
 use tallyport_archive::{MemoryStore, Reply, Store, StoreFailure};
-use tallyport_known_issue::known_issue;
 use tallyport_protocol::{Outcome::Committed, wire::ToReplica};
 use tallyport_replica::Limits;
 use tallyport_store::MemoryDisk;
@@ -95,7 +94,6 @@ async fn supervise(shard: &mut Shard, seconds: u32, payrolls: usize) -> usize {
 }
 
 #[tokio::test(start_paused = true)]
-#[known_issue(H7)]
 async fn three_disks_that_filled_while_the_store_was_away_come_back_with_it() {
     let (mut shard, store) = small_shard().await;
     shard.disks[..3].iter().for_each(|disk| disk.set_size(5 * MIB / 2));
@@ -128,4 +126,17 @@ async fn a_shard_that_ran_out_of_room_goes_on_once_its_disks_are_larger() {
     shard.disks.iter().for_each(|disk| disk.set_size(1_024 * MIB));
     sleep(Duration::from_secs(30)).await;
     assert_eq!(shard.pay().await, Some(Committed), "30 s after each disk grew");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_waits_for_room_without_restarting_and_needs_no_store_once_it_has_some() {
+    let (mut shard, store) = small_shard().await;
+    shard.disks[0].set_size(5 * MIB / 2);
+    store.is_away.store(true, Relaxed);
+    supervise(&mut shard, 120, 10).await;
+    assert!((1..=2).contains(&supervise(&mut shard, 90, 0).await), "it tries once a minute");
+
+    shard.disks[0].set_size(1_024 * MIB);
+    supervise(&mut shard, 10, 0).await;
+    assert!(shard.status(0).await.voting);
 }
