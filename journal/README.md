@@ -238,7 +238,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H3. One cooperative stopped any shard with forged grants](bug-h3-forged-grants.md) | Fixed |
 | [H4. One block had to forget millions of ids](bug-h4-piled-ids.md) | Fixed |
 | [H5. Liars with short links made every correct leader seem gone](bug-h5-racing-views.md) | Fixed |
-| [H6. One lost segment kept a replica out for ever, in silence](bug-h6-lost-segment.md) | Open |
+| [H6. One lost segment kept a replica out for ever, in silence](bug-h6-lost-segment.md) | Fixed |
 | [H7. A disk that filled while the store was away crash-looped after it was back](bug-h7-full-disk.md) | Fixed |
 | [H9. A shard that needed a vote which took over 3 s stopped for good](bug-h9-slow-votes.md) | Fixed |
 | [H10. A replica could not start while its folder store hung](bug-h10-hung-mount.md) | Fixed |

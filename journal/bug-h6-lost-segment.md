@@ -1,6 +1,6 @@
 # H6: one lost segment kept a replica out for ever, in silence
 
-**Status.** Fixed, but for the last case below.
+**Status.** Fixed.
 
 **How it showed.** A shared store lost one segment. A replica that had been killed under load, or had lost its snapshot, never jumped, and logged nothing.
 
@@ -19,8 +19,15 @@
 blocks at risk, and never vouched for them. They now vouch for the whole run if each of its segments is held, or was until the store lost it.
 `custody::a_replica_comes_back_although_the_lost_segment_had_the_index_of_its_last_block` shows it.
 
-**Still open.** The segment of the replica's last logged block is lost for good, and four of its peers have had new disks since. They never held the segment, and look just like peers that
-liars have led over it, so the replica waits until it is given an empty disk. `custody::it_does_so_even_if_its_peers_have_all_had_new_disks_since` is marked as expected to fail.
-One way is left to try: a final block with work in it, over 64 blocks later, shows that one of the block's voters saw it final. An idle shard has no such block.
+**What the second fix missed.** The segment of the replica's last logged block is lost for good, and four of its peers have had new disks since. They never held the segment, and look just like peers that
+liars have led over it, so the replica waited until it was given an empty disk.
 
-**Cost.** A new message. A liar can have a peer prove four segments for each question, which is charged to its share of that peer's time.
+It now takes a *landmark* as a last resort, 2 s after its jump was first refused: a final block with work or a nonce in it, at least 64 blocks beyond its log. No correct replica votes for such a block
+further than that from its final tip. Any two quorums share a correct replica, so one that had logged a block at risk had already gone past it. The first to do so either saw it final, or had three peers' word.
+That is all that custody shows. A peer sends its latest landmark whenever its custody falls short.
+
+Blocks with work were not enough, since an idle shard has none, and so nonces now obey the same depth. The replica that waits keeps sending its nonce, and so brings about its own landmarks.
+
+`custody::it_does_so_even_if_its_peers_have_all_had_new_disks_since` failed before. `lost_history::only_a_true_landmark_beyond_the_working_depth_stands_in_for_custody` has the forgeries.
+
+**Cost.** Two new messages. While 32 blocks or more are not final, a nonce waits for the first block after one is. A replica keeps one more block in memory. A liar can have a peer prove four segments for each question, which is charged to its share of that peer's time.

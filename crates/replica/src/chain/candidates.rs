@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyport_archive::history::Custody;
 use tallyport_ledger::Draft;
-use tallyport_protocol::{Block, Digest, FAULTS, SliceProof};
+use tallyport_protocol::{Block, Digest, FAULTS, Header, SliceProof};
 use tallyport_store::{Log, Position};
 
 use super::{Chain, WORKING_DEPTH};
@@ -108,9 +108,18 @@ impl Chain {
     }
 
     /// How many decisions the shard has made if all goes well for a block that is in the log and
-    /// not final here: the most, over all such blocks. One that does not follow from the tip is
-    /// left out, since this replica cannot execute it.
+    /// not final here: the most, over all such blocks.
     pub fn logged_decisions(&self) -> u64 {
+        self.logged_headers().map(|header| header.decided).max().unwrap_or(0)
+    }
+
+    /// The height of the highest such block.
+    pub fn logged_height(&self) -> u64 {
+        self.logged_headers().map(|header| header.height).max().unwrap_or(0)
+    }
+
+    /// A block that does not follow from the tip is left out, since this replica cannot execute it.
+    fn logged_headers(&self) -> impl Iterator<Item = &Header> {
         let mut candidates = Vec::from_iter(&self.candidates);
         candidates.sort_by_key(|(_, candidate)| candidate.block.header.height);
         let mut reached = BTreeSet::from([self.tip]);
@@ -118,7 +127,7 @@ impl Chain {
             reached.contains(&candidate.block.header.parent) && reached.insert(**digest)
         });
         let logged = candidates.into_iter().filter(|(_, candidate)| candidate.logged.is_some());
-        logged.map(|(_, candidate)| candidate.block.header.decided).max().unwrap_or(0)
+        logged.map(|(_, candidate)| &candidate.block.header)
     }
 
     /// The stretch of history that a jump over those blocks could lose.

@@ -11,7 +11,7 @@ use tallyport_protocol::{
 };
 use tallyport_store::{Log, Position};
 
-use super::{Candidate, Chain, Gap};
+use super::{Candidate, Chain, Gap, needs_finality};
 use crate::storage::recovery::Record;
 
 /// How many certificates may wait for their blocks. The newest implies the rest.
@@ -71,6 +71,9 @@ impl Chain {
             Record::Final { view: header.view, block: digest, certificate: certificate.clone() }
                 .append_to(log);
         }
+        if let Some(last) = candidates.last().filter(|last| needs_finality(&last.block.inputs)) {
+            self.landmark = Some((last.block.clone(), certificate.clone()));
+        }
 
         let commit = |(index, candidate): (usize, Candidate)| {
             self.sighting = candidate.sighting();
@@ -94,6 +97,12 @@ impl Chain {
         let finalized = candidates.into_iter().enumerate().map(commit).collect();
         self.move_tip(certificate);
         Ok(finalized)
+    }
+
+    /// The latest final block that [needed finality](needs_finality), and has a certificate of its own.
+    /// It shows how far its voters had got.
+    pub fn landmark(&self) -> Option<&(Arc<Block>, Certificate)> {
+        self.landmark.as_ref()
     }
 
     /// Jumps ahead to a verified snapshot.

@@ -33,7 +33,7 @@ pub(crate) use self::{
     speculation::Speculated,
 };
 
-/// How far beyond the final tip a block with any work in it may be. While more than f replicas fail,
+/// How far beyond the final tip a block with any work or nonce in it may be. While more than f replicas fail,
 /// blocks can be notarized and not finalized, and the proof of each needs the headers of all after it.
 pub(crate) const WORKING_DEPTH: u64 = 64;
 
@@ -59,6 +59,7 @@ pub(crate) struct Chain {
     waiting: BTreeMap<u64, (Digest, Certificate)>,
     /// Where the log has the latest final blocks, the tip last.
     logged: VecDeque<Logged>,
+    landmark: Option<(Arc<Block>, Certificate)>,
 }
 
 /// Why a block cannot be executed.
@@ -86,6 +87,7 @@ impl Chain {
             speculations: Speculations::default(),
             waiting: BTreeMap::new(),
             logged: VecDeque::new(),
+            landmark: None,
         }
     }
 
@@ -106,9 +108,9 @@ impl Chain {
         Some(Certified { header: self.tip().clone(), certificate: self.certificate.clone()? })
     }
 
-    /// Whether a block has work in it, and is [too far](WORKING_DEPTH) from the tip for that.
+    /// Whether a block has work or a nonce in it, and is [too far](WORKING_DEPTH) from the tip for that.
     pub fn is_too_deep(&self, Block { header, inputs }: &Block) -> bool {
-        header.height > self.tip().height + WORKING_DEPTH && has_work(inputs)
+        header.height > self.tip().height + WORKING_DEPTH && needs_finality(inputs)
     }
 
     /// The candidates from the tip's child to `digest`.
@@ -164,6 +166,11 @@ impl Chain {
         let drafts = drafts.chain(speculated.map(Some)).collect::<Option<Vec<_>>>()?;
         Some(look(self.ledger.after(&drafts)))
     }
+}
+
+/// Whether a block with these inputs gets a vote only within the [working depth](WORKING_DEPTH).
+pub(crate) fn needs_finality(inputs: &Inputs) -> bool {
+    has_work(inputs) || !inputs.nonces.is_empty()
 }
 
 fn has_work(inputs: &Inputs) -> bool {

@@ -78,11 +78,12 @@ mod tests {
     use rand::{SeedableRng, rngs::StdRng};
     use tallyport_ledger::Ledger;
     use tallyport_protocol::{
-        Amount, Inputs, Manifest, Network, Opening, REPLICAS, Rules, ShardId, Verified,
+        Amount, Header, Inputs, Manifest, Network, Opening, REPLICAS, Rules, ShardId, Verified,
     };
     use tallyport_store::{LogConfig, MemoryDisk};
 
     use super::*;
+    use crate::chain::WORKING_DEPTH;
 
     #[tokio::test]
     async fn blocks_of_wasted_views_lose_their_drafts_and_can_be_executed_again() {
@@ -105,5 +106,21 @@ mod tests {
         assert_eq!(chain.candidates.values().filter(|it| it.draft.is_some()).count(), REPLICAS);
         assert_eq!(chain.execute(blocks[0], Some(&log)), Ok(vec![blocks[0]]));
         assert_eq!(chain.on_branch(blocks[0], |branch| branch.header().view), Some(1));
+    }
+
+    #[test]
+    fn a_block_with_a_nonce_gets_no_vote_beyond_the_working_depth() {
+        let opening = Opening::Generated { accounts_per_cooperative: 1, balance: Amount(1) };
+        let mut rng = StdRng::seed_from_u64(0);
+        let (manifest, _) = Manifest::generate(1, 1, opening, Rules::new(1, 1), 1, &mut rng);
+        let network = Arc::new(Network::new(manifest).unwrap());
+        let ledger = Ledger::genesis(network.clone(), ShardId(0), None).unwrap();
+        let chain = Chain::new(network, ledger, None);
+        let waits = |height, nonces| {
+            let header = Header { height, ..chain.tip().clone() };
+            chain.awaits_finality(&Block { header, inputs: Inputs { nonces, ..Inputs::default() } })
+        };
+        assert!(waits(WORKING_DEPTH + 1, vec![[0; 16]]));
+        assert!(!waits(WORKING_DEPTH, vec![[0; 16]]) && !waits(WORKING_DEPTH + 1, Vec::new()));
     }
 }

@@ -128,10 +128,11 @@ impl Consensus {
         let left_out = cx.chain.on_speculative_branch(parent, |parent| {
             plan.inputs.ahead_ms = parent.header().ahead_of_ms(time_ms);
             // Half, since the others may have seen less become final than we have.
-            if parent.header().height >= cx.chain.tip().height + WORKING_DEPTH / 2
-                || cx.chain.is_pile_half_full(view)
-                || throttle.is_shut()
-            {
+            if parent.header().height >= cx.chain.tip().height + WORKING_DEPTH / 2 {
+                plan.inputs.nonces.clear();
+                return Vec::new();
+            }
+            if cx.chain.is_pile_half_full(view) || throttle.is_shut() {
                 return Vec::new();
             }
             let filling = Filling { room, throttle, is_wary, now };

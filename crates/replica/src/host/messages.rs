@@ -105,6 +105,8 @@ pub enum PeerMessage {
     WantPiece(u64, Progress),
     /// The answer to that, if the sender can give one. A first piece answers `WantHistory`.
     Piece(Option<Box<Piece>>),
+    /// A recent final block with work or a nonce in it. It follows a `Custody` that falls short.
+    Landmark(Arc<Block>, Certificate),
 }
 
 /// Which of a shard's proofs a relay wants.

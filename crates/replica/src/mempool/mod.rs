@@ -67,7 +67,7 @@ impl Mempool {
         self.nonces[usize::from(peer)] = Some(nonce);
     }
 
-    /// Those that go into any block, however little room it has.
+    /// Those that go into any block that is near the final tip, however little room it has.
     pub fn nonces(&self) -> impl Iterator<Item = Nonce> {
         self.nonces.iter().flatten().copied()
     }

@@ -51,7 +51,9 @@ impl Node {
                 self.await_want(wants);
             }
             Done::Offered(peer, offer) => self.post.deliver([self.sync.offer_history(peer, offer)]),
-            Done::Vouched(peer, held) => self.post.deliver([self.sync.offer_custody(peer, held)]),
+            Done::Vouched(peer, held) => {
+                self.post.deliver(self.sync.offer_custody(&self.chain, peer, held))
+            }
             Done::Billed(billed) => {
                 let (bill, done) = *billed;
                 let job = self.admission.resume(bill, self.host.clock.elapsed(), self.post.sent());

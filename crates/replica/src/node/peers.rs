@@ -82,6 +82,7 @@ impl Node {
             }
             WantCustody(wanted) => self.on_want_custody(peer, wanted),
             Custody(custody) => sync.heard_custody(chain, peer, custody),
+            Landmark(block, certificate) => sync.heard_landmark(host, (block, certificate), rng),
             Pruned => {
                 post.deliver(sync.ask_for_custody(chain, peer));
                 post.deliver(sync.on_pruned(chain, peer, now));

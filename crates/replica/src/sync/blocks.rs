@@ -226,7 +226,7 @@ pub(crate) fn blocks_for(
 }
 
 /// Whether the blocks are a chain, whole, and every certificate among them true.
-fn is_final(host: &Host, blocks: &[FinalBlock], rng: &mut impl CryptoRng) -> bool {
+pub(super) fn is_final(host: &Host, blocks: &[FinalBlock], rng: &mut impl CryptoRng) -> bool {
     let mut batch = SignatureBatch::default();
     let is_sound = |(block, certificate): &FinalBlock| {
         let vote = block.header.finalize_vote();

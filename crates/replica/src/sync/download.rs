@@ -14,20 +14,26 @@
 //!
 //! A peer volunteers the latest stretch of history that it holds. If that does not cover the blocks
 //! at risk, it is asked about just those, so that a gap anywhere else keeps nobody out.
+//!
+//! If their history was lost later, and the peers have had new disks since, nobody will ever vouch for
+//! it. The last resort is a *landmark*: a final block that got its votes only within the
+//! [working depth](WORKING_DEPTH), and is that far beyond the blocks at risk. One of its voters is among
+//! the three, and had already gone past them. The first of the three to do so saw them final, or had a
+//! correct peer's word. The nonce of a replica that waits makes landmarks even in an idle shard.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use rand::CryptoRng;
 use tallyport_archive::history::Custody;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    Certified, FAULTS, REPLICAS, usual_room,
+    Block, Certificate, Certified, FAULTS, REPLICAS, usual_room,
     wire::{Chunk, ChunkRequest, MAX_SNAPSHOT_BYTES},
 };
 
-use super::{Synchronizer, exports::IDLE};
+use super::{Synchronizer, blocks::is_final, exports::IDLE};
 use crate::{
-    chain::Chain,
+    chain::{Chain, WORKING_DEPTH, needs_finality},
     host::Host,
     messages::{Envelope, PeerMessage},
 };
@@ -44,6 +50,9 @@ const HEAD_START: Duration = Duration::from_secs(1);
 /// How often a jump that goes on being refused is logged.
 const WARNING_PAUSE: Duration = Duration::from_secs(10);
 
+/// How long peers have to vouch for the blocks at risk, before a landmark will do.
+const VOUCHING_TIME: Duration = Duration::from_secs(2);
+
 const MAX_DOUBLINGS: u32 = 6;
 const _: () = assert!(FIRST_BYTE_BUDGET << MAX_DOUBLINGS == MAX_SNAPSHOT_BYTES);
 
@@ -56,8 +65,12 @@ pub(super) struct Downloads {
     doublings: u32,
     /// The decision up to which each peer has said that it holds all history beyond the tip.
     vouched: [u64; REPLICAS],
-    /// When a jump was first refused for want of their word, or that was last logged.
+    /// When a jump was first refused for want of their word.
     refused: Option<Duration>,
+    /// When that was last logged.
+    warned: Option<Duration>,
+    /// The height that the voters of a landmark had reached.
+    passed: u64,
 }
 
 struct Download {
@@ -85,8 +98,9 @@ impl Downloads {
     }
 
     fn refuse(&mut self, decisions: Range<u64>, now: Duration) {
-        if *self.refused.get_or_insert(now) + WARNING_PAUSE <= now {
-            self.refused = Some(now);
+        self.refused.get_or_insert(now);
+        if *self.warned.get_or_insert(now) + WARNING_PAUSE <= now {
+            self.warned = Some(now);
             tracing::warn!(
                 ?decisions,
                 "not taking a snapshot: too few peers hold the history of blocks in this log"
@@ -115,6 +129,23 @@ impl Synchronizer {
         if custody.from_segment <= chain.ledger().catalog().open_segment() {
             let vouched = &mut self.downloads.vouched[usize::from(peer)];
             *vouched = custody.until_decision.max(*vouched);
+        }
+    }
+
+    pub fn heard_landmark(
+        &mut self,
+        host: &Host,
+        (block, certificate): (Arc<Block>, Certificate),
+        rng: &mut impl CryptoRng,
+    ) {
+        let (downloads, passed) =
+            (&mut self.downloads, block.header.height.saturating_sub(WORKING_DEPTH));
+        if downloads.refused.is_some_and(|since| since + VOUCHING_TIME <= host.clock.elapsed())
+            && passed > downloads.passed
+            && needs_finality(&block.inputs)
+            && is_final(host, &[(block, Some(certificate))], rng)
+        {
+            downloads.passed = passed;
         }
     }
 
@@ -213,7 +244,8 @@ impl Synchronizer {
         }
         let at_risk = chain.logged_decisions().min(header.decided);
         let guarantors = self.downloads.vouched.iter().filter(|&&until| at_risk <= until).count();
-        if at_risk > chain.tip().decided && guarantors <= FAULTS {
+        let is_passed = chain.logged_height() <= self.downloads.passed;
+        if at_risk > chain.tip().decided && guarantors <= FAULTS && !is_passed {
             self.downloads.refuse(chain.tip().decided..at_risk, host.clock.elapsed());
             // The peer has not failed, so it keeps its turn in this round.
             self.downloads.current.remove(&peer);
@@ -240,7 +272,7 @@ impl Synchronizer {
         .ok()?;
         tracing::info!(height = header.height, from = peer, "installed a snapshot");
         chain.install(ledger, certificate.clone());
-        self.downloads.refused = None;
+        (self.downloads.refused, self.downloads.warned) = (None, None);
         self.downloads.end_turn(peer);
         Some(Sequel::Jumped)
     }

@@ -17,8 +17,8 @@ use crate::{
 pub(super) struct Refill {
     /// Whose questions are being answered. Each may have one at a time.
     answering: [bool; REPLICAS],
-    /// The same, for questions about custody.
-    vouching: [bool; REPLICAS],
+    /// Each peer's question about custody, while that is being answered.
+    vouching: [Option<Custody>; REPLICAS],
 }
 
 /// Waits for the history's next question, and for whom it is.
@@ -61,17 +61,28 @@ impl Synchronizer {
         peer: u8,
         wanted: Custody,
     ) -> Option<impl Future<Output = Custody> + use<>> {
-        if mem::replace(&mut self.refill.vouching[usize::from(peer)], true) {
+        let vouching = &mut self.refill.vouching[usize::from(peer)];
+        if vouching.is_some() {
             return None;
         }
+        *vouching = Some(wanted);
         let (history, catalog) = (history.clone(), chain.ledger().catalog().clone());
         Some(async move { history.vouch(&catalog, wanted).await })
     }
 
-    /// The answer to that.
-    pub fn offer_custody(&mut self, peer: u8, custody: Custody) -> Envelope {
-        self.refill.vouching[usize::from(peer)] = false;
-        Envelope::to_peer(peer, PeerMessage::Custody(custody))
+    /// The answer to that, and a landmark if it falls short.
+    pub fn offer_custody(
+        &mut self,
+        chain: &Chain,
+        peer: u8,
+        held: Custody,
+    ) -> impl Iterator<Item = Envelope> + use<> {
+        let wanted = self.refill.vouching[usize::from(peer)].take();
+        let is_short = wanted.is_some_and(|wanted| held.until_decision < wanted.until_decision);
+        let landmark = chain.landmark().filter(|_| is_short).cloned();
+        let landmark = landmark.map(|(block, proof)| PeerMessage::Landmark(block, proof));
+        let answers = [PeerMessage::Custody(held)].into_iter().chain(landmark);
+        answers.map(move |answer| Envelope::to_peer(peer, answer))
     }
 
     /// The answer, once it has been read.

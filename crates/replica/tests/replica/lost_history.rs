@@ -4,11 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    AccountId, Amount, Batch, BlockDecisions, CooperativeId, Delivery, Digest, Finality, Inputs,
-    Message, Posting, RequestId, RequestKey, ShardId, Side, Ticket, Verified,
+    AccountId, Amount, Batch, Block, BlockDecisions, CooperativeId, Delivery, Digest, Finality,
+    Inputs, Message, Posting, RequestId, RequestKey, ShardId, Side, Ticket, Verified, encode,
     wire::{Chunk, ToClient, ToReplica},
 };
 use tallyport_replica::messages::PeerMessage;
+use tallyport_store::{Log, LogConfig, MemoryDisk};
 
 use crate::stage::Stage;
 
@@ -86,4 +87,54 @@ async fn true_decisions_are_refilled_only_with_their_true_entries() {
 #[tokio::test(start_paused = true)]
 async fn an_id_is_not_too_old_just_because_no_peer_has_what_was_missed() {
     assert_eq!(look_up(BLOCK_TIME_MS, |peer, _| nothing(peer)).await.1, []);
+}
+
+/// Whether a replica jumps over a block in its log, which no peer vouches for. Its peers show it the
+/// final block at this height, which has these inputs, after `forge` has had its way with it.
+async fn jumps_on_landmark(height: u64, inputs: Inputs, forge: fn(&mut Block)) -> bool {
+    let key = RequestKey { submitter: CooperativeId(1), id: RequestId::new(0, &mut rand::rng()) };
+    let mut ledger = Stage::new().await.genesis();
+    let mut add = |inputs: Inputs| {
+        let (view, verified) = (ledger.header().view + 1, Verified::vouched_by_quorum(&inputs));
+        ledger.finalize(ledger.settled().execute(view, BLOCK_TIME_MS, verified));
+        Block { header: ledger.header().clone(), inputs }
+    };
+    let logged = add(committed_elsewhere(key));
+    (2..height).for_each(|_| _ = add(Inputs::default()));
+    let mut landmark = add(inputs);
+
+    let disk = Arc::new(MemoryDisk::new());
+    let (log, writer) = Log::create(disk.clone(), LogConfig::default()).await.unwrap();
+    log.append(&encode(&(0_u8, logged)));
+    tokio::select! {
+        () = log.sync() => {}
+        error = writer.run() => panic!("{error}"),
+    }
+    let mut stage = Stage::start(disk, 0, Duration::ZERO);
+    let (certified, bytes) = (stage.certify(ledger.header().clone()), ledger.snapshot());
+    forge(&mut landmark);
+    let landmark = PeerMessage::Landmark(Arc::new(landmark), certified.certificate.clone());
+    let chunk = Box::new(Chunk { certified, total_bytes: bytes.len() as u64, offset: 0, bytes });
+    let mut has_jumped = false;
+    let peers = |_, question| match question {
+        PeerMessage::WantChain(0) => Some(PeerMessage::Pruned),
+        PeerMessage::WantChunk(_) => Some(PeerMessage::Chunk(Some(chunk.clone()))),
+        PeerMessage::WantCustody(_) => Some(landmark.clone()),
+        question => {
+            has_jumped |= matches!(question, PeerMessage::WantChain(_));
+            None
+        }
+    };
+    stage.play(Duration::from_secs(5), peers).await;
+    has_jumped
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_true_landmark_beyond_the_working_depth_stands_in_for_custody() {
+    let with_nonce = || Inputs { nonces: vec![[0; 16]], ..Inputs::default() };
+    assert!(jumps_on_landmark(65, with_nonce(), |_| {}).await);
+    assert!(!jumps_on_landmark(64, with_nonce(), |_| {}).await, "it is too near");
+    assert!(!jumps_on_landmark(64, with_nonce(), |it| it.header.height = 65).await);
+    assert!(!jumps_on_landmark(65, Inputs::default(), |_| {}).await, "it may top a pile");
+    assert!(!jumps_on_landmark(65, Inputs::default(), |it| it.inputs.nonces.push([0; 16])).await);
 }
