@@ -214,6 +214,8 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [L11. `supervise` took old data that was copied over the folder](bug-l11-copied-back.md) | Fixed |
 | [L12. After `resume`, a slice kept from the lost blocks made money](bug-l12-void-after-a-resume.md) | Fixed |
 | [L13. `rebuild` and `resume` went on past two traces of a later block](bug-l13-traces-of-a-later-block.md) | Fixed |
+| [L14. Losing the segment that carried an index hid all the segments before it](bug-l14-lost-index.md) | Fixed |
+| [L15. The gauge of missing history read 0 for segments that a store had lost](bug-l15-silent-losses.md) | Fixed |
 | [W1. A payroll that was run again after an outage paid twice](bug-w1-payroll-after-an-outage.md) | Fixed |
 | [W2. A payroll whose lines were sorted was paid again](bug-w2-sorted-lines.md) | Fixed |
 | [W3. A file that was edited while a run was in doubt paid a payee twice](bug-w3-edited-while-in-doubt.md) | Fixed |
@@ -251,6 +253,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H17. A repeat of a transfer across many shards got its receipt late, or never](bug-h17-repeats-across-many-shards.md) | Fixed |
 | [H18. A busy account's statement stayed empty for minutes](bug-h18-empty-statements.md) | Fixed |
 | [H19. Three fast clocks stop a shard that has two more faults](bug-h19-three-fast-clocks.md) | Open |
+| [H20. A bad sector in `history-loose` or `snapshot` stopped every start](bug-h20-unreadable-inventory.md) | Fixed |
 | [S1. Whoever coordinated a deployment could take six of a shard's keys](bug-s1-coordinator-takes-a-shard.md) | Fixed |
 | [S2. `join` skipped the plan if the manifest was already in the folder](bug-s2-join-skips-the-plan.md) | Fixed |
 | [S3. Every user of the machine could read the ledger from `DIR/archive`](bug-s3-readable-archive.md) | Fixed |

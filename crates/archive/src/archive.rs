@@ -3,23 +3,35 @@
 //! | Under `NETWORK/SHARD/` | Holds |
 //! |---|---|
 //! | `segments/000001/234/567` | [Segment](crate::segment) 1,234,567 |
+//! | `indexes/000001/234/575` | A copy of the indexes that segment 1,234,575 carries |
 //! | `pruned` | A number, in decimal: an operator has deleted the segments below it |
 //! | `verified/INDEX` | A number: that replica has found every segment below it here |
 //!
 //! `NETWORK` is the first 16 digits of the network id. The two numbers are only hints. No replica
 //! drops anything, or calls an id undecided, because of either.
 
-use std::sync::Arc;
+use std::{iter, sync::Arc};
 
+use bytes::Bytes;
 use futures::TryStreamExt;
 use rangemap::RangeSet;
-use tallyport_protocol::{Network, ShardId};
+use tallyport_protocol::{
+    Digest, Network, ShardId,
+    catalog::{FANOUT, Index},
+    decode_first,
+};
 
 use crate::{Flaw, Segment, Store, StoreFailure};
 
 /// What a segment may have beyond twice `[rules]` `segment_bytes`: its last block, and long proofs.
 /// A longer one does not read back, so its replica would keep its file.
 const SPARE_BYTES: u64 = 256 << 20;
+
+/// No more is read of a copy of indexes. One index has about 300 KB in a network of a thousand shards.
+const MAX_COPY_BYTES: u64 = 4 << 20;
+
+/// How many segments share a folder.
+pub(crate) const FOLDER_SEGMENTS: u64 = 1_000;
 
 /// How many runs of consecutive segments a store may list. A whole archive is one.
 const MAX_RUNS: usize = 1 << 18;
@@ -74,15 +86,35 @@ impl Archive {
 
     /// The whole name of a segment. No folder has more than a thousand entries.
     pub fn segment_name(&self, number: u64) -> String {
+        self.numbered("segments", number)
+    }
+
+    /// The whole name of the copy of a segment's indexes, if it carries any. Without the copy, losing
+    /// that segment would hide all those that it indexes.
+    pub fn indexes_name(&self, carrier: u64) -> Option<String> {
+        (carrier % FANOUT as u64 == FANOUT as u64 - 1).then(|| self.numbered("indexes", carrier))
+    }
+
+    fn numbered(&self, kind: &str, number: u64) -> String {
         let (millions, thousands, units) =
             (number / 1_000_000, number / 1000 % 1000, number % 1000);
-        self.name(&format!("segments/{millions:06}/{thousands:03}/{units:03}"))
+        self.name(&format!("{kind}/{millions:06}/{thousands:03}/{units:03}"))
     }
 
     /// The numbers of the segments that are there. It takes as long as they are many.
     pub async fn list(&self) -> Result<RangeSet<u64>, StoreFailure> {
+        self.list_under(&self.name("segments")).await
+    }
+
+    /// The same for one [folder](FOLDER_SEGMENTS) of them, counted from 0.
+    pub(crate) async fn list_folder(&self, folder: u64) -> Result<RangeSet<u64>, StoreFailure> {
+        let first = self.segment_name(folder * FOLDER_SEGMENTS);
+        self.list_under(first.rsplit_once('/').expect("a segment is in a folder").0).await
+    }
+
+    async fn list_under(&self, under: &str) -> Result<RangeSet<u64>, StoreFailure> {
         let (folder, mut numbers) = (self.name("segments"), RangeSet::new());
-        let mut objects = self.store.list(&folder);
+        let mut objects = self.store.list(under);
         while let Some((name, _)) = objects.try_next().await? {
             let number = name.strip_prefix(&folder).and_then(|it| it.replace('/', "").parse().ok());
             let number = number.filter(|&it| it < u64::MAX && self.segment_name(it) == name);
@@ -120,6 +152,44 @@ impl Archive {
     /// Writes a segment, over whatever was there.
     pub async fn put(&self, segment: &Segment) -> Result<(), StoreFailure> {
         self.store.put(&self.segment_name(segment.head().number), segment.bytes().clone()).await
+    }
+
+    /// The index with this digest, if the copy of its carrier's indexes has it.
+    pub async fn copied_index(
+        &self,
+        carrier: u64,
+        digest: Digest,
+    ) -> Result<Option<Index>, StoreFailure> {
+        let Some(name) = self.indexes_name(carrier) else { return Ok(None) };
+        let bytes = self.store.get(&name, MAX_COPY_BYTES).await?.unwrap_or_default();
+        let mut rest = &bytes[..];
+        let mut indexes = iter::from_fn(|| decode_first::<Index>(&mut rest).ok());
+        Ok(indexes.find(|index| index.digest() == digest))
+    }
+
+    /// Sees to it that the store has a copy of a true segment's indexes.
+    pub async fn copy_indexes(&self, segment: &Segment) -> Result<(), StoreFailure> {
+        let Some(name) = self.indexes_name(segment.head().number) else { return Ok(()) };
+        let copy = Bytes::from(Vec::from_iter(segment.indexes()).concat());
+        let is_there =
+            async || Ok(self.store.get(&name, copy.len() as u64).await?.as_ref() == Some(&copy));
+        if !is_there().await? {
+            self.store.put(&name, copy.clone()).await?;
+            if !is_there().await? {
+                return Err(StoreFailure(
+                    "indexes did not read back as they were written".to_owned(),
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes a segment, with the copy of its indexes. It is for pruning, and may be repeated.
+    pub async fn delete(&self, number: u64) -> Result<(), StoreFailure> {
+        if let Some(name) = self.indexes_name(number) {
+            self.store.delete(&name).await?;
+        }
+        self.store.delete(&self.segment_name(number)).await
     }
 
     /// The store's word that the segments below this number were deleted on purpose.

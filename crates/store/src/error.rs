@@ -25,6 +25,12 @@ impl StoreError {
         matches!(Errno::from_io_error(cause), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
     }
 
+    /// Whether the disk, or its file system, says that it cannot give what it was given.
+    pub(crate) fn is_of_the_medium(&self) -> bool {
+        let Self::Io { cause, .. } = self else { return false };
+        matches!(Errno::from_io_error(cause), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
+    }
+
     pub(crate) fn io(action: &'static str, file: impl Into<PathBuf>, cause: io::Error) -> Self {
         let file = file.into();
         match cause.kind() {

@@ -28,6 +28,9 @@ const RECENT_SEGMENTS: usize = 2;
 /// No file counts as less, which bounds their number.
 const LEAST_FILE_BYTES: u64 = 4 << 10;
 
+/// So many of the newest segments that a store claims must be listed there. By default no peer's disk has older ones.
+const LISTED_SEGMENTS: u64 = 1 << 16;
+
 /// A file that has failed so many reads in a row is given up.
 const FAILED_READS: u32 = 3;
 
@@ -39,7 +42,8 @@ pub struct Health {
     /// What they may grow to: the limit, or less if the disk has no room for that.
     pub room_bytes: u64,
     /// Segments that have ended, and are neither on the disk nor in the store. It is at least 1 while
-    /// the open segment has a gap, and until what was refilled has been synced.
+    /// the open segment has a gap, until what was refilled has been synced, and until what the store
+    /// claims has been listed there.
     pub missing_segments: u64,
     /// Segments that were put in the store again, having been missing or spoiled there.
     pub repairs: u64,
@@ -91,6 +95,8 @@ pub struct Holdings {
     lost: RangeSet<u64>,
     /// The store says that it has the segments below this, which has yet to be borne out.
     hint: u64,
+    /// Those that are believed on that word alone, and have yet to be listed.
+    unlisted: RangeSet<u64>,
     /// The first segment to which this run added a block.
     first_recorded: Option<u64>,
     /// The segments below this have been pruned, and are beyond the retention.
@@ -181,12 +187,13 @@ impl Holdings {
         let (open, decisions) = self.open_decisions();
         let gap = self.loose.get(&open).map_or(Some(decisions.clone()), |it| it.gap(&decisions));
         let until_decision = gap.map_or(decisions.end, |gap| gap.start);
+        let first_unlisted = self.unlisted.first().map_or(u64::MAX, |run| run.start);
         let inventory = Inventory {
             loose: self.loose.clone(),
             files: files.into_iter().collect(),
             verified: self.held.verified().iter().cloned().collect(),
             once_verified: self.held.once_verified().iter().cloned().collect(),
-            archived_below: self.archived_below(),
+            archived_below: self.archived_below().min(first_unlisted),
             open: Custody { from_segment: open, until_decision },
         };
         (inventory, self.held.debts())
@@ -322,6 +329,8 @@ impl Holdings {
         self.verify(number..number + 1);
         self.lost.remove(number..number + 1);
         if number < self.hint && !was_put {
+            let newest = number.saturating_sub(LISTED_SEGMENTS)..number;
+            self.unlisted.extend(self.archived.gaps(&newest));
             self.presume(0..number);
         }
         if self.file(number).is_none() {
@@ -330,6 +339,15 @@ impl Holdings {
         if self.is_kept(number) && self.loose.get(&number).is_some_and(|loose| !loose.is_whole()) {
             self.loose.remove(&number);
         }
+    }
+
+    pub fn newest_unlisted(&self) -> Option<u64> {
+        self.unlisted.last().map(|run| run.end - 1)
+    }
+
+    /// Notes that each of these segments has been listed in the store, or found lacking.
+    pub fn listed(&mut self, numbers: Range<u64>) {
+        self.unlisted.remove(numbers);
     }
 
     /// Notes that the store lacks a segment which it should have, or has it spoiled. Returns whether
@@ -392,7 +410,9 @@ impl Holdings {
             gap.end - gap.start - unwritten.count() as u64
         };
         let (open, decisions) = self.open_decisions();
-        let is_short = self.gap(open, decisions).is_some() || self.held.is_owing();
+        let is_short = self.gap(open, decisions).is_some()
+            || self.held.is_owing()
+            || !self.unlisted.is_empty();
         Health {
             unarchived_bytes,
             room_bytes: limit_bytes.min(disk_bytes.unwrap_or(u64::MAX)),
@@ -403,7 +423,7 @@ impl Holdings {
     }
 
     /// A replica that is behind may have a file of the segment that its ledger is still filling.
-    fn is_kept(&self, number: u64) -> bool {
+    pub fn is_kept(&self, number: u64) -> bool {
         number < self.catalog.open_segment()
             && (self.filed.contains(&number) || self.is_archived(number))
     }

@@ -14,7 +14,7 @@
 //! | [`upload`] | Putting files in the store, and dropping them once they are verified there |
 //! | [`clearing`] | Doing only that, on a disk that is full |
 //! | [`refill`], [`pieces`] | Getting what is nowhere from peers |
-//! | [`scrub`] | Reading the whole archive, slowly |
+//! | [`scrub`], [`roll_call`] | Reading the whole archive, slowly, and listing it, to find what it has lost |
 //! | [`sources`], [`walk`] | Finding a segment by the catalog, and reading it from the nearest place |
 //! | [`roster`], [`bookmarks`] | Not reading or proving one segment again and again |
 //! | [`lookup`], [`entries`] | Answering clients |
@@ -39,6 +39,7 @@ mod lookup;
 mod loose;
 mod pieces;
 mod refill;
+mod roll_call;
 mod roster;
 mod scrub;
 mod sources;
@@ -115,6 +116,7 @@ struct Shared {
     writing: Notify,
     uploading: Notify,
     refilling: Notify,
+    listing: Notify,
     wants: mpsc::UnboundedSender<(u8, Want)>,
     /// The peer that was asked last, and the way to the refill that waits for it.
     asked: Mutex<Option<(u8, oneshot::Sender<Offer>)>>,
@@ -137,6 +139,7 @@ impl History {
             writing: Notify::new(),
             uploading: Notify::new(),
             refilling: Notify::new(),
+            listing: Notify::new(),
             asked: Mutex::new(None),
             is_store_slow: AtomicBool::new(false),
             store,
@@ -156,6 +159,7 @@ impl History {
             never = self.refill() => match never {},
             never = self.search_slow_store() => match never {},
             never = self.scrub() => match never {},
+            never = self.call_rolls() => match never {},
         }
     }
 

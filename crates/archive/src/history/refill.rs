@@ -240,7 +240,7 @@ impl History {
         let Some((summary, indexes)) = self.describe(number, None).await else { return false };
         match self.fetch(&summary).await {
             Ok((_, carried)) if carried == indexes => {
-                self.holdings().verified(number, false);
+                self.verified(number, false);
                 self.0.writing.notify_one();
                 return true;
             }

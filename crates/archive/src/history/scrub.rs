@@ -37,8 +37,8 @@ impl History {
             let start = rng.random_range(horizon..=end);
             for number in (start..end).chain(horizon..start) {
                 let bytes = self.inspect(number, rng.random_ratio(1, PROVED_ONE_IN)).await;
-                self.sleep(Duration::from_millis(bytes.max(LEAST_BYTES) * 1_000 / bytes_per_s))
-                    .await;
+                let bytes = bytes.unwrap_or(0).max(LEAST_BYTES);
+                self.sleep(Duration::from_millis(bytes * 1_000 / bytes_per_s)).await;
             }
         }
     }
@@ -62,10 +62,10 @@ impl History {
         }
     }
 
-    /// Checks one segment, if the store should have it. Returns how much was read.
-    async fn inspect(&self, number: u64, is_thorough: bool) -> u64 {
+    /// Checks one segment, if the store should have it. Returns how much was read, unless the store failed.
+    pub(super) async fn inspect(&self, number: u64, is_thorough: bool) -> Option<u64> {
         if !self.holdings().is_archived(number) || number < self.holdings().horizon {
-            return 0;
+            return Some(0);
         }
         let summary = if is_thorough { self.summary(number).await } else { None };
         let read = match summary {
@@ -75,7 +75,10 @@ impl History {
         if let Err(ArchiveError::Missing(_)) = read {
             self.learn_horizon().await;
         }
-        read.inspect_err(|error| self.lose(number, error)).map_or(0, |it| it.bytes().len() as u64)
+        match read.inspect_err(|error| self.lose(number, error)) {
+            Err(ArchiveError::Store(_)) => None,
+            read => Some(read.map_or(0, |it| it.bytes().len() as u64)),
+        }
     }
 
     async fn summary(&self, number: u64) -> Option<Summary> {

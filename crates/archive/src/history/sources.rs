@@ -168,7 +168,13 @@ impl History {
             return Some(index);
         }
         let closing = self.holdings().in_memory(carrier).and_then(|loose| loose.closing.clone());
-        let held = closing.into_iter().flat_map(|it| it.indexes).find(|it| it.digest() == digest);
+        let mut held =
+            closing.into_iter().flat_map(|it| it.indexes).find(|it| it.digest() == digest);
+        // A carrier that is not known to be anywhere may be lost for good.
+        if held.is_none() && reach == Reach::Store && !self.holdings().is_kept(carrier) {
+            let copied = self.archive().copied_index(carrier, digest).await;
+            held = copied.inspect_err(|failure| self.failed(failure)).ok()?;
+        }
         let parse = |[bytes]: [Bytes; 1], _| {
             Some(decode::<Index>(&bytes)?)
                 .filter(|it| it.digest() == digest)

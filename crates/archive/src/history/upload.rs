@@ -6,7 +6,7 @@
 
 use std::{convert::Infallible, future::pending, mem, time::Duration};
 
-use futures::{FutureExt, future::join_all};
+use futures::{FutureExt, TryFutureExt, future::join_all};
 use tallyport_protocol::{Domain, REPLICAS};
 
 use super::{History, holdings::File};
@@ -135,9 +135,10 @@ impl History {
             None => self.read_file(file).await,
         };
         let Some(own) = own else { return false };
-        let stored = self.store_unless_there(&own).await;
+        let copied = self.archive().copy_indexes(&own).err_into();
+        let stored = copied.and_then(|()| self.store_unless_there(&own)).await;
         match &stored {
-            Ok(was_put) => self.holdings().verified(file.number, *was_put),
+            Ok(was_put) => self.verified(file.number, *was_put),
             Err(error) => self.lose(file.number, error),
         }
         stored.is_ok()

@@ -15,7 +15,7 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use tallyport_store::{Disk, StoreError, checksum};
+use tallyport_store::{Disk, StoreError, checksum, read_replaceable};
 
 use super::{History, held::Inventory, holdings::Holdings, loose::Loose};
 use crate::Segment;
@@ -43,10 +43,12 @@ pub async fn recover(disk: &dyn Disk) -> Result<Holdings, StoreError> {
             holdings.add_file(number, bytes, None);
         }
     }
-    let bytes = disk.read(LOOSE).await?;
+    let bytes = read_replaceable(disk, LOOSE).await?;
     let inventory = bytes.as_ref().map_or_else(Inventory::default, |bytes| {
         checksum::decode(bytes).unwrap_or_else(|| {
-            tracing::warn!("the newest history is damaged; it will be fetched from peers");
+            tracing::warn!(
+                "the newest history is damaged or unreadable; it will be fetched from peers"
+            );
             Inventory::default()
         })
     });

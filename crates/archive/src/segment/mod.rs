@@ -220,9 +220,8 @@ impl Segment {
             summary.add(network, shard, time_ms, &block.decisions, &block.entries);
             bytes += estimated_bytes(&block.decisions, &block.requests, &block.entries);
         }
-        let indexes = self.head.places().filter(|(part, _)| matches!(part, Part::Index(_)));
-        let indexes = indexes.map(|(_, place)| decode(&self.bytes[within(&place)]));
-        let indexes = indexes.take(MAX_INDEXES).collect::<Result<Vec<Index>, _>>()?;
+        let indexes =
+            self.indexes().take(MAX_INDEXES).map(decode).collect::<Result<Vec<Index>, _>>()?;
         if blocks.is_empty() || Self::build(network, number, &blocks, &indexes).bytes != self.bytes
         {
             return Err(Flaw::Malformed);
@@ -255,6 +254,12 @@ impl Segment {
             return Err(Flaw::Incomplete);
         }
         if batch.verify(rng) { Ok(()) } else { Err(ProofError::Signature.into()) }
+    }
+
+    /// The encodings of the indexes that it carries.
+    pub(crate) fn indexes(&self) -> impl Iterator<Item = &[u8]> {
+        let indexes = self.head.places().filter(|(part, _)| matches!(part, Part::Index(_)));
+        indexes.map(|(_, place)| &self.bytes[within(&place)])
     }
 
     /// The shares of each of so many blocks.

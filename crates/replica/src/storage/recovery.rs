@@ -23,7 +23,9 @@ use tallyport_protocol::{
     Block, Certificate, Certified, Digest, Domain, Network, OpeningBalances, ReplicaId, ShardId,
     decode, decode_first, decode_within, encode, with_encoding,
 };
-use tallyport_store::{Disk, Log, LogConfig, Position, Replay, StoreError, Writer};
+use tallyport_store::{
+    Disk, Log, LogConfig, Position, Replay, StoreError, Writer, read_replaceable,
+};
 
 use crate::{
     Error, Limits,
@@ -179,8 +181,7 @@ pub(crate) async fn replay(
     history: &History,
     rng: &mut impl CryptoRng,
 ) -> Result<Replayed, Error> {
-    let saved = disk
-        .read(SNAPSHOT)
+    let saved = read_replaceable(disk, SNAPSHOT)
         .await?
         .map(|bytes| load_snapshot(network, me.shard, &bytes, OWN_ROOM_BYTES, rng));
     if matches!(saved, Some(None)) {

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::{Mutex, MutexGuard};
 use rand::{Rng, RngExt};
+use rustix::io::Errno;
 
 use super::{Disk, Io, SECTOR_BYTES};
 use crate::StoreError;
@@ -43,6 +44,7 @@ struct File {
     bytes: Vec<u8>,
     /// Its length at its last sync. Until it has had one, even its name is not durable.
     synced_len: Option<usize>,
+    has_bad_sector: bool,
     /// Where each write since then went, and what it overwrote.
     undo: Vec<(usize, Vec<u8>)>,
 }
@@ -101,6 +103,11 @@ impl MemoryDisk {
         let mut device = self.device();
         let byte = device.files.get_mut(name).and_then(|file| file.bytes.get_mut(offset as usize));
         byte.map(|byte| *byte = !*byte).is_some()
+    }
+
+    /// Makes every read of a whole file fail until it is replaced, and says whether there is such a file.
+    pub fn make_unreadable(&self, name: &str) -> bool {
+        self.device().files.get_mut(name).map(|file| file.has_bad_sector = true).is_some()
     }
 
     /// Makes every operation that syncs fail, or work again.
@@ -187,15 +194,17 @@ impl Disk for MemoryDisk {
     }
 
     fn read(&self, name: &str) -> Io<Option<Bytes>> {
-        self.step("read", name, |device, name| {
-            Ok(device.files.get(name).map(|file| file.bytes.clone().into()))
+        self.step("read", name, |device, name| match device.files.get(name) {
+            Some(file) if file.has_bad_sector => Err(Errno::IO.into()),
+            file => Ok(file.map(|file| file.bytes.clone().into())),
         })
     }
 
     fn replace(&self, name: &str, bytes: Bytes) -> Io<()> {
         self.atomically("write", name, |device, name| {
             device.check_room(bytes.len())?;
-            let file = File { synced_len: Some(bytes.len()), bytes: bytes.into(), undo: vec![] };
+            let file =
+                File { synced_len: Some(bytes.len()), bytes: bytes.into(), ..File::default() };
             device.files.insert(name.to_owned(), file);
             Ok(())
         })

@@ -12,7 +12,7 @@ use rand::CryptoRng;
 use tallyport_archive::Archive;
 use tallyport_net::Clock;
 use tallyport_protocol::{Certified, OpeningBalances, ReplicaId};
-use tallyport_store::Disk;
+use tallyport_store::{Disk, read_replaceable};
 
 use super::Backup;
 use crate::{
@@ -90,7 +90,7 @@ impl Installer {
         history.flush().await?;
 
         let certified = chain.certified().expect("a backup begins with a certificate");
-        let saved = disk.read(SNAPSHOT).await?;
+        let saved = read_replaceable(&disk, SNAPSHOT).await?;
         let saved =
             saved.and_then(|bytes| load_snapshot(network, me.shard, &bytes, OWN_ROOM_BYTES, rng));
         if saved.is_none_or(|(ledger, _)| ledger.header().height < certified.header.height) {

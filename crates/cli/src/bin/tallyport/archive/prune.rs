@@ -120,7 +120,7 @@ impl Cut {
             archive.set_pruned(self.keep_from).await?;
         }
         let old = archive.list().await?.into_iter().flatten().take_while(|&it| it < self.keep_from);
-        let deletions = old.map(|number| archive.store().delete(&archive.segment_name(number)));
+        let deletions = old.map(|number| archive.delete(number));
         stream::iter(deletions).buffered(DELETIONS_AT_ONCE).try_collect().await
     }
 }

@@ -24,7 +24,7 @@ pub struct Stretch {
     carried: Vec<Digest>,
 }
 
-/// Segments that the catalog cannot tell apart, because the last of them has their index.
+/// Segments that the catalog cannot tell apart, because the last of them has their index, and its copy is gone too.
 pub struct Unindexed {
     pub segments: Range<u64>,
     pub cause: ArchiveError,
@@ -59,6 +59,9 @@ pub fn stretches<'a>(
 }
 
 async fn index(archive: &Archive, number: u64, digest: Digest) -> Result<Index, ArchiveError> {
+    if let Some(index) = archive.copied_index(number, digest).await? {
+        return Ok(index);
+    }
     let part = archive.get(number).await?.part(Part::Index(digest));
     let index = part.and_then(|bytes| decode::<Index>(&bytes).ok());
     index.filter(|it| it.digest() == digest).ok_or(ArchiveError::Spoiled(number, Flaw::Incomplete))
