@@ -88,6 +88,10 @@ async def close(folder, plan):
             fetch_receipt, sample([key for key in keys if "receipt" in key.outcome], 600)
         )
         await for_each(
+            fetch_receipt,
+            [k for k in keys if k.outcome.get("reason") == "too_late" and "receipt" in k.outcome],
+        )
+        await for_each(
             look_up, sample([key for key in keys if key.never_sent and "/" not in key.name], 100)
         )
     finally:

@@ -5,7 +5,7 @@ import subprocess
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 
-from tallyport import InvalidReceipt, Network, verify_receipt
+from tallyport import InvalidReceipt, Network, verify_absence, verify_receipt
 
 from .record import Record, keys_of
 
@@ -51,7 +51,8 @@ def forge(cluster, seed):
     def python(file):
         """As the command's exit code, but an abort's receipt is valid too."""
         try:
-            verify_receipt(file, network)
+            is_absence = file.startswith(b"tallyport absence")
+            (verify_absence if is_absence else verify_receipt)(file, network)
         except InvalidReceipt:
             return 1
         except Exception:  # A verifier that crashes has not said that the file is invalid.

@@ -407,6 +407,11 @@ class Judge:
                 if call["kind"] not in ("receipt", "old receipt") or call["status"] != 200:
                     continue
                 self.figures["receipts"] += 1
+                if key.outcome.get("reason") == "too_late":
+                    self.figures["certificates of absence"] += 1
+                    if not self.proves_absence(key, call):
+                        self.broken(1, f"the receipt of {key} does not prove it absent", [call])
+                    continue
                 try:
                     proved = receipt.verify(
                         bytes.fromhex(call["answer"]["hex"]), self.record.manifest
@@ -437,6 +442,19 @@ class Judge:
                         self.broken(
                             1, f"shard {shard} has two final blocks at height {height}", [call]
                         )
+
+    def proves_absence(self, key, call):
+        if call["kind"] not in ("receipt", "old receipt") or call["status"] != 200:
+            return False
+        try:
+            file = bytes.fromhex(call["answer"]["hex"])
+            proved = receipt.verify_absence(file, self.record.manifest)
+        except receipt.Invalid:
+            return False
+        return proved == (key.cooperative, key.outcome.get("id"))
+
+    def is_certified_absent(self, key):
+        return any(self.proves_absence(key, call) for call in key.calls)
 
     # Keys
 
@@ -469,6 +487,7 @@ class Judge:
                 undecided
                 and key.calls[0]["kind"] == "send"
                 and not self.clocks_were_wrong
+                and not self.is_certified_absent(key)
                 and any(
                     request_in(call).get("status") == "pending"
                     and call["end"] + self.plan["wall_clock"] < key.outcome["expires_ms"] / 1000
@@ -477,7 +496,7 @@ class Judge:
             ):
                 self.broken(
                     4,
-                    f"{key} was accepted in time, and ended as too_late, which has no certificate",
+                    f"{key} was accepted in time, and ended as too_late, with no certificate",
                     key.calls,
                 )
             if paid and key.calls[0].get("late") and not self.clocks_were_wrong:
@@ -513,10 +532,7 @@ class Judge:
             or legs_of(shown) != legs_of(key.bodies[shown["reference"]])
         ):
             self.broken(12, f"{key} was answered with another body than was sent", key.calls)
-        denied = (
-            code_in(call) in ("not_found", "no_receipt")
-            or shown.get("status") == "awaiting_signatures"
-        )
+        denied = code_in(call) == "not_found" or shown.get("status") == "awaiting_signatures"
         if denied and call["kind"] in LOOKUPS and key.outcome.get("reason") != "too_late":
             self.broken(
                 15,
@@ -553,6 +569,7 @@ class Judge:
             )
             if (
                 not lost
+                and not self.is_certified_absent(key)
                 and self.health.longest_wait([saved | {"end": visits[-1]["start"]}])[0] > DEADLINE
             ):
                 self.broken(

@@ -8,6 +8,7 @@ from blake3 import blake3
 from ed25519_zebra import ed_verify
 
 MAGIC = b"tallyport receipt 1\n"
+ABSENCE_MAGIC = b"tallyport absence 1\n"
 CHANGES = ("open", "freeze", "unfreeze", "close")
 REASONS = (
     "insufficient_funds",
@@ -169,6 +170,24 @@ def verify(file, manifest):
         },
         [(h["shard"], h["height"], h["digest"]) for proof in proofs for h in proof["headers"]],
     )
+
+
+def verify_absence(file, manifest):
+    """The submitter and the id that were never decided."""
+    require(file.startswith(ABSENCE_MAGIC), "not_a_receipt")
+    reader = Reader(file[len(ABSENCE_MAGIC) :])
+    submitter, id, signers = reader.number(4), reader.take(16), reader.number(1)
+    signatures = [reader.take(64) for _ in range(5)]
+    require(reader.at == len(reader.data), "encoding")
+    require(submitter < len(manifest["cooperatives"]), "request")
+    signers = [index for index in range(8) if signers >> index & 1]
+    require(len(signers) == 5 and 7 not in signers, "signers")
+    named = bytes.fromhex(manifest["id"]), submitter.to_bytes(4, "little"), id
+    message = b"\x09tallyport" + digest("absence", *named)
+    replicas = manifest["replicas"][7 * manifest["cooperatives"][submitter]["shard"] :]
+    for signer, signature in zip(signers, signatures, strict=False):
+        require(ed_verify(signature, message, bytes.fromhex(replicas[signer]["key"])), "signature")
+    return submitter, str(uuid.UUID(bytes=id))
 
 
 def verify_path(proof):

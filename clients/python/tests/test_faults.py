@@ -99,6 +99,16 @@ def test_an_earlier_keys_answer_is_not_taken_for_this_keys(meddler: Meddler, ear
     assert isinstance(rent(idempotency_key=new_key()), Unknown)
 
 
+def test_a_key_that_paid_is_not_too_late_on_the_gateways_word(meddler: Meddler) -> None:
+    def deny(answer: Response) -> Response:
+        if answer.request.method == "GET":
+            return answer
+        return Response(200, json=answer.json() | {"status": "aborted", "reason": "too_late"})
+
+    meddler.meddle = deny
+    assert isinstance(pay(meddler.client, fresh(1)), Unknown)
+
+
 def test_a_co_payers_request_with_the_same_id_is_not_taken_for_ours(
     meddler: Meddler, client: Client, other: Client
 ) -> None:

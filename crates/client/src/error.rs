@@ -29,8 +29,8 @@ pub enum Error {
         /// The shards that have yet to certify it, ascending.
         shards: Vec<ShardId>,
     },
-    /// No request with this id has applied, and none ever can: it came too late. No certificate can
-    /// prove an absence, so this is the word of a quorum of its home's replicas.
+    /// No request with this id has applied, and none ever can: it came too late. A quorum of its home
+    /// has said so, and will [certify](crate::Client::absence) it.
     #[error("request {} was never decided, and never will be", .0.id)]
     NeverDecided(RequestKey),
     /// Home has certified a decision on another body under this id, so this one never applies.

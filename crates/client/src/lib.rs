@@ -47,6 +47,7 @@
 
 #![warn(clippy::disallowed_methods)]
 
+mod absence;
 mod answers;
 mod audit;
 mod blocks;

@@ -6,7 +6,8 @@
 //!   and the body decide the whole request, and the ledger decides that once. So a gateway's disk is
 //!   only a cache.
 //! - A request is shown as aborted only on home's certificate, or on the word of a quorum of home
-//!   that it never will decide it. Whatever is not known is not a failure.
+//!   that it never will decide it, which they sign when the receipt is asked for.
+//!   Whatever is not known is not a failure.
 //! - A request that is shown without an outcome is on disk, and is pursued across restarts.
 //! - No balance is older than an answer that this gateway has given, even with another disk.
 //! - The feed and the statements leave out no entry without saying so.

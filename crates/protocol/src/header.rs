@@ -191,11 +191,22 @@ impl Certificate {
         if vote.epoch != 0 {
             return Err(ProofError::Epoch);
         }
+        self.check_signers(network, vote.shard, digest, batch)
+    }
+
+    /// Checks that the signers are a quorum of `shard`, and leaves their signatures on `digest` to `batch`.
+    pub(crate) fn check_signers(
+        &self,
+        network: &Network,
+        shard: ShardId,
+        digest: Digest,
+        batch: &mut SignatureBatch,
+    ) -> Result<(), ProofError> {
         if self.signers.count_ones() as usize != QUORUM {
             return Err(ProofError::Signers);
         }
         for (index, signature) in self.signed() {
-            let replica = network.replica(vote.shard.replica(index)).ok_or(ProofError::Signers)?;
+            let replica = network.replica(shard.replica(index)).ok_or(ProofError::Signers)?;
             batch.push(&replica.key, digest, signature);
         }
         Ok(())

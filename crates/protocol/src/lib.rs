@@ -8,6 +8,7 @@
 
 #![warn(clippy::disallowed_methods)]
 
+mod absence;
 mod account;
 pub mod allowance;
 mod block;
@@ -38,6 +39,7 @@ mod tags;
 pub mod wire;
 mod work;
 
+pub use absence::Absence;
 pub use account::{Account, AccountStatus, BalanceProof, EntryLink, PAGE_ACCOUNTS, Page};
 pub use block::{Block, Inputs, InvalidInputs, Nonce, Verified};
 pub use csv_file::{BadQuote, read_csv};

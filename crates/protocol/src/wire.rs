@@ -9,7 +9,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use crate::{
     AccountId, BalanceProof, Block, Certified, CooperativeId, CountProof, DecisionProof,
     DecodeError, Digest, Equivocation, ExtractProof, Finality, Network, ProofError, RequestKey,
-    SignedRequest, StreamHead, Work, decode_within, merkle::Tree,
+    Signature, SignedRequest, StreamHead, Work, decode_within, merkle::Tree,
 };
 
 /// The most requests or keys in one message.
@@ -76,6 +76,8 @@ pub enum ToReplica {
     /// Spare copies of requests that have just been submitted to another replica. One that is decided
     /// already gets no answer, since its decision is on its way.
     Spares(Vec<SignedRequest>),
+    /// Looks an id up, and asks for a signature if the answer is [never](ToClient::Never).
+    AttestAbsence(Serial, RequestKey),
 }
 
 impl ToReplica {
@@ -126,6 +128,8 @@ pub enum ToClient {
     Unused(Serial, u64),
     /// The answer to a ping, with the date by which this replica would time a block.
     Pong(Serial, u64),
+    /// This replica's part of the [certificate](crate::Absence) that was [asked for](ToReplica::AttestAbsence).
+    Absent(Serial, Signature),
 }
 
 /// Which entries are wanted.

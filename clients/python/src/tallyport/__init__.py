@@ -3,6 +3,7 @@
 An account is `"COOP:MEMBER"`, amounts are whole minor units, and times are milliseconds since 1970.
 """
 
+from .absence import Absence, verify_absence
 from .books import Account, Entry, Progress
 from .client import Client
 from .errors import InvalidManifest, InvalidReceipt, Refused, TallyportError, Unavailable
@@ -14,6 +15,7 @@ from .requests import AccountChange, Change, Reason, Transfer
 
 __all__ = [
     "Aborted",
+    "Absence",
     "Account",
     "AccountChange",
     "AwaitingSignatures",
@@ -37,5 +39,6 @@ __all__ = [
     "Unknown",
     "dated_key",
     "new_key",
+    "verify_absence",
     "verify_receipt",
 ]

@@ -2,7 +2,7 @@
 
 Once an attempt may have reached the gateway, nothing is raised: whatever goes wrong from then on,
 a later refusal included, leaves the outcome `Unknown`. A commit or an abort is reported only with a
-valid receipt of this very request, except that a key which came too late can have none. The
+valid receipt of this very request or, if its key came too late, a certificate of absence. The
 request is known by its submitter, its body, and the id that is worked out here from its key.
 """
 
@@ -15,6 +15,7 @@ import httpx
 
 from . import _wire
 from ._http import Patience, call
+from .absence import verify_absence
 from .errors import InvalidReceipt, Refused, Unavailable
 from .network import Network
 from .outcomes import Aborted, AwaitingSignatures, Committed, Outcome, Proposal, Unknown
@@ -85,7 +86,11 @@ class Submission:
             proposal = Proposal(request.id, request.expires_ms, self.action)
             return AwaitingSignatures(request.id, request.missing_signatures, proposal)
         if request.reason == "too_late":
-            return Aborted(request.id, "too_late", None, None)
+            file = call(self.http, self.patience, "GET", f"/v1/receipts/{request.id}").content
+            absence = verify_absence(file, self.network)
+            if (absence.submitter, absence.id) != (_submitter(self.action), request.id):
+                return Unknown(request.id, "the gateway gave the certificate of another request")
+            return Aborted(request.id, "too_late", None, None, absence)
         receipt = fetch_receipt(self.http, self.network, self.patience, request.id)
         if (receipt.submitter, receipt.action) != (_submitter(self.action), self.action):
             return Unknown(request.id, "the gateway gave the receipt of another request")

@@ -115,7 +115,10 @@ class Client:
         return submission.post(f"/v1/transfers/{proposal.id}/signatures", asdict(consent))
 
     def receipt(self, id: UUID) -> Receipt:
-        """Downloads and verifies the receipt of a request that has been decided."""
+        """Downloads and verifies the receipt of a request that has been decided.
+
+        For one that came too late this raises `InvalidReceipt`. Its `Aborted` has an `absence`.
+        """
         return fetch_receipt(self._http, self.network, Patience(self.timeout), id)
 
     def account(self, account: str) -> Account:

@@ -42,7 +42,7 @@ class Refused(TallyportError):
     @property
     def is_final(self) -> bool:
         """Whether this key can never pay for this body, so that a new key cannot pay twice."""
-        return self.code in ("idempotency_key_reused", "idempotency_key_undated", "no_receipt")
+        return self.code in ("idempotency_key_reused", "idempotency_key_undated")
 
     def __str__(self) -> str:
         return f"{self.code}: {self.detail}. {self.next}"

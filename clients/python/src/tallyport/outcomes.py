@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import Literal, NoReturn
 from uuid import UUID
 
+from .absence import Absence
 from .receipt import Receipt
 from .requests import Reason, Transfer
 
@@ -31,6 +32,8 @@ class Aborted(_Outcome):
     """The account at fault, if one is."""
     receipt: Receipt | None
     """Verified here. A key that came `too_late` has none, since no block ever took it."""
+    absence: Absence | None = None
+    """What such a key has instead, also verified here."""
 
 
 @dataclass(frozen=True)

@@ -27,7 +27,7 @@ _MAX_REFERENCE_BYTES = 140
 _MAX_PATH_DIGESTS = 64
 
 _FINALIZE = 2
-_MESSAGE_PREFIX = b"\x09tallyport"
+MESSAGE_PREFIX = b"\x09tallyport"
 
 
 @dataclass(frozen=True)
@@ -185,7 +185,7 @@ def _check_signatures(proof: Proof, network: Network) -> None:
     signers = [index for index in range(REPLICAS_PER_SHARD) if proof.signers >> index & 1]
     for index, signature in zip(signers, proof.signatures, strict=True):
         key = network.replica_keys[REPLICAS_PER_SHARD * header.shard + index]
-        if not signature_is_valid(signature, _MESSAGE_PREFIX + digest, key):
+        if not signature_is_valid(signature, MESSAGE_PREFIX + digest, key):
             raise InvalidReceipt("signature", f"replica {header.shard}-{index} did not sign it")
 
 

@@ -2,7 +2,7 @@
 
 use tallyport_client::Error;
 use tallyport_protocol::{
-    CooperativeId, ReplicaId, RequestId, RequestKey,
+    Absence, CooperativeId, ReplicaId, RequestId, RequestKey,
     wire::{ToClient, ToReplica},
 };
 
@@ -62,4 +62,36 @@ async fn replicas_that_missed_or_declined_the_question_are_asked_again() {
     });
     let key = RequestKey { submitter: CooperativeId(0), id: RequestId::default() };
     assert!(matches!(stage.client.find(key).await, Ok(None)));
+}
+
+/// The first two replicas sign another id.
+#[tokio::test(start_paused = true)]
+async fn a_certificate_of_absence_takes_five_true_signatures_and_survives_no_change() {
+    for signers in [6, 7] {
+        let stage = Stage::new();
+        let (network, keyring) = (stage.shards.network.clone(), stage.shards.keyring.clone());
+        stage.script(move |replica, message| {
+            let ToReplica::AttestAbsence(serial, mut key) = *message else { return None };
+            key.id.0[0] ^= u8::from(replica.index < 2);
+            let signature =
+                keyring.replicas[usize::from(replica.index)].sign(&Absence::digest(&network, key));
+            (replica.index < signers).then_some(ToClient::Absent(serial, signature))
+        });
+        let key = RequestKey { submitter: CooperativeId(0), id: RequestId::default() };
+        let file = match (signers, stage.client.absence(key).await) {
+            (6, Err(Error::Unavailable(HOME))) => continue,
+            (7, Ok(absence)) => absence.to_file(),
+            other => panic!("{other:?}"),
+        };
+        let is_valid = |file: &[u8]| {
+            let absence = Absence::from_file(file);
+            absence.and_then(|it| it.verify(&stage.shards.network, &mut rand::rng())).is_ok()
+        };
+        assert!(is_valid(&file));
+        for bit in 0..8 * file.len() {
+            let mut changed = file.clone();
+            changed[bit / 8] ^= 1 << (bit % 8);
+            assert!(!is_valid(&changed) && !is_valid(&file[..bit / 8]), "bit {bit}");
+        }
+    }
 }

@@ -78,7 +78,6 @@ pub enum Kind {
     NotFound,
     MethodNotAllowed,
     IdempotencyKeyReused,
-    NoReceipt,
     CursorTooOld,
     Overloaded,
     Unavailable,
@@ -129,7 +128,6 @@ impl Kind {
             Self::Aborted(_)
             | Self::IdempotencyKeyUndated
             | Self::IdempotencyKeyReused
-            | Self::NoReceipt
             | Self::CursorTooOld => Retry::Never,
         }
     }
@@ -159,8 +157,6 @@ impl Kind {
                 "Use one of those in the Allow header."),
             Self::IdempotencyKeyReused => (409, "The idempotency key has been used",
                 "Send the first body to learn its outcome, or use a new key for a new request."),
-            Self::NoReceipt => (409, "There is no receipt",
-                "The request came too late, and never applied. The network has no decision to certify."),
             Self::CursorTooOld => (410, "Some entries are beyond the network's retention",
                 "Go on from `resume_after`, and reconcile with the balances of the entries there."),
             Self::Overloaded => (429, "The network has no room for now",
@@ -210,6 +206,7 @@ impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Self {
         let kind = match &refusal {
             Refusal::KeyReused(_) => Kind::IdempotencyKeyReused,
+            Refusal::NeverDecided(_) => Kind::NotFound,
             Refusal::KeyPremature { .. } => Kind::IdempotencyKeyPremature,
             Refusal::WrongClock(_) => Kind::ClockWrong,
             Refusal::FalseSignature(_) | Refusal::Unreached(..) => Kind::InvalidRequest,

@@ -1,6 +1,6 @@
 //! Making transfers and account changes, and asking after them.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use axum::{
     Json,
@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     Gateway,
-    dispatcher::{Accepted, Record, Stage, USUAL_WAIT},
+    dispatcher::{Accepted, Record, Refusal, Stage, USUAL_WAIT},
 };
 
 /// How long a download waits for a receipt that is on its way.
@@ -102,6 +102,7 @@ pub async fn get_account_change(
 /// Download a receipt
 ///
 /// Anyone who has the network's manifest can check it offline. If the request is pending, this waits for it.
+/// For an id that came too late, it is a certificate that the cooperative has no such request, and never will.
 #[utoipa::path(
     get, path = "/v1/receipts/{id}", tag = "transfers", params(("id" = Id, Path), Seen),
     responses((
@@ -109,20 +110,25 @@ pub async fn get_account_change(
         description = "Its file.",
     )),
 )]
-pub async fn get_receipt(gateway: Shared, Path(Id(id)): Path<Id>, seen: Seen) -> Answer<Response> {
-    let record = find(&gateway, id, RECEIPT_WAIT, seen).await?;
-    let receipt = match &record.stage {
-        Stage::Decided(decided) => decided.receipt(),
-        Stage::TooLate => {
-            return Err(Kind::NoReceipt.because(format!("request {id} was never decided")));
-        }
+pub async fn get_receipt(
+    gateway: Shared,
+    Path(Id(id)): Path<Id>,
+    Seen(seen): Seen,
+) -> Answer<Response> {
+    let stage = match gateway.dispatcher.find(id, RECEIPT_WAIT, seen).await {
+        Err(Refusal::NeverDecided(_)) => Stage::TooLate,
+        found => found?.ok_or_else(|| not_here(id))?.stage.clone(),
+    };
+    let file = match stage {
+        Stage::Decided(decided) => decided.receipt().to_file(),
+        Stage::TooLate => gateway.dispatcher.absence(id).await?.to_file(),
         Stage::Collecting | Stage::Sending | Stage::Forgotten => {
             return Err(Kind::Unavailable.because(format!("no outcome of request {id} is known")));
         }
     };
     let name = format!("attachment; filename=\"{id}.receipt\"");
     let headers = [(CONTENT_TYPE, "application/octet-stream"), (CONTENT_DISPOSITION, &name)];
-    Ok((headers, receipt.to_file()).into_response())
+    Ok((headers, file).into_response())
 }
 
 async fn submit(
@@ -145,23 +151,15 @@ async fn look_up(
     gateway: &Gateway,
     id: RequestId,
     wait: Wait,
-    seen: Seen,
+    Seen(seen): Seen,
     is_wanted: fn(&Action) -> bool,
 ) -> Answer<Json<Request>> {
-    let record = find(gateway, id, wait.or(Duration::ZERO)?, seen).await?;
+    let record = gateway.dispatcher.find(id, wait.or(Duration::ZERO)?, seen).await?;
+    let record = record.ok_or_else(|| not_here(id))?;
     if !is_wanted(&record.request.action) {
         return Err(Kind::NotFound.because(format!("request {id} is of another kind")));
     }
     Ok(Json(shown(gateway, &record)))
-}
-
-async fn find(
-    gateway: &Gateway,
-    id: RequestId,
-    wait: Duration,
-    Seen(seen): Seen,
-) -> Answer<Arc<Record>> {
-    gateway.dispatcher.find(id, wait, seen).await?.ok_or_else(|| not_here(id))
 }
 
 pub fn not_here(id: RequestId) -> Problem {

@@ -177,6 +177,7 @@ impl Request {
     pub fn new(network: &Network, record: &Record) -> Self {
         let Record { request, stage, .. } = record;
         let pending = Self::pending(record);
+        let receipt = || Some(format!("/v1/receipts/{}", record.id()));
         match stage {
             Stage::Collecting => Self {
                 status: Status::AwaitingSignatures,
@@ -186,14 +187,20 @@ impl Request {
             },
             Stage::Sending => pending,
             Stage::Forgotten => Self { status: Status::Unknown, ..pending },
-            Stage::TooLate => {
-                Self { status: Status::Aborted, reason: Some(AbortReason::TooLate), ..pending }
-            }
+            Stage::TooLate => Self {
+                status: Status::Aborted,
+                reason: Some(AbortReason::TooLate),
+                receipt: receipt(),
+                ..pending
+            },
             Stage::Decided(decided) => {
                 let blocks = decided.heights().into_iter();
                 let heights = Some(blocks.map(|(shard, height)| (shard.0, height)).collect());
-                let receipt = Some(format!("/v1/receipts/{}", record.id()));
-                Self { heights, receipt, ..pending }.end(network, record, decided.outcome())
+                Self { heights, receipt: receipt(), ..pending }.end(
+                    network,
+                    record,
+                    decided.outcome(),
+                )
             }
         }
     }

@@ -53,8 +53,8 @@ use futures::{
 use parking_lot::Mutex;
 use tallyport_client::{self as client, Client, Clock, IdempotencyKey, WrongClock};
 use tallyport_protocol::{
-    AccountId, Action, CooperativeId, Network, Request, RequestId, RequestKey, ShardId, Signature,
-    allowance::PROMISE,
+    Absence, AccountId, Action, CooperativeId, Network, Request, RequestId, RequestKey, ShardId,
+    Signature, allowance::PROMISE,
 };
 use tokio::sync::Semaphore;
 
@@ -156,7 +156,7 @@ pub struct Accepted {
     pub is_replay: bool,
 }
 
-/// Why the dispatcher has no answer. Only `KeyReused` says how a request ended.
+/// Why the dispatcher has no answer. Only `KeyReused` and `NeverDecided` say how a request ended.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each message says what its variant means")]
 pub enum Refusal {
@@ -168,6 +168,8 @@ pub enum Refusal {
     KeyContested(RequestId),
     #[error("the network has yet to say whether request {0} was completed at another gateway")]
     Unconfirmed(RequestId),
+    #[error("this cooperative's request {0} was never decided, as /v1/receipts/{0} proves")]
+    NeverDecided(RequestId),
     #[error("the idempotency key is dated {} s ahead of the network", .ahead_ms / 1_000)]
     KeyPremature { ahead_ms: u64 },
     #[error("the gateway's {0}")]
@@ -314,6 +316,12 @@ impl Dispatcher {
         Ok(Some(record))
     }
 
+    /// The certificate of an id that home has never decided, and never will.
+    pub async fn absence(&self, id: RequestId) -> Result<Absence, Refusal> {
+        let absence = self.within(HISTORY_PATIENCE, self.client.absence(self.key_of(id))).await;
+        Ok(absence.ok_or(client::Error::Unavailable(self.shard))??)
+    }
+
     /// Adds a co-payer's signature to the request with this id. The last one sends it.
     pub async fn add_signature(
         &self,
@@ -408,7 +416,9 @@ impl Dispatcher {
                     Some(Ok(Some(decided))) => return Ok((decided, false)),
                     Some(_) if now.wrong.is_some() => return Err(refusal),
                     // Without the shard's date, the gateway's own clock may be what is at fault.
-                    Some(Ok(None)) if !now.is_guess => return Err(refusal),
+                    Some(Ok(None) | Err(Refusal::NeverDecided(_))) if !now.is_guess => {
+                        return Err(refusal);
+                    }
                     Some(_) => return Err(client::Error::Unavailable(self.shard).into()),
                 }
             }
@@ -530,7 +540,7 @@ impl Dispatcher {
         }
         match self.client.find(self.key_of(id)).await {
             Ok(found) => Ok(found.map(|it| Case::new(Record::decided(id.into(), it.into())))),
-            Err(client::Error::NeverDecided(_)) => Ok(None),
+            Err(client::Error::NeverDecided(_)) => Err(Refusal::NeverDecided(id)),
             Err(error) => Err(error.into()),
         }
     }

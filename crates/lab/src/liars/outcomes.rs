@@ -6,7 +6,7 @@ use rand::RngExt;
 use tallyport_net::ClientId;
 use tallyport_protocol::{
     AccountId, BalanceProof, Decision, DecisionProof, Finality, Outcome, Reason, RequestKey,
-    SignedRequest,
+    Signature, SignedRequest,
     wire::{Serial, ToClient, ToReplica},
 };
 
@@ -50,7 +50,12 @@ impl Liar {
                 self.answer(client, &ToClient::Unused(serial, u64::MAX));
                 false
             }
+            ToReplica::AttestAbsence(serial, _) if self.tells(Lie::FalseTooOld) => {
+                self.answer(client, &ToClient::Absent(serial, Signature([0; 64])));
+                false
+            }
             ToReplica::Follow(_)
+            | ToReplica::AttestAbsence(..)
             | ToReplica::Relay(_)
             | ToReplica::Distrust
             | ToReplica::Ping(_)

@@ -8,8 +8,8 @@ use tallyport_archive::Store;
 use tallyport_ledger::GenesisError;
 use tallyport_net::{Clock, Events, tcp::ListenError};
 use tallyport_protocol::{
-    Digest, Inputs, Network, OpeningBalances, ReplicaId, SecretKey, Signature, SliceProof, TagKeys,
-    Vote,
+    Absence, Digest, Inputs, Network, OpeningBalances, ReplicaId, RequestKey, SecretKey, Signature,
+    SliceProof, TagKeys, Vote,
 };
 use tallyport_store::{Disk, StoreError};
 use tokio::runtime::Handle;
@@ -91,15 +91,22 @@ impl<L> Parts<L> {
     }
 }
 
-/// Signs votes.
+/// Signs for a replica.
 pub trait Signer: Send + Sync + 'static {
     /// Signs the vote's digest. The same vote must always get the same signature.
     fn sign(&self, network: &Network, vote: &Vote) -> Signature;
+
+    /// Signs that an id was never decided, and never will be.
+    fn sign_absence(&self, network: &Network, key: RequestKey) -> Signature;
 }
 
 impl Signer for SecretKey {
     fn sign(&self, network: &Network, vote: &Vote) -> Signature {
         self.sign(&vote.digest(network))
+    }
+
+    fn sign_absence(&self, network: &Network, key: RequestKey) -> Signature {
+        self.sign(&Absence::digest(network, key))
     }
 }
 

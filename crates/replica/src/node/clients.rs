@@ -35,6 +35,9 @@ impl Node {
                 keys.truncate(MAX_ITEMS);
                 self.with_service(|it, cx| it.look_up(cx, client, keys, Bodies::Wanted));
             }
+            ToReplica::AttestAbsence(serial, key) => {
+                self.with_service(|it, cx| it.attest_absence(cx, client, serial, key));
+            }
             ToReplica::Read { serial, account, min_height } if is_voting => {
                 self.with_service(|it, cx| it.read(cx, client, serial, account, min_height));
             }

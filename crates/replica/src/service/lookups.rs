@@ -9,7 +9,7 @@
 //! | The replica says | When |
 //! |---|---|
 //! | The decision, and at home its request | It has found it |
-//! | Never | It is home, its ledger will never admit the id, and no segment of its catalog has it |
+//! | Never, with a signature if that was asked for | It is home, its ledger will never admit the id, and no segment of its catalog has it |
 //! | Too old | Only pruned segments could have it |
 //! | Nothing | The id may yet be decided, or a segment that could have it is out of reach |
 
@@ -25,7 +25,7 @@ use tallyport_net::ClientId;
 use tallyport_protocol::{
     RequestKey,
     catalog::Catalog,
-    wire::{MAX_ITEMS, ToClient},
+    wire::{MAX_ITEMS, Serial, ToClient},
 };
 
 use super::{Context, Finished, Service, Session};
@@ -105,6 +105,40 @@ impl Service {
         let Some(first) = keys.first() else { return };
         let asker = Account::client(&session.rights, first.submitter);
         self.begin_search(cx, client, asker, keys, bodies, Reach::Memory);
+    }
+
+    /// Looks an id up, and signs its absence if it would say "never".
+    pub fn attest_absence(
+        &mut self,
+        cx: &mut Context<'_>,
+        client: ClientId,
+        serial: Serial,
+        key: RequestKey,
+    ) {
+        let Some(Session { attestations, .. }) = self.sessions.get_mut(&client) else { return };
+        if attestations.len() == MAX_ITEMS {
+            attestations.pop_front();
+        }
+        attestations.push_back((key, serial));
+        self.look_up(cx, client, vec![key], Bodies::Known);
+    }
+
+    /// The signatures that a client has asked for, on any of these ids that were never decided.
+    fn attest(
+        &mut self,
+        cx: &Context<'_>,
+        client: ClientId,
+        never: &[RequestKey],
+    ) -> Vec<ToClient> {
+        let session = self.sessions.get_mut(&client).filter(|_| !never.is_empty());
+        let Some(Session { attestations, .. }) = session else { return Vec::new() };
+        let never = LazyCell::new(|| BTreeSet::from_iter(never));
+        let (due, others) = attestations.drain(..).partition(|(key, _)| never.contains(key));
+        *attestations = others;
+        let sign = |(key, serial)| {
+            ToClient::Absent(serial, self.signer.sign_absence(&cx.host.network, key))
+        };
+        due.into_iter().map(sign).collect()
     }
 
     /// Goes on with all the waiting ids for which there is now room, and time.
@@ -225,6 +259,7 @@ impl Service {
             );
         }
         absent.retain(|key| search.closed.contains(key));
+        answers.extend(self.attest(cx, client, &absent));
         answers.extend((!absent.is_empty()).then_some(ToClient::Never(absent)));
         let settled = cx.chain.ledger().settled();
         let undecided = LazyCell::new(|| BTreeSet::from_iter(settled.undecided()));

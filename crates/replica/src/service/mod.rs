@@ -14,14 +14,18 @@ mod lookups;
 mod pulse;
 mod statements;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{FutureExt, future::BoxFuture};
 use tallyport_archive::history::{Entries, History, Lookup, Reach};
 use tallyport_ledger::Decisions;
 use tallyport_net::{ClientId, Rights, Setbacks};
 use tallyport_protocol::{
-    AccountId, Certified, DecisionProof, Finality, decode,
+    AccountId, Certified, DecisionProof, Finality, RequestKey, decode,
     wire::{MAX_ITEMS, Serial, ToClient},
 };
 use tallyport_store::Log;
@@ -36,7 +40,7 @@ use crate::{
     Error,
     admission::{Account, AdmissionControl, Bill},
     chain::{Chain, Finalized},
-    host::Host,
+    host::{Host, parts::Signer},
     messages::{Envelope, Post},
     relay::Relay,
     storage::recovery::Record,
@@ -58,6 +62,7 @@ const WASTE: Duration = Duration::from_micros(100);
 pub(crate) struct Service {
     sessions: BTreeMap<ClientId, Session>,
     pulse: Pulse,
+    signer: Arc<dyn Signer>,
 }
 
 /// All that the service works on besides its own state. The loop lends it for one call.
@@ -85,6 +90,8 @@ struct Session {
     follows: bool,
     lookups: usize,
     waiting: Waiting,
+    /// The ids whose absence it has asked to have signed, oldest first.
+    attestations: VecDeque<(RequestKey, Serial)>,
     reads: Vec<Read>,
     readers: Readers,
 }
@@ -97,13 +104,14 @@ struct Read {
 }
 
 impl Service {
-    pub fn new(index: u8) -> Self {
-        Self { sessions: BTreeMap::new(), pulse: Pulse::new(index) }
+    pub fn new(index: u8, signer: Arc<dyn Signer>) -> Self {
+        Self { sessions: BTreeMap::new(), pulse: Pulse::new(index), signer }
     }
 
     pub fn joined(&mut self, client: ClientId, rights: Rights) {
-        let (waiting, reads, readers) = Default::default();
-        let session = Session { rights, follows: false, lookups: 0, waiting, reads, readers };
+        let (waiting, attestations, reads, readers) = Default::default();
+        let session =
+            Session { rights, follows: false, lookups: 0, waiting, attestations, reads, readers };
         self.sessions.insert(client, session);
     }
 

@@ -98,6 +98,21 @@ async fn an_id_is_not_undecided_just_because_one_lookup_did_not_reach_its_segmen
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_replica_signs_the_absence_of_no_id_that_was_decided_or_may_yet_be() {
+    let (mut stage, rng) = (forgetful().await, &mut StdRng::seed_from_u64(0));
+    let keys = catch_up(&mut stage, SEGMENT_BLOCKS + REMEMBERED_BLOCKS, rng).await;
+    let mut dated = |time_ms| RequestKey { id: RequestId::new(time_ms, rng), ..keys[0] };
+    let (unused, fresh) = (dated(keys[0].id.time_ms()), dated(START_MS));
+    let foreign = RequestKey { submitter: CooperativeId(1), ..unused };
+    for (serial, key) in (0..).zip([unused, fresh, foreign].into_iter().chain(keys)) {
+        stage.ask(&ToReplica::AttestAbsence(serial, key));
+    }
+    let answers = stage.play(Duration::from_secs(1), nothing_new).await.into_iter();
+    let signed = answers.filter(|answer| matches!(answer, ToClient::Absent(..)));
+    assert!(matches!(Vec::from_iter(signed)[..], [ToClient::Absent(0, _)]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn lookups_that_come_faster_than_the_disk_answers_wait_their_turn() {
     let (mut stage, rng) = (forgetful().await, &mut StdRng::seed_from_u64(0));
     let keys = catch_up(&mut stage, SEGMENT_BLOCKS + REMEMBERED_BLOCKS, rng).await;

@@ -9,8 +9,8 @@ use std::{fmt::Display, path::PathBuf, time::Duration};
 use anyhow::{Context, Result};
 use serde_json::json;
 use tallyport::durable;
-use tallyport_client::Error;
-use tallyport_protocol::{QUORUM, Receipt, RequestKey, ShardId};
+use tallyport_client::{Client, Error};
+use tallyport_protocol::{Receipt, RequestKey, ShardId};
 
 use crate::{
     answer::{Answer, Verdict, keyword, warn},
@@ -101,34 +101,48 @@ impl Ending {
         Ok(Self { session, receipt })
     }
 
-    /// Reports a verified receipt. If its file cannot be written after all, the exit code still
-    /// tells the outcome: a script must not take a commit for a failure, and pay again.
+    /// Reports a verified receipt.
     pub fn decided(&self, receipt: &Receipt) -> Answer {
         let answer = outcome::of_receipt(self.session.network(), receipt);
+        self.save(answer, Question::from(&receipt.request), || Ok(receipt.to_file()))
+    }
+
+    /// Reports why the client has no decision, unless that is bad input.
+    pub async fn undecided(
+        &self,
+        client: &Client,
+        question: Question,
+        error: Error,
+        on_file: bool,
+    ) -> Result<Answer> {
+        let Error::NeverDecided(key) = error else {
+            return Ok(self.unknown(question, Doubt::of(error)?, on_file));
+        };
+        if self.receipt.is_none() {
+            return Ok(outcome::too_late(key));
+        }
+        let absence = client.absence(key).await;
+        Ok(self.save(outcome::too_late(key), question, || Ok(absence?.to_file())))
+    }
+
+    /// Writes the receipt, if that was asked for. If it cannot be written after all, the exit code still
+    /// tells the outcome: a script must not take a commit for a failure, and pay again.
+    fn save(
+        &self,
+        answer: Answer,
+        question: Question,
+        bytes: impl FnOnce() -> Result<Vec<u8>>,
+    ) -> Answer {
         let Some(path) = &self.receipt else { return answer };
         let file = path.display().to_string();
-        match durable::replace(path, &receipt.to_file()) {
+        match bytes().and_then(|bytes| Ok(durable::replace(path, &bytes)?)) {
             Ok(()) => answer.paragraph(format!("The receipt is in {file}.")).field("receipt", file),
             Err(error) => {
-                let again = self.again("lookup", Question::from(&receipt.request));
+                let again = self.again("lookup", question);
                 warn(format!("cannot write {file}: {error}. To try again:\n  {again}"));
                 answer.field("receipt_error", error.to_string())
             }
         }
-    }
-
-    /// Reports why the client has no receipt, unless that is bad input.
-    pub fn undecided(&self, question: Question, error: Error, on_file: bool) -> Result<Answer> {
-        let Error::NeverDecided(RequestKey { submitter, id }) = error else {
-            return Ok(self.unknown(question, Doubt::of(error)?, on_file));
-        };
-        let json =
-            json!({ "outcome": "aborted", "reason": "too_late", "id": id, "submitter": submitter });
-        let headline = format!("{}  {id}", keyword(Verdict::Negative, "Aborted"));
-        Ok(Answer::new(Verdict::Negative, headline, json).paragraph(format!(
-            "  too_late: the request never applied, and never will. Make a new one.\n  \
-             That is the word of {QUORUM} replicas of its shard, and there is no receipt."
-        )))
     }
 
     /// Says that there is no receipt yet, and how to ask again.

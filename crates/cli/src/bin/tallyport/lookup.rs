@@ -49,7 +49,7 @@ pub async fn run(AgainArgs { id, body, ending }: AgainArgs) -> Result<Answer> {
     }
     match (found, &filed[..]) {
         (Ok(found), _) => Ok(ending.decided(&found.receipt())),
-        (Err(error), &[only]) => ending.undecided(only, error, true),
-        (Err(error), _) => ending.undecided(Question { key, body }, error, false),
+        (Err(error), &[only]) => ending.undecided(&client, only, error, true).await,
+        (Err(error), _) => ending.undecided(&client, Question { key, body }, error, false).await,
     }
 }

@@ -140,3 +140,13 @@ fn explain(network: &Network, request: &Request, reason: Reason, leg: u16) -> St
         }
     }
 }
+
+/// Describes an id that was never decided, and never will be.
+pub fn too_late(RequestKey { submitter, id }: RequestKey) -> Answer {
+    let json =
+        json!({ "outcome": "aborted", "reason": "too_late", "id": id, "submitter": submitter });
+    let headline = format!("{}  {id}", keyword(Verdict::Negative, "Aborted"));
+    Answer::new(Verdict::Negative, headline, json).paragraph(format!(
+        "  too_late: cooperative {submitter}'s request never applied, and never will. Make a new one."
+    ))
+}

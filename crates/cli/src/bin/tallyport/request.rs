@@ -244,7 +244,7 @@ async fn send(
     match decided {
         Some(Ok(receipt)) if receipt.request.action == action => Ok(ending.decided(&receipt)),
         Some(Ok(_)) => Err(Error::IdReused(question.key).into()),
-        Some(Err(error)) => ending.undecided(question, error, true),
+        Some(Err(error)) => ending.undecided(client, question, error, true).await,
         None => Ok(ending.unknown(question, Doubt::Interrupted, true)),
     }
 }

@@ -10,7 +10,9 @@ use std::{
 use anyhow::{Context, Result};
 use serde_json::json;
 use tallyport::folder::read_manifest;
-use tallyport_protocol::{Equivocation, EquivocationError, Network, Outcome, Receipt};
+use tallyport_protocol::{
+    Absence, Equivocation, EquivocationError, Network, Outcome, Receipt, ReceiptError,
+};
 
 use crate::{
     answer::{Answer, Verdict, keyword},
@@ -48,13 +50,24 @@ pub fn run(args: &Args) -> Result<Answer> {
 }
 
 fn receipt(network: &Network, bytes: &[u8], file: &impl Display) -> Result<Answer> {
-    let receipt = Receipt::from_file(bytes)?;
+    let receipt = match Receipt::from_file(bytes) {
+        Err(ReceiptError::NotAReceipt) => return absence(network, bytes, file),
+        receipt => receipt?,
+    };
     let meaning = match receipt.verify(network, &mut rand::rng())? {
         Outcome::Committed => "It proves a commit:",
         Outcome::Aborted { .. } => "It proves an abort, so it is no proof of payment:",
     };
     let preface = format!("{file} is a valid receipt. {meaning}");
     Ok(outcome::of_receipt(network, &receipt).preface(preface))
+}
+
+fn absence(network: &Network, bytes: &[u8], file: &impl Display) -> Result<Answer> {
+    let absence = Absence::from_file(bytes)?;
+    absence.verify(network, &mut rand::rng())?;
+    let preface =
+        format!("{file} is a valid certificate of absence, so it is no proof of payment:");
+    Ok(outcome::too_late(absence.key).preface(preface))
 }
 
 fn equivocation(

@@ -11,7 +11,6 @@ use std::{
 };
 
 use serde_json::Value;
-use tallyport_known_issue::known_issue;
 
 use super::{
     caller::{Caller, Process, payment},
@@ -60,7 +59,6 @@ fn a_transfer_that_was_accepted_and_never_sent_is_sent_after_a_restart_unasked()
 
 /// Under the usual rules, that takes a minute and 16,384 ids.
 #[test]
-#[known_issue(T7)]
 fn a_transfer_that_was_accepted_gets_a_receipt_though_home_has_since_forgotten_its_time() {
     let scratch = Scratch::new();
     scratch.create_with_rules(|rules| (rules.remembered_ids, rules.outage_grace_ms) = (4, 0));

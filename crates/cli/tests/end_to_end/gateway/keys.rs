@@ -147,6 +147,38 @@ fn a_key_whose_time_home_has_forgotten_gets_its_outcome_or_never_paid() {
 }
 
 #[test]
+fn a_key_that_came_too_late_has_a_receipt_that_anyone_can_verify() {
+    let scratch = Scratch::new();
+    scratch.create_with_rules(|rules| (rules.remembered_ids, rules.outage_grace_ms) = (4, 0));
+    let _dev = scratch.dev("--gateways 1");
+    let caller = Caller::spending(&scratch, 1);
+    let [before, unused, after] = [-102, -101, -100].map(uuid);
+    for key in [&before, &after] {
+        caller.pay(key, "1:1", "2:1", 100).is_problem(402, "expired");
+    }
+    (0..8).for_each(|number| drop(caller.pay(&number.to_string(), "1:2", "2:2", 1).is(200)));
+    let late = caller.pay(&unused, "1:1", "2:1", 100).is_problem(402, "too_late");
+
+    let (replicas, (_new, elsewhere)) = (scratch.replicas(), new_gateway(&scratch, "new"));
+    ["0-0", "0-1"].iter().for_each(|name| replicas.kill(replica(name)).unwrap());
+    let download = |path: &str, file: &str| {
+        std::fs::write(scratch.path(file), elsewhere.get(path).body).unwrap();
+    };
+    download(late["request"]["receipt"].as_str().unwrap(), "served");
+    scratch.run(&format!("lookup {unused} --as 1 --receipt written")).exits(1);
+    download(&format!("/v1/receipts/{before}"), "decided");
+    for (file, id, reason) in [
+        ("served", &unused, "too_late"),
+        ("written", &unused, "too_late"),
+        ("decided", &before, "expired"),
+    ] {
+        let proved = scratch.run(&format!("verify {file} --json")).exits(1).json();
+        let told = ["valid", "submitter", "id", "reason"].map(|name| proved[name].clone());
+        assert_eq!(told, [json!(true), json!(1), json!(id), json!(reason)], "{file}");
+    }
+}
+
+#[test]
 fn only_the_ledger_calls_a_transfer_unsigned() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(&format!("{TWO_SHARDS} --gateways 1,2"));

@@ -1,0 +1,45 @@
+"""Takes the steps under "Certificates of absence" in `docs/receipt.md`."""
+
+import struct
+from dataclasses import dataclass, field
+from uuid import UUID
+
+from ._format import QUORUM
+from ._primitives import keyed_hash, signature_is_valid
+from .errors import InvalidReceipt
+from .network import REPLICAS_PER_SHARD, Network
+from .receipt import MESSAGE_PREFIX
+
+_MAGIC = b"tallyport absence 1\n"
+_LAYOUT = struct.Struct("<I16sB" + "64s" * QUORUM)
+
+
+@dataclass(frozen=True)
+class Absence:
+    """What a valid certificate of absence proves: `submitter`'s request `id` never applies."""
+
+    submitter: int
+    id: UUID
+    file: bytes = field(repr=False)
+
+
+def verify_absence(file: bytes, network: Network) -> Absence:
+    """What `file` proves. Raises `InvalidReceipt` if it proves nothing."""
+    if not file.startswith(_MAGIC):
+        raise InvalidReceipt("not_a_receipt", "it is not a certificate of absence")
+    if len(file) != len(_MAGIC) + _LAYOUT.size:
+        raise InvalidReceipt("encoding", "it is cut short, or too long")
+    submitter, id, signers, *signatures = _LAYOUT.unpack_from(file, len(_MAGIC))
+    home = network.shard_of(submitter)
+    if home is None:
+        raise InvalidReceipt("request", "its submitter is not in this network")
+    if signers.bit_count() != QUORUM or signers >> REPLICAS_PER_SHARD:
+        raise InvalidReceipt("signers", f"its signers are not {QUORUM} of shard {home}'s replicas")
+    named = struct.pack("<I16s", submitter, id)
+    message = MESSAGE_PREFIX + keyed_hash("tallyport absence", bytes.fromhex(network.id), named)
+    indexes = [index for index in range(REPLICAS_PER_SHARD) if signers >> index & 1]
+    for index, signature in zip(indexes, signatures, strict=True):
+        key = network.replica_keys[REPLICAS_PER_SHARD * home + index]
+        if not signature_is_valid(signature, message, key):
+            raise InvalidReceipt("signature", f"replica {home}-{index} did not sign it")
+    return Absence(submitter, UUID(bytes=id), file)

@@ -1,0 +1,57 @@
+//! Proof that an id was never decided and never will be, checkable offline with only the manifest.
+//!
+//! Home cannot abort an id whose time it has forgotten, since that id may have committed. So no block has
+//! this outcome. Instead each replica searches the history, and signs that the id is not there. At least three
+//! of the five signers are correct, and what they sign stays true for ever.
+
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+use rand::CryptoRng;
+
+use crate::{
+    Certificate, Digest, Domain, Malformed, Network, ProofError, ReceiptError, RequestKey,
+    SignatureBatch, decode, encode,
+};
+
+const MAGIC: &[u8] = b"tallyport absence 1\n";
+
+const ABSENCE: Domain = Domain::new("tallyport absence");
+
+/// A certificate of absence, which is the receipt of a request that came too late for any block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct Absence {
+    /// The id, under which no body has applied.
+    pub key: RequestKey,
+    /// A quorum of its home's signatures on [`Self::digest`].
+    pub certificate: Certificate,
+}
+
+impl Absence {
+    /// What a replica signs.
+    pub fn digest(network: &Network, key: RequestKey) -> Digest {
+        ABSENCE.hash(&(network.id(), key))
+    }
+
+    /// The bytes of its file.
+    pub fn to_file(&self) -> Vec<u8> {
+        [MAGIC, &encode(self)].concat()
+    }
+
+    /// Parses its file, without verifying it.
+    pub fn from_file(bytes: &[u8]) -> Result<Self, ReceiptError> {
+        Ok(decode(bytes.strip_prefix(MAGIC).ok_or(ReceiptError::NotAReceipt)?)?)
+    }
+
+    /// Checks that a quorum of the id's home has signed it.
+    pub fn verify(&self, network: &Network, rng: &mut impl CryptoRng) -> Result<(), ReceiptError> {
+        let submitter = self.key.submitter;
+        let home = network.shard_of(submitter).ok_or(Malformed::UnknownSubmitter(submitter))?;
+        let mut batch = SignatureBatch::default();
+        self.certificate.check_signers(
+            network,
+            home,
+            Self::digest(network, self.key),
+            &mut batch,
+        )?;
+        if batch.verify(rng) { Ok(()) } else { Err(ProofError::Signature.into()) }
+    }
+}
