@@ -307,10 +307,19 @@ impl Client {
         &self,
         key: RequestKey,
     ) -> impl Future<Output = Result<Found, Error>> + Send + 'static + use<> {
+        self.lookup_within(key, self.deadline)
+    }
+
+    /// Like [`Self::lookup`], with a shorter deadline, after which the replicas are asked no more.
+    pub fn lookup_within(
+        &self,
+        key: RequestKey,
+        patience: Duration,
+    ) -> impl Future<Output = Result<Found, Error>> + Send + 'static + use<> {
         let home = self.readable(key.submitter);
         let now_ms = self.shared.clock.unix_ms();
-        let started =
-            home.and_then(|home| self.start(|core, now| core.lookup(now, now_ms, home, key)));
+        let started = home
+            .and_then(|home| self.start(|core, now| core.lookup(now, now_ms, home, key, patience)));
         async move { started?.await.unwrap_or(Err(Error::Unknown { key, too_old: false })) }
     }
 

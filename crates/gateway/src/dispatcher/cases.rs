@@ -4,7 +4,7 @@
 //! by number and size, and never by date.
 
 use std::{
-    collections::{BTreeSet, HashMap, VecDeque},
+    collections::{HashMap, VecDeque},
     sync::{Arc, atomic::AtomicUsize},
 };
 
@@ -18,9 +18,6 @@ const KEPT_WEIGHT: u32 = 4_096;
 
 /// How much their proofs may take. Usual ones take a third of this.
 const KEPT_BYTES: usize = 16 << 20;
-
-/// How many refused ids are remembered. Each matters only until its key is 2 s old.
-const KEPT_REFUSALS: usize = 16_384;
 
 /// One id's record, shared by its pursuit and by the callers who wait for it.
 pub struct Case {
@@ -42,8 +39,6 @@ pub struct Cases {
     decided: VecDeque<(RequestId, u32, usize)>,
     decided_weight: u32,
     decided_bytes: usize,
-    /// New keys that were refused without a lookup.
-    refused: BTreeSet<RequestId>,
 }
 
 impl Cases {
@@ -63,16 +58,6 @@ impl Cases {
             Case::new(record)
         });
         (case.clone(), is_new)
-    }
-
-    /// Returns whether this is the id's first refusal, as far as is remembered.
-    pub fn note_refusal(&mut self, id: RequestId) -> bool {
-        let is_first = self.refused.insert(id);
-        if self.refused.len() > KEPT_REFUSALS {
-            // Ids sort by their time.
-            self.refused.pop_first();
-        }
-        is_first
     }
 
     /// Notes how an open case has ended. Only a receipt is worth keeping.

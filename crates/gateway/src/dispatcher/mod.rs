@@ -82,7 +82,7 @@ const COMPLETION_PATIENCE: Duration = Duration::from_secs(3);
 /// How often such a caller looks whether home has committed the request, which is then in flight.
 const FLIGHT_PAUSE: Duration = Duration::from_millis(100);
 
-/// How long a key that may be a repeat is looked up, before it is refused for want of room.
+/// How long a key is looked up, before it is refused for want of room.
 const REPEAT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// How often a key that the clocks forbid is judged again, while the ledger is asked about it.
@@ -425,28 +425,18 @@ impl Dispatcher {
         }
         if let Err(refusal) = self.make_room(request, now).await {
             // A repeat needs no room if its id has been decided, at another gateway or with another disk.
-            if !self.may_be_a_repeat(key.id(), now) {
-                return Err(refusal);
-            }
-            if let Some(Ok(found)) =
-                self.within(REPEAT_PATIENCE, self.client.lookup(request.key)).await
-            {
-                return Ok((Case::new(Record::decided(key.clone(), found.into())), false));
-            }
-            // Home's commit is enough, while another shard's proof is still to come.
-            if self.client.in_flight_to(request).is_none() {
-                return Err(refusal);
+            // Nothing in a key shows that it is not a repeat.
+            match self.client.lookup_within(request.key, REPEAT_PATIENCE).await {
+                Ok(found) => {
+                    return Ok((Case::new(Record::decided(key.clone(), found.into())), false));
+                }
+                // Home's commit is enough, while another shard's proof is still to come.
+                Err(client::Error::InFlight { action, .. }) if *action == request.action => {}
+                Err(_) => return Err(refusal),
             }
         }
         let record = Record::new(self.network(), key.clone(), request.clone(), Consents::new());
         Ok(self.take_up(record))
-    }
-
-    /// Whether a key for which there is no room is worth a lookup. One that looks new is spared that once,
-    /// since a surge is made of those. But a key may be dated ahead of its commit.
-    fn may_be_a_repeat(&self, id: RequestId, now: Now) -> bool {
-        let age = now.shard_ms.checked_sub(id.time_ms()).map(Duration::from_millis);
-        age.is_none_or(|age| age > client::PATIENCE) || !self.cases.lock().note_refusal(id)
     }
 
     /// Waits until a request is within the allowance, unless the gateway itself has no room for it.

@@ -9,6 +9,7 @@ use std::{
 
 use rustix::process::Signal;
 use tallyport_client::unix_ms;
+use tallyport_known_issue::known_issue;
 
 use super::caller::{Caller, Process, payment};
 use crate::harness::{ONE_SHARD, OPENING, Scratch, eventually};
@@ -19,8 +20,13 @@ const REFUSED_FOR_CPU: &str = "tallyport_gateway_refused_for_cpu";
 
 /// Pays 1 on each of many connections at once. Returns their keys, and how to await their statuses.
 fn pay_together(caller: &Caller) -> (Vec<String>, impl FnOnce() -> Vec<u16> + use<>) {
-    let (token, body) = (caller.token.as_ref().unwrap(), payment("1:1", "2:1", 1).to_string());
     let keys = Vec::from_iter((0..CALLERS).map(|number| format!("{}/{number}", unix_ms())));
+    let statuses = send_together(caller, &keys);
+    (keys, statuses)
+}
+
+fn send_together(caller: &Caller, keys: &[String]) -> impl FnOnce() -> Vec<u16> + use<> {
+    let (token, body) = (caller.token.as_ref().unwrap(), payment("1:1", "2:1", 1).to_string());
     let connections = Vec::from_iter(keys.iter().map(|key| {
         let mut connection = TcpStream::connect(caller.url.trim_start_matches("http://")).unwrap();
         let call = format!(
@@ -35,7 +41,7 @@ fn pay_together(caller: &Caller) -> (Vec<String>, impl FnOnce() -> Vec<u16> + us
         let line = BufReader::new(connection).lines().next().unwrap().unwrap();
         line.split(' ').nth(1).unwrap().parse().unwrap()
     };
-    (keys, move || connections.into_iter().map(status).collect())
+    move || connections.into_iter().map(status).collect()
 }
 
 #[test]
@@ -73,4 +79,28 @@ fn a_gateway_that_is_short_of_cpu_refuses_some_calls_unsent_and_serves_the_other
     assert_eq!(caller.balance("1:1"), OPENING - paid);
     caller.pay(&refused[0], "1:1", "2:1", 1).is(200);
     assert_eq!(caller.balance("1:1"), OPENING - paid - 1);
+}
+
+#[test]
+#[known_issue(T6)]
+fn a_gateway_that_is_short_of_cpu_gives_repeats_of_decided_keys_their_outcomes() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let mut gateway = Process::start(&scratch, "--as 1");
+    let caller = Caller::spending(&scratch, 1);
+    let (keys, _) = pay_together(&caller);
+    eventually("all have paid", || send_together(&caller, &keys)() == [200; CALLERS]);
+    gateway.restart();
+    eventually("it is ready", || caller.get("/readyz").status == 200);
+
+    gateway.signal(Signal::STOP);
+    let statuses = thread::spawn(send_together(&caller, &keys));
+    for _ in 0..10 {
+        gateway.signal(Signal::CONT);
+        sleep(Duration::from_millis(5));
+        gateway.signal(Signal::STOP);
+        sleep(Duration::from_millis(300));
+    }
+    gateway.signal(Signal::CONT);
+    assert_eq!(statuses.join().unwrap().iter().filter(|&&status| status != 200).count(), 0);
 }
