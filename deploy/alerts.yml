@@ -147,6 +147,12 @@ groups:
         annotations:
           summary: On shard {{ $labels.shard }}, p99 is {{ $value | humanizeDuration }}.
           runbook: docs/runbook.md#a-stalled-shard
+      - alert: GatewayShortOfCpu
+        expr: increase(tallyport_gateway_refused_for_cpu_total[1m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: The gateway at {{ $labels.instance }} refuses calls for want of CPU, and with less will refuse them late.
+          runbook: docs/gateway.md#threads-and-a-shortage-of-cpu
       - alert: GatewayFailing
         expr: sum by (instance) (rate(tallyport_gateway_answers_total{status=~"429|5.."}[5m])) > 0
         for: 10m

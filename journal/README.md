@@ -275,6 +275,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T11. One leader's date aborted a transfer that waited for a window](bug-t11-wait-for-a-window.md) | Fixed |
 | [T12. Closes that had waited made one light block take seconds](bug-t12-waiting-closes.md) | Fixed |
 | [T14. A lookup dropped a proof that came before the request](bug-t14-early-proofs.md) | Fixed |
+| [T17. A starved gateway refused late](bug-t17-late-refusals.md) | Open |
 
 ### Other systems
 

@@ -93,6 +93,7 @@ impl Console {
             tokio::spawn(self.auditor.clone().repeat(pause));
         }
         let (tokens, router) = (self.tokens.clone(), api::router(Arc::new(self)));
-        tallyport_gateway::serve(listener, tls, router, tokens, Default::default(), || ()).await
+        tallyport_gateway::serve(listener, tls, router, tokens, Default::default(), || Some(()))
+            .await
     }
 }

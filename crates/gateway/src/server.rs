@@ -128,14 +128,15 @@ pub struct Counts {
 
 /// Serves `router` for ever, with this thread as its own. Callers are told apart by `tokens`.
 ///
-/// What `backlog` returns is kept for as long as a spender's connection waits for a thread.
+/// What `backlog` returns is kept for as long as a spender's connection waits for a thread. If it returns
+/// nothing, the threads are behind, and the door refuses the call at once.
 pub async fn serve<Backlog: Send + 'static>(
     listener: TcpListener,
     tls: Option<Tls>,
     router: Router,
     tokens: Tokens,
     counts: Counts,
-    backlog: impl Fn() -> Backlog + Send + Sync + 'static,
+    backlog: impl Fn() -> Option<Backlog> + Send + Sync + 'static,
 ) -> Infallible {
     let threads = Arc::new(Threads {
         own: Handle::current(),
@@ -148,7 +149,7 @@ pub async fn serve<Backlog: Send + 'static>(
         router: TowerToHyperService::new(router),
         tokens,
         counts,
-        backlog: Box::new(move || Box::new(backlog())),
+        backlog: Box::new(move || Some(Box::new(backlog()?))),
         threads: Arc::downgrade(&threads),
         unstarted: Arc::new(Semaphore::new(UNSTARTED)),
         strangers: Share::new(),
@@ -164,12 +165,14 @@ struct Threads {
     workers: Workers,
 }
 
+type Waiting = Box<dyn Send>;
+
 struct Server {
     tls: Option<Tls>,
     router: TowerToHyperService<Router>,
     tokens: Tokens,
     counts: Counts,
-    backlog: Box<dyn Fn() -> Box<dyn Send> + Send + Sync>,
+    backlog: Box<dyn Fn() -> Option<Waiting> + Send + Sync>,
     /// Their tasks own the server, so the server must not own them.
     threads: Weak<Threads>,
     unstarted: Arc<Semaphore>,
@@ -275,8 +278,8 @@ impl Visit {
     /// Moves to a thread that makes payments, if that can take it soon. Returns whether it did.
     async fn join_spenders(&self) -> bool {
         self.place.keep();
-        let (waiting, turn) =
-            ((self.server.backlog)(), self.server.unstarted.clone().acquire_owned());
+        let Some(waiting) = (self.server.backlog)() else { return false };
+        let turn = self.server.unstarted.clone().acquire_owned();
         let Ok(turn) = timeout(DOOR_PATIENCE, turn).await else { return false };
         // The call's body is read in the thread's next round.
         let arrival = async move {

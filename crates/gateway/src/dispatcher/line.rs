@@ -73,7 +73,7 @@ impl Line {
     /// Waits for a turn, unless the gateway is behind.
     pub async fn pass(&self, clock: &dyn Clock) -> Result<(), Behind> {
         let joined = clock.elapsed();
-        if self.tickets.lock().0.first().is_some_and(|&(oldest, _)| oldest + BEHIND <= joined) {
+        if self.is_behind(joined) {
             return Err(Behind);
         }
         let _waiting = self.stand(joined);
@@ -82,6 +82,11 @@ impl Line {
         let _ = self.turns.unbounded_send(caller);
         let _ = turn.await;
         if clock.elapsed() < joined + TOO_LATE { Ok(()) } else { Err(Behind) }
+    }
+
+    /// Whether a call that came `now` would be refused without a turn.
+    pub fn is_behind(&self, now: Duration) -> bool {
+        self.tickets.lock().0.first().is_some_and(|&(oldest, _)| oldest + BEHIND <= now)
     }
 
     /// Waits until a call that did not pass may be answered.

@@ -378,9 +378,10 @@ impl Dispatcher {
         wrong.map_or(Ok(shard_ms), |wrong| Err(Refusal::WrongClock(wrong)))
     }
 
-    /// Stands in the line for connections that wait to be served.
-    pub(crate) fn stand_in_line(&self) -> line::Waiting {
-        self.line.stand(self.clock.elapsed())
+    /// Stands in the line for a connection that waits to be served, unless the gateway is behind.
+    pub(crate) fn stand_in_line(&self) -> Option<line::Waiting> {
+        let now = self.clock.elapsed();
+        (!self.line.is_behind(now)).then(|| self.line.stand(now))
     }
 
     /// Waits in the line, as every call with a read token must before it does anything. Only a few of
