@@ -147,8 +147,8 @@ impl Books {
 
     /// What is under [`tallyport_protocol::Header::books`].
     pub fn roots(&self) -> BookRoots {
-        let working =
-            WORKING.hash(&(self.working_digest(), self.catalog.digest(), self.fullness_percent));
+        let rest = (self.catalog.digest(), self.fullness_percent, self.standing.views());
+        let working = WORKING.hash(&(self.working_digest(), rest));
         let counts = self.counts().root();
         BookRoots { working, counts, extracts: self.extracts, signatures: self.signatures }
     }

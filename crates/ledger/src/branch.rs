@@ -6,7 +6,7 @@ use tallyport_protocol::{
 };
 
 use crate::{
-    Admission, Decisions, Draft, Ledger,
+    Admission, Decisions, Draft, Ledger, ShelfLife,
     accounts::Workspace,
     books::Books,
     commit::{Claim, Closes, Closing, Execution},
@@ -102,6 +102,8 @@ impl<'a> Branch<'a> {
             network: &ledger.network,
             shard: parent.shard,
             now_ms: time_ms,
+            view,
+            stale_view: inputs.stale_view,
             accounts: Workspace::new(&ledger.network, parent.shard, &ledger.accounts, earlier),
             ids: ids::Workspace::new(&ledger.ids, turnovers),
             books: self.books.clone(),
@@ -110,12 +112,12 @@ impl<'a> Branch<'a> {
             daybook: Daybook::new(ledger.network.residents(parent.shard)),
             shares: None,
             closes: Closes::default(),
-            good_until_ms: u64::MAX,
+            shelf_life: ShelfLife { until_ms: u64::MAX, lease_view: u64::MAX },
         };
         let leader = leaders::leader(parent.shard, view);
-        execution.run(parent.time_ms, leader, &inputs);
+        execution.run(parent, leader, &inputs);
 
-        let good_until_ms = execution.good_until_ms;
+        let shelf_life = execution.shelf_life;
         let Execution { accounts, ids, mut books, decisions, requests, daybook, .. } = execution;
         books.fullness_percent[usize::from(leader)] = inputs.fullness_percent;
         let (accounts, ids, heads) = (accounts.seal(), ids.seal(), books.heads());
@@ -145,6 +147,6 @@ impl<'a> Branch<'a> {
             decisions: decisions.tree.root(),
             streams: heads.root(),
         };
-        Draft { header, accounts, ids, books, heads, decisions, good_until_ms }
+        Draft { header, accounts, ids, books, heads, decisions, shelf_life }
     }
 }

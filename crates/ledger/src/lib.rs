@@ -64,7 +64,18 @@ pub struct Draft {
     books: Books,
     heads: Tree,
     decisions: Decisions,
-    good_until_ms: u64,
+    shelf_life: ShelfLife,
+}
+
+/// How soon a block's voters must have it. The ledger has only the leader's word for the time, so
+/// they compare this with their own clocks. It is no part of the state.
+#[derive(Clone, Copy, Debug)]
+pub struct ShelfLife {
+    /// The last date at which the requests that it starts have not expired, and the leases that it
+    /// uses have not lapsed.
+    pub until_ms: u64,
+    /// The earliest view from which one of those leases counts, or the greatest number if there is none.
+    pub lease_view: u64,
 }
 
 /// What a block decided.
@@ -96,11 +107,9 @@ impl Draft {
         &self.header
     }
 
-    /// The last date at which the requests that it starts have not expired, and the standing votes
-    /// that it commits on have not lapsed. The ledger has only the leader's word for the date, so
-    /// voters compare this with their clocks. It is no part of the state.
-    pub fn good_until_ms(&self) -> u64 {
-        self.good_until_ms
+    /// How soon its voters must have it.
+    pub fn shelf_life(&self) -> ShelfLife {
+        self.shelf_life
     }
 }
 
@@ -198,8 +207,8 @@ impl Ledger {
         })
     }
 
-    /// What is under [`Header::books`], but for how history was filed. Two states that differ only
-    /// in that decide everything alike.
+    /// What is under [`Header::books`], but for how history was filed and in which views. Two states
+    /// that differ only in that decide everything alike, while no leader calls a view stale.
     pub fn roots_without_history(&self) -> BookRoots {
         BookRoots { working: self.books.working_digest(), signatures: Digest::ZERO, ..self.roots }
     }

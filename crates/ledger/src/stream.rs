@@ -45,6 +45,10 @@ struct Counts {
     load: u64,
     /// For how long it has owed an acknowledgement and given none, or too few to keep up.
     silence_ms: u64,
+    /// The same by the witnessed time, which liars can neither hasten nor hide.
+    witnessed_silence_ms: u64,
+    /// The time up to which that has been counted, or from which it will be.
+    counted_ms: u64,
     /// The net amount that our commits add to its accounts.
     paid: i128,
     /// The part of that which it has acknowledged.
@@ -72,8 +76,10 @@ impl Stream {
         {
             self.counts.acknowledged += 1;
             self.counts.landed = link.batch.paid;
-            self.counts.silence_ms =
-                remaining_ms(self.counts.silence_ms, self.unacknowledged.batches().len());
+            let Counts { silence_ms, witnessed_silence_ms, .. } = &mut self.counts;
+            for silence_ms in [silence_ms, witnessed_silence_ms] {
+                *silence_ms = remaining_ms(*silence_ms, self.unacknowledged.batches().len());
+            }
             self.counts.load -= u64::from(link.weight);
             link.batch.credits().for_each(|credit| self.outstanding.remove(credit));
             link.batch.messages.iter().for_each(|message| self.asked.remove(message));
@@ -132,10 +138,17 @@ impl Stream {
     }
 
     /// Notes that block time has moved on.
-    pub fn wait(&mut self, elapsed_ms: u64) {
-        if !self.unacknowledged().is_empty() {
-            self.counts.silence_ms += elapsed_ms.min(MAX_SILENCE_STEP_MS);
+    pub fn wait(&mut self, elapsed_ms: u64, witnessed_ms: u64, claimed_ms: u64) {
+        if self.unacknowledged().is_empty() {
+            self.counts.counted_ms = claimed_ms;
+            return;
         }
+        let counts = &mut self.counts;
+        counts.silence_ms += elapsed_ms.min(MAX_SILENCE_STEP_MS);
+        counts.witnessed_silence_ms +=
+            witnessed_ms.saturating_sub(counts.counted_ms).min(MAX_SILENCE_STEP_MS);
+        // If a liar dated the sending ahead, the next correct leader takes that back.
+        counts.counted_ms = counts.counted_ms.clamp(witnessed_ms, claimed_ms);
     }
 
     /// Whether the other shard keeps up well enough to be sent a new prepare.
@@ -149,12 +162,16 @@ impl Stream {
         self.counts.silence_ms.checked_sub(rules.silence_limit_ms.into())
     }
 
-    /// Whether it is at least half way to being unavailable, by either measure. The last `doubted_ms`
-    /// of its silence do not count.
-    pub fn is_crowded(&self, rules: &Rules, doubted_ms: u64) -> bool {
+    /// Whether it is at least half way to being unavailable, by either measure. Only silence
+    /// that has been witnessed counts.
+    pub fn is_crowded(&self, rules: &Rules) -> bool {
         self.counts.load >= (rules.stream_weight / 2).into()
-            || self.counts.silence_ms.saturating_sub(doubted_ms)
-                >= (rules.silence_limit_ms / 2).into()
+            || self.counts.witnessed_silence_ms >= (rules.silence_limit_ms / 2).into()
+    }
+
+    /// The same, if one leader's word for the time will do.
+    pub fn may_be_crowded(&self, rules: &Rules) -> bool {
+        self.is_crowded(rules) || self.counts.silence_ms >= (rules.silence_limit_ms / 2).into()
     }
 
     /// Whether clients should send it no more than it is taking, so that it stays available.

@@ -64,12 +64,7 @@ impl Timers {
 
     /// The same as a date, given that of the block which these timers are of.
     pub fn witnessed_date_ms(&self, date_ms: u64) -> u64 {
-        date_ms.saturating_sub(self.unwitnessed_ms())
-    }
-
-    /// How much of the elapsed time may be only liars' word.
-    pub fn unwitnessed_ms(&self) -> u64 {
-        self.elapsed_ms - self.witnessed_ms()
+        date_ms.saturating_sub(self.elapsed_ms - self.witnessed_ms())
     }
 
     pub fn elapsed_ms(&self) -> u64 {

@@ -34,6 +34,9 @@ pub struct Inputs {
     /// How far the block's time is [ahead](Header::ahead_of_ms) of its leader's date. Any figure
     /// will do, and the ledger takes no more of it than could be true. It only keeps a liar's date from lengthening a standing vote's lease.
     pub ahead_ms: u16,
+    /// The latest view that ended over a lease ago, by its leader's monotonic clock. No lease counts
+    /// from a sending in that view or before. Any figure will do, since voters go by their own.
+    pub stale_view: u64,
 }
 
 /// A block as it is kept. The proofs of its deliveries travel with the proposal and are then

@@ -131,6 +131,13 @@ impl Rules {
         }
     }
 
+    /// For how long a shard counts as up, from the sending of a batch that it has acknowledged.
+    /// Pledges go by that even where there are no standing votes.
+    pub fn lease_ms(&self) -> u64 {
+        if self.standing_vote_ms == 0 { self.silence_limit_ms / 2 } else { self.standing_vote_ms }
+            .into()
+    }
+
     /// [`Self::retention_days`], in milliseconds.
     pub fn retention_ms(&self) -> u64 {
         u64::from(self.retention_days) * 86_400_000

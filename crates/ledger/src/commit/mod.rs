@@ -57,7 +57,7 @@ mod room;
 mod standing;
 
 use tallyport_protocol::{
-    Action, Decision, Delivery, Digest, Inputs, Message, Network, Outcome, Posting, Reason,
+    Action, Decision, Delivery, Digest, Header, Inputs, Message, Network, Outcome, Posting, Reason,
     Refusal, Request, RequestKey, ShardId, SignedRequest,
 };
 
@@ -70,7 +70,9 @@ pub(crate) use self::{
     standing::{Outstanding, Standing},
 };
 use self::{home::Started, pledge::Uncounted};
-use crate::{Admission, accounts::Workspace, books::Books, entries::Daybook, ids, stream::Stream};
+use crate::{
+    Admission, ShelfLife, accounts::Workspace, books::Books, entries::Daybook, ids, stream::Stream,
+};
 
 /// One block being executed.
 pub(crate) struct Execution<'a> {
@@ -78,6 +80,10 @@ pub(crate) struct Execution<'a> {
     pub shard: ShardId,
     /// The block's date. Deadlines go by the books' timers instead.
     pub now_ms: u64,
+    /// Its view.
+    pub view: u64,
+    /// See [`Inputs::stale_view`].
+    pub stale_view: u64,
     /// The accounts, with its edits so far.
     pub accounts: Workspace<'a>,
     /// The ids that have been used.
@@ -94,18 +100,23 @@ pub(crate) struct Execution<'a> {
     pub shares: Option<room::Shares>,
     /// What its closes would otherwise each search the books for.
     pub closes: Closes,
-    /// See [`crate::Draft::good_until_ms`].
-    pub good_until_ms: u64,
+    /// How soon voters must have it.
+    pub shelf_life: ShelfLife,
 }
 
 impl Execution<'_> {
-    /// Executes the block. `parent_ms` is its parent's date.
-    pub fn run(&mut self, parent_ms: u64, leader: u8, inputs: &Inputs) {
+    /// Executes the block.
+    pub fn run(&mut self, parent: &Header, leader: u8, inputs: &Inputs) {
         self.prefetch(inputs);
-        let rules = self.network.rules();
+        let (rules, parent_ms) = (self.network.rules(), parent.time_ms);
         let step_ms = self.books.timers.step(parent_ms, self.now_ms, rules);
         self.books.timers.witness(leader, inputs.ahead_ms, self.now_ms != parent_ms);
-        self.books.streams.iter_mut().for_each(|stream| stream.wait(step_ms));
+        let (witnessed_ms, claimed_ms) =
+            (self.books.timers.witnessed_ms(), self.books.timers.claimed_ms());
+        self.books.streams.iter_mut().for_each(|it| it.wait(step_ms, witnessed_ms, claimed_ms));
+        if parent.height == 0 {
+            self.begin_leases();
+        }
         if self.now_ms < parent_ms {
             self.books.begin_era();
             self.abort_era_bound();
@@ -129,8 +140,8 @@ impl Execution<'_> {
 
         if rules.standing_vote_ms > 0 {
             self.give_standing_votes();
-            self.tend_leases();
         }
+        self.tend_leases();
         Stream::flush(&mut self.books.streams);
 
         if self.books.timers.is_steady() {
@@ -192,7 +203,7 @@ impl Execution<'_> {
             Action::Transfer(transfer) => self.start(signed, digest, transfer),
         };
         if started.is_ok() {
-            self.good_until_ms = self.good_until_ms.min(signed.request.expires_ms);
+            self.shelf_life.until_ms = self.shelf_life.until_ms.min(signed.request.expires_ms);
         }
         let (outcome, shards) = match started {
             Ok(Started::Waiting) => return,

@@ -37,7 +37,8 @@ impl Books {
     /// Whether a preview is new and in time, given what the shard makes of its marks.
     ///
     /// A pledge takes room in the stream to its home, as a prepare would. None is given once half of
-    /// that room is taken, or once home has begun to fall silent.
+    /// that room is taken, or once home has begun to fall silent. An idle stream has no silence, so
+    /// home must also have a fresh lease.
     pub fn wants_preview(
         &self,
         network: &Network,
@@ -45,7 +46,8 @@ impl Books {
         date_ms: u64,
         admission: impl Fn(Seen) -> Admission,
     ) -> bool {
-        !self.streams[claim.home.index()].is_crowded(network.rules(), 0)
+        !self.streams[claim.home.index()].may_be_crowded(network.rules())
+            && self.was_up(claim.home)
             && !claim.signed.request.has_expired(date_ms)
             && admission(Seen::Previewed) == Admission::Fresh
             && admission(Seen::Drawn) == Admission::Fresh
@@ -58,6 +60,7 @@ impl Execution<'_> {
         let Some(claim) = Claim::new(self.network, self.shard, signed) else { return };
         let admission = |seen| self.admission(&claim, seen);
         if !self.books.wants_preview(self.network, &claim, self.now_ms, admission)
+            || !self.is_up(claim.promise.key, claim.home)
             || !self.is_permitted(&claim)
             || !signed.is_signed_on(self.network, self.shard, &claim.promise.request)
         {
@@ -66,6 +69,7 @@ impl Execution<'_> {
         self.remember(&claim, Seen::Previewed);
         let Claim { home, promise, .. } = claim;
         if self.accounts.check(&promise.postings).is_ok() {
+            self.use_lease(home);
             self.accounts.hold(&promise.postings);
             self.books.streams[home.index()].reserve(promise.weight());
             self.send(home, Message::Pledge(promise.request));

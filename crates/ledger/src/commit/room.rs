@@ -123,7 +123,7 @@ impl Execution<'_> {
         if !self.books.has_window(submitter, legs, shard) || !stream.is_available(rules) {
             return false;
         }
-        if !stream.is_crowded(rules, self.books.timers.unwitnessed_ms()) {
+        if !stream.is_crowded(rules) {
             return true;
         }
         let (asked, credited) = (stream.asked().of(submitter), stream.outstanding().of(submitter));

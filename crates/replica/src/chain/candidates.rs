@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyport_archive::history::Custody;
-use tallyport_ledger::Draft;
+use tallyport_ledger::{Draft, ShelfLife};
 use tallyport_protocol::{Block, Digest, FAULTS, Header, SliceProof};
 use tallyport_store::{Log, Position};
 
@@ -95,10 +95,10 @@ impl Chain {
         Some((candidate.arrived, matches!(candidate.standing, Standing::Invalid)))
     }
 
-    /// An executed candidate's [`Draft::good_until_ms`], and when it arrived.
-    pub fn timeliness(&self, digest: &Digest) -> Option<(u64, Duration)> {
+    /// An executed candidate's [`Draft::shelf_life`], and when it arrived.
+    pub fn timeliness(&self, digest: &Digest) -> Option<(ShelfLife, Duration)> {
         let candidate = self.candidates.get(digest)?;
-        Some((candidate.draft.as_ref()?.good_until_ms(), candidate.arrived))
+        Some((candidate.draft.as_ref()?.shelf_life(), candidate.arrived))
     }
 
     /// A view's proposal, if it has been executed.

@@ -242,6 +242,9 @@ impl Consensus {
                 self.enter_view(cx, view + 1);
             }
             call => {
+                if let Call::Propose { view, .. } | Call::Verify { view, .. } = call {
+                    cx.pacemaker.takes_part(view);
+                }
                 let asked = cx.host.clock.elapsed();
                 self.questions.push(Question { call, asked, lacked: None });
             }
@@ -312,7 +315,13 @@ impl Consensus {
             }
             Call::Certify { block, reply } => match cx.chain.execute(block, Some(cx.storage.log()))
             {
-                Ok(_) => reply.send(true),
+                Ok(_) => {
+                    // One that is no candidate is final already, and needs no vote of ours.
+                    if let Some(view) = cx.chain.candidate(&block).map(|it| it.header.view) {
+                        cx.pacemaker.view_ended(view, cx.host.clock.elapsed());
+                    }
+                    reply.send(true);
+                }
                 Err(gap) => return Some((Call::Certify { block, reply }, gap.into())),
             },
             _ => {}
@@ -387,7 +396,7 @@ impl Context<'_> {
         if !self.chain.validate(digest, &self.host.tag_keys, self.rng, overhear)? {
             return Some(false);
         }
-        let (good_until_ms, arrived) = self.chain.timeliness(&digest)?;
-        (!self.pacemaker.is_overdue(&*self.host.clock, good_until_ms, arrived)).then_some(true)
+        let (shelf_life, arrived) = self.chain.timeliness(&digest)?;
+        (!self.pacemaker.is_overdue(&*self.host.clock, shelf_life, arrived)).then_some(true)
     }
 }

@@ -81,7 +81,7 @@ impl Consensus {
         let fits = |Built { block, draft, .. }: &Built| {
             let clock = &*cx.host.clock;
             (block.header.view, block.header.parent) == (view, parent)
-                && !cx.pacemaker.is_overdue(clock, draft.good_until_ms(), clock.elapsed())
+                && !cx.pacemaker.is_overdue(clock, draft.shelf_life(), clock.elapsed())
         };
         let (mut built, mut has_planned) = (self.ahead.1.take().filter(fits), false);
         // The first try trusts what is waiting. The second checks each source by itself.
@@ -123,7 +123,8 @@ impl Consensus {
         let time_ms = cx.pacemaker.date_ms(&*cx.host.clock);
         let throttle = Throttle::new(cx.storage.history().health());
         let nonces = cx.mempool.nonces().collect();
-        let inputs = Inputs { nonces, fullness_percent: 100, ..Inputs::default() };
+        let stale_view = cx.pacemaker.stale_view(now);
+        let inputs = Inputs { nonces, stale_view, fullness_percent: 100, ..Inputs::default() };
         let mut plan = Plan { view, parent, time_ms, inputs, proofs: Vec::new() };
         let left_out = cx.chain.on_speculative_branch(parent, |parent| {
             plan.inputs.ahead_ms = parent.header().ahead_of_ms(time_ms);

@@ -22,12 +22,14 @@
 //! **Old dates.** After a stall a liar can date its block just after the parent. That does harm only
 //! if the block starts a request that has since expired, or commits on a standing vote that has since
 //! lapsed. Such a block is **overdue** if it came more than the tolerance after that, and gets no vote.
+//! A lease is too short for that tolerance, so it is also [timed](super::view_ages) without any date.
 //! A correct leader's next block aborts the request or asks for the vote, so nothing waits on this.
 //! A clock that is ahead would find every block overdue, so four peers' clocks must bear it out. And a
 //! slow shard's leaders leave out the requests that would be overdue by the time their block came.
 
 use std::{cmp::Ordering, time::Duration};
 
+use tallyport_ledger::ShelfLife;
 use tallyport_net::Clock;
 use tallyport_protocol::{Header, QUORUM, REPLICAS, Request, Timing, allowance::PROMISE};
 
@@ -146,14 +148,14 @@ impl Pacemaker {
         self.clocks.told.is_none_or(is_stale).then(|| self.tell_clock(clock))
     }
 
-    /// Whether a block that is good until this date was overdue when it `arrived`. So a slow vote
-    /// does not make it so.
-    pub fn is_overdue(&self, clock: &dyn Clock, good_until_ms: u64, arrived: Duration) -> bool {
+    /// Whether a block was overdue when it `arrived`. So a slow vote does not make it so.
+    pub fn is_overdue(&self, clock: &dyn Clock, life: ShelfLife, arrived: Duration) -> bool {
         let now = clock.elapsed();
         let date_ms = self.clocks.reached_ms(clock.unix_ms(), now);
         let arrived_ms = date_ms.saturating_sub(now.saturating_sub(arrived).as_millis() as u64);
         let tolerance_ms = u64::from(self.network.timing().clock_tolerance_ms);
-        arrived_ms.saturating_sub(good_until_ms) > tolerance_ms
+        arrived_ms.saturating_sub(life.until_ms) > tolerance_ms
+            || self.had_lapsed(life.lease_view, arrived)
     }
 
     /// Whether starting this request could make a block of this date overdue, if the block's way to

@@ -12,6 +12,7 @@
 //! | `plain` | Doing without shortcuts, while the shard has no pulse |
 //! | `reputation` | Leaders that keep wasting their views |
 //! | `clocks` | The date, when a clock may be wrong |
+//! | `view_ages` | Whether a lease has lapsed, whatever the date |
 //! | `typical` | Measurements that f liars cannot move |
 
 mod clocks;
@@ -25,13 +26,17 @@ mod schedule;
 mod tests;
 mod timeouts;
 mod typical;
+mod view_ages;
 
 use std::{sync::Arc, time::Duration};
 
 use tallyport_net::Clock;
 use tallyport_protocol::{Header, Network, ReplicaId};
 
-use self::{clocks::Clocks, pace::Pace, plain::Plain, reputation::Reputation, timeouts::Timeouts};
+use self::{
+    clocks::Clocks, pace::Pace, plain::Plain, reputation::Reputation, timeouts::Timeouts,
+    view_ages::ViewAges,
+};
 pub(crate) use self::{
     schedule::{Progress, Schedule},
     timeouts::Verdict,
@@ -48,6 +53,7 @@ pub(crate) struct Pacemaker {
     proposal_weight: u32,
     pace: Pace,
     clocks: Clocks,
+    view_ages: ViewAges,
     timeouts: Timeouts,
     plain: Plain,
     reputation: Reputation,
@@ -58,6 +64,7 @@ impl Pacemaker {
         Self {
             pace: Pace::new(&network, me.shard),
             clocks: Clocks::default(),
+            view_ages: ViewAges::default(),
             timeouts: Timeouts::default(),
             plain: Plain::default(),
             reputation: Reputation::new(network.timing()),

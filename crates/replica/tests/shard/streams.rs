@@ -297,7 +297,25 @@ async fn a_silent_stream_is_copied_to_five_replicas_though_no_block_becomes_fina
 /// The payee's shard stops as home stalls. Five seconds later a liar dates its block just after the parent.
 #[tokio::test(start_paused = true)]
 async fn a_leader_cannot_commit_on_a_lapsed_standing_vote_by_dating_its_block_before_a_stall() {
-    let stall = Duration::from_secs(5);
+    misdate_after_a_stall(Duration::from_secs(5), |_| {}).await;
+}
+
+/// The vote has lapsed by less than a clock may be wrong. After a block with the true date, the
+/// liar's says that the date is ahead.
+#[tokio::test(start_paused = true)]
+async fn a_lying_leader_cannot_commit_an_old_key_just_after_a_short_stall_of_home() {
+    for stall_ms in [1_900, 2_500, 3_500, 4_000] {
+        misdate_after_a_stall(Duration::from_millis(stall_ms), |_| {}).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_can_it_if_every_clock_has_lost_the_time_of_the_stall() {
+    misdate_after_a_stall(Duration::from_secs(3), |wires| wires.state().skews_ms.fill(-3_000))
+        .await;
+}
+
+async fn misdate_after_a_stall(stall: Duration, at_its_end: fn(&Wires)) {
     for liar in ALL {
         let mut shard = Shard::one_of_two().await;
         let (wires, mut other) = (shard.wires.clone(), Participant::new(&shard.wires));
@@ -314,6 +332,7 @@ async fn a_leader_cannot_commit_on_a_lapsed_standing_vote_by_dating_its_block_be
         wires.state().cut_off = ALL.collect();
         sleep(stall).await;
 
+        at_its_end(&wires);
         wires.state().misdating = (vec![liar], -(stall.as_millis() as i64));
         shard.ask_all(&ToReplica::Submit(vec![payment]));
         wires.state().cut_off.clear();

@@ -44,7 +44,8 @@ pub struct State {
     /// These keep the shard busy while it decides nothing. They vote to nullify every correct
     /// leader's view, and lead their own with empty blocks.
     pub liars: Vec<u8>,
-    /// These leaders date their blocks so far ahead, whatever their clocks say.
+    /// These leaders date their blocks so far ahead, whatever their clocks say. Those that go behind
+    /// also deny that any time has passed.
     pub misdating: (Vec<u8>, i64),
     /// What the liars fill their blocks with. It decides nothing.
     pub padding: Inputs,
@@ -223,6 +224,9 @@ impl Proposer for End {
         let (leaders, skew_ms) = &self.wires.state().misdating;
         if leaders.contains(&self.index) {
             plan.time_ms = plan.time_ms.saturating_add_signed(*skew_ms);
+            if *skew_ms < 0 {
+                (plan.inputs.ahead_ms, plan.inputs.stale_view) = (u16::MAX, 0);
+            }
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Whether the giver of a standing vote is known to be up.
+//! Whether the giver of a standing vote is known to be up. A pledge asks the same of its home.
 //!
 //! A giver that acknowledges a batch made a final block after home sent that batch. So its vote is
 //! **fresh** for `standing_vote_ms` from the *sending* of the latest batch that it has acknowledged.
@@ -7,7 +7,8 @@
 //!
 //! Nor can home's leaders stretch a lease by their dates. A sending is dated at most a quarter of a
 //! lease after a time that a correct leader has seen, and a transfer is judged no earlier than the latest
-//! such time, or than its id's.
+//! such time, or than its id's. After a stall of home both are old, and the ledger cannot tell. So a
+//! lease also has the view of its sending, and each replica knows for itself how long ago that was.
 //!
 //! Traffic renews the lease by itself. Where there is a pause, home sends a heartbeat, but only
 //! while the pair is **warm**. Each transfer keeps it warm for one more lease, up to a limit. So a
@@ -30,12 +31,21 @@ const WARM_LEASES: u64 = 4;
 #[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
 pub(super) struct Lease {
     ends_ms: u64,
-    /// What an acknowledgement could yet renew it by, oldest first: so many batches had been sent
-    /// by a block at that time.
-    marks: VecDeque<(u64, u64)>,
+    /// The view of the sending that it counts from.
+    view: u64,
+    /// What an acknowledgement could yet renew it by, oldest first.
+    marks: VecDeque<Mark>,
     /// How many have been sent, and when the last was.
     sent: (u64, u64),
     warm_until_ms: u64,
+}
+
+/// So many batches had been sent by the block of this time and view.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserializeBounded)]
+struct Mark {
+    sent: u64,
+    at_ms: u64,
+    view: u64,
 }
 
 impl Lease {
@@ -47,6 +57,24 @@ impl Lease {
         self.ends_ms
     }
 
+    pub fn view(&self) -> u64 {
+        self.view
+    }
+
+    pub fn begin(&mut self, ends_ms: u64, view: u64) {
+        (self.ends_ms, self.view) = (ends_ms, view);
+    }
+
+    /// Commits to all of it but [`Self::views`].
+    pub fn summary(&self) -> impl BorshSerialize {
+        let marks = Vec::from_iter(self.marks.iter().map(|mark| (mark.sent, mark.at_ms)));
+        (self.ends_ms, marks, self.sent, self.warm_until_ms)
+    }
+
+    pub fn views(&self) -> impl Iterator<Item = u64> {
+        self.marks.iter().map(|mark| mark.view).chain([self.view])
+    }
+
     /// Notes a transfer to the giver.
     pub fn warm(&mut self, now_ms: u64, lease_ms: u64) {
         let until_ms = self.warm_until_ms.max(now_ms) + lease_ms;
@@ -55,10 +83,10 @@ impl Lease {
 
     /// Takes the giver's acknowledgement of so many batches.
     pub fn renew(&mut self, acknowledged: u64, lease_ms: u64) {
-        while let Some(&(sent, at_ms)) = self.marks.front()
+        while let Some(&Mark { sent, at_ms, view }) = self.marks.front()
             && sent <= acknowledged
         {
-            self.ends_ms = at_ms + lease_ms;
+            (self.ends_ms, self.view) = (self.ends_ms.max(at_ms + lease_ms), view);
             self.marks.pop_front();
         }
     }
@@ -73,13 +101,13 @@ impl Lease {
     }
 
     /// Notes how many batches have been sent by the end of a block.
-    pub fn mark(&mut self, sent: u64, timers: &Timers, lease_ms: u64) {
+    pub fn mark(&mut self, sent: u64, view: u64, timers: &Timers, lease_ms: u64) {
         if sent > self.sent.0 {
             self.sent = (sent, timers.elapsed_ms());
             let now_ms = timers.elapsed_ms().min(timers.witnessed_ms() + lease_ms / 4);
-            self.marks.retain(|&(_, at_ms)| now_ms < at_ms + lease_ms);
-            if self.marks.back().is_none_or(|&(_, at_ms)| at_ms < now_ms) {
-                self.marks.push_back((sent, now_ms));
+            self.marks.retain(|mark| now_ms < mark.at_ms + lease_ms);
+            if self.marks.back().is_none_or(|mark| mark.at_ms < now_ms) {
+                self.marks.push_back(Mark { sent, at_ms: now_ms, view });
             }
         }
     }

@@ -63,7 +63,12 @@ impl Standing {
         [self.given.len(), self.held.len()] == [shards; 2]
     }
 
-    /// Commits to all of it.
+    /// The views that its leases count from. They matter only to a leader that calls some view stale.
+    pub fn views(&self) -> Vec<u64> {
+        self.held.iter().flat_map(Held::views).collect()
+    }
+
+    /// Commits to all the rest of it.
     pub fn summary(&self) -> impl BorshSerialize {
         let given = Vec::from_iter(self.given.iter().map(Given::summary));
         (self.offer.digest(), given, Vec::from_iter(self.held.iter().map(Held::summary)))

@@ -26,7 +26,11 @@ pub(super) struct Held {
 
 impl Held {
     pub fn summary(&self) -> impl BorshSerialize {
-        (self.covers.digest(), self.window, &self.lease)
+        (self.covers.digest(), self.window, self.lease.summary())
+    }
+
+    pub fn views(&self) -> impl Iterator<Item = u64> {
+        self.lease.views()
     }
 }
 
@@ -88,6 +92,11 @@ impl Books {
             && self.standing.held[shard.index()].lease.is_fresh(now_ms)
     }
 
+    /// Whether a shard's lease was fresh as of these books.
+    pub fn was_up(&self, shard: ShardId) -> bool {
+        self.standing.held[shard.index()].lease.is_fresh(self.timers.claimed_ms())
+    }
+
     /// An id's time by the books' timers, given the books' date.
     fn made_ms(&self, key: RequestKey, own_ms: u64) -> u64 {
         (self.timers.elapsed_ms() + key.id.time_ms()).saturating_sub(own_ms)
@@ -103,6 +112,22 @@ impl Execution<'_> {
         self.send(giver, Message::Heeded(vote.number));
     }
 
+    /// Whether a shard's lease is fresh for this request.
+    pub(in crate::commit) fn is_up(&self, key: RequestKey, shard: ShardId) -> bool {
+        let lease = &self.books.standing.held[shard.index()].lease;
+        let now_ms = self.books.timers.claimed_ms().max(self.books.made_ms(key, self.now_ms));
+        lease.is_fresh(now_ms) && lease.view() > self.stale_view
+    }
+
+    /// Tells the block's voters that it has taken a shard to be [up](Self::is_up).
+    pub(in crate::commit) fn use_lease(&mut self, shard: ShardId) {
+        let lease = &self.books.standing.held[shard.index()].lease;
+        let elapsed_ms = self.books.timers.elapsed_ms();
+        let lapse_ms = self.now_ms.saturating_add(lease.ends_ms()).saturating_sub(elapsed_ms);
+        self.shelf_life.until_ms = self.shelf_life.until_ms.min(lapse_ms);
+        self.shelf_life.lease_view = self.shelf_life.lease_view.min(lease.view());
+    }
+
     /// Whether a standing vote says yes to these legs. The answer holds for this block only.
     pub(in crate::commit) fn can_rely_on(
         &self,
@@ -110,20 +135,15 @@ impl Execution<'_> {
         giver: ShardId,
         postings: &[Posting],
     ) -> bool {
-        let (Held { covers, lease, .. }, timers) =
-            (&self.books.standing.held[giver.index()], &self.books.timers);
-        let sent_ms = self.books.made_ms(key, self.now_ms);
-        lease.is_fresh(timers.claimed_ms().max(sent_ms))
+        let covers = &self.books.standing.held[giver.index()].covers;
+        self.is_up(key, giver)
             && self.books.has_window(key.submitter, postings.len(), giver)
             && postings.iter().all(|it| it.side == Side::Credit && covers.contains(it.account))
     }
 
     /// Tells a giver of a commit that [relied](Self::can_rely_on) on it.
     pub(in crate::commit) fn credit(&mut self, giver: ShardId, credit: Credit) {
-        let ends_ms = self.books.standing.held[giver.index()].lease.ends_ms();
-        let lapse_ms =
-            self.now_ms.saturating_add(ends_ms).saturating_sub(self.books.timers.elapsed_ms());
-        self.good_until_ms = self.good_until_ms.min(lapse_ms);
+        self.use_lease(giver);
         let net = credit.postings.iter().map(|posting| i128::from(posting.amount.0)).sum();
         self.books.streams[giver.index()].send(Message::Credit(credit), net);
     }
@@ -132,6 +152,12 @@ impl Execution<'_> {
     pub(in crate::commit) fn keep_warm(&mut self, giver: ShardId) {
         let (now_ms, lease_ms) = self.lease_times();
         self.books.standing.held[giver.index()].lease.warm(now_ms, lease_ms);
+    }
+
+    /// Takes every shard to be up as the network begins, since none can have been heard from.
+    pub(in crate::commit) fn begin_leases(&mut self) {
+        let ((now_ms, lease_ms), view) = (self.lease_times(), self.view);
+        self.books.standing.held.iter_mut().for_each(|it| it.lease.begin(now_ms + lease_ms, view));
     }
 
     /// Renews a giver's lease by what it has just acknowledged.
@@ -144,17 +170,18 @@ impl Execution<'_> {
     /// Sends the heartbeats that are due. It comes after all else that a block sends.
     pub(in crate::commit) fn tend_leases(&mut self) {
         let (now_ms, lease_ms) = self.lease_times();
+        let has_votes = self.network.rules().standing_vote_ms > 0;
         for (held, stream) in self.books.standing.held.iter_mut().zip(&mut self.books.streams) {
-            if held.lease.wants_heartbeat(stream, now_ms, lease_ms) {
+            if has_votes && held.lease.wants_heartbeat(stream, now_ms, lease_ms) {
                 stream.send(Message::Heartbeat, 0);
             }
             let sent = stream.unacknowledged().end + u64::from(stream.is_being_written());
-            held.lease.mark(sent, &self.books.timers, lease_ms);
+            held.lease.mark(sent, self.view, &self.books.timers, lease_ms);
         }
     }
 
     /// The time now, and the length of a lease.
     fn lease_times(&self) -> (u64, u64) {
-        (self.books.timers.elapsed_ms(), self.network.rules().standing_vote_ms.into())
+        (self.books.timers.elapsed_ms(), self.network.rules().lease_ms())
     }
 }

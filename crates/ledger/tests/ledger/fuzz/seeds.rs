@@ -159,6 +159,7 @@ fn blocks() -> Vec<Fields> {
         nonces: vec![[7; 16]],
         fullness_percent: 0,
         ahead_ms: 0,
+        stale_view: 1,
     };
     vec![fields(&(Block { header, inputs }, proofs))]
 }
