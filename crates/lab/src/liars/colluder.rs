@@ -143,11 +143,11 @@ impl Liar {
                 *wish_ms = u16::MAX;
                 Fate::Sent
             }
-            PeerMessage::Clock(unix_ms) => {
+            PeerMessage::Clock(_) | PeerMessage::FastClock(..) => {
                 if self.plays(Strategy::PushTime) {
-                    *unix_ms = FAR_AHEAD_MS;
+                    *message = PeerMessage::Clock(FAR_AHEAD_MS);
                 } else if self.plays(Strategy::HoldTime) {
-                    *unix_ms = 0;
+                    *message = PeerMessage::Clock(0);
                 }
                 Fate::Sent
             }

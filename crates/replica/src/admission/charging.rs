@@ -60,7 +60,8 @@ impl Account {
         match kind {
             Some(Slice) if sender.shard != me.shard => Self::Outsider(sender),
             _ if sender.shard != me.shard => Self::Agent(sender),
-            None | Some(Engine | Plan | Proposal | Tags | Rejoin | Tip | Clock | Pressure) => {
+            None
+            | Some(Engine | Plan | Proposal | Tags | Rejoin | Tip | Clock | FastClock | Pressure) => {
                 Self::Voter(sender.index)
             }
             Some(Requests | SecondHand | Previews) => Self::Forwarder(sender.index),

@@ -120,7 +120,8 @@ impl Consensus {
         is_wary: bool,
     ) -> Option<Plan> {
         let (room, now) = (cx.pacemaker.room(), cx.host.clock.elapsed());
-        let time_ms = cx.pacemaker.date_ms(&*cx.host.clock);
+        let parent_ms = cx.chain.on_speculative_branch(parent, |it| it.header().time_ms)?;
+        let time_ms = cx.pacemaker.block_date_ms(&*cx.host.clock, parent_ms);
         let throttle = Throttle::new(cx.storage.history().health());
         let nonces = cx.mempool.nonces().collect();
         let stale_view = cx.pacemaker.stale_view(now);
@@ -139,7 +140,6 @@ impl Consensus {
             let filling = Filling { room, throttle, is_wary, now };
             let left_out = cx.mempool.fill(cx.host, parent, &mut plan, filling, cx.rng);
             // These wait for a quicker block, or for one that can abort them.
-            let parent_ms = parent.header().time_ms;
             let requests = &mut plan.inputs.requests;
             requests
                 .retain(|it| !cx.pacemaker.risks_being_overdue(&it.request, parent_ms, time_ms));

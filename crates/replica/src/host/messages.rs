@@ -87,7 +87,8 @@ pub enum PeerMessage {
     WantArchived,
     /// The sender's store has every segment below this one.
     Archived(u64),
-    /// What the sender's own clock shows, in milliseconds since the Unix epoch.
+    /// What the sender's own clock shows, in milliseconds since the Unix epoch. It finds that a
+    /// quorum's clocks have reached that date.
     Clock(u64),
     /// How many milliseconds the sender would add to the interval between blocks.
     Pressure(u16),
@@ -107,6 +108,8 @@ pub enum PeerMessage {
     Piece(Option<Box<Piece>>),
     /// A recent final block with work or a nonce in it. It follows a `Custody` that falls short.
     Landmark(Arc<Block>, Certificate),
+    /// In place of `Clock`: what the sender's clock shows, and the earlier date that a quorum's have reached.
+    FastClock(u64, u64),
 }
 
 /// Which of a shard's proofs a relay wants.

@@ -59,7 +59,10 @@ impl Node {
             Hearsay(signer, vote) => self.consensus.on_hearsay(host, signer, vote),
 
             Pressure(wish_ms) => pacemaker.heard_pressure(peer, wish_ms),
-            Clock(unix_ms) => pacemaker.heard_clock(peer, unix_ms, &*host.clock),
+            Clock(unix_ms) => pacemaker.heard_clock(peer, unix_ms, unix_ms, &*host.clock),
+            FastClock(unix_ms, reached_ms) => {
+                pacemaker.heard_clock(peer, unix_ms, reached_ms, &*host.clock)
+            }
 
             Requests(requests) => self.on_requests(Via::Peer(peer), requests),
             SecondHand(requests) => self.on_requests(Via::SecondHand(peer), requests),

@@ -9,7 +9,7 @@
 //! A sender that is wrong about the timetable by a few milliseconds misses a whole block there, and
 //! the medians of two shards differ by much less than two machines' clocks do.
 //!
-//! **Voting.** A replica judges a block's date by its own clock alone, so a wrong date needs three
+//! **Voting.** A replica judges a block's date by its own clock, so a wrong date needs three
 //! wrong clocks. It accepts a date that:
 //!
 //! - goes forward, to at most `clock_tolerance_ms` ahead of its clock;
@@ -26,12 +26,18 @@
 //! A correct leader's next block aborts the request or asks for the vote, so nothing waits on this.
 //! A clock that is ahead would find every block overdue, so four peers' clocks must bear it out. And a
 //! slow shard's leaders leave out the requests that would be overdue by the time their block came.
+//!
+//! **Following.** Three clocks that are ahead can seem to be five, and cannot tell that they are wrong.
+//! So each replica also tells how far it finds that five clocks have come, and calls a block overdue only
+//! by a date that five replicas find so. Then three correct ones have told everyone that date, and whoever
+//! hears three votes by it in place of its own clock. Likewise nobody steps back from a date that three
+//! clocks still show. Either way the shard goes on with a wrong date, where it would have had no quorum for any.
 
-use std::{cmp::Ordering, time::Duration};
+use std::{cmp::Ordering, iter::zip, time::Duration};
 
 use tallyport_ledger::ShelfLife;
 use tallyport_net::Clock;
-use tallyport_protocol::{Header, QUORUM, REPLICAS, Request, Timing, allowance::PROMISE};
+use tallyport_protocol::{FAULTS, Header, QUORUM, REPLICAS, Request, Timing, allowance::PROMISE};
 
 use super::Pacemaker;
 use crate::messages::{Envelope, PeerMessage};
@@ -59,12 +65,22 @@ impl Reading {
 pub(super) struct Clocks {
     /// Each peer's latest.
     heard: [Option<Reading>; REPLICAS],
-    /// Each peer's furthest on, since its clock last agreed with ours or ran [steadily](STEADY). A reading
+    /// What the peers' clocks show.
+    shown: Dates,
+    /// What each peer finds that a quorum's clocks have reached.
+    reached: Dates,
+    /// What we last told of both.
+    told: Option<[Reading; 2]>,
+}
+
+/// A date that each peer tells again and again.
+#[derive(Default)]
+struct Dates {
+    /// Each peer's furthest on, since it last agreed with our clock or ran [steadily](STEADY). A reading
     /// that was held up in a stall looks like a clock that has been set back, and must not excuse an old block.
     furthest: [Option<Reading>; REPLICAS],
     /// Each peer's earliest with which all its later ones agree.
     steady_since: [Option<Reading>; REPLICAS],
-    told: Option<Reading>,
 }
 
 impl Clocks {
@@ -77,7 +93,22 @@ impl Clocks {
         *heard = Some(Reading { unix_ms, taken: now });
     }
 
-    fn keep_furthest(&mut self, peer: u8, unix_ms: u64, own: Reading, timing: &Timing) {
+    /// A peer that has not been heard counts as agreeing with us.
+    fn median_ms(&self, own_ms: u64, now: Duration) -> u64 {
+        let mut readings = self.heard.map(|reading| reading.map_or(own_ms, |it| it.run_on(now)));
+        *readings.select_nth_unstable(REPLICAS / 2).1
+    }
+
+    /// The latest date that f + 1 clocks show, ours included.
+    fn vouched_ms(&self, own_ms: u64, me: u8, now: Duration) -> u64 {
+        let mut readings = self.heard.map(|reading| reading.map_or(0, |it| it.run_on(now)));
+        readings[usize::from(me)] = own_ms;
+        latest_of(FAULTS + 1, readings)
+    }
+}
+
+impl Dates {
+    fn heard(&mut self, peer: u8, unix_ms: u64, own: Reading, timing: &Timing) {
         let since = &mut self.steady_since[usize::from(peer)];
         since.take_if(|it| disagree(it.run_on(own.taken), unix_ms, timing));
         let is_steady = since.get_or_insert(Reading { unix_ms, ..own }).taken + STEADY <= own.taken;
@@ -90,18 +121,23 @@ impl Clocks {
         *furthest = Some(Reading { unix_ms, ..own });
     }
 
-    /// A peer that has not been heard counts as agreeing with us.
-    fn median_ms(&self, own_ms: u64, now: Duration) -> u64 {
-        let mut readings = self.heard.map(|reading| reading.map_or(own_ms, |it| it.run_on(now)));
-        *readings.select_nth_unstable(REPLICAS / 2).1
+    /// The latest date that a quorum has reached, we among them. A peer that has not been heard
+    /// counts as agreeing with us, or liars could excuse an old block as a shard starts again.
+    fn quorums_ms(&self, own_ms: u64, now: Duration) -> u64 {
+        let readings = self.furthest.map(|reading| reading.map_or(own_ms, |it| it.run_on(now)));
+        own_ms.min(latest_of(QUORUM, readings))
     }
 
-    /// The latest date that a quorum's clocks have reached, ours among them. A peer that has not
-    /// been heard counts as agreeing with us, or liars could excuse an old block as a shard starts again.
-    fn reached_ms(&self, own_ms: u64, now: Duration) -> u64 {
-        let mut readings = self.furthest.map(|reading| reading.map_or(own_ms, |it| it.run_on(now)));
-        own_ms.min(*readings.select_nth_unstable(REPLICAS - QUORUM).1)
+    /// The latest date that f + 1 peers have kept to. One that has just started has yet to hear the rest.
+    fn insisted_ms(&self, now: Duration) -> u64 {
+        let steady = self.steady_since.map(|since| since.filter(|it| it.taken + STEADY <= now));
+        latest_of(FAULTS + 1, steady.map(|since| since.map_or(0, |it| it.run_on(now))))
     }
+}
+
+/// The latest date that so many of these have reached.
+fn latest_of(count: usize, mut dates_ms: [u64; REPLICAS]) -> u64 {
+    *dates_ms.select_nth_unstable(REPLICAS - count).1
 }
 
 /// Whether two clocks disagree. A heartbeat is longer than a reading's way here.
@@ -118,10 +154,33 @@ impl Pacemaker {
         if is_distant || disagree(own_ms, median_ms, timing) { median_ms } else { own_ms }
     }
 
-    pub fn heard_clock(&mut self, peer: u8, unix_ms: u64, clock: &dyn Clock) {
+    /// The date of a block that we make now, on a parent of this date.
+    pub fn block_date_ms(&self, clock: &dyn Clock, parent_ms: u64) -> u64 {
+        self.unless_kept(clock, parent_ms, self.date_ms(clock))
+    }
+
+    /// `date_ms`, unless that is a step back which f + 1 clocks would not take. Then it is theirs.
+    fn unless_kept(&self, clock: &dyn Clock, parent_ms: u64, date_ms: u64) -> u64 {
+        if Header::child_time_ms(parent_ms, date_ms) >= parent_ms {
+            return date_ms;
+        }
+        self.follow(
+            date_ms,
+            self.clocks.vouched_ms(clock.unix_ms(), self.me.index, clock.elapsed()),
+        )
+    }
+
+    /// `ours_ms`, unless `theirs_ms` is beyond its tolerance.
+    fn follow(&self, ours_ms: u64, theirs_ms: u64) -> u64 {
+        let tolerance_ms = u64::from(self.network.timing().clock_tolerance_ms);
+        if theirs_ms.saturating_sub(ours_ms) > tolerance_ms { theirs_ms } else { ours_ms }
+    }
+
+    pub fn heard_clock(&mut self, peer: u8, unix_ms: u64, reached_ms: u64, clock: &dyn Clock) {
         let own = Reading { unix_ms: clock.unix_ms(), taken: clock.elapsed() };
         self.clocks.heard(peer, unix_ms, own.taken, self.network.timing());
-        self.clocks.keep_furthest(peer, unix_ms, own, self.network.timing());
+        self.clocks.shown.heard(peer, unix_ms, own, self.network.timing());
+        self.clocks.reached.heard(peer, reached_ms, own, self.network.timing());
     }
 
     /// Whether a peer's clock is so far from ours that it may refuse the blocks that we accept.
@@ -134,24 +193,34 @@ impl Pacemaker {
 
     /// What to tell the peers of our clock.
     pub fn tell_clock(&mut self, clock: &dyn Clock) -> Envelope {
-        let reading = Reading { unix_ms: clock.unix_ms(), taken: clock.elapsed() };
-        self.clocks.told = Some(reading);
-        Envelope::Shard(PeerMessage::Clock(reading.unix_ms))
+        let (now, dates_ms @ [unix_ms, reached_ms]) = (clock.elapsed(), self.own_dates_ms(clock));
+        self.clocks.told = Some(dates_ms.map(|unix_ms| Reading { unix_ms, taken: now }));
+        Envelope::Shard(match disagree(unix_ms, reached_ms, self.network.timing()) {
+            true => PeerMessage::FastClock(unix_ms, reached_ms),
+            false => PeerMessage::Clock(unix_ms),
+        })
+    }
+
+    /// What our clock shows, and how far we find a quorum's clocks to have come.
+    fn own_dates_ms(&self, clock: &dyn Clock) -> [u64; 2] {
+        let unix_ms = clock.unix_ms();
+        [unix_ms, self.clocks.shown.quorums_ms(unix_ms, clock.elapsed())]
     }
 
     /// Keeps the peers from going by a reading of a clock that has since been set.
     pub fn retell_clock(&mut self, clock: &dyn Clock, now: Duration) -> Option<Envelope> {
-        let is_stale = |told: Reading| {
-            told.taken + RETELL <= now
-                || disagree(told.run_on(now), clock.unix_ms(), self.network.timing())
+        let is_stale = |(told, date_ms): (Reading, u64)| {
+            told.taken + RETELL <= now || disagree(told.run_on(now), date_ms, self.network.timing())
         };
-        self.clocks.told.is_none_or(is_stale).then(|| self.tell_clock(clock))
+        let is_due = |told| zip(told, self.own_dates_ms(clock)).any(is_stale);
+        self.clocks.told.is_none_or(is_due).then(|| self.tell_clock(clock))
     }
 
     /// Whether a block was overdue when it `arrived`. So a slow vote does not make it so.
     pub fn is_overdue(&self, clock: &dyn Clock, life: ShelfLife, arrived: Duration) -> bool {
         let now = clock.elapsed();
-        let date_ms = self.clocks.reached_ms(clock.unix_ms(), now);
+        let [_, reached_ms] = self.own_dates_ms(clock);
+        let date_ms = self.clocks.reached.quorums_ms(reached_ms, now);
         let arrived_ms = date_ms.saturating_sub(now.saturating_sub(arrived).as_millis() as u64);
         let tolerance_ms = u64::from(self.network.timing().clock_tolerance_ms);
         arrived_ms.saturating_sub(life.until_ms) > tolerance_ms
@@ -169,8 +238,9 @@ impl Pacemaker {
 
     /// Whether we would now vote for a block of this date, on a parent of that one.
     pub fn accepts_date(&self, clock: &dyn Clock, parent_ms: u64, time_ms: u64) -> bool {
-        let (own_ms, timing) = (clock.unix_ms(), self.network.timing());
-        let tolerance_ms = u64::from(timing.clock_tolerance_ms);
+        let own_ms = self.unless_kept(clock, parent_ms, clock.unix_ms());
+        let own_ms = self.follow(own_ms, self.clocks.reached.insisted_ms(clock.elapsed()));
+        let tolerance_ms = u64::from(self.network.timing().clock_tolerance_ms);
         let is_future = |time_ms: u64| time_ms.saturating_sub(own_ms) > tolerance_ms;
         match time_ms.cmp(&parent_ms) {
             Ordering::Greater => !is_future(time_ms),
