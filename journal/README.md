@@ -232,7 +232,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W14. The feed "from now" began in the past](bug-w14-a-now-in-the-past.md) | Fixed |
 | [W15. `archive export` believed a store's `pruned`](bug-w15-export-trusts-pruned.md) | Fixed |
 | [W16. The console showed two false things as certified](bug-w16-console-shows-what-is-not-so.md) | Fixed |
-| [W17. One lying leader committed on a lapsed standing vote](bug-w17-lapsed-vote.md) | Open |
+| [W17. One lying leader committed on a lapsed standing vote](bug-w17-lapsed-vote.md) | Fixed |
 | [W18. Six small ones](bug-w18-six-small-ones.md) | Fixed |
 | [W19. A payroll could not be finished on another machine in the minute of its aborts](bug-w19-inherited-aborts.md) | Fixed |
 | [H1. Two liars stopped their shard by choosing who saw their blocks](bug-h1-late-parents.md) | Fixed |
@@ -252,7 +252,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H16. A full disk ended a gateway](bug-h16-a-gateways-full-disk.md) | Fixed |
 | [H17. A repeat of a transfer across many shards got its receipt late, or never](bug-h17-repeats-across-many-shards.md) | Fixed |
 | [H18. A busy account's statement stayed empty for minutes](bug-h18-empty-statements.md) | Fixed |
-| [H19. Three fast clocks stop a shard that has two more faults](bug-h19-three-fast-clocks.md) | Open |
+| [H19. Three fast clocks stopped a shard that had two more faults](bug-h19-three-fast-clocks.md) | Fixed |
 | [H20. A bad sector in `history-loose` or `snapshot` stopped every start](bug-h20-unreadable-inventory.md) | Fixed |
 | [S1. Whoever coordinated a deployment could take six of a shard's keys](bug-s1-coordinator-takes-a-shard.md) | Fixed |
 | [S2. `join` skipped the plan if the manifest was already in the folder](bug-s2-join-skips-the-plan.md) | Fixed |
@@ -274,6 +274,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T9. After a long stall, the shard's return takes over 10 s](bug-t9-long-stalls.md) | Open |
 | [T11. One leader's date aborted a transfer that waited for a window](bug-t11-wait-for-a-window.md) | Fixed |
 | [T12. Closes that had waited made one light block take seconds](bug-t12-waiting-closes.md) | Fixed |
+| [T13. A co-payer's money was held for a home that had stopped long before](bug-t13-pledges-to-a-stopped-home.md) | Fixed |
 | [T14. A lookup dropped a proof that came before the request](bug-t14-early-proofs.md) | Fixed |
 | [T17. A starved gateway refused late](bug-t17-late-refusals.md) | Open |
 

@@ -1,6 +1,6 @@
-# H19. Three fast clocks stop a shard that has two more faults
+# H19. Three fast clocks stopped a shard that had two more faults
 
-This bug is open. The fix of [W10](bug-w10-late-keys.md) brought it.
+The fix of [W10](bug-w10-late-keys.md) brought it.
 
 **How it showed.** Three replicas' clocks were two minutes ahead, and those three had started after two others died. The shard made no block
 in the two minutes for which it was sent transfers. Once the clocks were put right, the next transfer committed, with no restart. A transfer also got
@@ -10,10 +10,25 @@ no outcome in its 10 s when two liars told those three the same fast time, and s
 leader's block that starts a fresh request. The two with right clocks refuse the blocks of the three, which are dated ahead. The shard needs all five votes.
 With the rule on overdue blocks switched off, both tests pass: the three vote for the blocks of the two.
 
-**Tests.** `late_keys::so_do_three_that_have_never_heard_two_peers` and `late_keys::so_do_three_whose_clocks_two_liars_bear_out`.
+**No rule lets that request commit.** Take two runs. In the first, replicas 0 to 2 restart with clocks that are two minutes ahead, 3 and 4 are right, and 5 and 6 are dead. In the second the whole shard was down for two minutes. Replicas 0 to 2 are right,
+3 and 4 lie that no time has passed, and 5 and 6 have not started yet. The three have the same disks, clocks and messages in both runs, so they vote alike. In the second run the request has expired, and W10 forbids their vote.
+So in the first it cannot commit either. If 3 and 4 bear the fast clocks out and say nothing else, the twin run has two correct replicas whose other messages are late, and 5 and 6 as its liars.
+What is promised is a certified outcome, and an abort is safe in both runs. So the two must give way to the three.
 
-**Why it is open.** Each of the three hears two peers that agree with it, two that are far behind, and nothing from two. A correct replica hears the same when two liars
-date blocks behind as a whole shard starts again, and there it must refuse. To count an unheard peer as bearing nothing out was tried for W10, and let those liars
-commit an expired request. Nothing else has been tried. The rule stays, since without it one liar commits an expired request after any stall.
+**Fix.** All of it is in `crates/replica/src/pacemaker/clocks.rs`.
 
-**The cure.** Put the clocks right. `tallyport status` shows the wrong ones.
+- A replica tells its peers how far it finds that five clocks have come, and calls a block overdue only by a date that five replicas find so. These are the two rounds of a reliable broadcast: if one correct replica refuses by a date, three correct ones have told it to everyone.
+- A replica that has heard such a date from three peers for 1 s votes by it. One of the three is correct and has five clocks for it, so a wrong date still needs three wrong clocks while the correct replicas hear each other.
+  The second keeps out a fast replica that has just started, and has heard nobody.
+- Nobody steps back from a date that three clocks still show. Otherwise the liars could take their word back, and four replicas would want a step that three refuse.
+
+The shard then does what it does with five fast clocks. A request that is dated by a right clock is aborted as `expired`, and `tallyport status` names the wrong clocks. Once they are put right the date steps back.
+
+**Tests.** In `late_keys`, `so_do_three_that_have_never_heard_two_peers` and `so_do_three_whose_clocks_two_liars_bear_out` asked for the commit that is ruled out above. They now ask for a certified abort within 10 s, the commit of a request that has the shard's date,
+and a commit once the clocks are right. Four more are new: `the_date_stays_right_if_one_of_the_three_has_heard_them`, `the_liars_cannot_halt_the_shard_by_bearing_out_only_some_of_them`, `nor_by_taking_their_word_back`, and
+`two_liars_and_one_fast_clock_cannot_move_the_date`, which guards the old bound. The test of four clocks that were set back now begins with a stall, since the other three would otherwise keep the date right.
+
+**Failed attempts.** Counting an unheard peer as bearing nothing out let two liars commit an expired request. Letting a leader date its block by three peers' word, and not only vote by it, failed `three_wrong_clocks_do_not_move_a_correct_one`, and is not needed.
+
+**Cost.** There is a new message, `FastClock`, which a replica sends in place of `Clock` while five clocks do not bear its own out. Two liars and one wrong clock can now keep a wrong date going, though not bring one about; before, they could halt such a shard.
+Two liars can excuse an old block with the help of one correct replica that finds a third peer behind, as over a link that steadily takes over 2.5 s.

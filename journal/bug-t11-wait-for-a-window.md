@@ -23,7 +23,8 @@ now let two more leaders give the same date first: `streams::a_transfer_waits_fo
 
 **Cost.** A transfer that is aborted after waiting for a window, or for a silent shard, is aborted about two blocks later.
 
-One liar that keeps the date 2.4 s ahead keeps that much time unwitnessed, and so switches off the refusal at half of the limit of silence. A cooperative with three payrolls in a silent
-stream was refused after 1.6 s with no liar, and not within 2.8 s with one. The window and the refusal at half of the stream's weight still bound what it can send.
+**What the second fix missed.** One liar that kept the date 2.4 s ahead kept that much time unwitnessed, and so switched off the refusal at half of the limit of silence. A cooperative with three payrolls in a silent
+stream was refused after 1.6 s with no liar, and not within 2.8 s with one. A stream now counts its silence a second time, by the steps of the witnessed time from its sending on, and that refusal goes by this count. A lead that was there before the sending takes nothing off it.
+`a_leader_that_keeps_the_date_ahead_does_not_hide_that_a_shard_is_falling_behind` failed before. The state has 16 more bytes for each stream.
 
 **Left as it was.** Home stops waiting for a shard that has been silent for 5.5 s by the date. Liars can bring that forward by 2.5 s, but only for a shard that has truly passed the limit of 3 s.

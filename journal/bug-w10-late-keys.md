@@ -5,7 +5,7 @@ expiry committed. In the same way a liar committed on a standing vote that had l
 
 **Cause.** Voters refused a date that was ahead of their clocks, and took one that was any way behind.
 
-**Fix.** Executing a block also gives `Draft::good_until_ms`: the earliest expiry of a request that it starts, or lapse of a standing vote that it commits on.
+**Fix.** Executing a block also gives `Draft::shelf_life`: the earliest expiry of a request that it starts, or lapse of a standing vote that it commits on.
 A replica does not vote to notarize a block that arrived more than `clock_tolerance_ms` after that. The state, the header and the wire are unchanged.
 
 - The rule is about the harm, and not the date. So an empty block is never overdue, and nor is one that a correct leader has just made.
@@ -24,7 +24,7 @@ A replica does not vote to notarize a block that arrived more than `clock_tolera
 
 **It left 2.5 s.** Voters cannot tell that from the error of a clock, so a liar could still commit a key that was 60 s to 62.5 s old. Now the gateway and the
 command send only the withdrawal of a request that has expired, so no replica gets anything that can commit. A repeat of a key that was in time finds its id
-used, and looks the decision up. [W17](bug-w17-lapsed-vote.md) stays open for those 2.5 s.
+used, and looks the decision up. [W17](bug-w17-lapsed-vote.md) closed those 2.5 s for standing votes.
 
 **It brought four halts.** In each, correct voters refused correct leaders' blocks.
 
@@ -48,4 +48,4 @@ withdrawal's, with an `expires_ms` of 0, and a gateway calls that `unsigned` if 
 Now a gateway takes no signature after the expiry, and sends a transfer that has them all as it is. In `gateway::keys`, `a_joint_transfer_that_was_signed_in_time…` failed before.
 `a_late_signature_completes_nothing…` guards the 60 s, and `a_joint_transfer_that_paid…` the repeats. Another gateway, which lacks the signatures, can still be first with the withdrawal.
 
-**What remains.** Three clocks that are a minute ahead stop a shard until they are put right, if two more peers lie or have never been heard. That is [H19](bug-h19-three-fast-clocks.md).
+**A fifth halt.** Three clocks that were a minute ahead stopped a shard until they were put right, if two more peers lied or had never been heard. That was [H19](bug-h19-three-fast-clocks.md).
