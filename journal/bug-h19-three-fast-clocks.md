@@ -27,6 +27,7 @@ The shard then does what it does with five fast clocks. A request that is dated 
 **Tests.** In `late_keys`, `so_do_three_that_have_never_heard_two_peers` and `so_do_three_whose_clocks_two_liars_bear_out` asked for the commit that is ruled out above. They now ask for a certified abort within 10 s, the commit of a request that has the shard's date,
 and a commit once the clocks are right. Four more are new: `the_date_stays_right_if_one_of_the_three_has_heard_them`, `the_liars_cannot_halt_the_shard_by_bearing_out_only_some_of_them`, `nor_by_taking_their_word_back`, and
 `two_liars_and_one_fast_clock_cannot_move_the_date`, which guards the old bound. The test of four clocks that were set back now begins with a stall, since the other three would otherwise keep the date right.
+A lone replica whose clock is behind now votes by its peers' date, so `overtime::nor_while_its_clock_was_wrong` keeps their true readings from it.
 
 **Failed attempts.** Counting an unheard peer as bearing nothing out let two liars commit an expired request. Letting a leader date its block by three peers' word, and not only vote by it, failed `three_wrong_clocks_do_not_move_a_correct_one`, and is not needed.
 

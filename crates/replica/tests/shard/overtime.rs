@@ -100,11 +100,24 @@ async fn nor_while_nobody_heard_it() {
     .await;
 }
 
+/// It hears no clock that contradicts its own, or it would vote by its peers' date.
 #[tokio::test(start_paused = true)]
 async fn nor_while_its_clock_was_wrong() {
     assert_not_spent(
-        |shard| shard.wires.state().skews_ms[usize::from(VICTIM)] = -3_600_000,
-        |shard| shard.wires.state().skews_ms = Default::default(),
+        |shard| {
+            shard.wires.state().skews_ms[usize::from(VICTIM)] = -3_600_000;
+            shard.wires.tap(|wires, from, to, message| match *message {
+                PeerMessage::Clock(unix_ms) if to == VICTIM => {
+                    wires.say(from, to, &PeerMessage::Clock(unix_ms - 3_600_000), MS);
+                    false
+                }
+                _ => true,
+            });
+        },
+        |shard| {
+            shard.wires.state().skews_ms = Default::default();
+            shard.wires.untap();
+        },
     )
     .await;
 }
