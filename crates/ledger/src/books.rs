@@ -147,14 +147,20 @@ impl Books {
 
     /// What is under [`tallyport_protocol::Header::books`].
     pub fn roots(&self) -> BookRoots {
-        let rest = (self.catalog.digest(), self.fullness_percent, self.standing.views());
+        let rest = (self.catalog.digest(), self.fullness_percent, self.standing.leases());
         let working = WORKING.hash(&(self.working_digest(), rest));
         let counts = self.counts().root();
         BookRoots { working, counts, extracts: self.extracts, signatures: self.signatures }
     }
 
-    /// The digest of all that the commit protocol goes by.
-    pub fn working_digest(&self) -> Digest {
+    /// See [`crate::Ledger::roots_without_history`].
+    pub fn digest_without_history(&self, rules: &Rules) -> Digest {
+        let leases = (rules.standing_vote_ms > 0).then(|| self.standing.lease_times());
+        WORKING.hash(&(self.working_digest(), leases))
+    }
+
+    /// The digest of all that the commit protocol goes by, but for the leases.
+    fn working_digest(&self) -> Digest {
         let streams = Vec::from_iter(self.streams.iter().map(Stream::summary));
         let Self { tickets_issued, undecided, promises, ids, timers, eras, era, .. } = self;
         let standing = (self.standing.summary(), &self.closings);

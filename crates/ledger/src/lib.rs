@@ -209,8 +209,10 @@ impl Ledger {
 
     /// What is under [`Header::books`], but for how history was filed and in which views. Two states
     /// that differ only in that decide everything alike, while no leader calls a view stale.
+    /// Without standing votes it leaves the leases out, which then say only whether a preview is ignored.
     pub fn roots_without_history(&self) -> BookRoots {
-        BookRoots { working: self.books.working_digest(), signatures: Digest::ZERO, ..self.roots }
+        let working = self.books.digest_without_history(self.network.rules());
+        BookRoots { working, signatures: Digest::ZERO, ..self.roots }
     }
 
     /// Where history has what, up to the latest final block.

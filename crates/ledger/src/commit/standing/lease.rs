@@ -65,14 +65,10 @@ impl Lease {
         (self.ends_ms, self.view) = (ends_ms, view);
     }
 
-    /// Commits to all of it but [`Self::views`].
-    pub fn summary(&self) -> impl BorshSerialize {
+    /// All of it but its views.
+    pub fn times(&self) -> impl BorshSerialize {
         let marks = Vec::from_iter(self.marks.iter().map(|mark| (mark.sent, mark.at_ms)));
         (self.ends_ms, marks, self.sent, self.warm_until_ms)
-    }
-
-    pub fn views(&self) -> impl Iterator<Item = u64> {
-        self.marks.iter().map(|mark| mark.view).chain([self.view])
     }
 
     /// Notes a transfer to the giver.

@@ -63,9 +63,14 @@ impl Standing {
         [self.given.len(), self.held.len()] == [shards; 2]
     }
 
-    /// The views that its leases count from. They matter only to a leader that calls some view stale.
-    pub fn views(&self) -> Vec<u64> {
-        self.held.iter().flat_map(Held::views).collect()
+    /// Commits to its leases.
+    pub fn leases(&self) -> impl BorshSerialize {
+        Vec::from_iter(self.held.iter().map(Held::lease))
+    }
+
+    /// The same without their views, which matter only to a leader that calls some view stale.
+    pub fn lease_times(&self) -> impl BorshSerialize {
+        Vec::from_iter(self.held.iter().map(|held| held.lease().times()))
     }
 
     /// Commits to all the rest of it.

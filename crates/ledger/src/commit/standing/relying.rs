@@ -26,11 +26,11 @@ pub(super) struct Held {
 
 impl Held {
     pub fn summary(&self) -> impl BorshSerialize {
-        (self.covers.digest(), self.window, self.lease.summary())
+        (self.covers.digest(), self.window)
     }
 
-    pub fn views(&self) -> impl Iterator<Item = u64> {
-        self.lease.views()
+    pub fn lease(&self) -> &Lease {
+        &self.lease
     }
 }
 
