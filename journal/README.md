@@ -242,6 +242,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H5. Liars with short links made every correct leader seem gone](bug-h5-racing-views.md) | Fixed |
 | [H6. One lost segment kept a replica out for ever, in silence](bug-h6-lost-segment.md) | Fixed |
 | [H7. A disk that filled while the store was away crash-looped after it was back](bug-h7-full-disk.md) | Fixed |
+| [H8. Clocks that were put right kept a cooperative from paying](bug-h8-forgotten-dates.md) | Open |
 | [H9. A shard that needed a vote which took over 3 s stopped for good](bug-h9-slow-votes.md) | Fixed |
 | [H10. A replica could not start while its folder store hung](bug-h10-hung-mount.md) | Fixed |
 | [H11. The runbook's way out of three lost disks left the shard stalled](bug-h11-three-disks.md) | Fixed |

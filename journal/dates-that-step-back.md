@@ -58,6 +58,8 @@ a minute makes a gap, and sixteen such pauses would close a month's error. Many 
 
 ## What is left
 
+[Traces](bug-h8-forgotten-dates.md) have since made the 16,384 ids below into 278,528.
+
 If a cooperative and three of its shard's replicas share one wrong date for over a minute, and the cooperative uses over 16,384 ids
 meanwhile, home forgets some of them. When the true date reaches theirs, new ids fall in that span, and are answered "never decided". That lasts
 as long as the span, and loses nothing. It cannot be avoided in bounded memory: home must refuse an id that it may have paid.

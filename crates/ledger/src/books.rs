@@ -163,6 +163,7 @@ impl Books {
     fn working_digest(&self) -> Digest {
         let streams = Vec::from_iter(self.streams.iter().map(Stream::summary));
         let Self { tickets_issued, undecided, promises, ids, timers, eras, era, .. } = self;
+        let ids = Vec::from_iter(ids.iter().map(Tally::summary));
         let standing = (self.standing.summary(), &self.closings);
         BOOKS.hash(&(
             tickets_issued,

@@ -1,8 +1,8 @@
 //! One outcome per id, for ever, in bounded memory.
 //!
-//! Home remembers each cooperative's recent ids, and of the rest only the [`Spans`] that they lie
-//! in. An id outside the spans that is not remembered has never been seen, so home can start on it,
-//! or certify that it expired. Of an id inside one the ledger knows nothing, and so says nothing.
+//! Home remembers each cooperative's recent ids. Of those before it keeps [`Traces`], and of the rest
+//! only the [`Spans`] that they lie in. An id that matches none of these has never been seen, so home can start on it,
+//! or certify that it expired. Of one that matches a trace or a span the ledger knows nothing, and so says nothing.
 //!
 //! After an outage of any length, a cooperative's outstanding requests must still end in certified
 //! aborts. So ids are forgotten as later ones are used, and not by the date alone. None is
@@ -17,6 +17,7 @@
 //! last final block, a draft has a [`Turnover`], and the books have only a [`Tally`].
 
 mod spans;
+mod traces;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -25,7 +26,7 @@ use tallyport_protocol::{
     CooperativeId, Digest, Domain, MAX_LIFETIME_MS, Network, RequestId, Rules, ShardId,
 };
 
-use self::spans::Spans;
+use self::{spans::Spans, traces::Traces};
 
 const LINK: Domain = Domain::new("tallyport id link");
 
@@ -69,6 +70,7 @@ pub enum Admission {
 #[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Tally {
     forgotten: Spans,
+    traces: Traces,
     /// How many are remembered.
     count: u32,
     /// The hash chain over the ids that have left the queue, in the order of their use.
@@ -101,6 +103,12 @@ pub(crate) struct Turnover {
 }
 
 impl Tally {
+    /// Commits to all of it.
+    pub fn summary(&self) -> impl BorshSerialize {
+        let Self { forgotten, traces, count, base, head } = self;
+        (forgotten, traces.summary(), count, base, head)
+    }
+
     fn push(&mut self, id: RequestId) {
         (self.count, self.head) = (self.count + 1, link(self.head, id));
     }
@@ -171,7 +179,7 @@ impl<'a, Turnovers: Iterator<Item = &'a Turnover> + Clone> Ids<'a, Turnovers> {
         });
         if is_remembered {
             Admission::Used
-        } else if tally.forgotten.contains(id) {
+        } else if tally.forgotten.contains(id) || tally.traces.contains(id) {
             Admission::Forgotten
         } else if is_ahead(id, now_ms, rules) || tally.count >= rules.id_limit {
             Admission::Premature
@@ -235,15 +243,17 @@ impl<'a> Workspace<'a> {
             let most = self.own[slot].used.order.len() + spare_ids(rules).div_ceil(due.len());
             let mut surplus =
                 Vec::from_iter(self.of(slot).surplus(tally, now_ms, rules).take(most));
+            let mut forgotten = Vec::with_capacity(surplus.len());
             for &id in &surplus {
                 (tally.count, tally.base) = (tally.count - 1, link(tally.base, id));
                 if is_ahead(id, now_ms, rules) {
                     self.own[slot].requeued.push(id);
                     tally.push(id);
                 } else {
-                    tally.forgotten.add(id, now_ms);
+                    forgotten.push(id);
                 }
             }
+            tally.traces.add(&forgotten, &mut tally.forgotten, now_ms, rules);
             surplus.sort_unstable();
             self.own[slot].removed = surplus;
         }

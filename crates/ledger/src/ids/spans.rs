@@ -25,27 +25,28 @@ pub(super) struct Spans(Vec<Span>);
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserializeBounded)]
 struct Span {
-    least: RequestId,
-    greatest: RequestId,
+    least_ms: u64,
+    greatest_ms: u64,
     /// Orders the gap below this span among the others, by when each was made or last narrowed.
     recency: u64,
 }
 
 impl Spans {
     pub fn contains(&self, id: RequestId) -> bool {
-        self.0.iter().rfind(|span| span.least <= id).is_some_and(|span| id <= span.greatest)
+        let ms = id.time_ms();
+        self.0.iter().rfind(|span| span.least_ms <= ms).is_some_and(|span| ms <= span.greatest_ms)
     }
 
-    pub fn add(&mut self, id: RequestId, now_ms: u64) {
-        let at = self.0.partition_point(|span| span.greatest < id);
-        if self.0.get(at).is_some_and(|span| span.least <= id) {
+    pub fn add(&mut self, time_ms: u64, now_ms: u64) {
+        let at = self.0.partition_point(|span| span.greatest_ms < time_ms);
+        if self.0.get(at).is_some_and(|span| span.least_ms <= time_ms) {
             return;
         }
         let recency = self.0.iter().map(|span| span.recency + 1).max().unwrap_or(0);
         if let Some(above) = self.0.get_mut(at) {
             above.recency = recency;
         }
-        self.0.insert(at, Span { least: id, greatest: id, recency });
+        self.0.insert(at, Span { least_ms: time_ms, greatest_ms: time_ms, recency });
         for gap in [at, at.wrapping_sub(1)] {
             if self.gap(gap).is_some_and(|(from_ms, to_ms)| to_ms - from_ms <= MAX_LIFETIME_MS) {
                 self.close(gap);
@@ -66,11 +67,11 @@ impl Spans {
     /// The dates between a span and the next.
     fn gap(&self, index: usize) -> Option<(u64, u64)> {
         let (below, above) = (self.0.get(index)?, self.0.get(index + 1)?);
-        Some((below.greatest.time_ms(), above.least.time_ms()))
+        Some((below.greatest_ms, above.least_ms))
     }
 
     fn close(&mut self, gap: usize) {
-        self.0[gap].greatest = self.0.remove(gap + 1).greatest;
+        self.0[gap].greatest_ms = self.0.remove(gap + 1).greatest_ms;
     }
 }
 

@@ -121,6 +121,6 @@ fn drafts_forget_each_others_ids_as_final_blocks_do() {
     use Admission::{Forgotten, Used};
     assert_eq!(
         [0, 1, 2, 3, 4, 5].map(admission),
-        [Forgotten, Forgotten, Forgotten, Used, Forgotten, Used]
+        [Forgotten, Forgotten, Forgotten, Forgotten, Used, Used]
     );
 }

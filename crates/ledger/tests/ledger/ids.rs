@@ -2,9 +2,11 @@
 
 use std::ops::Range;
 
+use rand::RngExt;
 use tallyport_ledger::Admission;
+use tallyport_protocol::{Inputs, Verified};
 
-use crate::harness::{World, action, play, request};
+use crate::harness::{World, action, play, request, rng};
 
 /// A world whose shards remember two ids per cooperative, and at most four.
 fn forgetful() -> World {
@@ -189,4 +191,42 @@ fn piles_share_one_allowance_for_each_block_and_no_flood_outruns_it() {
     submit(&mut world, 0, PILE..PILE + 300);
     assert_eq!(forgotten(&world), [SPARE + 300, SPARE]);
     assert_eq!(forgotten(world.play(&"block 0 \n".repeat(3))), [898, 598]);
+}
+
+/// The ids come in order, in clumps and scattered, and are three times as many as leave a trace.
+#[test]
+fn an_id_that_was_once_forgotten_stays_so_as_traces_give_way_to_spans() {
+    const TRACES: u32 = 20_000;
+    let mut world = World::with(|manifest| {
+        (manifest.rules.remembered_ids, manifest.rules.id_limit) = (2, 64 + TRACES);
+    });
+    let (rng, mut signed) = (&mut rng(), world.signed("freeze 0:0"));
+    let (mut refused, mut most_fresh) = (Vec::new(), 0);
+    for block in 0..30 {
+        let from_ms = if block % 8 == 7 { 0 } else { block * 1_000 };
+        let mut ancient = || {
+            let time_ms = rng.random_range(from_ms..(block + 1) * 1_000);
+            request(time_ms, rng.random(), action("freeze 0:0")).withdrawal()
+        };
+        let unused = Vec::from_iter((0..500).map(|_| ancient().key));
+        let requests = (0..2_000).map(|_| {
+            signed.request = ancient();
+            signed.clone()
+        });
+        let inputs = Inputs { requests: requests.collect(), ..Inputs::default() };
+        let tip = world.ledgers[0].settled();
+        let verified = Verified::vouched_by_quorum(&inputs);
+        world.finalize(tip.execute(tip.header().view + 1, world.now_ms, verified));
+        world.play("restart 0");
+
+        let is_fresh = |key| {
+            world.ledgers[0].settled().admission(key, 0) != Some(Admission::Forgotten)
+                && world.ledgers[0].settled().admission(key, 0) != Some(Admission::Used)
+        };
+        let (fresh, forgotten): (Vec<_>, Vec<_>) = unused.iter().partition(|&&key| is_fresh(key));
+        most_fresh = most_fresh.max(fresh.len());
+        refused.extend(inputs.requests.iter().map(|it| it.request.key).chain(forgotten));
+        assert!(!refused.iter().any(|&key| is_fresh(key)), "after block {block}");
+    }
+    assert_eq!(most_fresh, 500, "traces refuse hardly any other id");
 }

@@ -53,6 +53,13 @@ fn busy_with_standing_votes() -> World {
     world
 }
 
+/// Shard 0 has forgotten ids in a span, in filed traces and in a loose one.
+fn with_traces() -> World {
+    let mut world = World::with(|it| (it.rules.remembered_ids, it.rules.id_limit) = (1, 40));
+    world.play(&"send - 0:0=1 -> 0:1=1 \n wait 60001 \n".repeat(12));
+    world
+}
+
 fn restore(world: &World, snapshot: &[u8]) -> Result<Ledger, SnapshotError> {
     Ledger::restore(world.network.clone(), world.ledgers[0].header().clone(), snapshot)
 }
@@ -74,7 +81,7 @@ fn a_restored_ledger_goes_on_exactly_like_the_original() {
 
 #[test]
 fn a_snapshot_with_any_byte_altered_missing_or_added_is_refused() {
-    for world in [busy(), busy_with_standing_votes()] {
+    for world in [busy(), busy_with_standing_votes(), with_traces()] {
         let snapshot = world.ledgers[0].snapshot();
         assert!(restore(&world, &snapshot).is_ok());
         for at in 0..snapshot.len() {

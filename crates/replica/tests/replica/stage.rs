@@ -121,7 +121,9 @@ impl Stage {
     ) -> Self {
         let opening = Opening::Generated { accounts_per_cooperative: 8, balance: Amount(100) };
         let rng = &mut StdRng::seed_from_u64(0);
-        let (manifest, keyring) = Manifest::generate(2, 2, opening, Rules::new(2, 8), 20_000, rng);
+        // Forgotten ids leave no traces, or it would take too many to make a span.
+        let rules = Rules { id_limit: 1 << 19, ..Rules::new(2, 8) };
+        let (manifest, keyring) = Manifest::generate(2, 2, opening, rules, 20_000, rng);
         let block_interval_ms = Timing::local(2).block_interval_ms.max((2 * round_trip_ms).into());
         let timing = Timing { block_interval_ms, ..Timing::for_round_trip(2, round_trip_ms) };
         let manifest = Manifest { timing, ..manifest };

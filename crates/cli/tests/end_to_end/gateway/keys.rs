@@ -124,7 +124,9 @@ fn a_key_that_was_in_time_keeps_its_outcome_once_it_has_expired() {
 #[test]
 fn a_key_whose_time_home_has_forgotten_gets_its_outcome_or_never_paid() {
     let scratch = Scratch::new();
-    scratch.create_with_rules(|rules| (rules.remembered_ids, rules.outage_grace_ms) = (4, 0));
+    scratch.create_with_rules(|rules| {
+        (rules.remembered_ids, rules.id_limit, rules.outage_grace_ms) = (4, 128, 0);
+    });
     let _dev = scratch.dev("--gateways 1");
     let caller = Caller::spending(&scratch, 1);
     let (used, unused) = (uuid(-102), uuid(-101));

@@ -1,0 +1,25 @@
+# H8: clocks that were put right kept a cooperative from paying
+
+This bug is narrowed, and what is left of it has no fix in bounded memory.
+
+**How it showed.** A shard and a cooperative shared a date that was an hour ahead. Once the clocks were right, and that date truly came, every new id was "forgotten", and got no certified outcome.
+
+**Cause.** All but a cooperative's latest 16,384 ids went straight into a span of dates, which also refuses every id that is yet to be made in those dates. At the average full load of 125 ids a second, 131 s of a wrong date were enough.
+
+**Fix.** A forgotten id first leaves a trace: its time, and 16 bits of the rest (`crates/ledger/src/ids/traces.rs`). A queue keeps 262,144, and only the earliest go into the spans, so those that are ahead of a corrected date stay.
+An error now costs nothing more if its size or its duration is under 278,528 ids, which is 37 minutes at that load, and a day at 3 ids a second. The exception is a new id that matches a trace: one in 500,000 at that load, while the date is passed for the second time. It is `too_late`, and a new key pays.
+Spans now have whole milliseconds, so they refuse all that their traces did, and no id becomes fresh again. A late key that was never used also gets a certified `expired` for 17 times as long, where it got `too_late`.
+
+**Tests.** `attacks::misdating::a_request_has_an_outcome_once_all_clocks_are_right_again` and `dates::a_wrong_date_refuses_no_new_id_when_that_date_truly_comes` failed before.
+`ids::an_id_that_was_once_forgotten_stays_so_as_traces_give_way_to_spans` guards the ids. Tests that are about spans now set an `id_limit` that leaves no room for traces, and the simulator draws none, a few or all.
+
+**What is left, and why.** `dates::nor_does_one_that_lasted_for_more_ids_than_leave_a_trace` shows a longer error, and is marked as expected to fail.
+
+- Until the clocks are put right, a run in which they have been ahead for a day is the same, input for input, as a run in which they are right. So home must forget alike in both.
+- Home must refuse every id that it has decided. To refuse n random ids, and only one in 2^k of the others, takes at least n × k bits. So with bounded memory and enough ids, home refuses nearly every id of some past dates. A step back can make any of those the present.
+- Nor can a step back open them again. Home cannot tell the used ids from the rest, and replicas may have said "never" of any of the rest, which is final.
+
+**Set aside without a trial.** A second id for a key, bound to the new era, would let a key pay that had been called `too_late`, or that had paid under its first id. Asking history in each block would have the same flaw for `too_late`, and would make votes wait for an object store.
+Raising `remembered_ids` has the same effect as traces, at four times the memory.
+
+**Cost.** Up to 2 MiB of memory and of snapshot for each cooperative, and as much again if it co-signs that many requests: 20 to 40 MiB for a shard of ten. Blocks file traces 128 at a time, which copies and hashes about 32 KB. Speed was not measured. Old snapshots do not load.
