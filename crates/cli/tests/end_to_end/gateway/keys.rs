@@ -151,7 +151,9 @@ fn a_key_whose_time_home_has_forgotten_gets_its_outcome_or_never_paid() {
 #[test]
 fn a_key_that_came_too_late_has_a_receipt_that_anyone_can_verify() {
     let scratch = Scratch::new();
-    scratch.create_with_rules(|rules| (rules.remembered_ids, rules.outage_grace_ms) = (4, 0));
+    scratch.create_with_rules(|rules| {
+        (rules.remembered_ids, rules.id_limit, rules.outage_grace_ms) = (4, 128, 0);
+    });
     let _dev = scratch.dev("--gateways 1");
     let caller = Caller::spending(&scratch, 1);
     let [before, unused, after] = [-102, -101, -100].map(uuid);
