@@ -18,3 +18,4 @@ All three failed before. The second failed by only one payment of 25.
 
 **The cost.** One more thread, and two once a read token is used. A new connection wakes a second thread once, and a reader's call crosses threads twice more. A caller without a token, such as a
 browser that loads the console, needs a new connection for each call. A flood of TLS handshakes still delays new connections, since nothing tells them apart.
+At 500 transfers a second each, gateways took 244 and 260 µs of CPU for a transfer, against 230 and 236 µs at b081d0c, in development builds on a busy machine. Other fixes of the client are in that difference too.

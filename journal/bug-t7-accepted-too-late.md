@@ -14,7 +14,7 @@ The Python client no longer takes `too_late` on the gateway's word. The outside 
 "never" would cost a signature for each id of each lookup, and few of those are ever shown to anyone.
 
 **The tests.** `crashes::a_transfer_that_was_accepted_gets_a_receipt…` showed the bug. `keys::a_key_that_came_too_late_has_a_receipt…` checks what the file proves.
-`lookups::a_replica_signs_the_absence_of_no_id…` and `unused::a_certificate_of_absence_takes_five…` check the two ends.
+`lookups::a_replica_signs_the_absence_of_no_id…` and `unused::a_certificate_of_absence_takes_five…` check the two ends. One run of `long-cut` then held every promise, with 273 certificates.
 
 **The cost.** The wire has two more messages, and there is a second kind of receipt, which names no body. A 200 for a receipt no longer shows that the id was used, and the problem
 `no_receipt` is gone. A `GET` of such a transfer is still a 404, which now points to the receipt. The certificate can be had only within the network's retention.
