@@ -267,6 +267,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [S10. Each liar cost a console 200 MiB](bug-s10-padded-status.md) | Fixed |
 | [S11. One cooperative filled a stream with the prepares of aborted payrolls](bug-s11-aborted-prepares.md) | Fixed |
 | [S12. The coordinator chose the timing, and nobody checked it](bug-s12-coordinator-chooses-the-timing.md) | Fixed |
+| [S13. The proof of one's own balance gave away a neighbour's payment](bug-s13-guessable-neighbours.md) | Fixed |
 | [T3. A liar kept its view open for five to seven waits, or for as long as the last stall](bug-t3-long-turns.md) | Fixed |
 | [T4. At a distance, liars that dropped slices aborted healthy transfers](bug-t4-dropped-slices.md) | Fixed |
 | [T5. A read at a second gateway got a 503 after 5 s, with no fault](bug-t5-displaced-pulses.md) | Fixed |

@@ -6,7 +6,8 @@
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
     Backdated, BookRoots, CooperativeId, Digest, Domain, Era, Holds, Network, Posting, REPLICAS,
-    Rules, ShardId, Side, StreamHead, Ticket, allowance::Grant, catalog::Catalog, merkle::Tree,
+    Rules, Salt, ShardId, Side, StreamHead, Ticket, allowance::Grant, catalog::Catalog,
+    merkle::Tree,
 };
 
 use crate::{
@@ -60,6 +61,8 @@ pub(crate) struct Books {
     pub signatures: Digest,
     /// Where history has what.
     pub catalog: Catalog,
+    /// The latest salt that a block has had.
+    pub salt: Salt,
 }
 
 impl Books {
@@ -84,6 +87,7 @@ impl Books {
             extracts: Digest::ZERO,
             signatures: Digest::ZERO,
             catalog: Catalog::default(),
+            salt: Salt::default(),
         }
     }
 
@@ -120,7 +124,15 @@ impl Books {
 
     /// The tree under [`tallyport_protocol::Header::streams`].
     pub fn heads(&self) -> Tree {
-        Tree::new(StreamHead::leaves(self.streams.iter().map(Stream::head)))
+        Tree::new(StreamHead::leaves(self.sealed_heads()))
+    }
+
+    /// Its leaves.
+    pub fn sealed_heads(&self) -> impl Iterator<Item = StreamHead> {
+        let heads = self.streams.iter().map(Stream::head);
+        let links = Vec::from_iter(heads.clone().map(|head| head.link));
+        let sealed = StreamHead::seal_each(&links, self.salt);
+        heads.zip(sealed).map(|(head, link)| StreamHead { link, ..head })
     }
 
     /// Brings [`Self::holds`] up to date, at the end of a block.
@@ -142,13 +154,19 @@ impl Books {
 
     /// The tree under [`BookRoots::counts`].
     pub fn counts(&self) -> Tree {
-        BookRoots::tree_of_counts(&self.entry_counts, self.era, &self.holds, &self.backdated)
+        BookRoots::tree_of_counts(
+            &self.entry_counts,
+            self.era,
+            &self.holds,
+            &self.backdated,
+            self.salt,
+        )
     }
 
     /// What is under [`tallyport_protocol::Header::books`].
     pub fn roots(&self) -> BookRoots {
         let rest = (self.catalog.digest(), self.fullness_percent, self.standing.leases());
-        let working = WORKING.hash(&(self.working_digest(), rest));
+        let working = WORKING.hash(&(self.working_digest(), rest, self.salt));
         let counts = self.counts().root();
         BookRoots { working, counts, extracts: self.extracts, signatures: self.signatures }
     }

@@ -120,14 +120,15 @@ impl<'a> Branch<'a> {
         let shelf_life = execution.shelf_life;
         let Execution { accounts, ids, mut books, decisions, requests, daybook, .. } = execution;
         books.fullness_percent[usize::from(leader)] = inputs.fullness_percent;
-        let (accounts, ids, heads) = (accounts.seal(), ids.seal(), books.heads());
+        books.salt = inputs.salt.or(books.salt);
+        let (accounts, ids, heads) = (accounts.seal(books.salt), ids.seal(), books.heads());
         let mut entries = daybook.close(&mut books, &decisions);
         books.signatures = SignedRequest::digest_of_signatures(&requests);
         let (network, shard) = (&ledger.network, parent.shard);
         let filing = books.catalog.file(network, shard, time_ms, &decisions, &requests, &entries);
         books.note_holds(network.residents(shard));
         entries.roots = books.roots();
-        let tree = Decision::tree(&decisions);
+        let tree = Decision::salted_tree(&decisions, books.salt);
         let decisions = Decisions { list: decisions, tree, requests, entries, filing };
         let header = Header {
             shard: parent.shard,

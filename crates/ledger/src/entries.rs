@@ -62,7 +62,7 @@ impl<'a> Daybook<'a> {
                 extracts.push(PackedExtract { cooperative, first, era, movements });
             }
         }
-        let entries = BlockEntries::new(extracts, self.references, decisions);
+        let entries = BlockEntries::new(extracts, self.references, decisions, books.salt);
         books.extracts = entries.roots.extracts;
         entries
     }

@@ -222,7 +222,7 @@ impl Ledger {
 
     /// Where this shard stands with each shard: the leaves under [`Header::streams`].
     pub fn stream_heads(&self) -> impl Iterator<Item = StreamHead> {
-        self.books.streams.iter().map(|stream| stream.head())
+        self.books.sealed_heads()
     }
 
     /// The numbers of the batches that `receiver` has been sent and has not acknowledged.
@@ -243,8 +243,10 @@ impl Ledger {
     /// The oldest `room` of weight that `receiver` has not acknowledged, and our acknowledgement
     /// to it, given the latest block's certificate.
     pub fn slice(&self, receiver: ShardId, room: u32, certificate: &Certificate) -> Slice {
-        let path = self.heads.path(receiver.index());
-        self.books.streams[receiver.index()].slice(room, self.certified(certificate), path)
+        let (stream, path) =
+            (&self.books.streams[receiver.index()], self.heads.path(receiver.index()));
+        let blind = self.books.salt.blind(receiver.index(), stream.head().link);
+        stream.slice(room, self.certified(certificate), blind, path)
     }
 
     fn certified(&self, certificate: &Certificate) -> Certified {

@@ -84,7 +84,7 @@ impl Ledger {
         if roots.digest() != header.books {
             return Err(SnapshotError::Mismatch);
         }
-        let (accounts, heads) = (Table::new(&network, registers), books.heads());
+        let (accounts, heads) = (Table::new(&network, registers, books.salt), books.heads());
         if accounts.root() != header.accounts || heads.root() != header.streams {
             return Err(SnapshotError::Mismatch);
         }

@@ -10,7 +10,7 @@ use std::{mem, ops::Range, slice, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    Batch, Certified, Delivery, Message, Rules, Slice, SliceProof, StreamHead, merkle::Path,
+    Batch, Certified, Delivery, Digest, Message, Rules, Slice, SliceProof, StreamHead, merkle::Path,
 };
 
 use crate::{
@@ -198,6 +198,7 @@ impl Stream {
         self.unacknowledged.batches()
     }
 
+    /// Its head, with a link that has yet to be [sealed](StreamHead::seal).
     pub fn head(&self) -> StreamHead {
         let (sent, received) = (self.unacknowledged().end, self.counts.received);
         StreamHead { sent, link: self.unacknowledged.head(), received }
@@ -214,7 +215,7 @@ impl Stream {
     }
 
     /// The oldest unacknowledged batches that fit in `room`.
-    pub fn slice(&self, room: u32, certified: Certified, path: Path) -> Slice {
+    pub fn slice(&self, room: u32, certified: Certified, blind: Digest, path: Path) -> Slice {
         let first = self.counts.acknowledged;
         let delivery = Delivery {
             source: certified.header.shard,
@@ -226,7 +227,7 @@ impl Stream {
         let link = self.unacknowledged.base();
         let whole = Slice {
             delivery,
-            proof: SliceProof { certified, link, later: vec![], path, tags: vec![] },
+            proof: SliceProof { certified, link, later: vec![], blind, path, tags: vec![] },
         };
         whole.trimmed(first, room).expect("a slice reaches its own start")
     }

@@ -1,14 +1,17 @@
 //! Accounts, as shards keep and prove them.
 //!
 //! A cooperative's accounts lie in pages, under a tree of `member_limit / 8` leaves. The roots of
-//! those trees, in the order of the shard's residents, are the leaves under
+//! those trees, in the order of the shard's residents, are the [blinded](crate::Salt) leaves under
 //! [`Header::accounts`](crate::Header::accounts). A member who never opened an account has a place
 //! in a page all the same, so "no such account" is proved like any balance.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::Serialize;
 
-use crate::{AccountId, Amount, Certified, Digest, Domain, Network, ProofError, merkle::Path};
+use crate::{
+    AccountId, Amount, Certified, Digest, Domain, Network, ProofError,
+    merkle::{Path, Tree},
+};
 
 const PAGE: Domain = Domain::new("tallyport page");
 
@@ -110,7 +113,7 @@ impl BalanceProof {
         let header = &self.certified.header;
         let slot = network.slot(header.shard, account.cooperative).ok_or(ProofError::Shard)?;
         let limit = network.rules().member_limit;
-        let place = slot as u64 * u64::from(limit) + u64::from(account.member);
+        let place = Tree::blinded_position(slot) * u64::from(limit) + u64::from(account.member);
         let root = self.path.root(self.page.leaf(), place / PAGE_ACCOUNTS as u64);
         if account.member >= limit || root != Some(header.accounts) {
             return Err(ProofError::Path);

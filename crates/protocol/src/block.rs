@@ -6,8 +6,8 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
 
 use crate::{
-    Delivery, Digest, Domain, Header, Malformed, Network, ProofError, REPLICAS, Request, ShardId,
-    SignatureBatch, SignedRequest, SliceProof, TagKeys,
+    Delivery, Digest, Domain, Header, Malformed, Network, ProofError, REPLICAS, Request, Salt,
+    ShardId, SignatureBatch, SignedRequest, SliceProof, TagKeys,
 };
 
 const INPUTS: Domain = Domain::new("tallyport inputs");
@@ -37,6 +37,9 @@ pub struct Inputs {
     /// The latest view that ended over a lease ago, by its leader's monotonic clock. No lease counts
     /// from a sending in that view or before. Any figure will do, since voters go by their own.
     pub stale_view: u64,
+    /// What blinds the block's trees. Any will do: a liar that chooses a poor one could as well tell
+    /// all that it hides.
+    pub salt: Salt,
 }
 
 /// A block as it is kept. The proofs of its deliveries travel with the proposal and are then

@@ -6,7 +6,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockEntries, Digest, Domain, Finality, Header, Network, ProofError, Request, RequestKey,
+    BlockEntries, Digest, Domain, Finality, Header, Network, ProofError, Request, RequestKey, Salt,
     ShardId, SignatureBatch, SignedRequest,
     merkle::{Path, Tree},
 };
@@ -81,8 +81,13 @@ impl Decision {
     }
 
     /// The tree over a block's decisions.
+    pub fn salted_tree(decisions: &[Self], salt: Salt) -> Tree {
+        salt.tree(DECISION.hash_each(decisions))
+    }
+
+    /// The same, in a shard that has had no salt.
     pub fn tree(decisions: &[Self]) -> Tree {
-        Tree::new(DECISION.hash_each(decisions))
+        Self::salted_tree(decisions, Salt::default())
     }
 }
 
@@ -91,16 +96,20 @@ impl Decision {
 pub struct DecisionProof {
     /// The decision.
     pub decision: Decision,
-    /// Its place in the block.
+    /// Its position in the block's tree.
     pub position: u32,
     /// Its path to [`Header::decisions`].
     pub path: Path,
 }
 
 impl DecisionProof {
-    /// The proof of `decisions[position]`, given [their tree](Decision::tree).
-    pub fn new(decisions: &[Decision], tree: &Tree, position: usize) -> Self {
-        Self { decision: decisions[position], position: position as u32, path: tree.path(position) }
+    /// The proof of `decisions[place]`, given [their tree](Decision::salted_tree).
+    pub fn new(decisions: &[Decision], tree: &Tree, place: usize) -> Self {
+        Self {
+            decision: decisions[place],
+            position: tree.position(place) as u32,
+            path: tree.path(place),
+        }
     }
 
     /// Checks that the block with this header recorded the decision.
@@ -130,6 +139,11 @@ impl BlockDecisions {
         end.saturating_sub(self.decisions.len() as u64)..end
     }
 
+    /// The tree over its decisions.
+    pub fn tree(&self) -> Tree {
+        Decision::salted_tree(&self.decisions, self.entries.salt)
+    }
+
     /// Checks that this is all that a final block of `shard` recorded, but leaves its certificate's
     /// signatures to `batch`.
     pub fn check(
@@ -141,7 +155,7 @@ impl BlockDecisions {
         let Self { finality, decisions, requests, entries } = self;
         let is_own = |decision: &&Decision| network.shard_of(decision.key.submitter) == Some(shard);
         let digests = Request::digests(network, requests.iter().map(|signed| &signed.request));
-        let leads = Decision::tree(decisions).root() == finality.header().decisions
+        let leads = self.tree().root() == finality.header().decisions
             && decisions.iter().filter(is_own).map(|decision| decision.request).eq(digests)
             && SignedRequest::digest_of_signatures(requests) == entries.roots.signatures
             && requests.iter().all(|signed| signed.tags.is_none());

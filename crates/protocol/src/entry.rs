@@ -17,7 +17,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
     AccountId, Amount, Certified, CooperativeId, Decision, Digest, Domain, EntryLink, Era,
-    Finality, Header, MAX_REFERENCE_BYTES, Network, ProofError, RequestKey, Side,
+    Finality, Header, MAX_REFERENCE_BYTES, Network, ProofError, RequestKey, Salt, Side,
     merkle::{Path, Tree},
 };
 
@@ -86,10 +86,11 @@ impl BookRoots {
         era: Era,
         holds: &[Option<Holds>],
         backdated: &[Option<Backdated>],
+        salt: Salt,
     ) -> Tree {
         let each = counts.iter().zip(holds).zip(backdated);
         let leaves = each.map(|((count, holds), backdated)| (count, era, holds, backdated));
-        Tree::new(COUNT.hash_each(leaves))
+        salt.tree(COUNT.hash_each(leaves))
     }
 }
 
@@ -138,7 +139,7 @@ impl CountProof {
         let header = &self.certified.header;
         let slot = network.slot(header.shard, cooperative).ok_or(ProofError::Shard)?;
         let leaf = COUNT.hash(&(self.count, self.era, self.holds, self.backdated));
-        let root = self.path.root(leaf, slot as u64);
+        let root = self.path.root(leaf, Tree::blinded_position(slot));
         let leads = root == Some(self.roots.counts) && self.roots.digest() == header.books;
         if leads { Ok(()) } else { Err(ProofError::Path) }
     }
@@ -201,7 +202,7 @@ pub struct ExtractProof {
     pub roots: BookRoots,
     /// The extract.
     pub extract: Extract,
-    /// Its place in the block.
+    /// Its position in the block's tree.
     pub position: u32,
     /// Its path to [`BookRoots::extracts`].
     pub path: Path,
@@ -275,6 +276,8 @@ pub struct BlockEntries {
     pub leaves: Vec<Digest>,
     /// The references that are not empty, by the position of their transfer's decision.
     pub references: BTreeMap<u32, String>,
+    /// What blinds the trees over the block's extracts and decisions.
+    pub salt: Salt,
 }
 
 impl BlockEntries {
@@ -287,8 +290,9 @@ impl BlockEntries {
         extracts: Vec<PackedExtract>,
         references: BTreeMap<u32, String>,
         decisions: &[Decision],
+        salt: Salt,
     ) -> Self {
-        let mut entries = Self { extracts, references, ..Self::default() };
+        let mut entries = Self { extracts, references, salt, ..Self::default() };
         entries.leaves = entries.hash(decisions).expect("each entry has its decision");
         entries.roots.extracts = entries.tree().root();
         entries
@@ -317,18 +321,18 @@ impl BlockEntries {
     ) -> Option<ExtractProof> {
         let has_it =
             |e: &PackedExtract| e.cooperative == cooperative && e.numbers().contains(&number);
-        let position = self.extracts.iter().position(has_it)?;
+        let (place, tree) = (self.extracts.iter().position(has_it)?, self.tree());
         Some(ExtractProof {
             finality: finality.clone(),
             roots: self.roots,
-            extract: self.unpack(&self.extracts[position], decisions)?,
-            position: position as u32,
-            path: self.tree().path(position),
+            extract: self.unpack(&self.extracts[place], decisions)?,
+            position: tree.position(place) as u32,
+            path: tree.path(place),
         })
     }
 
     fn tree(&self) -> Tree {
-        Tree::new(self.leaves.iter().copied())
+        self.salt.tree(self.leaves.clone())
     }
 
     fn hash(&self, decisions: &[Decision]) -> Option<Vec<Digest>> {

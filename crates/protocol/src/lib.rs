@@ -33,6 +33,7 @@ mod opening;
 mod receipt;
 mod request;
 mod resume;
+mod salt;
 mod standing;
 mod stream;
 mod tags;
@@ -71,6 +72,7 @@ pub use request::{
     SignedRequest, Transfer,
 };
 pub use resume::Resume;
+pub use salt::Salt;
 pub use standing::{Cover, Credit, StandingVote};
 pub use stream::{Batch, Delivery, Slice, SliceProof, StreamHead};
 pub use tags::{TagKeys, Tagger, Tags};

@@ -2,6 +2,9 @@
 //!
 //! Leaves are hashed in their own domains and inner nodes in this one, so neither can be offered
 //! as the other.
+//!
+//! In a [blinded](crate::Salt) tree every other leaf is a blind. To whoever checks a path, it is a
+//! tree like any other.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
@@ -71,8 +74,10 @@ pub fn roots(paths: &[&Path], leaves: Vec<Digest>, position: u64) -> Vec<Option<
 /// A whole tree, built once.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Tree {
-    /// The leaves first, the root last.
+    /// The lowest first, the root last.
     levels: Vec<Vec<Digest>>,
+    /// Whether each leaf is followed by its blind.
+    is_blinded: bool,
 }
 
 impl Tree {
@@ -82,7 +87,23 @@ impl Tree {
         while let Some(level @ [_, _, ..]) = levels.last().map(Vec::as_slice) {
             levels.push(level_above(level, &Digest::ZERO));
         }
-        Self { levels }
+        Self { levels, is_blinded: false }
+    }
+
+    /// Builds the tree in which each leaf's sibling is its blind.
+    pub(crate) fn blinded(leaves: Vec<Digest>, blinds: Vec<Digest>) -> Self {
+        let pairs = Vec::from_iter(leaves.into_iter().zip(blinds).map(<[Digest; 2]>::from));
+        Self { is_blinded: true, ..Self::new(pairs.into_flattened()) }
+    }
+
+    /// The position of a blinded tree's leaf, given its place among the leaves.
+    pub fn blinded_position(place: usize) -> u64 {
+        2 * place as u64
+    }
+
+    /// The position of a leaf, given its place among the leaves.
+    pub fn position(&self, place: usize) -> u64 {
+        if self.is_blinded { Self::blinded_position(place) } else { place as u64 }
     }
 
     /// The root, which is zero if there are no leaves.
@@ -90,13 +111,14 @@ impl Tree {
         self.levels[self.levels.len() - 1].first().copied().unwrap_or_default()
     }
 
-    /// The leaves.
-    pub fn leaves(&self) -> &[Digest] {
-        &self.levels[0]
+    /// The leaves, without any blinds.
+    pub fn leaves(&self) -> Vec<Digest> {
+        self.levels[0].iter().step_by(self.position(1) as usize).copied().collect()
     }
 
-    /// The path from the leaf at `position`.
-    pub fn path(&self, position: usize) -> Path {
+    /// The path from the leaf at this place among the leaves.
+    pub fn path(&self, place: usize) -> Path {
+        let position = self.position(place) as usize;
         let below_root = self.levels[..self.levels.len() - 1].iter().enumerate();
         let siblings = below_root.map(|(depth, level)| level.get((position >> depth) ^ 1));
         Path(siblings.map(|sibling| sibling.copied().unwrap_or_default()).collect())

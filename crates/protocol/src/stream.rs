@@ -12,7 +12,7 @@ use rand::CryptoRng;
 
 use crate::{
     Certified, Credit, Digest, Domain, Header, Message, Network, ProofError, QUORUM, REPLICAS,
-    ShardId, SignatureBatch, TagKeys, Tags, Vote,
+    Salt, ShardId, SignatureBatch, TagKeys, Tags, Vote,
     merkle::{self, Path},
 };
 
@@ -64,7 +64,7 @@ impl Batch {
 pub struct StreamHead {
     /// Batches sent to it.
     pub sent: u64,
-    /// The hash chain over them.
+    /// The hash chain over them, [sealed](Self::seal) with its blind, since any cooperative may see this.
     pub link: Digest,
     /// Batches taken from it. This is the acknowledgement.
     pub received: u64,
@@ -74,6 +74,17 @@ impl StreamHead {
     /// The chain after one more batch.
     pub fn extend(link: Digest, batch: Digest) -> Digest {
         LINK.hash(&(link, batch))
+    }
+
+    /// What a head shows of a chain.
+    pub fn seal(link: Digest, blind: Digest) -> Digest {
+        merkle::parent(&link, &blind)
+    }
+
+    /// The same for each of a shard's chains, in the order of their receivers.
+    pub fn seal_each(links: &[Digest], salt: Salt) -> Vec<Digest> {
+        let pairs = zip(links, salt.blinds(links)).map(|(&link, blind)| [link, blind]);
+        merkle::parents(&Vec::from_iter(pairs))
     }
 
     /// The leaf.
@@ -123,6 +134,8 @@ pub struct SliceProof {
     pub link: Digest,
     /// The digests of the batches after its last, up to that header.
     pub later: Vec<Digest>,
+    /// The [blind](crate::Salt) of the chain up to that header.
+    pub blind: Digest,
     /// The path from the stream's head to that header.
     pub path: Path,
     /// Tags on the header's finalize vote, each with the index of its sender, ascending. A quorum
@@ -179,12 +192,13 @@ impl SliceProof {
         let batches = deliveries.iter().flat_map(|delivery| &delivery.batches);
         let mut digests = Batch::digests(batches.map(Arc::as_ref)).into_iter();
         let mut heads = Vec::with_capacity(deliveries.len());
-        for (delivery, Self { link, later, .. }) in zip(deliveries, proofs) {
+        for (delivery, Self { link, later, blind, .. }) in zip(deliveries, proofs) {
             if delivery.sent != delivery.end().saturating_add(later.len() as u64) {
                 return Err(ProofError::Path);
             }
             let own = digests.by_ref().take(delivery.batches.len());
             let link = own.chain(later.iter().copied()).fold(*link, StreamHead::extend);
+            let link = StreamHead::seal(link, *blind);
             heads.push(StreamHead { sent: delivery.sent, link, received: delivery.acknowledged });
         }
         let paths = Vec::from_iter(proofs.iter().map(|proof| &proof.path));
@@ -244,6 +258,7 @@ impl Slice {
                 certified: proof.certified.clone(),
                 link: earlier.fold(proof.link, StreamHead::extend),
                 later: cut.iter().map(digest).chain(later.iter().copied()).collect(),
+                blind: proof.blind,
                 path: proof.path.clone(),
                 tags: proof.tags.clone(),
             },

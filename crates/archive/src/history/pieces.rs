@@ -12,7 +12,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
 use tallyport_protocol::{
     BlockDecisions, BlockEntries, BookRoots, Decision, Digest, Finality, MAX_REFERENCE_BYTES,
-    Network, PackedExtract, Request, ShardId, SignedRequest,
+    Network, PackedExtract, Request, Salt, ShardId, SignedRequest,
 };
 
 /// A block is long if it has more than this besides its proof. Each piece but the last has as much.
@@ -30,8 +30,8 @@ pub struct Progress {
 /// Some of a long block.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub struct Piece {
-    /// The block's proof and roots, if this is its first piece.
-    pub outline: Option<(Finality, BookRoots)>,
+    /// The block's proof, roots and salt, if this is its first piece.
+    pub outline: Option<(Finality, BookRoots, Salt)>,
     /// Its next decisions.
     pub decisions: Vec<Decision>,
     /// Its next requests.
@@ -55,7 +55,8 @@ impl Piece {
         let extracts = entries.extracts.iter().zip(&entries.leaves).skip(sent.extracts as usize);
         let bytes = &mut 0;
         Self {
-            outline: (sent == Progress::default()).then(|| (finality.clone(), entries.roots)),
+            outline: (sent == Progress::default())
+                .then(|| (finality.clone(), entries.roots, entries.salt)),
             decisions: fill(bytes, decisions.iter().skip(sent.decisions as usize).copied()),
             requests: fill(bytes, requests.iter().skip(sent.requests as usize).cloned()),
             references: fill(bytes, references.map(|(&at, text)| (at, text.clone()))),
@@ -100,7 +101,7 @@ pub struct Gathering {
 impl Gathering {
     /// Begins the block whose first decision has this number, if its outline is certified.
     pub fn new(
-        (finality, roots): (Finality, BookRoots),
+        (finality, roots, salt): (Finality, BookRoots, Salt),
         first_decision: u64,
         most_entries: u64,
         (network, shard): (&Network, ShardId),
@@ -109,7 +110,7 @@ impl Gathering {
         finality.check_chain().ok()?;
         finality.certified.verify(network, shard, rng).ok()?;
         let count = finality.header().decided.checked_sub(first_decision)?;
-        let entries = BlockEntries { roots, ..BlockEntries::default() };
+        let entries = BlockEntries { roots, salt, ..BlockEntries::default() };
         let block =
             BlockDecisions { finality, decisions: Vec::new(), requests: Vec::new(), entries };
         Some(Self { block, count, awaited: Vec::new(), entries_left: most_entries })
@@ -131,7 +132,8 @@ impl Gathering {
         decisions.extend(&piece.decisions);
         (decisions.len() as u64 <= self.count).then_some(())?;
         if decisions.len() as u64 == self.count && !piece.decisions.is_empty() {
-            (Decision::tree(decisions).root() == finality.header().decisions).then_some(())?;
+            let tree = Decision::salted_tree(decisions, entries.salt);
+            (tree.root() == finality.header().decisions).then_some(())?;
             let own =
                 decisions.iter().filter(|it| network.shard_of(it.key.submitter) == Some(shard));
             self.awaited = own.rev().map(|decision| decision.request).collect();

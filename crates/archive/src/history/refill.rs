@@ -410,7 +410,7 @@ impl History {
     ) -> Option<BlockDecisions> {
         let is_near =
             |it: &Finality| it.ancestors.len() <= MAX_ANCESTORS && it.header().decided <= gap.end;
-        let outline = piece.outline.take().filter(|(finality, _)| is_near(finality))?;
+        let outline = piece.outline.take().filter(|(finality, ..)| is_near(finality))?;
         let home = (self.network(), self.shard());
         let mut gathering =
             Gathering::new(outline, gap.start, asking.most_entries, home, &mut self.rng())?;

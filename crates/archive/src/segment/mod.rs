@@ -9,7 +9,7 @@
 //! | Part | Holds |
 //! |---|---|
 //! | Index | A node of the [catalog](tallyport_protocol::catalog) whose last segment this is |
-//! | Proofs | For each block: its header, its certificate, and the roots and leaves of its entries |
+//! | Proofs | For each block: its header, its certificate, its salt, and the roots and leaves of its entries |
 //! | Cooperative | For each block: the requests that it submitted, and the decisions that gave it entries |
 //!
 //! So a cooperative's entries are read from the proofs and its own part, and nobody else's.
@@ -32,10 +32,9 @@ use bytes::Bytes;
 use rand::CryptoRng;
 use tallyport_protocol::{
     BlockDecisions, BlockEntries, BookRoots, CooperativeId, DecodeError, Digest, ExtractProof,
-    Finality, Network, ProofError, ShardId, SignatureBatch,
+    Finality, Network, ProofError, Salt, ShardId, SignatureBatch,
     catalog::{Index, LEAST_BLOCK_BYTES, Span, Summary, estimated_bytes},
     decode, encode,
-    merkle::Tree,
 };
 
 pub use self::head::{Head, Part, Place};
@@ -98,6 +97,7 @@ struct BlockProof {
     finality: Finality,
     roots: BookRoots,
     leaves: Vec<Digest>,
+    salt: Salt,
     decisions: u32,
     /// The times of its ids, so that a lookup can skip it.
     ids: Span,
@@ -319,6 +319,7 @@ impl BlockProof {
             finality: block.finality.clone(),
             roots: block.entries.roots,
             leaves: block.entries.leaves.clone(),
+            salt: block.entries.salt,
             decisions: block.decisions.len() as u32,
             ids: Span::of(block.decisions.iter().map(|decision| decision.key.id.time_ms())),
         }
@@ -336,9 +337,8 @@ impl BlockProof {
         shard: ShardId,
         batch: &mut SignatureBatch,
     ) -> Result<(), ProofError> {
-        let Self { finality, roots, leaves, .. } = self;
-        if roots.digest() != finality.header().books
-            || Tree::new(leaves.iter().copied()).root() != roots.extracts
+        let Self { finality, roots, leaves, salt, .. } = self;
+        if roots.digest() != finality.header().books || salt.root(leaves.clone()) != roots.extracts
         {
             return Err(ProofError::Path);
         }
@@ -364,15 +364,15 @@ impl BlockProof {
                 if [Digest::ZERO, leaf].contains(&earlier) { Ok(()) } else { Err(Flaw::Malformed) }
             })?;
         }
-        let is_true = Tree::new(leaves).root() == self.finality.header().decisions;
+        let is_true = self.salt.root(leaves) == self.finality.header().decisions;
         if is_true { Ok(()) } else { Err(ProofError::Path.into()) }
     }
 
     /// Puts a block together again from the cooperatives' shares of it.
     fn assemble(self, network: &Network, shares: &[Share<'_>]) -> Result<BlockDecisions, Flaw> {
-        let Self { finality, roots, leaves, decisions: count, .. } = self;
+        let Self { finality, roots, leaves, salt, decisions: count, .. } = self;
         let (mut entries, mut records) =
-            (BlockEntries { roots, leaves, ..Default::default() }, Vec::new());
+            (BlockEntries { roots, leaves, salt, ..Default::default() }, Vec::new());
         for share in shares {
             let mut own = Vec::new();
             share.each_record(network, |record| {

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, iter, ops::Range};
 
 use tallyport_protocol::{
     BlockDecisions, CooperativeId, Extract, ExtractProof, Movement, Network, PackedExtract,
-    SignedRequest, merkle::Tree,
+    SignedRequest,
 };
 
 use super::{
@@ -157,13 +157,13 @@ impl<'a> Share<'a> {
             lines.extend(placed.filter(|(_, at)| wanted.contains(at)).map(|(line, _)| line));
             Ok(())
         })?;
-        let (cooperative, tree) = (self.cooperative, Tree::new(block.leaves.iter().copied()));
-        let prove = |((first, lines), position): (_, usize)| ExtractProof {
+        let (cooperative, tree) = (self.cooperative, block.salt.tree(block.leaves.clone()));
+        let prove = |((first, lines), place): (_, usize)| ExtractProof {
             finality: block.finality.clone(),
             roots: block.roots,
             extract: Extract { cooperative, first, era: self.era, lines },
-            position: position as u32,
-            path: tree.path(position),
+            position: tree.position(place) as u32,
+            path: tree.path(place),
         };
         Ok(self
             .split(skipped, lines.into_iter())

@@ -106,9 +106,10 @@ impl Liar {
 fn mend_root(Slice { delivery, proof }: &mut Slice, to: ReplicaId) {
     delivery.sent = delivery.end().saturating_add(proof.later.len() as u64);
     let digests = delivery.batches.iter().map(|batch| batch.digest());
+    let link = digests.chain(proof.later.iter().copied()).fold(proof.link, StreamHead::extend);
     let head = StreamHead {
         sent: delivery.sent,
-        link: digests.chain(proof.later.iter().copied()).fold(proof.link, StreamHead::extend),
+        link: StreamHead::seal(link, proof.blind),
         received: delivery.acknowledged,
     };
     let root = proof.path.root(head.leaf(), to.shard.0.into());

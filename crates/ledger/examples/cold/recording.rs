@@ -74,7 +74,7 @@ impl Recording {
 
 fn manifest(shards: u16, rng: &mut ChaCha8Rng) -> (Manifest, Keyring) {
     let opening =
-        Opening::Generated { accounts_per_cooperative: MEMBERS, balance: Amount(1 << 30) };
+        Opening::Generated { accounts_per_cooperative: MEMBERS, balance: Amount(100_000_000) };
     let rules =
         Rules { remembered_ids: REMEMBERED_IDS, outage_grace_ms: 0, ..Rules::new(shards, MEMBERS) };
     let cooperatives = u32::from(shards) * COOPERATIVES_PER_SHARD;

@@ -15,7 +15,7 @@ mod workspace;
 use foldhash::HashMap;
 use tallyport_protocol::{
     Account, AccountId, AccountStatus, CooperativeId, Digest, Network, Opening, OpeningBalances,
-    PAGE_ACCOUNTS, Page, ShardId,
+    PAGE_ACCOUNTS, Page, Salt, ShardId,
     merkle::{self, Path, Tree},
 };
 
@@ -40,7 +40,7 @@ pub(crate) struct Table {
     registers: Vec<Register>,
     /// For each level, the node above nothing but unknown accounts. The last is a root.
     blank: Vec<Digest>,
-    /// The tree over the registers' roots.
+    /// The blinded tree over the registers' roots.
     top: Tree,
 }
 
@@ -99,11 +99,11 @@ impl Table {
             }
             _ => return Err(GenesisError::OtherBalances),
         }
-        Ok(Self::new(network, registers))
+        Ok(Self::new(network, registers, Salt::default()))
     }
 
     /// Hashes whole registers, none of which may have more pages than the member limit allows.
-    pub fn new(network: &Network, registers: Vec<Vec<Page>>) -> Self {
+    pub fn new(network: &Network, registers: Vec<Vec<Page>>, salt: Salt) -> Self {
         let depth = (network.rules().member_limit as usize / PAGE_ACCOUNTS).ilog2() as usize;
         let above = |node: &Digest| Some(merkle::parent(node, node));
         let blank = std::iter::successors(Some(Page::EMPTY.leaf()), above);
@@ -118,7 +118,7 @@ impl Table {
         };
         let registers = Vec::from_iter(registers.into_iter().map(hash));
         let roots = registers.iter().map(|r| *r.levels[depth].first().unwrap_or(&blank[depth]));
-        Self { top: Tree::new(roots), registers, blank }
+        Self { top: salt.tree(roots.collect()), registers, blank }
     }
 
     pub fn root(&self) -> Digest {

@@ -3,10 +3,7 @@
 use std::hint::black_box;
 
 use foldhash::{HashMap, HashMapExt};
-use tallyport_protocol::{
-    Account, AccountId, Network, Page, ShardId,
-    merkle::{self, Tree},
-};
+use tallyport_protocol::{Account, AccountId, Network, Page, Salt, ShardId, merkle};
 
 use super::{Changes, Table};
 
@@ -58,7 +55,7 @@ impl<'a> Workspace<'a> {
     }
 
     /// Hashes the edited accounts up to the root, a level at a time.
-    pub fn seal(self) -> Changes {
+    pub fn seal(self, salt: Salt) -> Changes {
         let Self { table, ancestors, edited, .. } = self;
         let mut accounts = Vec::from_iter(edited.iter().map(|(&place, &account)| (place, account)));
         accounts.sort_unstable_by_key(|&(place, _)| place);
@@ -75,9 +72,9 @@ impl<'a> Workspace<'a> {
         }
 
         let before = ancestors.last().map_or(&table.top, |changes| &changes.top);
-        let mut roots = before.leaves().to_vec();
+        let mut roots = before.leaves();
         levels[table.depth()].iter().for_each(|&(slot, root)| roots[slot as usize] = root);
-        Changes { accounts, by_place: edited, levels, top: Tree::new(roots) }
+        Changes { accounts, by_place: edited, levels, top: salt.tree(roots) }
     }
 }
 

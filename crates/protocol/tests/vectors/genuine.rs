@@ -1,8 +1,8 @@
 //! Valid receipts: each shape, each case of each tag, and each limit reached.
 
 use tallyport_protocol::{
-    AccountChange, AccountId, Action, MAX_LEGS, MAX_LIFETIME_MS, Outcome, Reason, Receipt, ShardId,
-    merkle,
+    AccountChange, AccountId, Action, Decision, DecisionProof, MAX_LEGS, MAX_LIFETIME_MS, Outcome,
+    Reason, Receipt, Salt, ShardId, merkle,
 };
 
 use crate::{
@@ -72,6 +72,15 @@ fn add_limits(cases: &mut Cases, mint: &Mint) {
         receipt.proofs[0] = mint.prove(ShardId(1), decision, position, count);
         cases.valid(&format!("{name} in its block"), &receipt);
     }
+    let mut blinded = mint.commit(local());
+    let proof = &mut blinded.proofs[0];
+    let own = proof.decision.decision;
+    let block =
+        [Decision { request: filler(0), ..own }, own, Decision { request: filler(2), ..own }];
+    let tree = Decision::salted_tree(&block, Salt([7; 16]));
+    proof.decision = DecisionProof::new(&block, &tree, 1);
+    mint.recertify(proof, |header| header.decisions = tree.root());
+    cases.valid("a decision whose first sibling is its blind", &blinded);
     cases.valid("the longest path", &with_path_of(mint, 64));
 }
 

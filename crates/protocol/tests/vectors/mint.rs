@@ -6,7 +6,7 @@ use tallyport_protocol::{
     Action, Amount, Certificate, Certified, CooperativeId, Decision, DecisionProof, Digest,
     Finality, Header, Keyring, Leg, Manifest, Network, Opening, Outcome, REPLICAS, Receipt,
     Request, RequestId, Rules, SecretKey, ShardId, ShardProof, Timing, Transfer, Vote,
-    allowance::Grant,
+    allowance::Grant, merkle::Tree,
 };
 
 const TIME_MS: u64 = 1_800_000_000_000;
@@ -79,7 +79,7 @@ impl Mint {
     pub fn prove(&self, shard: ShardId, of: Decision, position: usize, count: u8) -> ShardProof {
         let mut block = Vec::from_iter((0..count).map(|n| Decision { request: filler(n), ..of }));
         block[position] = of;
-        let tree = Decision::tree(&block);
+        let tree = Tree::new(block.iter().map(Decision::leaf));
         let certified = self.certify(header(shard, tree.root()));
         let finality = Finality { ancestors: Vec::new(), certified };
         ShardProof { finality, decision: DecisionProof::new(&block, &tree, position) }

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use itertools::{Either, Itertools};
+use rand::RngExt;
 use tallyport_ledger::{Branch, Draft};
 use tallyport_protocol::{
-    Block, Digest, Inputs, leaders,
+    Block, Digest, Inputs, Salt, leaders,
     wire::{Hindrance, MAX_ITEMS},
 };
 
@@ -125,7 +126,9 @@ impl Consensus {
         let throttle = Throttle::new(cx.storage.history().health());
         let nonces = cx.mempool.nonces().collect();
         let stale_view = cx.pacemaker.stale_view(now);
-        let inputs = Inputs { nonces, stale_view, fullness_percent: 100, ..Inputs::default() };
+        let salt = Salt(cx.rng.random());
+        let inputs =
+            Inputs { nonces, stale_view, salt, fullness_percent: 100, ..Inputs::default() };
         let mut plan = Plan { view, parent, time_ms, inputs, proofs: Vec::new() };
         let left_out = cx.chain.on_speculative_branch(parent, |parent| {
             plan.inputs.ahead_ms = parent.header().ahead_of_ms(time_ms);

@@ -100,15 +100,18 @@ fn attack_11_a_leaf_is_offered_as_an_inner_node() {
     let (a, b) = (proof("a"), proof("b"));
 
     let inner = Domain::new("tallyport node");
-    assert_eq!(inner.hash(&(a.decision.leaf(), b.decision.leaf())), header.decisions);
+    let blinded = |proof: &DecisionProof| inner.hash(&(proof.decision.leaf(), proof.path.0[0]));
+    assert_eq!(inner.hash(&(blinded(&a), blinded(&b))), header.decisions);
     let page = world.balance_proof("0:0".parse().unwrap()).page;
     let head = StreamHead::default();
     assert_ne!(inner.hash(&a.decision), a.decision.leaf());
     assert_ne!(inner.hash(&page), page.leaf());
     assert_ne!(inner.hash(&head), head.leaf());
 
-    let below_a_leaf = Path(vec![Digest::ZERO, b.decision.leaf()]);
-    for (path, position) in [(below_a_leaf, 0), (Path::default(), 0), (a.path.clone(), 2)] {
+    let below_a_leaf = Path([&[Digest::ZERO], &a.path.0[..]].concat());
+    let above_a_leaf = Path(vec![blinded(&b)]);
+    let paths = [(below_a_leaf, 0), (above_a_leaf, 0), (Path::default(), 0), (a.path.clone(), 4)];
+    for (path, position) in paths {
         let forged = DecisionProof { path, position, ..a.clone() };
         assert_eq!(forged.check(header), Err(ProofError::Path));
     }

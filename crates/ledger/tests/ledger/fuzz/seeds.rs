@@ -160,6 +160,7 @@ fn blocks() -> Vec<Fields> {
         fullness_percent: 0,
         ahead_ms: 0,
         stale_view: 1,
+        salt: Default::default(),
     };
     vec![fields(&(Block { header, inputs }, proofs))]
 }

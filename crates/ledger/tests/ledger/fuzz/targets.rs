@@ -9,9 +9,9 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     AccountId, Amount, BalanceProof, Block, BlockDecisions, Certified, CooperativeId, CountProof,
-    Decision, DecisionProof, ExtractProof, Finality, Manifest, Network, OpeningBalances, Receipt,
-    ReplicaId, Request, RequestId, SecretKey, ShardId, SignatureBatch, SignedRequest, Slice,
-    SliceProof, decode, encode,
+    DecisionProof, ExtractProof, Finality, Manifest, Network, OpeningBalances, Receipt, ReplicaId,
+    Request, RequestId, SecretKey, ShardId, SignatureBatch, SignedRequest, Slice, SliceProof,
+    decode, encode,
     wire::{ToClient, ToReplica},
 };
 
@@ -145,8 +145,8 @@ pub fn history(bytes: &[u8]) -> bool {
     let Some(block) = canonical::<BlockDecisions>(bytes) else { return false };
     let (shard, batch) = (block.finality.header().shard, &mut Default::default());
     let is_sound = block.check(&WORLD.network, shard, batch).is_ok();
+    let tree = block.tree();
     let BlockDecisions { finality, decisions, .. } = block;
-    let tree = Decision::tree(&decisions);
     (0..decisions.len()).all(|at| is_decided(&finality, &DecisionProof::new(&decisions, &tree, at)))
         && is_sound
 }

@@ -1,0 +1,111 @@
+//! Whoever has guessed all that a block did, but not its salt, can compute none of the hashes that
+//! it is shown of other cooperatives. So it cannot check the guess.
+
+use std::collections::BTreeSet;
+
+use tallyport_ledger::Ledger;
+use tallyport_protocol::{
+    AccountId, CooperativeId, DecisionProof, Digest, Inputs, PAGE_ACCOUNTS, Salt, ShardId,
+    SignatureBatch, Verified,
+};
+
+use crate::harness::World;
+
+const HOME: ShardId = ShardId(0);
+const OWN: CooperativeId = CooperativeId(0);
+const SECRET: Salt = Salt([7; 16]);
+
+/// One block in which cooperative 0 pays its neighbour, and the neighbour pays others.
+fn paid(salt: Salt) -> World {
+    let mut world = World::among(12, |_| ());
+    let transfers = ["0:0=1 -> 3:0=1", "3:1=5 -> 3:2=5", "3:3=7 -> 1:0=7"];
+    let requests = transfers.map(|transfer| world.signed(transfer)).to_vec();
+    add(&mut world, Inputs { requests, salt, ..Inputs::default() });
+    world
+}
+
+fn add(world: &mut World, inputs: Inputs) {
+    let (tip, inputs) =
+        (world.ledgers[HOME.index()].settled(), Verified::vouched_by_quorum(&inputs));
+    world.finalize(tip.execute(tip.header().view + 1, world.now_ms, inputs));
+}
+
+/// Every hash of the latest block that cooperative 0 can get, but those of its own accounts.
+fn shown(world: &World) -> BTreeSet<Digest> {
+    let (block, account) = (world.history[HOME.index()].last().unwrap(), AccountId::new(0, 0));
+    let (balance, count) = (world.balance_proof(account), world.entry_count(OWN));
+    let (extract, header) = (world.extract(OWN, 1).unwrap(), block.finality.header());
+    let decision = DecisionProof::new(&block.decisions, &block.tree(), 0);
+    balance.check(&world.network, account).unwrap();
+    count.check(&world.network, OWN).unwrap();
+    extract.check().unwrap();
+    decision.check(header).unwrap();
+
+    let own_levels = (world.network.rules().member_limit as usize / PAGE_ACCOUNTS).ilog2() as usize;
+    let paths = [&balance.path.0[own_levels..], &count.path.0, &extract.path.0, &decision.path.0];
+    let roots = [header.inputs, header.accounts, header.books, header.decisions, header.streams];
+    let books = [count.roots.working, count.roots.counts, count.roots.extracts];
+    let links = world.ledgers[HOME.index()].stream_heads().map(|head| head.link);
+    paths.concat().into_iter().chain(roots).chain(books).chain(links).collect()
+}
+
+#[test]
+fn no_hash_in_a_cooperatives_proofs_can_be_computed_without_the_salt() {
+    let truth = shown(&paid(SECRET));
+    assert_eq!(truth, shown(&paid(SECRET)));
+    for guess in [Salt::default(), Salt([8; 16])] {
+        assert!(truth.is_disjoint(&shown(&paid(guess))));
+    }
+}
+
+#[test]
+fn a_blind_is_of_no_use_for_another_place_or_another_leaf() {
+    let [one, other] = [1, 2].map(|byte| Digest([byte; 32]));
+    let blinds = [SECRET.blinds(&[one, one]), SECRET.blinds(&[other, other])].concat();
+    assert_eq!(BTreeSet::from_iter(&blinds).len(), 4);
+}
+
+#[test]
+fn a_root_is_the_same_with_or_without_its_tree() {
+    for count in [0, 1, 2, 3, 1_024, 2_500] {
+        let leaves = vec![Digest([1; 32]); count];
+        assert_eq!(SECRET.root(leaves.clone()), SECRET.tree(leaves).root());
+    }
+}
+
+#[test]
+fn a_block_without_a_salt_keeps_its_parents() {
+    let [one, other] = [SECRET, Salt([8; 16])].map(|salt| {
+        let mut world = paid(salt);
+        add(&mut world, Inputs::default());
+        world.balance_proof(AccountId::new(0, 0)).path.0.pop()
+    });
+    assert_ne!(one, other);
+}
+
+#[test]
+fn snapshots_history_and_slices_are_checked_with_the_salt() {
+    let (world, batch) = (paid(SECRET), &mut SignatureBatch::default());
+    let ledger = &world.ledgers[HOME.index()];
+    let restore =
+        |bytes: &[u8]| Ledger::restore(world.network.clone(), ledger.header().clone(), bytes);
+    let mut snapshot = ledger.snapshot();
+    let (account, certificate) = (AccountId::new(0, 0), &world.tip(HOME).certificate);
+    assert_eq!(
+        restore(&snapshot).unwrap().prove(account, certificate),
+        ledger.prove(account, certificate)
+    );
+    let at = snapshot.windows(16).position(|bytes| bytes == SECRET.0).unwrap();
+    snapshot[at] ^= 1;
+    assert!(restore(&snapshot).is_err());
+
+    let mut block = world.history[HOME.index()].last().unwrap().clone();
+    block.check(&world.network, HOME, batch).unwrap();
+    block.entries.salt.0[0] ^= 1;
+    assert!(block.check(&world.network, HOME, batch).is_err());
+
+    let mut slice = world.slice(HOME, ShardId(1));
+    slice.proof.check(&world.network, ShardId(1), &slice.delivery, batch).unwrap();
+    slice.proof.blind.0[0] ^= 1;
+    assert!(slice.proof.check(&world.network, ShardId(1), &slice.delivery, batch).is_err());
+}
