@@ -11,5 +11,4 @@
 | `attack_22_a_cooperative_floods_a_stream_with_payrolls` | That some payroll of the flood is aborted | See [S11](bug-s11-aborted-prepares.md). The headers show only that the window is over half full, and the abort that a limit was reached |
 | `attack_18_block_time_stays_near_the_clock_and_never_goes_back` | That liars who also waste their turns get a date ahead into a final block within 60 s. In 10 of 96 runs they had not after 13 s, most likely because they were benched | If they have not after 45 s, liars that only date ahead must. In such a run, running ahead is not tried together with the other two lies |
 
-That last change was not enough. In the whole suite the test timed out again, and what it was waiting for is not known: perhaps the 60 leaps, if benched liars
-get too few turns. So it is marked as known issue T19, and for now only liars that date ahead are in a form of this test that counts.
+That last change was not enough, and the test has been [replaced again](bug-t19-benched-liars.md).

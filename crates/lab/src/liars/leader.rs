@@ -76,6 +76,15 @@ impl Memory {
     }
 }
 
+/// Whether a [sparing](super::Plot::sparing) liar may tell this lie in this view. Three good turns make up for a wasted one.
+fn is_due(lie: Lie, view: u64) -> bool {
+    match view / REPLICAS as u64 % 10 {
+        4 => lie == Lie::TimeLeap,
+        9 => lie == Lie::TimeBack,
+        _ => !matches!(lie, Lie::TimeLeap | Lie::TimeBack),
+    }
+}
+
 pub(super) struct LyingProposer(pub Arc<Mutex<Liar>>);
 
 impl Proposer for LyingProposer {
@@ -116,7 +125,9 @@ impl Liar {
 
     fn turn(&mut self, view: u64) -> &mut Turn {
         if !self.leader.turns.contains_key(&view) {
-            let lie = self.own(&[LIES, MISPAIRINGS].concat()).choose(&mut self.rng).copied();
+            let mut lies = self.own(&[LIES, MISPAIRINGS].concat());
+            lies.retain(|&lie| !self.script.plot.sparing || is_due(lie, view));
+            let lie = lies.choose(&mut self.rng).copied();
             let mut victims = Vec::from_iter(self.me.shard.replicas().filter(|&id| id != self.me));
             victims.shuffle(&mut self.rng);
             // With one or two left out the block may still become final, and they must then take it.

@@ -41,13 +41,16 @@ pub struct Plot {
     /// The peers that collude with it
     #[arg(long, value_name = "INDEX,...", value_delimiter = ',')]
     pub accomplices: Vec<u8>,
+    /// Waste only one turn in five on a date that is refused, and so stay off the bench
+    #[arg(long)]
+    pub sparing: bool,
 }
 
 impl Default for Plot {
     /// That of a liar that acts alone.
     fn default() -> Self {
         let act_ms = NonZero::new(3_000).expect("it is not zero");
-        Self { strategies: Vec::new(), act_ms, accomplices: Vec::new() }
+        Self { strategies: Vec::new(), act_ms, accomplices: Vec::new(), sparing: false }
     }
 }
 
@@ -71,7 +74,7 @@ pub(super) enum Cue {
 
 /// Where one colluder is in its plot.
 pub(super) struct Script {
-    plot: Plot,
+    pub plot: Plot,
     seed: u64,
     /// The present act's number, its strategy, and what picks its victims.
     act: (u64, Option<Strategy>, u64),

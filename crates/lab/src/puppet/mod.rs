@@ -59,10 +59,11 @@ impl Role {
     pub fn stand_in(&self, lab: &Path) -> StandIn {
         let mut arguments = vec!["liar".to_owned(), format!("--seed={}", self.seed)];
         arguments.extend(self.lies.iter().map(|lie| format!("--lies={lie}")));
-        let Plot { strategies, act_ms, accomplices } = &self.plot;
+        let Plot { strategies, act_ms, accomplices, sparing } = &self.plot;
         arguments.extend(strategies.iter().map(|strategy| format!("--strategies={strategy}")));
         arguments.extend(accomplices.iter().map(|index| format!("--accomplices={index}")));
         arguments.push(format!("--act-ms={act_ms}"));
+        arguments.extend(sparing.then(|| "--sparing".to_owned()));
         arguments.extend(self.twin_for.iter().map(|index| format!("--twin-for={index}")));
         arguments.extend(self.only_for.iter().map(|index| format!("--only-for={index}")));
         let partition = self.partition.iter().flat_map(|file| ["--partition".into(), file.into()]);

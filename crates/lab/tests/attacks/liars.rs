@@ -1,11 +1,13 @@
 //! Attacks 16 to 21: two liars in each shard, which lead one after the other.
 
-use std::{fs, time::SystemTime};
+use std::{cell::Cell, fs, time::SystemTime};
 
 use serde_json::Value;
 use tallyport_client::{Client, Config};
-use tallyport_known_issue::known_issue;
-use tallyport_lab::{liars::Lie, puppet::Role};
+use tallyport_lab::{
+    liars::{Lie, Plot},
+    puppet::Role,
+};
 use tallyport_net::{Event, Links, Peer, tcp};
 use tallyport_protocol::{
     AccountId, Decision, Outcome, ReplicaId, RequestKey, decode, encode,
@@ -133,27 +135,17 @@ async fn attack_17_leaders_dawdle_propose_nothing_and_censor() {
 }
 
 #[tokio::test]
-async fn attack_18_block_time_that_liars_put_ahead_stays_near_the_clock() {
-    assert!(watch_block_time(&[Lie::TimeForward]).await, "block time never ran ahead");
-}
-
-#[tokio::test]
-#[known_issue(T19)]
 async fn attack_18_block_time_stays_near_the_clock_and_never_goes_back() {
-    // Liars that waste their first turns are benched, and may get no date ahead into a block for minutes.
-    if !watch_block_time(&[Lie::TimeForward, Lie::TimeLeap, Lie::TimeBack]).await {
-        assert!(watch_block_time(&[Lie::TimeForward]).await, "block time never ran ahead");
-    }
-}
-
-/// Returns whether block time ran ahead of the clock.
-async fn watch_block_time(lies: &[Lie]) -> bool {
-    let arena = Arena::with_lies(lies).await;
+    let lies = [Lie::TimeForward, Lie::TimeLeap, Lie::TimeBack];
+    // A liar that wastes two turns in a row is benched, and then tells no lie for minutes.
+    let sparing = Role { plot: Plot { sparing: true, ..Plot::default() }, ..liar(&lies) };
+    let liars = Some([sparing.clone(), sparing]);
+    let arena = Arena::new(Setup { liars, ..Setup::default() }).await;
     let client = arena.client();
     let tolerance_ms = u64::from(client.network().timing().clock_tolerance_ms);
     let (mut latest_ms, mut has_run_ahead) = (0, false);
-    let given_up = tokio::time::Instant::now() + crate::arena::PATIENCE * 3 / 4;
-    let watching = until("every lie about time was told", async || {
+    let is_done = Cell::new(false);
+    let watching = until("block time ran ahead, and every lie about it was told", async || {
         let tip = client.status(HOME.replica(0)).await.unwrap().tip.unwrap();
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
         assert!((latest_ms..=now_ms + tolerance_ms).contains(&tip.header.time_ms));
@@ -161,14 +153,17 @@ async fn watch_block_time(lies: &[Lie]) -> bool {
         has_run_ahead |= latest_ms > now_ms;
         // Half of the leaps are to the end of time, so by now one of those has met a transfer.
         let leaps = arena.tally().told.get(&Lie::TimeLeap).copied();
-        (has_run_ahead || tokio::time::Instant::now() > given_up)
-            && arena.has_told(lies)
-            && (leaps >= Some(60) || !lies.contains(&Lie::TimeLeap))
+        is_done.set(has_run_ahead && arena.has_told(&lies) && leaps >= Some(60));
+        is_done.get()
     });
     // A jump in time may cost an abort, so this asks only for certified outcomes.
-    tokio::join!(watching, arena.checked_load("--seconds 8"));
+    let paying = async {
+        while !is_done.get() {
+            arena.checked_load("--seconds 8").await;
+        }
+    };
+    tokio::join!(watching, paying);
     arena.assert_unharmed().await;
-    has_run_ahead
 }
 
 #[tokio::test]

@@ -1,0 +1,21 @@
+# T19: the test of lies about time waited for liars that were on the bench
+
+**How it showed.** `attack_18_block_time_stays_near_the_clock_and_never_goes_back` sometimes waited 60 s in vain.
+
+**Cause.** The test was wrong. It waits until a block dated ahead is final, and until 60 leaps have been told, which takes ten turns. Its liars drew one of three lies in each turn, and
+two of the three waste the turn. Two wasted turns put a leader on [the bench](a-bench-for-poor-leaders.md), where it has one chance in 32 to 128 rotations. The load ended after 8 s, and
+128 idle rotations take about two minutes.
+
+The test was run 66 times while it printed what it waited for. In three runs no date ahead became final in 45 s, though the liars had proposed 18 to 26. In a fourth the leaps
+stood at 54 after 25 s, and the test took 36 s. In all four both liars were absent in every header that was printed, and the views went on at their usual pace. So the shard did as it should.
+
+**Fix.** The liars of this test are `--sparing`. Each dates its blocks ahead in four turns of five, and leaps or steps back in the fifth, by the view's number. Three good turns make up
+for a wasted one, so they stay off the bench. The load now lasts until the test has seen all that it waits for, so every leap is told under load.
+
+The conditions, the assertions and the 60 s are those of `a315713` again. The fallback to liars that only date ahead is gone, and so is the separate test of those.
+
+**Test.** That one. It passed 72 runs of 72, three at a time on a busy machine.
+
+**Failed attempts.** [The fallback](tests-that-failed-now-and-then.md) covered only the first of the two conditions.
+
+**Cost.** A busy machine needs a second load of 8 s in about one run of four.
