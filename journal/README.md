@@ -255,6 +255,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H18. A busy account's statement stayed empty for minutes](bug-h18-empty-statements.md) | Fixed |
 | [H19. Three fast clocks stopped a shard that had two more faults](bug-h19-three-fast-clocks.md) | Fixed |
 | [H20. A bad sector in `history-loose` or `snapshot` stopped every start](bug-h20-unreadable-inventory.md) | Fixed |
+| [H21. A shard whose blocks were slower than its votes stopped for good](bug-h21-slow-blocks.md) | Fixed |
 | [S1. Whoever coordinated a deployment could take six of a shard's keys](bug-s1-coordinator-takes-a-shard.md) | Fixed |
 | [S2. `join` skipped the plan if the manifest was already in the folder](bug-s2-join-skips-the-plan.md) | Fixed |
 | [S3. Every user of the machine could read the ledger from `DIR/archive`](bug-s3-readable-archive.md) | Fixed |
@@ -279,6 +280,8 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T13. A co-payer's money was held for a home that had stopped long before](bug-t13-pledges-to-a-stopped-home.md) | Fixed |
 | [T14. A lookup dropped a proof that came before the request](bug-t14-early-proofs.md) | Fixed |
 | [T17. A starved gateway refused late](bug-t17-late-refusals.md) | Open |
+| [T18. Liars can spend waits that grew for a slow block or vote](bug-t18-spent-waits.md) | Open |
+| [T19. The test of lies about time waited for liars that were on the bench](bug-t19-benched-liars.md) | Fixed |
 
 ### Other systems
 

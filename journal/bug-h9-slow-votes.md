@@ -33,4 +33,4 @@ Each question now goes to three peers, and every answer counts. The longest of 1
 `overtime::a_slow_replica_that_has_missed_nullified_views_comes_to_vote_again` and `comebacks::a_replica_asks_a_correct_peer_for_each_certificate_that_it_missed`.
 
 **Open, as T18.** The cost above breaks the 10 s. After four returns of one replica in one stall a transfer took 18 s:
-`overtime::liars_cannot_spend_waits_that_grew_while_a_replica_came_and_went`. No cure was built. It needs a vote for a block after one to nullify its view, which the engine does not cast.
+`overtime::liars_cannot_spend_waits_that_grew_while_a_replica_came_and_went`. See [its own entry](bug-t18-spent-waits.md).

@@ -22,6 +22,9 @@
 //!
 //! The second takes as long as that peer waits. So in [plain mode](crate::pacemaker::Pacemaker::is_plain) every vote and certificate goes to
 //! everyone at once, and a vote for a block is repeated for as long as its view lasts.
+//!
+//! A replica that waits overtime may have no vote to send, so it says in each heartbeat which view it is in.
+//! Otherwise its peers, who wait likewise, would not learn that it is back.
 
 use std::{collections::VecDeque, mem, time::Duration};
 
@@ -51,6 +54,8 @@ pub(super) struct Ballots {
     let_down: u64,
     /// The latest view that we have voted to nullify.
     nullified: u64,
+    /// When we are next to say that we wait overtime.
+    waiting_due: Duration,
     /// The latest view in which each replica has voted to notarize, and to finalize.
     voted: [[u64; 2]; REPLICAS],
     /// A view of ours, and those parts of its proposal that leave with our vote for it.
@@ -240,10 +245,34 @@ impl Consensus {
             let has_come_round = leaders::leader(cx.host.me.shard, view) != cx.host.me.index;
             if is_collected(cx) { has_come_round } else { is_repeat }
         };
-        if is_unanswered && view < self.view {
-            let wanted = self.ballots.held.iter().filter(|(stage, _)| *stage >= (view, phase));
-            wanted.for_each(|(_, certificate)| cx.post.to_peers([peer], certificate));
+        if is_unanswered {
+            self.send_held(cx, peer, (view, phase));
         }
+    }
+
+    /// Sends a peer the certificates from this stage on, if we have left its view.
+    fn send_held(&self, cx: &mut Context<'_>, peer: u8, from @ (view, _): Stage) {
+        let wanted =
+            self.ballots.held.iter().filter(|(stage, _)| *stage >= from && view < self.view);
+        wanted.for_each(|(_, certificate)| cx.post.to_peers([peer], certificate));
+    }
+
+    /// Tells everyone which view we are in, if we wait overtime. Returns when to do so again.
+    pub fn tell_waiting(&mut self, cx: &mut Context<'_>, now: Duration) -> Option<Duration> {
+        if !cx.pacemaker.has_overtime() || !self.is_voting() {
+            return None;
+        }
+        if self.ballots.waiting_due <= now {
+            self.ballots.waiting_due = now + cx.pacemaker.pace().heartbeat();
+            cx.post.to_shard(&PeerMessage::Waiting(self.view));
+        }
+        Some(self.ballots.waiting_due)
+    }
+
+    /// Takes a peer's word that it waits in this view.
+    pub fn on_waiting(&self, cx: &mut Context<'_>, peer: u8, view: u64) {
+        cx.pacemaker.heard_in_view(peer, view, self.view, &*cx.host.clock);
+        self.send_held(cx, peer, (view, Phase::Notarize));
     }
 
     fn tell_everyone(&mut self, cx: &mut Context<'_>, vote: &PeerMessage) {

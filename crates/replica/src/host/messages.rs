@@ -110,6 +110,8 @@ pub enum PeerMessage {
     Landmark(Arc<Block>, Certificate),
     /// In place of `Clock`: what the sender's clock shows, and the earlier date that a quorum's have reached.
     FastClock(u64, u64),
+    /// The sender is in this view, and waits overtime before it gives up.
+    Waiting(u64),
 }
 
 /// Which of a shard's proofs a relay wants.

@@ -34,6 +34,7 @@ impl Node {
             self.fetch(missing),
             self.with_consensus(|consensus, cx| consensus.chase_certificates(cx, now)),
             self.with_consensus(|consensus, cx| consensus.watch_view(cx, now)),
+            self.with_consensus(|consensus, cx| consensus.tell_waiting(cx, now)),
             self.send_previews(now),
             self.collect_proofs(now),
         ];

@@ -8,7 +8,7 @@
 //! - Every vote and certificate goes to everyone, so all correct replicas enter a view together.
 //! - A leader has time to fetch a parent that was kept from it. That time doubles after each [`ROUND`]
 //!   up to the [longest view](super::pace), and no final block shortens it.
-//! - If votes come later than even that, a replica that has voted waits **overtime**, which doubles without limit.
+//! - If blocks or votes come later than even that, a replica waits **overtime**, which doubles without limit.
 //!
 //! Liars can make overtime grow while a correct replica is out, and would spend it when that one is back. So a
 //! peer that comes back cancels it. Each time that one peer does so it leaves one more doubling in place,
@@ -35,7 +35,7 @@ const ABSENT_VIEWS: u64 = FAULTS as u64 + 1;
 pub(super) struct Plain {
     /// The latest view in which each leader is known to have a final block.
     led: [u64; REPLICAS],
-    /// The latest view in which each peer voted before we had left it.
+    /// The latest view in which each peer was heard to be before we had left it.
     present: [u64; REPLICAS],
     spell: Spell,
 }
@@ -45,8 +45,8 @@ pub(super) struct Plain {
 struct Spell {
     /// How many views have been entered.
     views: u32,
-    /// Whether a vote for a block has come in this round after we had given up on its view.
-    was_vote_late: bool,
+    /// Whether a block, or a vote for one, has come in this round after we had given up on its view.
+    was_late: bool,
     /// How often overtime has doubled the time for a view.
     overtime: u32,
     /// How often each peer has cancelled overtime, and when one last did.
@@ -86,22 +86,22 @@ impl Plain {
         let spell = &mut self.spell;
         spell.views = spell.views.saturating_add(1);
         if spell.views.is_multiple_of(ROUND) {
-            spell.overtime += u32::from(is_stalled && spell.was_vote_late);
-            spell.was_vote_late = false;
+            spell.overtime += u32::from(is_stalled && spell.was_late);
+            spell.was_late = false;
         }
         self.review(view);
     }
 
-    pub fn vote_was_late(&mut self) {
-        self.spell.was_vote_late = true;
+    pub fn was_late(&mut self) {
+        self.spell.was_late = true;
     }
 
     /// Notes that a peer takes part in `view`, which we are in.
     pub fn took_part(&mut self, peer: u8, view: u64, now: Duration) {
         let (peer, spell) = (usize::from(peer), &mut self.spell);
         let was_out = std::mem::replace(&mut self.present[peer], view) + ABSENT_VIEWS < view;
-        if was_out && spell.comebacks[peer] < spell.overtime + u32::from(spell.was_vote_late) {
-            (spell.overtime, spell.was_vote_late) = (spell.comebacks[peer], false);
+        if was_out && spell.comebacks[peer] < spell.overtime + u32::from(spell.was_late) {
+            (spell.overtime, spell.was_late) = (spell.comebacks[peer], false);
             spell.comebacks[peer] += 1;
             spell.cancelled = Some(now);
         }
@@ -112,7 +112,7 @@ impl Plain {
         self.spell.views / ROUND
     }
 
-    /// How often the time for a view that we have voted in has.
+    /// How often the time for a whole view has.
     pub fn overtime(&self) -> u32 {
         self.spell.overtime
     }

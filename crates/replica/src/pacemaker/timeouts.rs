@@ -26,10 +26,7 @@ use std::time::Duration;
 use tallyport_net::Clock;
 use tallyport_protocol::{FAULTS, QUORUM, REPLICAS, Vote, VoteKind, Voting, leaders};
 
-use super::{
-    Pacemaker, Progress, Schedule,
-    pace::{PILED_INTERVAL, doubled},
-};
+use super::{Pacemaker, Progress, Schedule, pace::PILED_INTERVAL};
 use crate::chain::Chain;
 
 /// A replica that is not heard for this many views may be gone.
@@ -92,17 +89,29 @@ impl Pacemaker {
     /// and then no peer's vote shows it.
     fn note_if_hasty(&mut self, view: u64) {
         if (self.timeouts.notarized, self.timeouts.abandoned.0) == (view, view) {
-            self.plain.vote_was_late();
+            self.plain.was_late();
         }
     }
 
-    /// Notes what a peer's vote says about [overtime](super::plain). A peer with a wrong clock is as good as out.
+    /// Notes that the leader of this view has sent us its block.
+    pub fn heard_proposal(&mut self, view: u64) {
+        if view <= self.timeouts.abandoned.0 {
+            self.plain.was_late();
+        }
+    }
+
+    /// Notes what a peer's vote says about [overtime](super::plain).
     pub fn weigh_vote(&mut self, peer: u8, vote: &Vote, view: u64, clock: &dyn Clock) {
         if matches!(vote.kind, VoteKind::Notarize { .. }) && vote.view <= self.timeouts.abandoned.0
         {
-            self.plain.vote_was_late();
+            self.plain.was_late();
         }
-        if (view..=view + 1).contains(&vote.view) && !self.is_misdated(peer, clock) {
+        self.heard_in_view(peer, vote.view, view, clock);
+    }
+
+    /// Notes that a peer is in `its_view`, while we are in `view`. One with a wrong clock is as good as out.
+    pub fn heard_in_view(&mut self, peer: u8, its_view: u64, view: u64, clock: &dyn Clock) {
+        if (view..=view + 1).contains(&its_view) && !self.is_misdated(peer, clock) {
             self.plain.took_part(peer, view, clock.elapsed());
         }
     }
@@ -225,20 +234,23 @@ impl Schedule<'_> {
         usual: Duration,
         longest: Duration,
     ) -> Duration {
-        let Pacemaker { timeouts: Timeouts { entered, voted, .. }, plain, .. } = self.pacemaker;
+        let Pacemaker { timeouts, plain, me, .. } = self.pacemaker;
+        let Timeouts { entered, voted, heard_at, .. } = timeouts;
         let patience = self.pace().plain_patience(plain.rounds());
         let has_begun =
             self.chain.proposal(view).is_some() || self.chain.speculated(view).is_some();
         let due = due.max(*entered + self.pace().heartbeat());
         let deadline =
             usual.max(due + patience * if has_begun { 2 } else { 1 }).min(*entered + longest);
-        if *voted != view {
-            return deadline;
-        }
+        // A block may be as slow as a vote. But a leader that has long been silent has sent none.
+        let leader = leaders::leader(me.shard, view);
+        let is_alive = *voted == view || leader == me.index;
+        let since = if is_alive { *entered } else { heard_at[usize::from(leader)].min(*entered) };
         let overtime =
-            (plain.overtime() > 0).then(|| *entered + doubled(longest, plain.overtime()));
+            (plain.overtime() > 0).then(|| since + self.pace().overtime(plain.overtime()));
         // The vote that cancelled overtime may be the very one that the view was waiting for.
-        let last_vote = plain.cancelled().map(|then| then + self.pace().collection_time());
+        let last_vote = plain.cancelled().filter(|_| *voted == view);
+        let last_vote = last_vote.map(|then| then + self.pace().collection_time());
         overtime.into_iter().chain(last_vote).fold(deadline, Duration::max)
     }
 

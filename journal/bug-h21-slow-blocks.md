@@ -1,0 +1,20 @@
+# H21: a shard whose blocks were slower than its votes stopped for good
+
+**How it showed.** Blocks took 1.2 s, and every other message a millisecond. A transfer had no outcome after 55 s. That was so with no faulty replica, with two down, and with two liars.
+With two down it was enough that each leader had one such link.
+
+**Cause.** A replica waited at most 950 ms for a block. Two things could lengthen that, and neither saw the delay. A leader was timed by its vote, which was prompt, or else came after the quick votes to nullify had ended the view.
+[Overtime](bug-h9-slow-votes.md) applied only to a replica that had the block and had voted for it.
+
+**Fix.** [Overtime](../docs/protocol.md#plain-mode) now applies to the whole view, and a late block makes it grow as a late vote does. Liars could already have it spent, by showing a block to three replicas.
+It counts from the leader's last vote, so a dead leader gets none. It doubles the plain 1.5 s, and no longer multiplies the waits that late leaders have lengthened.
+
+**Tests.** The four of `thin_links::` that are not marked. Each failed without the fix.
+
+**Failed attempts.** At first `overtime::nor_while_nobody_heard_it` failed, with a transfer of 25.5 s. The replica that came back was itself waiting overtime for a block, and so sent nothing by which its peers
+could tell that it was back. A replica in overtime now sends `Waiting` in each heartbeat.
+
+To time leaders by their blocks was considered and not built. It fails where each replica has only one slow leader.
+
+**Cost.** One more kind of message between replicas, of 9 bytes, sent only in overtime. Such a shard is slow: with blocks of 1.2 s transfers took 2 to 8 s. With blocks of 4 s most took 6 to 8 s.
+But each pulse takes overtime away, and the shard then stalled for 20 to 55 s while it learnt it again. Liars can spend the waits just after the links turn quick, which is [T18](bug-t18-spent-waits.md).
