@@ -1,15 +1,13 @@
-# T9: after a long stall, the shard's return takes over 10 s
-
-**Status.** Open. The waiting has gone, as far as was measured, and the work has not.
+# T9: after a long stall, the shard's return took over 10 s
 
 **How it showed.** Two liars kept the views turning for an hour while a third replica was out. At a round trip of 200 ms, a transfer took 14 s after that replica's return.
 
 **Cause.** The engine votes for a block only when it has the certificate of every nullified view since the block's parent. It fetches them one to a question.
 
-**What changed.** `comebacks::an_hour_of_nullified_views_does_not_hold_up_a_distant_replica_that_missed_it` passes since the fixes of [H9](bug-h9-slow-votes.md), and is no longer marked.
+**The waiting.** `comebacks::an_hour_of_nullified_views_does_not_hold_up_a_distant_replica_that_missed_it` passes since the fixes of [H9](bug-h9-slow-votes.md), and is no longer marked.
 Each question now goes to three peers, and every answer counts. Overtime also makes that test's views last up to 14 s, so its hour has few of them.
 
-**What is left.** These are single runs of that test's liars, with other stalls and distances. Simulated time counts no work. The CPU is that of all five correct replicas,
+**The work, before its fix.** These are single runs of that test's liars, with other stalls and distances. Simulated time counts no work. The CPU is that of all five correct replicas,
 from the return to the transfer's outcome, in an optimized debug build on a busy machine.
 
 | Round trip | Stall | Certificates asked for | Simulated time | CPU |
@@ -22,8 +20,26 @@ from the return to the transfer's outcome, in an optimized debug build on a busy
 | 20 ms | 1 h | 3,188 | 2 s | 2.2 s |
 | 20 ms | 4 h | 12,744 | 6 s | 92 s |
 
-So beyond a few thousand views the work grows at least with the square of the views. In a profile of the end of the hour at 20 ms, most of it is searches of ordered maps, and not the checking of signatures.
+So beyond a few thousand views the work grew at least with the square of the views. In a profile of the end of the hour at 20 ms, most of it is searches of ordered maps, and not the checking of signatures.
 
-**Test.** `comebacks::the_work_of_a_return_does_not_grow_with_the_stall` is marked as expected to fail. It counts the certificates, since hours of views take minutes to simulate.
+**Fix.** A stall now has few views. Once 64 views have passed with no final block, and while some peer is out, [overtime](../docs/protocol.md#plain-mode) doubles after every 9 views.
+Liars can notarize a block at once, so a leader on a pile also pauses for half of overtime. The peer's return cancels both, and so does a return after a closed link.
 
-**Attempts.** No cure was built. One needs a single proof for a run of nullified views, which the engine does not have.
+Overtime now doubles only after a round that took at least as long as it allows. Liars could otherwise have doubled it in every round of quick views, up to years.
+The engine's journal also searched all its files to remove one, and no longer does.
+
+These are single runs at a round trip of 20 ms, measured as above.
+
+| The liars | Stall | The shard's view | Simulated time | CPU |
+|---|---|---|---|---|
+| Nullify every view, before the fix | 1.5 h | 4,806 | 4.75 s | 7.4 s |
+| Nullify every view | 4 h | 172 | 2.25 s | 0.06 s |
+| Notarize every block | 4 h | 182 | 2 s | 0.18 s |
+
+**Tests.** `comebacks::the_work_of_a_return_does_not_grow_with_the_stall`, which was marked, and `comebacks::nor_does_a_pile_of_blocks_keep_pace_with_it`.
+
+**Failed attempts.** At first followers took a leader's pause for lateness, and the waits that grew from it outlasted the return. A transfer took 108 s in
+`comebacks::a_pile_of_notarized_blocks_does_not_hold_up_the_replica_that_missed_it`. A leader on a pile is no longer timed in overtime.
+
+**Cost.** Overtime can now grow with no late block or vote. If a stall of over 64 views ends while one peer stays out and no other is seen to return, the view under way
+can last all of overtime, should its block have been lost. That was not run. Liars need no late votes for [T18](bug-t18-spent-waits.md) in such a stall, though they could always cast those.

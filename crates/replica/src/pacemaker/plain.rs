@@ -9,6 +9,8 @@
 //! - A leader has time to fetch a parent that was kept from it. That time doubles after each [`ROUND`]
 //!   up to the [longest view](super::pace), and no final block shortens it.
 //! - If blocks or votes come later than even that, a replica waits **overtime**, which doubles without limit.
+//! - So it does in a [long run](LONG_RUN) of views that a peer misses, since that peer will have to fetch a certificate or a block for each.
+//!   A leader on a pile then pauses for half of it.
 //!
 //! Liars can make overtime grow while a correct replica is out, and would spend it when that one is back. So a
 //! peer that comes back cancels it. Each time that one peer does so it leaves one more doubling in place,
@@ -31,6 +33,9 @@ const ROUND: u32 = ROTATION as u32 + 1;
 /// A peer that has not voted in so many views in a row was out.
 const ABSENT_VIEWS: u64 = FAULTS as u64 + 1;
 
+/// So many views without a final block cost a peer that has missed them next to nothing.
+const LONG_RUN: u64 = 64;
+
 #[derive(Default)]
 pub(super) struct Plain {
     /// The latest view in which each leader is known to have a final block.
@@ -45,6 +50,8 @@ pub(super) struct Plain {
 struct Spell {
     /// How many views have been entered.
     views: u32,
+    /// When this round began.
+    began: Duration,
     /// Whether a block, or a vote for one, has come in this round after we had given up on its view.
     was_late: bool,
     /// How often overtime has doubled the time for a view.
@@ -81,13 +88,16 @@ impl Plain {
         }
     }
 
-    pub fn entered_view(&mut self, view: u64) {
+    /// Overtime now gives a view this `span`. A round that took less has not tried it, and does not double it.
+    pub fn entered_view(&mut self, view: u64, me: u8, span: Duration, now: Duration) {
         let is_stalled = self.leaders_within(ROTATION, view) <= FAULTS;
+        let is_missed = self.is_missed(view, me);
         let spell = &mut self.spell;
         spell.views = spell.views.saturating_add(1);
         if spell.views.is_multiple_of(ROUND) {
-            spell.overtime += u32::from(is_stalled && spell.was_late);
-            spell.was_late = false;
+            let was_tried = spell.began + span <= now;
+            spell.overtime += u32::from(is_stalled && was_tried && (spell.was_late || is_missed));
+            (spell.began, spell.was_late) = (now, false);
         }
         self.review(view);
     }
@@ -96,10 +106,26 @@ impl Plain {
         self.spell.was_late = true;
     }
 
+    /// Whether `view` is part of a [long run](LONG_RUN) that some peer is missing.
+    pub fn is_missed(&self, view: u64, me: u8) -> bool {
+        let is_out = |peer: u8| peer != me && self.is_out(peer, view);
+        self.leaders_within(LONG_RUN, view) == 0 && (0..REPLICAS as u8).any(is_out)
+    }
+
+    fn is_out(&self, peer: u8, view: u64) -> bool {
+        self.present[usize::from(peer)] + ABSENT_VIEWS < view
+    }
+
+    /// Notes that a peer's link has closed. It may be back within one long view.
+    pub fn hung_up(&mut self, peer: u8) {
+        self.present[usize::from(peer)] = 0;
+    }
+
     /// Notes that a peer takes part in `view`, which we are in.
     pub fn took_part(&mut self, peer: u8, view: u64, now: Duration) {
+        let was_out = self.is_out(peer, view);
         let (peer, spell) = (usize::from(peer), &mut self.spell);
-        let was_out = std::mem::replace(&mut self.present[peer], view) + ABSENT_VIEWS < view;
+        self.present[peer] = view;
         if was_out && spell.comebacks[peer] < spell.overtime + u32::from(spell.was_late) {
             (spell.overtime, spell.was_late) = (spell.comebacks[peer], false);
             spell.comebacks[peer] += 1;

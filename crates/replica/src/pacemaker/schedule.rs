@@ -127,7 +127,12 @@ impl Schedule<'_> {
         let (now, sighting) = (self.clock.elapsed(), self.chain.sighting(&parent));
         let sighting = Sighting { arrived: sighting.arrived.min(asked), ..sighting };
         let has_work = |parent: Branch<'_>| has_work(parent, (self.date_ms(), now));
-        let paced = self.due_after(&sighting, view);
+        let mut paced = self.due_after(&sighting, view);
+        // Liars can notarize each block at once, so only its leader can slow a pile that a peer is missing.
+        let Pacemaker { plain, me, .. } = self.pacemaker;
+        if sighting.is_piled && plain.is_missed(view, me.index) {
+            paced = paced.max(asked + self.pace().overtime(plain.overtime()) / 2);
+        }
         if now < paced || sighting.is_busy || self.chain.on_branch(parent, has_work) == Some(true) {
             paced
         } else {

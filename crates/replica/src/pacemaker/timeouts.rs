@@ -71,7 +71,12 @@ impl Pacemaker {
         let took = now.saturating_sub(self.timeouts.entered);
         self.timeouts.entered = now;
         self.pace.entered_view(view.saturating_sub(final_view), took);
-        self.plain.entered_view(view);
+        self.plain.entered_view(
+            view,
+            self.me.index,
+            self.pace.overtime(self.plain.overtime()),
+            now,
+        );
     }
 
     /// Notes that we have voted for the block of this view.
@@ -131,7 +136,9 @@ impl Pacemaker {
         // The present view's leader is timed by the vote that names its proposal, however late that is.
         let names_proposal = matches!(vote.kind, VoteKind::Notarize { .. })
             && leaders::leader(self.me.shard, vote.view) == peer;
-        if names_proposal && vote.view == view && timeouts.timed < view {
+        // One that may have paused for overtime is not late.
+        let may_have_paused = chain.is_piled() && self.plain.overtime() > 0;
+        if names_proposal && vote.view == view && timeouts.timed < view && !may_have_paused {
             timeouts.timed = view;
             let took = now.saturating_sub(timeouts.entered);
             self.pace.leader_took(peer, &chain.newest_before(view), took);
@@ -145,6 +152,7 @@ impl Pacemaker {
 
     pub fn hung_up(&mut self, peer: u8) {
         self.timeouts.hung_up[usize::from(peer)] = true;
+        self.plain.hung_up(peer);
     }
 
     /// Whether it was time, at `now`, to give up on the present view.

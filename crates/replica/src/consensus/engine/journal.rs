@@ -81,7 +81,11 @@ impl Journal {
 
     /// Removes one section, or all.
     pub(super) fn remove(&self, name: Option<&[u8]>) {
-        self.state.lock().sections.retain(|kept, _| name.is_some_and(|name| name != kept));
+        let sections = &mut self.state.lock().sections;
+        match name {
+            Some(name) => _ = sections.remove(name),
+            None => sections.clear(),
+        }
     }
 
     pub(super) fn names(&self) -> Vec<Vec<u8>> {
