@@ -33,8 +33,11 @@ const ROUND: u32 = ROTATION as u32 + 1;
 /// A peer that has not voted in so many views in a row was out.
 const ABSENT_VIEWS: u64 = FAULTS as u64 + 1;
 
-/// So many views without a final block cost a peer that has missed them next to nothing.
+/// So many views without a notarized block cost a peer that has missed them next to nothing.
 const LONG_RUN: u64 = 64;
+
+/// So do so many without a final one. Blocks are fetched several at a time, and the first of a pile come quickly.
+const LONG_PILE: u64 = 256;
 
 #[derive(Default)]
 pub(super) struct Plain {
@@ -42,6 +45,8 @@ pub(super) struct Plain {
     led: [u64; REPLICAS],
     /// The latest view in which each peer was heard to be before we had left it.
     present: [u64; REPLICAS],
+    /// The latest view whose block is known to have a quorum's votes.
+    pub notarized: u64,
     spell: Spell,
 }
 
@@ -109,7 +114,8 @@ impl Plain {
     /// Whether `view` is part of a [long run](LONG_RUN) that some peer is missing.
     pub fn is_missed(&self, view: u64, me: u8) -> bool {
         let is_out = |peer: u8| peer != me && self.is_out(peer, view);
-        self.leaders_within(LONG_RUN, view) == 0 && (0..REPLICAS as u8).any(is_out)
+        let is_run = self.notarized + LONG_RUN < view && self.leaders_within(LONG_RUN, view) == 0;
+        (is_run || self.leaders_within(LONG_PILE, view) == 0) && (0..REPLICAS as u8).any(is_out)
     }
 
     fn is_out(&self, peer: u8, view: u64) -> bool {

@@ -40,8 +40,6 @@ pub(super) struct Timeouts {
     abandoned: (u64, Duration),
     /// The latest view whose block we have voted for.
     voted: u64,
-    /// The latest view whose block is known to have a quorum's votes.
-    notarized: u64,
     /// The latest view whose leader has been timed.
     timed: u64,
     /// The latest view in which each peer was heard to vote, in that view or the one before.
@@ -86,14 +84,14 @@ impl Pacemaker {
 
     /// Notes that the block of this view has a quorum's votes.
     pub fn notarized(&mut self, view: u64) {
-        self.timeouts.notarized = self.timeouts.notarized.max(view);
+        self.plain.notarized = self.plain.notarized.max(view);
         self.note_if_hasty(view);
     }
 
     /// To give up on a block that gets its quorum shows that some vote was late. It may be our own,
     /// and then no peer's vote shows it.
     fn note_if_hasty(&mut self, view: u64) {
-        if (self.timeouts.notarized, self.timeouts.abandoned.0) == (view, view) {
+        if (self.plain.notarized, self.timeouts.abandoned.0) == (view, view) {
             self.plain.was_late();
         }
     }
