@@ -107,6 +107,11 @@ impl Draft {
         &self.header
     }
 
+    /// Where this shard stands with each shard after the block.
+    pub fn stream_heads(&self) -> impl Iterator<Item = StreamHead> {
+        self.books.streams.iter().map(|stream| stream.head())
+    }
+
     /// How soon its voters must have it.
     pub fn shelf_life(&self) -> ShelfLife {
         self.shelf_life

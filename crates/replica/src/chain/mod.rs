@@ -8,12 +8,14 @@
 //! | [`execution`] | Is executed on top of its unfinalized ancestors, and logged |
 //! | [`piles`] | Stays in the log until some block is final, within its leader's share |
 //! | [`finality`] | Gets its certificate, and becomes part of the final state |
+//! | [`reach`] | Accounts for what other shards have seen of this one |
 
 mod candidates;
 mod execution;
 mod finality;
 pub(crate) mod pending;
 mod piles;
+mod reach;
 mod speculation;
 
 use std::{
@@ -26,6 +28,7 @@ use tallyport_protocol::{
     Block, Certificate, Certified, Digest, Header, Inputs, Network, REPLICAS,
 };
 
+pub use self::reach::Reach;
 use self::{candidates::Candidate, pending::PendingProposals, speculation::Speculations};
 pub(crate) use self::{
     candidates::Sighting,
@@ -60,6 +63,8 @@ pub(crate) struct Chain {
     /// Where the log has the latest final blocks, the tip last.
     logged: VecDeque<Logged>,
     landmark: Option<(Arc<Block>, Certificate)>,
+    /// By shard, how far the blocks go that the log had beyond the tip at the start.
+    replayed_reach: Vec<Reach>,
 }
 
 /// Why a block cannot be executed.
@@ -74,6 +79,7 @@ pub(crate) enum Gap {
 impl Chain {
     pub fn new(network: Arc<Network>, ledger: Ledger, certificate: Option<Certificate>) -> Self {
         Self {
+            replayed_reach: vec![Reach::default(); network.shards().len()],
             network,
             tip: ledger.header().digest(),
             ledger,

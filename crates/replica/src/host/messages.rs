@@ -1,4 +1,4 @@
-//! What replicas say to each other. Only slices, previews and relayed proofs may come from another shard.
+//! What replicas say to each other. Only slices, previews, relayed proofs and what is said of [`Reach`] may come from another shard.
 
 use std::{sync::Arc, time::Duration};
 
@@ -18,7 +18,10 @@ use tallyport_protocol::{
 };
 
 use crate::Plan;
-pub use crate::consensus::engine::{read_vote, write_vote};
+pub use crate::{
+    chain::Reach,
+    consensus::engine::{read_vote, write_vote},
+};
 
 /// The most weight in a slice.
 pub(crate) const SLICE_WEIGHT: u32 = 8_192;
@@ -112,6 +115,12 @@ pub enum PeerMessage {
     FastClock(u64, u64),
     /// The sender is in this view, and waits overtime before it gives up.
     Waiting(u64),
+    /// The sender has started, and asks how far its shard had got.
+    WantReach,
+    /// Another shard's answer: how far its final state has seen the asker's shard get with it.
+    Seen(Reach),
+    /// A peer's answer: how far the blocks in its log go, with each shard.
+    Logged(Vec<Reach>),
 }
 
 /// Which of a shard's proofs a relay wants.

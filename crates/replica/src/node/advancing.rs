@@ -76,8 +76,8 @@ impl Node {
             return;
         }
         self.check_tip_for_lost_vote();
-        let amnesia = self.storage.has_amnesia();
-        if let Some(overheard) = self.sync.rejoin_if_ready(&self.chain, amnesia) {
+        let (amnesia, now) = (self.storage.has_amnesia(), self.host.clock.elapsed());
+        if let Some(overheard) = self.sync.rejoin_if_ready(&self.chain, amnesia, now) {
             // The blocks that it has caught up with may be in nothing but the log's buffer.
             self.storage.history().owe_sync();
             let engine = self.with_consensus(|consensus, cx| consensus.start(cx, overheard));
@@ -101,7 +101,11 @@ impl Node {
         } else {
             self.storage.flush_log();
         }
-        self.post.deliver(self.sync.ask_to_rejoin());
+        self.post.deliver(self.sync.ask_to_rejoin(&self.chain));
+        for look in self.sync.due_looks(now) {
+            let found = self.storage.look(look, &self.chain, &mut self.rng);
+            self.chores.start_in_background(found.map(move |it| Ok(Done::Looked(look, it.into()))));
+        }
         self.post.deliver(self.pacemaker.retell_clock(&*self.host.clock, now));
         self.with_service(|service, cx| {
             service.answer_waiting(cx);

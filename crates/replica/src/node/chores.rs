@@ -8,7 +8,10 @@ use super::Node;
 use crate::{
     admission::Bill,
     service::Finished,
-    storage::{Saved, backup::Step},
+    storage::{
+        Saved,
+        backup::{Found, Look, Step},
+    },
     sync,
 };
 
@@ -17,6 +20,7 @@ pub(super) enum Done {
     Checkpoint(Saved),
     Amnesia,
     Backup(Step),
+    Looked(Look, Box<Found>),
     BlockSent(ClientId),
     Served(Box<Finished>),
     ChainSent(u8),
@@ -42,6 +46,10 @@ impl Node {
                 let now = self.host.clock.elapsed();
                 let work = self.storage.back_up_further(step, &self.chain, now, &mut self.rng);
                 self.back_up(work);
+            }
+            Done::Looked(look, found) => {
+                let lost_vote = self.sync.on_look(&self.host, &mut self.chain, look, *found);
+                self.on_lost_vote(lost_vote);
             }
             Done::BlockSent(client) => self.service.lookup_done(client),
             Done::Served(read) => self.with_service(|service, cx| service.finished(cx, *read)),

@@ -9,7 +9,7 @@ use super::{Done, Node};
 use crate::{
     admission::Account,
     mempool::{Arrived, Via},
-    messages::{PeerMessage, SLICE_BYTES},
+    messages::{Envelope, PeerMessage, SLICE_BYTES},
     relay,
     sync::{self, Sequel},
 };
@@ -37,6 +37,11 @@ impl Node {
                 self.post
                     .deliver(self.relay.subscribe(&self.host, past, is_voting, sender, wanted));
             }
+            PeerMessage::WantReach => {
+                let seen = PeerMessage::Seen(self.chain.seen_of(sender.shard));
+                self.post.deliver([Envelope::to_outsider(sender, seen)]);
+            }
+            PeerMessage::Seen(seen) => self.sync.on_seen(sender, seen),
             PeerMessage::Proofs(blocks) => {
                 self.relay.take_proofs(sender, blocks, self.host.clock.elapsed(), &mut self.rng);
             }
@@ -70,13 +75,15 @@ impl Node {
             Previews(previews) => self.on_previews(sender, previews),
             Slice(slice) => self.on_slice(sender, slice, frame_bytes),
             Tags(view, tags) => self.relay.keep_tags(peer, view, tags),
-            Subscribe(_) | Proofs(_) => {}
+            Subscribe(_) | Proofs(_) | Seen(_) => {}
 
             Rejoin(nonce) => {
                 mempool.take_nonce(peer, nonce);
                 post.to_peers([peer], &Tip(chain.tip().view));
             }
             Tip(view) => sync.on_tip(chain, peer, view, now),
+            WantReach => post.to_peers([peer], &Logged(chain.reach())),
+            Logged(logged) => sync.on_logged(peer, logged),
             WantBlock(digest) => post.deliver(sync::blocks_for(chain, peer, digest)),
             Block(block) => sync.on_block(host, chain, block),
             WantChain(after) => self.on_want_chain(peer, after),

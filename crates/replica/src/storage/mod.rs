@@ -16,7 +16,8 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use rand::CryptoRng;
+use rand::{CryptoRng, RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
 use tallyport_archive::{
     Archive, Store,
     history::{Health, History, Wants},
@@ -26,7 +27,7 @@ use tallyport_store::{Disk, Log, Writer};
 
 pub(crate) use self::checkpoint::Saved;
 use self::{
-    backup::{Shipper, Step},
+    backup::{Found, Look, Shipper, Step},
     checkpoint::Checkpoints,
     recovery::{AMNESIA, Recovered},
 };
@@ -151,6 +152,22 @@ impl Storage {
     /// See [`Shipper::reached`].
     pub fn backup_height(&self) -> u64 {
         self.shipper.reached()
+    }
+
+    /// Returns the work of finding a final block beyond the tip in this replica's store.
+    pub fn look(
+        &self,
+        look: Look,
+        chain: &Chain,
+        rng: &mut ChaCha20Rng,
+    ) -> impl Future<Output = Found> + use<> {
+        let (height, open_segment) = (chain.tip().height, chain.ledger().catalog().open_segment());
+        look.take(
+            self.shipper.archive().clone(),
+            height,
+            open_segment,
+            ChaCha20Rng::from_seed(rng.random()),
+        )
     }
 
     /// Begins a backup, if one is due.

@@ -157,18 +157,32 @@ pub(crate) async fn recover(
             Log::create(disk.clone(), log_config(limits)).await?
         }
     };
+    chain.note_replayed_reach();
     let journal = Journal::new(log.clone(), sections);
     Ok(Recovered { chain, log, writer, journal, checkpoint, amnesia })
 }
 
 /// What a disk's snapshot and log lead to.
 pub(crate) struct Replayed {
-    pub chain: Chain,
+    chain: Chain,
     sections: Sections,
     /// Where the log has the first block beyond the snapshot.
     checkpoint: Option<Position>,
     /// The log, if there is one, read as far as it goes.
     rest: Option<Replay>,
+}
+
+impl Replayed {
+    /// The latest view that the log knows of, if there is a log and it has been used.
+    pub fn logged_view(&self) -> Option<u64> {
+        let view = self.chain.latest_final_view().max(Journal::latest_view_in(&self.sections));
+        (self.rest.is_some() && view > 0).then_some(view)
+    }
+
+    /// Lets go of the log.
+    pub fn into_chain(self) -> Chain {
+        self.chain
+    }
 }
 
 /// Loads the snapshot, and replays the log on top of it and into the history. It writes nothing.

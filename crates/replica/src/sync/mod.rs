@@ -11,20 +11,21 @@
 //! | `blocks` | Blocks that were missed |
 //! | `download`, `exports` | Snapshots, to fetch and to serve |
 //! | `refill` | Gaps in the history |
-//! | `rejoin` | When a replica that has started may vote |
+//! | `rejoin`, `witnesses` | When a replica that has started may vote |
 
 mod blocks;
 mod download;
 mod exports;
 mod refill;
 mod rejoin;
+mod witnesses;
 
 use std::time::Duration;
 
 use rand::Rng;
 use tallyport_net::Peer;
 use tallyport_protocol::{
-    REPLICAS, ReplicaId, Timing,
+    REPLICAS, ReplicaId,
     wire::{Chunk, ChunkRequest},
 };
 
@@ -37,7 +38,7 @@ pub(crate) use self::{
     download::Sequel,
     refill::{ask_for_history, next_want},
 };
-use crate::chain::Chain;
+use crate::{chain::Chain, host::Host};
 
 pub(crate) struct Synchronizer {
     /// `None` once this replica votes.
@@ -50,10 +51,10 @@ pub(crate) struct Synchronizer {
 
 impl Synchronizer {
     /// `logged_view` is the latest view that the log knows of.
-    pub fn new(logged_view: u64, timing: &Timing, rng: &mut impl Rng) -> Self {
+    pub fn new(logged_view: u64, host: &Host, rng: &mut impl Rng) -> Self {
         let (fetcher, downloads, exports, refill) = Default::default();
         Self {
-            rejoin: Some(Rejoin::new(logged_view, timing, rng)),
+            rejoin: Some(Rejoin::new(logged_view, host, rng)),
             fetcher,
             downloads,
             exports,

@@ -11,6 +11,7 @@
 //! **It trusts its log.** A shard that needs this replica cannot finalize the nonce, and liars can
 //! make any shard need it. So the wait has an end that no liar can put off: four peers have each
 //! named their latest final block twice, with time for a nonce in between, and it has those blocks.
+//! Nor may [its store or another shard](super::witnesses) know of a later one.
 //! The engine starts above them. If the log was in fact rolled back, and no block has
 //! become final beyond the votes that it lost, the replica is one of the shard's f faults until
 //! one does. Whether blocks still come does not matter, since liars decide that too.
@@ -26,16 +27,18 @@
 //! Amnesia ends with a snapshot that is beyond the nonce, and the replica votes only after that. It counts as
 //! correct from its first vote, so from then on a restart must not cost it the right to trust its log.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, mem, time::Duration};
 
 use rand::{Rng, RngExt};
-use tallyport_protocol::{Block, Certificate, Nonce, QUORUM, REPLICAS, ReplicaId, Timing};
+use tallyport_protocol::{Block, Certificate, Certified, Nonce, QUORUM, REPLICAS, ReplicaId};
 
-use super::Synchronizer;
+use super::{Synchronizer, witnesses::Witnesses};
 use crate::{
-    chain::Chain,
+    chain::{Chain, Reach},
     consensus::engine::MAX_MESSAGE_BYTES,
+    host::Host,
     messages::{Channel, Envelope, PeerMessage},
+    storage::backup::{Found, Look},
 };
 
 /// How many leader timeouts a nonce is given: a faulty leader's, and a correct one's. With a second
@@ -51,7 +54,10 @@ pub(super) struct Rejoin {
     nonce_time: Duration,
     /// The latest view that the log knew of at the start.
     logged_view: u64,
-    witnesses: [Witness; REPLICAS],
+    peers: [Witness; REPLICAS],
+    witnesses: Witnesses,
+    /// Whether the operator has been told that a missing block keeps this replica from voting.
+    has_warned: bool,
     /// Unchecked. With them the engine starts in its peers' view, and need not fetch its way there.
     overheard: [VecDeque<Vec<u8>>; REPLICAS],
 }
@@ -73,14 +79,16 @@ enum Witness {
 }
 
 impl Rejoin {
-    pub fn new(logged_view: u64, timing: &Timing, rng: &mut impl Rng) -> Self {
+    pub fn new(logged_view: u64, host: &Host, rng: &mut impl Rng) -> Self {
+        let (timing, witnesses) =
+            (host.network.timing(), Witnesses::new(&host.network, host.me.shard));
         let nonce_time = Duration::from_millis(timing.leader_timeout_ms.into()) * NONCE_TIMEOUTS;
-        let (nonce, (is_final, witnesses, overheard)) = (rng.random(), Default::default());
-        Self { nonce, is_final, nonce_time, logged_view, witnesses, overheard }
+        let (nonce, (is_final, peers, has_warned, overheard)) = (rng.random(), Default::default());
+        Self { nonce, is_final, nonce_time, logged_view, peers, witnesses, has_warned, overheard }
     }
 
     fn heard_tip(&mut self, peer: u8, view: u64, own_view: u64, now: Duration) {
-        let witness = &mut self.witnesses[usize::from(peer)];
+        let witness = &mut self.peers[usize::from(peer)];
         *witness = match *witness {
             Witness::Unheard if view > own_view => Witness::First { view },
             Witness::Unheard => Witness::Level { since: now },
@@ -92,6 +100,10 @@ impl Rejoin {
             Witness::Level { since } if since + self.nonce_time <= now => Witness::Second { view },
             unchanged => unchanged,
         };
+        let is_level = |it: &&Witness| matches!(it, Witness::Level { .. } | Witness::Second { .. });
+        if self.peers.iter().filter(is_level).count() >= QUORUM - 1 {
+            self.witnesses.start_waiting(now);
+        }
     }
 
     fn saw_final(&mut self, block: &Block) {
@@ -109,14 +121,66 @@ impl Rejoin {
     fn has_waited(&self, own_view: u64) -> bool {
         let is_reached =
             |it: &&Witness| matches!(it, Witness::Second { view } if *view <= own_view);
-        self.witnesses.iter().filter(is_reached).count() >= QUORUM - 1
+        self.peers.iter().filter(is_reached).count() >= QUORUM - 1
+    }
+
+    fn may_trust_log(&mut self, chain: &Chain, now: Duration) -> bool {
+        if !self.has_waited(chain.tip().view) {
+            return false;
+        }
+        let (shards, is_behind) = (self.witnesses.objectors(chain), chain.is_behind());
+        let is_lost = is_behind || !shards.is_empty();
+        if is_lost && self.witnesses.is_overdue(now) && !mem::replace(&mut self.has_warned, true) {
+            tracing::warn!(
+                is_behind,
+                ?shards,
+                "not voting without a block that others know to be final"
+            );
+        }
+        !is_lost && (self.witnesses.have_answered() || self.witnesses.is_overdue(now))
     }
 }
 
 impl Synchronizer {
-    /// Our nonce, for the peers, until this replica votes.
-    pub fn ask_to_rejoin(&self) -> Option<Envelope> {
-        self.rejoin.as_ref().map(|rejoin| Envelope::Shard(PeerMessage::Rejoin(rejoin.nonce)))
+    /// Our nonce for the peers, and our questions for the witnesses, until this replica votes.
+    pub fn ask_to_rejoin(&mut self, chain: &Chain) -> Vec<Envelope> {
+        let Some(rejoin) = &mut self.rejoin else { return Vec::new() };
+        let mut questions = vec![Envelope::Shard(PeerMessage::Rejoin(rejoin.nonce))];
+        questions.extend(rejoin.witnesses.ask(chain));
+        questions
+    }
+
+    /// The looks at the store that the caller must begin now.
+    pub fn due_looks(&mut self, now: Duration) -> Vec<Look> {
+        self.rejoin.as_mut().map(|rejoin| rejoin.witnesses.due_looks(now)).unwrap_or_default()
+    }
+
+    /// Takes what a look at the store has found, if anything. Returns its view if that shows a vote
+    /// which the log has lost.
+    #[must_use]
+    pub fn on_look(
+        &mut self,
+        host: &Host,
+        chain: &mut Chain,
+        look: Look,
+        found: Found,
+    ) -> Option<u64> {
+        self.rejoin.as_mut()?.witnesses.looked(look, found.is_err(), host.clock.elapsed());
+        let Certified { header, certificate } = found.ok()??;
+        chain.add_certificate(header.view, header.digest(), certificate.clone());
+        self.lost_vote(host.me, header.view, &certificate)
+    }
+
+    /// Takes the word of another shard's replica for what it has seen of this shard.
+    pub fn on_seen(&mut self, outsider: ReplicaId, seen: Reach) {
+        self.rejoin.iter_mut().for_each(|it| it.witnesses.heard_outsider(outsider, seen));
+    }
+
+    /// Takes a peer's word for how far its log goes.
+    pub fn on_logged(&mut self, peer: u8, logged: Vec<Reach>) {
+        if let Some(rejoin) = &mut self.rejoin {
+            rejoin.witnesses.heard_peer(peer, logged);
+        }
     }
 
     /// Takes a peer's word that it has no final block beyond this view.
@@ -155,11 +219,11 @@ impl Synchronizer {
         &mut self,
         chain: &Chain,
         amnesia: bool,
+        now: Duration,
     ) -> Option<impl Iterator<Item = (u8, Vec<u8>)> + use<>> {
-        let rejoin = self.rejoin.take_if(|rejoin| {
-            let is_needed = rejoin.has_waited(chain.tip().view) && !chain.is_behind();
-            !amnesia && (rejoin.is_final || is_needed)
-        })?;
+        let rejoin = self
+            .rejoin
+            .take_if(|rejoin| !amnesia && (rejoin.is_final || rejoin.may_trust_log(chain, now)))?;
         tracing::info!(height = chain.tip().height, trusting_the_log = !rejoin.is_final, "voting");
         let overheard = (0..).zip(rejoin.overheard);
         Some(overheard.flat_map(|(peer, its)| its.into_iter().map(move |bytes| (peer, bytes))))

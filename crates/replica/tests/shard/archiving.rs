@@ -12,7 +12,7 @@ use tokio::{sync::watch, time::sleep};
 use crate::shard::Shard;
 
 /// A store that answers nothing until it is told that it is up.
-struct Hanging(MemoryStore, watch::Receiver<bool>);
+pub struct Hanging(pub MemoryStore, pub watch::Receiver<bool>);
 
 impl Hanging {
     fn once_up<T: 'static>(&self, reply: Reply<T>) -> Reply<T> {

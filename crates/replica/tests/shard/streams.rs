@@ -25,7 +25,7 @@ use crate::{
     wires::{SHARD, Wires, vote_in},
 };
 
-const PARTICIPANT: ShardId = ShardId(1);
+pub const PARTICIPANT: ShardId = ShardId(1);
 
 /// They lead one after the other.
 const LIARS: [u8; 2] = [0, 1];
@@ -35,7 +35,7 @@ const LEAD_MS: u64 = 2_400;
 
 /// The other shard, played by the rules. Only a liar's blocks ever send anything, and all of it is
 /// acknowledged within a heartbeat, so its five correct replicas never have a slice to send.
-struct Participant {
+pub struct Participant {
     wires: Arc<Wires>,
     ledger: Ledger,
     rng: StdRng,
@@ -44,7 +44,7 @@ struct Participant {
 }
 
 impl Participant {
-    fn new(wires: &Arc<Wires>) -> Self {
+    pub fn new(wires: &Arc<Wires>) -> Self {
         let ledger = Ledger::genesis(wires.network.clone(), PARTICIPANT, None).unwrap();
         Self { wires: wires.clone(), ledger, rng: StdRng::seed_from_u64(1), delivery: None }
     }
@@ -77,6 +77,13 @@ impl Participant {
         has_commit
     }
 
+    /// Makes blocks until one has sent the real shard a batch.
+    pub fn step_until_it_has_sent(&mut self) {
+        while self.ledger.unacknowledged(SHARD).is_empty() {
+            self.step();
+        }
+    }
+
     fn finalize(&mut self, view: u64, time_ms: u64, inputs: &Inputs) {
         let inputs = Verified::vouched_by_quorum(inputs);
         self.ledger.finalize(self.ledger.settled().execute(view, time_ms, inputs));
@@ -101,7 +108,12 @@ impl Participant {
 }
 
 /// One cooperative pays 1 to a member of the other.
-fn transfer(wires: &Wires, (from, to): (u32, u32), payee: u32, rng: &mut StdRng) -> SignedRequest {
+pub fn transfer(
+    wires: &Wires,
+    (from, to): (u32, u32),
+    payee: u32,
+    rng: &mut StdRng,
+) -> SignedRequest {
     let leg = |account| vec![Leg { account, amount: Amount(1) }].into();
     let (debits, credits) = (leg(AccountId::new(from, 0)), leg(AccountId::new(to, payee)));
     let transfer =

@@ -15,7 +15,7 @@ use tallyport_protocol::{
 };
 use tallyport_replica::{
     Plan, Proposer,
-    messages::{Channel, PeerMessage, read_vote, write_vote},
+    messages::{Channel, PeerMessage, Reach, read_vote, write_vote},
 };
 use tokio::{sync::mpsc, time::sleep};
 
@@ -53,6 +53,10 @@ pub struct State {
     pub cut_off: Vec<u8>,
     /// What has been sent to each replica of the other shard.
     pub slices: Vec<(u8, Slice)>,
+    /// Which replica has asked which of the other shard's what it has seen.
+    pub asked: Vec<(u8, u8)>,
+    /// The answers to the other shard's questions of that kind.
+    pub seen: Vec<Reach>,
     pub statuses: [Option<Status>; REPLICAS],
     pub decisions: Vec<Decision>,
 }
@@ -171,11 +175,12 @@ impl Links for End {
     fn send(&self, to: Peer, frame: Bytes) {
         let Self { wires, index } = self;
         match to {
-            Peer::Replica(to) if to.shard != SHARD => {
-                if let PeerMessage::Slice(slice) = decode(&frame).unwrap() {
-                    wires.state().slices.push((to.index, *slice));
-                }
-            }
+            Peer::Replica(to) if to.shard != SHARD => match decode(&frame).unwrap() {
+                PeerMessage::Slice(slice) => wires.state().slices.push((to.index, *slice)),
+                PeerMessage::WantReach => wires.state().asked.push((*index, to.index)),
+                PeerMessage::Seen(seen) => wires.state().seen.push(seen),
+                _ => {}
+            },
             Peer::Replica(_) if wires.lies(*index) && wires.helps_the_shard(&frame) => {}
             Peer::Replica(to) => wires.post(*index, to.index, frame),
             Peer::Client(_) => match decode(&frame).unwrap() {

@@ -275,6 +275,23 @@ fn a_disk_and_a_manifest_must_agree_on_whether_their_shard_has_resumed() {
 }
 
 #[test]
+fn seeding_does_not_hide_that_a_log_has_lost_votes() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    past.pay_at([days_ago(5)]);
+    past.snapshot();
+    ["0-0", "0-6"].iter().for_each(|it| _ = scratch.json(&format!("archive seed {it}"), 0));
+    // The first five replicas sign these blocks, and no disk hears of it.
+    past.pay_at([days_ago(4)]);
+    past.snapshot();
+    for (replica, has_lost_votes) in [("0-0", true), ("0-6", false)] {
+        scratch.json(&format!("archive seed {replica}"), 0);
+        let mark = scratch.path(&format!("tallyport-dev/replicas/{replica}/data/amnesia"));
+        assert_eq!(mark.exists(), has_lost_votes);
+    }
+}
+
+#[test]
 fn a_disk_that_has_lost_only_its_log_does_not_resume() {
     let scratch = Scratch::new();
     let mut past = Past::new(&scratch);

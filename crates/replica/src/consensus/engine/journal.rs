@@ -57,8 +57,12 @@ impl Journal {
 
     /// No vote of a later view has been saved.
     pub fn latest_view(&self) -> u64 {
-        let state = self.state.lock();
-        let name = state.sections.keys().next_back().and_then(|name| name.first_chunk());
+        Self::latest_view_in(&self.state.lock().sections)
+    }
+
+    /// The same, for a journal that has only been read.
+    pub fn latest_view_in(sections: &Sections) -> u64 {
+        let name = sections.keys().next_back().and_then(|name| name.first_chunk());
         name.copied().map_or(0, u64::from_be_bytes)
     }
 

@@ -8,6 +8,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use rand::CryptoRng;
 use tallyport_archive::Archive;
 use tallyport_net::Clock;
@@ -17,7 +18,9 @@ use tallyport_store::{Disk, read_replaceable};
 use super::Backup;
 use crate::{
     Error, Limits,
-    storage::recovery::{self, IDENTITY, OWN_ROOM_BYTES, SNAPSHOT, load_snapshot, save_snapshot},
+    storage::recovery::{
+        self, AMNESIA, IDENTITY, OWN_ROOM_BYTES, SNAPSHOT, load_snapshot, save_snapshot,
+    },
 };
 
 /// Why a replica is given a backup.
@@ -71,8 +74,9 @@ impl Installer {
         recovery::claim(&disk, network, me).await?;
         let (history, _) =
             recovery::open_history(&archive, me, &limits, &disk, &clock, rng).await?;
-        let mut own =
-            recovery::replay(network, me, opening, &limits, &disk, &history, rng).await?.chain;
+        let replayed =
+            recovery::replay(network, me, opening, &limits, &disk, &history, rng).await?;
+        let (logged_view, mut own) = (replayed.logged_view(), replayed.into_chain());
         let Certified { header: base, certificate } =
             backup.base(network, rng).ok_or(Error::ForeignData)?;
         if own.leads_to(base.digest()) {
@@ -90,6 +94,11 @@ impl Installer {
         history.flush().await?;
 
         let certified = chain.certified().expect("a backup begins with a certificate");
+        // The later state would hide from the replica that its log has lost this vote.
+        let is_signer = certified.certificate.signed().any(|(index, _)| index == me.index);
+        if is_signer && logged_view.is_some_and(|view| view < certified.header.view) {
+            disk.replace(AMNESIA, Bytes::new()).await?;
+        }
         let saved = read_replaceable(&disk, SNAPSHOT).await?;
         let saved =
             saved.and_then(|bytes| load_snapshot(network, me.shard, &bytes, OWN_ROOM_BYTES, rng));

@@ -7,13 +7,14 @@
 //! | `head` | How far the shipments reach, so that replicas which share a store keep one copy |
 //!
 //! [`shipping`] writes them, a few seconds behind the shard. [`rebuilding`] reads them, believes
-//! only what a certificate proves, and executes the blocks again.
+//! only what a certificate proves, and executes the blocks again. [`looking`] finds only how far they go.
 //!
 //! A backup proves that the shard *reached* a block, and never that it went no further. So a rebuilt
 //! state may always be given to a replica to catch up from, but a shard may go on from one only if
 //! its operators accept that risk. `docs/runbook.md` says what they accept.
 
 mod installing;
+mod looking;
 mod rebuilding;
 mod shipping;
 
@@ -26,10 +27,13 @@ use rand::CryptoRng;
 use tallyport_archive::{Archive, StoreFailure};
 use tallyport_protocol::{Certificate, Certified, decode, wire::MAX_SNAPSHOT_BYTES};
 
-pub(crate) use self::shipping::{Shipper, Step};
 pub use self::{
     installing::{Installer, Purpose},
     rebuilding::{Backup, Findings, Rebuilt},
+};
+pub(crate) use self::{
+    looking::{Found, Look},
+    shipping::{Shipper, Step},
 };
 
 const FOLDER: &str = "backup";
@@ -63,6 +67,14 @@ impl Object {
                 Some(Self::Blocks { first: first.parse().ok()?, last: last.parse().ok()? })
             }
             _ => None,
+        }
+    }
+
+    /// The last block that it has, by its name. A head names none.
+    fn last_height(self) -> Option<u64> {
+        match self {
+            Self::Snapshot { height: last } | Self::Blocks { last, .. } => Some(last),
+            Self::Head => None,
         }
     }
 

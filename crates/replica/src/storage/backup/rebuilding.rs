@@ -112,9 +112,8 @@ impl Findings {
 
     /// The spoiled objects that may have been of a block after this one. A head names no block.
     pub fn spoiled_beyond(&self, height: u64) -> impl Iterator<Item = &String> {
-        self.spoiled.iter().filter(move |name| match Object::named(name) {
-            Some(Object::Snapshot { height: last } | Object::Blocks { last, .. }) => last > height,
-            Some(Object::Head) | None => true,
+        self.spoiled.iter().filter(move |name| {
+            Object::named(name).and_then(Object::last_height).is_none_or(|last| last > height)
         })
     }
 
@@ -215,7 +214,7 @@ fn shipped<'a>(
 /// A shipment's blocks, if they are a chain, whole, and final.
 ///
 /// Inputs can take many times their length in memory, so none is decoded until all the headers are proved.
-fn unpack(
+pub(super) fn unpack(
     shipment: &[u8],
     network: &Network,
     shard: ShardId,

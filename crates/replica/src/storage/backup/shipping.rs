@@ -63,6 +63,10 @@ impl Shipper {
         Self { archive, due: Some(due), reached: 0, is_failing: false }
     }
 
+    pub fn archive(&self) -> &Archive {
+        &self.archive
+    }
+
     /// The height of the last block that the store was known to have.
     pub fn reached(&self) -> u64 {
         self.reached

@@ -1,0 +1,151 @@
+//! What is asked outside the shard before a log is trusted.
+//!
+//! Four peers can be as forgetful as this replica. But a final block leaves traces elsewhere:
+//!
+//! | Witness | Shows | The replica trusts its log only once |
+//! |---|---|---|
+//! | Its own store | [The last certificates](crate::storage::backup::Look) that it has | It has those blocks |
+//! | Each other shard | How many of this shard's batches and acknowledgements it has taken | Its own log [reaches](Reach) so far, or three peers' logs do |
+//!
+//! Neither can keep an intact replica out. A certificate cannot be forged, and a count is believed only
+//! from three replicas of one shard. So each speaks of a block that is final, which three correct
+//! replicas of this shard have logged. With a certificate that block can be fetched from them. A count comes with none, and
+//! a restart may have taken the certificate from all seven, so it is enough that the block is in their logs.
+//! Each witness is heard once, and one that is silent is waited for only for [`PATIENCE`].
+
+use std::time::Duration;
+
+use tallyport_protocol::{FAULTS, Network, QUORUM, REPLICAS, ReplicaId, ShardId};
+
+use crate::{
+    chain::{Chain, Reach},
+    messages::{Envelope, PeerMessage},
+    storage::backup::Look,
+};
+
+/// How long the witnesses have from when this replica is level with four peers, besides the round trips of a dial.
+const PATIENCE: Duration = Duration::from_millis(1_500);
+const DIAL_ROUND_TRIPS: u32 = 4;
+
+/// The pause before a store that has failed is looked at again.
+const LOOK_PAUSE: Duration = Duration::from_millis(500);
+
+/// So many shards are asked in a tick, or all within so many ticks. Each question may need a new link.
+const SHARDS_PER_TICK: usize = 5;
+const TICKS: usize = 8;
+
+pub(super) struct Witnesses {
+    me: ShardId,
+    patience: Duration,
+    /// When silence stops counting.
+    deadline: Option<Duration>,
+    /// The looks at the store that have neither answered nor failed.
+    looking: Vec<Look>,
+    /// When each look is to begin, once there is a deadline.
+    due: Vec<(Look, Duration)>,
+    /// By shard, what each of its replicas first said that it has seen of ours.
+    seen: Vec<[Option<Reach>; REPLICAS]>,
+    /// By shard, the most that three of them have said.
+    proved: Vec<Reach>,
+    /// The shard to ask next.
+    next: usize,
+    /// By shard, how far each peer's log goes.
+    logged: [Vec<Reach>; REPLICAS],
+}
+
+impl Witnesses {
+    pub fn new(network: &Network, me: ShardId) -> Self {
+        let shards = network.shards().len();
+        let round_trip = Duration::from_millis(network.timing().round_trip_ms.into());
+        Self {
+            me,
+            patience: PATIENCE + round_trip * DIAL_ROUND_TRIPS,
+            deadline: None,
+            looking: Look::ALL.into(),
+            due: Look::ALL.map(|look| (look, Duration::ZERO)).into(),
+            seen: vec![Default::default(); shards],
+            proved: vec![Reach::default(); shards],
+            next: me.index(),
+            logged: Default::default(),
+        }
+    }
+
+    /// Notes that the peers have no more to give. So the network works, and a witness that is up can be heard.
+    pub fn start_waiting(&mut self, now: Duration) {
+        self.deadline.get_or_insert(now + self.patience);
+    }
+
+    /// This tick's questions, once there is a deadline.
+    pub fn ask(&mut self, chain: &Chain) -> Vec<Envelope> {
+        if self.deadline.is_none() {
+            return Vec::new();
+        }
+        let shards = self.seen.len();
+        let in_turn = (self.next..self.next + shards).map(|at| ShardId((at % shards) as u16));
+        let unheard = in_turn.filter(|&shard| !self.has_heard(shard));
+        let asked = Vec::from_iter(unheard.take(shards.div_ceil(TICKS).max(SHARDS_PER_TICK)));
+        self.next = asked.last().map_or(self.next, |shard| shard.index() + 1);
+        let outsiders = asked.into_iter().map(|shard| {
+            let silent = (0..).zip(&self.seen[shard.index()]).filter(|(_, seen)| seen.is_none());
+            Envelope::Outsiders(shard, silent.map(|it| it.0).collect(), PeerMessage::WantReach)
+        });
+        let peers =
+            (!self.objectors(chain).is_empty()).then_some(Envelope::Shard(PeerMessage::WantReach));
+        outsiders.chain(peers).collect()
+    }
+
+    /// The looks at the store that are to begin now.
+    pub fn due_looks(&mut self, now: Duration) -> Vec<Look> {
+        let due = self.due.extract_if(.., |(_, due)| self.deadline.is_some() && *due <= now);
+        due.map(|(look, _)| look).collect()
+    }
+
+    /// A store that has failed is not waited for, but is tried again.
+    pub fn looked(&mut self, look: Look, has_failed: bool, now: Duration) {
+        self.looking.retain(|&it| it != look);
+        self.due.extend(has_failed.then_some((look, now + LOOK_PAUSE)));
+    }
+
+    pub fn heard_outsider(&mut self, ReplicaId { shard, index }: ReplicaId, seen: Reach) {
+        let all = &mut self.seen[shard.index()];
+        all[usize::from(index)].get_or_insert(seen);
+        let third = |count: fn(Reach) -> u64| {
+            let mut counts = all.map(|seen| seen.map_or(0, count));
+            counts.sort_unstable();
+            counts[REPLICAS - 1 - FAULTS]
+        };
+        self.proved[shard.index()] =
+            Reach { sent: third(|it| it.sent), received: third(|it| it.received) };
+    }
+
+    pub fn heard_peer(&mut self, peer: u8, logged: Vec<Reach>) {
+        if logged.len() == self.proved.len() {
+            self.logged[usize::from(peer)] = logged;
+        }
+    }
+
+    pub fn have_answered(&self) -> bool {
+        let mut shards = (0..self.seen.len() as u16).map(ShardId);
+        self.looking.is_empty() && shards.all(|shard| self.has_heard(shard))
+    }
+
+    /// Whether the silent have had their time.
+    pub fn is_overdue(&self, now: Duration) -> bool {
+        self.deadline.is_some_and(|deadline| deadline <= now)
+    }
+
+    /// The shards that have seen more than this replica's log or three of its peers' have.
+    pub fn objectors(&self, chain: &Chain) -> Vec<ShardId> {
+        let own = chain.reach();
+        let is_logged = |at: usize| {
+            let covers =
+                |reach: &Vec<Reach>| reach.get(at).is_some_and(|it| it.covers(self.proved[at]));
+            covers(&own) || self.logged.iter().filter(|reach| covers(reach)).count() > FAULTS
+        };
+        (0..self.proved.len()).filter(|&at| !is_logged(at)).map(|at| ShardId(at as u16)).collect()
+    }
+
+    fn has_heard(&self, shard: ShardId) -> bool {
+        shard == self.me || self.seen[shard.index()].iter().flatten().count() >= QUORUM
+    }
+}

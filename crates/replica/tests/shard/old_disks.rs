@@ -1,0 +1,232 @@
+//! Three replicas come back with old disks, beside two that were down, and some witness knows better.
+
+use std::{mem, ops::Range, sync::Arc, time::Duration};
+
+use rand::{SeedableRng, rngs::StdRng};
+use tallyport_archive::{MemoryStore, Store};
+use tallyport_net::{Event, Peer};
+use tallyport_protocol::{Outcome::Committed, catalog::SEGMENT_AGE_MS, encode, wire::ToReplica};
+use tallyport_replica::{
+    Limits,
+    messages::{PeerMessage, Reach},
+};
+use tallyport_store::MemoryDisk;
+use tokio::{sync::watch, time::sleep};
+
+use crate::{
+    archiving::Hanging,
+    puppets::MS,
+    replacements::Down,
+    shard::{ALL, Shard},
+    streams::{PARTICIPANT, Participant, transfer},
+};
+
+const ROLLED_BACK: Range<u8> = 0..3;
+const BEHIND: Range<u8> = 3..5;
+const INTACT: Range<u8> = 5..7;
+
+/// Every replica has had its turn at the backup by then.
+const ROUND: Duration = Duration::from_secs(8);
+
+/// Stops the two that will be behind, and returns the disks of the three that will be rolled back.
+fn take_images(shard: &mut Shard) -> Vec<MemoryDisk> {
+    BEHIND.for_each(|index| shard.kill(index));
+    ROLLED_BACK.map(|index| shard.disks[usize::from(index)].copy()).collect()
+}
+
+fn kill_the_rest(shard: &mut Shard) {
+    ROLLED_BACK.chain(INTACT).for_each(|index| shard.kill(index));
+}
+
+fn start_five(shard: &mut Shard, images: Vec<MemoryDisk>) {
+    shard.disks.iter_mut().zip(images).for_each(|(disk, image)| *disk = Arc::new(image));
+    ROLLED_BACK.chain(BEHIND).for_each(|index| shard.start(index));
+}
+
+/// A shard that has committed a payment since the images were taken, and whose store has had time.
+async fn stopped_after_a_commit() -> (Shard, Vec<MemoryDisk>, MemoryStore) {
+    let store = MemoryStore::default();
+    let mut shard = Shard::with(0, Limits::default(), Arc::new(store.clone())).await;
+    let images = take_images(&mut shard);
+    assert_eq!(shard.pay().await, Some(Committed));
+    sleep(ROUND).await;
+    kill_the_rest(&mut shard);
+    (shard, images, store)
+}
+
+/// The shard decides nothing until the other two are back. Then it has all that they have.
+async fn assert_waits_for_the_others(shard: &mut Shard) {
+    assert_eq!(shard.pay().await, None, "the shard has forked");
+    INTACT.for_each(|index| shard.start(index));
+    sleep(Duration::from_secs(3)).await;
+    let tip = async |index| shard.status(index).await.tip.unwrap().header;
+    assert_eq!(tip(BEHIND.start).await.decided, tip(INTACT.start).await.decided);
+    assert!(!ALL.into_iter().any(|index| shard.has_stopped(index)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_head_of_the_backup_keeps_them_from_undoing_a_commit() {
+    let (mut shard, images, store) = stopped_after_a_commit().await;
+    store.objects().retain(|name, _| name.ends_with("head"));
+    start_five(&mut shard, images);
+    assert_waits_for_the_others(&mut shard).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_a_shipment_whose_head_is_spoiled() {
+    let (mut shard, images, store) = stopped_after_a_commit().await;
+    store.objects().retain(|name, _| name.contains("backup"));
+    store.objects().iter_mut().filter(|it| it.0.ends_with("head")).for_each(|it| it.1.truncate(9));
+    start_five(&mut shard, images);
+    assert_waits_for_the_others(&mut shard).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_a_segment() {
+    let store = MemoryStore::default();
+    let mut shard = Shard::with(0, Limits::default(), Arc::new(store.clone())).await;
+    let images = take_images(&mut shard);
+    for _ in 0..2 {
+        assert_eq!(shard.pay().await, Some(Committed));
+        sleep(Duration::from_millis(SEGMENT_AGE_MS + 1_000)).await;
+    }
+    kill_the_rest(&mut shard);
+    store.objects().retain(|name, _| name.contains("segments"));
+    start_five(&mut shard, images);
+    assert_waits_for_the_others(&mut shard).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_slow_store_among_five_is_enough() {
+    let (mut shard, images, store) = stopped_after_a_commit().await;
+    shard.store = Arc::new(Down);
+    start_five(&mut shard, images);
+    let (is_up, told) = watch::channel(false);
+    shard.store = Arc::new(Hanging(store, told));
+    shard.kill(BEHIND.start);
+    shard.start(BEHIND.start);
+    sleep(MS * 1_400).await;
+    is_up.send(true).unwrap();
+    assert_waits_for_the_others(&mut shard).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_is_one_peer() {
+    let (mut shard, images, _) = stopped_after_a_commit().await;
+    shard.store = Arc::new(Down);
+    shard.start(INTACT.start);
+    let lost = shard.status(INTACT.start).await.tip.unwrap().header;
+    start_five(&mut shard, images);
+    sleep(Duration::from_secs(10)).await;
+    for index in BEHIND {
+        assert_eq!(shard.status(index).await.tip.unwrap().header.decided, lost.decided);
+    }
+}
+
+/// From now on these replicas of the other shard say so when they are asked.
+fn testify(shard: &Shard, witnesses: Range<u8>, seen: Reach) {
+    let (wires, frame) = (shard.wires.clone(), encode(&PeerMessage::Seen(seen)));
+    tokio::spawn(async move {
+        loop {
+            let asked = mem::take(&mut wires.state().asked);
+            for (asker, index) in asked.into_iter().filter(|(_, it)| witnesses.contains(it)) {
+                let from = Peer::Replica(PARTICIPANT.replica(index));
+                wires.deliver(asker, Event::Frame(from, frame.clone().into()));
+            }
+            sleep(MS * 10).await;
+        }
+    });
+}
+
+/// The first shard of two, whose store fails for good as soon as a replica restarts.
+async fn one_of_two() -> (Shard, Vec<MemoryDisk>) {
+    let mut shard = Shard::one_of_two().await;
+    let images = take_images(&mut shard);
+    shard.store = Arc::new(Down);
+    (shard, images)
+}
+
+/// Kills all the replicas as soon as one has sent the other shard a batch.
+async fn send_a_batch_and_crash(shard: &mut Shard) {
+    let payment = transfer(&shard.wires, (0, 1), 1, &mut StdRng::seed_from_u64(0));
+    shard.ask_all(&ToReplica::Submit(vec![payment]));
+    while shard.wires.state().slices.iter().all(|(_, it)| it.delivery.batches.is_empty()) {
+        sleep(MS).await;
+    }
+    kill_the_rest(shard);
+    // The block's certificate is still on the wires.
+    sleep(MS * 10).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_is_a_shard_that_has_taken_a_batch() {
+    let (mut shard, images) = one_of_two().await;
+    send_a_batch_and_crash(&mut shard).await;
+    testify(&shard, 0..3, Reach { sent: 1, received: 0 });
+    start_five(&mut shard, images);
+    assert_eq!(shard.pay().await, None, "the shard has forked");
+}
+
+#[tokio::test(start_paused = true)]
+async fn or_one_whose_batch_was_acknowledged() {
+    let (mut shard, images) = one_of_two().await;
+    Participant::new(&shard.wires).step_until_it_has_sent();
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(shard.status(0).await.streams[1].received, 1);
+
+    // This is the real shard's own answer to the same question.
+    let question = encode(&PeerMessage::WantReach).into();
+    shard.wires.deliver(0, Event::Frame(Peer::Replica(PARTICIPANT.replica(0)), question));
+    sleep(MS).await;
+    assert_eq!(shard.wires.state().seen, [Reach { sent: 1, received: 0 }]);
+
+    kill_the_rest(&mut shard);
+    testify(&shard, 0..3, Reach { sent: 0, received: 1 });
+    start_five(&mut shard, images);
+    assert_eq!(shard.pay().await, None, "the shard has forked");
+}
+
+/// Nobody knows any more that the block is final, and two of the five have never seen it.
+#[tokio::test(start_paused = true)]
+async fn intact_disks_go_on_though_another_shard_has_seen_a_block_whose_certificate_they_lost() {
+    let (mut shard, _) = one_of_two().await;
+    send_a_batch_and_crash(&mut shard).await;
+    testify(&shard, ALL, Reach { sent: 1, received: 0 });
+    start_five(&mut shard, Vec::new());
+    for index in ROLLED_BACK {
+        assert_eq!(shard.status(index).await.streams[1].sent, 0, "it has kept the certificate");
+    }
+    assert_eq!(shard.pay_within(MS * 2_500).await, Some(Committed));
+    assert!(shard.status(BEHIND.start).await.streams[1].sent > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_liars_of_another_shard_and_a_store_that_hangs_keep_no_intact_replica_out() {
+    let (mut shard, _) = one_of_two().await;
+    kill_the_rest(&mut shard);
+    let (_is_up, told) = watch::channel(false);
+    shard.store = Arc::new(Hanging(MemoryStore::default(), told));
+    testify(&shard, 0..2, Reach { sent: u64::MAX, received: u64::MAX });
+    start_five(&mut shard, Vec::new());
+    assert_eq!(shard.pay_within(MS * 3_000).await, Some(Committed));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_is_down_or_forges_costs_no_time() {
+    let (mut shard, _, store) = stopped_after_a_commit().await;
+    // These are the bytes of the head's height and view.
+    for (_, head) in store.objects().iter_mut().filter(|it| it.0.ends_with("head")) {
+        *head = [&head[..6], &[0x7f; 16], &head[22..]].concat().into();
+    }
+    let five = ROLLED_BACK.chain(INTACT);
+    for store in [Arc::new(store) as Arc<dyn Store>, Arc::new(Down)] {
+        shard.store = store;
+        five.clone().for_each(|index| shard.start(index));
+        sleep(MS * 1_000).await;
+        for index in five.clone() {
+            assert!(shard.status(index).await.voting);
+        }
+        assert_eq!(shard.pay().await, Some(Committed));
+        kill_the_rest(&mut shard);
+    }
+}

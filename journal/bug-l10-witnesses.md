@@ -1,0 +1,49 @@
+# L10: three old disks undid a confirmed commit
+
+**State.** Fixed where a witness knows of the lost block. Open where none does, and there no rule can help: see [the proof](#what-no-rule-can-tell).
+
+**How it showed.** Replicas 3 and 4 were down while the other five committed a payment. Then 5 and 6 went down, 0 to 2 came back with disks from before the payment, and
+3 and 4 came back. Those five went on without the commit. With real processes and `a315713` they did so although the store had the block, and although another shard had taken its credit.
+
+**Cause.** A replica asked only its peers before it trusted its log, and four peers can be as forgetful as it is.
+
+**Fix.** Once it is level with four peers, a replica asks [two more witnesses](../crates/replica/src/sync/witnesses.rs), during the wait that it already had.
+
+- **Its own store.** It reads the backup's head, any later snapshot or shipment, and the last segment. It votes only once it has the blocks that they certify. Its own signature in one, beyond its log, gives it amnesia.
+- **Every other shard.** Each replica there says how many batches its shard has taken from this one, and how many of its own were acknowledged. A count that three of one shard state is true.
+  The replica votes only once the blocks in its own log account for those counts, or those in three peers' logs do.
+- `archive seed` marks amnesia if the state that it installs has the replica's signature beyond its log. The later state would otherwise hide that.
+  A log that has never been used is not marked, so that seven new replicas can still be started from an archive.
+
+Neither witness can keep an intact replica out. Each speaks of a block that is final, so three correct replicas have it in their logs. Each is heard once, so liars cannot move the target, and silence ends after 1.5 s.
+
+**Trap.** The counts must not be held against the *final* state. A slice leaves before its certificate is synced, so after a crash of all seven another shard can know of a block that none of them knows to be final.
+They would wait for ever. So a start executes the logged blocks beyond its tip, to see how far they go.
+
+**Tests.** `old_disks::` has each witness, a slow store, a store that hangs, fails or forges, two lying outsiders, and the trap. Also `archive::way_back::seeding_does_not_hide_that_a_log_has_lost_votes`.
+On 14 real processes the shard stayed stopped with either witness alone.
+
+**Failed attempt.** At first the witnesses were asked at the start. A replica without peers then asked other shards for ever, and one that was merely behind read objects that its peers were about to give it.
+
+**Cost.** A start makes four small requests to the store, one of them a listing of the backup, and sends a frame to each replica of the other shards, 35 every 100 ms at 40 shards.
+That matters only if the shard needs the replica, since otherwise its nonce ends the wait. Then a store that hangs, or a shard of which fewer than five answer, lengthens the wait from about 0.6 s to 1.6 s, and four round trips.
+At 40 shards the questions alone take 0.8 s. These times are worked out, and were not measured at full size. Nothing changes for a replica that votes.
+
+## What no rule can tell
+
+Take two histories of a shard. Both are alike up to a moment T, at which 3 and 4 crash.
+
+- **A.** The other five crash at T too. Later 0 to 4 start with their disks intact, and 5 and 6 stay down.
+- **B.** The other five commit a payment inside the shard, and then crash. No write of it has reached a store that answers. Then 0 to 4 start with their disks as of T, and 5 and 6 stay down.
+
+In both, each of the five has the same disk, and gets the same answers from its peers, its store and the other shards. The same time can have passed. So they act alike in both.
+A has two faults, so they must decide new transfers within 10 s. In B they then do the same, without the payment.
+
+To tell the two apart, every commit would have to leave a trace outside the shard *before* it is confirmed, and a restart would have to wait for that trace. A store that is down would then stop commits and
+restarts, and it is promised to stop neither. Shipping sooner would shorten the 7 s and could not close them. A store or a shard that answers late looks, at the deadline, like one that never does.
+The client has the certificate, but may never call again. `admitted::three_old_disks_do_not_undo_a_commit` is history B, and is expected to fail.
+
+**Two traces are not used**, though the proof does not cover them. Both concern only the last blocks before a crash, as when three disks lie about their last fsync. Neither was tried.
+
+- A disk may still have the block, and have lost only its vote to finalize it. Its log then accounts for another shard's counts. To see more, a replica would have to read its votes from the engine's journal.
+- A peer may hold the block's notarization, and not know that it is final. Amnesia on that evidence would return at every start, and so break the runbook's way out of three lost disks.
