@@ -154,3 +154,35 @@ impl Plain {
         self.spell.cancelled
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SPAN: Duration = Duration::from_secs(9);
+
+    /// A stall of five rounds with late votes, in which each view takes this long.
+    fn stall(view_time: Duration) -> Plain {
+        let mut plain = Plain::default();
+        for count in 1..=5 * ROUND {
+            let (view, now) = (100 + u64::from(count), view_time * count);
+            (1..REPLICAS as u8).for_each(|peer| plain.took_part(peer, view, now));
+            plain.was_late();
+            plain.entered_view(view, 0, SPAN, now);
+        }
+        plain
+    }
+
+    #[test]
+    fn rounds_that_are_too_quick_to_try_overtime_do_not_double_it() {
+        assert_eq!([SPAN / ROUND, SPAN / ROUND / 2].map(|it| stall(it).overtime()), [5, 0]);
+    }
+
+    #[test]
+    fn a_peer_that_restarts_within_one_view_cancels_it() {
+        let mut plain = stall(SPAN);
+        plain.hung_up(1);
+        plain.took_part(1, plain.present[2], SPAN * 50);
+        assert_eq!(plain.overtime(), 0);
+    }
+}
