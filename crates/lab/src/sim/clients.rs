@@ -12,8 +12,8 @@ use std::{
 use rand::RngExt;
 use tallyport_client::{Client, Config, Credentials, Decided, Error, Heights};
 use tallyport_protocol::{
-    Action, CooperativeId, MAX_LIFETIME_MS, Outcome as Verdict, Request, RequestId, SignedRequest,
-    Tagger, Tags,
+    AccountChange, Action, CooperativeId, MAX_LIFETIME_MS, Outcome as Verdict, Reason, Request,
+    RequestId, SignedRequest, Tagger, Tags,
 };
 
 use super::{
@@ -36,6 +36,9 @@ use crate::{
 
 /// The pause before a request that its client could not take is offered again.
 pub const PAUSE: Duration = Duration::from_millis(200);
+
+/// For so long after its quorum is back, a shard may still be taken for unavailable.
+const RECOVERY: Duration = Duration::from_secs(5);
 
 /// Starts a real client on a host.
 pub fn connect(
@@ -188,6 +191,9 @@ impl<'a> Cooperative<'a> {
         if is_timely && !matches!(answer, Err(Error::Refused)) {
             self.timely.borrow_mut().insert(key.id);
         }
+        if !is_decided {
+            self.judge_denial(signed, sent, &answer);
+        }
         match &answer {
             Ok(decided) => {
                 self.verify(decided);
@@ -205,6 +211,35 @@ impl<'a> Cooperative<'a> {
             Err(error) => findings.violation(format_args!("sent at {sent:.3?}: {error}")),
         }
         answer
+    }
+
+    /// Holds it against the network if a request was turned away while there were quorums and room.
+    fn judge_denial(
+        &self,
+        signed: &SignedRequest,
+        sent: Duration,
+        answer: &Result<Decided, Error>,
+    ) {
+        let World { scenario, time, quorums, findings, .. } = self.world;
+        let how = match answer.as_ref().map(Decided::outcome) {
+            Err(Error::Refused) => "refused",
+            Ok(Verdict::Aborted { reason: Reason::ShardUnavailable, .. }) => {
+                "aborted as unavailable"
+            }
+            _ => return,
+        };
+        let (id, network) = (signed.request.key.id, &scenario.network);
+        let shards = match signed.request.action {
+            // Any home may hold a standing vote for the account, and must give it up.
+            Action::Account(_, AccountChange::Close) => network.shards().collect(),
+            _ => signed.request.shards(network),
+        };
+        if scenario.ground.has_room()
+            && !self.misdated.borrow().contains(&id)
+            && quorums.held(self.host, &shards, sent.saturating_sub(RECOVERY)..time.now())
+        {
+            findings.violation(format_args!("{id}, sent at {sent:.3?}, was {how} with quorums"));
+        }
     }
 
     /// How long it is until no correct replica finds an id premature. Only a client whose clock is
