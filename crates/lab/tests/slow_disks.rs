@@ -47,14 +47,12 @@ fn transfers_across_six_shards_are_decided_in_time() {
 }
 
 #[test]
-#[known_issue(T8)]
 fn so_they_are_though_two_liars_in_each_shard_waste_their_turns() {
     let (faults, strategies) = (Some(Faults::Colluders), vec![Strategy::Swallow, Strategy::Stall]);
     assert_joint_transfers_are_in_time(Trouble { faults, strategies, ..Trouble::default() });
 }
 
 #[test]
-#[known_issue(T10)]
 fn no_transfer_is_refused_or_aborted_as_unavailable_while_every_shard_has_its_quorum_and_room() {
     let trace = Workload::Clearing.generate(size(2, 8), 150.0, 40.0, 201).unwrap();
     let cases = [(None, 200_000), (Some(Faults::LeaderChurn), 100_000)];
@@ -64,4 +62,15 @@ fn no_transfer_is_refused_or_aborted_as_unavailable_while_every_shard_has_its_qu
         (timed.latency_ms.failed, timed.reasons)
     });
     assert!(ends.iter().all(|(failed, _)| *failed == 0), "{ends:?}");
+}
+
+/// The shards are offered under a quarter of `least_legs_per_s`.
+#[test]
+#[known_issue(T10)]
+fn nor_is_one_at_four_times_that_rate() {
+    let trace = Workload::Clearing.generate(size(2, 8), 600.0, 10.0, 201).unwrap();
+    let geography =
+        Geography { round_trip_ms: 0, sites: 1, fsync_us: 200_000, block_interval_ms: None };
+    let Timed { latency_ms, reasons, .. } = play(&trace, geography, Trouble::default(), 201);
+    assert_eq!(latency_ms.failed, 0, "{reasons:?}");
 }

@@ -10,7 +10,8 @@ use std::{mem, ops::Range, slice, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    Batch, Certified, Delivery, Digest, Message, Rules, Slice, SliceProof, StreamHead, merkle::Path,
+    Batch, Certified, Delivery, Digest, Message, Network, Rules, Slice, SliceProof, StreamHead,
+    merkle::Path,
 };
 
 use crate::{
@@ -60,25 +61,33 @@ struct Counts {
 /// What is left of a shard's silence once it has acknowledged one batch, and still owes `owed`.
 ///
 /// If that wiped it out, a shard could fall any distance behind and still be sent more. It comes to
-/// one and a half times a steady lag, since a transfer waits in the stream twice.
-fn remaining_ms(silence_ms: u64, owed: usize) -> u64 {
+/// one and a half times a steady lag, since a transfer waits in the stream twice. A light stream's lag is
+/// no queue, but the blocks there and back that a vote takes anyway, and comes to half as much.
+fn remaining_ms(silence_ms: u64, owed: usize, is_light: bool) -> u64 {
     match owed as u64 {
         0 => 0,
+        owed if is_light => silence_ms - 4 * silence_ms / (3 * (owed + 1)),
         owed => silence_ms - 2 * silence_ms / (3 * (owed + 1)),
     }
 }
 
+/// The load below which a stream is *light*: all such streams to one shard fill a sixteenth of its block.
+pub(crate) fn light_load(network: &Network) -> u64 {
+    u64::from(network.rules().block_weight / 16) / network.shards().len() as u64
+}
+
 impl Stream {
     /// Takes a delivery's acknowledgement, and returns those of its batches whose turn it is.
-    pub fn receive<'a>(&mut self, delivery: &'a Delivery) -> &'a [Arc<Batch>] {
+    pub fn receive<'a>(&mut self, delivery: &'a Delivery, light_load: u64) -> &'a [Arc<Batch>] {
         while self.counts.acknowledged < delivery.acknowledged
             && let Some(link) = self.unacknowledged.pop()
         {
             self.counts.acknowledged += 1;
             self.counts.landed = link.batch.paid;
+            let (owed, is_light) = (self.batches().len(), self.counts.load < light_load);
             let Counts { silence_ms, witnessed_silence_ms, .. } = &mut self.counts;
             for silence_ms in [silence_ms, witnessed_silence_ms] {
-                *silence_ms = remaining_ms(*silence_ms, self.unacknowledged.batches().len());
+                *silence_ms = remaining_ms(*silence_ms, owed, is_light);
             }
             self.counts.load -= u64::from(link.weight);
             link.batch.credits().for_each(|credit| self.outstanding.remove(credit));
@@ -236,5 +245,35 @@ impl Stream {
     pub fn summary(&self) -> impl BorshSerialize {
         let chain = (self.unacknowledged.base(), self.unacknowledged.head());
         (self.counts, &self.outstanding, &self.asked, chain)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_protocol::ShardId;
+
+    use super::*;
+
+    /// Whether a stream stays available if blocks are 500 ms apart, each sends a batch of this weight,
+    /// and each batch is acknowledged so many blocks later.
+    fn stays_available(weight: u32, lag: u64) -> bool {
+        let (mut stream, rules) = (Stream::default(), Rules::new(2, 1));
+        (0..100_u64).all(|block| {
+            stream.wait(500, 500 * block, 500 * block);
+            let (source, acknowledged) = (ShardId(1), (block + 1).saturating_sub(lag));
+            stream.receive(
+                &Delivery { source, first: 0, batches: vec![], acknowledged, sent: 0 },
+                100,
+            );
+            (0..weight).for_each(|_| stream.send(Message::Heartbeat, 0));
+            Stream::flush(slice::from_mut(&mut stream));
+            stream.is_available(&rules)
+        })
+    }
+
+    #[test]
+    fn a_light_stream_may_lag_twice_as_long_as_a_heavy_one() {
+        assert_eq!([3, 5, 10].map(|lag| stays_available(100, lag)), [true, false, false]);
+        assert_eq!([3, 5, 10].map(|lag| stays_available(1, lag)), [true, true, false]);
     }
 }

@@ -462,8 +462,9 @@ async fn a_request_that_needs_two_shards_that_are_behind_waits_for_both() {
         let mut scene = Scene::new();
         scene.grants_behind = vec![ShardId(1), ShardId(2)];
         scene.run(1, (1, &[0]), 1_000).await;
-        scene.run(1, (8, &[1]), 0).await;
-        scene.run(1, (8, &[2]), 0).await;
+        let allowed = scene.burst(&[1]).div_ceil(2);
+        scene.run(1, (allowed, &[1]), 0).await;
+        scene.run(1, (allowed, &[2]), 0).await;
         let request = scene.offer(0, &[1, 2], PATIENCE);
         for (shard, is_sent) in [(first, false), (second, true)] {
             scene.commit_on(ShardId(shard), usize::MAX);

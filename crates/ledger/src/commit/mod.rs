@@ -71,7 +71,12 @@ pub(crate) use self::{
 };
 use self::{home::Started, pledge::Uncounted};
 use crate::{
-    Admission, ShelfLife, accounts::Workspace, books::Books, entries::Daybook, ids, stream::Stream,
+    Admission, ShelfLife,
+    accounts::Workspace,
+    books::Books,
+    entries::Daybook,
+    ids,
+    stream::{Stream, light_load},
 };
 
 /// One block being executed.
@@ -152,7 +157,8 @@ impl Execution<'_> {
     /// Acts on a delivery's messages, but for pledges, which it collects.
     fn deliver(&mut self, delivery: &Delivery, pledges: &mut Uncounted) {
         let source = delivery.source;
-        let batches = self.books.streams[source.index()].receive(delivery);
+        let batches =
+            self.books.streams[source.index()].receive(delivery, light_load(self.network));
         self.renew_lease(source);
         for message in batches.iter().flat_map(|batch| &batch.messages) {
             if matches!(

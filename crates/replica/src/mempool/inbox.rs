@@ -27,6 +27,9 @@ const SUSPICION: Duration = Duration::from_secs(120);
 /// chosen, so never found out, and liars can leave four for each shard.
 const UNCHECKED_BYTES: usize = 16 << 10;
 
+/// The weight that a lighter slice counts as among leftovers, since its proof must be checked and sent.
+const LEAST_LEFTOVER: u32 = 32;
+
 /// A sender, and whether its slice is a bare acknowledgement. That leaves out the batches which are
 /// still unacknowledged, and so must not displace them.
 type Place = (ReplicaId, bool);
@@ -127,6 +130,34 @@ impl Inbox {
         }));
         chosen.sort_by_key(|slice| slice.delivery.source);
         chosen
+    }
+
+    /// For each source, the best slice that it sent us itself and that has a batch for a child of
+    /// `parent`, until there is `room` of weight. They are to be passed on, and so are checked.
+    pub fn leftovers(
+        &mut self,
+        host: &Host,
+        parent: Branch<'_>,
+        mut room: u32,
+        rng: &mut impl CryptoRng,
+    ) -> Vec<Slice> {
+        let mut leftovers = Vec::new();
+        for (&source, slices) in &mut self.slices {
+            let next = parent.received(source);
+            let is_useful = |((sender, _), Slice { delivery, .. }): &(&Place, &Slice)| {
+                sender.shard == source && (delivery.first..delivery.end()).contains(&next)
+            };
+            let best = slices.iter().filter(is_useful).max_by_key(|(_, slice)| extent(slice));
+            let Some((&place, slice)) = best.filter(|_| room > 0) else { continue };
+            room = room.saturating_sub(slice.delivery.weight().max(LEAST_LEFTOVER));
+            if slice.convinces(&host.network, host.me.shard, Some(&host.tag_keys), rng) {
+                leftovers.push(slice.clone());
+            } else {
+                slices.remove(&place);
+                self.suspects.insert(place.0, host.clock.elapsed() + SUSPICION);
+            }
+        }
+        leftovers
     }
 
     /// Checks every slice by itself, and drops the false ones.

@@ -9,8 +9,10 @@
 //! | `requests` | Their queues, one for each cooperative |
 //! | `inbox` | Slices of other shards' streams |
 //! | `previews` | Copies of requests that will debit another shard, or this one |
+//! | `leftovers` | Handing on what a slow view has passed by |
 
 mod inbox;
+mod leftovers;
 mod previews;
 mod requests;
 mod submissions;
@@ -36,6 +38,8 @@ pub(crate) struct Mempool {
     outgoing_previews: previews::Outgoing,
     /// The nonce of each peer that waits to rejoin.
     nonces: [Option<Nonce>; REPLICAS],
+    /// The first view whose inputs are not known to be chosen, and since when that is so.
+    open_view: (u64, Duration),
 }
 
 /// How a leader wants its plan filled.
@@ -60,6 +64,7 @@ impl Mempool {
             previews: Default::default(),
             outgoing_previews: Default::default(),
             nonces: [None; REPLICAS],
+            open_view: Default::default(),
         }
     }
 

@@ -146,11 +146,14 @@ impl RequestQueues {
         })
     }
 
-    /// Whether a client has left this request here.
-    pub fn has(&self, RequestKey { submitter, id }: RequestKey) -> bool {
-        self.queues
-            .get(&(submitter, Via::Client))
-            .is_some_and(|queue| queue.requests.contains_key(&id))
+    /// The request that a client has left here under this key.
+    pub fn get(&self, RequestKey { submitter, id }: RequestKey) -> Option<&SignedRequest> {
+        self.queues.get(&(submitter, Via::Client))?.requests.get(&id).map(|it| &**it)
+    }
+
+    /// Whether there is one.
+    pub fn has(&self, key: RequestKey) -> bool {
+        self.get(key).is_some()
     }
 
     /// Drops every copy of a request that is in a final block, and counts what it has earned.

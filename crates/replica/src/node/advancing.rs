@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::{FutureExt, TryFutureExt};
+use tallyport_ledger::Branch;
 use tallyport_protocol::{Digest, ShardId};
 
 use super::{Done, Node};
@@ -38,6 +39,7 @@ impl Node {
             self.send_previews(now),
             self.collect_proofs(now),
         ];
+        self.hand_on_leftovers(now);
         // Blocks wake a replica that votes often enough, and each wake-up costs more than a tick.
         let tick =
             self.next_tick + if self.consensus.is_voting() { TICK * 2 } else { Duration::ZERO };
@@ -55,6 +57,19 @@ impl Node {
             self.post.deliver([self.relay.address_previews(network, shard, previews, date_ms)]);
         }
         self.mempool.next_previews_due()
+    }
+
+    fn hand_on_leftovers(&mut self, now: Duration) {
+        let Self { host, post, chain, mempool, rng, .. } = self;
+        let progress = self.consensus.progress();
+        let proposal = chain.executed_proposal(progress.view);
+        let open_view = progress.view + u64::from(proposal.is_some());
+        if progress.is_voting && mempool.ends_slow_view(open_view, now) {
+            let schedule = self.pacemaker.schedule(chain, &*host.clock, progress);
+            let mut gather = |parent: Branch<'_>| mempool.leftovers(host, schedule, parent, rng);
+            let leftovers = proposal.and_then(|it| chain.on_branch(it, &mut gather));
+            post.deliver(leftovers.unwrap_or_else(|| gather(chain.ledger().settled())));
+        }
     }
 
     fn collect_proofs(&mut self, now: Duration) -> Option<Duration> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallyport_ledger::Branch;
 use tallyport_net::Clock;
-use tallyport_protocol::{Digest, REPLICAS, leaders};
+use tallyport_protocol::{Digest, FAULTS, REPLICAS, leaders};
 
 use super::{Pace, Pacemaker};
 use crate::chain::{Chain, Sighting};
@@ -96,6 +96,12 @@ impl Schedule<'_> {
             .then_some(proposers)
     }
 
+    /// The next f + 1 proposers, of which one is correct, or as many as come before this replica.
+    pub fn proposers_before_us(&self) -> Vec<u8> {
+        let next = self.upcoming_leaders().take(FAULTS + 1);
+        next.take_while(|&index| index != self.pacemaker.me.index).collect()
+    }
+
     /// When a block was proposed, by our monotonic clock. Going by its own time keeps the interval
     /// regular, so that others can foresee it, but its leader's clock may be wrong either way.
     fn birth(&self, block: &Sighting) -> Duration {
@@ -140,12 +146,16 @@ impl Schedule<'_> {
         }
     }
 
+    /// Whether the shard is short of room or of CPU.
+    pub fn is_short(&self) -> bool {
+        // A shortage shows in this replica's own lag long before it does in a header.
+        self.chain.tip().grant.spare_percent == 0 || !self.pace().leeway().is_zero()
+    }
+
     /// The weight that each cooperative can count on in a block. While blocks have room, that is all of it.
     pub fn turn_weight(&self) -> u32 {
-        // A shortage shows in this replica's own lag long before it does in a header.
-        let is_short = self.chain.tip().grant.spare_percent == 0 || !self.pace().leeway().is_zero();
         let Pacemaker { network, me, .. } = self.pacemaker;
-        let takers = if is_short { network.residents(me.shard).len() } else { 1 };
+        let takers = if self.is_short() { network.residents(me.shard).len() } else { 1 };
         self.pacemaker.room() / takers.max(1) as u32
     }
 

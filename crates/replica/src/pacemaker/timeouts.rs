@@ -10,7 +10,7 @@
 //! | Has a bad [reputation](super::reputation) | Not at all |
 //! | Missed its last turn, and has been silent for two views | Not at all |
 //! | Is two views behind a quorum with its votes | Not at all |
-//! | Is one view behind | Until its block is a little late |
+//! | Is one view behind | Until its block is [a little late](super::Pace::short_patience) |
 //! | Has closed its link | Not at all |
 //! | Any other | For all of the [patience](super::Pace::patience) |
 //!
@@ -225,7 +225,7 @@ impl Schedule<'_> {
         let planned = self.chain.speculated(view).map_or(Duration::ZERO, |plan| plan.ready);
         let is_behind = self.views_behind(leaders::leader(self.pacemaker.me.shard, view)) > 0;
         let patience = match is_behind && !self.pacemaker.is_plain(view) {
-            true => self.pace().patience() / 4 + self.pace().crossing(),
+            true => self.pace().short_patience(),
             false => self.pace().patience(),
         };
         due.max(planned) + patience

@@ -12,11 +12,12 @@
 //! | Has been sent, and could not have been decided yet | As a spare, in any frame that goes anyway |
 //! | Should have been decided | In the next frame |
 //!
-//! Without a forecast, or with no seat left, a request goes straight to two likely proposers.
+//! Without a forecast, or with no seat left, a request goes straight to two likely proposers. Both may lie,
+//! and where blocks are slow a transfer across shards has no time to find that out. It then goes to a third replica too.
 
 use std::mem;
 
-use tallyport_protocol::{FAULTS, ReplicaId, ShardId, SignedRequest};
+use tallyport_protocol::{FAULTS, Header, ReplicaId, ShardId, SignedRequest};
 
 use super::{
     WaitId, Waits,
@@ -32,6 +33,10 @@ const SEATS: usize = 512;
 
 /// Two forecasts that are this close are of one block.
 const SAME_SLOT_MS: u64 = 10;
+
+/// Blocks are slow if they are this far apart though they have this much room, so that it is not for want of CPU.
+const SLOW_BEAT_MS: u16 = 250;
+const AMPLE_PERCENT: u8 = 75;
 
 /// The requests on their way to home. Only a client that has one home takes soundings.
 #[derive(Default)]
@@ -163,6 +168,16 @@ impl Wait {
         let now_ms = self.date_ms + (now - self.began).as_millis() as u64;
         for (replica, due) in routes.proposers(now, now_ms, self.path.home).into_iter().flatten() {
             self.send_to(due, replica, routes);
+        }
+        let is_slow =
+            |tip: &Header| tip.beat_ms >= SLOW_BEAT_MS && tip.grant.spare_percent >= AMPLE_PERCENT;
+        if self.path.shards.len() > 1 && routes.tip(self.path.home).is_some_and(is_slow) {
+            let mut ranked = routes.ranked(now, self.path.home).into_iter();
+            if let Some(third) =
+                ranked.find(|&it| !self.was_sent_to(it)).filter(|_| self.needs_a_proposer())
+            {
+                self.send_to(now, third, routes);
+            }
         }
     }
 }

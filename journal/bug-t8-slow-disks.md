@@ -1,0 +1,24 @@
+# T8: with slow disks and liars, transfers across six shards took over 10 s
+
+**How it showed.** Syncs took 150 ms, and two liars in each shard swallowed inputs or drew their views out. After [the fix of T4](bug-t4-dropped-slices.md),
+the longest of 300 transfers still took 12.9 s, and 52 were aborted as `shard_unavailable`.
+
+**Causes and fixes.** The liars' own turns were the smaller part. Each row has the fixes above it too.
+
+| Cause | Fix | Longest | Aborted |
+|---|---|---:|---:|
+| A leader that seemed a view behind had a quarter of the usual wait, about 100 ms, which is less than its sync. Correct leaders so lost their views | It has at least the time of a block's two syncs (`Pace::short_patience`) | 11.1 s | 44 |
+| An input that missed its proposer, or was passed on to liars, waited up to a rotation of 3.3 s | After a slow view its holder hands it to the next three proposers (`mempool/leftovers.rs`) | 10.5 s | 24 |
+| Blocks there and back took 2 s, which counted as a backlog. Home put new transfers off for 4 to 5 s, and then aborted some | A light stream may lag twice as long (`ledger/src/stream.rs`) | 8.2 s | 0 |
+| A request went to two replicas, both liars, and was sent again after 3 s. One of five seeds took 10.9 s | Where blocks are slow and have room, a transfer across shards goes to a third (`client/src/core/waits/shuttle.rs`) | 7.8 s | 0 |
+
+**Tests.** `slow_disks::so_they_are_though_two_liars_in_each_shard_waste_their_turns`, and `a_light_stream_may_lag_twice_as_long_as_a_heavy_one` in `stream.rs`.
+With seeds 1 to 38, the longest transfers of the first one's case took 7.7 to 9.95 s, and three of 11,400 were aborted. Pledges did not yet [need a lease](bug-t13-pledges-to-a-stopped-home.md) then.
+
+**Failed attempts.** None. A light stream was first defined by `least_legs_per_s`, but that is no part of the network's id, so the ledger must not depend on it.
+
+**Cost.** More copies of requests and slices where blocks are over 250 ms apart. A shard that acknowledges a light stream late is called behind at a lag of 1.3 s and not 0.7 s,
+and unavailable at 4 s and not 2 s. With slow disks, a leader that has truly gone is waited for longer.
+
+**Left.** These are measurements and no bound. A pair of liars can still hold one shard up for about 3 s until it has a bad reputation, and a full vote needs four blocks.
+Liars of several shards that timed their first wasted turns to one transfer could take it past 10 s. No test plays that.
