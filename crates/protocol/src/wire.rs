@@ -9,7 +9,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use crate::{
     AccountId, BalanceProof, Block, Certified, CooperativeId, CountProof, DecisionProof,
     DecodeError, Digest, Equivocation, ExtractProof, Finality, Network, ProofError, RequestKey,
-    Signature, SignedRequest, StreamHead, Work, decode_within, merkle::Tree,
+    Signature, SignedRequest, StreamHead, Work, allowance::Advice, decode_within, merkle::Tree,
 };
 
 /// The most requests or keys in one message.
@@ -130,6 +130,8 @@ pub enum ToClient {
     Pong(Serial, u64),
     /// This replica's part of the [certificate](crate::Absence) that was [asked for](ToReplica::AttestAbsence).
     Absent(Serial, Signature),
+    /// How much the client should hold back. It stands until the next, or until the link closes.
+    Advice(Advice),
 }
 
 /// Which entries are wanted.

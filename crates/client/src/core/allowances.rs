@@ -22,8 +22,8 @@ use std::{
 };
 
 use tallyport_protocol::{
-    CooperativeId, Header, Network, ShardId,
-    allowance::{Earned, Grant, PATIENCE},
+    CooperativeId, Header, Network, REPLICAS, ReplicaId, ShardId,
+    allowance::{Advice, Earned, Grant, PATIENCE},
 };
 
 use super::waits::WaitId;
@@ -46,6 +46,8 @@ pub struct Allowances {
     network: Arc<Network>,
     /// By shard: the newest verified grant, and its block's height.
     grants: Vec<(u64, Grant)>,
+    /// By shard: each replica's latest advice, and what they agree on.
+    advice: Vec<([Advice; REPLICAS], Advice)>,
     uses: BTreeMap<Holding, Use>,
     /// The lines that are not empty.
     lines: BTreeSet<Holding>,
@@ -70,8 +72,9 @@ struct Use {
 impl Allowances {
     pub fn new(network: Arc<Network>) -> Self {
         let grants = vec![Default::default(); network.shards().len()];
+        let advice = vec![Default::default(); network.shards().len()];
         let (uses, lines, eased) = Default::default();
-        Self { network, grants, uses, lines, eased }
+        Self { network, grants, advice, uses, lines, eased }
     }
 
     /// Takes the grant of a verified header, unless a newer one is known.
@@ -82,6 +85,16 @@ impl Allowances {
         {
             self.eased.extend(self.lines.iter().map(|&(cooperative, _)| cooperative));
         }
+    }
+
+    /// Takes a replica's advice in place of its last. Returns what its shard's replicas now agree on.
+    pub fn advise(&mut self, from: ReplicaId, advice: Advice) -> Advice {
+        let (said, agreed) = &mut self.advice[from.shard.index()];
+        said[usize::from(from.index)] = advice;
+        if mem::replace(agreed, Advice::agreed(said)) != *agreed {
+            self.eased.extend(self.lines.iter().map(|&(cooperative, _)| cooperative));
+        }
+        *agreed
     }
 
     /// Why a new request could not be sent at once, if it could not.
@@ -213,7 +226,8 @@ impl Allowances {
     }
 
     fn allowance(&self, path: &Path, shard: ShardId, earned: u32) -> u32 {
-        self.grants[path.home.index()].1.allowance(&self.network, path.home, shard, earned)
+        let (grant, advice) = (self.grants[path.home.index()].1, self.advice[path.home.index()].1);
+        grant.advised_allowance(advice, &self.network, path.home, shard, earned)
     }
 
     fn join(&mut self, shard: ShardId, id: WaitId, path: Path) {

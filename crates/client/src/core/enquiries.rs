@@ -30,17 +30,19 @@ impl Enquiries {
 impl Core {
     /// Once in a period, asks the next replica of each such home.
     pub(super) fn enquire(&mut self, now: Moment) {
+        let mut period = PERIOD;
         if self.enquiries.due.take_if(|due| *due <= now).is_some() {
             self.enquiries.rounds += 1;
             for home in self.waits.allowances().homes_that_wait_for_others() {
-                if self.routes.tip_seen(home).is_none_or(|seen| seen + PERIOD / 2 <= now) {
+                period = self.routes.eased(home, period);
+                if self.routes.tip_seen(home).is_none_or(|seen| seen + period / 2 <= now) {
                     let replica = home.replica((self.enquiries.rounds % REPLICAS) as u8);
                     // Only the answer's header matters, and that is accepted like any other.
                     drop(self.status(now, replica));
                 }
             }
         }
-        let due = self.enquiries.due.unwrap_or(now + PERIOD);
+        let due = self.enquiries.due.unwrap_or(now + period);
         self.enquiries.due =
             (self.waits.allowances().has_deferred() && !self.stopped).then_some(due);
     }

@@ -13,7 +13,7 @@ use borsh::BorshSerialize;
 use bytes::Bytes;
 use tallyport_net::MAX_CLIENT_FRAME_BYTES;
 use tallyport_protocol::{
-    ReplicaId, RequestKey, SignedRequest, encode,
+    ReplicaId, RequestKey, ShardId, SignedRequest, encode,
     wire::{MAX_ITEMS, ToReplica},
 };
 
@@ -90,12 +90,17 @@ impl Outbox {
         self.schedule.first().map(|&(due, _)| due)
     }
 
-    /// Takes all that may go now.
-    pub fn flush(&mut self, now: Moment) -> Vec<Output> {
+    /// Takes all that may go now. A shard may have a `spacing` of its own.
+    pub fn flush(
+        &mut self,
+        now: Moment,
+        spacing: impl Fn(ShardId) -> Option<Duration>,
+    ) -> Vec<Output> {
         while self.next_due().is_some_and(|due| due <= now)
             && let Some((_, to)) = self.schedule.pop_first()
         {
-            let next = Batch { not_before: now + SPACING, ..Batch::default() };
+            let not_before = now + spacing(to.shard).unwrap_or(SPACING);
+            let next = Batch { not_before, ..Batch::default() };
             let batch = self.batches.insert(to, next).unwrap_or_default();
             self.send_all(to, batch.requests, ToReplica::Submit);
             self.send_all(to, batch.spares, ToReplica::Spares);

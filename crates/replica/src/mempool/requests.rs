@@ -37,6 +37,10 @@ const LEAST_QUEUE: u32 = SHARE / 4;
 /// A queue with more than this is backlogged, however large blocks are. It is 500 simple transfers.
 const BACKLOG: u32 = 1_000;
 
+/// Requests that are dated this long ago have up to half of a block, oldest first, before the turns begin.
+/// By turns alone, a cooperative that had much outstanding when its shard filled up would wait far longest.
+const OLD_MS: u64 = 2_000;
+
 /// How many of a queue's requests are checked together in the search for a bad one.
 const SAMPLE: usize = 256;
 
@@ -218,6 +222,21 @@ impl RequestQueues {
         let mut suspects = Vec::from_iter(groups.extract_if(.., |(is_suspect, _)| *is_suspect));
 
         let (mut chosen, mut shares) = (BTreeMap::new(), BTreeMap::new());
+        let date_ms = |next: Option<&Queued<'_>>| Some(next?.1.request.key.id.time_ms());
+        let (kept, old_ms) = (room - room / 2, time_ms.saturating_sub(OLD_MS));
+        while let Some((_, at)) = (groups.iter_mut().enumerate())
+            .filter_map(|(at, (_, requests))| Some((date_ms(requests.peek())?, at)))
+            .min()
+            .filter(|&(date_ms, _)| date_ms < old_ms)
+            && let Some((queue, signed)) = groups[at].1.next_if(|(queue, signed)| {
+                kept + signed.request.weight() <= room
+                    && cost(signed) <= *shares.entry(queue.0).or_insert(SHARE)
+            })
+        {
+            room -= signed.request.weight();
+            shares.entry(queue.0).and_modify(|share| *share -= cost(signed));
+            chosen.insert((signed.request.key.id, queue.0), (queue, signed));
+        }
         while !groups.is_empty() || !suspects.is_empty() {
             let groups = if groups.is_empty() { &mut suspects } else { &mut groups };
             groups.retain_mut(|(_, requests)| {

@@ -41,11 +41,13 @@ impl Mempool {
         requests.retain(|signed| cooperatives.contains(&signed.request.key.submitter));
         let (proposers, now) = (schedule.better_proposers(), host.clock.elapsed());
         let (turn, mut copies) = (schedule.turn_weight(), Vec::new());
+        let is_lagging = !schedule.pace().leeway().is_zero();
         let mut submitted = Submitted { wasted: requests.len(), ..Submitted::default() };
         for signed in requests {
             let key = signed.request.key;
-            // What must queue gains nothing by being with the next proposer too.
-            let is_urgent = !self.requests.must_queue(key, turn);
+            // What must queue gains nothing by being with the next proposer too, unless views
+            // are so slow that it could wait many seconds for our own turn.
+            let is_urgent = is_lagging || !self.requests.must_queue(key, turn);
             let copy = (proposers.is_some() && is_urgent).then(|| signed.clone());
             match admission(host, settled, &signed) {
                 Some(Admission::Fresh) => match self.enqueue(host, signed, is_urgent, now) {

@@ -111,7 +111,7 @@ impl Node {
             }
         }
         if self.consensus.is_voting() {
-            let interval = self.pacemaker.pace().interval();
+            let interval = self.pacemaker.pace().interval() + self.pacemaker.pace().leeway();
             self.post.deliver(self.relay.due_copies(&self.host, &self.chain, interval));
         } else {
             self.storage.flush_log();
@@ -122,6 +122,8 @@ impl Node {
             self.chores.start_in_background(found.map(move |it| Ok(Done::Looked(look, it.into()))));
         }
         self.post.deliver(self.pacemaker.retell_clock(&*self.host.clock, now));
+        self.service.advise(&self.host, &self.post, self.pacemaker.pace().lag());
+        self.relay.allow_for_lag(self.pacemaker.pace().leeway());
         self.with_service(|service, cx| {
             service.answer_waiting(cx);
             service.resume_lookups(cx);
@@ -172,6 +174,7 @@ impl Node {
                 post.deliver(self.relay.publish(host, decided));
                 self.relay.decided(host, decisions, &mut self.rng);
             }
+            self.service.count_earnings(block.inputs.weight(), host.clock.elapsed());
             self.inspection.count_work(&finalized, host.clock.unix_ms());
             self.pacemaker.score(&block.header, block.inputs.weight(), host.clock.elapsed());
         } else {

@@ -9,6 +9,10 @@ use std::time::Duration;
 /// A lag fades to a half in this much time in which the replica is not held up.
 const HALF_LIFE: Duration = Duration::from_secs(1);
 
+/// A lag above the first has the second as its half-life. A replica that has little of a core is held up
+/// only when it has much to do, which may be once in a rotation of leaders.
+const GRAVE: (Duration, Duration) = (Duration::from_millis(75), Duration::from_secs(4));
+
 /// The longest recent delay, fading.
 #[derive(Debug, Default)]
 pub(crate) struct Lag {
@@ -33,7 +37,8 @@ impl Lag {
     pub fn ran(&mut self, now: Duration, step: Duration) {
         let delay = self.due.take().map_or(Duration::ZERO, |due| now.saturating_sub(due));
         let calm = now.saturating_sub(self.ran + delay);
-        let faded = self.value.mul_f64((-calm.div_duration_f64(HALF_LIFE)).exp2());
+        let half_life = if self.value > GRAVE.0 { GRAVE.1 } else { HALF_LIFE };
+        let faded = self.value.mul_f64((-calm.div_duration_f64(half_life)).exp2());
         (self.value, self.ran) = (delay.clamp(faded, faded * 2 + step), now);
     }
 }
@@ -59,6 +64,11 @@ mod tests {
     fn it_is_the_longest_delay_and_halves_in_each_second_without_one() {
         assert_eq!(lag_ms(&[(500, 0), (0, 40), (0, 10)]), 40);
         assert_eq!(lag_ms(&[(0, 40), (2_000, 0)]), 10);
+    }
+
+    #[test]
+    fn a_grave_lag_takes_four_seconds_to_halve() {
+        assert_eq!(lag_ms(&[(0, 50), (0, 150), (0, 320), (4_000, 0)]), 160);
     }
 
     #[test]

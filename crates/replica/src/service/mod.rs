@@ -6,10 +6,12 @@
 //! | File | Answers |
 //! |---|---|
 //! | This one | Reads of balances and of blocks, and those who follow decisions |
+//! | `advising` | Nothing. It tells each client how much to hold back |
 //! | `lookups` | Questions about a request's id |
 //! | `statements` | Questions about entries |
 //! | `pulse` | Whether the shard would decide a request |
 
+mod advising;
 mod lookups;
 mod pulse;
 mod statements;
@@ -25,13 +27,16 @@ use tallyport_archive::history::{Entries, History, Lookup, Reach};
 use tallyport_ledger::Decisions;
 use tallyport_net::{ClientId, Rights, Setbacks};
 use tallyport_protocol::{
-    AccountId, Certified, DecisionProof, Finality, RequestKey, decode,
+    AccountId, Certified, DecisionProof, Finality, RequestKey,
+    allowance::Advice,
+    decode,
     wire::{MAX_ITEMS, Serial, ToClient},
 };
 use tallyport_store::Log;
 
 pub(crate) use self::lookups::Bodies;
 use self::{
+    advising::Adviser,
     lookups::{LOOKUPS, Search, Waiting},
     pulse::Pulse,
     statements::{Readers, Reading},
@@ -63,6 +68,7 @@ pub(crate) struct Service {
     sessions: BTreeMap<ClientId, Session>,
     pulse: Pulse,
     signer: Arc<dyn Signer>,
+    adviser: Adviser,
 }
 
 /// All that the service works on besides its own state. The loop lends it for one call.
@@ -94,6 +100,8 @@ struct Session {
     attestations: VecDeque<(RequestKey, Serial)>,
     reads: Vec<Read>,
     readers: Readers,
+    /// What it was last told.
+    advice: Advice,
 }
 
 struct Read {
@@ -105,19 +113,34 @@ struct Read {
 
 impl Service {
     pub fn new(index: u8, signer: Arc<dyn Signer>) -> Self {
-        Self { sessions: BTreeMap::new(), pulse: Pulse::new(index), signer }
+        Self {
+            sessions: BTreeMap::new(),
+            pulse: Pulse::new(index),
+            signer,
+            adviser: Adviser::default(),
+        }
     }
 
     pub fn joined(&mut self, client: ClientId, rights: Rights) {
-        let (waiting, attestations, reads, readers) = Default::default();
-        let session =
-            Session { rights, follows: false, lookups: 0, waiting, attestations, reads, readers };
+        let (waiting, attestations, reads, readers, advice) = Default::default();
+        let session = Session {
+            rights,
+            follows: false,
+            lookups: 0,
+            waiting,
+            attestations,
+            reads,
+            readers,
+            advice,
+        };
         self.sessions.insert(client, session);
+        self.adviser.sessions_changed();
     }
 
     pub fn left(&mut self, client: ClientId) {
         self.sessions.remove(&client);
         self.pulse.left(client);
+        self.adviser.sessions_changed();
     }
 
     /// What a client may do, while it is connected.

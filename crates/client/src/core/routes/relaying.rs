@@ -120,7 +120,8 @@ impl Routes {
         height: u64,
         awaited: Duration,
     ) {
-        let (route, patience) = (&self.shards[first.shard.index()], RELAY_SILENCE.max(awaited / 2));
+        let route = &self.shards[first.shard.index()];
+        let patience = self.eased(first.shard, RELAY_SILENCE.max(awaited / 2));
         let relay = route.followed.iter().find(|it| Some(it.replica) == self.relay());
         let Some(&Followed { debt: Some((owed, since)), heard, .. }) = relay else { return };
         let failing_since = if owed < height { since.min(heard) } else { since };

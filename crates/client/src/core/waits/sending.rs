@@ -7,7 +7,9 @@
 
 use std::collections::BTreeMap;
 
-use tallyport_protocol::{CooperativeId, Header, RequestId, RequestKey};
+use tallyport_protocol::{
+    CooperativeId, Header, ReplicaId, RequestId, RequestKey, allowance::Advice,
+};
 use tokio::sync::oneshot;
 
 use super::{
@@ -32,6 +34,11 @@ impl Waits {
     /// Takes a verified header's grant.
     pub fn grant(&mut self, header: &Header) {
         self.allowances.grant(header);
+    }
+
+    /// Takes a replica's advice.
+    pub fn advise(&mut self, from: ReplicaId, advice: Advice, routes: &mut Routes) {
+        routes.set_strained(from.shard, self.allowances.advise(from, advice).is_strained);
     }
 
     pub fn allowances(&self) -> &Allowances {

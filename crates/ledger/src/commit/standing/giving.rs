@@ -14,8 +14,8 @@ use tallyport_protocol::{
 use super::{Covers, Standing};
 use crate::commit::Execution;
 
-/// The windows that a shard gives add up to as many legs as this many blocks have weight. A shard
-/// that comes back to full windows applies them well within the promised 10 s.
+/// The windows that a shard gives add up to as many legs as this many blocks have weight. A shard applies
+/// them within the promised 10 s only if it is well above the floor of speed, which is known issue T2.
 const WINDOW_BLOCKS: u32 = 4;
 
 /// What this shard has told one home.

@@ -188,6 +188,10 @@ impl Collector {
         self.reschedule();
     }
 
+    pub fn allow_for_lag(&mut self, leeway: Duration) {
+        self.sources.iter_mut().for_each(|source| source.allow_for_lag(leeway));
+    }
+
     pub fn owes_anything(&self) -> bool {
         !self.commits.is_empty()
     }

@@ -141,6 +141,11 @@ impl Relay {
         })
     }
 
+    /// Gives every source so much longer, since it may be as short of CPU as this replica.
+    pub fn allow_for_lag(&mut self, leeway: Duration) {
+        self.collector.allow_for_lag(leeway);
+    }
+
     /// When there may be more.
     pub fn next_proofs_due(&self) -> Option<Duration> {
         self.collector.next_due()

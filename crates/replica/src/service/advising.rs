@@ -1,0 +1,82 @@
+//! Giving each client its [`Advice`].
+//!
+//! A client is told only of a large change. One that is alone, at a shard that has CPU to spare and is not
+//! far above the floor of speed, is told nothing.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use tallyport_protocol::{
+    CooperativeId,
+    allowance::{Advice, Earned},
+    wire::ToClient,
+};
+
+use super::{Service, Session};
+use crate::{host::Host, messages::Post};
+
+/// What all have earned is said to halve in no less than this. A client's own figure fades only with its
+/// next outcome, so just after a shard has slowed down it is too high.
+const HALF_LIFE: Duration = Duration::from_secs(2);
+
+/// A replica is strained from when its loop lags by this much, until it lags by less than half of it.
+const STRAIN: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(super) struct Adviser {
+    earned: Earned,
+    /// The most that this has lately been, fading, and as of when.
+    peak: (u32, Duration),
+    /// The advice for a client that is alone.
+    given: Advice,
+    is_due: bool,
+}
+
+impl Adviser {
+    pub fn sessions_changed(&mut self) {
+        self.is_due = true;
+    }
+}
+
+impl Service {
+    /// Counts the weight of a final block.
+    pub fn count_earnings(&mut self, weight: u32, now: Duration) {
+        let Adviser { earned, peak: (peak, as_of), .. } = &mut self.adviser;
+        earned.add(now, weight);
+        let kept = (-(now - mem::replace(as_of, now)).div_duration_f64(HALF_LIFE)).exp2();
+        *peak = earned.latest().max((f64::from(*peak) * kept) as u32);
+    }
+
+    /// Tells the clients whose advice has changed much, given how late the replica's loop runs.
+    pub fn advise(&mut self, host: &Host, post: &Post, lag: Duration) {
+        let (Adviser { peak: (earned, _), given, is_due, .. }, network) =
+            (&mut self.adviser, &host.network);
+        let is_strained = lag > if given.is_strained { STRAIN / 2 } else { STRAIN };
+        // A shard that does less because it is short of CPU has no more room for that.
+        let earned = if is_strained { given.earned.max(*earned) } else { *earned };
+        let latest = Advice::new(network, earned, is_strained);
+        if latest.differs_much(given) {
+            (*given, *is_due) = (latest, true);
+        }
+        if !mem::take(is_due) {
+            return;
+        }
+        let residents = |session: &Session| {
+            let all = session.rights.cooperatives.iter().copied();
+            Vec::from_iter(all.filter(|&it| network.shard_of(it) == Some(host.me.shard)))
+        };
+        let mut counts = BTreeMap::<CooperativeId, u32>::new();
+        self.sessions
+            .values()
+            .flat_map(residents)
+            .for_each(|it| *counts.entry(it).or_default() += 1);
+        for (&client, session) in &mut self.sessions {
+            // A client of several cooperatives goes by the most crowded.
+            let clients = residents(session).iter().map(|it| counts[it]).max();
+            let advice = clients.map(|clients| given.among(clients)).unwrap_or_default();
+            if advice.differs_much(&session.advice) {
+                session.advice = advice;
+                post.to_client(client, &ToClient::Advice(advice));
+            }
+        }
+    }
+}
