@@ -7,8 +7,11 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tallyport_client::{Config, Error, Holdback, Patience};
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::{
-    Outcome, RequestKey, ShardId, SignedRequest, allowance::Grant, wire::ToReplica,
+    FAULTS, Outcome, REPLICAS, RequestKey, ShardId, SignedRequest,
+    allowance::{Advice, Grant},
+    wire::{ToClient, ToReplica},
 };
 use tokio::{task::unconstrained, time::Instant};
 
@@ -102,6 +105,12 @@ impl Scene {
     fn burst(&self, payees: &[u32]) -> usize {
         let (network, shard) = (&self.stage.shards.network, ShardId(payees[0] as u16));
         (Grant::default().allowance(network, HOME, shard, 0) as usize).div_ceil(1 + payees.len())
+    }
+
+    /// So many of home's replicas give this advice.
+    async fn advise(&mut self, replicas: usize, advice: Advice) {
+        HOME.replicas().take(replicas).for_each(|it| self.stage.say(it, ToClient::Advice(advice)));
+        self.listen(1).await;
     }
 
     fn call(&mut self, request: &SignedRequest, patience: Patience) {
@@ -665,4 +674,57 @@ async fn requests_that_were_all_lost_are_sent_again_once_one_that_followed_them_
     scene.arrived.clear();
     scene.run(10, (0, &[]), usize::MAX).await;
     assert_eq!(scene.ended.len(), lost);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_share_is_divided_among_as_many_clients_as_more_than_f_replicas_have_seen() {
+    for (advisers, is_divided) in [(FAULTS, false), (FAULTS + 1, true)] {
+        let mut scene = Scene::new();
+        scene.advise(advisers, Advice::default().among(26)).await;
+        scene.run(1, (200, &[0]), 0).await;
+        assert_eq!(scene.queue.len(), scene.burst(&[0]) / if is_divided { 25 } else { 1 });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_stops_finds_only_what_the_floor_allows_however_fast_it_was() {
+    let mut scene = Scene::used_to(400, &[0]).await;
+    let advice = Advice::new(&scene.stage.shards.network, 400 * 2 * 5, false);
+    scene.advise(REPLICAS, advice).await;
+    scene.run(15, (400, &[0]), 0).await;
+    let seconds = scene.queue.len() as f64 * 2.0 / f64::from(LEAST_LEGS_PER_S);
+    assert!((2.5..3.5).contains(&seconds), "{} were sent", scene.queue.len());
+    scene.finish_in_time(25).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_strained_shard_is_asked_again_only_once_a_second_for_all_that_is_late() {
+    let mut scene = Scene::new();
+    scene.advise(FAULTS + 1, Advice { is_strained: true, ..Advice::default() }).await;
+    for _ in 0..50 {
+        scene.offer(0, &[0], PATIENCE);
+        scene.listen(20).await;
+    }
+    scene.listen(200).await;
+    let mut bursts = 0;
+    for _ in 0..30 {
+        let copies = scene.copies;
+        scene.listen(100).await;
+        bursts += usize::from(scene.copies > copies);
+    }
+    assert_eq!(bursts, 3);
+}
+
+#[tokio::test(start_paused = true)]
+#[known_issue(T15)]
+async fn sixty_clients_with_one_payroll_each_send_no_more_than_the_floor_does_in_ten_seconds() {
+    let mut sent_legs = 0;
+    for seed in 0..60 {
+        let shards = Shards::new(128).assumed_to_do(LEAST_LEGS_PER_S);
+        let mut scene = Scene { stage: Stage::on(shards, Config::default(), seed), ..Scene::new() };
+        scene.advise(REPLICAS, Advice::default().among(60)).await;
+        scene.run(1, (1, &[0; 99]), 0).await;
+        sent_legs += 100 * scene.queue.len() as u32;
+    }
+    assert!(sent_legs <= 10 * LEAST_LEGS_PER_S, "{sent_legs} legs were sent");
 }
