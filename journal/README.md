@@ -270,6 +270,8 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [S11. One cooperative filled a stream with the prepares of aborted payrolls](bug-s11-aborted-prepares.md) | Fixed |
 | [S12. The coordinator chose the timing, and nobody checked it](bug-s12-coordinator-chooses-the-timing.md) | Fixed |
 | [S13. The proof of one's own balance gave away a neighbour's payment](bug-s13-guessable-neighbours.md) | Fixed |
+| [T1. When CPU falls in a surge, repeats and lookups choke the shard](bug-t1-the-slump.md) | Open |
+| [T2. What is admitted is not tied to the floor of speed](bug-t2-the-floor.md) | Open |
 | [T3. A liar kept its view open for five to seven waits, or for as long as the last stall](bug-t3-long-turns.md) | Fixed |
 | [T4. At a distance, liars that dropped slices aborted healthy transfers](bug-t4-dropped-slices.md) | Fixed |
 | [T5. A read at a second gateway got a 503 after 5 s, with no fault](bug-t5-displaced-pulses.md) | Fixed |
@@ -282,6 +284,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T12. Closes that had waited made one light block take seconds](bug-t12-waiting-closes.md) | Fixed |
 | [T13. A co-payer's money was held for a home that had stopped long before](bug-t13-pledges-to-a-stopped-home.md) | Fixed |
 | [T14. A lookup dropped a proof that came before the request](bug-t14-early-proofs.md) | Fixed |
+| [T15. Dozens of clients of one cooperative each have its whole share](bug-t15-a-crowd-of-clients.md) | Open |
 | [T17. A starved gateway refused late](bug-t17-late-refusals.md) | Open |
 | [T18. Liars can spend waits that grew for a slow block or vote](bug-t18-spent-waits.md) | Open |
 | [T19. The test of lies about time waited for liars that were on the bench](bug-t19-benched-liars.md) | Fixed |

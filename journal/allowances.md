@@ -8,7 +8,7 @@ grant. A request beyond the allowance waits in the client for up to 2 s, and not
 
 **Status.** In force. It replaced [the client's guesses](a-queue-in-the-client.md), which are in `596128d`. **The promise of
 10 s still breaks** when a full shard falls to a tenth of its rate or less, and on the most starved machines. A flood that fills
-a shard gets its neighbours refused.
+a shard gets its neighbours refused. Allowances have since got [a ceiling](bug-t2-the-floor.md), and the figures here are from before that.
 
 **Key numbers.** At three times a shard's rate nothing waits over 10 s, and latency is normal within 2 s of the surge's end.
 When full shards fall from four cores to one, transfers wait for up to 22.2 s. [The figures](#figures) have each case.

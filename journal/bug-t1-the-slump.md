@@ -1,0 +1,47 @@
+# T1: when CPU falls in a surge, repeats and lookups choke the shard
+
+**Status.** Open. The collapse is gone, and the first case now keeps the 10 s. Two harsher cases do not.
+
+**How it showed.** 400 clients offered 45,000 transfers a second to 28 replicas, which then fell from four cores to one. Transfers waited 15 to 38 s.
+
+**Cause.** All that waited was asked for again by the clock, and a lookup scanned whole blocks. After the fall the replicas handled over 20,000 frames a second,
+none of them slept, and a view took 2 s. Followers waited 750 ms at most, so many views were lost too.
+
+**What changed.**
+
+- A block gets an index of its ids at its first lookup.
+- A leader gathers for at most 10 ms before it proposes.
+- A relay that has three sources asks more only every 2 s. A replica that lags waits longer for proofs, and before it copies a silent stream.
+- A replica whose loop runs over 100 ms late tells its clients that it is *strained*. While three say so, a client asks again only in rounds, once a second, and sends a replica ten frames of requests a second at most.
+- A lag of over 94 ms lengthens the longest wait for a leader, up to 2 s. A lag of over 75 ms fades four times more slowly.
+- A replica that lags passes every request on to the next proposers.
+- Requests that are over 2 s old have up to half of a block, oldest first.
+- What may be outstanding [has a ceiling](bug-t2-the-floor.md).
+
+**Figures.** Each is the longest wait of one run, in seconds. Real processes had eight cores of a very busy machine, release builds without link-time optimization, and their data on a shared disk.
+
+| Case | Before | After |
+|---|---|---|
+| The first case, on seeds 1 to 5 | 22.5 on seed 1 | 7.4, 8.3, 9.7, 8.4, 7.0 |
+| `ten_seconds::a_surge_is_decided_in_time_…`, simulated | 10.3 on a315713 | 7.7 |
+| `ten_seconds::a_surge_on_eight_slow_shards_…`, simulated | 14.4 on a315713 | **10.9** |
+| `outside-check/run --scenario slump`, seed 1 | Broken | **17.7** |
+
+The last has payrolls and 100 busy loops, as [T2](bug-t2-the-floor.md) has.
+
+**Tests.** The first simulated test, which is no longer marked, and `deferring::a_strained_shard_is_asked_again_only_once_a_second_for_all_that_is_late`. The second simulated test is marked.
+
+**Attempts.** These are of the first case, with one to five runs each. Runs of one build differ by 2 s.
+
+| Attempt | Result |
+|---|---|
+| A retry budget, of one each 500 ms and one for every two answers, in place of the rounds | 13.2, 13.6 and 17.3 s. It saves ids, and the cost is in frames. With no free retries and no early dials, stragglers took 18.8 s at a shard that was idle again. |
+| Rounds of 2 s | 6.9 to 9.2 s, which is a little better. Each liar that swallows a request would cost 2 s, so it was not kept. |
+| No longer wait for leaders | 11.8 s, against 8.8 s |
+| Larger blocks while lagging | 10.0 and 11.6 s. The first block after the fall is lost, and its work with it. |
+| An eighth of a lagging replica's time for clients and relays | 8.6 s, against 9.0 s |
+| All that was kept, but for the halved ceiling, passing on, and the half for old requests | 10.0, 9.6, 9.1, 7.2 and 9.3 s. The eight slow shards had 9.7 s, but a dozen near variants had 10.2 to 12.9 s. |
+
+**Cost.** While a shard is strained, each retry and each further replica of a read comes up to 1 s later, and a request may leave 100 ms later. The sum that
+`pace.rs` asserts for liars holds only for replicas that lag by under 94 ms. A cooperative that dates its keys back can take the half of a block that is for old requests, and leaves the others their turns in the rest.
+Replicas send clients one new message, `Advice`.
