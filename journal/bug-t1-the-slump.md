@@ -1,6 +1,6 @@
 # T1: when CPU falls in a surge, repeats and lookups choke the shard
 
-**Status.** Open. The collapse is gone, and the first case now keeps the 10 s. Two harsher cases do not.
+**Status.** Open. The collapse is gone, and the first case kept the 10 s in five runs, with as little as 0.3 s to spare. Harsher cases do not.
 
 **How it showed.** 400 clients offered 45,000 transfers a second to 28 replicas, which then fell from four cores to one. Transfers waited 15 to 38 s.
 
@@ -23,13 +23,15 @@ none of them slept, and a view took 2 s. Followers waited 750 ms at most, so man
 | Case | Before | After |
 |---|---|---|
 | The first case, on seeds 1 to 5 | 22.5 on seed 1 | 7.4, 8.3, 9.7, 8.4, 7.0 |
-| `ten_seconds::a_surge_is_decided_in_time_…`, simulated | 10.3 on a315713 | 7.7 |
-| `ten_seconds::a_surge_on_eight_slow_shards_…`, simulated | 14.4 on a315713 | **10.9** |
+| `ten_seconds::a_surge_is_decided_in_time_…`, simulated | 10.3 on a315713 | 7.7. Its flags on seeds 2 to 4: 9.6, **10.3**, 7.7 |
+| The same on seeds 1 to 4, together with the fixes of T8 and T10 | | **10.6**, 8.1, 8.9, 8.5 |
+| Eight slow shards, simulated | 14.4 on a315713 | **10.9** |
 | `outside-check/run --scenario slump`, seed 1 | Broken | **17.7** |
 
-The last has payrolls and 100 busy loops, as [T2](bug-t2-the-floor.md) has.
+The eight shards are `tallyport-lab overload --shards 8 --cooperatives 400 --accounts-per-cooperative 1000 --seconds 14 --until 8 --seed 1 --speed 30000 --rate 1000 --surge 24000 --slump`.
+The last row has payrolls and 100 busy loops, as [T2](bug-t2-the-floor.md) has.
 
-**Tests.** The first simulated test, which is no longer marked, and `deferring::a_strained_shard_is_asked_again_only_once_a_second_for_all_that_is_late`. The second simulated test is marked.
+**Tests.** `deferring::a_strained_shard_is_asked_again_only_once_a_second_for_all_that_is_late` tests the rounds. The simulated test stays marked, since any change of timing moves it by 2 s.
 
 **Attempts.** These are of the first case, with one to five runs each. Runs of one build differ by 2 s.
 
