@@ -29,3 +29,10 @@ All of [`long_proofs.rs`](../crates/client/tests/client/long_proofs.rs), and `a_
 
 **Cost.** A true long proof takes two more questions, or some seconds if fewer than three replicas have it. While the callers hold 64 MiB of true long proofs, further ones wait.
 A liar can still add 64 headers, or 16 KiB, to each proof of an old decision, and can make a receipt long if no correct replica answers in 2 s.
+
+## What the first fix missed
+
+An offer's certificate went into the turn's batch of signatures, but nobody looked at it afterwards. So a liar could spoil batch after batch with false offers, and was never shunned.
+An offer is now checked like any proof before its length is noted, which costs the hashing of its headers. Test: `a_liar_who_offers_a_long_proof_with_a_false_certificate_is_shunned`.
+
+The cache's limit in bytes had no test, and now has `long_proofs_push_the_oldest_out_and_leave_open_cases_alone`.

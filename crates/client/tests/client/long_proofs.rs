@@ -100,6 +100,21 @@ async fn a_liar_who_alone_answers_gets_only_so_many_bytes_kept_and_leaves_room_f
     assert!(others.iter().all(|call| call.is_finished()));
 }
 
+/// Its certificate is checked in one batch with others, so a false one could spoil batch after batch.
+#[tokio::test(start_paused = true)]
+async fn a_liar_who_offers_a_long_proof_with_a_false_certificate_is_shunned() {
+    let (stage, liar, _) = gateway(Shards::new(16)).await;
+    let request = stage.transfer(&[0]);
+    let call = spawn(stage.client.submit(request.clone()));
+    let commit = stage.shards.commit(HOME, 10, &request);
+    let mut forged = padded(&stage, commit.clone(), Finality::USUAL_ANCESTORS + 1);
+    forged.finality.certified.certificate.signatures.swap(0, 1);
+    stage.say(liar, forged);
+    pass(5).await;
+    stage.say(liar, commit);
+    assert!(still_waits(&call).await, "it is still heard");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_relay_passes_on_no_long_proof() {
     let (stage, relay, standby) = gateway(Shards::new(16)).await;
