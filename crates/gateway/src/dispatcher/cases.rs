@@ -62,12 +62,15 @@ impl Cases {
 
     /// Notes how an open case has ended. Only a receipt is worth keeping.
     pub fn close(&mut self, ended: &Record) {
-        let Some(bytes) = ended.decision().map(Decided::proof_bytes) else {
-            self.by_id.remove(&ended.id());
-            return;
-        };
-        self.decided.push_back((ended.id(), ended.request.weight(), bytes));
-        self.decided_weight += ended.request.weight();
+        match ended.decision().map(Decided::proof_bytes) {
+            Some(bytes) => self.keep(ended.id(), ended.request.weight(), bytes),
+            None => _ = self.by_id.remove(&ended.id()),
+        }
+    }
+
+    fn keep(&mut self, id: RequestId, weight: u32, bytes: usize) {
+        self.decided.push_back((id, weight, bytes));
+        self.decided_weight += weight;
         self.decided_bytes += bytes;
         while (self.decided_weight > KEPT_WEIGHT || self.decided_bytes > KEPT_BYTES)
             && let Some((oldest, weight, bytes)) = self.decided.pop_front()
@@ -76,5 +79,27 @@ impl Cases {
             self.decided_weight -= weight;
             self.decided_bytes -= bytes;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_client::IdempotencyKey;
+    use tallyport_protocol::{AccountChange, AccountId, Action, CooperativeId};
+
+    use super::*;
+    use crate::dispatcher::Stage;
+
+    #[test]
+    fn long_proofs_push_the_oldest_out_and_leave_open_cases_alone() {
+        let (mut cases, ids) = (Cases::default(), [0, 1, 2, 3].map(|n| RequestId([n; 16])));
+        for key in ids.map(IdempotencyKey::from) {
+            let action = Action::Account(AccountId::new(0, 0), AccountChange::Open);
+            let request = key.request(CooperativeId(0), action);
+            cases.open(Record { key, request, consents: [].into(), stage: Stage::Sending });
+        }
+        ids[1..].iter().for_each(|&id| cases.keep(id, 1, KEPT_BYTES / 2));
+        assert_eq!(ids.map(|id| cases.get(id).is_some()), [true, false, true, true]);
+        assert_eq!(cases.open_count(), 1);
     }
 }
