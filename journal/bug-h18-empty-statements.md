@@ -17,3 +17,9 @@ A liar had a way to the same effect. It could be first with one extract at a tim
 
 **Cost.** At a distance, a quiet account's statement reads forward more often: once for every two links at 200 ms. A liar that is first with 128 entries at a time still keeps its place,
 where a correct replica might have sent 2,048.
+
+## What the first fix missed
+
+A statement that begins beyond the retention has no way forward, and only a quorum's answers show that. With a read forward after every two links, it asked for those again and again:
+an account with some 70 entries took 61 s at 200 ms. A page now asks once. Such a statement's pages are still empty until the links have reached its first entry.
+Test: `a_statement_does_not_ask_again_and_again_for_entries_beyond_the_retention`.

@@ -10,6 +10,7 @@
 //! Going back suits a quiet account, and going forward an old stretch of a busy one. Nothing says
 //! beforehand which this is, so the two take turns, and cost at most about twice the better one.
 //! Each step has a turn of both, so a page that ends after any step has moved its cursor.
+//! The exception is a cursor beyond the retention, from which only the links lead on.
 
 use std::time::Duration;
 
@@ -31,11 +32,13 @@ pub(super) struct Trail<'a, C> {
     member: u32,
     /// The number of the account's latest entry, or 0.
     last: u64,
+    /// A cursor from which there is no way forward. Finding that out takes a quorum's answers.
+    too_old: Option<u64>,
 }
 
 impl<'a, C: Copies> Trail<'a, C> {
     pub fn new(sources: &'a Sources<C>, member: u32, last: u64) -> Self {
-        Self { sources, member, last }
+        Self { sources, member, last, too_old: None }
     }
 
     /// Goes on from `after`, towards `until`. The entries that it passes on the way back stay at hand
@@ -76,10 +79,16 @@ impl<'a, C: Copies> Trail<'a, C> {
         self.go_forward(after, until).await
     }
 
-    async fn go_forward(&self, after: u64, until: u64) -> Result<Step, Error> {
+    async fn go_forward(&mut self, after: u64, until: u64) -> Result<Step, Error> {
+        if self.too_old == Some(after) {
+            return Ok(Step { entries: Vec::new(), reached: after });
+        }
         let mut entries = match self.sources.consecutive(after, until).await {
             // Those may all be other accounts', which only the links can tell.
-            Err(Error::TooOld { .. }) => Vec::new(),
+            Err(Error::TooOld { .. }) => {
+                self.too_old = Some(after);
+                Vec::new()
+            }
             entries => entries?,
         };
         let reached = after + entries.len() as u64;
