@@ -35,3 +35,6 @@ as `questions::a_wrong_flag_on_a_repeat…` and `questions::a_command_that_canno
 
 That still exited 2 for a wrong flag beside a payroll's id, which is no key, and for a flag that cannot go with legs, which the parser blames on the legs.
 Both now exit 3, and are two more cases of `questions::a_wrong_flag_on_a_repeat…`.
+
+It also exited 2 for a flag with a value that stood before the verb, as in `tallyport --dir net transfer … --key KEY`, since the value was taken for the verb. So it did for a key
+behind a misspelt flag, as in `--idempotency-key=KEY`. Both now exit 3, and are further cases of that test.

@@ -166,7 +166,7 @@ fn refuse_arguments(error: &clap::Error) -> ExitCode {
         if arguments.iter().any(|it| it == "--json") { Format::Json } else { Format::Text };
     let text = error.to_string();
     let message = text.split("\n\n").next().unwrap_or(&text).trim_start_matches("error: ");
-    if error.use_stderr() && request::is_named(&arguments, error) {
+    if error.use_stderr() && request::is_named(&Cli::command(), &arguments, error) {
         return ending::left_open(message).print(format);
     }
     if error.use_stderr() && format == Format::Json {

@@ -87,9 +87,13 @@ fn parse_leg(text: &str) -> Result<Leg> {
 
 /// Whether arguments that cannot be parsed still name a request: they have a key or an id, and the
 /// fault is not in the body.
-pub fn is_named(arguments: &[String], error: &clap::Error) -> bool {
-    let verb = arguments.iter().map(String::as_str).find(|it| !it.starts_with('-'));
-    let is_key = |it: &String| it.trim_start_matches("--key=").parse::<IdempotencyKey>().is_ok();
+pub fn is_named(command: &clap::Command, arguments: &[String], error: &clap::Error) -> bool {
+    // A flag and its value may have strayed before the verb, and the key's flag may be misspelt.
+    let verb = arguments.iter().find_map(|it| Some(command.find_subcommand(it)?.get_name()));
+    let is_key = |it: &String| {
+        let value = it.split_once('=').filter(|(flag, _)| flag.starts_with('-'));
+        value.map_or(it.as_str(), |(_, value)| value).parse::<IdempotencyKey>().is_ok()
+    };
     let at_fault = error.get(ContextKind::InvalidArg).map(ToString::to_string).unwrap_or_default();
     // A flag that cannot go with the legs is blamed on them.
     let is_in_body = error.kind() != ErrorKind::ArgumentConflict
