@@ -6,7 +6,10 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use futures::{FutureExt, stream::BoxStream};
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use tokio::sync::Semaphore;
 
 use super::{Reply, Store, StoreFailure};
@@ -14,7 +17,10 @@ use super::{Reply, Store, StoreFailure};
 /// How many operations may be under way. A replica has twice as many threads for its history.
 const AT_ONCE: usize = 32;
 
-/// Lists are left alone.
+/// How many names a list gives for one turn.
+const NAMES_AT_ONCE: usize = 1_024;
+
+#[derive(Clone)]
 pub struct Rationed {
     store: Arc<dyn Store>,
     places: Arc<Semaphore>,
@@ -56,6 +62,55 @@ impl Store for Rationed {
     }
 
     fn list(&self, folder: &str) -> BoxStream<'static, Result<(String, u64), StoreFailure>> {
-        self.store.list(folder)
+        let (own, list) = (self.clone(), self.store.list(folder).ready_chunks(NAMES_AT_ONCE));
+        let turns = stream::try_unfold(list, move |mut list| {
+            own.in_turn(async { Ok(list.next().await.map(|names| (names, list))) }.boxed())
+        });
+        turns.map_ok(stream::iter).try_flatten().boxed()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures::future::pending;
+    use parking_lot::Mutex;
+    use tallyport_net::{Clock, TokioClock};
+
+    use super::*;
+
+    /// Each list that is begun takes a thread, which it never gives back.
+    #[derive(Default)]
+    struct Hung(Arc<Mutex<usize>>);
+
+    impl Store for Hung {
+        fn get_range(&self, _: &str, _: Range<u64>) -> Reply<Option<Bytes>> {
+            pending().boxed()
+        }
+
+        fn put(&self, _: &str, _: Bytes) -> Reply<()> {
+            pending().boxed()
+        }
+
+        fn delete(&self, _: &str) -> Reply<()> {
+            pending().boxed()
+        }
+
+        fn list(&self, _: &str) -> BoxStream<'static, Result<(String, u64), StoreFailure>> {
+            let threads = self.0.clone();
+            stream::once(async move { *threads.lock() += 1 }.then(|()| pending())).boxed()
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn lists_that_were_given_up_take_no_more_than_the_ration() {
+        let hung = Arc::new(Hung::default());
+        let (store, clock) = (Rationed::new(hung.clone()), TokioClock::default());
+        for _ in 0..100 {
+            let patience = clock.sleep_until(clock.elapsed() + Duration::from_secs(20));
+            store.list("segments").take_until(patience).count().await;
+        }
+        assert_eq!(*hung.0.lock(), AT_ONCE);
     }
 }
