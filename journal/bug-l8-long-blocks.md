@@ -10,6 +10,7 @@ what is certified already: the header gives the number of decisions, the decisio
 `history-loose`, which can have such a block, is now decoded with no limit on its memory, like the replica's other files.
 
 **Tests.** Both tests of payrolls in the archive's `outsize::` failed before. `pieces::` has liars whose pieces repeat, have no end, or are false.
+The bounds on decisions and on requests each hid the want of the other from those tests, so each now has one that fails without it.
 
 **What was not done.** A bound on a block's entries would make commits and timeouts wait for later blocks, which spends the 10 s. It would also need one rule for each way in which a block can grow.
 

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 
+use borsh::BorshSerialize;
 use tallyport_archive::history::{Offer, Piece};
 use tallyport_protocol::{AccountId, encode};
 
@@ -85,4 +86,32 @@ async fn so_does_one_that_changes_a_balance_in_the_last_piece() {
         }
     })
     .await;
+}
+
+/// Answers every question with a full piece that has only what `fill` puts in it, made from the true first one.
+fn flood(offer: &mut Offer, fill: fn(&Piece, &mut Piece)) {
+    let Offer::Piece(Some(piece)) = offer else { return };
+    let first = LAST_FULL.with_borrow_mut(|first| first.get_or_insert(piece.clone()).clone());
+    assert!(LIES.replace(LIES.get() + 1) < 10, "the pieces have no end");
+    if piece.outline.is_none() {
+        (piece.decisions, piece.requests, piece.references, piece.extracts) = Default::default();
+        fill(&first, piece);
+    }
+}
+
+/// Enough copies of the first item to fill a piece.
+fn copies<T: Clone + BorshSerialize>(items: &[T]) -> Vec<T> {
+    vec![items[0].clone(); 1 + (1 << 20) / encode(&items[0]).len()]
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_one_that_sends_nothing_but_more_decisions() {
+    let lie = |offer: &mut _| flood(offer, |first, next| next.decisions = copies(&first.decisions));
+    assert_refilled_beside(lie).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_one_that_sends_nothing_but_more_requests() {
+    let lie = |offer: &mut _| flood(offer, |first, next| next.requests = copies(&first.requests));
+    assert_refilled_beside(lie).await;
 }
