@@ -9,4 +9,8 @@ Any other error still stops the start, since wrong permissions or too many open 
 
 **Test.** `custody::a_replica_comes_back_although_its_disk_cannot_read_a_file_that_peers_can_replace`.
 
-**Cost.** A file that could have been read later is written over. An unreadable log still stops the replica.
+**What the first fix missed.** The three reads followed each other at once, so an error of a moment had a good `history-loose` written over, where it had only cost a restart before.
+The reads are now spread over 5 s. The archive's `unreadable::reads_that_fail_for_a_few_seconds_of_a_start_lose_nothing` failed before.
+A bad sector in `identity` still stopped every start, although a damaged one is written again. It now has the same rule, and the same test.
+
+**Cost.** A start takes 5 s longer for each such file. One that could have been read later than that is written over. An unreadable log still stops the replica.

@@ -26,7 +26,7 @@ impl StoreError {
     }
 
     /// Whether the disk, or its file system, says that it cannot give what it was given.
-    pub(crate) fn is_of_the_medium(&self) -> bool {
+    pub fn is_of_the_medium(&self) -> bool {
         let Self::Io { cause, .. } = self else { return false };
         matches!(Errno::from_io_error(cause), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
     }

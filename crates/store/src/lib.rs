@@ -15,6 +15,6 @@ mod waiters;
 
 #[cfg(feature = "memory")]
 pub use disk::MemoryDisk;
-pub use disk::{Disk, FileDisk, Io, SECTOR_BYTES, read_replaceable};
+pub use disk::{Disk, FileDisk, Io, SECTOR_BYTES};
 pub use error::StoreError;
 pub use log::{Log, LogConfig, MAX_RECORD_BYTES, Position, Replay, Writer};

@@ -74,6 +74,7 @@ pub use self::{
     pieces::{Piece, Progress},
     refill::{Offer, Want, Wants},
     sources::Reach,
+    writer::read_replaceable,
 };
 use crate::{Archive, store::Impatient};
 
@@ -131,7 +132,7 @@ impl History {
         setup.archive = Archive::new(store.clone(), archive.network().clone(), archive.shard());
         let (wants, wanted) = mpsc::unbounded();
         let shared = Shared {
-            holdings: Mutex::new(writer::recover(&*setup.disk).await?),
+            holdings: Mutex::new(writer::recover(&*setup.disk, &*setup.clock).await?),
             long_read: tokio::sync::Mutex::default(),
             caches: Mutex::default(),
             bookmarks: Mutex::default(),

@@ -15,7 +15,9 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use tallyport_store::{Disk, StoreError, checksum, read_replaceable};
+use bytes::Bytes;
+use tallyport_net::Clock;
+use tallyport_store::{Disk, StoreError, checksum};
 
 use super::{History, held::Inventory, holdings::Holdings, loose::Loose};
 use crate::Segment;
@@ -30,12 +32,34 @@ const SYNC_PAUSE: Duration = Duration::from_millis(500);
 /// How often the disk's room is measured while there is nothing to write.
 const MEASURE_PAUSE: Duration = Duration::from_secs(1);
 
+/// The pauses between the reads of a file, all of which must fail before it counts as damaged. It is
+/// then written over, so a disk that is only away for a moment must have time to come back.
+const READ_PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
+
+/// A whole file that can be had again from elsewhere. One that the disk cannot read is empty, and so
+/// is taken for damaged.
+pub async fn read_replaceable(
+    disk: &dyn Disk,
+    clock: &dyn Clock,
+    name: &str,
+) -> Result<Option<Bytes>, StoreError> {
+    let mut pauses = READ_PAUSES.into_iter();
+    loop {
+        match disk.read(name).await {
+            Err(error) if error.is_of_the_medium() => tracing::warn!("{error}"),
+            read => return read,
+        }
+        let Some(pause) = pauses.next() else { return Ok(Some(Bytes::new())) };
+        clock.sleep_until(clock.elapsed() + pause).await;
+    }
+}
+
 pub fn file_name(number: u64) -> String {
     format!("{PREFIX}{number:012}")
 }
 
 /// Finds what an earlier run left.
-pub async fn recover(disk: &dyn Disk) -> Result<Holdings, StoreError> {
+pub async fn recover(disk: &dyn Disk, clock: &dyn Clock) -> Result<Holdings, StoreError> {
     let mut holdings = Holdings::default();
     for (name, bytes) in disk.list().await? {
         let number = name.strip_prefix(PREFIX).and_then(|digits| digits.parse().ok());
@@ -43,7 +67,7 @@ pub async fn recover(disk: &dyn Disk) -> Result<Holdings, StoreError> {
             holdings.add_file(number, bytes, None);
         }
     }
-    let bytes = read_replaceable(disk, LOOSE).await?;
+    let bytes = read_replaceable(disk, clock, LOOSE).await?;
     let inventory = bytes.as_ref().map_or_else(Inventory::default, |bytes| {
         checksum::decode(bytes).unwrap_or_else(|| {
             tracing::warn!(
@@ -57,6 +81,11 @@ pub async fn recover(disk: &dyn Disk) -> Result<Holdings, StoreError> {
 }
 
 impl History {
+    /// [Reads](read_replaceable) another file of the same disk.
+    pub async fn read_replaceable(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
+        read_replaceable(&*self.0.setup.disk, &*self.0.setup.clock, name).await
+    }
+
     /// Makes all that was recorded durable. It is for when [`History::keep`] does not run.
     pub async fn flush(&self) -> Result<(), StoreError> {
         self.write_files().await?;

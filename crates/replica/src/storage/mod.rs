@@ -71,7 +71,7 @@ impl Storage {
         rng: &mut impl CryptoRng,
     ) -> Result<Opened, Error> {
         let began = clock.elapsed();
-        recovery::claim(&disk, network, *me).await?;
+        recovery::claim(&disk, &**clock, network, *me).await?;
         let archive = Archive::new(store, network.clone(), me.shard);
         let (history, wants) =
             recovery::open_history(&archive, *me, limits, &disk, clock, rng).await?;

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use rand::{CryptoRng, RngExt};
 use tallyport_archive::{
     Archive,
-    history::{History, Setup, Wants},
+    history::{History, Setup, Wants, read_replaceable},
 };
 use tallyport_ledger::Ledger;
 use tallyport_net::Clock;
@@ -23,9 +23,7 @@ use tallyport_protocol::{
     Block, Certificate, Certified, Digest, Domain, Network, OpeningBalances, ReplicaId, ShardId,
     decode, decode_first, decode_within, encode, with_encoding,
 };
-use tallyport_store::{
-    Disk, Log, LogConfig, Position, Replay, StoreError, Writer, read_replaceable,
-};
+use tallyport_store::{Disk, Log, LogConfig, Position, Replay, StoreError, Writer};
 
 use crate::{
     Error, Limits,
@@ -88,10 +86,16 @@ fn log_config(limits: &Limits) -> LogConfig {
 ///
 /// A disk from before its shard's resume is another's too, since it may have the lost blocks. So is
 /// one from after a resume that the manifest lacks.
-pub(crate) async fn claim(disk: &dyn Disk, network: &Network, me: ReplicaId) -> Result<(), Error> {
+pub(crate) async fn claim(
+    disk: &dyn Disk,
+    clock: &dyn Clock,
+    network: &Network,
+    me: ReplicaId,
+) -> Result<(), Error> {
     let identity = (network.signing_id(me.shard, u64::MAX), me);
     let seal = |identity: &(Digest, ReplicaId)| IDENTITY_DOMAIN.hash(identity);
-    let found = disk.read(IDENTITY).await?.and_then(|bytes| decode(&bytes).ok());
+    let found =
+        read_replaceable(disk, clock, IDENTITY).await?.and_then(|bytes| decode(&bytes).ok());
     match found.filter(|(identity, digest)| seal(identity) == *digest) {
         Some((found, _)) if found == identity => Ok(()),
         Some(_) => Err(Error::ForeignData),
@@ -195,7 +199,8 @@ pub(crate) async fn replay(
     history: &History,
     rng: &mut impl CryptoRng,
 ) -> Result<Replayed, Error> {
-    let saved = read_replaceable(disk, SNAPSHOT)
+    let saved = history
+        .read_replaceable(SNAPSHOT)
         .await?
         .map(|bytes| load_snapshot(network, me.shard, &bytes, OWN_ROOM_BYTES, rng));
     if matches!(saved, Some(None)) {

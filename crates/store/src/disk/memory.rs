@@ -110,6 +110,11 @@ impl MemoryDisk {
         self.device().files.get_mut(name).map(|file| file.has_bad_sector = true).is_some()
     }
 
+    /// Makes every file readable again.
+    pub fn make_readable(&self) {
+        self.device().files.values_mut().for_each(|file| file.has_bad_sector = false);
+    }
+
     /// Makes every operation that syncs fail, or work again.
     pub fn fail_syncs(&self, fail: bool) {
         self.device().syncs_fail = fail;

@@ -64,21 +64,6 @@ pub trait Disk: Send + Sync + 'static {
     fn write_sectors(&self, name: &str, offset: u64, bytes: Bytes) -> Io<()>;
 }
 
-/// How many reads of a file must fail before it counts as damaged.
-const READS: usize = 3;
-
-/// A whole file that can be had again from elsewhere. One that the disk cannot read is empty, and so
-/// is taken for damaged.
-pub async fn read_replaceable(disk: &dyn Disk, name: &str) -> Result<Option<Bytes>, StoreError> {
-    for _ in 0..READS {
-        match disk.read(name).await {
-            Err(error) if error.is_of_the_medium() => {}
-            read => return read,
-        }
-    }
-    Ok(Some(Bytes::new()))
-}
-
 impl<D: Disk + ?Sized> Disk for Arc<D> {
     fn list(&self) -> Io<Vec<(String, u64)>> {
         D::list(self)

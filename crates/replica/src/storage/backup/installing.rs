@@ -13,7 +13,7 @@ use rand::CryptoRng;
 use tallyport_archive::Archive;
 use tallyport_net::Clock;
 use tallyport_protocol::{Certified, OpeningBalances, ReplicaId};
-use tallyport_store::{Disk, read_replaceable};
+use tallyport_store::Disk;
 
 use super::Backup;
 use crate::{
@@ -71,7 +71,7 @@ impl Installer {
         if backup.shard() != me.shard {
             return Err(Error::ForeignData);
         }
-        recovery::claim(&disk, network, me).await?;
+        recovery::claim(&disk, &*clock, network, me).await?;
         let (history, _) =
             recovery::open_history(&archive, me, &limits, &disk, &clock, rng).await?;
         let replayed =
@@ -99,7 +99,7 @@ impl Installer {
         if is_signer && logged_view.is_some_and(|view| view < certified.header.view) {
             disk.replace(AMNESIA, Bytes::new()).await?;
         }
-        let saved = read_replaceable(&disk, SNAPSHOT).await?;
+        let saved = history.read_replaceable(SNAPSHOT).await?;
         let saved =
             saved.and_then(|bytes| load_snapshot(network, me.shard, &bytes, OWN_ROOM_BYTES, rng));
         if saved.is_none_or(|(ledger, _)| ledger.header().height < certified.header.height) {
