@@ -29,5 +29,9 @@ That is all that custody shows. A peer sends its latest landmark whenever its cu
 Blocks with work were not enough, since an idle shard has none, and so nonces now obey the same depth. The replica that waits keeps sending its nonce, and so brings about its own landmarks.
 
 `custody::it_does_so_even_if_its_peers_have_all_had_new_disks_since` failed before. `lost_history::only_a_true_landmark_beyond_the_working_depth_stands_in_for_custody` has the forgeries.
+`comebacks::nonces_do_not_keep_a_deep_pile_from_becoming_final` fails if leaders put nonces in blocks that are too deep.
 
-**Cost.** Two new messages. While 32 blocks or more are not final, a nonce waits for the first block after one is. A replica keeps one more block in memory. A liar can have a peer prove four segments for each question, which is charged to its share of that peer's time.
+**What the third fix missed.** A landmark was only in memory, and a shard that needs the waiting replica's vote can make no new one. If it had been idle since its last snapshots, and came back from a power cut
+with two peers down, it stayed halted. Each snapshot now writes the landmark into the log again. `custody::and_even_if_no_block_can_become_final_without_it` failed before.
+
+**Cost.** Two new messages, and a record in the log that repeats one block for each snapshot. While 32 blocks or more are not final, a nonce waits for the first block after one is. A replica keeps one more block in memory. A liar can have a peer prove four segments for each question, which is charged to its share of that peer's time.

@@ -105,6 +105,11 @@ impl Chain {
         self.landmark.as_ref()
     }
 
+    /// Takes back the landmark from the log.
+    pub fn restore_landmark(&mut self, block: Arc<Block>, certificate: Certificate) {
+        self.landmark = Some((block, certificate));
+    }
+
     /// Jumps ahead to a verified snapshot.
     pub fn install(&mut self, ledger: Ledger, certificate: Certificate) {
         assert!(ledger.header().height > self.tip().height, "a snapshot would undo final blocks");

@@ -44,7 +44,6 @@ const IDENTITY_DOMAIN: Domain = Domain::new("tallyport data folder");
 
 /// What the log holds.
 #[derive(BorshSerialize, BorshDeserializeBounded)]
-#[expect(clippy::large_enum_variant, reason = "a record lives only to be encoded")]
 pub(crate) enum Record {
     /// A block that this replica may vote for, or that a quorum has.
     Block(Arc<Block>),
@@ -52,6 +51,8 @@ pub(crate) enum Record {
     Final { view: u64, block: Digest, certificate: Certificate },
     /// New contents for some of the engine's files.
     Journal(Sections),
+    /// The [landmark](Chain::landmark) of the snapshot that follows.
+    Landmark(Arc<Block>, Certificate),
 }
 
 impl Record {
@@ -232,6 +233,7 @@ pub(crate) async fn replay(
                     Journal::trim(&mut sections, chain.tip().view);
                 }
                 Record::Journal(changed) => sections.extend(changed),
+                Record::Landmark(block, certificate) => chain.restore_landmark(block, certificate),
             }
         }
     }
