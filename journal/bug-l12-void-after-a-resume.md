@@ -14,13 +14,17 @@ that one digest, by replicas, clients and both verifiers. What was certified up 
 - **The other shards come first.** `rebuild` writes the new manifest, and no backup. `rebuild --confirm` writes the backup once five replicas of every other shard
   say that they run with that manifest, and a state that each shard has made since then shows no trace. Three of the five are correct, so no quorum is left for an old slice.
 - `resume` refuses a manifest that lacks the record. A disk names its shard's signing id, so one from before the resume does not start after it, nor the other way round.
-- `deploy join` takes a change in the resumes only with `--accept-resumes`. A coordinator could otherwise void a running shard's blocks in a routine change of addresses.
+- `deploy join` takes a change in the resumes only with `--accept-resumes SHARD`. A coordinator could otherwise void a running shard's blocks in a routine change of addresses.
 
 **Tests.** `resuming::a_slice_from_before_a_resume_makes_no_money` has one more line, in which everyone is given the new manifest. Without it the test
 showed shard 1 the same state and the same slice as an honest delivery does, so no fix could have passed it. Also
 `resuming::a_resume_voids_what_was_certified_after_its_block_and_nothing_else`, six receipts among the vectors,
 `deploying::a_party_takes_a_resume_or_gives_one_up_only_when_it_says_so`, and in `archive::way_back::`,
 `a_disk_and_a_manifest_must_agree_on_whether_their_shard_has_resumed` and `a_shard_that_lost_all_seven_disks_comes_back_with_all_that_it_certified`, which resumes twice on real processes.
+
+**What the first fix missed.** `--accept-resumes` named no shard, and the refusal without it named only the first change. So beside one true resume a coordinator could
+void a running shard's blocks, or drop an earlier resume, and every party took that by following the runbook. The option now names each shard whose resumes may change:
+`deploying::a_coordinator_cannot_void_a_running_shards_blocks_beside_a_true_resume`.
 
 **Options that were not built.** The resumed shard could announce a new epoch on its streams. But an old slice can arrive before the announcement, and a replica with an empty disk
 or an offline verifier would never hear it. The header's `epoch` was left alone too: it is for a change of members, and the engine would have had to change epoch in mid-chain.

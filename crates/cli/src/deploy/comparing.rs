@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fmt};
 
 use serde::Serialize;
-use tallyport_protocol::{Digest, Domain, Network, Resume, Timing};
+use tallyport_protocol::{Digest, Domain, Network, Resume, ShardId, Timing};
 
 use super::{Plan, rules};
 
@@ -35,23 +35,20 @@ impl Change {
                 .map(|(name, from, to)| Self::of(format!("replica {}'s {name}", old.id), from, to))
         });
         let timing = Self::of_settings(old.timing(), new.timing());
-        moves.flatten().chain(timing).chain(Self::of_resumes(Some(old), new)).collect()
+        let resumes = new.shards().filter_map(|shard| Self::of_resumes(Some(old), new, shard));
+        moves.flatten().chain(timing).chain(resumes).collect()
     }
 
-    /// Each shard whose resumes differ from those of an earlier manifest, or from none.
-    pub(super) fn of_resumes(old: Option<&Network>, new: &Network) -> Vec<Self> {
-        let listed = |network: Option<&Network>, shard| {
+    /// How a shard's resumes differ from those of an earlier manifest, or from none.
+    pub(super) fn of_resumes(old: Option<&Network>, new: &Network, shard: ShardId) -> Option<Self> {
+        let listed = |network: Option<&Network>| {
             let resumes = network.into_iter().flat_map(|network| network.resumes(shard));
             let blocks = resumes.map(|Resume { height, view, block, .. }| {
                 format!("block {height} (view {view}, {block})")
             });
             blocks.reduce(|all, next| format!("{all} and {next}")).unwrap_or("none".to_owned())
         };
-        let change = |shard| {
-            let what = format!("shard {shard}'s resumes");
-            Self::of(what, &listed(old, shard), &listed(Some(new), shard))
-        };
-        new.shards().filter_map(change).collect()
+        Self::of(format!("shard {shard}'s resumes"), &listed(old), &listed(Some(new)))
     }
 
     /// All that was edited by hand, within what `join` accepts: from what the commands write, to what

@@ -72,7 +72,7 @@ pub struct Joined {
 
 /// Installs a manifest that follows the plan, has this party's keys, and can keep the 10 s. After
 /// the first, it takes only another with the same id, in which addresses, sites and timing may differ.
-/// Its resumes decide which certificates count, so a change in those must be accepted in so many words.
+/// Its resumes decide which certificates count, so a change in those must be accepted for each shard by its number.
 ///
 /// What was agreed to is in the party's part and in its record of the last join. A `network.toml`
 /// that lies in the folder shows nothing, since anyone's file may have been saved there.
@@ -80,7 +80,7 @@ pub fn join(
     dir: &Path,
     network: &Network,
     opening_csv: Option<&Path>,
-    accepts_resumes: bool,
+    accepted_resumes: &[u16],
 ) -> Result<Joined> {
     let part = Part::read(&dir.join(PART))?;
     if let Some(holder) = part.missing_from(network) {
@@ -100,12 +100,13 @@ pub fn join(
     } else {
         ensure!(followed.digest() == part.plan, "the manifest departs from the plan");
     }
-    if let Some(change) = Change::of_resumes(last.as_ref(), network).first() {
+    for shard in network.shards() {
+        let Some(change) = Change::of_resumes(last.as_ref(), network, shard) else { continue };
         ensure!(
-            accepts_resumes,
+            accepted_resumes.contains(&shard.0),
             "the manifest changes {change}. Nothing that a shard certified after the block that it \
              resumes from counts any more. If its operators say that it lost all its disks, and \
-             name that block, give --accept-resumes"
+             name that block, give --accept-resumes {shard}"
         );
     }
     followed.check().context("the manifest")?;

@@ -240,9 +240,22 @@ fn a_party_takes_a_resume_or_gives_one_up_only_when_it_says_so() {
     for (file, change) in [("resumed.toml", "from none to block 7"), ("network.toml", "to none")] {
         let join = format!("deploy join --dir auditor --network {file}");
         scratch.run(&join).exits(2).says(change);
-        scratch.run(&format!("{join} --accept-resumes")).exits(0).says(change);
+        scratch.run(&format!("{join} --accept-resumes 0")).exits(0).says(change);
         scratch.run(&join).exits(0);
     }
+}
+
+#[test]
+fn a_coordinator_cannot_void_a_running_shards_blocks_beside_a_true_resume() {
+    let deployment = Deployment::before("## 5. Run");
+    let scratch = &deployment.scratch;
+    let resume = |shard| Resume { shard: ShardId(shard), height: 7, view: 9, block: Digest::ZERO };
+    let network = read_manifest(&scratch.path("network.toml")).unwrap();
+    let resumed = network.resumed([0, 1].map(resume)).unwrap();
+    fs::write(scratch.path("resumed.toml"), resumed.to_toml()).unwrap();
+    let join = "deploy join --dir auditor --network resumed.toml --accept-resumes";
+    scratch.run(&format!("{join} 0")).exits(2).says("shard 1's resumes");
+    scratch.run(&format!("{join} 0,1")).exits(0);
 }
 
 #[test]

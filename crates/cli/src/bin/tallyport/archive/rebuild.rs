@@ -240,9 +240,11 @@ fn publish(network: &Network, lost: &[Lost], Args { out, confirm, .. }: &Args) -
     write(&manifest, network.resumed(resumes)?.to_toml().as_bytes())?;
     let install = format!(
         "every party installs this manifest, and restarts its gateways and the other shards' replicas:\n  \
-         {} deploy join --dir DIR --network {} --accept-resumes",
+         {} deploy join --dir DIR --network {} --accept-resumes {}",
         program(),
-        quoted(&manifest)
+        quoted(&manifest),
+        Vec::from_iter(lost.iter().map(|it| it.rebuilt.ledger.header().shard.to_string()))
+            .join(",")
     );
     let word = keyword(Verdict::Success, "Rebuilt");
     let headline =

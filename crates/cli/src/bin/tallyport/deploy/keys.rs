@@ -56,9 +56,9 @@ pub struct JoinArgs {
     /// The opening balances, if the plan imported them. Replicas need them, and anyone may check them
     #[arg(long, value_name = "FILE")]
     opening_csv: Option<PathBuf>,
-    /// Accept a change in the blocks from which shards go on after losing all their disks
-    #[arg(long)]
-    accept_resumes: bool,
+    /// Accept a change in the blocks from which these shards go on after losing all their disks
+    #[arg(long, value_name = "SHARD", value_delimiter = ',')]
+    accept_resumes: Vec<u16>,
 }
 
 #[derive(clap::Args)]
@@ -116,7 +116,7 @@ pub fn keygen(args: &KeygenArgs) -> Result<Answer> {
 pub fn join(args: &JoinArgs) -> Result<Answer> {
     let network = read_manifest(&args.network)?;
     let Joined { holders, changes, has_unchecked_balances } =
-        party::join(&args.dir, &network, args.opening_csv.as_deref(), args.accept_resumes)?;
+        party::join(&args.dir, &network, args.opening_csv.as_deref(), &args.accept_resumes)?;
     let (plan, fingerprint) = (Plan::of(network.manifest()), fingerprint(&network));
     let (edits, retention_days) = (Change::by_hand(&network), plan.rules.retention_days);
     let headline = format!("{}  network {}.", keyword(Verdict::Success, "Joined"), network.id());
