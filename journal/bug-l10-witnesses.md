@@ -11,14 +11,14 @@
 
 - **Its own store.** It reads the backup's head, any later snapshot or shipment, and the last segment. It votes only once it has the blocks that they certify. Its own signature in one, beyond its log, gives it amnesia.
 - **Every other shard.** Each replica there says how many batches its shard has taken from this one, and how many of its own were acknowledged. A count that three of one shard state is true.
-  The replica votes only once the blocks in its own log account for those counts, or those in three peers' logs do.
+  The replica votes only once a final or [notarized](#what-the-first-fix-missed) block that it has accounts for those counts.
 - `archive seed` marks amnesia if the state that it installs has the replica's signature beyond its log. The later state would otherwise hide that.
   A log that has never been used is not marked, so that seven new replicas can still be started from an archive.
 
 Neither witness can keep an intact replica out. Each speaks of a block that is final, so three correct replicas have it in their logs. Each is heard once, so liars cannot move the target, and silence ends after 1.5 s.
 
 **Trap.** The counts must not be held against the *final* state. A slice leaves before its certificate is synced, so after a crash of all seven another shard can know of a block that none of them knows to be final.
-They would wait for ever. So a start executes the logged blocks beyond its tip, to see how far they go.
+They would wait for ever. So a notarized block beyond the tip counts too.
 
 **Tests.** `old_disks::` has each witness, a slow store, a store that hangs, fails or forges, two lying outsiders, and the trap. Also `archive::way_back::seeding_does_not_hide_that_a_log_has_lost_votes`.
 On 14 real processes the shard stayed stopped with either witness alone.
@@ -43,7 +43,22 @@ To tell the two apart, every commit would have to leave a trace outside the shar
 restarts, and it is promised to stop neither. Shipping sooner would shorten the 7 s and could not close them. A store or a shard that answers late looks, at the deadline, like one that never does.
 The client has the certificate, but may never call again. `admitted::three_old_disks_do_not_undo_a_commit` is history B, and is expected to fail.
 
-**Two traces are not used**, though the proof does not cover them. Both concern only the last blocks before a crash, as when three disks lie about their last fsync. Neither was tried.
+## What the first fix missed
 
-- A disk may still have the block, and have lost only its vote to finalize it. Its log then accounts for another shard's counts. To see more, a replica would have to read its votes from the engine's journal.
-- A peer may hold the block's notarization, and not know that it is final. Amnesia on that evidence would return at every start, and so break the runbook's way out of three lost disks.
+The first fix took any logged block to account for another shard's counts, or else three peers' word for theirs. It did not look at notarizations. Each of these failed in `old_disks::`:
+
+| Case | What happened | Test |
+|---|---|---|
+| Three disks still had the block, and had lost only their votes to finalize it | They gave up on its view, and went on without a batch that another shard had taken | `another_shard_is_a_witness_against_disks_that_have_lost_only…` |
+| A peer had the notarization, and neither the block nor its certificate | The five went on without the commit | `a_peer_that_has_only_a_notarization…`, `so_is_one_that_has_it_only_in_its_log` |
+| Three disks were lost, and only two of the other four had a block that another shard had seen | The runbook's steps no longer started the shard, since two peers' word was not enough. The first fix brought this halt | `another_shard_does_not_bar_the_way_out…` |
+
+**Fix.** Only a notarized block counts. A replica logs its latest notarization in a record of its own, before any vote to finalize, and shows it to each peer that starts.
+That peer [fetches the block](../crates/replica/src/sync/leads.rs) if another shard has seen more than it has, or if the notarization has a vote that its log has lost. It votes only once it has the block, and its engine
+starts with the notarization. A notarization gives no amnesia, which would return at every start and bar the runbook's way out.
+The word of three peers is gone. So is the limit of 128 executed blocks, beyond which a log was taken to account for anything.
+
+**Cost.** The log grows by about 400 bytes a block. Only a replica that repeats its vote to nullify, and has a later notarization, syncs for that record. A replica that lacks a block which another shard has seen fetches it before it votes, and not after.
+
+**What is left.** Counts name no block, so another notarized block with as many batches satisfies them. A notarization reaches the disk with the next vote or its repeat, so a peer that restarts before that is no witness.
+`forged_notarizations_keep_no_intact_replica_out` and `intact_disks_go_on_though…deep_in_a_pile` guard the other side.

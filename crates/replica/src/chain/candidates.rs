@@ -215,13 +215,15 @@ impl Chain {
         }
     }
 
-    /// Writes the landmark and the logged candidates again, so that the log before this point can be pruned.
+    /// Writes the landmark, the logged candidates and the latest notarization again, so that the log before
+    /// this point can be pruned.
     pub fn relog(&mut self, log: &Log) {
         if let Some((block, certificate)) = self.landmark.clone() {
             Record::Landmark(block, certificate).append_to(log);
         }
         let logged = self.candidates.values_mut().filter(|candidate| candidate.logged.is_some());
         logged.for_each(|candidate| candidate.log(log));
+        self.log_notarization(log);
     }
 }
 

@@ -8,7 +8,7 @@
 //! | [`execution`] | Is executed on top of its unfinalized ancestors, and logged |
 //! | [`piles`] | Stays in the log until some block is final, within its leader's share |
 //! | [`finality`] | Gets its certificate, and becomes part of the final state |
-//! | [`reach`] | Accounts for what other shards have seen of this one |
+//! | [`reach`] | Is notarized, and accounts for what other shards have seen of this one |
 
 mod candidates;
 mod execution;
@@ -28,7 +28,7 @@ use tallyport_protocol::{
     Block, Certificate, Certified, Digest, Header, Inputs, Network, REPLICAS,
 };
 
-pub use self::reach::Reach;
+pub use self::reach::{Notarization, Reach};
 use self::{candidates::Candidate, pending::PendingProposals, speculation::Speculations};
 pub(crate) use self::{
     candidates::Sighting,
@@ -63,8 +63,7 @@ pub(crate) struct Chain {
     /// Where the log has the latest final blocks, the tip last.
     logged: VecDeque<Logged>,
     landmark: Option<(Arc<Block>, Certificate)>,
-    /// By shard, how far the blocks go that the log had beyond the tip at the start.
-    replayed_reach: Vec<Reach>,
+    notarization: Option<Notarization>,
 }
 
 /// Why a block cannot be executed.
@@ -79,7 +78,6 @@ pub(crate) enum Gap {
 impl Chain {
     pub fn new(network: Arc<Network>, ledger: Ledger, certificate: Option<Certificate>) -> Self {
         Self {
-            replayed_reach: vec![Reach::default(); network.shards().len()],
             network,
             tip: ledger.header().digest(),
             ledger,
@@ -94,6 +92,7 @@ impl Chain {
             waiting: BTreeMap::new(),
             logged: VecDeque::new(),
             landmark: None,
+            notarization: None,
         }
     }
 

@@ -1,15 +1,13 @@
-//! How far the blocks that a replica has take its shard's streams, whether or not it knows them to be final.
-
-use std::{collections::BTreeMap, iter::successors};
+//! How far the notarized blocks that a replica has take its shard's streams, whether or not it knows them to be final.
+//!
+//! A block that is merely in the log does not count, since the replica would give up on its view.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_ledger::Draft;
-use tallyport_protocol::{Block, Digest, ShardId, StreamHead, Verified};
+use tallyport_protocol::{Certificate, Digest, Header, ShardId, StreamHead, Vote, VoteKind};
+use tallyport_store::Log;
 
-use super::{Chain, WORKING_DEPTH};
-
-/// The most blocks beyond the tip that a start executes, to find how far they reach.
-const MAX_EXECUTED: usize = 2 * WORKING_DEPTH as usize;
+use super::Chain;
+use crate::storage::recovery::Record;
 
 /// How far one shard has got with another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -26,6 +24,23 @@ impl Reach {
     }
 }
 
+/// A quorum's votes to notarize a block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct Notarization {
+    pub(crate) view: u64,
+    pub(crate) parent_view: u64,
+    pub(crate) block: Digest,
+    pub(crate) certificate: Certificate,
+}
+
+impl Notarization {
+    /// What they have signed, if they are of this header's shard and epoch.
+    pub(crate) fn vote(&self, &Header { shard, epoch, .. }: &Header) -> Vote {
+        let kind = VoteKind::Notarize { parent_view: self.parent_view, block: self.block };
+        Vote { shard, epoch: epoch.into(), view: self.view, kind }
+    }
+}
+
 fn raise(reach: &mut [Reach], heads: impl Iterator<Item = StreamHead>) {
     for (reach, StreamHead { sent, received, .. }) in reach.iter_mut().zip(heads) {
         *reach = Reach { sent: reach.sent.max(sent), received: reach.received.max(received) };
@@ -39,38 +54,34 @@ impl Chain {
         Reach { sent: settled.received(shard), received: settled.acknowledged(shard) }
     }
 
-    /// By shard, the furthest that the tip or any block in the log goes.
+    /// By shard, the furthest that the tip goes, or any block that was executed on a quorum's word.
     pub fn reach(&self) -> Vec<Reach> {
-        let mut reach = self.replayed_reach.clone();
+        let mut reach = vec![Reach::default(); self.network.shards().len()];
         raise(&mut reach, self.ledger.stream_heads());
-        let logged = self.candidates.values().filter(|candidate| candidate.logged.is_some());
-        for draft in logged.filter_map(|candidate| candidate.draft.as_ref()) {
+        let vouched = self.candidates.values().filter(|candidate| candidate.is_vouched);
+        for draft in vouched.filter_map(|candidate| candidate.draft.as_ref()) {
             raise(&mut reach, draft.stream_heads());
         }
         reach
     }
 
-    /// Finds how far the blocks go that a replay has left unexecuted. Each was valid when it was
-    /// logged. If they are too many, they may go any distance.
-    pub fn note_replayed_reach(&mut self) {
-        let mut blocks = Vec::from_iter(self.candidates.iter().map(|(&it, c)| (it, &*c.block)));
-        blocks.sort_by_key(|(_, block)| block.header.height);
-        let mut drafts = BTreeMap::<Digest, Draft>::new();
-        for (digest, Block { header, inputs }) in blocks {
-            if header.parent != self.tip && !drafts.contains_key(&header.parent) {
-                continue;
-            }
-            if drafts.len() == MAX_EXECUTED {
-                return self.replayed_reach.fill(Reach { sent: u64::MAX, received: u64::MAX });
-            }
-            let parent = drafts.get(&header.parent);
-            let mut lineage =
-                Vec::from_iter(successors(parent, |it| drafts.get(&it.header().parent)));
-            lineage.reverse();
-            let inputs = Verified::vouched_by_quorum(inputs);
-            let draft = self.ledger.after(&lineage).execute(header.view, header.time_ms, inputs);
-            raise(&mut self.replayed_reach, draft.stream_heads());
-            drafts.insert(digest, draft);
+    /// The latest notarization that is known, if that is beyond the tip. Its block descends from every
+    /// final one of an earlier view, and need not be here.
+    pub fn notarization(&self) -> Option<&Notarization> {
+        self.notarization.as_ref().filter(|it| it.view > self.tip().view)
+    }
+
+    /// Keeps a verified notarization, if it is the latest. There is no log while it is being replayed.
+    pub fn add_notarization(&mut self, notarization: Notarization, log: Option<&Log>) {
+        if notarization.view > self.notarization().map_or(self.tip().view, |it| it.view) {
+            self.notarization = Some(notarization);
+            log.into_iter().for_each(|log| self.log_notarization(log));
+        }
+    }
+
+    pub(super) fn log_notarization(&self, log: &Log) {
+        if let Some(notarization) = self.notarization() {
+            Record::Notarized(notarization.clone()).append_to(log);
         }
     }
 }

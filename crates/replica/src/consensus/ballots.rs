@@ -116,7 +116,11 @@ impl Consensus {
         let leader = leaders::leader(cx.host.me.shard, vote.view);
         let phase = match vote.kind {
             VoteKind::Nullify => {
-                self.ballots.nullified = vote.view;
+                // A replica that is stuck has no new vote to take a later notarization to the disk.
+                let is_stuck = mem::replace(&mut self.ballots.nullified, vote.view) == vote.view;
+                if is_stuck && cx.chain.notarization().is_some_and(|it| it.view >= vote.view) {
+                    cx.storage.flush_log();
+                }
                 return self.tell_everyone(cx, &message);
             }
             VoteKind::Notarize { .. } => {

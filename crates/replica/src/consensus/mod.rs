@@ -230,6 +230,7 @@ impl Consensus {
                 self.gate.certified(view, phase);
                 self.send_certificate(cx, view, phase, bytes);
             }
+            Call::Notarized(it) => cx.chain.add_notarization(*it, Some(cx.storage.log())),
             Call::Passed { view } => self.enter_view(cx, view + 1),
             Call::Finalized { view, block, certificate } => {
                 if let Some((arrived, _)) = cx.chain.proposal(view) {

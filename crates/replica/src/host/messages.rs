@@ -19,7 +19,7 @@ use tallyport_protocol::{
 
 use crate::Plan;
 pub use crate::{
-    chain::Reach,
+    chain::{Notarization, Reach},
     consensus::engine::{read_vote, write_vote},
 };
 
@@ -115,12 +115,12 @@ pub enum PeerMessage {
     FastClock(u64, u64),
     /// The sender is in this view, and waits overtime before it gives up.
     Waiting(u64),
-    /// The sender has started, and asks how far its shard had got.
+    /// The sender has started, and asks another shard how far its own had got.
     WantReach,
-    /// Another shard's answer: how far its final state has seen the asker's shard get with it.
+    /// The answer: how far its final state has seen the asker's shard get with it.
     Seen(Reach),
-    /// A peer's answer: how far the blocks in its log go, with each shard.
-    Logged(Vec<Reach>),
+    /// The latest notarization that the sender has beyond its tip, for a peer that has started.
+    Notarized(Box<Notarization>),
 }
 
 /// Which of a shard's proofs a relay wants.

@@ -29,6 +29,7 @@ impl Node {
             return self.next_tick;
         }
         let mut missing = Vec::from_iter(self.apply_final_blocks());
+        self.sync.follow_leads(&mut self.chain, self.storage.log(), &mut missing);
         self.rejoin_if_ready();
         let wakes = [
             self.with_consensus(|consensus, cx| consensus.answer_engine(cx, &mut missing)),
@@ -92,7 +93,8 @@ impl Node {
         }
         self.check_tip_for_lost_vote();
         let (amnesia, now) = (self.storage.has_amnesia(), self.host.clock.elapsed());
-        if let Some(overheard) = self.sync.rejoin_if_ready(&self.chain, amnesia, now) {
+        if let Some(overheard) = self.sync.rejoin_if_ready(self.host.me, &self.chain, amnesia, now)
+        {
             // The blocks that it has caught up with may be in nothing but the log's buffer.
             self.storage.history().owe_sync();
             let engine = self.with_consensus(|consensus, cx| consensus.start(cx, overheard));
@@ -116,7 +118,10 @@ impl Node {
         } else {
             self.storage.flush_log();
         }
-        self.post.deliver(self.sync.ask_to_rejoin(&self.chain));
+        self.post.deliver(self.sync.ask_to_rejoin());
+        if let Some(own) = self.chain.notarization() {
+            self.sync.on_notarized(&self.host, &self.chain, self.host.me.index, own, &mut self.rng);
+        }
         for look in self.sync.due_looks(now) {
             let found = self.storage.look(look, &self.chain, &mut self.rng);
             self.chores.start_in_background(found.map(move |it| Ok(Done::Looked(look, it.into()))));

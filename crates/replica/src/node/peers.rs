@@ -75,15 +75,17 @@ impl Node {
             Previews(previews) => self.on_previews(sender, previews),
             Slice(slice) => self.on_slice(sender, slice, frame_bytes),
             Tags(view, tags) => self.relay.keep_tags(peer, view, tags),
-            Subscribe(_) | Proofs(_) | Seen(_) => {}
+            Subscribe(_) | Proofs(_) | WantReach | Seen(_) => {}
 
             Rejoin(nonce) => {
                 mempool.take_nonce(peer, nonce);
+                if let Some(notarization) = chain.notarization() {
+                    post.to_peers([peer], &Notarized(notarization.clone().into()));
+                }
                 post.to_peers([peer], &Tip(chain.tip().view));
             }
             Tip(view) => sync.on_tip(chain, peer, view, now),
-            WantReach => post.to_peers([peer], &Logged(chain.reach())),
-            Logged(logged) => sync.on_logged(peer, logged),
+            Notarized(notarization) => sync.on_notarized(host, chain, peer, &notarization, rng),
             WantBlock(digest) => post.deliver(sync::blocks_for(chain, peer, digest)),
             Block(block) => sync.on_block(host, chain, block),
             WantChain(after) => self.on_want_chain(peer, after),

@@ -27,7 +27,7 @@ use tallyport_store::{Disk, Log, LogConfig, Position, Replay, StoreError, Writer
 
 use crate::{
     Error, Limits,
-    chain::{Chain, Finalized},
+    chain::{Chain, Finalized, Notarization},
     consensus::engine::{Journal, Sections},
 };
 
@@ -53,6 +53,8 @@ pub(crate) enum Record {
     Journal(Sections),
     /// The [landmark](Chain::landmark) of the snapshot that follows.
     Landmark(Arc<Block>, Certificate),
+    /// The latest notarization. It comes before any vote to finalize its block, and can be read without the engine.
+    Notarized(Notarization),
 }
 
 impl Record {
@@ -162,7 +164,6 @@ pub(crate) async fn recover(
             Log::create(disk.clone(), log_config(limits)).await?
         }
     };
-    chain.note_replayed_reach();
     let journal = Journal::new(log.clone(), sections);
     Ok(Recovered { chain, log, writer, journal, checkpoint, amnesia })
 }
@@ -234,6 +235,7 @@ pub(crate) async fn replay(
                 }
                 Record::Journal(changed) => sections.extend(changed),
                 Record::Landmark(block, certificate) => chain.restore_landmark(block, certificate),
+                Record::Notarized(notarization) => chain.add_notarization(notarization, None),
             }
         }
     }

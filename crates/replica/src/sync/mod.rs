@@ -11,11 +11,12 @@
 //! | `blocks` | Blocks that were missed |
 //! | `download`, `exports` | Snapshots, to fetch and to serve |
 //! | `refill` | Gaps in the history |
-//! | `rejoin`, `witnesses` | When a replica that has started may vote |
+//! | `rejoin`, `witnesses`, `leads` | When a replica that has started may vote |
 
 mod blocks;
 mod download;
 mod exports;
+mod leads;
 mod refill;
 mod rejoin;
 mod witnesses;

@@ -11,7 +11,8 @@
 //! **It trusts its log.** A shard that needs this replica cannot finalize the nonce, and liars can
 //! make any shard need it. So the wait has an end that no liar can put off: four peers have each
 //! named their latest final block twice, with time for a nonce in between, and it has those blocks.
-//! Nor may [its store or another shard](super::witnesses) know of a later one.
+//! Nor may [its store or another shard](super::witnesses) know of a later one, and it must have any
+//! [notarized block](super::leads) for which a peer shows it a vote that the log has lost.
 //! The engine starts above them. If the log was in fact rolled back, and no block has
 //! become final beyond the votes that it lost, the replica is one of the shard's f faults until
 //! one does. Whether blocks still come does not matter, since liars decide that too.
@@ -29,13 +30,16 @@
 
 use std::{collections::VecDeque, mem, time::Duration};
 
-use rand::{Rng, RngExt};
-use tallyport_protocol::{Block, Certificate, Certified, Nonce, QUORUM, REPLICAS, ReplicaId};
+use rand::{CryptoRng, Rng, RngExt};
+use tallyport_protocol::{
+    Block, Certificate, Certified, Digest, Nonce, QUORUM, REPLICAS, ReplicaId, SignatureBatch,
+};
+use tallyport_store::Log;
 
-use super::{Synchronizer, witnesses::Witnesses};
+use super::{Synchronizer, leads::Leads, next_peer, witnesses::Witnesses};
 use crate::{
-    chain::{Chain, Reach},
-    consensus::engine::MAX_MESSAGE_BYTES,
+    chain::{Chain, Notarization, Reach},
+    consensus::engine::{MAX_MESSAGE_BYTES, write_notarization},
     host::Host,
     messages::{Channel, Envelope, PeerMessage},
     storage::backup::{Found, Look},
@@ -56,6 +60,7 @@ pub(super) struct Rejoin {
     logged_view: u64,
     peers: [Witness; REPLICAS],
     witnesses: Witnesses,
+    leads: Leads,
     /// Whether the operator has been told that a missing block keeps this replica from voting.
     has_warned: bool,
     /// Unchecked. With them the engine starts in its peers' view, and need not fetch its way there.
@@ -83,8 +88,19 @@ impl Rejoin {
         let (timing, witnesses) =
             (host.network.timing(), Witnesses::new(&host.network, host.me.shard));
         let nonce_time = Duration::from_millis(timing.leader_timeout_ms.into()) * NONCE_TIMEOUTS;
-        let (nonce, (is_final, peers, has_warned, overheard)) = (rng.random(), Default::default());
-        Self { nonce, is_final, nonce_time, logged_view, peers, witnesses, has_warned, overheard }
+        let (nonce, (is_final, peers, leads, has_warned, overheard)) =
+            (rng.random(), Default::default());
+        Self {
+            nonce,
+            is_final,
+            nonce_time,
+            logged_view,
+            peers,
+            witnesses,
+            leads,
+            has_warned,
+            overheard,
+        }
     }
 
     fn heard_tip(&mut self, peer: u8, view: u64, own_view: u64, now: Duration) {
@@ -124,11 +140,17 @@ impl Rejoin {
         self.peers.iter().filter(is_reached).count() >= QUORUM - 1
     }
 
-    fn may_trust_log(&mut self, chain: &Chain, now: Duration) -> bool {
+    fn has_lost(&self, me: ReplicaId, view: u64, certificate: &Certificate) -> bool {
+        !self.is_final && view > self.logged_view && certificate.signers & (1 << me.index) != 0
+    }
+
+    fn may_trust_log(&mut self, me: ReplicaId, chain: &Chain, now: Duration) -> bool {
         if !self.has_waited(chain.tip().view) {
             return false;
         }
-        let (shards, is_behind) = (self.witnesses.objectors(chain), chain.is_behind());
+        let has_lost = |it: &Notarization| self.has_lost(me, it.view, &it.certificate);
+        let is_behind = chain.is_behind() || self.leads.open().any(has_lost);
+        let shards = self.witnesses.objectors(chain);
         let is_lost = is_behind || !shards.is_empty();
         if is_lost && self.witnesses.is_overdue(now) && !mem::replace(&mut self.has_warned, true) {
             tracing::warn!(
@@ -143,10 +165,10 @@ impl Rejoin {
 
 impl Synchronizer {
     /// Our nonce for the peers, and our questions for the witnesses, until this replica votes.
-    pub fn ask_to_rejoin(&mut self, chain: &Chain) -> Vec<Envelope> {
+    pub fn ask_to_rejoin(&mut self) -> Vec<Envelope> {
         let Some(rejoin) = &mut self.rejoin else { return Vec::new() };
         let mut questions = vec![Envelope::Shard(PeerMessage::Rejoin(rejoin.nonce))];
-        questions.extend(rejoin.witnesses.ask(chain));
+        questions.extend(rejoin.witnesses.ask());
         questions
     }
 
@@ -176,11 +198,31 @@ impl Synchronizer {
         self.rejoin.iter_mut().for_each(|it| it.witnesses.heard_outsider(outsider, seen));
     }
 
-    /// Takes a peer's word for how far its log goes.
-    pub fn on_logged(&mut self, peer: u8, logged: Vec<Reach>) {
-        if let Some(rejoin) = &mut self.rejoin {
-            rejoin.witnesses.heard_peer(peer, logged);
+    /// Takes the latest notarization of a peer, or of this replica, if its block may be needed.
+    pub fn on_notarized(
+        &mut self,
+        host: &Host,
+        chain: &Chain,
+        peer: u8,
+        notarization @ Notarization { view, certificate, .. }: &Notarization,
+        rng: &mut impl CryptoRng,
+    ) {
+        let Some(rejoin) = &mut self.rejoin else { return };
+        let (vote, mut batch) = (notarization.vote(chain.tip()), SignatureBatch::default());
+        if *view > chain.tip().view
+            && rejoin.leads.has_room(peer, *view)
+            && (rejoin.has_lost(host.me, *view, certificate)
+                || !rejoin.witnesses.objectors(chain).is_empty())
+            && certificate.check(&host.network, &vote, &mut batch).is_ok()
+            && batch.verify(rng)
+        {
+            rejoin.leads.add(chain, peer, notarization.clone());
         }
+    }
+
+    /// See [`Leads::follow`].
+    pub fn follow_leads(&mut self, chain: &mut Chain, log: &Log, missing: &mut Vec<Digest>) {
+        self.rejoin.iter_mut().for_each(|rejoin| rejoin.leads.follow(chain, log, missing));
     }
 
     /// Takes a peer's word that it has no final block beyond this view.
@@ -209,23 +251,28 @@ impl Synchronizer {
 
     /// The view of a verified certificate, if that has a vote of ours which the log has lost, and that still matters.
     pub fn lost_vote(&self, me: ReplicaId, view: u64, certificate: &Certificate) -> Option<u64> {
-        let logged_view = self.rejoin.as_ref().filter(|rejoin| !rejoin.is_final)?.logged_view;
-        (view > logged_view && certificate.signers & (1 << me.index) != 0).then_some(view)
+        self.rejoin.as_ref()?.has_lost(me, view, certificate).then_some(view)
     }
 
-    /// Ends the wait, once voting is safe or necessary. Returns the certificates that each peer has
-    /// sent meanwhile, with which the caller must start the engine.
+    /// Ends the wait, once voting is safe or necessary. Returns the notarizations that count, and
+    /// the certificates that each peer has sent meanwhile, with which the caller must start the engine.
     pub fn rejoin_if_ready(
         &mut self,
+        me: ReplicaId,
         chain: &Chain,
         amnesia: bool,
         now: Duration,
     ) -> Option<impl Iterator<Item = (u8, Vec<u8>)> + use<>> {
-        let rejoin = self
-            .rejoin
-            .take_if(|rejoin| !amnesia && (rejoin.is_final || rejoin.may_trust_log(chain, now)))?;
+        let rejoin = self.rejoin.take_if(|rejoin| {
+            !amnesia && (rejoin.is_final || rejoin.may_trust_log(me, chain, now))
+        })?;
         tracing::info!(height = chain.tip().height, trusting_the_log = !rejoin.is_final, "voting");
+        let notarizations = rejoin.leads.into_notarizations();
+        let written = notarizations.map(|it| write_notarization(chain.tip(), &it));
+        // They come first, before the engine can have muted the peer in whose name they come.
+        let first = Vec::from_iter(written.map(|bytes| (next_peer(me.index, me), bytes)));
         let overheard = (0..).zip(rejoin.overheard);
-        Some(overheard.flat_map(|(peer, its)| its.into_iter().map(move |bytes| (peer, bytes))))
+        let rest = overheard.flat_map(|(peer, its)| its.into_iter().map(move |it| (peer, it)));
+        Some(first.into_iter().chain(rest))
     }
 }

@@ -5,12 +5,13 @@
 //! | Witness | Shows | The replica trusts its log only once |
 //! |---|---|---|
 //! | Its own store | [The last certificates](crate::storage::backup::Look) that it has | It has those blocks |
-//! | Each other shard | How many of this shard's batches and acknowledgements it has taken | Its own log [reaches](Reach) so far, or three peers' logs do |
+//! | Each other shard | How many of this shard's batches and acknowledgements it has taken | It has a notarized block that [reaches](Reach) so far |
 //!
 //! Neither can keep an intact replica out. A certificate cannot be forged, and a count is believed only
 //! from three replicas of one shard. So each speaks of a block that is final, which three correct
 //! replicas of this shard have logged. With a certificate that block can be fetched from them. A count comes with none, and
-//! a restart may have taken the certificate from all seven, so it is enough that the block is in their logs.
+//! a restart may have taken the certificate from all seven, so it is enough to have the block with a [notarization](super::leads),
+//! which each of the three has logged before its vote to finalize.
 //! Each witness is heard once, and one that is silent is waited for only for [`PATIENCE`].
 
 use std::time::Duration;
@@ -49,8 +50,6 @@ pub(super) struct Witnesses {
     proved: Vec<Reach>,
     /// The shard to ask next.
     next: usize,
-    /// By shard, how far each peer's log goes.
-    logged: [Vec<Reach>; REPLICAS],
 }
 
 impl Witnesses {
@@ -66,7 +65,6 @@ impl Witnesses {
             seen: vec![Default::default(); shards],
             proved: vec![Reach::default(); shards],
             next: me.index(),
-            logged: Default::default(),
         }
     }
 
@@ -76,7 +74,7 @@ impl Witnesses {
     }
 
     /// This tick's questions, once there is a deadline.
-    pub fn ask(&mut self, chain: &Chain) -> Vec<Envelope> {
+    pub fn ask(&mut self) -> Vec<Envelope> {
         if self.deadline.is_none() {
             return Vec::new();
         }
@@ -89,9 +87,7 @@ impl Witnesses {
             let silent = (0..).zip(&self.seen[shard.index()]).filter(|(_, seen)| seen.is_none());
             Envelope::Outsiders(shard, silent.map(|it| it.0).collect(), PeerMessage::WantReach)
         });
-        let peers =
-            (!self.objectors(chain).is_empty()).then_some(Envelope::Shard(PeerMessage::WantReach));
-        outsiders.chain(peers).collect()
+        outsiders.collect()
     }
 
     /// The looks at the store that are to begin now.
@@ -118,12 +114,6 @@ impl Witnesses {
             Reach { sent: third(|it| it.sent), received: third(|it| it.received) };
     }
 
-    pub fn heard_peer(&mut self, peer: u8, logged: Vec<Reach>) {
-        if logged.len() == self.proved.len() {
-            self.logged[usize::from(peer)] = logged;
-        }
-    }
-
     pub fn have_answered(&self) -> bool {
         let mut shards = (0..self.seen.len() as u16).map(ShardId);
         self.looking.is_empty() && shards.all(|shard| self.has_heard(shard))
@@ -134,15 +124,10 @@ impl Witnesses {
         self.deadline.is_some_and(|deadline| deadline <= now)
     }
 
-    /// The shards that have seen more than this replica's log or three of its peers' have.
+    /// The shards that have seen more than this replica's notarized blocks account for.
     pub fn objectors(&self, chain: &Chain) -> Vec<ShardId> {
-        let own = chain.reach();
-        let is_logged = |at: usize| {
-            let covers =
-                |reach: &Vec<Reach>| reach.get(at).is_some_and(|it| it.covers(self.proved[at]));
-            covers(&own) || self.logged.iter().filter(|reach| covers(reach)).count() > FAULTS
-        };
-        (0..self.proved.len()).filter(|&at| !is_logged(at)).map(|at| ShardId(at as u16)).collect()
+        let shards = (0..).map(ShardId).zip(chain.reach().into_iter().zip(&self.proved));
+        shards.filter(|(_, (own, seen))| !own.covers(**seen)).map(|(shard, _)| shard).collect()
     }
 
     fn has_heard(&self, shard: ShardId) -> bool {

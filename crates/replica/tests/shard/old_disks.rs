@@ -1,16 +1,24 @@
 //! Three replicas come back with old disks, beside two that were down, and some witness knows better.
 
-use std::{mem, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    mem,
+    ops::Range,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_archive::{MemoryStore, Store};
 use tallyport_net::{Event, Peer};
-use tallyport_protocol::{Outcome::Committed, catalog::SEGMENT_AGE_MS, encode, wire::ToReplica};
+use tallyport_protocol::{
+    Digest, Outcome::Committed, VoteKind, catalog::SEGMENT_AGE_MS, decode, encode, wire::ToReplica,
+};
 use tallyport_replica::{
     Limits,
-    messages::{PeerMessage, Reach},
+    messages::{Channel, PeerMessage, Reach},
 };
-use tallyport_store::MemoryDisk;
+use tallyport_store::{Disk, MemoryDisk};
 use tokio::{sync::watch, time::sleep};
 
 use crate::{
@@ -19,6 +27,7 @@ use crate::{
     replacements::Down,
     shard::{ALL, Shard},
     streams::{PARTICIPANT, Participant, transfer},
+    wires::vote_in,
 };
 
 const ROLLED_BACK: Range<u8> = 0..3;
@@ -229,4 +238,123 @@ async fn a_store_that_is_down_or_forges_costs_no_time() {
         assert_eq!(shard.pay().await, Some(Committed));
         kill_the_rest(&mut shard);
     }
+}
+
+/// Has the other shard take a batch, and returns the three disks as they were before they voted to finalize its block.
+async fn lose_the_last_votes(shard: &mut Shard) -> Vec<MemoryDisk> {
+    let (disks, images) = (shard.disks.clone(), Arc::new(Mutex::new(BTreeMap::new())));
+    let (taken, mut busy_view) = (images.clone(), None);
+    shard.wires.tap(move |_, from, _, message| {
+        if let PeerMessage::Plan(plan) = message
+            && !plan.inputs.requests.is_empty()
+        {
+            busy_view.get_or_insert(plan.view);
+        }
+        if vote_in(message).is_some_and(|(vote, _)| Some(vote.view) == busy_view) {
+            taken.lock().unwrap().entry(from).or_insert_with(|| disks[usize::from(from)].copy());
+        }
+        true
+    });
+    send_a_batch_and_crash(shard).await;
+    shard.wires.untap();
+    testify(shard, ALL, Reach { sent: 1, received: 0 });
+    ROLLED_BACK.map(|index| images.lock().unwrap().remove(&index).unwrap()).collect()
+}
+
+/// The shard decides again, and has not gone on without the batch.
+async fn assert_goes_on_with_the_batch(shard: &mut Shard) {
+    assert_eq!(shard.pay().await, Some(Committed));
+    assert!(shard.status(BEHIND.start).await.streams[1].sent > 0, "the shard has forked");
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_shard_is_a_witness_against_disks_that_have_lost_only_their_votes_to_finalize() {
+    let (mut shard, _) = one_of_two().await;
+    let images = lose_the_last_votes(&mut shard).await;
+    start_five(&mut shard, images);
+    assert_eq!(shard.pay().await, None, "the shard has forked");
+    INTACT.for_each(|index| shard.start(index));
+    assert_goes_on_with_the_batch(&mut shard).await;
+}
+
+/// The steps of the runbook, when only two of the other four have the block that another shard has seen.
+#[tokio::test(start_paused = true)]
+async fn another_shard_does_not_bar_the_way_out_of_three_lost_disks() {
+    let (mut shard, _) = one_of_two().await;
+    send_a_batch_and_crash(&mut shard).await;
+    testify(&shard, ALL, Reach { sent: 1, received: 0 });
+    start_five(&mut shard, ROLLED_BACK.map(|_| MemoryDisk::default()).collect());
+    INTACT.for_each(|index| shard.start(index));
+    assert_eq!(shard.pay().await, None);
+    assert_eq!(shard.status(0).await.streams[1].sent, 0, "a peer has kept the certificate");
+    shard.kill(0);
+    shard.disks[0].remove("amnesia").await.unwrap();
+    shard.start(0);
+    assert_goes_on_with_the_batch(&mut shard).await;
+}
+
+/// It has neither the block nor the news that the block is final.
+async fn a_notarization_is_a_witness(restarts: bool) {
+    let (mut shard, witness) = (Shard::new(0).await, BEHIND.start);
+    shard.kill(witness + 1);
+    let images = ROLLED_BACK.map(|index| shard.disks[usize::from(index)].copy());
+    let images = Vec::from_iter(images);
+    shard.wires.tap(move |_, from, to, message| {
+        // The first byte tells a finalization from the other certificates.
+        let is_heard =
+            matches!(message, PeerMessage::Engine(Channel::Certificates, it) if it[0] != 2);
+        from != witness && (to != witness || is_heard)
+    });
+    assert_eq!(shard.pay().await, Some(Committed));
+    kill_the_rest(&mut shard);
+    sleep(Duration::from_secs(5)).await;
+    shard.wires.untap();
+    shard.store = Arc::new(Down);
+    if restarts {
+        shard.restart(witness).await;
+    }
+    shard.disks.iter_mut().zip(images).for_each(|(disk, image)| *disk = Arc::new(image));
+    ROLLED_BACK.chain([witness + 1]).for_each(|index| shard.start(index));
+    assert_waits_for_the_others(&mut shard).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_that_has_only_a_notarization_is_a_witness() {
+    a_notarization_is_a_witness(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_is_one_that_has_it_only_in_its_log() {
+    a_notarization_is_a_witness(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn forged_notarizations_keep_no_intact_replica_out() {
+    let (mut shard, _) = one_of_two().await;
+    let certificate = shard.status(0).await.tip.unwrap().certificate;
+    kill_the_rest(&mut shard);
+    start_five(&mut shard, Vec::new());
+    let forged = decode(&encode(&(1_000_u64, 999_u64, Digest::ZERO, certificate))).unwrap();
+    let forged = PeerMessage::Notarized(Box::new(forged));
+    for (to, tick) in ALL.flat_map(|to| (0..30).map(move |tick| (to, tick))) {
+        shard.wires.say(INTACT.start, to, &forged, MS * 100 * tick);
+    }
+    assert_eq!(shard.pay_within(MS * 3_000).await, Some(Committed));
+}
+
+/// Two of the five have none of the pile.
+#[tokio::test(start_paused = true)]
+async fn intact_disks_go_on_though_another_shard_has_seen_a_block_deep_in_a_pile() {
+    let (mut shard, _) = one_of_two().await;
+    shard.wires.tap(|_, _, _, message| {
+        !vote_in(message).is_some_and(|(vote, _)| matches!(vote.kind, VoteKind::Finalize { .. }))
+    });
+    let payment = transfer(&shard.wires, (0, 1), 1, &mut StdRng::seed_from_u64(0));
+    shard.ask_all(&ToReplica::Submit(vec![payment]));
+    sleep(Duration::from_secs(90)).await;
+    kill_the_rest(&mut shard);
+    shard.wires.untap();
+    testify(&shard, ALL, Reach { sent: 1, received: 0 });
+    start_five(&mut shard, Vec::new());
+    assert_goes_on_with_the_batch(&mut shard).await;
 }

@@ -14,6 +14,7 @@ use futures::channel::mpsc;
 use tallyport_protocol::{Certificate, Digest, Vote, VoteKind};
 
 use super::scheme::{Label, Payload, Scheme, payload};
+use crate::chain::Notarization;
 
 /// A question or a report from the engine. A question may wait as long as it must, and lapses when
 /// the engine moves on.
@@ -28,6 +29,8 @@ pub(crate) enum Call {
     Vote { vote: Vote, bytes: Vec<u8> },
     /// The engine has a quorum of votes, and these bytes show it to a peer.
     Certificate { view: u64, phase: Phase, bytes: Vec<u8> },
+    /// This comes before the engine asks to certify that block.
+    Notarized(Box<Notarization>),
     /// This view is over.
     Passed { view: u64 },
     /// This block is final, and so are its ancestors.
@@ -161,6 +164,12 @@ impl Reporter for Application {
             Activity::Certification(_) | Activity::Nullification(_) => {
                 self.tell(Call::Passed { view: activity.view().get() });
             }
+            Activity::Notarization(it) => self.tell(Call::Notarized(Box::new(Notarization {
+                view: it.view().get(),
+                parent_view: it.proposal.parent.get(),
+                block: Digest(it.proposal.payload.0),
+                certificate: it.certificate.0,
+            }))),
             Activity::Finalization(finalization) => self.tell(Call::Finalized {
                 view: finalization.view().get(),
                 block: Digest(finalization.proposal.payload.0),

@@ -36,7 +36,7 @@ pub(crate) use self::{
     application::{Call, Phase, Reply},
     channels::MAX_MESSAGE_BYTES,
     journal::{Journal, Sections},
-    scheme::write_finalization,
+    scheme::{write_finalization, write_notarization},
 };
 use crate::{
     Signer,

@@ -32,7 +32,7 @@ use tallyport_protocol::{
 };
 
 use super::{Journal, Phase};
-use crate::Signer;
+use crate::{Signer, chain::Notarization};
 
 /// A block's digest. To the engine it is 32 opaque bytes, whatever this type's name says.
 pub(super) type Payload = commonware_cryptography::sha256::Digest;
@@ -283,6 +283,13 @@ pub(super) fn finalization(
 /// The same, as a message of [`Channel::Certificates`](crate::messages::Channel::Certificates).
 pub(crate) fn write_finalization(header: &Header, certificate: &Certificate) -> Vec<u8> {
     simplex::Certificate::Finalization(finalization(header, certificate)).encode().to_vec()
+}
+
+/// A notarization in the shard and epoch of `tip`, as a message of that channel.
+pub(crate) fn write_notarization(tip: &Header, it: &Notarization) -> Vec<u8> {
+    let proposal = proposal(&it.vote(tip), it.parent_view, it.block);
+    let it = simplex::Notarization { proposal, certificate: Quorum(it.certificate.clone()) };
+    simplex::Certificate::<Scheme, Payload>::Notarization(it).encode().to_vec()
 }
 
 /// Reads a message of [`Channel::Votes`](crate::messages::Channel::Votes) from a replica of
