@@ -19,3 +19,7 @@ All three failed before. The second failed by only one payment of 25.
 **The cost.** One more thread, and two once a read token is used. A new connection wakes a second thread once, and a reader's call crosses threads twice more. A caller without a token, such as a
 browser that loads the console, needs a new connection for each call. A flood of TLS handshakes still delays new connections, since nothing tells them apart.
 At 500 transfers a second each, gateways took 244 and 260 µs of CPU for a transfer, against 230 and 236 µs at b081d0c, in development builds on a busy machine. Other fixes of the client are in that difference too.
+
+**What the first fix missed.** A reader's call stood in the line until the readers' thread took its turn, so that thread's delay counted as the gateway's. With 2,000 readers of
+`statement.csv`, 74 of 200 payments got a 429 while the thread that makes payments was nearly idle. A reader now waits for one turn without standing in the line, and all 200 paid.
+`crowds::readers_who_keep_their_own_thread_busy…` shows it.

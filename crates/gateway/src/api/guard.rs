@@ -6,8 +6,8 @@ use tallyport_protocol::AccountId;
 use super::problem::{Answer, Kind};
 use crate::{Gateway, Scope, tokens::bearer};
 
-/// Checks a call's token, before its body is read. A reader then waits its turn.
-pub async fn let_in(gateway: &Gateway, method: &Method, headers: &HeaderMap) -> Answer<()> {
+/// Checks a call's token, before its body is read.
+pub fn let_in(gateway: &Gateway, method: &Method, headers: &HeaderMap) -> Answer<Scope> {
     let Some(token) = bearer(headers) else {
         return Err(Kind::Unauthorized.because("the request has no bearer token"));
     };
@@ -16,8 +16,7 @@ pub async fn let_in(gateway: &Gateway, method: &Method, headers: &HeaderMap) -> 
         Some(Scope::Read) if !method.is_safe() => {
             Err(Kind::ReadOnlyToken.because("this token may only read"))
         }
-        Some(Scope::Read) => Ok(gateway.dispatcher.take_readers_turn().await?),
-        Some(Scope::Spend) => Ok(()),
+        Some(scope) => Ok(scope),
     }
 }
 

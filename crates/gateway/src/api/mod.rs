@@ -38,7 +38,7 @@ pub use self::{
     operations::Readiness,
     problem::{Kind, Problem},
 };
-use crate::Gateway;
+use crate::{Gateway, Scope};
 
 type Shared = State<Arc<Gateway>>;
 
@@ -117,8 +117,15 @@ fn describe_guard(document: &mut openapi::OpenApi) {
 
 async fn attend_guarded(gateway: Shared, request: Request, next: Next) -> Response {
     let call = Call::begin(&request);
-    let response = match guard::let_in(&gateway, request.method(), request.headers()).await {
-        Ok(()) => fresh::stamp(&gateway, next.run(request).await),
+    let answer = match guard::let_in(&gateway, request.method(), request.headers()) {
+        Ok(Scope::Spend) => Ok(next.run(request).await),
+        Ok(Scope::Read) => {
+            gateway.dispatcher.serve_reader(next.run(request)).await.map_err(Problem::from)
+        }
+        Err(problem) => Err(problem),
+    };
+    let response = match answer {
+        Ok(response) => fresh::stamp(&gateway, response),
         Err(problem) => problem.into_response(),
     };
     call.end(&gateway, response)

@@ -77,11 +77,25 @@ impl Line {
             return Err(Behind);
         }
         let _waiting = self.stand(joined);
+        self.turn().await;
+        if clock.elapsed() < joined + TOO_LATE { Ok(()) } else { Err(Behind) }
+    }
+
+    /// The same for a call on a thread that makes no payments. Its wait may be that thread's fault, so
+    /// it does not stand in the line.
+    pub async fn pass_aside(&self, clock: &dyn Clock) -> Result<(), Behind> {
+        if self.is_behind(clock.elapsed()) {
+            return Err(Behind);
+        }
+        self.turn().await;
+        Ok(())
+    }
+
+    async fn turn(&self) {
         let (caller, turn) = oneshot::channel();
         // These fail only when the gateway is stopping.
         let _ = self.turns.unbounded_send(caller);
         let _ = turn.await;
-        if clock.elapsed() < joined + TOO_LATE { Ok(()) } else { Err(Behind) }
     }
 
     /// Whether a call that came `now` would be refused without a turn.

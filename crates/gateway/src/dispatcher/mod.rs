@@ -70,8 +70,13 @@ use crate::{Error, Metrics};
 /// While this many requests are open, further ones are refused.
 const MAX_OPEN: usize = 16_000;
 
-/// How many calls with a read token may wait for their first turn in the line.
+/// How many calls with a read token may wait for their turn in the line.
 const READERS_IN_LINE: usize = 32;
+
+tokio::task_local! {
+    /// Set while a call with a read token is served. It has had its only turn.
+    static READER: ();
+}
 
 /// A key may be dated this far ahead of the shard. Its request is held until home would take it.
 const KEY_LEAD_MS: u64 = 60_000;
@@ -384,15 +389,23 @@ impl Dispatcher {
         (!self.line.is_behind(now)).then(|| self.line.stand(now))
     }
 
-    /// Waits in the line, as every call with a read token must before it does anything. Only a few of
-    /// them stand there at once, so however many there are, they cannot make it long.
-    pub(crate) async fn take_readers_turn(&self) -> Result<(), Refusal> {
-        let _permit = self.readers.acquire().await;
-        self.take_turn().await
+    /// Serves a call with a read token in its turn. Only a few of them wait for one at once, and none
+    /// stands in the line, so neither their number nor their own thread's delay can make it long.
+    pub(crate) async fn serve_reader<F: Future>(&self, call: F) -> Result<F::Output, Refusal> {
+        let permit = self.readers.acquire().await;
+        if let Err(Behind) = self.line.pass_aside(&*self.clock).await {
+            self.metrics.refused_for_cpu.inc();
+            return Err(Refusal::Behind);
+        }
+        drop(permit);
+        Ok(READER.scope((), call).await)
     }
 
-    /// Waits in the line, as every new request and every read must.
+    /// Waits in the line, as every new request and every spender's read must.
     async fn take_turn(&self) -> Result<(), Refusal> {
+        if READER.try_with(|()| ()).is_ok() {
+            return Ok(());
+        }
         let Err(Behind) = self.line.pass(&*self.clock).await else { return Ok(()) };
         self.metrics.refused_for_cpu.inc();
         self.line.refuse(&*self.clock).await;

@@ -7,11 +7,12 @@ use std::{
     time::Duration,
 };
 
-use rustix::process::Signal;
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use serde_json::json;
 use tallyport_client::unix_ms;
 use tallyport_known_issue::known_issue;
 
-use super::caller::{Caller, Process, payment};
+use super::caller::{Caller, Process, leg, payment};
 use crate::harness::{ONE_SHARD, OPENING, Scratch, eventually};
 
 const CALLERS: usize = 400;
@@ -103,4 +104,36 @@ fn a_gateway_that_is_short_of_cpu_gives_repeats_of_decided_keys_their_outcomes()
     }
     gateway.signal(Signal::CONT);
     assert_eq!(statuses.join().unwrap().iter().filter(|&&status| status != 200).count(), 0);
+}
+
+/// The files are begun together, after a pulse, so that one round of the readers' thread is long.
+#[test]
+fn readers_who_keep_their_own_thread_busy_get_no_payment_refused() {
+    const PAYMENTS: usize = 60;
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let _gateway = Process::start(&scratch, "--as 1");
+    let (caller, reader) = (Caller::spending(&scratch, 1), Caller::reading(&scratch, 1));
+    let credits = Vec::from_iter((1..20).map(|member| leg(&format!("1:{member}"), 1)));
+    let wages = json!({ "debits": [leg("1:0", 19)], "credits": credits });
+    for number in 0..50 {
+        caller.post("/v1/transfers", &number.to_string(), &wages).is(200);
+    }
+
+    let token = reader.token.as_ref().unwrap();
+    let _readers = Vec::from_iter((0..2 * CALLERS).map(|number| {
+        let path = if number % 8 == 0 { "accounts/1:1" } else { "statement.csv" };
+        let call = format!("HEAD /v1/{path} HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
+        let mut connection = TcpStream::connect(reader.url.trim_start_matches("http://")).unwrap();
+        connection.write_all(call.repeat(100).as_bytes()).unwrap();
+        connection
+    }));
+    let calls = Vec::from_iter((0..PAYMENTS).map(|number| {
+        sleep(Duration::from_millis(50));
+        send_together(&caller, &[format!("{}/{number}", unix_ms())])
+    }));
+    let statuses = Vec::from_iter(calls.into_iter().flat_map(|statuses| statuses()));
+    assert_eq!(statuses, [200; PAYMENTS]);
 }
