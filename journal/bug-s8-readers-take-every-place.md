@@ -10,3 +10,7 @@ left for the spending token. A connection counts for whoever made its *latest* c
 **The tests.** `access::a_read_token_that_opens_a_feed…` showed the bug. `access::feeds_on_connections_that_have_shown_the_spending_token…` plays the proxy.
 
 **The cost.** A gateway serves 8,192 readers at once, and not 16,384. Each call's token is hashed twice.
+
+**What the first fix missed.** A read token could also take all of the client's 65,536 places for lookups. The lookup of an unused id went on for 15 s after its 404, and asked the replicas
+again each second. With 500 readers the places were gone within 12 s, and every further lookup failed. Such a lookup now ends when its caller is answered or leaves, and the same
+readers got 74,997 answers with no failure. `unused::nobody_is_asked_about_an_id…` shows it.

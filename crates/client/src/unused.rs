@@ -17,9 +17,20 @@ const LAG_PAUSE: Duration = Duration::from_millis(100);
 /// How often one that has not said yes is asked. It may have been away, or not yet voting.
 const ROUND: Duration = Duration::from_secs(2);
 
+/// Ends a lookup when its caller is answered, or leaves. No replica answers that of an unused id, so it
+/// would be repeated until its deadline.
+struct Search<'a>(&'a Client, RequestKey);
+
+impl Drop for Search<'_> {
+    fn drop(&mut self) {
+        self.0.shared.with_core(|core, now| core.end_dropped_lookups(now, self.1));
+    }
+}
+
 impl Client {
     /// The decision on an id, or `None` if a quorum of its home has not seen the id used.
     pub async fn find(&self, key: RequestKey) -> Result<Option<Found>, Error> {
+        let _search = Search(self, key);
         tokio::select! {
             biased;
             found = self.lookup(key) => found.map(Some),

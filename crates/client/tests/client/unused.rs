@@ -1,5 +1,6 @@
 //! An id counts as unused only on a quorum's word.
 
+use futures::FutureExt;
 use tallyport_client::Error;
 use tallyport_protocol::{
     Absence, CooperativeId, ReplicaId, RequestId, RequestKey,
@@ -94,4 +95,23 @@ async fn a_certificate_of_absence_takes_five_true_signatures_and_survives_no_cha
             assert!(!is_valid(&changed) && !is_valid(&file[..bit / 8]), "bit {bit}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nobody_is_asked_about_an_id_once_its_finder_has_been_answered_or_has_left() {
+    let stage = Stage::new();
+    stage.script(|_, message| {
+        let ToReplica::IsUnused(serial, _) = *message else { return None };
+        Some(ToClient::Unused(serial, 0))
+    });
+    let [asked, left, awaited] = [(); 3].map(|()| stage.transfer(&[0]));
+    let _lookup = stage.client.lookup(awaited.request.key);
+    assert!(stage.client.find(left.request.key).now_or_never().is_none());
+    for signed in [&asked, &awaited] {
+        assert!(matches!(stage.client.find(signed.request.key).await, Ok(None)));
+    }
+    stage.heard_after(100).await;
+    let heard = stage.heard_after(5_000).await;
+    assert_eq!([heard.looked_up(&asked), heard.looked_up(&left)], [[], []]);
+    assert_ne!(heard.looked_up(&awaited), []);
 }
