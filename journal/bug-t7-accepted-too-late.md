@@ -18,3 +18,6 @@ The Python client no longer takes `too_late` on the gateway's word. The outside 
 
 **The cost.** The wire has two more messages, and there is a second kind of receipt, which names no body. A 200 for a receipt no longer shows that the id was used, and the problem
 `no_receipt` is gone. A `GET` of such a transfer is still a 404, which now points to the receipt. The certificate can be had only within the network's retention.
+
+**What the first fix missed.** The signatures were under the network id, so they outlasted a [resume](bug-l12-void-after-a-resume.md) of home. The blocks that closed the id may be among the lost
+ones, and the resumed ledger may admit it. They are now under home's latest signing id, which `unused::a_certificate_of_absence_does_not_outlast…` checks.

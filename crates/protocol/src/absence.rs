@@ -2,7 +2,7 @@
 //!
 //! Home cannot abort an id whose time it has forgotten, since that id may have committed. So no block has
 //! this outcome. Instead each replica searches the history, and signs that the id is not there. At least three
-//! of the five signers are correct, and what they sign stays true for ever.
+//! of the five signers are correct, and what they sign stays true for as long as their blocks stand.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
@@ -26,9 +26,11 @@ pub struct Absence {
 }
 
 impl Absence {
-    /// What a replica signs.
+    /// What a replica signs. A [resume](crate::Resume) of home voids it, since the blocks that closed
+    /// the id may be among the lost ones.
     pub fn digest(network: &Network, key: RequestKey) -> Digest {
-        ABSENCE.hash(&(network.id(), key))
+        let home = network.shard_of(key.submitter);
+        ABSENCE.hash(&(home.map_or(network.id(), |home| network.signing_id(home, u64::MAX)), key))
     }
 
     /// The bytes of its file.

@@ -12,6 +12,7 @@ from .receipt import MESSAGE_PREFIX
 
 _MAGIC = b"tallyport absence 1\n"
 _LAYOUT = struct.Struct("<I16sB" + "64s" * QUORUM)
+_LAST_VIEW = 2**64 - 1
 
 
 @dataclass(frozen=True)
@@ -36,7 +37,8 @@ def verify_absence(file: bytes, network: Network) -> Absence:
     if signers.bit_count() != QUORUM or signers >> REPLICAS_PER_SHARD:
         raise InvalidReceipt("signers", f"its signers are not {QUORUM} of shard {home}'s replicas")
     named = struct.pack("<I16s", submitter, id)
-    message = MESSAGE_PREFIX + keyed_hash("tallyport absence", bytes.fromhex(network.id), named)
+    signing_id = network.signing_id(home, _LAST_VIEW)
+    message = MESSAGE_PREFIX + keyed_hash("tallyport absence", signing_id, named)
     indexes = [index for index in range(REPLICAS_PER_SHARD) if signers >> index & 1]
     for index, signature in zip(indexes, signatures, strict=True):
         key = network.replica_keys[REPLICAS_PER_SHARD * home + index]

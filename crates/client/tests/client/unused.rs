@@ -3,7 +3,7 @@
 use futures::FutureExt;
 use tallyport_client::Error;
 use tallyport_protocol::{
-    Absence, CooperativeId, ReplicaId, RequestId, RequestKey,
+    Absence, CooperativeId, Digest, ReplicaId, RequestId, RequestKey, Resume, ShardId,
     wire::{ToClient, ToReplica},
 };
 
@@ -114,4 +114,23 @@ async fn nobody_is_asked_about_an_id_once_its_finder_has_been_answered_or_has_le
     let heard = stage.heard_after(5_000).await;
     assert_eq!([heard.looked_up(&asked), heard.looked_up(&left)], [[], []]);
     assert_ne!(heard.looked_up(&awaited), []);
+}
+
+/// The blocks that closed the id may be among those that were lost.
+#[tokio::test(start_paused = true)]
+async fn a_certificate_of_absence_does_not_outlast_a_resume_of_its_home() {
+    let stage = Stage::new();
+    let (network, keyring) = (stage.shards.network.clone(), stage.shards.keyring.clone());
+    stage.script(move |replica, message| {
+        let ToReplica::AttestAbsence(serial, key) = *message else { return None };
+        let signer = &keyring.replicas[usize::from(replica.index)];
+        Some(ToClient::Absent(serial, signer.sign(&Absence::digest(&network, key))))
+    });
+    let key = RequestKey { submitter: CooperativeId(0), id: RequestId::default() };
+    let absence = stage.client.absence(key).await.unwrap();
+    for shard in [HOME, ShardId(1)] {
+        let resume = Resume { shard, height: 7, view: 9, block: Digest::ZERO };
+        let resumed = stage.shards.network.resumed([resume]).unwrap();
+        assert_eq!(absence.verify(&resumed, &mut rand::rng()).is_ok(), shard != HOME);
+    }
 }
