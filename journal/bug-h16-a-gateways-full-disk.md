@@ -14,3 +14,6 @@ starts with empty slots, and does not rewrite a `url` file that is right.
 with a kill while it is full, and finds every request that had a 202.
 
 **The cost.** One `statvfs` a second. A gateway that starts on a full disk does not pursue its filed requests until there is room, unless they are repeated.
+
+**What the first fix missed.** A start went on without the stores only if `statvfs` showed no room, which it does not for a quota. So a gateway that was over its quota did not start.
+Now a refused write is enough, and no failure to write the cache of entries prevents a start. `crashes::a_gateway_starts_over_its_quota…` shows it.

@@ -1,6 +1,11 @@
 //! Why a gateway cannot start, or cannot go on.
 
-use std::{io, path::PathBuf};
+use std::{
+    error::Error as _,
+    io::{self, ErrorKind},
+    iter,
+    path::PathBuf,
+};
 
 use tallyport_protocol::DecodeError;
 
@@ -30,6 +35,21 @@ impl Error {
     /// Whether a full disk could be the cause.
     pub(crate) fn is_of_writing(&self) -> bool {
         matches!(self, Self::File { .. } | Self::Store(_) | Self::Stopped)
+    }
+
+    /// Whether a write was refused. A quota refuses some while the disk seems to have room.
+    pub(crate) fn is_a_refused_write(&self) -> bool {
+        let cause = match self {
+            Self::Stopped => return true,
+            Self::File { cause, .. } => Some(cause),
+            _ => {
+                iter::successors(self.source(), |&it| it.source()).find_map(|it| it.downcast_ref())
+            }
+        };
+        matches!(
+            cause.map(io::Error::kind),
+            Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+        )
     }
 
     pub(crate) fn file(path: impl Into<PathBuf>, cause: io::Error) -> Self {

@@ -88,6 +88,7 @@ impl Gateway {
         let timer = metrics.commit_seconds("requests");
         let request_store = Arc::new(DiskRequestStore::new(path, owner, timer));
         let unsettled = match request_store.open(&network).await {
+            Err(error) if error.is_a_refused_write() => Vec::new(),
             Err(error) if error.is_of_writing() && !has_room(&request_store.path).await => {
                 Vec::new()
             }

@@ -71,7 +71,7 @@ impl Cache {
         let (path, disk, recent) = (path.to_owned(), Slot::empty(), Mutex::default());
         let cache = Self(Arc::new(Parts { path, owner, commit_seconds, disk, recent }));
         match cache.open_disk().await {
-            Err(error) if !error.is_of_writing() || has_room(&cache.0.path).await => Err(error),
+            Err(error) if !error.is_of_writing() => Err(error),
             _ => Ok(cache),
         }
     }

@@ -170,16 +170,25 @@ impl Process {
 
     /// One that may have only so many files open.
     pub fn start_with_files(scratch: &Scratch, flags: &str, files: u32) -> Self {
+        Self::start_after(scratch, flags, &format!("ulimit -n {files}"))
+    }
+
+    /// One that a shell starts after this line.
+    pub fn start_after(scratch: &Scratch, flags: &str, line: &str) -> Self {
         let port = Ports::reserve(1).unwrap();
         let gateway = format!("gateway --listen 127.0.0.1:{} {flags}", port.first());
         let mut command = Command::new("sh");
-        command.args(["-c", &format!("ulimit -n {files} && exec \"$0\" {gateway}"), BINARY]);
+        command.args(["-c", &format!("{line} && exec \"$0\" {gateway}"), BINARY]);
         command.current_dir(scratch.path("."));
         Self { child: spawn(&mut command), command, _port: port }
     }
 
+    pub fn pid(&self) -> Pid {
+        Pid::from_child(&self.child)
+    }
+
     pub fn signal(&self, signal: Signal) {
-        kill_process(Pid::from_child(&self.child), signal).unwrap();
+        kill_process(self.pid(), signal).unwrap();
     }
 
     /// Sends it SIGKILL.

@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use rustix::process::{Resource, getrlimit, prlimit};
 use serde_json::Value;
 
 use super::{
@@ -83,6 +84,27 @@ fn a_transfer_that_was_accepted_gets_a_receipt_though_home_has_since_forgotten_i
     assert_eq!(receipt.status, 200, "it has no receipt, and ended in {}", repeated.text());
     fs::write(scratch.path("receipt"), receipt.body).unwrap();
     scratch.run("verify receipt").exits(1);
+}
+
+/// A limit on the size of files stands for a quota: writes fail, though the disk says that it has room.
+#[test]
+fn a_gateway_starts_over_its_quota_and_goes_on_with_what_it_had_accepted_once_it_may_write() {
+    let scratch = Scratch::new();
+    scratch.create();
+    let quota = "trap '' XFSZ; exec 2>/dev/null; if [ -e over ]; then ulimit -S -f 0; fi";
+    let mut gateway = Process::start_after(&scratch, "--as 1", quota);
+    let caller = Caller::spending(&scratch, 1);
+    let key = uuid(0);
+    caller.post("/v1/transfers?wait=0", &key, &payment("1:1", "2:1", 100)).is(202);
+    fs::write(scratch.path("over"), "").unwrap();
+    gateway.restart();
+
+    let _dev = scratch.dev("--no-gateways");
+    caller.pay("rent", "1:2", "2:2", 1).is(200);
+    caller.get("/readyz").is_problem(503, "unavailable");
+    prlimit(Some(gateway.pid()), Resource::Fsize, getrlimit(Resource::Fsize)).unwrap();
+    eventually("it is ready", || caller.get("/readyz").status == 200);
+    caller.get(&format!("/v1/transfers/{key}")).is(200);
 }
 
 #[test]
