@@ -21,3 +21,6 @@ The Python client no longer takes `too_late` on the gateway's word. The outside 
 
 **What the first fix missed.** The signatures were under the network id, so they outlasted a [resume](bug-l12-void-after-a-resume.md) of home. The blocks that closed the id may be among the lost
 ones, and the resumed ledger may admit it. They are now under home's latest signing id, which `unused::a_certificate_of_absence_does_not_outlast…` checks.
+
+The outside check took any certificate as an excuse under P7, though a gateway that drops a saved request earns one too. It now does so only if no outcome was due before the request expired.
+And `long-cut` now leaves no room for [traces](bug-h8-forgotten-dates.md), with which none of its keys would come too late.

@@ -551,6 +551,14 @@ class Judge:
                         37, f"{key} got {code_in(call)}, with `{retry}`, and paid", key.calls
                     )
 
+    def was_kept_from_home(self, key):
+        """A gateway that drops a request can earn a certificate of absence too. So that is an
+        excuse only if no outcome was due before the request expired."""
+        if not self.is_certified_absent(key):
+            return False
+        expiry = key.outcome["expires_ms"] / 1000 - self.plan["wall_clock"]
+        return self.health.longest_wait([key.calls[0] | {"end": expiry}])[0] <= DEADLINE
+
     def check_saved_requests(self):
         for key in self.keys:
             saved, visits = (
@@ -569,7 +577,7 @@ class Judge:
             )
             if (
                 not lost
-                and not self.is_certified_absent(key)
+                and not self.was_kept_from_home(key)
                 and self.health.longest_wait([saved | {"end": visits[-1]["start"]}])[0] > DEADLINE
             ):
                 self.broken(

@@ -17,6 +17,8 @@ LITTLE_HISTORY = {
     "gateway_flags": ("--cached-entries", 2000),
 }
 FORGETFUL = LITTLE_HISTORY | {"rules": {"segment_bytes": 1 << 16, "remembered_ids": 256}}
+# So low a limit leaves no room for traces of forgotten ids, and a key that is held up is too late.
+TRACELESS = FORGETFUL | {"rules": FORGETFUL["rules"] | {"id_limit": 32 * 256}}
 
 # A replica soon prunes its log, as one does that has run for a while.
 SHORT_LOGS = {"limits": {"snapshot_interval_bytes": 1 << 19, "log_segment_bytes": 1 << 16}}
@@ -169,7 +171,7 @@ SCENARIOS = {
         seconds=95,
         rate=200,
         needs=("firewall",),
-        **FORGETFUL,
+        **TRACELESS,
     ),
     "store": Scenario(
         "The object store goes away while disks are lost. Replicas keep little history, and soon "

@@ -238,13 +238,21 @@ def a_wiped_replica_is_ready_before_it_has_caught_up(p):
     p.happen(p.record.plan["end"] + 0.1, "ready", node="0-0", height=5)
 
 
-@breaks(7)
-def a_saved_request_is_dropped(p):
+def drop_a_saved_request(p):
     key = p.key(lambda key: any(call["kind"] == "come back" for call in key.calls))
     visit = [call for call in key.calls if call["kind"] == "come back"][-1]
     visit.update(start=key.first_call + 11, end=key.first_call + 11.1)
     answer(visit, 404, "not_found")
     p.record.stalls.clear()
+
+
+breaks(7)(drop_a_saved_request)
+
+
+@breaks(7)
+def a_saved_request_is_dropped_and_later_certified_absent(p):
+    drop_a_saved_request(p)
+    Judge.is_certified_absent = lambda judge, key: True  # No replica of a calm run would sign.
 
 
 @breaks(9)
