@@ -218,6 +218,8 @@ fn after_a_restart_no_balance_is_older_than_a_transfer_that_was_shown() {
 
     fs::remove_dir_all(&replicas).unwrap();
     fs::rename(scratch.path("new-replicas"), replicas).unwrap();
+    // A store that has a later block would keep them from voting.
+    scratch.shell("rm -rf tallyport-dev/archive").exits(0);
     gateway.restart();
     let _dev = scratch.dev("--no-gateways");
     let reply = caller.get("/v1/accounts/1:1");
