@@ -23,6 +23,9 @@ They would wait for ever. So a notarized block beyond the tip counts too.
 **Tests.** `old_disks::` has each witness, a slow store, a store that hangs, fails or forges, two lying outsiders, and the trap. Also `archive::way_back::seeding_does_not_hide_that_a_log_has_lost_votes`.
 On 14 real processes the shard stayed stopped with either witness alone.
 
+`crashes::after_a_restart_no_balance_is_older_…` put all seven disks back to their beginning and left the store alone, so with this fix the shard rightly stayed stopped, and the test waited in vain for it.
+It now empties the store too, which gives the gateway the same stale shard as before.
+
 **Failed attempt.** At first the witnesses were asked at the start. A replica without peers then asked other shards for ever, and one that was merely behind read objects that its peers were about to give it.
 
 **Cost.** A start makes four small requests to the store, one of them a listing of the backup, and sends a frame to each replica of the other shards, 35 every 100 ms at 40 shards.

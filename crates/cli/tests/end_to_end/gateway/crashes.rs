@@ -202,7 +202,8 @@ fn insist(caller: &Caller, key: u64) -> Value {
     reply.unwrap().is(200)
 }
 
-/// Replicas that have all been put back to their beginning are as stale as replicas can be.
+/// Replicas that have all been put back to their beginning are as stale as replicas can be. Their store
+/// goes back with them, since none would vote while it proved a later block.
 #[test]
 fn after_a_restart_no_balance_is_older_than_a_transfer_that_was_shown() {
     let scratch = Scratch::new();
@@ -217,6 +218,7 @@ fn after_a_restart_no_balance_is_older_than_a_transfer_that_was_shown() {
     drop(dev);
 
     fs::remove_dir_all(&replicas).unwrap();
+    fs::remove_dir_all(replicas.with_file_name("archive")).unwrap();
     fs::rename(scratch.path("new-replicas"), replicas).unwrap();
     // A store that has a later block would keep them from voting.
     scratch.shell("rm -rf tallyport-dev/archive").exits(0);
