@@ -9,12 +9,18 @@ With two down it was enough that each leader had one such link.
 **Fix.** [Overtime](../docs/protocol.md#plain-mode) now applies to the whole view, and a late block makes it grow as a late vote does. Liars could already have it spent, by showing a block to three replicas.
 It counts from the leader's last vote, so a dead leader gets none. It doubles the plain 1.5 s, and no longer multiplies the waits that late leaders have lengthened.
 
-**Tests.** The four of `thin_links::` that are not marked. Each failed without the fix.
+**Tests.** The first four of `thin_links::`. Each failed without the fix.
 
 **Failed attempts.** At first `overtime::nor_while_nobody_heard_it` failed, with a transfer of 25.5 s. The replica that came back was itself waiting overtime for a block, and so sent nothing by which its peers
 could tell that it was back. A replica in overtime now sends `Waiting` in each heartbeat.
 
 To time leaders by their blocks was considered and not built. It fails where each replica has only one slow leader.
 
-**Cost.** One more kind of message between replicas, of 9 bytes, sent only in overtime. Such a shard is slow: with blocks of 1.2 s transfers took 2 to 8 s. With blocks of 4 s most took 6 to 8 s.
+**Cost.** One more kind of message between replicas, of 10 bytes, sent only in overtime. Such a shard is slow: with blocks of 1.2 s transfers took 2 to 8 s. With blocks of 4 s most took 6 to 8 s.
 But each pulse takes overtime away, and the shard then stalled for 20 to 55 s while it learnt it again. Liars can spend the waits just after the links turn quick, which is [T18](bug-t18-spent-waits.md).
+
+## What the first fix missed
+
+**Blocks that are slow to reach only some.** With no faulty replica, blocks took 4 s to reach four replicas, and none of five transfers had an outcome within its 60 s. So it was with two liars and two such replicas.
+The three others saw nothing come late, since a replica casts no vote for a block whose view is over. They gave up on every view, and the rest had to follow.
+`Waiting` now says whether a block has reached its sender too late, and that counts as a late vote does. The test is `thin_links::so_does_one_in_which_only_some_replicas_get_blocks_late`.

@@ -24,7 +24,8 @@
 //! everyone at once, and a vote for a block is repeated for as long as its view lasts.
 //!
 //! A replica that waits overtime may have no vote to send, so it says in each heartbeat which view it is in.
-//! Otherwise its peers, who wait likewise, would not learn that it is back.
+//! Otherwise its peers, who wait likewise, would not learn that it is back. It also says whether blocks
+//! reach it too late. It casts no vote for those, so nothing else would show its peers that they must wait longer.
 
 use std::{collections::VecDeque, mem, time::Duration};
 
@@ -268,13 +269,16 @@ impl Consensus {
         }
         if self.ballots.waiting_due <= now {
             self.ballots.waiting_due = now + cx.pacemaker.pace().heartbeat();
-            cx.post.to_shard(&PeerMessage::Waiting(self.view));
+            cx.post.to_shard(&PeerMessage::Waiting(self.view, cx.pacemaker.was_block_late()));
         }
         Some(self.ballots.waiting_due)
     }
 
     /// Takes a peer's word that it waits in this view.
-    pub fn on_waiting(&self, cx: &mut Context<'_>, peer: u8, view: u64) {
+    pub fn on_waiting(&self, cx: &mut Context<'_>, peer: u8, view: u64, was_block_late: bool) {
+        if was_block_late {
+            cx.pacemaker.heard_of_late_block();
+        }
         cx.pacemaker.heard_in_view(peer, view, self.view, &*cx.host.clock);
         self.send_held(cx, peer, (view, Phase::Notarize));
     }

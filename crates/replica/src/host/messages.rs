@@ -113,8 +113,8 @@ pub enum PeerMessage {
     Landmark(Arc<Block>, Certificate),
     /// In place of `Clock`: what the sender's clock shows, and the earlier date that a quorum's have reached.
     FastClock(u64, u64),
-    /// The sender is in this view, and waits overtime before it gives up.
-    Waiting(u64),
+    /// The sender is in this view, and waits overtime before it gives up. The flag says that a block has lately reached it too late.
+    Waiting(u64, bool),
     /// The sender has started, and asks another shard how far its own had got.
     WantReach,
     /// The answer: how far its final state has seen the asker's shard get with it.

@@ -62,7 +62,9 @@ impl Node {
             Plan(plan) => self.with_consensus(|it, cx| it.on_plan(cx, peer, plan, frame_bytes)),
             Proposal(header) => self.with_consensus(|it, cx| it.on_proposal(cx, peer, *header)),
             Hearsay(signer, vote) => self.consensus.on_hearsay(host, signer, vote),
-            Waiting(view) => self.with_consensus(|it, cx| it.on_waiting(cx, peer, view)),
+            Waiting(view, was_block_late) => {
+                self.with_consensus(|it, cx| it.on_waiting(cx, peer, view, was_block_late))
+            }
 
             Pressure(wish_ms) => pacemaker.heard_pressure(peer, wish_ms),
             Clock(unix_ms) => pacemaker.heard_clock(peer, unix_ms, unix_ms, &*host.clock),

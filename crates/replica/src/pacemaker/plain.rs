@@ -59,6 +59,8 @@ struct Spell {
     began: Duration,
     /// Whether a block, or a vote for one, has come in this round after we had given up on its view.
     was_late: bool,
+    /// Whether we have seen such a block ourselves. Only that is told to peers, or two could keep each other's overtime growing.
+    was_block_late: bool,
     /// How often overtime has doubled the time for a view.
     overtime: u32,
     /// How often each peer has cancelled overtime, and when one last did.
@@ -102,13 +104,21 @@ impl Plain {
         if spell.views.is_multiple_of(ROUND) {
             let was_tried = spell.began + span <= now;
             spell.overtime += u32::from(is_stalled && was_tried && (spell.was_late || is_missed));
-            (spell.began, spell.was_late) = (now, false);
+            (spell.began, spell.was_late, spell.was_block_late) = (now, false, false);
         }
         self.review(view);
     }
 
     pub fn was_late(&mut self) {
         self.spell.was_late = true;
+    }
+
+    pub fn block_was_late(&mut self) {
+        (self.spell.was_late, self.spell.was_block_late) = (true, true);
+    }
+
+    pub fn was_block_late(&self) -> bool {
+        self.spell.was_block_late
     }
 
     /// Whether `view` is part of a [long run](LONG_RUN) that some peer is missing.

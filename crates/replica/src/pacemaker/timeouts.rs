@@ -99,8 +99,18 @@ impl Pacemaker {
     /// Notes that the leader of this view has sent us its block.
     pub fn heard_proposal(&mut self, view: u64) {
         if view <= self.timeouts.abandoned.0 {
-            self.plain.was_late();
+            self.plain.block_was_late();
         }
+    }
+
+    /// Whether a block has lately reached us after we had given up on its view.
+    pub fn was_block_late(&self) -> bool {
+        self.plain.was_block_late()
+    }
+
+    /// Notes that one has so reached a peer. A liar gains no more by saying so than by a late vote.
+    pub fn heard_of_late_block(&mut self) {
+        self.plain.was_late();
     }
 
     /// Notes what a peer's vote says about [overtime](super::plain).

@@ -90,6 +90,12 @@ async fn so_does_one_in_which_each_leader_has_one_thin_link() {
     .await;
 }
 
+/// Three replicas get every block at once, and hear no late vote, since the others never come to vote.
+#[tokio::test(start_paused = true)]
+async fn so_does_one_in_which_only_some_replicas_get_blocks_late() {
+    assert_goes_on(|_| {}, |_, to| [1, 2, 4, 5].contains(&to)).await;
+}
+
 /// The links turn quick as the first of two liars' turns begins. They vote as ever, but send no block.
 #[tokio::test(start_paused = true)]
 #[known_issue(T18)]
