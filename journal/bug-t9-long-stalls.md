@@ -42,4 +42,15 @@ These are single runs at a round trip of 20 ms, measured as above.
 `comebacks::a_pile_of_notarized_blocks_does_not_hold_up_the_replica_that_missed_it`. A leader on a pile is no longer timed in overtime.
 
 **Cost.** Overtime can now grow with no late block or vote. If a stall of over 64 views ends while one peer stays out and no other is seen to return, the view under way
-can last all of overtime, should its block have been lost. That was not run. Liars need no late votes for [T18](bug-t18-spent-waits.md) in such a stall, though they could always cast those.
+could last all of overtime, should its block have been lost. See below. Liars need no late votes for [T18](bug-t18-spent-waits.md) in such a stall, though they could always cast those.
+
+## What the first fix missed
+
+**A lost block, with no liar.** One or two replicas were down, and for 5 to 8 minutes links lost each leader's block on its way to some others. Then they healed. In 8 of 10 runs a transfer took 16 to 48 s.
+Without this entry's growth of overtime none took over 2.25 s. The open view's block was gone, nobody sent it again, and no peer was seen to come back. `b081d0c` had the same fault where late votes had made overtime grow.
+
+A replica in overtime that hears its leader's vote and lacks the block now [asks for it](../crates/replica/src/consensus/resending.rs). Under load that was not enough, since the copy
+was overdue, and a transfer took 28 s. So after a long gap a leader leaves out the requests that would expire within overtime, where it left out those that would within 10 s. Its child takes them.
+The longest of 30 such runs then took 2.25 s. The tests are the first two of `lost_blocks::`, whose transfers took 33 and 28 s.
+
+That costs one more kind of message. In plain mode a leader keeps a copy of its plan, and sends it to each peer that asks at most once a second.

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `proposing`, `trust` | Leading a view |
 //! | `following` | Taking another leader's plan and header |
+//! | `resending` | A block that was lost on its way |
 //! | `ballots` | Where our votes and certificates go |
 //! | `gate`, `equivocation` | Our peers' votes |
 //! | `engine/` | commonware's Simplex |
@@ -18,6 +19,7 @@ mod equivocation;
 mod following;
 mod gate;
 mod proposing;
+mod resending;
 mod trust;
 
 use std::{mem, sync::Arc, time::Duration};
@@ -34,6 +36,7 @@ use self::{
     equivocation::Watch,
     gate::Gate,
     proposing::{Built, Turn},
+    resending::Resending,
     trust::Trust,
 };
 use crate::{
@@ -63,6 +66,7 @@ pub(crate) struct Consensus {
     questions: Vec<Question>,
     gate: Gate,
     ballots: Ballots,
+    resending: Resending,
     trust: Trust,
     watch: Watch,
     proposer: Box<dyn Proposer>,
@@ -108,6 +112,7 @@ impl Consensus {
             questions: Vec::new(),
             gate: Gate::default(),
             ballots: Ballots::default(),
+            resending: Resending::default(),
             trust: Trust::default(),
             watch: Watch::default(),
             proposer,
@@ -213,6 +218,7 @@ impl Consensus {
         cx.pacemaker.heard_vote(peer, &vote, self.view, cx.chain, cx.host.clock.elapsed());
         cx.pacemaker.weigh_vote(peer, &vote, self.view, &*cx.host.clock);
         self.help_straggler(cx, peer, &vote);
+        self.ask_for_lost_block(cx, peer, &vote);
         self.watch_vote(cx, peer, signed);
         if vote.kind == VoteKind::Nullify {
             self.trust.doubt(vote.view, &cx.host.network, cx.host.clock.elapsed(), cx.rng);

@@ -35,6 +35,8 @@ pub(super) struct Built {
     draft: Draft,
     /// Its plan, if that has not been sent either.
     unsent: Option<Arc<Plan>>,
+    /// Its plan, if that may have to be [sent again](super::resending).
+    kept: Option<Arc<Plan>>,
 }
 
 impl Built {
@@ -96,10 +98,11 @@ impl Consensus {
         }
         match (reply, built) {
             (None, built) => self.ahead = (view, built),
-            (Some(reply), Some(Built { block, weight, draft, unsent })) => {
+            (Some(reply), Some(Built { block, weight, draft, unsent, kept })) => {
                 let (requests, room) = (block.inputs.requests.len(), cx.pacemaker.room());
                 tracing::debug!(view, beat_ms = block.header.beat_ms, weight, requests, room, spare = block.header.grant.spare_percent, pace = ?cx.pacemaker.pace(), "proposing");
                 let header = PeerMessage::Proposal(Box::new(block.header.clone()));
+                self.resending.keep(kept.map(|plan| (plan, block.header.clone())));
                 match unsent.map(PeerMessage::Plan) {
                     Some(plan) => self.ballots.send_with_vote(view, vec![plan, header]),
                     None => cx.post.to_shard(&header),
@@ -157,6 +160,7 @@ impl Consensus {
     async fn build(&mut self, cx: &mut Context<'_>, plan: Plan) -> Option<Built> {
         let (weight, plan) = (plan.inputs.weight(), Arc::new(plan));
         let unsent = (weight <= LIGHT).then(|| plan.clone());
+        let kept = cx.pacemaker.is_plain(plan.view).then(|| plan.clone());
         if unsent.is_none() {
             // The plan leaves first, so that the others work on it while we do.
             cx.post.to_shard(&PeerMessage::Plan(plan.clone()));
@@ -176,7 +180,7 @@ impl Consensus {
         if takes_tags {
             self.trust.took(view, proofs);
         }
-        Some(Built { block: Arc::new(Block { header, inputs }), weight, draft, unsent })
+        Some(Built { block: Arc::new(Block { header, inputs }), weight, draft, unsent, kept })
     }
 }
 

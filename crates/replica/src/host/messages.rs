@@ -115,6 +115,8 @@ pub enum PeerMessage {
     FastClock(u64, u64),
     /// The sender is in this view, and waits overtime before it gives up. The flag says that a block has lately reached it too late.
     Waiting(u64, bool),
+    /// Asks the leader of this view to send its block again.
+    WantProposal(u64),
     /// The sender has started, and asks another shard how far its own had got.
     WantReach,
     /// The answer: how far its final state has seen the asker's shard get with it.

@@ -65,6 +65,7 @@ impl Node {
             Waiting(view, was_block_late) => {
                 self.with_consensus(|it, cx| it.on_waiting(cx, peer, view, was_block_late))
             }
+            WantProposal(view) => self.with_consensus(|it, cx| it.on_want_proposal(cx, peer, view)),
 
             Pressure(wish_ms) => pacemaker.heard_pressure(peer, wish_ms),
             Clock(unix_ms) => pacemaker.heard_clock(peer, unix_ms, unix_ms, &*host.clock),
