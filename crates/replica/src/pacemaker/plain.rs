@@ -55,6 +55,8 @@ pub(super) struct Plain {
 struct Spell {
     /// How many views have been entered.
     views: u32,
+    /// When the first of them was.
+    since: Duration,
     /// When this round began.
     began: Duration,
     /// Whether a block, or a vote for one, has come in this round after we had given up on its view.
@@ -100,6 +102,9 @@ impl Plain {
         let is_stalled = self.leaders_within(ROTATION, view) <= FAULTS;
         let is_missed = self.is_missed(view, me);
         let spell = &mut self.spell;
+        if spell.views == 0 {
+            spell.since = now;
+        }
         spell.views = spell.views.saturating_add(1);
         if spell.views.is_multiple_of(ROUND) {
             let was_tried = spell.began + span <= now;
@@ -157,6 +162,11 @@ impl Plain {
     /// How often the time for a whole view has.
     pub fn overtime(&self) -> u32 {
         self.spell.overtime
+    }
+
+    /// When the first view without a pulse began.
+    pub fn since(&self) -> Duration {
+        self.spell.since
     }
 
     /// When a peer last cancelled overtime.

@@ -262,12 +262,26 @@ impl Schedule<'_> {
         let leader = leaders::leader(me.shard, view);
         let is_alive = *voted == view || leader == me.index;
         let since = if is_alive { *entered } else { heard_at[usize::from(leader)].min(*entered) };
-        let overtime =
-            (plain.overtime() > 0).then(|| since + self.pace().overtime(plain.overtime()));
+        // A run that a peer is missing is slowed whether or not its views can succeed.
+        let is_of_use = self.may_have_quorum(view) || plain.is_missed(view, me.index);
+        let overtime = (plain.overtime() > 0 && is_of_use)
+            .then(|| since + self.pace().overtime(plain.overtime()));
         // The vote that cancelled overtime may be the very one that the view was waiting for.
         let last_vote = plain.cancelled().filter(|_| *voted == view);
         let last_vote = last_vote.map(|then| then + self.pace().collection_time());
         overtime.into_iter().chain(last_vote).fold(deadline, Duration::max)
+    }
+
+    /// Whether five may yet finalize this view. A peer with less overtime than ours gives up sooner. One that has
+    /// been heard since the pulse was lost may only be slow, however long it has been silent since.
+    fn may_have_quorum(&self, view: u64) -> bool {
+        let Pacemaker { timeouts, plain, me, .. } = self.pacemaker;
+        let Timeouts { gave_up, hung_up, heard_at, .. } = timeouts;
+        let is_lost = |&peer: &usize| {
+            gave_up[peer] == view || hung_up[peer] || heard_at[peer] < plain.since()
+        };
+        (0..REPLICAS).filter(|&peer| peer != usize::from(me.index)).filter(is_lost).count()
+            <= FAULTS
     }
 
     /// Whether the leader of `view` is not waited for at all.

@@ -1,12 +1,19 @@
 //! Links that lose blocks for minutes and then heal. Nobody lies, and nobody is seen to come back.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
-use tallyport_protocol::wire::ToReplica;
+use tallyport_known_issue::known_issue;
+use tallyport_protocol::{VoteKind, leaders, wire::ToReplica};
 use tallyport_replica::messages::PeerMessage;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
 
-use crate::shard::Shard;
+use crate::{
+    shard::Shard,
+    wires::{SHARD, vote_in},
+};
 
 const DOWN: [u8; 2] = [0, 3];
 
@@ -50,4 +57,48 @@ async fn a_view_whose_block_was_lost_does_not_last_all_of_overtime() {
 #[tokio::test(start_paused = true)]
 async fn nor_does_it_if_requests_have_expired_meanwhile() {
     assert_recovers(SECOND * 20, true).await;
+}
+
+/// One replica gets no block and no vote for one, while its peers also get each vote again 10 s late. So it has less overtime.
+/// The links heal as it gives up on a view, which then cannot succeed.
+async fn assert_no_wait_in_vain(are_its_blocks_lost: bool) {
+    const HASTY: u8 = 6;
+    let mut shard = Shard::new(0).await;
+    DOWN.into_iter().for_each(|index| shard.kill(index));
+    let (given_up, mut news) = watch::channel(0);
+    shard.wires.tap(move |wires, from, to, message| match vote_in(message) {
+        Some((vote, _)) => {
+            let leader = leaders::leader(SHARD, vote.view);
+            if (from, leader, vote.kind) == (HASTY, 2, VoteKind::Nullify) {
+                given_up.send_if_modified(|view| mem::replace(view, vote.view) < vote.view);
+            }
+            if to != HASTY && matches!(vote.kind, VoteKind::Notarize { .. }) {
+                wires.say(from, to, message, SECOND * 10);
+            }
+            to != HASTY
+                || (leader == HASTY && !are_its_blocks_lost)
+                || vote.kind == VoteKind::Nullify
+        }
+        None => {
+            let is_lost = to == HASTY || (from == HASTY && are_its_blocks_lost);
+            !(is_lost && matches!(message, PeerMessage::Plan(_)))
+        }
+    });
+    sleep(SECOND * 400).await;
+    news.mark_unchanged();
+    timeout(SECOND * 3_600, news.changed()).await.expect("the views turn").unwrap();
+    shard.wires.untap();
+    shard.must_pay(SECOND * 600).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nobody_waits_overtime_for_a_view_that_has_no_quorum_left() {
+    assert_no_wait_in_vain(false).await;
+}
+
+/// The views are then slowed for the sake of the two that are down.
+#[tokio::test(start_paused = true)]
+#[known_issue(T21)]
+async fn nor_after_a_long_run_of_views_with_no_block() {
+    assert_no_wait_in_vain(true).await;
 }
