@@ -96,6 +96,19 @@ async fn so_does_one_in_which_only_some_replicas_get_blocks_late() {
     assert_goes_on(|_| {}, |_, to| [1, 2, 4, 5].contains(&to)).await;
 }
 
+/// Each pulse takes overtime away, and the shard stalls until it has grown again.
+#[tokio::test(start_paused = true)]
+#[known_issue(T20)]
+async fn a_shard_whose_blocks_stay_slow_does_not_stall_again_and_again() {
+    let mut shard = Shard::new(0).await;
+    kill_two(&mut shard);
+    thin_out(&shard, MS * 4_000, false, |_, _| true);
+    shard.pay_within(LIMIT * 2).await.expect("the waits grow");
+    for _ in 0..6 {
+        shard.must_pay(LIMIT * 2).await;
+    }
+}
+
 /// The links turn quick as the first of two liars' turns begins. They vote as ever, but send no block.
 #[tokio::test(start_paused = true)]
 #[known_issue(T18)]
