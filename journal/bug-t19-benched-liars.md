@@ -10,9 +10,11 @@ The test was run 66 times while it printed what it waited for. In three runs no 
 stood at 54 after 25 s, and the test took 36 s. In all four both liars were absent in every header that was printed, and the views went on at their usual pace. So the shard did as it should.
 
 **Fix.** The liars of this test are `--sparing`. Each dates its blocks ahead in four turns of five, and leaps or steps back in the fifth, by the view's number. Three good turns make up
-for a wasted one, so they stay off the bench. The load now lasts until the test has seen all that it waits for, so every leap is told under load.
+for a wasted one, so they stay off the bench. The load now lasts until the test has seen all that it waits for, with a short gap for the checker after every 8 s.
 
 The conditions, the assertions and the 60 s are those of `a315713` again. The fallback to liars that only date ahead is gone, and so is the separate test of those.
+
+The two liars now tell the same lie in each rotation, where they drew theirs apart. One more lost turn soon after a wasted one can still bench a liar, but the load then brings its next chance within seconds.
 
 **Test.** That one. It passed 72 runs of 72, three at a time on a busy machine.
 
