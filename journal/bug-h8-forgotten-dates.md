@@ -22,4 +22,10 @@ Spans now have whole milliseconds, so they refuse all that their traces did, and
 **Set aside without a trial.** A second id for a key, bound to the new era, would let a key pay that had been called `too_late`, or that had paid under its first id. Asking history in each block would have the same flaw for `too_late`, and would make votes wait for an object store.
 Raising `remembered_ids` has the same effect as traces, at four times the memory.
 
-**Cost.** Up to 2 MiB of memory and of snapshot for each cooperative, and as much again if it co-signs that many requests: 20 to 40 MiB for a shard of ten. Blocks file traces 128 at a time, which copies and hashes about 32 KB. Speed was not measured. Old snapshots do not load.
+**Cost.** Up to 2 MiB of memory and of snapshot for each cooperative, and as much again if it co-signs that many requests: 20 to 40 MiB for a shard of ten. Blocks file traces 128 at a time, which copies and hashes about 32 KB. Old snapshots do not load.
+
+With ten cooperatives' own traces full, and 80 withdrawals in a block, the median block executed in 86 µs, against 82 µs with no room for traces, and the 95th percentile in 467 µs against 108 µs.
+With hardly any accounts, the snapshot grew from 2.6 MB to 23.6 MB. Encoding it, which holds up a replica's loop, took 28 ms against 1.6 ms. That is one run of the ledger alone on a busy machine.
+A network at full load takes 37 minutes to get there, so no shorter run shows this cost.
+
+**A test that had become weaker.** With traces, `drafts_forget_each_others_ids_as_final_blocks_do` made no span, and so no longer had an id that is remembered inside one. It now runs with room for no traces, a few and all.

@@ -94,10 +94,21 @@ fn a_commit_meant_for_a_rival_branch_does_not_stop_the_replica() {
 
 #[test]
 fn drafts_forget_each_others_ids_as_final_blocks_do() {
+    use Admission::{Forgotten, Used};
+    // With no room for traces, a span closes over the id that comes late.
+    assert_eq!(forget_in_drafts(64), [Forgotten, Forgotten, Forgotten, Used, Forgotten, Used]);
+    for id_limit in [72, 1 << 23] {
+        let admissions = forget_in_drafts(id_limit);
+        assert_eq!(admissions, [Forgotten, Forgotten, Forgotten, Forgotten, Used, Used]);
+    }
+}
+
+fn forget_in_drafts(id_limit: u32) -> [Admission; 6] {
     let mut world = World::with(|manifest| {
         (manifest.rules.remembered_ids, manifest.rules.outage_grace_ms) = (2, 0);
+        manifest.rules.id_limit = id_limit;
     });
-    let mut requests = [(); 6].map(|()| world.signed("0:0=1 -> 0:1=1"));
+    let mut requests = [(); 6].map(|()| world.play("wait 1").signed("0:0=1 -> 0:1=1"));
     // So that an id is remembered among forgotten ones.
     requests.swap(1, 4);
     world.submit(&requests[..1]);
@@ -118,9 +129,5 @@ fn drafts_forget_each_others_ids_as_final_blocks_do() {
     let admission = |index: usize| {
         world.ledgers[0].settled().admission(requests[index].request.key, world.now_ms).unwrap()
     };
-    use Admission::{Forgotten, Used};
-    assert_eq!(
-        [0, 1, 2, 3, 4, 5].map(admission),
-        [Forgotten, Forgotten, Forgotten, Forgotten, Used, Used]
-    );
+    [0, 1, 2, 3, 4, 5].map(admission)
 }
