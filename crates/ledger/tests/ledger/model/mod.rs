@@ -216,6 +216,10 @@ fn scenario(
 ) -> Scenario {
     let (mut manifest, keys) = manifest(shards);
     edit(&mut manifest);
+    // Without standing votes the leases are no part of a state's identity, so none may lapse.
+    if manifest.rules.standing_vote_ms == 0 {
+        manifest.rules.silence_limit_ms = 4 * manifest.rules.vote_deadline_ms;
+    }
     let network = Arc::new(Network::new(manifest).unwrap());
     let requests = Vec::from_iter(requests.iter().map(|&(id, text)| request(0, id, action(text))));
     let involved = |request: &Request| {
