@@ -12,3 +12,17 @@
 **Failed attempts.** The first acknowledgement shortened that first lease, since no time has been witnessed so early. A renewal now only lengthens a lease.
 
 **Cost.** A joint transfer takes four blocks, and not three, if the co-payer's shard has sent home nothing that was acknowledged in the last 1.5 s. Its vote on that transfer renews the lease.
+
+## What the first fix missed
+
+**Silence by the witnessed time brought false refusals.** The same change had a stream count its silence by the witnessed time, so that a date that is kept ahead cannot hide it. But that time lags after slow views at home, and its catching up counted as silence.
+A liar could start the count at the old witnessed time, by calling the date ahead. With no liar, an acknowledgement made up for none of the lag. Either way a cooperative with payrolls under way got `shard_unavailable` from a healthy shard.
+
+The count now starts at the sending's own time, and goes back to the witnessed time only once five leaders have led since. An acknowledgement also makes up for silence that is yet to be witnessed.
+In `attacks::misdating`, `a_leader_that_calls_the_date_ahead_does_not_make_a_shard_seem_to_fall_behind` and `nor_do_slow_views_at_home_that_ended_with_its_acknowledgement` failed before.
+It costs a byte of state for each stream, and a liar that dates a sending ahead hides five leaders' blocks of its silence.
+
+**The model check lost states.** Without standing votes it leaves the leases out of a state's identity. So a state whose lease had lapsed could stand in for one that would still pledge: `two_homes_pledge_each_others_payer` had 11,651 states, and not 14,210.
+In those scenarios a lease now outlasts the timeout. With standing votes only the leases' views are left out, which is sound, since no step calls a view stale.
+
+**What is left.** For 1.5 s after its very first block, a shard pledges to a home that it has never heard from.

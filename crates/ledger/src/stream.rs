@@ -10,13 +10,14 @@ use std::{mem, ops::Range, slice, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    Batch, Certified, Delivery, Digest, Message, Network, Rules, Slice, SliceProof, StreamHead,
-    merkle::Path,
+    Batch, Certified, Delivery, Digest, Message, Network, QUORUM, Rules, Slice, SliceProof,
+    StreamHead, merkle::Path,
 };
 
 use crate::{
     batch_queue::BatchQueue,
     commit::{Asked, Outstanding},
+    timers::Timers,
 };
 
 /// The most that one block adds to another shard's silence. A longer gap between our own blocks is
@@ -46,10 +47,12 @@ struct Counts {
     load: u64,
     /// For how long it has owed an acknowledgement and given none, or too few to keep up.
     silence_ms: u64,
-    /// The same by the witnessed time, which liars can neither hasten nor hide.
+    /// The same by the witnessed time, which liars can neither hasten nor hide for long.
     witnessed_silence_ms: u64,
     /// The time up to which that has been counted, or from which it will be.
     counted_ms: u64,
+    /// The leaders that have had their say since the sending, while its time is not yet witnessed.
+    leaders_since: u8,
     /// The net amount that our commits add to its accounts.
     paid: i128,
     /// The part of that which it has acknowledged.
@@ -78,21 +81,30 @@ pub(crate) fn light_load(network: &Network) -> u64 {
 
 impl Stream {
     /// Takes a delivery's acknowledgement, and returns those of its batches whose turn it is.
-    pub fn receive<'a>(&mut self, delivery: &'a Delivery, light_load: u64) -> &'a [Arc<Batch>] {
+    pub fn receive<'a>(
+        &mut self,
+        delivery: &'a Delivery,
+        light_load: u64,
+        timers: &Timers,
+    ) -> &'a [Arc<Batch>] {
         while self.counts.acknowledged < delivery.acknowledged
             && let Some(link) = self.unacknowledged.pop()
         {
             self.counts.acknowledged += 1;
             self.counts.landed = link.batch.paid;
             let (owed, is_light) = (self.batches().len(), self.counts.load < light_load);
-            let Counts { silence_ms, witnessed_silence_ms, .. } = &mut self.counts;
+            let Counts { silence_ms, witnessed_silence_ms, counted_ms, .. } = &mut self.counts;
             for silence_ms in [silence_ms, witnessed_silence_ms] {
                 *silence_ms = remaining_ms(*silence_ms, owed, is_light);
             }
+            // It makes up as much for the silence that has yet to be witnessed.
+            let uncounted_ms = timers.claimed_ms().saturating_sub(*counted_ms);
+            *counted_ms += uncounted_ms - remaining_ms(uncounted_ms, owed, is_light);
             self.counts.load -= u64::from(link.weight);
             link.batch.credits().for_each(|credit| self.outstanding.remove(credit));
             link.batch.messages.iter().for_each(|message| self.asked.remove(message));
         }
+        self.rest(timers);
         let seen = self.counts.received.checked_sub(delivery.first);
         let fresh = seen.and_then(|seen| delivery.batches.get(seen as usize..)).unwrap_or_default();
         self.counts.received += fresh.len() as u64;
@@ -146,18 +158,29 @@ impl Stream {
         (!messages.is_empty()).then_some(Batch { messages, paid: self.counts.paid })
     }
 
-    /// Notes that block time has moved on.
-    pub fn wait(&mut self, elapsed_ms: u64, witnessed_ms: u64, claimed_ms: u64) {
-        if self.unacknowledged().is_empty() {
-            self.counts.counted_ms = claimed_ms;
+    /// Whether the other shard owes nothing. Any silence will then count from now.
+    fn rest(&mut self, timers: &Timers) -> bool {
+        let is_idle = self.unacknowledged().is_empty();
+        if is_idle {
+            (self.counts.counted_ms, self.counts.leaders_since) = (timers.elapsed_ms(), 0);
+        }
+        is_idle
+    }
+
+    /// Notes that block time has moved on by `step_ms`, in a block of this leader's.
+    pub fn wait(&mut self, step_ms: u64, timers: &Timers, leader: u8) {
+        if self.rest(timers) {
             return;
         }
-        let counts = &mut self.counts;
-        counts.silence_ms += elapsed_ms.min(MAX_SILENCE_STEP_MS);
+        let (counts, witnessed_ms) = (&mut self.counts, timers.witnessed_ms());
+        counts.silence_ms += step_ms.min(MAX_SILENCE_STEP_MS);
         counts.witnessed_silence_ms +=
             witnessed_ms.saturating_sub(counts.counted_ms).min(MAX_SILENCE_STEP_MS);
-        // If a liar dated the sending ahead, the next correct leader takes that back.
-        counts.counted_ms = counts.counted_ms.clamp(witnessed_ms, claimed_ms);
+        // A liar may have dated the sending ahead. Once a quorum has led since, its true time has been witnessed.
+        counts.leaders_since |= 1 << leader;
+        if counts.counted_ms <= witnessed_ms || counts.leaders_since.count_ones() >= QUORUM as u32 {
+            (counts.counted_ms, counts.leaders_since) = (witnessed_ms, 0);
+        }
     }
 
     /// Whether the other shard keeps up well enough to be sent a new prepare.
@@ -258,12 +281,14 @@ mod tests {
     /// and each batch is acknowledged so many blocks later.
     fn stays_available(weight: u32, lag: u64) -> bool {
         let (mut stream, rules) = (Stream::default(), Rules::new(2, 1));
+        let timers = Timers::default();
         (0..100_u64).all(|block| {
-            stream.wait(500, 500 * block, 500 * block);
+            stream.wait(500, &timers, 0);
             let (source, acknowledged) = (ShardId(1), (block + 1).saturating_sub(lag));
             stream.receive(
                 &Delivery { source, first: 0, batches: vec![], acknowledged, sent: 0 },
                 100,
+                &timers,
             );
             (0..weight).for_each(|_| stream.send(Message::Heartbeat, 0));
             Stream::flush(slice::from_mut(&mut stream));

@@ -116,9 +116,7 @@ impl Execution<'_> {
         let (rules, parent_ms) = (self.network.rules(), parent.time_ms);
         let step_ms = self.books.timers.step(parent_ms, self.now_ms, rules);
         self.books.timers.witness(leader, inputs.ahead_ms, self.now_ms != parent_ms);
-        let (witnessed_ms, claimed_ms) =
-            (self.books.timers.witnessed_ms(), self.books.timers.claimed_ms());
-        self.books.streams.iter_mut().for_each(|it| it.wait(step_ms, witnessed_ms, claimed_ms));
+        self.books.streams.iter_mut().for_each(|it| it.wait(step_ms, &self.books.timers, leader));
         if parent.height == 0 {
             self.begin_leases();
         }
@@ -157,8 +155,8 @@ impl Execution<'_> {
     /// Acts on a delivery's messages, but for pledges, which it collects.
     fn deliver(&mut self, delivery: &Delivery, pledges: &mut Uncounted) {
         let source = delivery.source;
-        let batches =
-            self.books.streams[source.index()].receive(delivery, light_load(self.network));
+        let stream = &mut self.books.streams[source.index()];
+        let batches = stream.receive(delivery, light_load(self.network), &self.books.timers);
         self.renew_lease(source);
         for message in batches.iter().flat_map(|batch| &batch.messages) {
             if matches!(
