@@ -18,18 +18,30 @@ What is promised is a certified outcome, and an abort is safe in both runs. So t
 **Fix.** All of it is in `crates/replica/src/pacemaker/clocks.rs`.
 
 - A replica tells its peers how far it finds that five clocks have come, and calls a block overdue only by a date that five replicas find so. These are the two rounds of a reliable broadcast: if one correct replica refuses by a date, three correct ones have told it to everyone.
-- A replica that has heard such a date from three peers for 1 s votes by it. One of the three is correct and has five clocks for it, so a wrong date still needs three wrong clocks while the correct replicas hear each other.
-  The second keeps out a fast replica that has just started, and has heard nobody.
+- A replica that has heard such a date from three peers for 3 s votes by it. One of the three is correct and has five clocks for it, so a wrong date still needs three wrong clocks while the correct replicas hear each other.
+  The wait keeps out a fast replica that has just started, and has heard nobody.
 - Nobody steps back from a date that three clocks still show. Otherwise the liars could take their word back, and four replicas would want a step that three refuse.
 
 The shard then does what it does with five fast clocks. A request that is dated by a right clock is aborted as `expired`, and `tallyport status` names the wrong clocks. Once they are put right the date steps back.
 
 **Tests.** In `late_keys`, `so_do_three_that_have_never_heard_two_peers` and `so_do_three_whose_clocks_two_liars_bear_out` asked for the commit that is ruled out above. They now ask for a certified abort within 10 s, the commit of a request that has the shard's date,
 and a commit once the clocks are right. Four more are new: `the_date_stays_right_if_one_of_the_three_has_heard_them`, `the_liars_cannot_halt_the_shard_by_bearing_out_only_some_of_them`, `nor_by_taking_their_word_back`, and
-`two_liars_and_one_fast_clock_cannot_move_the_date`, which guards the old bound. The test of four clocks that were set back now begins with a stall, since the other three would otherwise keep the date right.
+`two_liars_and_one_fast_clock_cannot_move_the_date`, which guards the old bound.
 A lone replica whose clock is behind now votes by its peers' date, so `overtime::nor_while_its_clock_was_wrong` keeps their true readings from it.
 
 **Failed attempts.** Counting an unheard peer as bearing nothing out let two liars commit an expired request. Letting a leader date its block by three peers' word, and not only vote by it, failed `three_wrong_clocks_do_not_move_a_correct_one`, and is not needed.
 
 **Cost.** There is a new message, `FastClock`, which a replica sends in place of `Clock` while five clocks do not bear its own out. Two liars and one wrong clock can now keep a wrong date going, though not bring one about; before, they could halt such a shard.
-Two liars can excuse an old block with the help of one correct replica that finds a third peer behind, as over a link that steadily takes over 2.5 s.
+
+## What the first fix missed
+
+**It reopened W10.** One correct replica with one slow link found two liars and a third peer behind, and said so. With the liars that made three, so every replica excused an old block, and a key that was 4 s late committed.
+Before the fix that took three correct replicas with a slow link each. The broadcast lacked its third rule: a replica now also tells a date that three peers insist on, as far as its own clock has come.
+`two_liars_and_one_slow_link_cannot_commit_an_expired_request` failed before. Two slow links can still be enough, since a replica at the end of one may then hear only two peers insist.
+
+**Two liars and one fast clock could move the date.** A replica that has just started takes every peer to agree with it, and peers tell their clocks only in their turns, or every 2 s. At 200 ms apart that took longer than the wait of 1 s.
+The wait is now 3 s, and only a later reading ends it, so silence is not insistence. `nor_can_they_while_it_has_yet_to_hear_its_peers` failed before. The cost is that three fast clocks can stop such a shard for up to 5 s, and not 1 s.
+
+**Two tests had stopped testing their fixes.** In `so_do_two_whose_clocks_two_liars_bear_out` the liars sent `FastClock`, which the test dropped, so they bore nothing out. It now fails again if four clocks are enough.
+In the test of four clocks that were set back, the date stayed right even after the stall that had been added, and the test passed without the rule on steady readings. It is back as it was,
+and `nor_one_that_stalled_for_as_long_as_they_were_set_back` asserts that the date follows the four. That one fails without the rule.

@@ -48,6 +48,10 @@ const RETELL: Duration = Duration::from_secs(2);
 /// Readings that keep pace with our clock for this long are not the backlog of a stall.
 const STEADY: Duration = Duration::from_secs(1);
 
+/// A date counts as insisted on once it has been told for this long. A replica that has just started
+/// takes every peer to agree with it, and may hear none of them before a [`RETELL`].
+const INSISTED: Duration = RETELL.saturating_add(STEADY);
+
 /// What a clock showed, and when by our monotonic clock.
 #[derive(Clone, Copy)]
 struct Reading {
@@ -81,6 +85,8 @@ struct Dates {
     furthest: [Option<Reading>; REPLICAS],
     /// Each peer's earliest with which all its later ones agree.
     steady_since: [Option<Reading>; REPLICAS],
+    /// The latest of those that it went on to [insist](INSISTED) on.
+    insisted: [Option<Reading>; REPLICAS],
 }
 
 impl Clocks {
@@ -111,7 +117,11 @@ impl Dates {
     fn heard(&mut self, peer: u8, unix_ms: u64, own: Reading, timing: &Timing) {
         let since = &mut self.steady_since[usize::from(peer)];
         since.take_if(|it| disagree(it.run_on(own.taken), unix_ms, timing));
-        let is_steady = since.get_or_insert(Reading { unix_ms, ..own }).taken + STEADY <= own.taken;
+        let since = *since.get_or_insert(Reading { unix_ms, ..own });
+        let is_steady = since.taken + STEADY <= own.taken;
+        if since.taken + INSISTED <= own.taken {
+            self.insisted[usize::from(peer)] = Some(since);
+        }
         let furthest = &mut self.furthest[usize::from(peer)];
         let unix_ms = match disagree(own.unix_ms, unix_ms, timing) {
             true if is_steady => unix_ms,
@@ -128,10 +138,11 @@ impl Dates {
         own_ms.min(latest_of(QUORUM, readings))
     }
 
-    /// The latest date that f + 1 peers have kept to. One that has just started has yet to hear the rest.
+    /// The latest date that f + 1 peers have insisted on, and not taken back.
     fn insisted_ms(&self, now: Duration) -> u64 {
-        let steady = self.steady_since.map(|since| since.filter(|it| it.taken + STEADY <= now));
-        latest_of(FAULTS + 1, steady.map(|since| since.map_or(0, |it| it.run_on(now))))
+        let date_ms = |reading: Option<Reading>| reading.map_or(0, |it| it.run_on(now));
+        let of_peer = |peer: usize| date_ms(self.insisted[peer]).min(date_ms(self.furthest[peer]));
+        latest_of(FAULTS + 1, std::array::from_fn(of_peer))
     }
 }
 
@@ -201,10 +212,12 @@ impl Pacemaker {
         })
     }
 
-    /// What our clock shows, and how far we find a quorum's clocks to have come.
+    /// What our clock shows, and how far we find a quorum's clocks to have come. The word of f + 1
+    /// peers will do for that, or our one slow link would let two liars excuse an old block to everyone.
     fn own_dates_ms(&self, clock: &dyn Clock) -> [u64; 2] {
-        let unix_ms = clock.unix_ms();
-        [unix_ms, self.clocks.shown.quorums_ms(unix_ms, clock.elapsed())]
+        let (unix_ms, now) = (clock.unix_ms(), clock.elapsed());
+        let insisted_ms = self.clocks.reached.insisted_ms(now).min(unix_ms);
+        [unix_ms, self.clocks.shown.quorums_ms(unix_ms, now).max(insisted_ms)]
     }
 
     /// Keeps the peers from going by a reading of a clock that has since been set.
