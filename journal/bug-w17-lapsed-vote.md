@@ -31,4 +31,4 @@ block's transfers to the full vote with it. The check by the date stays, since a
 replicas, each liar in turn, and stalls of 1.9 to 4 s. The liar gives an old date, the greatest `ahead_ms` and no stale view. `nor_can_it_if_every_clock_has_lost_the_time_of_the_stall` sets all seven clocks back as well. Both failed before.
 
 **Cost.** A block's inputs are 8 bytes longer, and the state has a view in each lease, so old logs and snapshots do not load. A correct leader loses its view if it uses a lease that is about to lapse and its block takes over 375 ms to arrive.
-For up to 1.5 s after a restart a replica may not vote for blocks that use a lease.
+For up to 1.5 s after a restart a replica may not vote for blocks that use a lease. With two others down, transfers then waited for up to 2.3 s in `streams::a_replica_that_starts_again_keeps_no_transfer_on_a_standing_vote_waiting_for_long`.

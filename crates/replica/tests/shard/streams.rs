@@ -13,9 +13,9 @@ use rand::{SeedableRng, rngs::StdRng};
 use tallyport_ledger::Ledger;
 use tallyport_net::{Event, Peer};
 use tallyport_protocol::{
-    AccountId, Action, Amount, Batch, Certificate, CooperativeId, Delivery, Digest, Inputs, Leg,
-    Message, Outcome, QUORUM, REPLICAS, Request, RequestId, ShardId, SignedRequest, Slice, Tagger,
-    Transfer, Verified, VoteKind, encode, leaders, wire::ToReplica,
+    AccountId, Action, Amount, Batch, Certificate, CooperativeId, Decision, Delivery, Digest,
+    Inputs, Leg, Message, Outcome, QUORUM, REPLICAS, Reason, Request, RequestId, ShardId,
+    SignedRequest, Slice, Tagger, Transfer, Verified, VoteKind, encode, leaders, wire::ToReplica,
 };
 use tallyport_replica::messages::PeerMessage;
 use tokio::time::{Instant, sleep};
@@ -355,5 +355,35 @@ async fn misdate_after_a_stall(stall: Duration, at_its_end: fn(&Wires)) {
         let outcome = decision.map(|it| it.outcome);
         assert!(matches!(outcome, Some(Outcome::Aborted { .. })), "{outcome:?}, as {liar} lies");
         ALL.for_each(|index| shard.kill(index));
+    }
+}
+
+/// Two replicas are down, so every block needs the vote of one that has no note of the lease's view.
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_starts_again_keeps_no_transfer_on_a_standing_vote_waiting_for_long() {
+    let mut shard = Shard::one_of_two().await;
+    let (wires, mut other) = (shard.wires.clone(), Participant::new(&shard.wires));
+    [5, 6].into_iter().for_each(|index| shard.kill(index));
+    let mut waiting = Vec::new();
+    for view in 1..=99 {
+        if view % 33 == 20 {
+            shard.restart((view / 33) as u8).await;
+        }
+        waiting.push((transfer(&wires, (0, 1), 1, &mut other.rng), Instant::now()));
+        shard.ask_all(&ToReplica::Submit(waiting.iter().map(|it| it.0.clone()).collect()));
+        sleep(Duration::from_millis(100)).await;
+        let slices = mem::take(&mut wires.state().slices);
+        let deliveries = Vec::from_iter(slices.into_iter().last().map(|(_, it)| it.delivery));
+        other.finalize(view, wires.true_date_ms(), &Inputs { deliveries, ..Inputs::default() });
+        other.send_slice(2, ALL);
+
+        let decisions = mem::take(&mut wires.state().decisions);
+        let is_refused = |it: &&Decision| {
+            matches!(it.outcome, Outcome::Aborted { reason: Reason::ShardUnavailable, .. })
+        };
+        assert_eq!(decisions.iter().find(is_refused), None);
+        waiting.retain(|(signed, _)| decisions.iter().all(|it| it.key != signed.request.key));
+        let longest = waiting.first().map(|(_, sent)| sent.elapsed());
+        assert!(longest < Some(Duration::from_secs(3)), "{longest:?}");
     }
 }
