@@ -16,7 +16,8 @@ The conditions, the assertions and the 60 s are those of `a315713` again. The fa
 
 The two liars now tell the same lie in each rotation, where they drew theirs apart. One more lost turn soon after a wasted one can still bench a liar, but the load then brings its next chance within seconds.
 
-**Test.** That one. It passed 72 runs of 72, three at a time on a busy machine.
+**Test.** That one. It passed 72 runs of 72, three at a time on a busy machine. It later failed once in 27, on a machine with about 120 runnable threads for 32 cores. That was no wait in vain.
+The shards made 2 blocks a second on 0.2 cores in all, and 18 transfers took up to 10.5 s, as in the known issue T16.
 
 **Failed attempts.** [The fallback](tests-that-failed-now-and-then.md) covered only the first of the two conditions.
 
