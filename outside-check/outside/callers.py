@@ -133,7 +133,7 @@ class Callers:
         )
         about = {"key": call["key"], "shards": call["shards"]}
         seen = max(call["seen"], outcome.get("heights", {}).get(str(self.home(cooperative)), 0))
-        if draw < 0.10 and "receipt" in outcome:
+        if (draw < 0.10 or outcome.get("reason") == "too_late") and "receipt" in outcome:
             await self.ask("receipt", other, outcome["receipt"], seen=seen, **about)
         elif draw < 0.18:
             await self.ask("repeat", other, "/v1/transfers", method="POST", body=body, **about)

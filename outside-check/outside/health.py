@@ -3,7 +3,7 @@
 A replica is *correct* from when it answers /healthz, or /readyz if its disk was wiped or old,
 unless it is a liar, is paused,
 or has a wrong clock or a full or hung disk. A gateway is *up* from when it answers /healthz,
-with the same exceptions.
+with the same exceptions, but for a full disk.
 Harm is dated just before it is done and a cure just after, so any doubt is in the product's
 favour."""
 
@@ -25,6 +25,7 @@ class State(NamedTuple):
     cuts: frozenset  # (sender, receiver)
     store_away: bool
     clocks_wrong: bool
+    full_disks: frozenset
 
 
 class Health:
@@ -46,10 +47,11 @@ class Health:
             for _, _, state in self.during(start, end)
         )
 
-    def longest_wait(self, calls):
+    def longest_wait(self, calls, less_stalls=True):
         """The longest unbroken stretch of these calls in which an answer was due, as (seconds,
-        its start)."""
+        its start). The time that their recorder lost may be taken off."""
         longest, began, sent = (0, 0), None, calls[0]["kind"] != "send"
+        joint = is_joint(calls[0]["body"] or {})
         for call, following in zip(calls, [*calls[1:], None], strict=False):
             status = request_in(call).get("status")
             sent = sent or status == "pending"
@@ -63,16 +65,20 @@ class Health:
                 call["start"], following["start"] if following else call["end"]
             ):
                 excused = state.store_away and (call["kind"] in NEEDS_THE_STORE or call.get("late"))
-                if excused or not is_sound(
-                    state.correct, state.cuts, call["gateway"], tuple(call["shards"])
+                # The first answer to a joint transfer is a 202, which needs room on the disk.
+                lacks_room = joint and call["status"] == 503 and call["gateway"] in state.full_disks
+                if (
+                    excused
+                    or lacks_room
+                    or not is_sound(
+                        state.correct, state.cuts, call["gateway"], tuple(call["shards"])
+                    )
                 ):
                     began = None
                     continue
                 began = began or start
-                longest = max(
-                    longest,
-                    (end - began - self.stalled(call["ask"].partition("/")[0], began, end), began),
-                )
+                lost = less_stalls and self.stalled(call["ask"].partition("/")[0], began, end)
+                longest = max(longest, (end - began - lost, began))
         return longest
 
     def stalled(self, recorder, start, end):
@@ -95,7 +101,7 @@ class Health:
 
 def states_of(events):
     running, listening, paused, recovering, liars, misdated, bad_disk = (set() for _ in range(7))
-    cuts, store_away = frozenset(), False
+    cuts, store_away, full = frozenset(), False, set()
     for event in events:
         node = event.get("node")
         match event["event"]:
@@ -118,7 +124,8 @@ def states_of(events):
             case "clock":
                 (misdated.add if event["seconds"] else misdated.discard)(node)
             case "disk":
-                (bad_disk.add if event["trouble"] else bad_disk.discard)(node)
+                (bad_disk.add if is_excused_by(event) else bad_disk.discard)(node)
+                (full.add if event["trouble"] == "full" else full.discard)(node)
             case "cuts":
                 cuts = frozenset(map(tuple, event["links"]))
             case "store":
@@ -133,7 +140,18 @@ def states_of(events):
             cuts,
             store_away,
             bool(misdated),
+            frozenset(full),
         )
+
+
+def is_joint(body):
+    return len({leg["account"].partition(":")[0] for leg in body.get("debits", ())}) > 1
+
+
+def is_excused_by(disk_event):
+    """A gateway must go on with a full disk."""
+    trouble = disk_event["trouble"]
+    return trouble and not (trouble == "full" and disk_event["node"].startswith("g"))
 
 
 def replicas_of(shard, nodes):

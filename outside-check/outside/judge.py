@@ -1,4 +1,4 @@
-"""Holds a record against each promise. The numbers are those of promises.md."""
+"""Holds a record against each promise. The numbers are those of promise-list.md."""
 
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
@@ -6,7 +6,7 @@ from itertools import accumulate, pairwise
 
 from . import receipt
 from .callers import owner
-from .health import Health
+from .health import Health, is_excused_by
 from .record import keys_of
 from .recorder import code_in, cooperative_of, is_refusal, outcome_in, request_in
 
@@ -45,6 +45,7 @@ PROMISES = {
     35: "A payroll that is edited or copied pays nobody twice",
     36: "A malformed payroll sends nothing",
     37: "What was finally refused never pays",
+    50: "What ends as too_late has a certificate of absence",
 }
 SYSTEM_FAILURES = ("expired", "too_late", "shard_unavailable")
 LOOKUPS = (
@@ -68,6 +69,7 @@ class Judge:
     def __init__(self, record):
         self.record, self.plan, self.health = record, record.plan, Health(record)
         self.violations, self.figures = defaultdict(list), Counter()
+        self.doubts = []  # why the run is void, unless it breaks a promise all the same
         self.keys = keys_of(record.calls)
         self.key_of = {reference: key for key in self.keys for reference in key.bodies}
         self.clocks_were_wrong = any(state.clocks_wrong for state in self.health.states)
@@ -314,9 +316,11 @@ class Judge:
         whole = len(self.complete) == self.plan["cooperatives"]
         for reference, keys in orders.items() if whole else ():
             calls = [call for calls in keys.values() for call in calls]
-            legs = Counter(entry["transfer"] for entry in self.of_reference.get(reference, ()))
-            if set(legs.values()) - {2}:
-                self.broken(2, f"a payment of {reference} has not exactly its two legs", calls)
+            legs = defaultdict(Counter)
+            for entry in self.of_reference.get(reference, ()):
+                legs[entry["transfer"]][entry["account"], entry["side"], entry["amount"]] += 1
+            if any(applied != legs_of(calls[0]) for applied in legs.values()):
+                self.broken(2, f"a payment of {reference} has other legs than were sent", calls)
             told = Counter(it["id"] for it in calls if it["returned"] in ("Committed", "Aborted"))
             # An exception says nothing of an earlier call with its key.
             may_pay = 0
@@ -532,8 +536,16 @@ class Judge:
             or legs_of(shown) != legs_of(key.bodies[shown["reference"]])
         ):
             self.broken(12, f"{key} was answered with another body than was sent", key.calls)
-        denied = code_in(call) == "not_found" or shown.get("status") == "awaiting_signatures"
-        if denied and call["kind"] in LOOKUPS and key.outcome.get("reason") != "too_late":
+        denied = (
+            code_in(call) in ("not_found", "no_receipt")
+            or shown.get("status") == "awaiting_signatures"
+        )
+        if key.outcome.get("reason") == "too_late":
+            if ("receipt" in call["kind"] and denied) or (
+                outcome_in(call) and "receipt" not in shown
+            ):
+                self.broken(50, f"{key} ended as too_late, and was given no certificate", key.calls)
+        elif denied and call["kind"] in LOOKUPS:
             self.broken(
                 15,
                 f"{key} had shown its outcome, and then a {call['kind']} got "
@@ -557,7 +569,11 @@ class Judge:
         if not self.is_certified_absent(key):
             return False
         expiry = key.outcome["expires_ms"] / 1000 - self.plan["wall_clock"]
-        return self.health.longest_wait([key.calls[0] | {"end": expiry}])[0] <= DEADLINE
+        return not self.was_due(key.calls[0], expiry)
+
+    def was_due(self, saved, by):
+        """A saved request needs no caller, so the recorder's stalls excuse nothing."""
+        return self.health.longest_wait([saved | {"end": by}], less_stalls=False)[0] > DEADLINE
 
     def check_saved_requests(self):
         for key in self.keys:
@@ -578,7 +594,7 @@ class Judge:
             if (
                 not lost
                 and not self.was_kept_from_home(key)
-                and self.health.longest_wait([saved | {"end": visits[-1]["start"]}])[0] > DEADLINE
+                and self.was_due(saved, visits[-1]["start"])
             ):
                 self.broken(
                     7,
@@ -810,6 +826,23 @@ class Judge:
                         f"{wait:.2f} s from {self.clock(began)}, with nothing in its way",
                         calls,
                     )
+                elif self.health.longest_wait(calls, less_stalls=False)[0] > DEADLINE:
+                    self.figures["waits in doubt"] += 1
+        if count := self.figures["waits in doubt"]:
+            self.doubts.append(f"{count} waits are under 10 s only without the recorder's stalls")
+
+    def check_surge(self):
+        """No promise: a recorder that stalls does not send the surge when it is due."""
+        if self.plan["surge"]:
+            start, end = self.plan["surge_during"]
+            due = self.plan["surge"] * (end - start)
+            sent = sum(
+                key.calls[0]["ask"].startswith("surge/") and key.first_call < end + 1
+                for key in self.keys
+            )
+            self.figures["surge sent in time, %"] = int(100 * sent / due)
+            if sent < 0.9 * due:
+                self.doubts.append(f"only {sent} of {due:.0f} payrolls were sent in time")
 
     def check_usefulness(self):
         tried = failed = 0
@@ -889,7 +922,11 @@ class Judge:
                         and not node.startswith("g")
                     )
                 case "disk":  # The runbook says that a replica stops when its disk fails.
-                    excused_until[node] = float("inf") if event["trouble"] else event["at"] + 0.5
+                    excused_until[node] = (
+                        float("inf")
+                        if is_excused_by(event)
+                        else min(excused_until[node], event["at"] + 0.5)
+                    )
                 case "died" if not starts[node]["liar"] and event["at"] > excused_until[node]:
                     self.broken(
                         5,

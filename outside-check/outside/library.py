@@ -121,6 +121,8 @@ class Program:
     def call(self, chance, body, key, reference):
         """Makes one call, and returns the name of what it returned."""
         line = {"key": key, "reference": reference, "start": now()}
+        for side, legs in zip(("debits", "credits"), body, strict=True):
+            line[side] = [{"account": name, "amount": amount} for name, amount in legs.items()]
         with self.client(timeout=chance.choice((0.3, 3, 10))) as client:
             if chance.random() < 0.15:  # The program shuts down while a thread waits.
                 threading.Timer(chance.uniform(0, 0.1), client.close).start()

@@ -144,6 +144,31 @@ def gateways(*kinds):
     return [fault]
 
 
+def fill_both_gateways(nemesis, cooperative):
+    """The disks of both stay full for longer than a transfer may take. One restarts meanwhile."""
+    cluster = nemesis.cluster
+    both = cluster.gateways[2 * cooperative : 2 * cooperative + 2]
+    while nemesis.wait(2, 6):
+        for node in both:
+            cluster.trouble_disk(node, "full")
+        nemesis.wait(12, 16)
+        nemesis.harm([nemesis.random.choice(both)], "kill", 0.1, 1)
+        nemesis.wait(2, 6)
+        for node in both:
+            cluster.trouble_disk(node, None)
+
+
+def flood(nemesis):
+    """The flood shares the product's cores, and not the recorder's. It excuses nothing."""
+    cluster = nemesis.cluster
+    nemesis.wait(3)
+    flooder = cluster.spawn("flood", cluster.record, *cluster.cores, stdout=subprocess.PIPE)
+    count = int(flooder.communicate()[0] or 0)
+    if flooder.returncode or not count:
+        raise CannotRun("nothing was flooded")
+    cluster.note("attack ends", count=count)
+
+
 def kill_at_first_start(nemesis, replicas=None):
     """A node is given an empty disk, and killed in the first moments of its start. It must be
     able to start again."""

@@ -1,6 +1,7 @@
 """Every scenario. At most two replicas of a shard ever lie or lack their disks at once."""
 
 from dataclasses import dataclass, field
+from functools import partial
 
 from . import nemesis as n
 from .nemesis import each_shard, gateways, lose_quorums, one_replica_at_a_time
@@ -145,6 +146,14 @@ SCENARIOS = {
         mix={"walk_away": 100},
         **LITTLE_HISTORY,
     ),
+    "full-gateways": Scenario(
+        "Both gateways of three cooperatives have full disks for about 20 s, and one restarts.",
+        [partial(n.fill_both_gateways, cooperative=cooperative) for cooperative in range(3)],
+        rate=200,
+        cooperatives=4,
+        needs=("disks",),
+        mix={"walk_away": 100},
+    ),
     "hung-disks": Scenario(
         "The disks of single nodes, and of quorums, take no writes for a while.",
         lose_quorums("hung")
@@ -172,6 +181,14 @@ SCENARIOS = {
         rate=200,
         needs=("firewall",),
         **TRACELESS,
+    ),
+    "long-cut-traces": Scenario(
+        "The same, but forgotten ids leave traces as usual, so that no key comes too late.",
+        [n.long_cut],
+        seconds=95,
+        rate=200,
+        needs=("firewall",),
+        **FORGETFUL,
     ),
     "store": Scenario(
         "The object store goes away while disks are lost. Replicas keep little history, and soon "
@@ -334,6 +351,13 @@ SCENARIOS = {
         rate=100,
         attack=("grants", 10),
         bystanders=392,
+    ),
+    "floods": Scenario(
+        "Strangers flood one gateway of each cooperative, and read tokens flood the other.",
+        [n.flood],
+        seconds=30,
+        rate=100,
+        cooperatives=3,
     ),
     "id-pile": Scenario(
         "A cooperative piles up millions of ids that its home must forget at once, and goes.",

@@ -3,16 +3,20 @@ for the right promise."""
 
 import multiprocessing
 import os
+import uuid
 
+from . import receipt
 from .judge import PROMISES, Judge
 from .record import Record
 from .recorder import cooperative_of, outcome_in, request_in
 
 CASES = []
+VOID = "void"
 
 
 def breaks(promise):
-    """Registers a doctoring. With None, the judge must still pass the record."""
+    """Registers a doctoring. With None, the judge must still pass the record. With VOID, it
+    must find nothing broken, and doubt the run."""
     return lambda doctor: CASES.append((promise, doctor))
 
 
@@ -21,24 +25,24 @@ class Patient:
 
     def __init__(self, record):
         self.record, self.truth = record, Judge(record)
+        self.keys = sorted(self.truth.keys, key=lambda key: duration(key.calls[0]))
 
     def key(self, test=lambda key: True, status="committed"):
+        """The one whose first call was quickest, since the machine may have been busy."""
         return next(
             key
-            for key in self.truth.keys
+            for key in self.keys
             if key.bodies and key.outcome.get("status") == status and test(key)
         )
 
     def simple_key(self, test=lambda key: True):
-        """A commit across shards, which one call had within a second. Later calls are removed."""
+        """A commit across shards, which its first call had. Later calls are removed."""
         key = self.key(
             lambda key: (
                 key.calls[0] is key.answers[0]
                 and key.calls[0]["kind"] == "send"
-                and key.calls[0]["end"] < key.first_call + 1
                 and len(key.bodies) == len(key.outcome["debits"]) == 1
                 and len(key.outcome["heights"]) > 1
-                and key.first_call > self.record.plan["start"] + 5
                 and test(key)
             )
         )
@@ -66,11 +70,25 @@ class Patient:
         self.record.events.append({"at": at, "event": event, **details})
         self.record.events.sort(key=lambda event: event["at"])
 
-    def delay(self, seconds):
-        call = self.simple_key().calls[0]
+    def clear_the_way(self, call):
+        """Nothing will excuse a wait of this call: no stall of its recorder, and not the kills
+        that close a run, however soon they came."""
+        call["ask"] = "doctored/0"
+        self.record.events = [event for event in self.record.events if event["event"] != "kill"]
+
+    def delay(self, seconds, call=None):
+        call = call or self.simple_key().calls[0]
         call["end"] = call["start"] + seconds
-        self.record.stalls.clear()
+        self.clear_the_way(call)
         return call
+
+    def stall(self, call, seconds):
+        start = call["start"]
+        self.record.stalls.append({"stall": "doctored", "start": start, "end": start + seconds})
+
+    def too_late(self, key):
+        for call in key.answers:
+            outcome_in(call).update(status="aborted", reason="too_late")
 
     def pause(self, call, indices, start, end, shard=0):
         for index in indices:
@@ -80,6 +98,10 @@ class Patient:
     def cut(self, call, links):
         self.happen(call["start"], "cuts", links=links)
         self.happen(call["end"], "cuts", links=[])
+
+
+def duration(call):
+    return call["end"] - call["start"]
 
 
 def answer(call, status, code):
@@ -98,7 +120,7 @@ def a_commit_lacks_a_shard(p):
 
 @breaks(1)
 def a_signature_of_a_receipt_has_one_bit_changed(p):
-    call = p.call("receipt", lambda call: len(call["answer"]["hex"]) < 1700)
+    call = p.call("receipt", lambda call: call["answer"]["hex"].startswith(receipt.MAGIC.hex()))
     file = bytearray.fromhex(call["answer"]["hex"])
     file[file.rindex(file[25:41]) - 10] ^= (
         1  # The id comes again in the decision, just after the signatures.
@@ -150,15 +172,16 @@ def a_read_is_true_but_stale(p):
 
 @breaks(3)
 def a_gateway_forgets_what_it_showed(p):
-    call = p.call(
-        "read",
-        lambda call: (
-            not call["seen_sent"]
-            and call["account"] == "0:0"
-            and call["start"] > p.record.plan["start"] + 5
-        ),
-    )
-    call["answer"].update(height=0, balance=p.record.plan["opening"])
+    shown = p.truth.what_gateways_showed()
+    opening = p.record.plan["opening"]
+
+    def has_changed(call):
+        count = p.truth.entries_until(call["account"], shown(call))
+        return count and p.truth.balance_after(call["account"], count) != opening
+
+    reads = p.truth.answered("read", "final balance")
+    call = next(call for call in reads if not call["seen_sent"] and has_changed(call))
+    call["answer"].update(height=0, balance=opening)
 
 
 @breaks(4)
@@ -169,6 +192,29 @@ def an_outcome_takes_just_over_10_s(p):
 @breaks(None)
 def an_outcome_takes_just_under_10_s(p):
     p.delay(9.95)
+
+
+@breaks(VOID)
+def it_is_late_only_if_the_recorders_stall_counts(p):
+    p.stall(p.delay(12), 3)
+
+
+@breaks(4)
+def it_is_late_even_without_the_recorders_stall(p):
+    p.stall(p.delay(12), 1)
+
+
+@breaks(VOID)
+def a_surge_is_not_sent(p):
+    p.record.plan["surge"] = 800
+
+
+@breaks(4)
+def it_is_late_while_its_gateways_disk_is_full(p):
+    call = p.delay(12)
+    p.happen(call["start"], "disk", node=call["gateway"], trouble="full")
+    p.record.calls.append(call | {"start": call["end"]})
+    answer(call, 503, "unavailable")
 
 
 @breaks(4)
@@ -223,6 +269,12 @@ def a_replica_crashes(p):
 
 
 @breaks(5)
+def a_full_disk_ends_a_gateway(p):
+    p.happen(p.record.plan["end"], "disk", node="g0a", trouble="full")
+    p.happen(p.record.plan["end"] + 0.1, "died", node="g0a", code=1, log="no space")
+
+
+@breaks(5)
 def a_replica_never_comes_back(p):
     p.happen(p.record.plan["end"], "not ready", nodes=["0-0"])
 
@@ -234,8 +286,9 @@ def a_correct_replica_votes_twice(p):
 
 @breaks(6)
 def a_wiped_replica_is_ready_before_it_has_caught_up(p):
-    p.happen(p.record.plan["end"], "start", node="0-0", disk="empty", liar=None)
-    p.happen(p.record.plan["end"] + 0.1, "ready", node="0-0", height=5)
+    last = p.record.events[-1]["at"]
+    p.happen(last + 1, "start", node="0-0", disk="empty", liar=None)
+    p.happen(last + 2, "ready", node="0-0", height=1)
 
 
 def drop_a_saved_request(p):
@@ -243,16 +296,18 @@ def drop_a_saved_request(p):
     visit = [call for call in key.calls if call["kind"] == "come back"][-1]
     visit.update(start=key.first_call + 11, end=key.first_call + 11.1)
     answer(visit, 404, "not_found")
-    p.record.stalls.clear()
+    p.clear_the_way(key.calls[0])
 
 
-breaks(7)(drop_a_saved_request)
+@breaks(7)
+def a_saved_request_is_dropped(p):
+    drop_a_saved_request(p)
 
 
 @breaks(7)
 def a_saved_request_is_dropped_and_later_certified_absent(p):
     drop_a_saved_request(p)
-    Judge.is_certified_absent = lambda judge, key: True  # No replica of a calm run would sign.
+    Judge.is_certified_absent = lambda *_: True  # A calm run has no such certificate.
 
 
 @breaks(9)
@@ -268,8 +323,7 @@ def a_repeat_has_another_outcome(p):
 
 @breaks(11)
 def a_lookup_takes_over_10_s(p):
-    call = p.call("lookup")
-    call["end"] = call["start"] + 12
+    p.delay(12, p.call("lookup"))
 
 
 @breaks(12)
@@ -310,12 +364,13 @@ def what_was_in_flight_is_aborted(p):
 @breaks(18)
 def a_transfer_commits_deep_in_an_outage(p):
     key = p.simple_key()
+    p.clear_the_way(key.calls[0])
     shards = key.calls[0]["shards"]
     p.pause(
         key.calls[0],
         (0, 1, 2),
         -2.05,
-        2,
+        duration(key.calls[0]) + 3,
         shard=int(shards[0] == key.cooperative % p.record.plan["shards"]),
     )
 
@@ -468,7 +523,7 @@ def python_calls(p, *returned, dated=False):
     """Turns a payment into the Python client's, whose calls with its key returned these."""
     key = p.simple_key(lambda key: len(p.entries(key)) == 2)
     p.record.calls.remove(key.calls[0])
-    about = {name: key.outcome[name] for name in ("id", "reference")}
+    about = {name: key.outcome[name] for name in ("id", "reference", "debits", "credits")}
     about |= {"key": "1/rent" if dated else about["id"], "raised": "RuntimeError()"}
     p.record.python += [about | {"returned": each} for each in returned]
     return p.record.python[-1]
@@ -477,6 +532,18 @@ def python_calls(p, *returned, dated=False):
 @breaks(None)
 def the_python_client_is_unsure_and_then_right(p):
     python_calls(p, "Unknown", "Committed")
+
+
+@breaks(2)
+def the_python_client_pays_another_amount(p):
+    line = python_calls(p, "Committed")
+    for leg in line["debits"] + line["credits"]:
+        leg["amount"] += 1
+
+
+@breaks(2)
+def the_python_client_pays_another_account(p):
+    python_calls(p, "Committed")["credits"][0]["account"] += "0"
 
 
 @breaks(29)
@@ -534,14 +601,46 @@ def a_body_that_was_finally_refused_pays(p):
     p.call("repeat").update(status=400, answer={"code": "invalid_request", "retry": "never"})
 
 
+@breaks(1)
+def a_certificate_of_absence_has_false_signatures(p):
+    call = p.call("receipt")
+    key = next(key for key in p.keys if key.name == call["key"])
+    named = key.cooperative.to_bytes(4, "little") + uuid.UUID(key.outcome["id"]).bytes
+    call["answer"]["hex"] = (receipt.ABSENCE_MAGIC + named + b"\x1f" + b"\x01" * 320).hex()
+    p.too_late(key)
+    for other in key.calls:
+        if "receipt" in other["kind"]:
+            other["answer"] = call["answer"]
+
+
+@breaks(50)
+def a_certificate_of_absence_is_not_found(p):
+    call = p.call("receipt")
+    p.too_late(next(key for key in p.keys if key.name == call["key"]))
+    answer(call, 404, "not_found")
+
+
+@breaks(50)
+def too_late_names_no_certificate(p):
+    key = p.simple_key()
+    p.too_late(key)
+    del key.outcome["receipt"]
+
+
 def try_case(number):
     promise, doctor = CASES[number]
-    doctor(patient)
-    found = Judge(patient.record).judge().violations
-    if promise not in found if promise else found:
-        name = doctor.__name__.replace("_", " ")
-        return f"{name}: the judge found {sorted(found)}, where {promise} was due"
-    return None
+    name = doctor.__name__.replace("_", " ")
+    try:
+        doctor(patient)
+    except StopIteration:
+        return f"{name}: the record has nothing to doctor"
+    judge = Judge(patient.record).judge()
+    found = sorted(judge.violations)
+    if promise in found or (promise is None and not found):
+        return None
+    if promise == VOID and not found and judge.doubts != patient.truth.doubts:
+        return None
+    return f"{name}: the judge found {found}, where {promise} was due"
 
 
 def run(folder):
