@@ -44,6 +44,27 @@ async fn each_reach_finds_what_the_last_left_unsearched() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn each_id_of_a_long_block_is_found_with_its_request_and_none_that_is_nearly_like_it() {
+    let (mut books, payer) = (Books::new(1), AccountId::new(0, 1));
+    books.now_ms += 1_000;
+    let dates_ms = (0..300).map(|count| START_MS + count * 7 % 100);
+    let mut requests =
+        Vec::from_iter(dates_ms.map(|id_ms| books.transfer(id_ms, payer, &[AccountId::new(2, 1)])));
+    requests.sort_by_key(|signed| signed.request.key.id);
+    let wanted = Vec::from_iter(requests.iter().step_by(3).map(|signed| signed.request.key));
+    books.block(0, requests);
+    let rig = Rig::of(books).run(0..1).await;
+
+    let alike = |&key| [key, neighbour(key), RequestKey { submitter: CooperativeId(2), ..key }];
+    let keys = wanted.iter().flat_map(alike).collect();
+    let lookup = rig.history(0).look_up(rig.catalog(), keys, Reach::Store).await;
+    let proofs = lookup.found.iter().flat_map(|(_, proofs)| proofs);
+    assert_eq!(Vec::from_iter(proofs.map(|proof| proof.decision.key)), wanted);
+    assert_eq!(Vec::from_iter(lookup.requests.iter().map(|signed| signed.request.key)), wanted);
+    assert_eq!(lookup.absent.len(), 2 * wanted.len());
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_lookup_reads_a_bounded_number_of_segments_and_asking_again_finds_the_rest() {
     let rig = Rig::new(3 * MAX_SEGMENTS_PER_LOOKUP as u64).run(0..1).await;
     let mut keys = Vec::from_iter((0..rig.catalog().open_segment()).map(|it| rig.key_in(it)));
