@@ -47,3 +47,8 @@ The last row has payrolls and 100 busy loops, as [T2](bug-t2-the-floor.md) has.
 **Cost.** While a shard is strained, each retry and each further replica of a read comes up to 1 s later, and a request may leave 100 ms later. The sum that
 `pace.rs` asserts for liars holds only for replicas that lag by under 94 ms. A cooperative that dates its keys back can take the half of a block that is for old requests, and leaves the others their turns in the rest.
 Replicas send clients one new message, `Advice`.
+
+**What the first fix missed.** Old requests were chosen before the turns began, so a cooperative that kept dating its keys back left no block empty, and none with more than half of its room.
+A neighbour's request that weighed more than that half was never chosen. Blocks shrink to a weight of 500, and a payroll may weigh 1,000. Now the part that is kept for the turns always holds the first of them.
+In `mempool/requests.rs`, `requests_that_are_dated_back_do_not_keep_a_neighbours_payroll_out_of_small_blocks` failed without that, and the test before it shows the half for old requests.
+`reading::each_id_of_a_long_block_is_found_…` tests the answers of the index, and not its speed. The bound on gathering has no test.

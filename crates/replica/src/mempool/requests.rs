@@ -223,7 +223,11 @@ impl RequestQueues {
 
         let (mut chosen, mut shares) = (BTreeMap::new(), BTreeMap::new());
         let date_ms = |next: Option<&Queued<'_>>| Some(next?.1.request.key.id.time_ms());
-        let (kept, old_ms) = (room - room / 2, time_ms.saturating_sub(OLD_MS));
+        // What is kept for the turns must hold the first of them, or keys that are dated back could keep a
+        // heavy request out of every block.
+        let opener = groups.first_mut().and_then(|(_, requests)| requests.peek());
+        let kept = (room - room / 2).max(opener.map_or(0, |(_, signed)| signed.request.weight()));
+        let old_ms = time_ms.saturating_sub(OLD_MS);
         while let Some((_, at)) = (groups.iter_mut().enumerate())
             .filter_map(|(at, (_, requests))| Some((date_ms(requests.peek())?, at)))
             .min()
@@ -343,4 +347,63 @@ fn all_signed<'a>(
     let mut batch = SignatureBatch::default();
     requests.into_iter().all(|signed| signed.check(network, &mut batch).is_ok())
         && batch.verify(rng)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng, rngs::StdRng};
+    use tallyport_ledger::Ledger;
+    use tallyport_protocol::{AccountId, Action, Amount, Leg, Manifest, Opening, Rules, Transfer};
+
+    use super::*;
+
+    const NOW_MS: u64 = 100_000;
+
+    /// The weight that each of four cooperatives gets of a block, in each of four turns. Each has queued
+    /// so many requests of so many legs, which are dated this long ago.
+    fn weights(room: u32, queued: [(usize, u32, u64); 4]) -> [[u32; 4]; 4] {
+        let opening = Opening::Generated { accounts_per_cooperative: 1, balance: Amount(1) };
+        let rng = &mut StdRng::seed_from_u64(0);
+        let (manifest, _) = Manifest::generate(1, 4, opening, Rules::new(1, 4), 20_000, rng);
+        let network = Arc::new(Network::new(manifest).unwrap());
+        let ledger = Ledger::genesis(network.clone(), ShardId(0), None).unwrap();
+        let mut queues = RequestQueues::new(network, ShardId(0), u32::MAX);
+        for (payer, (count, legs, age_ms)) in (0..).zip(queued) {
+            let leg = |member| Leg { account: AccountId::new(payer, member), amount: Amount(1) };
+            for _ in 0..count {
+                let [debits, credits] = [0..1, 1..legs].map(|members| members.map(leg).collect());
+                let transfer =
+                    Transfer { debits, credits, reference: String::new(), full_vote: false };
+                let id = RequestId::new(NOW_MS - age_ms, rng);
+                let request =
+                    Request::new(CooperativeId(payer), id, 60_000, Action::Transfer(transfer));
+                let signed = SignedRequest { request, signatures: Default::default(), tags: None };
+                queues.insert(Via::Client, signed, Duration::ZERO);
+            }
+        }
+        [0, 1, 2, 3].map(|turn| {
+            let mut weights = [0; 4];
+            let chosen = queues.select(ledger.settled(), (NOW_MS, Duration::ZERO), room, turn);
+            for ((payer, _), signed) in chosen {
+                weights[payer.0 as usize] += signed.request.weight();
+            }
+            weights
+        })
+    }
+
+    #[test]
+    fn the_oldest_requests_have_half_of_a_block_and_all_take_turns_in_the_rest() {
+        let queued = |ages_ms: [u64; 4]| ages_ms.map(|age_ms| (500, 2, age_ms));
+        assert_eq!(weights(800, queued([0, 0, OLD_MS, 0])), [[200; 4]; 4]);
+        assert_eq!(weights(800, queued([0, 3_000, 30_000, 0])), [[100, 100, 500, 100]; 4]);
+    }
+
+    #[test]
+    fn requests_that_are_dated_back_do_not_keep_a_neighbours_payroll_out_of_small_blocks() {
+        for room in [500, 1_500] {
+            let queued = [(500, 2, 30_000), (1, 1_000, 9_000), (1, 2, 0), (1, 2, 0)];
+            let payroll = weights(room, queued).map(|weights| weights[1]);
+            assert_eq!(payroll, [0, 1_000, 0, 0], "with room for {room}");
+        }
+    }
 }
