@@ -1,5 +1,7 @@
 # T8: with slow disks and liars, transfers across six shards took over 10 s
 
+**Status.** Open. The first case keeps the 10 s with nothing to spare, and slightly slower ones do not.
+
 **How it showed.** Syncs took 150 ms, and two liars in each shard swallowed inputs or drew their views out. After [the fix of T4](bug-t4-dropped-slices.md),
 the longest of 300 transfers still took 12.9 s, and 52 were aborted as `shard_unavailable`.
 
@@ -22,3 +24,14 @@ and unavailable at 4 s and not 2 s. With slow disks, a leader that has truly gon
 
 **Left.** These are measurements and no bound. A pair of liars can still hold one shard up for about 3 s until it has a bad reputation, and a full vote needs four blocks.
 Liars of several shards that timed their first wasted turns to one transfer could take it past 10 s. No test plays that.
+
+**What the first fix missed.** The same transfers and liars, on new seeds:
+
+| Syncs, ms | Round trip, ms | Seeds | Longest transfer of a seed, s | Seeds over 10 s | Aborted as `shard_unavailable` |
+|---:|---:|---|---|---:|---|
+| 150 | 20 | 200 to 229, and 300 to 329 | 7.5 to 9.97 | 0 of 60 | 8 of 18,000 |
+| 200 | 20 | 1 to 4 | 10.5 to 12.7 | 4 of 4 | 43 of 1,200 |
+| 150 | 100 | 1 to 4 | 8.6 to 12.4 | 3 of 4 | 19 of 1,200 |
+
+`slow_disks::so_they_are_among_such_liars_though_syncs_take_200_ms` plays seed 2 of the second row, and is marked. No fix was tried. The aborts belong to [T10](bug-t10-refusals-with-room.md).
+In seeds 5000 to 5119 of `sim --ground slow-disks` the longest wait was 9.0 s, and seed 5104 refused five requests while there were quorums.

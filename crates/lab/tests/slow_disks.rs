@@ -32,9 +32,13 @@ fn joint_transfers() -> Trace {
 
 #[track_caller]
 fn assert_joint_transfers_are_in_time(trouble: Trouble) {
-    let geography =
-        Geography { round_trip_ms: 20, sites: 4, fsync_us: 150_000, block_interval_ms: None };
-    let Timed { latency_ms, reasons, .. } = play(&joint_transfers(), geography, trouble, 1);
+    assert_in_time_with_syncs_of(150_000, trouble, 1);
+}
+
+#[track_caller]
+fn assert_in_time_with_syncs_of(fsync_us: u32, trouble: Trouble, seed: u64) {
+    let geography = Geography { round_trip_ms: 20, sites: 4, fsync_us, block_interval_ms: None };
+    let Timed { latency_ms, reasons, .. } = play(&joint_transfers(), geography, trouble, seed);
     let explained =
         reasons.iter().filter(|(reason, _)| !reason.is_decline()).map(|(_, count)| count);
     let unknown = latency_ms.failed - explained.sum::<usize>();
@@ -50,6 +54,13 @@ fn transfers_across_six_shards_are_decided_in_time() {
 fn so_they_are_though_two_liars_in_each_shard_waste_their_turns() {
     let (faults, strategies) = (Some(Faults::Colluders), vec![Strategy::Swallow, Strategy::Stall]);
     assert_joint_transfers_are_in_time(Trouble { faults, strategies, ..Trouble::default() });
+}
+
+#[test]
+#[known_issue(T8)]
+fn so_they_are_among_such_liars_though_syncs_take_200_ms() {
+    let (faults, strategies) = (Some(Faults::Colluders), vec![Strategy::Swallow, Strategy::Stall]);
+    assert_in_time_with_syncs_of(200_000, Trouble { faults, strategies, ..Trouble::default() }, 2);
 }
 
 #[test]
