@@ -248,7 +248,7 @@ mod tests {
     use tallyport_ledger::Ledger;
     use tallyport_protocol::{
         AccountId, Action, Amount, Digest, Leg, Manifest, Opening, Request, RequestId, Rules,
-        Transfer,
+        Transfer, Verified,
     };
 
     use super::*;
@@ -259,7 +259,10 @@ mod tests {
         let rng = &mut StdRng::seed_from_u64(0);
         let (manifest, keyring) = Manifest::generate(2, 2, opening, Rules::new(2, 2), 20_000, rng);
         let network = &Arc::new(Network::new(manifest).unwrap());
-        let ledger = Ledger::genesis(network.clone(), ShardId(1), None).unwrap();
+        let mut ledger = Ledger::genesis(network.clone(), ShardId(1), None).unwrap();
+        // A pledge needs its home's lease, which the first block begins.
+        let nothing = Inputs::default();
+        ledger.finalize(ledger.settled().execute(1, 1, Verified::vouched_by_quorum(&nothing)));
         let leg = |of, member, amount| Leg {
             account: AccountId::new(of, member),
             amount: Amount(amount),
