@@ -30,3 +30,6 @@ In simulated time, where computing is free, cutting off one site of four failed 
 
 **Sweeps.** In 250 seeds of `--ground distant` and 150 of `--ground slow-disks`, no request took over 10 s. The longest took 9.9 and 8.4 s. One distant seed had the refusals above.
 One slow-disk seed failed the final audit, which did not read 450 entries within its 10 s from segments that each had one block. An earlier build, without the third copy of a request, missed the 10 s in one of 150 other distant seeds, after a power cut of every replica.
+
+**What the check excuses.** Its 5 s are longer than the promise allows for a refusal, which may come only before the quorums are back. With that time set to 0, seeds 7000 to 7059 of `--ground roomy` all passed, and
+16 of seeds 5000 to 5059 of `--ground slow-disks` failed. In 15 the first violation was an abort, which is an outcome within the 10 s. In seed 5039 it was a refusal.
