@@ -36,7 +36,7 @@ Each question now goes to three peers, and every answer counts. The longest of 1
 `overtime::liars_cannot_spend_waits_that_grew_while_a_replica_came_and_went`. See [its own entry](bug-t18-spent-waits.md).
 
 **A view with no quorum left.** Two replicas were down, and links that came and went had left the others with different overtimes. The one with the least gave up, and the rest waited all of theirs in vain, with no liar.
-A view now has no overtime once three peers have given up on it, have closed their links, or have not been heard since the pulse was lost. A peer that is only slow is heard in the end, so this cannot stop a shard.
+A view now has no overtime once three peers have given up on it, have closed their links, or have not been heard since the pulse was lost. A peer that is only slow is heard in the end.
 The test is `lost_blocks::nobody_waits_overtime_for_a_view_that_has_no_quorum_left`, whose transfer took 47.5 s.
 
 In 80 runs with such links, a transfer took over 10 s after they healed in 15 on `b081d0c`, and up to 76 s. With lost blocks [sent again](bug-t9-long-stalls.md) that was 5 of the 80, and up to 15.5 s. With this rule too, none of the first 66 took over 7 s.
@@ -44,3 +44,8 @@ In 80 runs with such links, a transfer took over 10 s after they healed in 15 on
 **Open, as T21.** That rule does not apply while a long run of views is slowed for a peer that is out, since it would undo the fix of [T9](bug-t9-long-stalls.md). One peer that gives up and two that are silent may as well be
 two liars and their victim. `lost_blocks::nor_after_a_long_run_of_views_with_no_block` takes 42.5 s, and took 95.5 s on `b081d0c`. Replicas could agree on overtime by taking their peers' word for it. That was not built, since
 two liars and a replica that has just come back could then keep it from being cancelled.
+
+**What that rule missed.** It counted only votes as a sign of life, and so let two liars stop a shard. A replica heard its correct peers 4 s late, and its link to one of them had closed and opened again. The liars passed it each view's
+certificate before it could vote. That peer took it for lost, waited no overtime, and gave up on every view along with the liars. No block became final in ten minutes, though one did without the rule.
+`Waiting` now counts as being heard, and shows that a link is open. A replica that sends neither is out, and the long run then brings overtime back.
+The test is `overtime::a_slow_replica_that_liars_keep_from_voting_is_not_taken_for_lost`.

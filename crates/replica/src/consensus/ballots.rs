@@ -276,6 +276,7 @@ impl Consensus {
 
     /// Takes a peer's word that it waits in this view.
     pub fn on_waiting(&self, cx: &mut Context<'_>, peer: u8, view: u64, was_block_late: bool) {
+        cx.pacemaker.heard_waiting(peer, cx.host.clock.elapsed());
         if was_block_late {
             cx.pacemaker.heard_of_late_block();
         }

@@ -46,7 +46,9 @@ pub(super) struct Timeouts {
     heard_in: [u64; REPLICAS],
     /// When each peer's last vote came, whatever its view.
     heard_at: [Duration; REPLICAS],
-    /// Whether each peer's link has closed since.
+    /// When each peer last said that it waits overtime.
+    waiting_at: [Duration; REPLICAS],
+    /// Whether each peer's link has closed since it did either.
     hung_up: [bool; REPLICAS],
     /// The latest view that each peer has given up on.
     gave_up: [u64; REPLICAS],
@@ -111,6 +113,12 @@ impl Pacemaker {
     /// Notes that one has so reached a peer. A liar gains no more by saying so than by a late vote.
     pub fn heard_of_late_block(&mut self) {
         self.plain.was_late();
+    }
+
+    /// Notes that a peer waits overtime. It is there, although liars may keep it from ever voting.
+    pub fn heard_waiting(&mut self, peer: u8, now: Duration) {
+        self.timeouts.waiting_at[usize::from(peer)] = now;
+        self.timeouts.hung_up[usize::from(peer)] = false;
     }
 
     /// Notes what a peer's vote says about [overtime](super::plain).
@@ -276,9 +284,10 @@ impl Schedule<'_> {
     /// been heard since the pulse was lost may only be slow, however long it has been silent since.
     fn may_have_quorum(&self, view: u64) -> bool {
         let Pacemaker { timeouts, plain, me, .. } = self.pacemaker;
-        let Timeouts { gave_up, hung_up, heard_at, .. } = timeouts;
+        let Timeouts { gave_up, hung_up, heard_at, waiting_at, .. } = timeouts;
         let is_lost = |&peer: &usize| {
-            gave_up[peer] == view || hung_up[peer] || heard_at[peer] < plain.since()
+            let is_silent = heard_at[peer].max(waiting_at[peer]) < plain.since();
+            gave_up[peer] == view || hung_up[peer] || is_silent
         };
         (0..REPLICAS).filter(|&peer| peer != usize::from(me.index)).filter(is_lost).count()
             <= FAULTS

@@ -6,8 +6,9 @@ use std::{
 };
 
 use tallyport_known_issue::known_issue;
+use tallyport_net::{Event, Peer};
 use tallyport_protocol::{Digest, Inputs, REPLICAS, Vote, VoteKind, leaders};
-use tallyport_replica::messages::PeerMessage;
+use tallyport_replica::messages::{Channel, PeerMessage};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -157,6 +158,47 @@ async fn assert_goes_on(shard: &Shard, span: Duration) {
     let before = height().await;
     sleep(span).await;
     assert!(height().await > before, "no block in {span:?}");
+}
+
+/// The victim hears correct peers 4 s late. The liars give up on every view, and tell the victim only that it is over, so it
+/// never comes to vote. They keep back one certificate that it would need to lead. Its link to one peer closes for a while.
+#[tokio::test(start_paused = true)]
+async fn a_slow_replica_that_liars_keep_from_voting_is_not_taken_for_lost() {
+    const PEER: u8 = 2;
+    let mut shard = Shard::new(0).await;
+    LIARS.into_iter().for_each(|liar| shard.kill(liar));
+    let mut ended = 0;
+    shard.wires.tap(move |wires, from, to, message| {
+        if let Some((Vote { view, kind: VoteKind::Nullify, .. }, _)) = vote_in(message)
+            && view > ended
+        {
+            ended = view;
+            for (liar, peer) in LIARS.into_iter().flat_map(|liar| ALL.map(move |it| (liar, it))) {
+                let views = if peer == VICTIM { [1, 1] } else { [view, view + 1] };
+                for (view, delay) in views.into_iter().zip([MS, MS * 20]) {
+                    wires.say(liar, peer, &wires.nullify_vote(liar, view), delay);
+                }
+            }
+        }
+        if matches!(message, PeerMessage::Engine(Channel::Certificates, _))
+            && (from, to) == (PEER, LIARS[0])
+            && leaders::leader(SHARD, ended + 2) != VICTIM
+        {
+            wires.say(to, VICTIM, message, MS);
+        }
+        if to == VICTIM {
+            wires.say(from, to, message, MS * 4_000);
+        }
+        to != VICTIM
+    });
+    for _ in 0..900 {
+        shard.wires.deliver(PEER, Event::Left(Peer::Replica(SHARD.replica(VICTIM))));
+        sleep(MS * 100).await;
+    }
+    let height = async || shard.status(PEER).await.tip.unwrap().header.height;
+    let before = height().await;
+    sleep(LIMIT).await;
+    assert!(height().await > before, "no block in ten minutes");
 }
 
 /// Its peers wait for its vote. But its own time is over when that has been saved, and no peer's vote is late.
