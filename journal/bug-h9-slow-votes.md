@@ -49,3 +49,6 @@ two liars and a replica that has just come back could then keep it from being ca
 certificate before it could vote. That peer took it for lost, waited no overtime, and gave up on every view along with the liars. No block became final in ten minutes, though one did without the rule.
 `Waiting` now counts as being heard, and shows that a link is open. A replica that sends neither is out, and the long run then brings overtime back.
 The test is `overtime::a_slow_replica_that_liars_keep_from_voting_is_not_taken_for_lost`.
+
+**Also open, as T21.** Two replicas that lose power after the pulse was lost close no link, and have been heard. So the rule does not count them, and the others wait in vain as before:
+`lost_blocks::nor_if_the_two_lost_power_during_the_stall` takes 48.5 s. No fix was tried. To count a peer as lost after some silence would need an argument that overtime still grows for one that is only slow.

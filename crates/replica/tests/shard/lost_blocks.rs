@@ -62,9 +62,13 @@ async fn nor_does_it_if_requests_have_expired_meanwhile() {
 /// One replica gets no block and no vote for one, while its peers also get each vote again 10 s late. So it has less overtime.
 /// The links heal as it gives up on a view, which then cannot succeed.
 async fn assert_no_wait_in_vain(are_its_blocks_lost: bool) {
-    const HASTY: u8 = 6;
     let mut shard = Shard::new(0).await;
     DOWN.into_iter().for_each(|index| shard.kill(index));
+    assert_heals_in_time(shard, are_its_blocks_lost).await;
+}
+
+async fn assert_heals_in_time(mut shard: Shard, are_its_blocks_lost: bool) {
+    const HASTY: u8 = 6;
     let (given_up, mut news) = watch::channel(0);
     shard.wires.tap(move |wires, from, to, message| match vote_in(message) {
         Some((vote, _)) => {
@@ -101,4 +105,15 @@ async fn nobody_waits_overtime_for_a_view_that_has_no_quorum_left() {
 #[known_issue(T21)]
 async fn nor_after_a_long_run_of_views_with_no_block() {
     assert_no_wait_in_vain(true).await;
+}
+
+/// They close no link, and have been heard since the pulse was lost.
+#[tokio::test(start_paused = true)]
+#[known_issue(T21)]
+async fn nor_if_the_two_lost_power_during_the_stall() {
+    let shard = Shard::new(0).await;
+    shard.wires.tap(|_, _, _, message| !matches!(message, PeerMessage::Plan(_)));
+    sleep(SECOND * 15).await;
+    shard.wires.state().cut_off = DOWN.to_vec();
+    assert_heals_in_time(shard, false).await;
 }
