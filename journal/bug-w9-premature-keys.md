@@ -38,3 +38,5 @@ Both now exit 3, and are two more cases of `questions::a_wrong_flag_on_a_repeat�
 
 It also exited 2 for a flag with a value that stood before the verb, as in `tallyport --dir net transfer … --key KEY`, since the value was taken for the verb. So it did for a key
 behind a misspelt flag, as in `--idempotency-key=KEY`. Both now exit 3, and are further cases of that test.
+
+That missed a stray value which is itself a verb, as in `tallyport --dir dev transfer … --key KEY`. It now exits 3 too, and is one more case of that test.

@@ -117,6 +117,7 @@ fn a_wrong_flag_on_a_repeat_is_not_its_outcome() {
         (format!("lookup {} --timeout 0", SOME_ID.replace("-7f00-", "-8f00-")), "seconds", 3),
         (format!("{pay} --key {key} --line-by-line"), "cannot be used with", 3),
         (format!("--dir net {pay} --key {key}"), "--dir", 3),
+        (format!("--dir dev {pay} --key {key}"), "--dir", 3),
         (format!("--timeout 5 retry {SOME_ID}"), "--timeout", 3),
         (format!("{pay} --idempotency-key={key}"), "--idempotency-key", 3),
         (format!("--dir net balance {SOME_ID}"), "--dir", 2),

@@ -88,8 +88,12 @@ fn parse_leg(text: &str) -> Result<Leg> {
 /// Whether arguments that cannot be parsed still name a request: they have a key or an id, and the
 /// fault is not in the body.
 pub fn is_named(command: &clap::Command, arguments: &[String], error: &clap::Error) -> bool {
-    // A flag and its value may have strayed before the verb, and the key's flag may be misspelt.
-    let verb = arguments.iter().find_map(|it| Some(command.find_subcommand(it)?.get_name()));
+    // A flag may have strayed before the verb, with a value that reads like another, as in `--dir dev`.
+    let mut verbs = arguments.iter().filter_map(|it| Some(command.find_subcommand(it)?.get_name()));
+    let has_strayed = arguments.first().is_some_and(|it| it.starts_with('-'));
+    let verb =
+        verbs.find(|it| !has_strayed || ["transfer", "account", "retry", "lookup"].contains(it));
+    // The key's flag may be misspelt.
     let is_key = |it: &String| {
         let value = it.split_once('=').filter(|(flag, _)| flag.starts_with('-'));
         value.map_or(it.as_str(), |(_, value)| value).parse::<IdempotencyKey>().is_ok()
