@@ -26,6 +26,12 @@ showed shard 1 the same state and the same slice as an honest delivery does, so 
 void a running shard's blocks, or drop an earlier resume, and every party took that by following the runbook. The option now names each shard whose resumes may change:
 `deploying::a_coordinator_cannot_void_a_running_shards_blocks_beside_a_true_resume`.
 
+**A second loss could reuse the first resume.** If the shard lost its disks again before any store had a later block, `resume` took the old file, and `rebuild --confirm` wrote a new one, under the
+same manifest. Nothing then voided the blocks that were certified in between, so a slice kept from them was as good as before the fix. Now `resume` first writes a mark for the replica and its signing id
+to the replica's store, and refuses if the mark is there. The file names its signing id, so an old file cannot stand in for `--confirm` after a second resume from the same block.
+`a_second_loss_needs_a_resume_of_its_own_though_the_store_has_nothing_later` shows the refusals, and does not replay the slice. It costs `resume` one read and one write, so the store must take writes.
+If the stores are lost with the disks, and operators use the old file against the runbook, the command sees just what it saw the first time.
+
 **Options that were not built.** The resumed shard could announce a new epoch on its streams. But an old slice can arrive before the announcement, and a replica with an empty disk
 or an offline verifier would never hear it. The header's `epoch` was left alone too: it is for a change of members, and the engine would have had to change epoch in mid-chain.
 

@@ -274,6 +274,36 @@ fn a_disk_and_a_manifest_must_agree_on_whether_their_shard_has_resumed() {
     start().exits(2).says("other resumes");
 }
 
+/// The shard may have certified anything in between, and no store need have heard of it.
+#[test]
+fn a_second_loss_needs_a_resume_of_its_own_though_the_store_has_nothing_later() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    past.pay_at([days_ago(5)]);
+    past.snapshot();
+    let rebuild = "archive rebuild --shard 0 --out rebuilt";
+    let lose_and_resume = || {
+        scratch.shell("rm -r tallyport-dev/replicas/*/data").exits(0);
+        scratch.run("archive resume rebuilt/0.backup --accept-loss-after 2")
+    };
+    scratch.json(rebuild, 0);
+    install_manifest(&scratch);
+    lose_and_resume().exits(0);
+    lose_and_resume().exits(1).says("has resumed under this manifest before");
+
+    // The second run alone writes a new file, and voids nothing.
+    scratch.json(&format!("{rebuild} --confirm"), 0);
+    let resume = || scratch.run("archive resume rebuilt/0.backup --accept-loss-after 2");
+    resume().exits(1).says("has resumed under this manifest before");
+
+    // Nor does the old file stand in for the one that the other shards must confirm.
+    scratch.shell("cp rebuilt/0.backup old.backup").exits(0);
+    scratch.json(rebuild, 0);
+    install_manifest(&scratch);
+    scratch.run("archive resume old.backup --accept-loss-after 2").exits(2).says("other resumes");
+    resume().exits(0);
+}
+
 #[test]
 fn seeding_does_not_hide_that_a_log_has_lost_votes() {
     let scratch = Scratch::new();

@@ -27,7 +27,7 @@ use tallyport::durable;
 use tallyport_archive::{Archive, ArchiveError, StoreFailure};
 use tallyport_client::health::survey_shard;
 use tallyport_ledger::Ledger;
-use tallyport_protocol::{Header, Network, QUORUM, Receipt, Resume};
+use tallyport_protocol::{Header, Network, QUORUM, Receipt, Resume, encode};
 use tallyport_replica::backup::{Findings, Rebuilt};
 
 use super::{
@@ -237,7 +237,8 @@ fn publish(network: &Network, lost: &[Lost], Args { out, confirm, .. }: &Args) -
         (out.join("network.toml"), *confirm || lost.len() == network.shards().len());
     let resumes =
         lost.iter().filter(|_| !confirm).map(|it| Resume::after(it.rebuilt.ledger.header()));
-    write(&manifest, network.resumed(resumes)?.to_toml().as_bytes())?;
+    let resumed = network.resumed(resumes)?;
+    write(&manifest, resumed.to_toml().as_bytes())?;
     let install = format!(
         "every party installs this manifest, and restarts its gateways and the other shards' replicas:\n  \
          {} deploy join --dir DIR --network {} --accept-resumes {}",
@@ -254,7 +255,10 @@ fn publish(network: &Network, lost: &[Lost], Args { out, confirm, .. }: &Args) -
         let &Header { shard, height, time_ms, .. } = ledger.header();
         let path = out.join(format!("{shard}.backup"));
         if is_settled {
-            write(&path, &backup.to_file())?;
+            write(
+                &path,
+                &[encode(&resumed.signing_id(shard, u64::MAX)), backup.to_file()].concat(),
+            )?;
         }
         let resume = format!(
             "on each of the shard's machines:\n  {} archive resume --dir DIR {} --accept-loss-after {height}",

@@ -4,6 +4,9 @@
 //! |---|---|---|---|
 //! | `seed` | A later state. Its log stays as it is, or missing | By the usual rules | Always |
 //! | `resume` | The state, and a new log that says that it has cast no later vote | At once | Only if the shard certified nothing later |
+//!
+//! A resume voids the blocks that were lost before it, and none that are lost after it. So a file serves only
+//! under the signing id for which it was confirmed, and each replica's store records that it has used that id.
 
 use std::{fs, path::PathBuf, slice};
 
@@ -11,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tallyport::folder::NetworkFolder;
 use tallyport_archive::Archive;
-use tallyport_protocol::{Header, ReplicaId, Resume};
+use tallyport_protocol::{Digest, Header, ReplicaId, Resume, decode_first};
 use tallyport_replica::{
     Folder,
     backup::{Backup, Findings, Purpose},
@@ -73,7 +76,10 @@ pub async fn seed(SeedArgs { replica, dir, archive }: SeedArgs) -> Result<Answer
 pub async fn run(Args { file, dir, accept_loss_after }: Args) -> Result<Answer> {
     let (folder, name) = (NetworkFolder::open(&dir)?, file.display());
     let bytes = fs::read(&file).with_context(|| format!("cannot read {name}"))?;
-    let backup = Backup::from_file(&bytes).with_context(|| format!("{name} is not a backup"))?;
+    let mut rest = &bytes[..];
+    let (signing_id, backup) = (decode_first::<Digest>(&mut rest).ok(), Backup::from_file(rest));
+    let (signing_id, backup) =
+        signing_id.zip(backup).with_context(|| format!("{name} is not a backup"))?;
     let ledger = backup.state(folder.network(), &mut rand::rng());
     let ledger = ledger.with_context(|| format!("{name} proves nothing"))?;
     let &Header { shard, height, .. } = ledger.header();
@@ -107,14 +113,33 @@ pub async fn run(Args { file, dir, accept_loss_after }: Args) -> Result<Answer> 
         }
     }
     let resume = Resume::after(ledger.header());
-    for (id, disk) in held.iter().zip(&disks) {
+    let mark = |id: &ReplicaId, archive: &Archive| {
+        archive.name(&format!("resumed/{signing_id}-{}", id.index))
+    };
+    for (id, archive) in held.iter().zip(disks.iter().map(|disk| disk.archive())) {
         ensure!(
-            disk.archive().network().resumes(shard).last() == Some(&resume),
+            archive.network().resumes(shard).last() == Some(&resume),
             "replica {id}'s manifest does not say that shard {shard} resumes from block {height}: \
              install the one that `archive rebuild` wrote"
         );
+        ensure!(
+            archive.network().signing_id(shard, u64::MAX) == signing_id,
+            "{name} was written for other resumes than replica {id}'s manifest has: use the file \
+             that `archive rebuild --confirm` writes under that manifest"
+        );
+        let mark = mark(id, archive);
+        if archive.store().get_range(&mark, 0..1).await?.is_some() {
+            let why = format!(
+                "replica {id} has resumed under this manifest before. If the shard still runs, just \
+                 start the replica. If it is lost again, begin again with `archive rebuild`, without \
+                 --confirm. Only if the replica has not been started since, delete {mark} from its store"
+            );
+            return Ok(Answer::error(Verdict::Negative, why));
+        }
     }
-    for disk in disks {
+    for (id, disk) in held.iter().zip(disks) {
+        // The mark comes first, so that no replica can vote without it.
+        disk.archive().store().put(&mark(id, disk.archive()), format!("{height}\n").into()).await?;
         disk.install(&backup, &mut rand::rng()).await?;
     }
     let (word, replicas) = (keyword(Verdict::Success, "Resumed"), count(held.len(), "replica"));
