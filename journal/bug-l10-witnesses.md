@@ -63,5 +63,11 @@ The word of three peers is gone. So is the limit of 128 executed blocks, beyond 
 
 **Cost.** The log grows by about 400 bytes a block. Only a replica that repeats its vote to nullify, and has a later notarization, syncs for that record. A replica that lacks a block which another shard has seen fetches it before it votes, and not after.
 
-**What is left.** Counts name no block, so another notarized block with as many batches satisfies them. A notarization reaches the disk with the next vote or its repeat, so a peer that restarts before that is no witness.
+**Counts name no block.** One replica alone learned that a block with one batch was notarized. The rest gave up on its view, and another shard took the one batch of a rival. Three disks from just before
+the rival then came back, took the notarized block to account for the count, and sent a second, different first batch: `another_shard_is_a_witness_against_a_notarized_rival_with_as_many_batches`.
+Now the other shard's replicas also name the view of the latest proof that they have verified, and the block must be of that view or a later one, so it descends from the proved block.
+Three correct replicas have logged such a notarization, as for a count. `five_intact_disks_go_on_with_…` and `they_also_go_on_when_…` guard that side, with kills and power cuts. An answer grows by 8 bytes.
+
+**What is left.** A replica keeps that view only in memory, and only if it checked the block that took the slice. Unless three that answer have it, as when the other shard has restarted too, only the counts speak,
+and a notarized rival still satisfies them. To close that, the view would have to be in every delivery and in the ledger's state. A notarization reaches the disk with the next vote or its repeat, so a peer that restarts before that is no witness.
 `forged_notarizations_keep_no_intact_replica_out` and `intact_disks_go_on_though…deep_in_a_pile` guard the other side.

@@ -16,11 +16,14 @@ pub struct Reach {
     pub sent: u64,
     /// Batches taken from it.
     pub received: u64,
+    /// The view of its own block. Rivals can have equal counts, but a notarized block descends from every
+    /// final one that is not of a later view.
+    pub view: u64,
 }
 
 impl Reach {
     pub(crate) fn covers(self, other: Self) -> bool {
-        self.sent >= other.sent && self.received >= other.received
+        self.sent >= other.sent && self.received >= other.received && self.view >= other.view
     }
 }
 
@@ -41,26 +44,28 @@ impl Notarization {
     }
 }
 
-fn raise(reach: &mut [Reach], heads: impl Iterator<Item = StreamHead>) {
+fn raise(reach: &mut [Reach], view: u64, heads: impl Iterator<Item = StreamHead>) {
     for (reach, StreamHead { sent, received, .. }) in reach.iter_mut().zip(heads) {
-        *reach = Reach { sent: reach.sent.max(sent), received: reach.received.max(received) };
+        let (sent, received) = (reach.sent.max(sent), reach.received.max(received));
+        *reach = Reach { sent, received, view: reach.view.max(view) };
     }
 }
 
 impl Chain {
-    /// How far another shard has got with this one at least, by our final state.
-    pub fn seen_of(&self, shard: ShardId) -> Reach {
+    /// How far another shard has got with this one at least, by our final state, and by the view of a
+    /// final block of its that we have seen.
+    pub fn seen_of(&self, shard: ShardId, view: u64) -> Reach {
         let settled = self.ledger.settled();
-        Reach { sent: settled.received(shard), received: settled.acknowledged(shard) }
+        Reach { sent: settled.received(shard), received: settled.acknowledged(shard), view }
     }
 
     /// By shard, the furthest that the tip goes, or any block that was executed on a quorum's word.
     pub fn reach(&self) -> Vec<Reach> {
         let mut reach = vec![Reach::default(); self.network.shards().len()];
-        raise(&mut reach, self.ledger.stream_heads());
+        raise(&mut reach, self.tip().view, self.ledger.stream_heads());
         let vouched = self.candidates.values().filter(|candidate| candidate.is_vouched);
         for draft in vouched.filter_map(|candidate| candidate.draft.as_ref()) {
-            raise(&mut reach, draft.stream_heads());
+            raise(&mut reach, draft.header().view, draft.stream_heads());
         }
         reach
     }

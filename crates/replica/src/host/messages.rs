@@ -119,7 +119,7 @@ pub enum PeerMessage {
     WantProposal(u64),
     /// The sender has started, and asks another shard how far its own had got.
     WantReach,
-    /// The answer: how far its final state has seen the asker's shard get with it.
+    /// The answer: how far it has seen the asker's shard get with it.
     Seen(Reach),
     /// The latest notarization that the sender has beyond its tip, for a peer that has started.
     Notarized(Box<Notarization>),

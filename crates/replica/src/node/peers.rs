@@ -38,7 +38,8 @@ impl Node {
                     .deliver(self.relay.subscribe(&self.host, past, is_voting, sender, wanted));
             }
             PeerMessage::WantReach => {
-                let seen = PeerMessage::Seen(self.chain.seen_of(sender.shard));
+                let view = self.relay.heard_view(sender.shard);
+                let seen = PeerMessage::Seen(self.chain.seen_of(sender.shard, view));
                 self.post.deliver([Envelope::to_outsider(sender, seen)]);
             }
             PeerMessage::Seen(seen) => self.sync.on_seen(sender, seen),

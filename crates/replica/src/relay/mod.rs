@@ -51,6 +51,11 @@ impl Relay {
         self.relayer.overhear(proofs);
     }
 
+    /// See [`Relayer::heard_view`].
+    pub fn heard_view(&self, shard: ShardId) -> u64 {
+        self.relayer.heard_view(shard)
+    }
+
     /// Addresses previews to the likely proposers of the shard that they debit.
     pub fn address_previews(
         &self,

@@ -67,7 +67,8 @@ pub(super) struct Relayer {
 /// What has been sent to one shard, by whichever of us had the duty.
 #[derive(Clone, Default)]
 struct Route {
-    /// The latest header seen from that shard. It only guides the choice of recipients.
+    /// The latest final header seen from that shard. It guides the choice of recipients, and is a
+    /// witness for that shard's replicas when they start.
     heard: Option<Header>,
     /// How many batches have been sent, and when the last of them was first sent.
     sent: (u64, Duration),
@@ -215,6 +216,11 @@ impl Relayer {
     /// that has not been heard from.
     pub fn likely_proposers(&self, shard: ShardId, now_ms: u64, network: &Network) -> [u8; 2] {
         self.routes[shard.index()].likely_proposers(self.me, now_ms, network).unwrap_or([0, 1])
+    }
+
+    /// The view of that shard's latest final block of which a proof has been verified since the start, or 0.
+    pub fn heard_view(&self, shard: ShardId) -> u64 {
+        self.routes[shard.index()].heard.as_ref().map_or(0, |header| header.view)
     }
 
     /// Notes where other shards are in their rotations, from proofs that have been verified.

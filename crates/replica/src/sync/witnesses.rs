@@ -5,7 +5,7 @@
 //! | Witness | Shows | The replica trusts its log only once |
 //! |---|---|---|
 //! | Its own store | [The last certificates](crate::storage::backup::Look) that it has | It has those blocks |
-//! | Each other shard | How many of this shard's batches and acknowledgements it has taken | It has a notarized block that [reaches](Reach) so far |
+//! | Each other shard | How many of this shard's batches and acknowledgements it has taken, and the view of their latest proof | It has a notarized block that [reaches](Reach) so far |
 //!
 //! Neither can keep an intact replica out. A certificate cannot be forged, and a count is believed only
 //! from three replicas of one shard. So each speaks of a block that is final, which three correct
@@ -110,8 +110,11 @@ impl Witnesses {
             counts.sort_unstable();
             counts[REPLICAS - 1 - FAULTS]
         };
-        self.proved[shard.index()] =
-            Reach { sent: third(|it| it.sent), received: third(|it| it.received) };
+        self.proved[shard.index()] = Reach {
+            sent: third(|it| it.sent),
+            received: third(|it| it.received),
+            view: third(|it| it.view),
+        };
     }
 
     pub fn have_answered(&self) -> bool {

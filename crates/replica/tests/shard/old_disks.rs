@@ -12,7 +12,8 @@ use rand::{SeedableRng, rngs::StdRng};
 use tallyport_archive::{MemoryStore, Store};
 use tallyport_net::{Event, Peer};
 use tallyport_protocol::{
-    Digest, Outcome::Committed, VoteKind, catalog::SEGMENT_AGE_MS, decode, encode, wire::ToReplica,
+    Digest, Outcome::Committed, VoteKind, catalog::SEGMENT_AGE_MS, decode, encode, leaders,
+    wire::ToReplica,
 };
 use tallyport_replica::{
     Limits,
@@ -171,7 +172,7 @@ async fn send_a_batch_and_crash(shard: &mut Shard) {
 async fn so_is_a_shard_that_has_taken_a_batch() {
     let (mut shard, images) = one_of_two().await;
     send_a_batch_and_crash(&mut shard).await;
-    testify(&shard, 0..3, Reach { sent: 1, received: 0 });
+    testify(&shard, 0..3, Reach { sent: 1, received: 0, view: 0 });
     start_five(&mut shard, images);
     assert_eq!(shard.pay().await, None, "the shard has forked");
 }
@@ -179,7 +180,7 @@ async fn so_is_a_shard_that_has_taken_a_batch() {
 #[tokio::test(start_paused = true)]
 async fn or_one_whose_batch_was_acknowledged() {
     let (mut shard, images) = one_of_two().await;
-    Participant::new(&shard.wires).step_until_it_has_sent();
+    let view = Participant::new(&shard.wires).step_until_it_has_sent();
     sleep(Duration::from_secs(1)).await;
     assert_eq!(shard.status(0).await.streams[1].received, 1);
 
@@ -187,10 +188,10 @@ async fn or_one_whose_batch_was_acknowledged() {
     let question = encode(&PeerMessage::WantReach).into();
     shard.wires.deliver(0, Event::Frame(Peer::Replica(PARTICIPANT.replica(0)), question));
     sleep(MS).await;
-    assert_eq!(shard.wires.state().seen, [Reach { sent: 1, received: 0 }]);
+    assert_eq!(shard.wires.state().seen, [Reach { sent: 1, received: 0, view }]);
 
     kill_the_rest(&mut shard);
-    testify(&shard, 0..3, Reach { sent: 0, received: 1 });
+    testify(&shard, 0..3, Reach { sent: 0, received: 1, view: 0 });
     start_five(&mut shard, images);
     assert_eq!(shard.pay().await, None, "the shard has forked");
 }
@@ -200,7 +201,7 @@ async fn or_one_whose_batch_was_acknowledged() {
 async fn intact_disks_go_on_though_another_shard_has_seen_a_block_whose_certificate_they_lost() {
     let (mut shard, _) = one_of_two().await;
     send_a_batch_and_crash(&mut shard).await;
-    testify(&shard, ALL, Reach { sent: 1, received: 0 });
+    testify(&shard, ALL, Reach { sent: 1, received: 0, view: 0 });
     start_five(&mut shard, Vec::new());
     for index in ROLLED_BACK {
         assert_eq!(shard.status(index).await.streams[1].sent, 0, "it has kept the certificate");
@@ -215,7 +216,7 @@ async fn two_liars_of_another_shard_and_a_store_that_hangs_keep_no_intact_replic
     kill_the_rest(&mut shard);
     let (_is_up, told) = watch::channel(false);
     shard.store = Arc::new(Hanging(MemoryStore::default(), told));
-    testify(&shard, 0..2, Reach { sent: u64::MAX, received: u64::MAX });
+    testify(&shard, 0..2, Reach { sent: u64::MAX, received: u64::MAX, view: u64::MAX });
     start_five(&mut shard, Vec::new());
     assert_eq!(shard.pay_within(MS * 3_000).await, Some(Committed));
 }
@@ -257,7 +258,7 @@ async fn lose_the_last_votes(shard: &mut Shard) -> Vec<MemoryDisk> {
     });
     send_a_batch_and_crash(shard).await;
     shard.wires.untap();
-    testify(shard, ALL, Reach { sent: 1, received: 0 });
+    testify(shard, ALL, Reach { sent: 1, received: 0, view: 0 });
     ROLLED_BACK.map(|index| images.lock().unwrap().remove(&index).unwrap()).collect()
 }
 
@@ -282,7 +283,7 @@ async fn another_shard_is_a_witness_against_disks_that_have_lost_only_their_vote
 async fn another_shard_does_not_bar_the_way_out_of_three_lost_disks() {
     let (mut shard, _) = one_of_two().await;
     send_a_batch_and_crash(&mut shard).await;
-    testify(&shard, ALL, Reach { sent: 1, received: 0 });
+    testify(&shard, ALL, Reach { sent: 1, received: 0, view: 0 });
     start_five(&mut shard, ROLLED_BACK.map(|_| MemoryDisk::default()).collect());
     INTACT.for_each(|index| shard.start(index));
     assert_eq!(shard.pay().await, None);
@@ -354,7 +355,124 @@ async fn intact_disks_go_on_though_another_shard_has_seen_a_block_deep_in_a_pile
     sleep(Duration::from_secs(90)).await;
     kill_the_rest(&mut shard);
     shard.wires.untap();
-    testify(&shard, ALL, Reach { sent: 1, received: 0 });
+    testify(&shard, ALL, Reach { sent: 1, received: 0, view: 0 });
     start_five(&mut shard, Vec::new());
     assert_goes_on_with_the_batch(&mut shard).await;
+}
+
+/// What the other shard says once it has taken all that it has been sent.
+fn seen_in_slices(shard: &Shard) -> Reach {
+    let slices = &shard.wires.state().slices;
+    let sent = slices.iter().map(|(_, it)| it.delivery.end()).max().unwrap_or(0);
+    let view = slices.iter().map(|(_, it)| it.proof.certified.header.view).max().unwrap_or(0);
+    Reach { sent, received: 0, view }
+}
+
+/// Has one replica alone learn that a block with a batch is notarized. The rest give up on its view, and the other shard
+/// takes the batch of its rival. Returns the three disks as they were when they gave up.
+async fn send_a_rival_batch_and_crash(shard: &mut Shard, loner: u8) -> Vec<MemoryDisk> {
+    let (disks, images) = (shard.disks.clone(), Arc::new(Mutex::new(BTreeMap::new())));
+    let (taken, (busy_view, mut told)) = (images.clone(), watch::channel(None));
+    shard.wires.tap(move |_, from, to, message| {
+        let (mut taken, busy) = (taken.lock().unwrap(), *busy_view.borrow());
+        if from == loner || (to == loner && !taken.is_empty()) {
+            return false;
+        }
+        if let PeerMessage::Plan(plan) = message
+            && busy.is_none()
+            && !plan.inputs.requests.is_empty()
+        {
+            busy_view.send_replace(Some(plan.view));
+        }
+        match vote_in(message).filter(|(vote, _)| Some(vote.view) == busy) {
+            Some((vote, _)) if vote.kind == VoteKind::Nullify => {
+                taken.entry(from).or_insert_with(|| disks[usize::from(from)].copy());
+                true
+            }
+            Some((vote, _)) => to == loner || from == leaders::leader(vote.shard, vote.view),
+            None => true,
+        }
+    });
+    let payment = transfer(&shard.wires, (0, 1), 2, &mut StdRng::seed_from_u64(1));
+    shard.ask_all(&ToReplica::Submit(vec![payment]));
+    told.changed().await.unwrap();
+    send_a_batch_and_crash(shard).await;
+    shard.kill(loner);
+    shard.wires.untap();
+    ROLLED_BACK.map(|index| images.lock().unwrap().remove(&index).unwrap()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_shard_is_a_witness_against_a_notarized_rival_with_as_many_batches() {
+    let mut shard = Shard::one_of_two().await;
+    shard.kill(BEHIND.start + 1);
+    shard.store = Arc::new(Down);
+    let images = send_a_rival_batch_and_crash(&mut shard, BEHIND.start).await;
+    testify(&shard, ALL, seen_in_slices(&shard));
+    start_five(&mut shard, images);
+    assert_eq!(shard.pay().await, None, "the shard has forked");
+    INTACT.for_each(|index| shard.start(index));
+    assert_goes_on_with_the_batch(&mut shard).await;
+    let slices = mem::take(&mut shard.wires.state().slices);
+    let from_the_start = slices.iter().map(|(_, it)| &it.delivery).filter(|it| it.first == 0);
+    let firsts = Vec::from_iter(from_the_start.filter_map(|it| it.batches.first()));
+    assert!(firsts.iter().all(|it| *it == firsts[0]), "the stream has two first batches");
+}
+
+/// Five make a block with a batch, and are killed at some step of that. Two of them stay down, and two that were down start.
+async fn kill_all_after(first: u8, busy: Duration, loses_power: bool) {
+    let (mut shard, mut rng) = (Shard::one_of_two().await, StdRng::seed_from_u64(first.into()));
+    let seven = Vec::from_iter(ALL.map(|it| (first + it) % ALL.end));
+    seven[..2].iter().for_each(|&index| shard.kill(index));
+    shard.store = Arc::new(Down);
+    shard.ask_all(&ToReplica::Submit(vec![transfer(&shard.wires, (0, 1), 1, &mut rng)]));
+    let (proposed, mut told) = watch::channel(());
+    shard.wires.tap(move |_, _, _, message| {
+        if matches!(message, PeerMessage::Plan(it) if !it.inputs.requests.is_empty()) {
+            proposed.send_replace(());
+        }
+        true
+    });
+    told.changed().await.unwrap();
+    sleep(busy).await;
+    seven[2..].iter().for_each(|&index| shard.kill(index));
+    for disk in shard.disks.iter_mut().filter(|_| loses_power) {
+        *disk = Arc::new(disk.lose_power(&mut rng));
+    }
+    sleep(MS * 10).await;
+    let seen = seen_in_slices(&shard);
+    testify(&shard, ALL, seen);
+    seven[..5].iter().for_each(|&index| shard.start(index));
+    assert_eq!(shard.pay().await, Some(Committed), "from {first}, after {busy:?}");
+    assert!(shard.status(first).await.streams[1].sent >= seen.sent, "the shard has forked");
+    seven[..5].iter().for_each(|&index| shard.kill(index));
+}
+
+#[tokio::test(start_paused = true)]
+async fn five_intact_disks_go_on_with_what_another_shard_has_seen_whenever_all_were_killed() {
+    // A crossing takes 1 ms, and the slice leaves after about five.
+    for (first, step) in ALL.flat_map(|first| (3..7).map(move |step| (first, step))) {
+        kill_all_after(first, MS * step, (u32::from(first) + step) % 2 == 0).await;
+    }
+}
+
+/// The latest proof is then of a block that has moved no count, and whose certificate the power cut may take.
+#[tokio::test(start_paused = true)]
+async fn they_also_go_on_when_it_has_seen_a_later_block_than_its_counts_show() {
+    let (mut shard, _) = one_of_two().await;
+    let mut rng = StdRng::seed_from_u64(0);
+    shard.ask_all(&ToReplica::Submit(vec![transfer(&shard.wires, (0, 1), 1, &mut rng)]));
+    sleep(MS * 500).await;
+    let before = seen_in_slices(&shard);
+    while seen_in_slices(&shard).view == before.view {
+        sleep(MS).await;
+    }
+    kill_the_rest(&mut shard);
+    shard.disks.iter_mut().for_each(|disk| *disk = Arc::new(disk.lose_power(&mut rng)));
+    sleep(MS * 10).await;
+    let seen = seen_in_slices(&shard);
+    assert_eq!(seen.sent, before.sent);
+    testify(&shard, ALL, seen);
+    start_five(&mut shard, Vec::new());
+    assert_eq!(shard.pay_within(MS * 3_000).await, Some(Committed));
 }

@@ -77,11 +77,12 @@ impl Participant {
         has_commit
     }
 
-    /// Makes blocks until one has sent the real shard a batch.
-    pub fn step_until_it_has_sent(&mut self) {
+    /// Makes blocks until one has sent the real shard a batch, and returns its view.
+    pub fn step_until_it_has_sent(&mut self) -> u64 {
         while self.ledger.unacknowledged(SHARD).is_empty() {
             self.step();
         }
+        self.ledger.header().view
     }
 
     fn finalize(&mut self, view: u64, time_ms: u64, inputs: &Inputs) {
