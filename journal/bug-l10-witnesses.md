@@ -69,5 +69,5 @@ Now the other shard's replicas also name the view of the latest proof that they 
 Three correct replicas have logged such a notarization, as for a count. `five_intact_disks_go_on_with_…` and `they_also_go_on_when_…` guard that side, with kills and power cuts. An answer grows by 8 bytes.
 
 **What is left.** A replica keeps that view only in memory, and only if it checked the block that took the slice. Unless three that answer have it, as when the other shard has restarted too, only the counts speak,
-and a notarized rival still satisfies them. To close that, the view would have to be in every delivery and in the ledger's state. A notarization reaches the disk with the next vote or its repeat, so a peer that restarts before that is no witness.
+and a notarized rival still satisfies them: `so_is_one_that_has_restarted_and_knows_only_its_counts` is marked as expected to fail. To close that, the view would have to be in every delivery and in the ledger's state. A notarization reaches the disk with the next vote or its repeat, so a peer that restarts before that is no witness.
 `forged_notarizations_keep_no_intact_replica_out` and `intact_disks_go_on_though…deep_in_a_pile` guard the other side.

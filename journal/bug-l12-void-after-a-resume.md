@@ -31,6 +31,7 @@ same manifest. Nothing then voided the blocks that were certified in between, so
 to the replica's store, and refuses if the mark is there. The file names its signing id, so an old file cannot stand in for `--confirm` after a second resume from the same block.
 `a_second_loss_needs_a_resume_of_its_own_though_the_store_has_nothing_later` shows the refusals, and does not replay the slice. It costs `resume` one read and one write, so the store must take writes.
 If the stores are lost with the disks, and operators use the old file against the runbook, the command sees just what it saw the first time.
+That case keeps L12 open: `so_does_one_in_which_the_store_is_lost_too` is marked as expected to fail. Asking the other shards whether they have seen a proof under the new signing id has not been tried.
 
 **Options that were not built.** The resumed shard could announce a new epoch on its streams. But an old slice can arrive before the announcement, and a replica with an empty disk
 or an offline verifier would never hear it. The header's `epoch` was left alone too: it is for a change of members, and the engine would have had to change epoch in mid-chain.

@@ -10,6 +10,7 @@ use std::{
 
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_archive::{MemoryStore, Store};
+use tallyport_known_issue::known_issue;
 use tallyport_net::{Event, Peer};
 use tallyport_protocol::{
     Digest, Outcome::Committed, VoteKind, catalog::SEGMENT_AGE_MS, decode, encode, leaders,
@@ -404,11 +405,22 @@ async fn send_a_rival_batch_and_crash(shard: &mut Shard, loner: u8) -> Vec<Memor
 
 #[tokio::test(start_paused = true)]
 async fn another_shard_is_a_witness_against_a_notarized_rival_with_as_many_batches() {
+    meet_a_notarized_rival(|seen| seen).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[known_issue(L10)]
+async fn so_is_one_that_has_restarted_and_knows_only_its_counts() {
+    meet_a_notarized_rival(|seen| Reach { view: 0, ..seen }).await;
+}
+
+/// `recalled` is what the other shard still knows of what it has seen.
+async fn meet_a_notarized_rival(recalled: fn(Reach) -> Reach) {
     let mut shard = Shard::one_of_two().await;
     shard.kill(BEHIND.start + 1);
     shard.store = Arc::new(Down);
     let images = send_a_rival_batch_and_crash(&mut shard, BEHIND.start).await;
-    testify(&shard, ALL, seen_in_slices(&shard));
+    testify(&shard, ALL, recalled(seen_in_slices(&shard)));
     start_five(&mut shard, images);
     assert_eq!(shard.pay().await, None, "the shard has forked");
     INTACT.for_each(|index| shard.start(index));

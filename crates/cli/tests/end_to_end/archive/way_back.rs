@@ -10,6 +10,7 @@ use std::{
 
 use serde_json::Value;
 use tallyport::folder::NetworkFolder;
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::ShardId;
 
 use super::{
@@ -302,6 +303,25 @@ fn a_second_loss_needs_a_resume_of_its_own_though_the_store_has_nothing_later() 
     install_manifest(&scratch);
     scratch.run("archive resume old.backup --accept-loss-after 2").exits(2).says("other resumes");
     resume().exits(0);
+}
+
+#[test]
+#[known_issue(L12)]
+fn so_does_one_in_which_the_store_is_lost_too() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    past.pay_at([days_ago(5)]);
+    past.snapshot();
+    scratch.json("archive rebuild --shard 0 --out rebuilt", 0);
+    install_manifest(&scratch);
+    scratch.shell("cp -r tallyport-dev/archive old-archive").exits(0);
+    let lose_and_resume = || {
+        scratch.shell("rm -r tallyport-dev/replicas/*/data tallyport-dev/archive").exits(0);
+        scratch.shell("cp -r old-archive tallyport-dev/archive").exits(0);
+        scratch.run("archive resume rebuilt/0.backup --accept-loss-after 2")
+    };
+    lose_and_resume().exits(0);
+    lose_and_resume().says("has resumed under this manifest before");
 }
 
 #[test]
