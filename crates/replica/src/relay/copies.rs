@@ -8,19 +8,31 @@
 //!
 //! | Where | Copies go |
 //! |---|---|
-//! | Anywhere | Whenever nothing has been acknowledged, or copied, for a [while](SILENCE), even if no block becomes final |
+//! | Anywhere | Whenever nothing has been acknowledged, or copied, for a [while](silence), even if no block becomes final |
 //! | At a distance that no acknowledgement covers in that time | Also with every block, while anything is owed |
 //!
 //! A shard that is merely behind still acknowledges, and so is spared the first.
+//!
+//! A few lost views silence all the streams to and from a shard at once. Copies do not help then, and their
+//! certificates take the CPU of a shard that is late already. So the more streams are busy, the longer each waits.
 
 use std::time::Duration;
 
 use tallyport_protocol::{FAULTS, Header, REPLICAS, Timing, leaders};
 
-/// How long a stream may go without an acknowledgement before it is copied.
-pub(super) const SILENCE: Duration = Duration::from_millis(500);
+/// How long a stream may go without an acknowledgement before it is copied, at least and at most.
+const SILENCE: Duration = Duration::from_millis(500);
+const LONGEST_SILENCE: Duration = Duration::from_millis(1_500);
+
+/// Between those, it waits this long for each stream that is owed an acknowledgement.
+const SILENCE_PER_STREAM: Duration = Duration::from_millis(60);
 
 const COPIES: usize = 2 * FAULTS + 1;
+
+/// How long a stream goes uncopied, while so many are owed an acknowledgement.
+pub(super) fn silence(owed_streams: usize) -> Duration {
+    (SILENCE_PER_STREAM * owed_streams as u32).clamp(SILENCE, LONGEST_SILENCE)
+}
 
 /// Whether blocks are so far apart that one there, one here, and one that is missed outlast the [`SILENCE`].
 pub(super) fn is_far(timing: &Timing) -> bool {

@@ -163,9 +163,14 @@ impl Route {
         received > self.answered && self.sent.1 + patience <= now
     }
 
+    /// Whether any batch awaits its acknowledgement.
+    fn is_owed(&self) -> bool {
+        self.sent.0 > self.acknowledged.0
+    }
+
     /// Whether batches are owed, and have been neither acknowledged nor copied for so long.
     fn is_silent(&self, now: Duration, silence: Duration) -> bool {
-        self.sent.0 > self.acknowledged.0 && self.moved.max(self.copied.0) + silence <= now
+        self.is_owed() && self.moved.max(self.copied.0) + silence <= now
     }
 }
 
@@ -331,7 +336,8 @@ impl Relay {
     /// by the two blocks that an acknowledgement takes.
     pub fn due_copies(&mut self, host: &Host, chain: &Chain, interval: Duration) -> Vec<Envelope> {
         let usual = Duration::from_millis(host.network.timing().block_interval_ms.into());
-        let silence = copies::SILENCE + 2 * interval.saturating_sub(usual);
+        let owed_streams = self.relayer.routes.iter().filter(|route| route.is_owed()).count();
+        let silence = copies::silence(owed_streams) + 2 * interval.saturating_sub(usual);
         let (now, relayer) = (host.clock.elapsed(), &mut self.relayer);
         let copy = |receiver: ShardId| {
             let is_due = relayer.routes[receiver.index()].is_silent(now, silence);

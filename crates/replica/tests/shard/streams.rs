@@ -307,6 +307,26 @@ async fn a_silent_stream_is_copied_to_five_replicas_though_no_block_becomes_fina
     assert_eq!(takers.len(), QUORUM);
 }
 
+/// A few lost views silence every stream at once, and that is over before copies could help.
+#[tokio::test(start_paused = true)]
+async fn a_short_stall_brings_no_copies_of_many_busy_streams_and_a_longer_one_does() {
+    let mut shard = Shard::one_of(40).await;
+    shard.must_pay(Duration::from_secs(5)).await;
+    let (wires, rng) = (shard.wires.clone(), &mut StdRng::seed_from_u64(1));
+    shard
+        .ask_all(&ToReplica::Submit((1..40).map(|to| transfer(&wires, (0, to), 1, rng)).collect()));
+    while wires.state().slices.is_empty() {
+        sleep(Duration::from_millis(1)).await;
+    }
+    sleep(Duration::from_millis(10)).await;
+    wires.tap(|_, _, _, _| false);
+    wires.state().slices.clear();
+    sleep(Duration::from_millis(1_200)).await;
+    assert_eq!(wires.state().slices.len(), 0);
+    sleep(Duration::from_millis(800)).await;
+    assert_eq!(wires.state().slices.len(), 39 * QUORUM);
+}
+
 /// The payee's shard stops as home stalls. Five seconds later a liar dates its block just after the parent.
 #[tokio::test(start_paused = true)]
 async fn a_leader_cannot_commit_on_a_lapsed_standing_vote_by_dating_its_block_before_a_stall() {
