@@ -29,4 +29,9 @@ A shard that is behind and still acknowledges gets no copies by the timer. A sli
 
 Most copies have no tags, so their recipients check five signatures. A shard that is down is sent up to ten more slices a second by each other shard.
 
+**A bug that this fix caused.** At 40 x 7 under `liars`, a few lost views silenced all 39 streams of a shard at once. Their copies, about 14,000 in 20 s, came to shards
+that were late already, and p99 rose by 40% or more. A shard now waits 60 ms for each stream that is owed, from 0.5 s up to 1.5 s, which leaves a few hundred copies.
+`streams::a_short_stall_brings_no_copies_of_many_busy_streams_and_a_longer_one_does` sees 390 copies without that. It costs a busy near network up to 1 s more before a dropped slice is copied.
+Some runs still refuse too much, which is [T22](bug-t22-refusals-under-liars.md). That entry has every run.
+
 **Left.** A correct recipient passes a copy on to one or two proposers, and they may be liars. The batch then waits for the next copies, or for a recipient to lead.

@@ -23,6 +23,7 @@ use tallyport::{
     local::LocalNetwork,
     ports::Ports,
 };
+use tallyport_known_issue::known_issue;
 use tallyport_lab::{
     evidence::Evidence,
     faults::{Harm, TOLERATED},
@@ -102,6 +103,18 @@ fn tallyport() -> PathBuf {
 
 fn committed_share(report: &Value) -> f64 {
     report["outcomes"]["committed"].as_f64().unwrap() / report["transfers"].as_f64().unwrap()
+}
+
+#[test]
+#[ignore = "it needs a release build, and 32 idle cores"]
+#[known_issue(T22)]
+fn a_full_load_among_liars_fails_under_one_transfer_in_ten_thousand() {
+    for seed in 9_801..=9_803 {
+        let size = "--shards 40 --cooperatives 400 --accounts-per-cooperative 50000";
+        let load = "--workload clearing --rate 50000 --seconds 20 --faults liars";
+        let (report, _) = Bench::new().clean_run(&format!("{size} {load} --seed {seed}"));
+        assert!(report["failed_share"].as_f64().unwrap() < 0.000_1, "{}", report["reasons"]);
+    }
 }
 
 #[test]
