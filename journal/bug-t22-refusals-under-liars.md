@@ -61,4 +61,6 @@ The switches left out the light streams, silence by the witnessed time, the salt
 
 **Test.** `runs::a_full_load_among_liars_fails_under_one_transfer_in_ten_thousand` plays the three seeds. It is ignored unless asked for, since it needs a whole machine, and has not itself been run.
 
-**Not tried.** A trace of the refusing shard's views and grants. Keeping T8's third copy of a request from shards that are slow for want of CPU. A build with LTO.
+**Not tried.** A trace of the refusing shard's views and grants. Keeping T8's third copy of a request from shards that are slow for want of CPU.
+
+**With LTO.** [Eight more runs](runs/what-the-fixes-cost.md#again-at-3b048bb-in-turn-with-b081d0c), in turn with `b081d0c`, confirm it: four refused 0.03 to 1.4%, against one of 0.02%.

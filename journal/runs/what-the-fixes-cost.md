@@ -5,7 +5,7 @@ schedules of faults. Its replicas spend 4% more CPU when healthy. **Under `collu
 Three of its twelve runs refused a few transfers as `overloaded`, and none of `a315713`'s did.
 
 **Status.** A record of runs. The causes of these costs were not looked for. Later fixes, some of them to the pacemaker and the ledger, have only
-[a shorter series, at `36faa92`](#again-at-36faa92). Gateways, overload, and runs longer than 20 s are not measured here.
+shorter series, [at `36faa92`](#again-at-36faa92) and [at `3b048bb`](#again-at-3b048bb-in-turn-with-b081d0c), **which refuses more under `liars`**. Gateways, overload, and runs longer than 20 s are not measured here.
 
 **Key numbers.** Each figure is the median of three runs, with their range. A median above `a315713`'s range is in bold.
 
@@ -110,3 +110,37 @@ A time or a CPU cost above both of `a315713`'s runs is in bold. Two runs make a 
   but it was 2.43 times the same seed's healthy p99, and so again misses the bar of twice. This is one run.
 - This time only `a315713` refused transfers as `overloaded`: 1 and 387, under `liars`, where both of its runs had a p99 over 1 s.
   Such refusals are thus not new with the fixes.
+
+## Again, at `3b048bb`, in turn with `b081d0c`
+
+**Healthy, `3b048bb` carries 50,000 transfers a second with no failure. Under `liars` it failed over 0.01% in four of eight runs, and `b081d0c` in one.** That is
+[known issue T22](../bug-t22-refusals-under-liars.md). Its three worst runs came while the host took about two cores, when `b081d0c` lost as many and failed at most 0.02%.
+The commands, the size and the kind of machine were as above, with the usual release build. No run had a violation, and none is left out.
+
+| Faults | Seed | Commit | Committed/s | p50 | p99 | Longest | Failed | Replica µs | Stolen |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|
+| None | 9811 | `b081d0c` | 49,569 | 125 | 379 | 1,087 | 0 | 331 | 4.4 |
+| | | `3b048bb` | 49,569 | 118 | 331 | 884 | 0 | 337 | 3.4 |
+| | 9812 | `b081d0c` | 49,513 | 104 | 283 | 771 | 0 | 348 | 2.7 |
+| | | `3b048bb` | 49,513 | 123 | 332 | 731 | 0 | 340 | 3.7 |
+| `liars` | 9811 | `b081d0c` | 49,329 | 238 | 1,483 | 4,292 | **0.0221%** | 378 | 2.6 |
+| | | `3b048bb` | 49,204 | 261 | 2,800 | 4,928 | **0.5675%** | 386 | 2.2 |
+| | 9812 | `b081d0c` | 49,258 | 214 | 953 | 3,058 | 0 | 377 | 2.4 |
+| | | `3b048bb` | 49,341 | 215 | 2,315 | 5,828 | **0.3471%** | 380 | 1.7 |
+| | 9813 | `b081d0c` | 49,406 | 202 | 989 | 3,051 | 0 | 382 | 2.3 |
+| | | `3b048bb` | 49,359 | 143 | 831 | 3,002 | 0 | 418 | 0.0 |
+| | 9814 | `b081d0c` | 49,516 | 142 | 974 | 2,713 | 0.0010% | 422 | 0.1 |
+| | | `3b048bb` | 49,503 | 193 | 1,285 | 3,642 | **0.0271%** | 397 | 0.8 |
+| | 9815 | `b081d0c` | 49,494 | 213 | 1,034 | 3,127 | 0 | 375 | 2.7 |
+| | | `3b048bb` | 49,473 | 209 | 1,095 | 3,786 | 0.0076% | 378 | 2.2 |
+| | 9816 | `b081d0c` | 49,312 | 259 | 1,298 | 3,904 | 0 | 378 | 3.2 |
+| | | `3b048bb` | 48,683 | 276 | Never | 5,025 | **1.4102%** | 389 | 2.4 |
+| | 9817 | `b081d0c` | 49,482 | 133 | 769 | 2,994 | 0 | 414 | 0.4 |
+| | | `3b048bb` | 49,482 | 135 | 673 | 1,953 | 0 | 422 | 0.0 |
+| | 9818 | `b081d0c` | 49,501 | 159 | 1,012 | 2,663 | 0 | 419 | 0.3 |
+| | | `3b048bb` | 49,510 | 194 | 1,190 | 3,934 | 0 | 412 | 0.6 |
+
+A share over 0.01% is in bold. Every failure was a refusal as `overloaded`, but for 12 aborts as `shard_unavailable` on seed 9816.
+
+An earlier commit of the same fixes, `40737a5`, ran alone on the seeds 9801 to 9803. Healthy, its p99 was 566, 227 and 194 ms. Under `colluders` it was 424, 818 and 485 ms, with a longest wait of 3.2 s.
+None of those six runs had a failure. Its runs under `liars` are those that showed T22.
