@@ -16,7 +16,7 @@ The simulator is deterministic, and any change of timing makes a seed another ru
 | `c88790f` | 3 | 5,257 |
 | `3b048bb` | 2 | 5,269 |
 
-So one of the fixes between `a315713` and `136e28a` probably brought it, and the test's own seed hid that.
+So one of the fixes between `a315713` and `136e28a` may have brought it, though 16 seeds are too few to be sure.
 
 **Failed attempts.** Seed 0 still took 4,933 to 5,132 ms with each of these turned off: the larger allowance for a shard that is behind (T10), leftovers and light streams (T8), and copies by the timer (T4).
 
