@@ -68,6 +68,25 @@ the rival then came back, took the notarized block to account for the count, and
 Now the other shard's replicas also name the view of the latest proof that they have verified, and the block must be of that view or a later one, so it descends from the proved block.
 Three correct replicas have logged such a notarization, as for a count. `five_intact_disks_go_on_with_…` and `they_also_go_on_when_…` guard that side, with kills and power cuts. An answer grows by 8 bytes.
 
-**What is left.** A replica keeps that view only in memory, and only if it checked the block that took the slice. Unless three that answer have it, as when the other shard has restarted too, only the counts speak,
-and a notarized rival still satisfies them: `so_is_one_that_has_restarted_and_knows_only_its_counts` is marked as expected to fail. To close that, the view would have to be in every delivery and in the ledger's state. A notarization reaches the disk with the next vote or its repeat, so a peer that restarts before that is no witness.
+## A witness that has restarted too
+
+**How it showed.** A replica kept that view only in memory, and only if it had checked the block that took the slice. Once the other shard had restarted, only its counts spoke, and the notarized rival satisfied them.
+
+**Fix.** Each delivery names the view of its proof, and voters check that. The ledger keeps the latest for each stream. A replica answers with the latest view in its state, in any logged block beyond its tip, or in its memory.
+The log matters because a crash of all seven can take the certificate of the block that took the slice. Three correct replicas still have that block.
+
+**Traps.** A view that lasts could keep a shard out for good once it has [resumed](bug-l12-void-after-a-resume.md) from an earlier block.
+
+- `rebuild` takes a later view in another shard's state for a trace of a later block, as it does a later count. So no state has one when a shard resumes.
+- The ledger keeps a view only if its delivery brings a batch or an acknowledgement. Any replica can fetch an empty slice of another shard's tip, so one lying leader could otherwise keep an idle shard's backup from ever being late enough.
+- `rebuild --confirm` lets two replicas of each shard keep the old manifest. They could remember a lost block's proof, and with one liar they were three. The question now names the asker's signing id, and under another one a replica answers by its final state alone.
+
+**Tests.** In `old_disks::`, `a_real_shard_names_that_view_after_a_restart_…` is the witness's side, `so_is_one_that_has_restarted_and_knows_only_its_state` the asker's, and `a_proof_that_it_has_not_acted_on_…` the third trap.
+The second replaces `…_knows_only_its_counts`, whose witness was a script that always said view 0. It is now a real ledger, restored from a snapshot.
+Also `audit::a_later_block_is_seen_if_its_proof_has_brought_news_and_only_then` and `attack_12_a_slice_names_another_view_than_its_proof`. No test has both shards real.
+
+**Cost.** A delivery and each stream's state grow by 8 bytes, so by at most 312 bytes a block at 40 shards, with no new hash or signature. The wire format is version 5, and older logs and snapshots cannot be read.
+`rebuild` also refuses if a block that the backup lacks has proved a repeated batch or a late acknowledgement to another shard. That block may have had no commit, and nothing can show it.
+
+**What is left.** A notarization reaches the disk with the next vote or its repeat, so a peer that restarts before that is no witness.
 `forged_notarizations_keep_no_intact_replica_out` and `intact_disks_go_on_though…deep_in_a_pile` guard the other side.

@@ -71,12 +71,14 @@ pub struct Totals {
 
 impl Ledger {
     /// Whether this shard has acted on a later state of another shard than `other`: it took a batch
-    /// that `other` has not sent, or dropped one that `other` has not taken. That shard can then never
-    /// go on from `other`.
+    /// that `other` has not sent, dropped one that `other` has not taken, or did either on the proof of a
+    /// later block. That shard can then never go on from `other`.
     pub fn has_seen_beyond(&self, other: &Self) -> bool {
         let ours = &self.books.streams[other.header.shard.index()];
         let theirs = other.books.streams[self.header.shard.index()].head();
-        ours.head().received > theirs.sent || ours.unacknowledged().start > theirs.received
+        ours.head().received > theirs.sent
+            || ours.unacknowledged().start > theirs.received
+            || ours.seen_view() > other.header.view
     }
 
     /// Adds up every account, and checks each hold against the undecided transfers.

@@ -76,6 +76,11 @@ impl<'a> Branch<'a> {
         self.books.streams[source.index()].head().received
     }
 
+    /// The view of the latest block of `source` whose proof has brought a batch or an acknowledgement, or 0.
+    pub fn seen_view(&self, source: ShardId) -> u64 {
+        self.books.streams[source.index()].seen_view()
+    }
+
     /// Whether `receiver` has been sent anything that it has not acknowledged.
     pub fn awaits_acknowledgement(&self, receiver: ShardId) -> bool {
         !self.books.streams[receiver.index()].unacknowledged().is_empty()

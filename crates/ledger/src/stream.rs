@@ -43,6 +43,8 @@ struct Counts {
     acknowledged: u64,
     /// Batches taken from it.
     received: u64,
+    /// The view of its latest block whose proof has moved either of those.
+    seen_view: u64,
     /// The weight of unacknowledged messages, plus that of undecided prepares, and again of those not sent yet.
     load: u64,
     /// For how long it has owed an acknowledgement and given none, or too few to keep up.
@@ -87,6 +89,7 @@ impl Stream {
         light_load: u64,
         timers: &Timers,
     ) -> &'a [Arc<Batch>] {
+        let before = (self.counts.acknowledged, self.counts.received);
         while self.counts.acknowledged < delivery.acknowledged
             && let Some(link) = self.unacknowledged.pop()
         {
@@ -111,7 +114,16 @@ impl Stream {
         if let Some(last) = fresh.last() {
             self.counts.collected = last.paid;
         }
+        // If any proof counted, a liar could keep an idle shard's backup behind what we have seen.
+        if (self.counts.acknowledged, self.counts.received) != before {
+            self.counts.seen_view = self.counts.seen_view.max(delivery.view);
+        }
         fresh
+    }
+
+    /// The view of the other shard's latest block that this one has acted on.
+    pub fn seen_view(&self) -> u64 {
+        self.counts.seen_view
     }
 
     /// Queues a message that adds `net` to the other shard's accounts.
@@ -255,6 +267,7 @@ impl Stream {
             batches: self.unacknowledged.batches().cloned().collect(),
             acknowledged: self.counts.received,
             sent: self.unacknowledged().end,
+            view: certified.header.view,
         };
         let link = self.unacknowledged.base();
         let whole = Slice {
@@ -286,7 +299,7 @@ mod tests {
             stream.wait(500, &timers, 0);
             let (source, acknowledged) = (ShardId(1), (block + 1).saturating_sub(lag));
             stream.receive(
-                &Delivery { source, first: 0, batches: vec![], acknowledged, sent: 0 },
+                &Delivery { source, first: 0, batches: vec![], acknowledged, sent: 0, view: 0 },
                 100,
                 &timers,
             );

@@ -111,6 +111,9 @@ pub struct Delivery {
     pub acknowledged: u64,
     /// How many it had sent by then. That is more than [`Self::end`] if the slice was cut short.
     pub sent: u64,
+    /// The view of the source's final block that proves all this. The receiver keeps it, as a
+    /// witness that the source must not go on without that block.
+    pub view: u64,
 }
 
 impl Delivery {
@@ -192,8 +195,10 @@ impl SliceProof {
         let batches = deliveries.iter().flat_map(|delivery| &delivery.batches);
         let mut digests = Batch::digests(batches.map(Arc::as_ref)).into_iter();
         let mut heads = Vec::with_capacity(deliveries.len());
-        for (delivery, Self { link, later, blind, .. }) in zip(deliveries, proofs) {
-            if delivery.sent != delivery.end().saturating_add(later.len() as u64) {
+        for (delivery, Self { certified, link, later, blind, .. }) in zip(deliveries, proofs) {
+            if delivery.sent != delivery.end().saturating_add(later.len() as u64)
+                || delivery.view != certified.header.view
+            {
                 return Err(ProofError::Path);
             }
             let own = digests.by_ref().take(delivery.batches.len());

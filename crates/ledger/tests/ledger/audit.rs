@@ -1,6 +1,7 @@
 //! The audit adds up at any heights, and only when no money was made or lost.
 
 use tallyport_ledger::audit::{AuditError, Position, reconcile};
+use tallyport_protocol::ShardId;
 
 use crate::harness::World;
 
@@ -88,4 +89,20 @@ fn a_shard_can_go_on_from_any_older_state_that_no_other_has_seen_beyond() {
         }
     }
     assert!(refused > 0 && undone > 0);
+}
+
+#[test]
+fn a_later_block_is_seen_if_its_proof_has_brought_news_and_only_then() {
+    let (source, receiver) = (ShardId(0), ShardId(1));
+    for is_news in [true, false] {
+        let mut world = World::new();
+        world.play("send a 0:0=1 -> 1:0=1");
+        let (backup, early) = (world.ledgers[0].clone(), world.slice(source, receiver));
+        world.block(source, &[], &[]);
+        let late = world.slice(source, receiver);
+        for slice in if is_news { [late, early] } else { [early, late] } {
+            world.block(receiver, &[], &[slice]);
+        }
+        assert_eq!(world.ledgers[1].has_seen_beyond(&backup), is_news);
+    }
 }

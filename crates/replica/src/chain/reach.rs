@@ -52,11 +52,20 @@ fn raise(reach: &mut [Reach], view: u64, heads: impl Iterator<Item = StreamHead>
 }
 
 impl Chain {
-    /// How far another shard has got with this one at least, by our final state, and by the view of a
-    /// final block of its that we have seen.
+    /// How far another shard has got with this one at least, by our final state. `view` is that of any
+    /// other final block of its that we know of.
     pub fn seen_of(&self, shard: ShardId, view: u64) -> Reach {
         let settled = self.ledger.settled();
+        let view = view.max(settled.seen_view(shard));
         Reach { sent: settled.received(shard), received: settled.acknowledged(shard), view }
+    }
+
+    /// The view of that shard's latest block that proves a delivery in our log beyond the tip, or 0.
+    /// A restart can take from all seven replicas the news that such a delivery is final.
+    pub fn logged_view_of(&self, shard: ShardId) -> u64 {
+        let logged = self.candidates.values().filter(|candidate| candidate.logged.is_some());
+        let deliveries = logged.flat_map(|candidate| &candidate.block.inputs.deliveries);
+        deliveries.filter(|it| it.source == shard).map(|it| it.view).max().unwrap_or(0)
     }
 
     /// By shard, the furthest that the tip goes, or any block that was executed on a quorum's word.

@@ -117,8 +117,8 @@ pub enum PeerMessage {
     Waiting(u64, bool),
     /// Asks the leader of this view to send its block again.
     WantProposal(u64),
-    /// The sender has started, and asks another shard how far its own had got.
-    WantReach,
+    /// The sender has started, and asks another shard how far its own had got under this signing id.
+    WantReach(Digest),
     /// The answer: how far it has seen the asker's shard get with it.
     Seen(Reach),
     /// The latest notarization that the sender has beyond its tip, for a peer that has started.

@@ -3,7 +3,7 @@
 use futures::FutureExt;
 use tallyport_archive::history::{Custody, Offer, Reach, Want};
 use tallyport_net::Peer;
-use tallyport_protocol::{ReplicaId, SignedRequest, Slice, decode, wire::Chunk};
+use tallyport_protocol::{Digest, ReplicaId, SignedRequest, Slice, decode, wire::Chunk};
 
 use super::{Done, Node};
 use crate::{
@@ -37,11 +37,7 @@ impl Node {
                 self.post
                     .deliver(self.relay.subscribe(&self.host, past, is_voting, sender, wanted));
             }
-            PeerMessage::WantReach => {
-                let view = self.relay.heard_view(sender.shard);
-                let seen = PeerMessage::Seen(self.chain.seen_of(sender.shard, view));
-                self.post.deliver([Envelope::to_outsider(sender, seen)]);
-            }
+            PeerMessage::WantReach(signing_id) => self.on_want_reach(sender, signing_id),
             PeerMessage::Seen(seen) => self.sync.on_seen(sender, seen),
             PeerMessage::Proofs(blocks) => {
                 self.relay.take_proofs(sender, blocks, self.host.clock.elapsed(), &mut self.rng);
@@ -79,7 +75,7 @@ impl Node {
             Previews(previews) => self.on_previews(sender, previews),
             Slice(slice) => self.on_slice(sender, slice, frame_bytes),
             Tags(view, tags) => self.relay.keep_tags(peer, view, tags),
-            Subscribe(_) | Proofs(_) | WantReach | Seen(_) => {}
+            Subscribe(_) | Proofs(_) | WantReach(_) | Seen(_) => {}
 
             Rejoin(nonce) => {
                 mempool.take_nonce(peer, nonce);
@@ -119,6 +115,19 @@ impl Node {
             Index(index) => storage.history().heard(peer, Offer::Index(index)),
             Archived(below) => storage.history().heard(peer, Offer::Archived(below)),
         }
+    }
+
+    /// Under another signing id, a proof that we have verified may be of a block that a resume has
+    /// voided. The final state has none of those, or the resume would have been refused.
+    fn on_want_reach(&mut self, sender: ReplicaId, signing_id: Digest) {
+        let (Self { host, post, chain, relay, .. }, shard) = (self, sender.shard);
+        let is_same = signing_id == host.network.signing_id(shard, u64::MAX);
+        let view =
+            if is_same { relay.heard_view(shard).max(chain.logged_view_of(shard)) } else { 0 };
+        post.deliver([Envelope::to_outsider(
+            sender,
+            PeerMessage::Seen(chain.seen_of(shard, view)),
+        )]);
     }
 
     fn on_requests(&mut self, via: Via, requests: Vec<SignedRequest>) {

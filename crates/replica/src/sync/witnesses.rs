@@ -5,7 +5,7 @@
 //! | Witness | Shows | The replica trusts its log only once |
 //! |---|---|---|
 //! | Its own store | [The last certificates](crate::storage::backup::Look) that it has | It has those blocks |
-//! | Each other shard | How many of this shard's batches and acknowledgements it has taken, and the view of their latest proof | It has a notarized block that [reaches](Reach) so far |
+//! | Each other shard | How many of this shard's batches and acknowledgements it has taken, and the view of their latest proof, which is in its state and its log | It has a notarized block that [reaches](Reach) so far |
 //!
 //! Neither can keep an intact replica out. A certificate cannot be forged, and a count is believed only
 //! from three replicas of one shard. So each speaks of a block that is final, which three correct
@@ -16,7 +16,7 @@
 
 use std::time::Duration;
 
-use tallyport_protocol::{FAULTS, Network, QUORUM, REPLICAS, ReplicaId, ShardId};
+use tallyport_protocol::{Digest, FAULTS, Network, QUORUM, REPLICAS, ReplicaId, ShardId};
 
 use crate::{
     chain::{Chain, Reach},
@@ -37,6 +37,7 @@ const TICKS: usize = 8;
 
 pub(super) struct Witnesses {
     me: ShardId,
+    signing_id: Digest,
     patience: Duration,
     /// When silence stops counting.
     deadline: Option<Duration>,
@@ -58,6 +59,7 @@ impl Witnesses {
         let round_trip = Duration::from_millis(network.timing().round_trip_ms.into());
         Self {
             me,
+            signing_id: network.signing_id(me, u64::MAX),
             patience: PATIENCE + round_trip * DIAL_ROUND_TRIPS,
             deadline: None,
             looking: Look::ALL.into(),
@@ -85,7 +87,8 @@ impl Witnesses {
         self.next = asked.last().map_or(self.next, |shard| shard.index() + 1);
         let outsiders = asked.into_iter().map(|shard| {
             let silent = (0..).zip(&self.seen[shard.index()]).filter(|(_, seen)| seen.is_none());
-            Envelope::Outsiders(shard, silent.map(|it| it.0).collect(), PeerMessage::WantReach)
+            let question = PeerMessage::WantReach(self.signing_id);
+            Envelope::Outsiders(shard, silent.map(|it| it.0).collect(), question)
         });
         outsiders.collect()
     }

@@ -10,11 +10,11 @@ use std::{
 
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_archive::{MemoryStore, Store};
-use tallyport_known_issue::known_issue;
+use tallyport_ledger::Ledger;
 use tallyport_net::{Event, Peer};
 use tallyport_protocol::{
-    Digest, Outcome::Committed, VoteKind, catalog::SEGMENT_AGE_MS, decode, encode, leaders,
-    wire::ToReplica,
+    Digest, Inputs, Outcome::Committed, Verified, Vote, VoteKind, catalog::SEGMENT_AGE_MS, decode,
+    encode, leaders, wire::ToReplica,
 };
 use tallyport_replica::{
     Limits,
@@ -29,7 +29,7 @@ use crate::{
     replacements::Down,
     shard::{ALL, Shard},
     streams::{PARTICIPANT, Participant, transfer},
-    wires::vote_in,
+    wires::{SHARD, vote_in},
 };
 
 const ROLLED_BACK: Range<u8> = 0..3;
@@ -149,6 +149,16 @@ fn testify(shard: &Shard, witnesses: Range<u8>, seen: Reach) {
     });
 }
 
+/// What these real replicas tell one of the other shard that has started under this signing id.
+async fn answers(shard: &Shard, asked: Range<u8>, signing_id: Digest) -> Vec<Reach> {
+    let (from, question) = (PARTICIPANT.replica(0), encode(&PeerMessage::WantReach(signing_id)));
+    for to in asked {
+        shard.wires.deliver(to, Event::Frame(Peer::Replica(from), question.clone().into()));
+    }
+    sleep(MS).await;
+    mem::take(&mut shard.wires.state().seen)
+}
+
 /// The first shard of two, whose store fails for good as soon as a replica restarts.
 async fn one_of_two() -> (Shard, Vec<MemoryDisk>) {
     let mut shard = Shard::one_of_two().await;
@@ -186,10 +196,8 @@ async fn or_one_whose_batch_was_acknowledged() {
     assert_eq!(shard.status(0).await.streams[1].received, 1);
 
     // This is the real shard's own answer to the same question.
-    let question = encode(&PeerMessage::WantReach).into();
-    shard.wires.deliver(0, Event::Frame(Peer::Replica(PARTICIPANT.replica(0)), question));
-    sleep(MS).await;
-    assert_eq!(shard.wires.state().seen, [Reach { sent: 1, received: 0, view }]);
+    let seen = answers(&shard, 0..1, shard.wires.network.id()).await;
+    assert_eq!(seen, [Reach { sent: 1, received: 0, view }]);
 
     kill_the_rest(&mut shard);
     testify(&shard, 0..3, Reach { sent: 0, received: 1, view: 0 });
@@ -405,22 +413,72 @@ async fn send_a_rival_batch_and_crash(shard: &mut Shard, loner: u8) -> Vec<Memor
 
 #[tokio::test(start_paused = true)]
 async fn another_shard_is_a_witness_against_a_notarized_rival_with_as_many_batches() {
-    meet_a_notarized_rival(|seen| seen).await;
+    meet_a_notarized_rival(seen_in_slices).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[known_issue(L10)]
-async fn so_is_one_that_has_restarted_and_knows_only_its_counts() {
-    meet_a_notarized_rival(|seen| Reach { view: 0, ..seen }).await;
+async fn so_is_one_that_has_restarted_and_knows_only_its_state() {
+    meet_a_notarized_rival(|shard| {
+        let network = &shard.wires.network;
+        let mut ledger = Ledger::genesis(network.clone(), PARTICIPANT, None).unwrap();
+        for (view, (_, slice)) in (1..).zip(&shard.wires.state().slices) {
+            let inputs = Inputs { deliveries: vec![slice.delivery.clone()], ..Inputs::default() };
+            ledger.finalize(ledger.settled().execute(
+                view,
+                0,
+                Verified::vouched_by_quorum(&inputs),
+            ));
+        }
+        let restored =
+            Ledger::restore(network.clone(), ledger.header().clone(), &ledger.snapshot());
+        let restored = restored.unwrap();
+        let state = restored.settled();
+        let (sent, received) = (state.received(SHARD), state.acknowledged(SHARD));
+        Reach { sent, received, view: state.seen_view(SHARD) }
+    })
+    .await;
+}
+
+/// Has the real shard take a batch, in a block that may become final or not. Returns the view of the batch's proof.
+async fn take_a_batch(shard: &Shard, becomes_final: bool) -> u64 {
+    shard.wires.tap(move |_, _, _, message| {
+        let is_finalize = |(vote, _): (Vote, _)| matches!(vote.kind, VoteKind::Finalize { .. });
+        becomes_final || !vote_in(message).is_some_and(is_finalize)
+    });
+    let view = Participant::new(&shard.wires).step_until_it_has_sent();
+    sleep(Duration::from_secs(3)).await;
+    view
+}
+
+/// Three are too few to make a block, so they have only their disks to go by.
+#[tokio::test(start_paused = true)]
+async fn a_real_shard_names_that_view_after_a_restart_even_if_it_has_lost_the_certificate() {
+    for is_final in [true, false] {
+        let mut shard = Shard::one_of_two().await;
+        let view = take_a_batch(&shard, is_final).await;
+        ALL.for_each(|index| shard.kill(index));
+        ROLLED_BACK.for_each(|index| shard.start(index));
+        sleep(MS * 100).await;
+        let seen = answers(&shard, ROLLED_BACK, shard.wires.network.id()).await;
+        assert_eq!(seen, [Reach { sent: is_final.into(), received: 0, view }; 3]);
+    }
+}
+
+/// Two replicas may still lack the manifest that voids the block, and one liar would make them three.
+#[tokio::test(start_paused = true)]
+async fn a_proof_that_it_has_not_acted_on_is_not_held_against_a_shard_that_has_resumed() {
+    let shard = Shard::one_of_two().await;
+    take_a_batch(&shard, false).await;
+    assert_eq!(answers(&shard, 0..2, Digest::ZERO).await, [Reach::default(); 2]);
 }
 
 /// `recalled` is what the other shard still knows of what it has seen.
-async fn meet_a_notarized_rival(recalled: fn(Reach) -> Reach) {
+async fn meet_a_notarized_rival(recalled: fn(&Shard) -> Reach) {
     let mut shard = Shard::one_of_two().await;
     shard.kill(BEHIND.start + 1);
     shard.store = Arc::new(Down);
     let images = send_a_rival_batch_and_crash(&mut shard, BEHIND.start).await;
-    testify(&shard, ALL, recalled(seen_in_slices(&shard)));
+    testify(&shard, ALL, recalled(&shard));
     start_five(&mut shard, images);
     assert_eq!(shard.pay().await, None, "the shard has forked");
     INTACT.for_each(|index| shard.start(index));

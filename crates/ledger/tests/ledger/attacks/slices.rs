@@ -68,6 +68,18 @@ fn attack_12_a_genuine_slice_leaves_a_gap() {
     world.play("settle \n expect 1:0 has 106").aftermath();
 }
 
+/// A receiver that believed it would keep the source's replicas from voting after their next start.
+#[test]
+fn attack_12_a_slice_names_another_view_than_its_proof() {
+    let (mut world, genuine) = three_batches();
+    for view in [0, genuine.delivery.view + 1] {
+        let mut slice = genuine.clone();
+        slice.delivery.view = view;
+        assert_eq!(world.try_block(RECEIVER, &[], &[slice]), Err(ProofError::Path.into()));
+    }
+    world.play("settle \n expect 1:0 has 106").aftermath();
+}
+
 /// A sender that believed it would throw away batches that nobody has taken.
 #[test]
 fn attack_12_an_acknowledgement_is_forged() {

@@ -141,7 +141,14 @@ impl Shards {
             Step::Preview(number) => inputs.previews.push(signed(number)),
             Step::Deliver { source, first, head: (sent, acknowledged), submit, .. } => {
                 let (first, sent) = (first as u64, sent as u64);
-                inputs.deliveries.push(Delivery { source, first, batches, acknowledged, sent });
+                inputs.deliveries.push(Delivery {
+                    source,
+                    first,
+                    batches,
+                    acknowledged,
+                    sent,
+                    view: 0,
+                });
                 inputs.requests.extend(submit.map(signed));
             }
             Step::Timeout => time_ms += u64::from(self.network.rules().vote_deadline_ms),

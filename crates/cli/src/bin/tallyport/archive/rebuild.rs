@@ -8,7 +8,7 @@
 //! | The stores | A backup beyond a gap, a later segment, or a spoiled object that may have been either |
 //! | The shard's replicas | One that still runs, and has a later block |
 //! | Receipts | One that a later block certifies |
-//! | Every other shard | It took a batch that this state never sent, or had one acknowledged that this state never took |
+//! | Every other shard | It took a batch or an acknowledgement from a later block |
 //!
 //! A block that left none of these traces cannot be known of. The answer says so, and
 //! [`resume`](super::resume) makes each operator accept it.
