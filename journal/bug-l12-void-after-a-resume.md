@@ -30,14 +30,29 @@ void a running shard's blocks, or drop an earlier resume, and every party took t
 same manifest. Nothing then voided the blocks that were certified in between, so a slice kept from them was as good as before the fix. Now `resume` first writes a mark for the replica and its signing id
 to the replica's store, and refuses if the mark is there. The file names its signing id, so an old file cannot stand in for `--confirm` after a second resume from the same block.
 `a_second_loss_needs_a_resume_of_its_own_though_the_store_has_nothing_later` shows the refusals, and does not replay the slice. It costs `resume` one read and one write, so the store must take writes.
-If the stores are lost with the disks, and operators use the old file against the runbook, the command sees just what it saw the first time.
-That case keeps L12 open: `so_does_one_in_which_the_store_is_lost_too` is marked as expected to fail. Asking the other shards whether they have seen a proof under the new signing id has not been tried.
+
+**The mark was lost with the store.** With the stores gone too, the command saw just what it had seen the first time, and took the old file. No record that a resume leaves behind can help, since any can be lost.
+So a resume now uses something up. Each replica draws a secret, whose digest is its [voucher](../crates/cli/src/bin/tallyport/archive/voucher.rs). `rebuild` puts five to seven vouchers in the manifest's record, and so in the signing id.
+`resume` demands the secret, and deletes it before the replica gets a log. A replica that has lost more has less to resume with, and a new voucher gives a new signing id, even if the auditor has forgotten the first resume.
+Tests: `so_does_one_in_which_the_store_is_lost_too`, `nothing_that_is_left_after_a_second_loss_…`, `a_voucher_that_a_copy_has_brought_back_…` and one more receipt among the vectors. None of them replays a slice, which `resuming::` does for any new signing id.
+
+It costs each operator one command in the runbook's first step. A `resume` that is killed between spending the voucher and making the log cannot be repeated, and if that leaves fewer than five, all begin again.
+The record has a new field, which both verifiers hash.
+
+**`--accept-resumes` also took a manifest that dropped an earlier resume** of the shard that it named. At a second, true resume a coordinator could so bring the first one's lost blocks back, and every party took that by following the runbook.
+The option now takes only added resumes, none of which goes back before an earlier one. Giving up the last one takes `--withdraw-resume`, and nothing takes any other change:
+`deploying::a_coordinator_cannot_drop_or_alter_an_earlier_resume_beside_a_true_one`.
 
 **Options that were not built.** The resumed shard could announce a new epoch on its streams. But an old slice can arrive before the announcement, and a replica with an empty disk
 or an offline verifier would never hear it. The header's `epoch` was left alone too: it is for a change of members, and the engine would have had to change epoch in mid-chain.
+Asking the other shards whether they have seen a proof under the new signing id would miss the very case, in which a liar has kept every slice back.
+A replica does ask them that [when it starts](bug-l10-witnesses.md#a-witness-that-has-restarted-too).
 
 **Cost.** The way back now needs every party to install a manifest, and every other shard's replicas and gateways to be restarted, one machine at a time.
 A status has 32 more bytes, and the wire format is version 4. Nothing changes in what a network signs until a shard resumes.
 
 **What is left.** Whoever keeps the old manifest still believes the lost blocks, and takes the new ones for forgeries. The manifest is all that a verifier has, so nothing else can tell it.
 A receipt of a block that was kept is void if a lost descendant's certificate proves it, and must be looked up again.
+
+A copy of a replica's folder from between drawing and resuming has the secret, and `deploy restore` leaves it out. If five such copies are put back by hand, and the stores are lost, the five can resume twice.
+Copies from just after resuming could do the same without the command: those are [old disks that no witness can tell](bug-l10-witnesses.md#what-no-rule-can-tell), and that is L10.

@@ -4,6 +4,9 @@
 //! certificates. So the manifest records where it went on, and a vote in any later view is signed
 //! under a new *signing id*. Whoever has that manifest finds the signatures of the lost blocks wrong, and
 //! their tags too. All that was certified up to that block stays valid.
+//!
+//! That voids nothing which is lost later, so a resume must happen only once. The record therefore
+//! names a *voucher* of each replica that may take part, which that replica spends as it does.
 
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
@@ -13,7 +16,7 @@ use crate::{Digest, Domain, Header, Manifest, ManifestError, Network, ShardId};
 const RESUME: Domain = Domain::new("tallyport resume");
 
 /// The block from which a shard went on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Resume {
     /// Which shard.
@@ -24,13 +27,20 @@ pub struct Resume {
     pub view: u64,
     /// Its digest.
     pub block: Digest,
+    /// The vouchers of the replicas that may go on from it.
+    pub vouchers: Vec<Digest>,
 }
 
 impl Resume {
     /// Going on from this block.
-    pub fn after(header: &Header) -> Self {
+    pub fn after(header: &Header, vouchers: Vec<Digest>) -> Self {
         let &Header { shard, height, view, .. } = header;
-        Self { shard, height, view, block: header.digest() }
+        Self { shard, height, view, block: header.digest(), vouchers }
+    }
+
+    /// Whether it goes on from this block.
+    pub fn is_after(&self, header: &Header) -> bool {
+        *self == Self::after(header, self.vouchers.clone())
     }
 
     fn extend(signing_id: Digest, resume: &Self) -> Digest {
@@ -41,7 +51,7 @@ impl Resume {
 impl Network {
     /// The same network, once these shards have resumed.
     pub fn resumed(&self, more: impl IntoIterator<Item = Resume>) -> Result<Self, ManifestError> {
-        let resumes = self.manifest().resumes.iter().copied().chain(more).collect();
+        let resumes = self.manifest().resumes.iter().cloned().chain(more).collect();
         Self::new(Manifest { resumes, ..self.manifest().clone() })
     }
 

@@ -139,10 +139,12 @@ class _Resume(_Table):
     height: _U64
     view: _U64
     block: _Hex
+    vouchers: list[_Hex]
 
     def encode(self) -> bytes:
         numbers = _uint(16, self.shard) + _uint(64, self.height) + _uint(64, self.view)
-        return numbers + bytes.fromhex(self.block)
+        vouchers = _uint(32, len(self.vouchers)) + bytes.fromhex("".join(self.vouchers))
+        return numbers + bytes.fromhex(self.block) + vouchers
 
 
 class _Manifest(_Table):

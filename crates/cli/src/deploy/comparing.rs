@@ -8,6 +8,7 @@ use tallyport_protocol::{Digest, Domain, Network, Resume, ShardId, Timing};
 use super::{Plan, rules};
 
 const MANIFEST: Domain = Domain::new("tallyport manifest");
+const VOUCHERS: Domain = Domain::new("tallyport list of vouchers");
 
 /// The one value that parties compare. It covers the whole manifest: the network id, and also the
 /// addresses, sites, timing and resumes, which may change under one id.
@@ -43,8 +44,11 @@ impl Change {
     pub(super) fn of_resumes(old: Option<&Network>, new: &Network, shard: ShardId) -> Option<Self> {
         let listed = |network: Option<&Network>| {
             let resumes = network.into_iter().flat_map(|network| network.resumes(shard));
-            let blocks = resumes.map(|Resume { height, view, block, .. }| {
-                format!("block {height} (view {view}, {block})")
+            let blocks = resumes.map(|Resume { height, view, block, vouchers, .. }| {
+                format!(
+                    "block {height} (view {view}, {block}, vouchers {:.16})",
+                    VOUCHERS.hash(vouchers).to_string()
+                )
             });
             blocks.reduce(|all, next| format!("{all} and {next}")).unwrap_or("none".to_owned())
         };

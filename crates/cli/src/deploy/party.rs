@@ -17,7 +17,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use tallyport_protocol::{Network, Opening, SecretKey};
+use tallyport_protocol::{Network, Opening, SecretKey, ShardId};
 
 use super::{
     Change, Holder, Part, Plan, Seat,
@@ -70,9 +70,46 @@ pub struct Joined {
     pub has_unchecked_balances: bool,
 }
 
+/// The shards whose resumes a party lets a manifest change.
+pub struct ResumeConsent<'a> {
+    /// These may gain later ones.
+    pub accepted: &'a [u16],
+    /// These may lose their last, which makes the blocks that it voided count again.
+    pub withdrawn: &'a [u16],
+}
+
+impl ResumeConsent<'_> {
+    fn check(&self, last: Option<&Network>, network: &Network, shard: ShardId) -> Result<()> {
+        let Some(change) = Change::of_resumes(last, network, shard) else { return Ok(()) };
+        let old = Vec::from_iter(last.into_iter().flat_map(|it| it.resumes(shard)));
+        let new = Vec::from_iter(network.resumes(shard));
+        if new.starts_with(&old) && new.is_sorted_by_key(|it| it.view) {
+            ensure!(
+                self.accepted.contains(&shard.0),
+                "the manifest changes {change}. Nothing that a shard certified after the block that it \
+                 resumes from counts any more. If its operators say that it lost all its disks, and \
+                 name that block, give --accept-resumes {shard}"
+            );
+        } else if old.split_last().is_some_and(|(_, earlier)| earlier == new) {
+            ensure!(
+                self.withdrawn.contains(&shard.0),
+                "the manifest changes {change}. The blocks that the last resume voided would count \
+                 again, and can make money if the shard has gone on. Only if its operators say that no \
+                 replica has resumed from that block, give --withdraw-resume {shard}"
+            );
+        } else {
+            bail!(
+                "the manifest changes {change}. That alters or undoes an earlier resume, and no \
+                 option accepts it"
+            );
+        }
+        Ok(())
+    }
+}
+
 /// Installs a manifest that follows the plan, has this party's keys, and can keep the 10 s. After
 /// the first, it takes only another with the same id, in which addresses, sites and timing may differ.
-/// Its resumes decide which certificates count, so a change in those must be accepted for each shard by its number.
+/// Its resumes decide which certificates count, so a change in those needs the party's consent.
 ///
 /// What was agreed to is in the party's part and in its record of the last join. A `network.toml`
 /// that lies in the folder shows nothing, since anyone's file may have been saved there.
@@ -80,7 +117,7 @@ pub fn join(
     dir: &Path,
     network: &Network,
     opening_csv: Option<&Path>,
-    accepted_resumes: &[u16],
+    consent: &ResumeConsent,
 ) -> Result<Joined> {
     let part = Part::read(&dir.join(PART))?;
     if let Some(holder) = part.missing_from(network) {
@@ -100,15 +137,7 @@ pub fn join(
     } else {
         ensure!(followed.digest() == part.plan, "the manifest departs from the plan");
     }
-    for shard in network.shards() {
-        let Some(change) = Change::of_resumes(last.as_ref(), network, shard) else { continue };
-        ensure!(
-            accepted_resumes.contains(&shard.0),
-            "the manifest changes {change}. Nothing that a shard certified after the block that it \
-             resumes from counts any more. If its operators say that it lost all its disks, and \
-             name that block, give --accept-resumes {shard}"
-        );
-    }
+    network.shards().try_for_each(|shard| consent.check(last.as_ref(), network, shard))?;
     followed.check().context("the manifest")?;
     timing::check(network)?;
     check_own_machines(dir, &followed.replicas)?;

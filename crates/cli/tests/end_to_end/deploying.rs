@@ -234,22 +234,56 @@ fn a_party_joins_only_what_it_agreed_to_and_later_takes_only_new_addresses_and_t
 fn a_party_takes_a_resume_or_gives_one_up_only_when_it_says_so() {
     let deployment = Deployment::before("## 5. Run");
     let scratch = &deployment.scratch;
-    let resume = Resume { shard: ShardId(0), height: 7, view: 9, block: Digest::ZERO };
+    let resume =
+        Resume { shard: ShardId(0), height: 7, view: 9, block: Digest::ZERO, vouchers: vec![] };
     let resumed = read_manifest(&scratch.path("network.toml")).unwrap().resumed([resume]).unwrap();
     fs::write(scratch.path("resumed.toml"), resumed.to_toml()).unwrap();
-    for (file, change) in [("resumed.toml", "from none to block 7"), ("network.toml", "to none")] {
+    for (file, option, change) in [
+        ("resumed.toml", "--accept-resumes", "from none to block 7"),
+        ("network.toml", "--withdraw-resume", "to none"),
+    ] {
         let join = format!("deploy join --dir auditor --network {file}");
         scratch.run(&join).exits(2).says(change);
-        scratch.run(&format!("{join} --accept-resumes 0")).exits(0).says(change);
+        scratch.run(&format!("{join} {option} 0")).exits(0).says(change);
         scratch.run(&join).exits(0);
     }
+}
+
+/// The blocks that the first resume voided would count again, and a slice kept from them would make money.
+#[test]
+fn a_coordinator_cannot_drop_or_alter_an_earlier_resume_beside_a_true_one() {
+    let deployment = Deployment::before("## 5. Run");
+    let scratch = &deployment.scratch;
+    let network = read_manifest(&scratch.path("network.toml")).unwrap();
+    let join = |views: &[u64], options: &str| {
+        let (shard, block) = (ShardId(0), Digest::ZERO);
+        let resume = |&view| Resume { shard, height: 7, view, block, vouchers: vec![] };
+        let resumed = network.resumed(views.iter().map(resume)).unwrap();
+        fs::write(scratch.path("resumed.toml"), resumed.to_toml()).unwrap();
+        scratch.run(&format!("deploy join --dir auditor --network resumed.toml {options}"))
+    };
+    join(&[10], "--accept-resumes 0").exits(0);
+    for views in [&[20][..], &[15, 20], &[20, 10], &[10, 5, 20]] {
+        join(views, "--accept-resumes 0").exits(2).says("no option accepts it");
+        join(views, "--accept-resumes 0 --withdraw-resume 0").exits(2);
+    }
+    join(&[], "--accept-resumes 0").exits(2).says("would count again");
+    join(&[10, 20], "--withdraw-resume 0").exits(2);
+    join(&[10, 20], "--accept-resumes 0").exits(0);
+    join(&[], "--withdraw-resume 0").exits(2).says("no option accepts it");
 }
 
 #[test]
 fn a_coordinator_cannot_void_a_running_shards_blocks_beside_a_true_resume() {
     let deployment = Deployment::before("## 5. Run");
     let scratch = &deployment.scratch;
-    let resume = |shard| Resume { shard: ShardId(shard), height: 7, view: 9, block: Digest::ZERO };
+    let resume = |shard| Resume {
+        shard: ShardId(shard),
+        height: 7,
+        view: 9,
+        block: Digest::ZERO,
+        vouchers: vec![],
+    };
     let network = read_manifest(&scratch.path("network.toml")).unwrap();
     let resumed = network.resumed([0, 1].map(resume)).unwrap();
     fs::write(scratch.path("resumed.toml"), resumed.to_toml()).unwrap();

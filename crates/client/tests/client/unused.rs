@@ -129,7 +129,7 @@ async fn a_certificate_of_absence_does_not_outlast_a_resume_of_its_home() {
     let key = RequestKey { submitter: CooperativeId(0), id: RequestId::default() };
     let absence = stage.client.absence(key).await.unwrap();
     for shard in [HOME, ShardId(1)] {
-        let resume = Resume { shard, height: 7, view: 9, block: Digest::ZERO };
+        let resume = Resume { shard, height: 7, view: 9, block: Digest::ZERO, vouchers: vec![] };
         let resumed = stage.shards.network.resumed([resume]).unwrap();
         assert_eq!(absence.verify(&resumed, &mut rand::rng()).is_ok(), shard != HOME);
     }

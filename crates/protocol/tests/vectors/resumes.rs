@@ -10,8 +10,13 @@ use crate::{
 };
 
 pub fn resumed(mint: &Mint) -> Mint {
-    let resume =
-        |(shard, view)| Resume { shard: ShardId(shard), height: view - 90, view, block: filler(9) };
+    let resume = |(shard, view)| Resume {
+        shard: ShardId(shard),
+        height: view - 90,
+        view,
+        block: filler(9),
+        vouchers: Vec::from_iter((1..6).map(filler)),
+    };
     mint.with_manifest(|manifest| {
         manifest.resumes = [(0, 600), (2, 100), (0, 700)].map(resume).into()
     })
@@ -24,6 +29,12 @@ pub fn add(cases: &mut Cases, original: &Mint, twice: &Mint) {
     cases.valid("a block after a resume", &in_view(&once, 601));
     cases.valid("the block that it resumed from again", &in_view(&once, 700));
     cases.forged("a block that was lost at the second resume", "signature", &in_view(&once, 701));
+    let redrawn = twice.with_manifest(|manifest| manifest.resumes[2].vouchers[0] = filler(6));
+    cases.forged(
+        "a block after a resume with other vouchers",
+        "signature",
+        &in_view(&redrawn, 701),
+    );
     cases.valid("a block after both resumes", &in_view(twice, 701));
 }
 

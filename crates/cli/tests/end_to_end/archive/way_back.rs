@@ -10,8 +10,7 @@ use std::{
 
 use serde_json::Value;
 use tallyport::folder::NetworkFolder;
-use tallyport_known_issue::known_issue;
-use tallyport_protocol::ShardId;
+use tallyport_protocol::{Network, ShardId};
 
 use super::{
     load::{Load, create},
@@ -306,7 +305,6 @@ fn a_second_loss_needs_a_resume_of_its_own_though_the_store_has_nothing_later() 
 }
 
 #[test]
-#[known_issue(L12)]
 fn so_does_one_in_which_the_store_is_lost_too() {
     let scratch = Scratch::new();
     let mut past = Past::new(&scratch);
@@ -322,6 +320,86 @@ fn so_does_one_in_which_the_store_is_lost_too() {
     };
     lose_and_resume().exits(0);
     lose_and_resume().says("has resumed under this manifest before");
+}
+
+/// Makes a copy of the network's folder that has only these replicas.
+fn party(scratch: &Scratch, name: &str, replicas: &str) {
+    let keep =
+        format!("for id in {replicas}; do cp -r tallyport-dev/replicas/$id {name}/replicas; done");
+    scratch
+        .shell(&format!(
+            "rm -rf {name}; cp -r tallyport-dev {name}; rm -rf {name}/replicas/*; {keep}"
+        ))
+        .exits(0);
+}
+
+/// The operator's whole machine is lost each time, with its store, and comes back from an old copy.
+#[test]
+fn nothing_that_is_left_after_a_second_loss_can_resume_under_the_first_signing_id() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    past.pay_at([days_ago(5)]);
+    past.snapshot();
+    scratch.shell("rm -r tallyport-dev/replicas/*/data").exits(0);
+    party(&scratch, "auditor", "");
+    let lose_the_machine = || party(&scratch, "operator", "0-0 0-1 0-2 0-3 0-4");
+    let draw = || {
+        let drawn = follow(&scratch, "voucher", "DIR=operator").exits(0).json();
+        let vouchers = drawn["vouchers"].as_array().unwrap().iter().map(|it| it.as_str().unwrap());
+        Vec::from_iter(vouchers.map(str::to_owned))
+    };
+    let rebuild = |vouchers: &[String]| {
+        let given = format!("--voucher {} --archive tallyport-dev/archive", vouchers.join(" "));
+        scratch.run(&format!("archive rebuild --dir auditor --shard 0 {given} --out rebuilt"))
+    };
+    let resume = || {
+        scratch.shell("cp rebuilt/network.toml operator").exits(0);
+        follow(&scratch, "resume", "DIR=operator HEIGHT=2")
+    };
+    let signing_id = || {
+        let manifest = fs::read_to_string(scratch.path("rebuilt/network.toml")).unwrap();
+        Network::from_toml(&manifest).unwrap().signing_id(LOST, u64::MAX)
+    };
+
+    lose_the_machine();
+    let vouchers = draw();
+    rebuild(&vouchers[..4]).exits(2).says("needs the vouchers of 5 replicas");
+    rebuild(&vouchers).exits(0);
+    // To draw again does no harm.
+    draw();
+    resume().exits(0);
+    let first = signing_id();
+    scratch.shell("cp rebuilt/network.toml first.toml").exits(0);
+
+    lose_the_machine();
+    resume().exits(1).says("has no voucher that the manifest names");
+    let new_vouchers = draw();
+    resume().exits(1).says("has no voucher that the manifest names");
+
+    // Even an auditor that has forgotten the first resume does not come to the same signing id.
+    rebuild(&new_vouchers).exits(0);
+    assert_ne!(signing_id(), first);
+    scratch.shell("cp first.toml auditor/network.toml").exits(0);
+    rebuild(&vouchers).exits(2).says("drawn for an earlier resume");
+    rebuild(&new_vouchers).exits(0);
+    resume().exits(0);
+}
+
+#[test]
+fn a_voucher_that_a_copy_has_brought_back_is_refused_by_the_store() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    past.pay_at([days_ago(5)]);
+    past.snapshot();
+    scratch.json("archive rebuild --shard 0 --out rebuilt", 0);
+    install_manifest(&scratch);
+    scratch
+        .shell("rm -r tallyport-dev/replicas/*/data; cp -r tallyport-dev/replicas copy")
+        .exits(0);
+    let resume = || scratch.run("archive resume rebuilt/0.backup --accept-loss-after 2");
+    resume().exits(0);
+    scratch.shell("rm -r tallyport-dev/replicas; cp -r copy tallyport-dev/replicas").exits(0);
+    resume().exits(1).says("has resumed under this manifest before");
 }
 
 #[test]

@@ -246,7 +246,7 @@ impl World {
 
     /// Gives everyone the manifest by which a shard goes on from its present state.
     pub fn resume(&mut self, shard: ShardId) {
-        let resume = Resume::after(self.ledgers[shard.index()].header());
+        let resume = Resume::after(self.ledgers[shard.index()].header(), Vec::new());
         self.network = Arc::new(self.network.resumed([resume]).unwrap());
         self.network.shards().for_each(|shard| self.restart(shard));
     }

@@ -65,17 +65,16 @@ impl Installer {
     }
 
     /// Gives the disk the backup's history, and its state unless the disk has a later one.
-    pub async fn install(self, backup: &Backup, rng: &mut impl CryptoRng) -> Result<(), Error> {
-        let Self { me, opening, limits, disk, archive, clock, purpose } = self;
+    pub async fn install(&self, backup: &Backup, rng: &mut impl CryptoRng) -> Result<(), Error> {
+        let Self { me, opening, limits, disk, archive, clock, .. } = self;
+        let (me, opening) = (*me, opening.clone());
         let network = archive.network();
         if backup.shard() != me.shard {
             return Err(Error::ForeignData);
         }
-        recovery::claim(&disk, &*clock, network, me).await?;
-        let (history, _) =
-            recovery::open_history(&archive, me, &limits, &disk, &clock, rng).await?;
-        let replayed =
-            recovery::replay(network, me, opening, &limits, &disk, &history, rng).await?;
+        recovery::claim(disk, &**clock, network, me).await?;
+        let (history, _) = recovery::open_history(archive, me, limits, disk, clock, rng).await?;
+        let replayed = recovery::replay(network, me, opening, limits, disk, &history, rng).await?;
         let (logged_view, mut own) = (replayed.logged_view(), replayed.into_chain());
         let Certified { header: base, certificate } =
             backup.base(network, rng).ok_or(Error::ForeignData)?;
@@ -105,9 +104,12 @@ impl Installer {
         if saved.is_none_or(|(ledger, _)| ledger.header().height < certified.header.height) {
             disk.replace(SNAPSHOT, save_snapshot(&certified, chain.ledger())).await?;
         }
-        if purpose == Purpose::Resume {
-            recovery::format(disk, &limits).await?;
-        }
         Ok(())
+    }
+
+    /// Ends a resume, with a new log which says that the replica has cast no later vote.
+    pub async fn begin_log(self) -> Result<(), Error> {
+        assert_eq!(self.purpose, Purpose::Resume, "only an empty disk may get a new log");
+        Ok(recovery::format(self.disk, &self.limits).await?)
     }
 }

@@ -8,6 +8,7 @@ mod rows;
 mod source;
 mod table;
 mod verify;
+mod voucher;
 mod walk;
 
 use anyhow::Result;
@@ -29,6 +30,8 @@ pub enum Command {
     Prune(prune::Args),
     /// Give a stopped replica the archive's state to catch up from; this is always safe
     Seed(resume::SeedArgs),
+    /// Draw the vouchers with which this machine's replicas of a lost shard may resume, once
+    Voucher(voucher::Args),
     /// Rebuild a shard that has lost all seven disks, unless anything proves that it went further
     Rebuild(rebuild::Args),
     /// Let this machine's replicas of a lost shard go on from what `rebuild` wrote
@@ -41,6 +44,7 @@ pub fn run(command: Command) -> Result<Answer> {
         Command::Export(args) => block_on(export::run(args)),
         Command::Prune(args) => block_on(prune::run(args)),
         Command::Seed(args) => block_on(resume::seed(args)),
+        Command::Voucher(args) => voucher::run(args),
         Command::Rebuild(args) => block_on(rebuild::run(args)),
         Command::Resume(args) => block_on(resume::run(args)),
     };

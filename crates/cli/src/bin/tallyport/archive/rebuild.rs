@@ -14,16 +14,20 @@
 //! [`resume`](super::resume) makes each operator accept it.
 //!
 //! Another shard could still take a slice of such a block after it has been asked. So there are two
-//! runs. The first writes a manifest with the [`Resume`], under which the lost blocks' certificates are
+//! runs. The first writes a manifest with the [`Resume`] and its [vouchers](voucher), under which the lost blocks' certificates are
 //! void. The second, `--confirm`, sees that five replicas of every other shard have that manifest, and
 //! only then asks those shards again. At most four are left to vote for such a slice, so that answer is
 //! final. Only the second run writes the backup, unless there is no other shard to ask.
 
-use std::{fs, path::PathBuf};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    fs,
+    path::PathBuf,
+};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
-use tallyport::durable;
+use tallyport::{durable, folder::NetworkFolder};
 use tallyport_archive::{Archive, ArchiveError, StoreFailure};
 use tallyport_client::health::survey_shard;
 use tallyport_ledger::Ledger;
@@ -33,6 +37,7 @@ use tallyport_replica::backup::{Findings, Rebuilt};
 use super::{
     date,
     source::{existing_shards, latest_state, open_store},
+    voucher::{self, Voucher},
     walk::{self, Pruned},
 };
 use crate::{
@@ -53,6 +58,10 @@ pub struct Args {
     /// The latest receipts that its cooperatives hold
     #[arg(long, value_name = "FILE", num_args = 1..)]
     receipt: Vec<PathBuf>,
+    /// What `archive voucher` printed for its replicas, of which five are needed. Those of DIR's own
+    /// replicas are drawn here
+    #[arg(long, value_name = "VOUCHER", num_args = 0..)]
+    voucher: Vec<Voucher>,
     /// The folder for the new network.toml, and for SHARD.backup, which its operators resume from
     #[arg(long, value_name = "FOLDER")]
     out: PathBuf,
@@ -101,7 +110,10 @@ pub async fn run(args: Args) -> Result<Answer> {
         ];
         ensure!(
             !args.confirm
-                || network.resumes(shard).last() == Some(&Resume::after(rebuilt.ledger.header())),
+                || network
+                    .resumes(shard)
+                    .last()
+                    .is_some_and(|it| it.is_after(rebuilt.ledger.header())),
             "the manifest does not say that shard {shard} resumes from block {height}: install the \
              one that this command writes without --confirm"
         );
@@ -157,7 +169,7 @@ pub async fn run(args: Args) -> Result<Answer> {
         let why = format!("shard {shard} makes no blocks, so nothing says what it was sent");
         return Ok(Answer::error(Verdict::Unknown, why));
     }
-    publish(network, &lost, &args)
+    publish(&session.folder, &lost, &args)
 }
 
 fn read_receipt(network: &Network, path: &PathBuf) -> Result<Receipt> {
@@ -228,15 +240,41 @@ fn refusal(reasons: &[String]) -> Answer {
         .paragraph("Look for another operator's store, or for any replica's disk.")
 }
 
-fn publish(network: &Network, lost: &[Lost], Args { out, confirm, .. }: &Args) -> Result<Answer> {
+/// The record of going on from this block, with one voucher of each replica that has any.
+fn new_resume(folder: &NetworkFolder, header: &Header, given: &[Voucher]) -> Result<Resume> {
+    let (shard, network, mut vouchers) = (header.shard, folder.network(), BTreeMap::new());
+    for voucher in given.iter().filter(|it| it.replica.shard == shard) {
+        ensure!(
+            !network.resumes(shard).any(|it| it.vouchers.contains(&voucher.digest)),
+            "voucher {voucher} was drawn for an earlier resume: its operator must draw a new one"
+        );
+        vouchers.insert(voucher.replica, voucher.digest);
+    }
+    for id in folder.held().into_iter().filter(|id| id.shard == shard) {
+        if let Entry::Vacant(place) = vouchers.entry(id) {
+            place.insert(voucher::draw(folder, id)?.digest);
+        }
+    }
+    ensure!(
+        vouchers.len() >= QUORUM,
+        "no trace of a later block was found, but shard {shard} needs the vouchers of {QUORUM} \
+         replicas to resume, and has {}. Each operator draws one with `archive voucher`: give those \
+         with --voucher",
+        vouchers.len()
+    );
+    Ok(Resume::after(header, vouchers.into_values().collect()))
+}
+
+fn publish(folder: &NetworkFolder, lost: &[Lost], args: &Args) -> Result<Answer> {
+    let (network, Args { out, confirm, voucher, .. }) = (folder.network(), args);
+    let headers = lost.iter().filter(|_| !confirm).map(|it| it.rebuilt.ledger.header());
+    let resumes = headers.map(|it| new_resume(folder, it, voucher)).collect::<Result<Vec<_>>>()?;
     durable::create_folder(out).with_context(|| format!("cannot create {}", out.display()))?;
     let write = |path: &PathBuf, bytes: &[u8]| {
         durable::replace(path, bytes).with_context(|| format!("cannot write {}", path.display()))
     };
     let (manifest, is_settled) =
         (out.join("network.toml"), *confirm || lost.len() == network.shards().len());
-    let resumes =
-        lost.iter().filter(|_| !confirm).map(|it| Resume::after(it.rebuilt.ledger.header()));
     let resumed = network.resumed(resumes)?;
     write(&manifest, resumed.to_toml().as_bytes())?;
     let install = format!(

@@ -6,7 +6,8 @@
 //! | `resume` | The state, and a new log that says that it has cast no later vote | At once | Only if the shard certified nothing later |
 //!
 //! A resume voids the blocks that were lost before it, and none that are lost after it. So a file serves only
-//! under the signing id for which it was confirmed, and each replica's store records that it has used that id.
+//! under the signing id for which it was confirmed, and each replica spends its [`voucher`] for that id. Its store
+//! records that too, in case a copy of the replica's folder brings the voucher back.
 
 use std::{fs, path::PathBuf, slice};
 
@@ -14,13 +15,13 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tallyport::folder::NetworkFolder;
 use tallyport_archive::Archive;
-use tallyport_protocol::{Digest, Header, ReplicaId, Resume, decode_first};
+use tallyport_protocol::{Digest, Header, ReplicaId, decode_first};
 use tallyport_replica::{
     Folder,
     backup::{Backup, Findings, Purpose},
 };
 
-use super::{date, rebuild::last_in_segments, source::open_location};
+use super::{date, rebuild::last_in_segments, source::open_location, voucher};
 use crate::{
     answer::{Answer, Verdict, keyword},
     layout::count,
@@ -112,35 +113,38 @@ pub async fn run(Args { file, dir, accept_loss_after }: Args) -> Result<Answer> 
             return Ok(Answer::error(Verdict::Negative, why));
         }
     }
-    let resume = Resume::after(ledger.header());
     let mark = |id: &ReplicaId, archive: &Archive| {
         archive.name(&format!("resumed/{signing_id}-{}", id.index))
     };
     for (id, archive) in held.iter().zip(disks.iter().map(|disk| disk.archive())) {
-        ensure!(
-            archive.network().resumes(shard).last() == Some(&resume),
-            "replica {id}'s manifest does not say that shard {shard} resumes from block {height}: \
-             install the one that `archive rebuild` wrote"
-        );
+        let resume = archive.network().resumes(shard).last();
+        let resume = resume.filter(|it| it.is_after(ledger.header())).with_context(|| {
+            format!(
+                "replica {id}'s manifest does not say that shard {shard} resumes from block \
+                 {height}: install the one that `archive rebuild` wrote"
+            )
+        })?;
         ensure!(
             archive.network().signing_id(shard, u64::MAX) == signing_id,
             "{name} was written for other resumes than replica {id}'s manifest has: use the file \
              that `archive rebuild --confirm` writes under that manifest"
         );
-        let mark = mark(id, archive);
-        if archive.store().get_range(&mark, 0..1).await?.is_some() {
+        let is_marked = archive.store().get_range(&mark(id, archive), 0..1).await?.is_some();
+        if is_marked || !voucher::is_held(&folder, *id, resume)? {
             let why = format!(
-                "replica {id} has resumed under this manifest before. If the shard still runs, just \
-                 start the replica. If it is lost again, begin again with `archive rebuild`, without \
-                 --confirm. Only if the replica has not been started since, delete {mark} from its store"
+                "replica {id} has resumed under this manifest before, or has no voucher that the \
+                 manifest names. If five others have resumed and still run, just start the replica. \
+                 If not, begin again with `archive voucher` and `archive rebuild`, without --confirm"
             );
             return Ok(Answer::error(Verdict::Negative, why));
         }
     }
     for (id, disk) in held.iter().zip(disks) {
-        // The mark comes first, so that no replica can vote without it.
-        disk.archive().store().put(&mark(id, disk.archive()), format!("{height}\n").into()).await?;
+        // The log comes last, so that no replica can vote and keep its voucher.
         disk.install(&backup, &mut rand::rng()).await?;
+        disk.archive().store().put(&mark(id, disk.archive()), format!("{height}\n").into()).await?;
+        voucher::spend(&folder, *id)?;
+        disk.begin_log().await?;
     }
     let (word, replicas) = (keyword(Verdict::Success, "Resumed"), count(held.len(), "replica"));
     let headline = format!("{word}  {replicas} of shard {shard} at block {height}.");

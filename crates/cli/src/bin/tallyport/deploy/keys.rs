@@ -56,9 +56,12 @@ pub struct JoinArgs {
     /// The opening balances, if the plan imported them. Replicas need them, and anyone may check them
     #[arg(long, value_name = "FILE")]
     opening_csv: Option<PathBuf>,
-    /// Accept a change in the blocks from which these shards go on after losing all their disks
+    /// Accept that these shards go on from an earlier block, after losing all their disks
     #[arg(long, value_name = "SHARD", value_delimiter = ',')]
     accept_resumes: Vec<u16>,
+    /// Accept that these shards give up their last resume, of which no replica has made use
+    #[arg(long, value_name = "SHARD", value_delimiter = ',')]
+    withdraw_resume: Vec<u16>,
 }
 
 #[derive(clap::Args)]
@@ -115,8 +118,10 @@ pub fn keygen(args: &KeygenArgs) -> Result<Answer> {
 
 pub fn join(args: &JoinArgs) -> Result<Answer> {
     let network = read_manifest(&args.network)?;
+    let consent =
+        party::ResumeConsent { accepted: &args.accept_resumes, withdrawn: &args.withdraw_resume };
     let Joined { holders, changes, has_unchecked_balances } =
-        party::join(&args.dir, &network, args.opening_csv.as_deref(), &args.accept_resumes)?;
+        party::join(&args.dir, &network, args.opening_csv.as_deref(), &consent)?;
     let (plan, fingerprint) = (Plan::of(network.manifest()), fingerprint(&network));
     let (edits, retention_days) = (Change::by_hand(&network), plan.rules.retention_days);
     let headline = format!("{}  network {}.", keyword(Verdict::Success, "Joined"), network.id());

@@ -1,0 +1,116 @@
+//! `tallyport archive voucher`: what lets a replica take part in a [resume](super::resume), once.
+//!
+//! A replica that has lost everything cannot remember that it has resumed before. So it must have
+//! something that it could not have afterwards. It draws a secret, and keeps that beside its key. The
+//! secret's digest is the voucher, which goes into the manifest's [`Resume`], and so into the signing id.
+//! Resuming deletes the secret. A second loss then needs new vouchers, and so a new signing id, under
+//! which nothing counts that was certified in between.
+
+use std::{
+    fmt, fs, io,
+    path::{Path, PathBuf},
+    str::FromStr,
+};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tallyport::{durable, folder::NetworkFolder};
+use tallyport_protocol::{Digest, Domain, ReplicaId, Resume, ShardId};
+
+use crate::{
+    answer::{Answer, Verdict, keyword},
+    layout::count,
+    session::DEFAULT_DIR,
+};
+
+const VOUCHER: Domain = Domain::new("tallyport resume voucher");
+
+/// The file in a replica's folder that has its unspent secrets, end to end.
+const SECRETS: &str = "vouchers";
+
+type Secret = [u8; 32];
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The shard that is lost
+    #[arg(long, value_name = "SHARD")]
+    shard: u16,
+    /// The network's folder
+    #[arg(long, default_value = DEFAULT_DIR)]
+    dir: PathBuf,
+}
+
+/// A replica's voucher, as its operator hands it on.
+#[derive(Clone, Copy)]
+pub struct Voucher {
+    pub replica: ReplicaId,
+    pub digest: Digest,
+}
+
+impl Voucher {
+    fn of(replica: ReplicaId, secret: &Secret) -> Self {
+        Self { replica, digest: VOUCHER.hash(&(replica, secret)) }
+    }
+}
+
+impl fmt::Display for Voucher {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.replica, self.digest)
+    }
+}
+
+impl FromStr for Voucher {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = |(replica, digest): (&str, &str)| {
+            Some(Self { replica: replica.parse().ok()?, digest: digest.parse().ok()? })
+        };
+        text.split_once(':').and_then(parse).ok_or("expected what `archive voucher` printed")
+    }
+}
+
+pub fn run(Args { shard, dir }: Args) -> Result<Answer> {
+    let folder = NetworkFolder::open(&dir)?;
+    let held = folder.held().into_iter().filter(|id| id.shard == ShardId(shard));
+    let vouchers = held.map(|id| Ok(draw(&folder, id)?.to_string())).collect::<Result<Vec<_>>>()?;
+    ensure!(!vouchers.is_empty(), "{} has no replica of shard {shard}", dir.display());
+    let (word, drawn) = (keyword(Verdict::Success, "Drew"), count(vouchers.len(), "voucher"));
+    let headline = format!("{word}  {drawn}, for whoever runs `archive rebuild`.");
+    Ok(Answer::new(Verdict::Success, headline, json!({ "vouchers": vouchers }))
+        .paragraph(vouchers.join("\n")))
+}
+
+/// A voucher that no manifest has yet. Earlier ones stay good, since one may be on its way into a
+/// manifest. They are never given out again, since a copy of the folder may have brought them back.
+pub fn draw(folder: &NetworkFolder, id: ReplicaId) -> Result<Voucher> {
+    let (path, secret) = (path(folder, id), rand::random::<Secret>());
+    write(&path, &[&read(&path)?, &secret[..]].concat())?;
+    Ok(Voucher::of(id, &secret))
+}
+
+/// Whether the replica has yet to spend a voucher that this resume names.
+pub fn is_held(folder: &NetworkFolder, id: ReplicaId, resume: &Resume) -> Result<bool> {
+    let secrets = read(&path(folder, id))?;
+    Ok(secrets.as_chunks().0.iter().any(|it| resume.vouchers.contains(&Voucher::of(id, it).digest)))
+}
+
+/// Spends all of the replica's vouchers.
+pub fn spend(folder: &NetworkFolder, id: ReplicaId) -> Result<()> {
+    write(&path(folder, id), &[])
+}
+
+fn path(folder: &NetworkFolder, id: ReplicaId) -> PathBuf {
+    folder.replica_path(id).join(SECRETS)
+}
+
+fn read(path: &Path) -> Result<Vec<u8>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        read => read.with_context(|| format!("cannot read {}", path.display())),
+    }
+}
+
+fn write(path: &Path, secrets: &[u8]) -> Result<()> {
+    durable::replace(path, secrets).with_context(|| format!("cannot write {}", path.display()))
+}
