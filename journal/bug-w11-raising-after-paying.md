@@ -15,3 +15,13 @@ the fix.
 
 **What the first fix missed.** A 401 or a 403 on the repeat of a key that had paid raised the same `Refused` as a final "no". It now has `is_final`,
 and otherwise a note that says to keep the key. It is still raised, so a caller must look. The test is `test_a_refusal_says_whether_it_is_an_outcome`.
+
+**That still took a refusal on trust.** A proxy that passed a call on, and answered with a problem of its own, made a call raise that had paid. With the code
+`idempotency_key_reused` or `idempotency_key_undated`, that exception was `is_final` too. No proxy was needed for a repeat whose mappings were equal to the first call's but in another
+order: the gateway's 409 was raised as final, though the key had made those very payments.
+
+Now a request raises only what it can prove. A malformed body and an undated key are found before anything is sent, by the rule that the verifier of receipts uses. A 409 is checked against the id's
+receipt, and is that receipt's outcome if its body equals the caller's. Every other refusal is `Unknown`, with the problem in `refusal`.
+
+Four new cases of `test_a_paid_transfer_never_raises` failed before. So did `test_a_key_that_paid_is_not_reused_on_a_proxys_word` and `test_a_repeat_with_the_same_legs_in_another_order…`. Two older tests
+expected a wrong token to raise, and now expect `Unknown` with the same code. That is the cost: a program that repeats every `Unknown` must look at `refusal`, or it repeats until its token is put right. A 409 takes one more call.

@@ -45,6 +45,13 @@ def test_lost_answers_are_asked_for_again(meddler: Meddler) -> None:
     "answers",
     [
         pytest.param([None, problem(401, "unauthorized")], id="a refusal after a lost answer"),
+        pytest.param([problem(401, "unauthorized")], id="a proxy's refusal of its own second try"),
+        pytest.param([problem(400, "invalid_request")], id="a sound body that is called malformed"),
+        pytest.param([problem(400, "idempotency_key_undated")], id="a key that is called undated"),
+        pytest.param(
+            [problem(409, "idempotency_key_reused"), problem(404, "not_found")],
+            id="a key that is called reused, with no receipt",
+        ),
         pytest.param([Response(200, text="welcome")], id="a success that is not the gateway's"),
         pytest.param([Response(402, text="pay up")], id="an abort that is not the gateway's"),
     ],
@@ -165,12 +172,27 @@ def test_a_key_that_has_paid_in_another_spelling_is_not_called_undated(
 def test_a_refusal_says_whether_it_is_an_outcome(dev: Dev, client: Client) -> None:
     payer = fresh(1)
     assert_pays_once(client, payer)
-    with dev.client(1, "read") as reader, pytest.raises(Refused, match="keep the key") as refusal:
-        pay(reader, payer)
-    assert not refusal.value.is_final
+    with dev.client(1, "read") as reader:
+        repeat = pay(reader, payer)
+    assert isinstance(repeat, Unknown)
+    assert repeat.refusal is not None
+    assert (repeat.refusal.code, repeat.refusal.is_final) == ("read_only_token", False)
     with pytest.raises(Refused) as refusal:
         client.transfer({payer: 6}, {"3:1": 6}, idempotency_key=key_of(payer))
     assert refusal.value.is_final
+
+
+def test_a_key_that_paid_is_not_reused_on_a_proxys_word(meddler: Meddler) -> None:
+    meddler.next_answers(problem(409, "idempotency_key_reused"))
+    assert_pays_once(meddler.client, fresh(1))
+
+
+def test_a_repeat_with_the_same_legs_in_another_order_gets_their_outcome(client: Client) -> None:
+    payer = fresh(1)
+    wages = partial(client.transfer, {payer: 5}, idempotency_key=key_of(payer))
+    paid = wages({"3:1": 2, "3:2": 3})
+    assert isinstance(paid, Committed)
+    assert wages({"3:2": 3, "3:1": 2}) == paid
 
 
 def test_a_client_that_is_closed_in_mid_transfer_does_not_raise(

@@ -18,6 +18,7 @@ from tallyport import (
     Committed,
     Refused,
     Transfer,
+    Unknown,
     new_key,
     verify_receipt,
 )
@@ -112,9 +113,10 @@ def test_a_wrong_token_and_anothers_account_are_refused(dev: Dev, client: Client
             (reader, payer, "read_only_token"),
             (client, fresh(2), "foreign_account"),
         ]:
-            with pytest.raises(Refused) as refusal:
-                caller.transfer({account: 1}, {fresh(3): 1}, idempotency_key=key_of(payer))
-            assert refusal.value.code == code
+            outcome = caller.transfer({account: 1}, {fresh(3): 1}, idempotency_key=key_of(payer))
+            assert isinstance(outcome, Unknown)
+            assert outcome.refusal is not None
+            assert outcome.refusal.code == code
         assert reader.account(payer).balance == OPENING
 
 

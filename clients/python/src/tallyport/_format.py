@@ -10,10 +10,9 @@ from typing import TypeVar, get_args
 from uuid import UUID
 
 from .errors import InvalidReceipt
-from .requests import Change, Reason
+from .requests import MAX_LEGS, Change, Reason
 
 QUORUM = 5
-MAX_LEGS = 1_000
 
 _LEG_BYTES = 16
 _FIRST_LINE = b"tallyport receipt 1\n"

@@ -32,8 +32,6 @@ class Patience:
     def __init__(self, timeout: float) -> None:
         self._deadline = time.monotonic() + timeout
         self._pause = _FIRST_PAUSE_S
-        self.has_repeated = False
-        """Whether some attempt may have had an effect that it did not report."""
 
     def wait_s(self) -> int:
         """How long the gateway may keep one attempt waiting."""
@@ -41,7 +39,6 @@ class Patience:
 
     def pause(self, trouble: str, at_least: float = 0) -> None:
         """Sleeps before another attempt, or raises `Unavailable` if there is no time for one."""
-        self.has_repeated = True
         pause = max(at_least, self._pause * random.uniform(0.5, 1))
         if time.monotonic() + pause >= self._deadline:
             raise Unavailable(trouble)

@@ -1,9 +1,11 @@
 """Sees one request through to an outcome.
 
-Once an attempt may have reached the gateway, nothing is raised: whatever goes wrong from then on,
-a later refusal included, leaves the outcome `Unknown`. A commit or an abort is reported only with a
-valid receipt of this very request or, if its key came too late, a certificate of absence. The
-request is known by its submitter, its body, and the id that is worked out here from its key.
+Nothing that ends a request is believed without its proof, since a proxy can say whatever a gateway
+can, and an earlier call with the key may have paid. A commit or an abort needs a valid receipt of
+this very request or, if its key came too late, a certificate of absence. The one refusal that is
+raised needs the receipt of another body under its id. Whatever else goes wrong leaves the outcome
+`Unknown`. The request is known by its submitter, its body, and the id that is worked out here from
+its key.
 """
 
 from collections.abc import Mapping
@@ -45,17 +47,27 @@ class Submission:
                 "the same instant and name, as dated_key() spells them: that is the same key",
             )
         try:
-            while (request := self._attempt(path, body)).status == "pending":
-                self.patience.pause("the network has not decided it yet")
-            return self._conclude(request)
+            ended = self._pursue(self.id, path, body)
         except Refused as refusal:
-            if self.is_acknowledged or self.patience.has_repeated:
-                return self._unknown(str(refusal))
-            if not refusal.is_final:
-                refusal.add_note("This is not an outcome: put the call right, and keep the key.")
-            raise
+            return self._unknown(f"{refusal} This is not an outcome, so keep the key.", refusal)
         except Exception as error:
             return self._unknown(str(error))
+        if isinstance(ended, Refused):
+            raise ended
+        return ended
+
+    def _pursue(self, id: UUID, path: str, body: Any) -> Outcome | Refused:
+        """A refusal is returned if it has been proved, and otherwise raised."""
+        try:
+            while (request := self._attempt(path, body)).status == "pending":
+                self.patience.pause("the network has not decided it yet")
+        except Refused as refusal:
+            if refusal.code != "idempotency_key_reused":
+                raise
+            receipt = self._receipt(id)
+            # The gateway tells bodies apart by the order of their legs too, and a mapping has none.
+            return _outcome(receipt) if receipt.action == self.action else refusal
+        return self._conclude(request)
 
     def _check_sendable(self, path: str, body: Any) -> None:
         """Raises the caller's own mistakes, while it is certain that nothing has left."""
@@ -63,8 +75,17 @@ class Submission:
             raise RuntimeError("the client has been closed")
         self.http.build_request("POST", path, json=body)
 
-    def _unknown(self, why: str) -> Unknown:
-        return Unknown(self.id if self.is_acknowledged else None, why)
+    def _unknown(self, why: str, refusal: Refused | None = None) -> Unknown:
+        is_unproved = refusal is not None and refusal.is_final
+        return Unknown(
+            self.id if self.is_acknowledged else None, why, None if is_unproved else refusal
+        )
+
+    def _receipt(self, id: UUID) -> Receipt:
+        receipt = fetch_receipt(self.http, self.network, self.patience, id)
+        if receipt.submitter != _submitter(self.action):
+            raise Unavailable("the gateway gave the receipt of another cooperative's request")
+        return receipt
 
     def _attempt(self, path: str, body: Any) -> _wire.Request:
         response = call(
@@ -91,14 +112,12 @@ class Submission:
             if (absence.submitter, absence.id) != (_submitter(self.action), request.id):
                 return Unknown(request.id, "the gateway gave the certificate of another request")
             return Aborted(request.id, "too_late", None, None, absence)
-        receipt = fetch_receipt(self.http, self.network, self.patience, request.id)
-        if (receipt.submitter, receipt.action) != (_submitter(self.action), self.action):
+        receipt = self._receipt(request.id)
+        if receipt.action != self.action:
             return Unknown(request.id, "the gateway gave the receipt of another request")
-        if receipt.reason is None:
-            return Committed(receipt.id, receipt)
         if request.reason == "unsigned" and receipt.reason == "expired":
             return Aborted(receipt.id, "unsigned", None, receipt)
-        return Aborted(receipt.id, receipt.reason, _at_fault(receipt), receipt)
+        return _outcome(receipt)
 
 
 def fetch_receipt(http: httpx.Client, network: Network, patience: Patience, id: UUID) -> Receipt:
@@ -106,6 +125,12 @@ def fetch_receipt(http: httpx.Client, network: Network, patience: Patience, id: 
     if receipt.id != id:
         raise InvalidReceipt("request", f"it is of request {receipt.id}, and not of {id}")
     return receipt
+
+
+def _outcome(receipt: Receipt) -> Committed | Aborted:
+    if receipt.reason is None:
+        return Committed(receipt.id, receipt)
+    return Aborted(receipt.id, receipt.reason, _at_fault(receipt), receipt)
 
 
 def _submitter(action: Action) -> int:

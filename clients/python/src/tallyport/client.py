@@ -6,7 +6,7 @@ from collections.abc import Generator, Iterator, Mapping
 from contextlib import closing
 from dataclasses import asdict
 from datetime import date
-from typing import Any, Self, TypeVar
+from typing import Any, Self, TypeVar, get_args
 from uuid import UUID
 
 import httpx
@@ -21,7 +21,7 @@ from .keys import may_be_dated, request_id
 from .network import Network
 from .outcomes import AwaitingSignatures, Consent, Outcome, Proposal
 from .receipt import Receipt
-from .requests import AccountChange, Action, Change, Transfer
+from .requests import AccountChange, Action, Change, Transfer, flaw
 
 T = TypeVar("T")
 
@@ -85,7 +85,7 @@ class Client:
 
         Store the key first: after a crash, only the same key makes it safe to call again, here or
         at any other gateway. It is a `new_key()` or a `dated_key()`. An exception means that this
-        call moved no money.
+        call moved no money. A refusal of its token or its account is `Unknown`, with a `refusal`.
 
         With `full_vote` every shard is asked first, even one that has said yes in advance. That is
         slower, and less likely to be left in flight by a shard's outage.
@@ -96,6 +96,8 @@ class Client:
 
     def change_account(self, account: str, change: Change, *, idempotency_key: str) -> Outcome:
         """Opens, freezes, unfreezes or closes an account, in the manner of `transfer`."""
+        if change not in get_args(Change):
+            raise ValueError(f"{change!r} is not one of {get_args(Change)}")
         path = f"/v1/accounts/{_wire.account(account)}/{change}"
         return self._submission(AccountChange(account, change), idempotency_key).post(path, None)
 
@@ -170,6 +172,10 @@ class Client:
             detail = "a key is a UUIDv7, or TIME/NAME with a TIME in RFC 3339 or Unix milliseconds"
             advice = "Make keys with new_key() or dated_key()."
             raise Refused(400, "idempotency_key_undated", detail, advice, None)
+        if isinstance(action, Transfer) and (
+            why := flaw(action.debits.items(), action.credits.items(), action.reference)
+        ):
+            raise Refused(400, "invalid_request", why, "Correct it, and keep the key.", None)
         return Submission(self._http, self.network, Patience(self.timeout), action, id, headers)
 
     def _ask(self, answer: TypeAdapter[T], method: str, path: str, **arguments: Any) -> T:

@@ -22,11 +22,11 @@ class InvalidReceipt(TallyportError):
 
 
 class Refused(TallyportError):
-    """The gateway turned this call down, and it changed nothing.
+    """A call was turned down. One that may move money raises this only with a proof.
 
-    Unless it `is_final`, that says nothing of an earlier call with the same key. `code` is what to
-    match on, such as `unauthorized` or `idempotency_key_reused`, and `next` says what to do. With
-    `cursor_too_old`, `resume_after` is where entries go on, beyond those past the retention.
+    `code` is what to match on, such as `unauthorized` or `idempotency_key_reused`, and `next` says
+    what to do. With `cursor_too_old`, `resume_after` is where entries go on, beyond those past the
+    retention.
     """
 
     def __init__(
@@ -41,7 +41,7 @@ class Refused(TallyportError):
 
     @property
     def is_final(self) -> bool:
-        """Whether this key can never pay for this body, so that a new key cannot pay twice."""
+        """Whether this key can never pay for this body. A reused one may have paid for another."""
         return self.code in ("idempotency_key_reused", "idempotency_key_undated")
 
     def __str__(self) -> str:

@@ -5,6 +5,7 @@ from typing import Literal, NoReturn
 from uuid import UUID
 
 from .absence import Absence
+from .errors import Refused
 from .receipt import Receipt
 from .requests import Reason, Transfer
 
@@ -43,6 +44,8 @@ class Unknown(_Outcome):
     id: UUID | None
     """If the gateway was heard from."""
     why: str
+    refusal: Refused | None = None
+    """What to put right before the repeat, such as a token, if the call was turned down."""
 
 
 @dataclass(frozen=True)

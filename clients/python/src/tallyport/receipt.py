@@ -7,7 +7,6 @@ from itertools import pairwise
 from uuid import UUID
 
 from ._format import (
-    MAX_LEGS,
     QUORUM,
     AccountAction,
     Header,
@@ -20,10 +19,9 @@ from ._format import (
 from ._primitives import keyed_hash, signature_is_valid
 from .errors import InvalidReceipt
 from .network import REPLICAS_PER_SHARD, Network
-from .requests import AccountChange, Action, Reason, Transfer
+from .requests import AccountChange, Action, Reason, Transfer, flaw
 
 _MAX_LIFETIME_MS = 60_000
-_MAX_REFERENCE_BYTES = 140
 _MAX_PATH_DIGESTS = 64
 
 _FINALIZE = 2
@@ -86,31 +84,17 @@ def _check_request(request: Request, network: Network) -> None:
     if request.expires_ms > int.from_bytes(request.id.bytes[:6], "big") + _MAX_LIFETIME_MS:
         raise InvalidReceipt("request", "its request expires too late")
     if isinstance(request.action, TransferAction):
-        _check_transfer(request.action)
+        debits, credits = (
+            [(str(leg.account), leg.amount) for leg in side]
+            for side in (request.action.debits, request.action.credits)
+        )
+        if (why := flaw(debits, credits, request.action.reference)) is not None:
+            raise InvalidReceipt("request", why)
         first = request.action.debits[0].account
     else:
         first = request.action.account
     if first.cooperative != request.submitter:
         raise InvalidReceipt("request", f"account {first} is not its submitter's")
-
-
-def _check_transfer(transfer: TransferAction) -> None:
-    legs = transfer.debits + transfer.credits
-    if not transfer.debits or not transfer.credits:
-        raise InvalidReceipt("request", "its transfer lacks a debit or a credit")
-    if len(legs) > MAX_LEGS:
-        raise InvalidReceipt("request", f"its transfer has over {MAX_LEGS} legs")
-    if len(transfer.reference.encode()) > _MAX_REFERENCE_BYTES:
-        raise InvalidReceipt("request", f"its reference has over {_MAX_REFERENCE_BYTES} bytes")
-    if any(leg.amount == 0 for leg in legs):
-        raise InvalidReceipt("request", "its transfer has an amount of 0")
-    if len({leg.account for leg in legs}) != len(legs):
-        raise InvalidReceipt("request", "its transfer names an account twice")
-    total = sum(leg.amount for leg in transfer.debits)
-    if total != sum(leg.amount for leg in transfer.credits):
-        raise InvalidReceipt("request", "its debits and credits have different sums")
-    if total >= 2**53:
-        raise InvalidReceipt("request", "its transfer's sum is too large")
 
 
 def _pair_with_shards(

@@ -1,8 +1,11 @@
 """What a cooperative can ask for, and why that may be aborted."""
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from typing import Literal
+
+MAX_LEGS = 1_000
+_MAX_REFERENCE_BYTES = 140
 
 # The order of both is that of their tags in a receipt.
 Change = Literal["open", "freeze", "unfreeze", "close"]
@@ -38,3 +41,22 @@ class AccountChange:
 
 
 Action = Transfer | AccountChange
+
+
+def flaw(
+    debits: Collection[tuple[str, int]], credits: Collection[tuple[str, int]], reference: str
+) -> str | None:
+    """Why no replica takes a request with these accounts and amounts, if none does."""
+    legs, total = [*debits, *credits], sum(amount for _, amount in debits)
+    flaws = {
+        "its transfer lacks a debit or a credit": not debits or not credits,
+        f"its transfer has over {MAX_LEGS} legs": len(legs) > MAX_LEGS,
+        f"its reference has over {_MAX_REFERENCE_BYTES} bytes": (
+            len(reference.encode()) > _MAX_REFERENCE_BYTES
+        ),
+        "its transfer has an amount below 1": any(amount < 1 for _, amount in legs),
+        "its transfer names an account twice": len(dict(legs)) != len(legs),
+        "its debits and credits have different sums": total != sum(it for _, it in credits),
+        "its transfer's sum is too large": total >= 2**53,
+    }
+    return next((why for why, is_so in flaws.items() if is_so), None)
