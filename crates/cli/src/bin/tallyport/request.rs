@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use clap::error::{ContextKind, ErrorKind};
+use clap::{
+    ValueEnum,
+    error::{ContextKind, ErrorKind},
+};
 use tallyport_client::{Client, Error, IdempotencyKey, Patience, unix_ms};
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Leg, RequestId, SignedRequest, Transfer,
@@ -57,7 +60,7 @@ pub struct AccountArgs {
     ending: ending::Args,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
+#[derive(Clone, Copy, ValueEnum)]
 enum Change {
     /// Create it, empty
     Open,
@@ -85,31 +88,33 @@ fn parse_leg(text: &str) -> Result<Leg> {
     Ok(Leg { account: account.parse()?, amount: amount.parse()? })
 }
 
-/// Whether arguments that cannot be parsed still name a request: they have a key or an id, and the
-/// fault is not in the body.
+/// Whether arguments that cannot be parsed still name a request: they have a key, an id or a payroll's
+/// file, and the fault is not in the body.
 pub fn is_named(command: &clap::Command, arguments: &[String], error: &clap::Error) -> bool {
     // A flag may have strayed before the verb, with a value that reads like another, as in `--dir dev`.
-    let mut verbs = arguments.iter().filter_map(|it| Some(command.find_subcommand(it)?.get_name()));
+    let verbs = arguments.iter().filter_map(|it| Some(command.find_subcommand(it)?.get_name()));
     let has_strayed = arguments.first().is_some_and(|it| it.starts_with('-'));
-    let verb =
-        verbs.find(|it| !has_strayed || ["transfer", "account", "retry", "lookup"].contains(it));
-    // The key's flag may be misspelt.
-    let is_key = |it: &String| {
-        let value = it.split_once('=').filter(|(flag, _)| flag.starts_with('-'));
-        value.map_or(it.as_str(), |(_, value)| value).parse::<IdempotencyKey>().is_ok()
+    let mut verbs = verbs.take(if has_strayed { usize::MAX } else { 1 });
+    let may_send = verbs.any(|it| ["transfer", "account", "retry", "lookup"].contains(&it))
+        || error.kind() == ErrorKind::InvalidSubcommand;
+    // Legs beside a file are no payroll that any run can have begun.
+    let has_legs = arguments.iter().any(|it| parse_leg(it).is_ok());
+    // The key's flag may be misspelt, and a payroll's id is no key.
+    let is_name = |it: &String| {
+        let split = it.split_once('=').filter(|(flag, _)| flag.starts_with('-'));
+        let (flag, value) = split.unwrap_or((it, it));
+        (flag == "--csv" && !has_legs)
+            || value.parse::<IdempotencyKey>().is_ok()
+            || value.parse::<RequestId>().is_ok()
     };
     let at_fault = error.get(ContextKind::InvalidArg).map(ToString::to_string).unwrap_or_default();
-    // A flag that cannot go with the legs is blamed on them.
-    let is_in_body = error.kind() != ErrorKind::ArgumentConflict
+    // A flag that lacks its value takes the next word, and one that cannot go with the legs is blamed on them.
+    let has_change = arguments.iter().any(|it| Change::from_str(it, false).is_ok())
+        && arguments.iter().any(|it| it.parse::<AccountId>().is_ok());
+    let is_in_body = !has_change
+        && error.kind() != ErrorKind::ArgumentConflict
         && ["<ACCOUNT", "<CHANGE"].iter().any(|value| at_fault.contains(value));
-    match verb {
-        Some("transfer" | "account") => arguments.iter().any(is_key) && !is_in_body,
-        // A payroll's id is no key.
-        Some("retry" | "lookup") => {
-            arguments.iter().any(|it| is_key(it) || it.parse::<RequestId>().is_ok())
-        }
-        _ => false,
-    }
+    may_send && arguments.iter().any(is_name) && !is_in_body
 }
 
 pub async fn transfer(args: TransferArgs) -> Result<Answer> {
