@@ -48,4 +48,8 @@ withdrawal's, with an `expires_ms` of 0, and a gateway calls that `unsigned` if 
 Now a gateway takes no signature after the expiry, and sends a transfer that has them all as it is. In `gateway::keys`, `a_joint_transfer_that_was_signed_in_time…` failed before.
 `a_late_signature_completes_nothing…` guards the 60 s, and `a_joint_transfer_that_paid…` the repeats. Another gateway, which lacks the signatures, can still be first with the withdrawal.
 
+**The command went by its own clock alone.** It accepts a clock that is up to 30 s slow, and then sent the request itself for a key that was up to 30 s late, which left a liar those 2.5 s.
+Now it also asks for its shard's pulse, as a gateway does, and only for a key that is 30 to 60 s old by its own clock. That costs such a key three blocks, or 5 s while the shard is halted.
+`gateway::keys::a_command_whose_clock_is_slow…` failed before. No run had a liar commit such a request.
+
 **A fifth halt.** Three clocks that were a minute ahead stopped a shard until they were put right, if two more peers lied or had never been heard. That was [H19](bug-h19-three-fast-clocks.md).

@@ -5,7 +5,7 @@
 
 use std::{fmt, time::Duration};
 
-use tallyport_protocol::{AccountId, CooperativeId};
+use tallyport_protocol::{AccountId, CooperativeId, Request};
 
 use crate::Client;
 
@@ -40,6 +40,21 @@ impl fmt::Display for WrongClock {
 }
 
 impl Client {
+    /// Whether a request has expired, by this machine's clock or by its home's. It costs a pulse only
+    /// if a clock that is within the tolerance could hide that.
+    pub async fn has_expired(&self, request: &Request) -> bool {
+        let has_expired = |ahead_ms| request.has_expired(self.shared.clock.unix_ms() + ahead_ms);
+        let mut ahead_ms = 0;
+        if !has_expired(0)
+            && has_expired(TOLERANCE_MS)
+            && let Some(home) = self.network.shard_of(request.key.submitter)
+            && let Ok(pulse) = self.pulse(home).await
+        {
+            ahead_ms = pulse.ahead_ms.try_into().unwrap_or(0);
+        }
+        has_expired(ahead_ms)
+    }
+
     /// Fails if a cooperative's shard proves that this machine's clock is wrong. It costs one read,
     /// unless that read's date is suspicious.
     pub async fn check_clock(&self, cooperative: CooperativeId) -> Result<(), WrongClock> {

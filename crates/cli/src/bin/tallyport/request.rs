@@ -11,6 +11,7 @@ use tallyport_client::{Client, Error, IdempotencyKey, Patience, unix_ms};
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Leg, RequestId, SignedRequest, Transfer,
 };
+use tokio::time::timeout;
 
 use crate::{
     answer::{Answer, note, warn},
@@ -248,10 +249,15 @@ async fn send(
     mut signed: SignedRequest,
     mut interrupt: Interrupt,
 ) -> Result<Answer> {
-    if signed.request.has_expired(unix_ms()) {
+    let question = Question::from(&signed.request);
+    let is_late = timeout(ending.session.timeout, client.has_expired(&signed.request));
+    let Some(is_late) = interrupt.unless_raised(is_late).await else {
+        return Ok(ending.unknown(question, Doubt::Interrupted, true));
+    };
+    if is_late.unwrap_or_else(|_| signed.request.has_expired(unix_ms())) {
         signed = client.sign_request(signed.request.withdrawal(), &BTreeMap::new())?;
     }
-    let (question, action) = (Question::from(&signed.request), signed.request.action.clone());
+    let action = signed.request.action.clone();
     let decided = interrupt.unless_raised(client.settle(signed, Patience::default())).await;
     ending.session.remember(client);
     match decided {

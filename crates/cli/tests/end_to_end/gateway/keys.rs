@@ -4,10 +4,10 @@ use std::{fs, thread, time::Duration};
 
 use serde_json::{Value, json};
 use tallyport_client::unix_ms;
-use tallyport_protocol::RequestId;
+use tallyport_protocol::{Receipt, RequestId};
 
 use super::caller::{Caller, Process, leg, payment};
-use crate::harness::{ONE_SHARD, OPENING, Scratch, TWO_SHARDS, eventually, replica};
+use crate::harness::{ONE_SHARD, OPENING, Ran, Scratch, TWO_SHARDS, eventually, replica};
 
 /// Starts a gateway of cooperative 1 in a new folder, which has only the manifest and its key.
 pub fn new_gateway(scratch: &Scratch, dir: &str) -> (Process, Caller) {
@@ -102,6 +102,17 @@ fn a_late_key_never_pays_at_a_shard_whose_date_is_behind() {
     }
     caller.pay(&key, "1:1", "2:1", 100).is_problem(402, "expired");
     assert_eq!(caller.balance("1:1"), OPENING);
+}
+
+/// A lying leader could commit the request itself for 2.5 s, so what matters is which of the two leaves.
+#[test]
+fn a_command_whose_clock_is_slow_sends_only_the_withdrawal_of_a_late_key() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --no-gateways"));
+    let pay = format!("transfer --from 1:1=1 --to 2:1=1 --key {} --receipt late", uuid(-61));
+    Ran::of(scratch.command_with_clock(&pay, "-20")).exits(1).says("expired");
+    let receipt = Receipt::from_file(&fs::read(scratch.path("late")).unwrap()).unwrap();
+    assert!(receipt.request.is_withdrawal());
 }
 
 #[test]
