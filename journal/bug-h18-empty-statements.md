@@ -15,11 +15,14 @@ A liar had a way to the same effect. It could be first with one extract at a tim
 
 **An attempt that failed.** Without keeping what a read forward had found, each page read some of it again, and the second test's statement took 30 s, against its limit of 25.
 
-**Cost.** At a distance, a quiet account's statement reads forward more often: once for every two links at 200 ms. A liar that is first with 128 entries at a time still keeps its place,
-where a correct replica might have sent 2,048.
+**Cost.** At a distance, a quiet account's statement reads forward more often: once for every two links at 200 ms.
 
 ## What the first fix missed
 
 A statement that begins beyond the retention has no way forward, and only a quorum's answers show that. With a read forward after every two links, it asked for those again and again:
 an account with some 70 entries took 61 s at 200 ms. A page now asks once. Such a statement's pages are still empty until the links have reached its first entry.
 Test: `a_statement_does_not_ask_again_and_again_for_entries_beyond_the_retention`.
+
+A liar that was first with 128 entries ended each read, and so kept its place. With blocks of 16 entries and a round trip of 200 ms, 16,000 entries took 25 s, where correct replicas need 2 s.
+A read now goes on until it has all that it wants, or the entries of 128 blocks, which is what a full answer has. The same statement takes under 6 s. Test: `nor_do_liars_who_are_first_with_128_entries…`.
+A correct replica's answer that ends early, as at 16 segments, is now followed by more questions in the same read, for 2 s at most.

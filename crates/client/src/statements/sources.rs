@@ -18,9 +18,9 @@ const REMEMBERED: usize = 16_384;
 /// The most entries that are read at once.
 const RUN_ENTRIES: u64 = 2_048;
 
-/// A liar can be first with one entry at a time. So a read goes on, asking other replicas in turn,
-/// until it has as many as a full answer has at least, or for this long after its first answer.
-const FULL_ENTRIES: u64 = MAX_EXTRACTS as u64;
+/// A liar can be first with a part of an answer. So a read goes on, asking other replicas in turn, until
+/// it has all that it wants or the entries of as many blocks as a full answer has extracts, or for this long
+/// after its first answer.
 const FILLING_TIME: Duration = Duration::from_secs(2);
 
 /// How many reads are with the network at once. A replica takes 16 from one client, and the
@@ -147,9 +147,10 @@ impl<C: Copies> Sources<C> {
         while answer.entries.is_empty() {
             answer = feed.next().await?;
         }
-        let enough = until.min(after + FULL_ENTRIES).min(self.note_latest(answer.latest));
+        let enough = until.min(self.note_latest(answer.latest));
         let (mut entries, filling_ends) = (answer.entries, self.now() + FILLING_TIME);
-        while feed.cursor() < enough {
+        let blocks = |entries: &[Entry]| entries.chunk_by(|a, b| a.height == b.height).count();
+        while feed.cursor() < enough && blocks(&entries) < MAX_EXTRACTS {
             tokio::select! {
                 biased;
                 more = feed.next() => match more {
