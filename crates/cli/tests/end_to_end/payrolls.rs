@@ -11,7 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tallyport::local::LocalNetwork;
 use tallyport_client::unix_ms;
-use tallyport_protocol::{Digest, RequestId, SignedRequest, decode, encode};
+use tallyport_protocol::{Digest, RequestId, ShardId, SignedRequest, decode, encode};
 
 use crate::{
     bad_input::assert_refused,
@@ -172,6 +172,36 @@ fn an_interrupted_payroll_says_what_is_unknown_and_finishes_later() {
     drop(stall);
     scratch.json(BY_LINE, 0);
     assert_eq!(scratch.balance("1:1"), (OPENING + 300, 0));
+}
+
+#[test]
+fn a_line_that_the_ledger_shows_paid_is_not_called_unsent() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --no-gateways"));
+    write(&scratch, &"0:1,1:1,1\n".repeat(300));
+    scratch.json(BY_LINE, 0);
+    lose_records(&scratch);
+    // Without the payees' shard there are no receipts.
+    let (replicas, payees) = (scratch.replicas(), || ShardId(1).replicas());
+    payees().for_each(|id| replicas.pause(id).unwrap());
+    let run = start(&scratch, BY_LINE);
+    wait_for_wave(&scratch, 0);
+    kill_process(Pid::from_child(&run), Signal::INT).unwrap();
+    let output = run.wait_with_output().unwrap();
+    payees().for_each(|id| replicas.resume(id).unwrap());
+    let answer: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!([&answer["paid_before"], &answer["unsent"]], [300, 0]);
+}
+
+#[test]
+fn a_line_is_not_called_aborted_without_its_fence() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    write(&scratch, "0:1,1:1,100\n0:1,1:99,20\n");
+    assert_eq!(scratch.json(BY_LINE, 1)["aborted"], 1);
+    let _stall = Stall::begin(&scratch);
+    let answer = scratch.json(&format!("{BY_LINE} --timeout 3"), 3);
+    assert_ne!(answer["lines"][1]["outcome"], "aborted");
 }
 
 #[test]

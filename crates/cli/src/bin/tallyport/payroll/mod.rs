@@ -137,7 +137,9 @@ async fn pay(
         }
         paid => paid.err(),
     };
-    let run = report::Run { record: &payer.record, ending: &ending, paid_before, stop };
+    let seem_unpaid = payer.seem_unpaid();
+    let run =
+        report::Run { record: &payer.record, ending: &ending, paid_before, seem_unpaid, stop };
     let receipts = args.receipts.as_deref();
     Ok(if args.line_by_line { run.by_line(&plan.sheet, receipts) } else { run.as_one() })
 }

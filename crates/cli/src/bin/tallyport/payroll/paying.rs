@@ -74,6 +74,13 @@ impl<'a, S: Shards> Payer<'a, S> {
         (0..).zip(&self.record.payments).filter(is_paid).count()
     }
 
+    /// For each transfer, whether this run has read the trail, and found no payment of it there.
+    pub fn seem_unpaid(&self) -> Vec<bool> {
+        let is_read = self.trail.open.len() == self.trail.plan.payers.len();
+        let numbers = (0..).take(self.record.payments.len());
+        numbers.map(|number| is_read && self.trail.paid(number).is_none()).collect()
+    }
+
     /// Pays what is still owed. It begins no wave while the network owes an answer to the last.
     /// The future may be dropped at any time, which is the same as a kill.
     pub async fn pay(&mut self, retry_declined: bool, bar: &ProgressBar) -> Result<(), Stop> {

@@ -22,6 +22,8 @@ pub struct Run<'a> {
     pub ending: &'a Ending,
     /// How many transfers were known to be paid when it began.
     pub paid_before: usize,
+    /// For each transfer, whether it has read the entries, and found no payment of it.
+    pub seem_unpaid: Vec<bool>,
     pub stop: Option<Stop>,
 }
 
@@ -43,14 +45,19 @@ impl Run<'_> {
 
     /// The answer for a payroll with a transfer for each line, whose receipts go in `receipts`.
     pub fn by_line(&self, sheet: &Sheet, receipts: Option<&Path>) -> Answer {
-        let lines = || sheet.lines.iter().zip(self.record.payments.iter().map(|p| &p.progress));
-        let with = |name| lines().filter(move |(_, progress)| result(progress) == name);
+        let lines = || {
+            let payments = self.record.payments.iter().zip(&self.seem_unpaid);
+            sheet.lines.iter().zip(payments).map(|(line, (Payment { progress, .. }, &unpaid))| {
+                (line, progress, self.result(progress, unpaid))
+            })
+        };
+        let with = |name| lines().filter(move |&(.., result)| result == name);
         let [committed, aborted, unknown, unsent] = RESULTS.map(|name| with(name).count());
-        let paid = with("committed").map(|(line, _)| line.amount);
+        let paid = with("committed").map(|(line, ..)| line.amount);
         let paid = paid.fold(Amount::ZERO, Amount::saturating_add);
         let (verdict, word) = match (unknown + unsent, aborted) {
             (0, 0) => (Verdict::Success, "Paid"),
-            (0, _) if !self.is_cut_short() => (Verdict::Negative, "Incomplete"),
+            (0, _) => (Verdict::Negative, "Incomplete"),
             _ => (Verdict::Unknown, "Unfinished"),
         };
         let summary = format!(
@@ -76,6 +83,16 @@ impl Run<'_> {
             answer = with_receipts(answer, folder, lines());
         }
         self.with_advice(answer)
+    }
+
+    /// The record has only this machine's attempts, so its abort or its silence is not enough.
+    fn result(&self, progress: &Progress, seems_unpaid: bool) -> &'static str {
+        match (progress.outcome(), progress) {
+            (Some(Outcome::Committed), _) => "committed",
+            (Some(Outcome::Aborted { .. }), _) if self.stop.is_none() => "aborted",
+            (None, Progress::Unsent(_)) if seems_unpaid => "unsent",
+            _ => "unknown",
+        }
     }
 
     /// Whether it stopped while something was aborted, which another run may have paid since.
@@ -115,34 +132,30 @@ impl Run<'_> {
 
 const RESULTS: [&str; 4] = ["committed", "aborted", "unknown", "unsent"];
 
-fn result(progress: &Progress) -> &'static str {
-    match (progress.outcome(), progress) {
-        (Some(Outcome::Committed), _) => "committed",
-        (Some(Outcome::Aborted { .. }), _) => "aborted",
-        (None, Progress::Unsent(_)) => "unsent",
-        (None, _) => "unknown",
-    }
-}
+/// A line, how far it has come, and which of the [`RESULTS`] that is.
+type Row<'a> = (&'a Line, &'a Progress, &'static str);
 
-fn row((line, progress): (&Line, &Progress)) -> [String; 6] {
+fn row((line, progress, result): Row) -> [String; 6] {
     let result = match progress.outcome() {
-        Some(Outcome::Aborted { reason, leg }) => {
+        Some(Outcome::Aborted { reason, leg }) if result == "aborted" => {
             format!("aborted: {reason} ({})", if leg == 0 { line.from } else { line.to })
         }
-        _ => result(progress).to_owned(),
+        _ => result.to_owned(),
     };
     let id = progress.id().map(|id| id.to_string()).unwrap_or_default();
     let Line { number, from, to, amount, .. } = line;
     [format!("line {number}"), from.to_string(), format!("-> {to}"), amount.to_string(), id, result]
 }
 
-fn line_json((line, progress): (&Line, &Progress)) -> Value {
+fn line_json((line, progress, result): Row) -> Value {
     let Line { number, from, to, amount, reference } = line;
     let mut json = json!({
         "line": number, "from": from, "to": to, "amount": amount, "reference": reference,
-        "id": progress.id(), "outcome": result(progress),
+        "id": progress.id(), "outcome": result,
     });
-    if let Some(Outcome::Aborted { reason, .. }) = progress.outcome() {
+    if let Some(Outcome::Aborted { reason, .. }) = progress.outcome()
+        && result == "aborted"
+    {
         json["reason"] = json!(reason);
     }
     json
@@ -152,10 +165,12 @@ fn line_json((line, progress): (&Line, &Progress)) -> Value {
 fn with_receipts<'a>(
     answer: Answer,
     folder: &Path,
-    mut lines: impl Iterator<Item = (&'a Line, &'a Progress)>,
+    mut lines: impl Iterator<Item = Row<'a>>,
 ) -> Answer {
-    let written = lines.try_for_each(|(line, progress)| {
-        let Progress::Decided(receipt) = progress else { return Ok(()) };
+    let written = lines.try_for_each(|(line, progress, result)| {
+        let (Progress::Decided(receipt), "committed" | "aborted") = (progress, result) else {
+            return Ok(());
+        };
         fs::write(folder.join(format!("{}.receipt", line.number)), receipt.to_file())
     });
     let folder = folder.display().to_string();

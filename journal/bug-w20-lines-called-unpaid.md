@@ -1,0 +1,14 @@
+# W20: a payroll that stopped called lines unpaid that had paid, or still might
+
+**How it showed.** A payroll of 300 lines had paid. It was run again without its record while the payees' shard was down, and interrupted. It said that an earlier run had paid all 300, and
+called 44 of them `unsent`. And a run that could not [fence](bug-w3-edited-while-in-doubt.md) an old decline still called that line `aborted`, though another machine may have been trying it again.
+Both exited 3. But a program that reads each line's `outcome`, and pays those some other way, pays twice.
+
+**The cause.** Only the exit code went by what the run had proved. Each line's result came from this machine's record alone.
+
+**The fix.** A line is `aborted` only in a run that has finished its fences, and `unsent` only if the run has read the entries and found no payment of it. Any other line without a receipt of its commit is `unknown`,
+and has no file in `--receipts`. Even `unsent` is no outcome, since another run may be sending that line, and [docs/payroll.md](../docs/payroll.md) now says so.
+
+**The tests.** `payrolls::a_line_that_the_ledger_shows_paid…` and `payrolls::a_line_is_not_called_aborted…` both failed before. No other attempt was made.
+
+**The cost.** A run that stops early no longer shows why its declined lines were declined. The run that finishes does.
