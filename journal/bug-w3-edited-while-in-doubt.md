@@ -18,6 +18,7 @@ name that has paid stands for that plan for good.
 
 **The tests.** `reruns::a_line_that_is_added…`, and `payroll::tests::outages::a_name_that_has_paid…`. The random test, `payroll::tests::random`, runs the real
 payroll code against real ledgers, with files that are edited, sorted and copied. About 35 of its 1,000 seeds fail if a lost claim is ignored.
+At `2a27bc5` it passed 5,000 new seeds, `PAYROLL_SEEDS=730000..735000`, in 55 s.
 
 **The cost.** One more round trip and two more writes of the record for each minute of a run, and one or two `expired` aborts at each payer's cooperative.
 A file that paid nothing and is then edited, or run in the other mode, waits until the minute is over, which may be longer than `--timeout`. That does not apply
