@@ -22,4 +22,4 @@ about six other runnable threads for each core, and took up to 17 s. So it keeps
 
 **The alert.** `GatewayShortOfCpu` fires at the first refusal for want of CPU, which comes when a call has waited 250 ms.
 
-**The cost.** While a gateway is behind, every call on a new connection gets a 429. That includes a signature, a lookup and a repeat of a key that is in memory, which needed no turn before.
+**The cost.** While a gateway is behind, every call on a new connection gets a 429. That includes a signature and a lookup, which needed no turn before. [Repeats](bug-t6-a-429-for-a-decided-key.md) are spared.

@@ -93,7 +93,15 @@ impl Console {
             tokio::spawn(self.auditor.clone().repeat(pause));
         }
         let (tokens, router) = (self.tokens.clone(), api::router(Arc::new(self)));
-        tallyport_gateway::serve(listener, tls, router, tokens, Default::default(), || Some(()))
-            .await
+        tallyport_gateway::serve(
+            listener,
+            tls,
+            router,
+            tokens,
+            Default::default(),
+            || Some(()),
+            |_| None,
+        )
+        .await
     }
 }

@@ -10,9 +10,10 @@ use std::{
     time::Duration,
 };
 
+use axum::http::HeaderMap;
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
-use tallyport_client::{Client, Config, Credentials, TokioClock};
+use tallyport_client::{Client, Config, Credentials, IdempotencyKey, TokioClock};
 use tallyport_protocol::{CooperativeId, Network, SecretKey, ShardId};
 use tokio::{net::TcpListener, time::sleep};
 
@@ -115,6 +116,7 @@ impl Gateway {
             &path,
             dispatcher.client.clone(),
             cooperative,
+            dispatcher.paid_keys.clone(),
             limits.cached_entries,
             timer,
         )
@@ -160,12 +162,18 @@ impl Gateway {
         };
         let dispatcher = gateway.dispatcher.clone();
         let backlog = move || dispatcher.stand_in_line();
+        let dispatcher = gateway.dispatcher.clone();
+        let spare = move |headers: &HeaderMap| {
+            let key: IdempotencyKey =
+                headers.get("idempotency-key")?.to_str().ok()?.parse().ok()?;
+            dispatcher.spare_repeat(key.id())
+        };
         // Tasks of their own, so that their frequent wake-ups do not poll all that is below.
         let work = tokio::spawn(gateway.work.lock().take().expect("a gateway serves once"));
         let follower = gateway.clone();
         let following = tokio::spawn(async move { follower.entries.run().await });
         tokio::select! {
-            never = server::serve(listener, tls, router, tokens, counts, backlog) => Ok(never),
+            never = server::serve(listener, tls, router, tokens, counts, backlog, spare) => Ok(never),
             never = gateway.watch_disk() => Ok(never),
             _ = following => Err(Error::Stopped),
             _ = work => Err(Error::Stopped),

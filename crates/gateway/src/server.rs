@@ -22,7 +22,7 @@ use std::{
 
 use axum::{
     Router,
-    http::{HeaderValue, header::CONNECTION},
+    http::{HeaderMap, HeaderValue, header::CONNECTION},
     response::{IntoResponse, Response},
 };
 use futures::{
@@ -44,7 +44,7 @@ use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
     runtime::Handle,
-    sync::Semaphore,
+    sync::{OwnedSemaphorePermit, Semaphore},
     task::yield_now,
     time::{sleep, timeout},
 };
@@ -129,7 +129,8 @@ pub struct Counts {
 /// Serves `router` for ever, with this thread as its own. Callers are told apart by `tokens`.
 ///
 /// What `backlog` returns is kept for as long as a spender's connection waits for a thread. If it returns
-/// nothing, the threads are behind, and the door refuses the call at once.
+/// nothing, the threads are behind, and the door refuses the call at once. But it never refuses a call for
+/// whose headers `spare` has a permit, which is kept for as long.
 pub async fn serve<Backlog: Send + 'static>(
     listener: TcpListener,
     tls: Option<Tls>,
@@ -137,6 +138,7 @@ pub async fn serve<Backlog: Send + 'static>(
     tokens: Tokens,
     counts: Counts,
     backlog: impl Fn() -> Option<Backlog> + Send + Sync + 'static,
+    spare: impl Fn(&HeaderMap) -> Option<OwnedSemaphorePermit> + Send + Sync + 'static,
 ) -> Infallible {
     let threads = Arc::new(Threads {
         own: Handle::current(),
@@ -150,6 +152,7 @@ pub async fn serve<Backlog: Send + 'static>(
         tokens,
         counts,
         backlog: Box::new(move || Some(Box::new(backlog()?))),
+        spare: Box::new(spare),
         threads: Arc::downgrade(&threads),
         unstarted: Arc::new(Semaphore::new(UNSTARTED)),
         strangers: Share::new(),
@@ -167,12 +170,15 @@ struct Threads {
 
 type Waiting = Box<dyn Send>;
 
+type Spare = dyn Fn(&HeaderMap) -> Option<OwnedSemaphorePermit> + Send + Sync;
+
 struct Server {
     tls: Option<Tls>,
     router: TowerToHyperService<Router>,
     tokens: Tokens,
     counts: Counts,
     backlog: Box<dyn Fn() -> Option<Waiting> + Send + Sync>,
+    spare: Box<Spare>,
     /// Their tasks own the server, so the server must not own them.
     threads: Weak<Threads>,
     unstarted: Arc<Semaphore>,
@@ -258,7 +264,9 @@ impl Visit {
                     Kind::Overloaded.because("readers have all the connections that they may");
                 Ok(last(problem.into_response()))
             }
-            Some(Scope::Spend) if self.join_spenders().await => router.call(request).await,
+            Some(Scope::Spend) if self.join_spenders(request.headers()).await => {
+                router.call(request).await
+            }
             Some(Scope::Spend) => {
                 counts.refused_for_cpu.inc();
                 Ok(Problem::from(Refusal::Behind).into_response())
@@ -275,12 +283,16 @@ impl Visit {
         is_seated
     }
 
-    /// Moves to a thread that makes payments, if that can take it soon. Returns whether it did.
-    async fn join_spenders(&self) -> bool {
+    /// Moves to a thread that makes payments, if that can take it soon or the call is spared. Returns whether it did.
+    async fn join_spenders(&self, headers: &HeaderMap) -> bool {
         self.place.keep();
-        let Some(waiting) = (self.server.backlog)() else { return false };
+        let waiting = (self.server.backlog)();
         let turn = self.server.unstarted.clone().acquire_owned();
-        let Ok(turn) = timeout(DOOR_PATIENCE, turn).await else { return false };
+        let turn = match waiting {
+            Some(_) => timeout(DOOR_PATIENCE, turn).await.ok().and_then(Result::ok),
+            None => None,
+        };
+        let Some(turn) = turn.or_else(|| (self.server.spare)(headers)) else { return false };
         // The call's body is read in the thread's next round.
         let arrival = async move {
             drop(turn);

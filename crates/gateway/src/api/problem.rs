@@ -159,8 +159,9 @@ impl Kind {
                 "Send the first body to learn its outcome, or use a new key for a new request."),
             Self::CursorTooOld => (410, "Some entries are beyond the network's retention",
                 "Go on from `resume_after`, and reconcile with the balances of the entries there."),
-            Self::Overloaded => (429, "The network has no room for now",
-                "Wait, and repeat the request with the same key."),
+            Self::Overloaded => (429, "There is no room for this call now",
+                "This is not an outcome: an earlier call with its key may have paid. Wait, and \
+                repeat the request with the same key."),
             Self::Unavailable => (503, "There is no answer for now",
                 "This is not an outcome. Wait, and repeat the request, with the same key if any."),
             Self::ClockWrong => (503, "The gateway's clock is wrong, or its shard's is",

@@ -91,7 +91,8 @@ impl Line {
         Ok(())
     }
 
-    async fn turn(&self) {
+    /// Waits for a turn, however far behind the gateway is.
+    pub async fn turn(&self) {
         let (caller, turn) = oneshot::channel();
         // These fail only when the gateway is stopping.
         let _ = self.turns.unbounded_send(caller);

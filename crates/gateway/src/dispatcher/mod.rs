@@ -18,6 +18,7 @@
 //! |---|---|
 //! | This one | Which requests are taken, and what is answered |
 //! | `line.rs` | Whether the gateway has the CPU for another |
+//! | `paid_keys.rs` | Which keys are looked up even if it has not |
 //! | `coalescing.rs` | When new calls can be left unread for a moment |
 //! | `record.rs` | The stages of a request |
 //! | `pursuit.rs` | How a request gets from one stage to the next |
@@ -30,6 +31,7 @@ mod cases;
 mod coalescing;
 #[doc(hidden)]
 pub mod line;
+mod paid_keys;
 mod pursuit;
 mod record;
 mod timekeeper;
@@ -56,14 +58,17 @@ use tallyport_protocol::{
     Absence, AccountId, Action, CooperativeId, Network, Request, RequestId, RequestKey, ShardId,
     Signature, allowance::PROMISE,
 };
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-pub use self::record::{Consents, Record, Stage};
 use self::{
     cases::{Case, Cases},
     coalescing::Vigils,
     line::{Behind, Line},
     timekeeper::{Now, Timekeeper},
+};
+pub use self::{
+    paid_keys::PaidKeys,
+    record::{Consents, Record, Stage},
 };
 use crate::{Error, Metrics};
 
@@ -72,6 +77,9 @@ const MAX_OPEN: usize = 16_000;
 
 /// How many calls with a read token may wait for their turn in the line.
 const READERS_IN_LINE: usize = 32;
+
+/// How many repeats a gateway that is short of CPU takes up at once, in place of refusing them.
+const SPARED_REPEATS: usize = 1_024;
 
 tokio::task_local! {
     /// Set while a call with a read token is served. It has had its only turn.
@@ -141,12 +149,15 @@ pub struct Dispatcher {
     pub client: Client,
     /// Whether the stores have used up their share of the disk.
     pub is_full: AtomicBool,
+    /// Whoever follows the cooperative's entries keeps this up to date.
+    pub paid_keys: Arc<PaidKeys>,
     clock: Box<dyn Clock>,
     request_store: Arc<dyn RequestStore>,
     metrics: Arc<Metrics>,
     timekeeper: Timekeeper,
     line: Line,
     readers: Semaphore,
+    repeats: Arc<Semaphore>,
     vigils: Vigils,
     cases: Mutex<Cases>,
     /// Bounded by [`MAX_OPEN`].
@@ -209,12 +220,14 @@ impl Dispatcher {
             shard: shard.ok_or(client::Error::NoSuchCooperative(cooperative))?,
             client,
             is_full: AtomicBool::default(),
+            paid_keys: Arc::default(),
             clock,
             request_store,
             metrics,
             timekeeper: Timekeeper::default(),
             line,
             readers: Semaphore::new(READERS_IN_LINE),
+            repeats: Semaphore::new(SPARED_REPEATS).into(),
             vigils: Vigils::default(),
             cases: Mutex::default(),
             to_pursue,
@@ -389,6 +402,12 @@ impl Dispatcher {
         (!self.line.is_behind(now)).then(|| self.line.stand(now))
     }
 
+    /// The right not to be refused for want of CPU, if this id is in memory or may have paid.
+    pub(crate) fn spare_repeat(&self, id: RequestId) -> Option<OwnedSemaphorePermit> {
+        let may_repeat = self.paid_keys.may_have(id) || self.cases.lock().get(id).is_some();
+        may_repeat.then(|| self.repeats.clone().try_acquire_owned().ok())?
+    }
+
     /// Serves a call with a read token in its turn. Only a few of them wait for one at once, and none
     /// stands in the line, so neither their number nor their own thread's delay can make it long.
     pub(crate) async fn serve_reader<F: Future>(&self, call: F) -> Result<F::Output, Refusal> {
@@ -407,9 +426,29 @@ impl Dispatcher {
             return Ok(());
         }
         let Err(Behind) = self.line.pass(&*self.clock).await else { return Ok(()) };
+        Err(self.refuse_for_cpu().await)
+    }
+
+    async fn refuse_for_cpu(&self) -> Refusal {
         self.metrics.refused_for_cpu.inc();
         self.line.refuse(&*self.clock).await;
-        Err(Refusal::Behind)
+        Refusal::Behind
+    }
+
+    /// The case of an id that there is no CPU to send, if it is a repeat.
+    async fn find_repeat(&self, id: RequestId) -> Result<Arc<Case>, Refusal> {
+        if let Some(_permit) = self.spare_repeat(id) {
+            let search = async {
+                self.line.turn().await;
+                self.case_of(id).await
+            };
+            match self.within(HISTORY_PATIENCE, search).await {
+                Some(Ok(Some(case))) => return Ok(case),
+                Some(Ok(None) | Err(Refusal::NeverDecided(_))) => {}
+                Some(Err(_)) | None => return Err(client::Error::Unavailable(self.shard).into()),
+            }
+        }
+        Err(self.refuse_for_cpu().await)
     }
 
     /// Finds or opens the case of an id that was not in memory. Returns whether it is new too.
@@ -418,7 +457,9 @@ impl Dispatcher {
         key: &IdempotencyKey,
         request: &Request,
     ) -> Result<(Arc<Case>, bool), Refusal> {
-        self.take_turn().await?;
+        if let Err(Behind) = self.line.pass(&*self.clock).await {
+            return Ok((self.find_repeat(key.id()).await?, false));
+        }
         let mut now = self.now().await;
         if Self::untimely(request, now).is_some() {
             // The key may have been used at another gateway, or when the clocks were different. Finding

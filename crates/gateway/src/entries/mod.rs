@@ -13,11 +13,11 @@
 
 pub mod cache;
 
-use std::{convert::Infallible, ops::Range, path::Path, time::Duration};
+use std::{convert::Infallible, ops::Range, path::Path, sync::Arc, time::Duration};
 
 use prometheus_client::metrics::histogram::Histogram;
 use serde::Serialize;
-use tallyport_client::{self as client, Client, Statements};
+use tallyport_client::{self as client, Client, Statement, Statements};
 use tallyport_protocol::CooperativeId;
 use tokio::{
     sync::watch,
@@ -26,7 +26,7 @@ use tokio::{
 use utoipa::ToSchema;
 
 use self::cache::{Cache, RECENT_ENTRIES};
-use crate::Error;
+use crate::{Error, dispatcher::PaidKeys};
 
 /// The pause before a shard that gave no answer is asked again.
 const FOLLOW_PAUSE: Duration = Duration::from_secs(1);
@@ -49,6 +49,7 @@ pub struct Entries {
     cooperative: CooperativeId,
     pub statements: Statements<Cache>,
     cache: Cache,
+    paid_keys: Arc<PaidKeys>,
     /// How many of the latest entries the disk should have.
     kept: u64,
     /// The cursors between which the follower has brought every entry, once it has started.
@@ -74,16 +75,20 @@ impl Entries {
         path: &Path,
         client: Client,
         cooperative: CooperativeId,
+        paid_keys: Arc<PaidKeys>,
         kept: u64,
         commit_seconds: Histogram,
     ) -> Result<Self, Error> {
         let cache = Cache::open(path, (client.network().id(), cooperative), commit_seconds).await?;
         let statements = client.statements(cooperative, cache.clone())?;
+        // Until the follower has started, any key may have paid.
+        paid_keys.begin_at(u64::MAX);
         Ok(Self {
             client,
             cooperative,
             statements,
             cache,
+            paid_keys,
             kept,
             followed: watch::Sender::new(None),
         })
@@ -127,8 +132,13 @@ impl Entries {
 
     /// Ends when it has fallen far behind.
     async fn follow_from_now(&self) -> Result<(), client::Error> {
-        let latest = self.client.statement(self.cooperative, u64::MAX).await?.latest;
+        let Statement { latest, time_ms, .. } =
+            self.client.statement(self.cooperative, u64::MAX).await?;
         let earlier = self.followed.borrow().clone().filter(|run| run.end >= latest);
+        if earlier.is_none() {
+            let lead_ms = u64::from(self.client.network().rules().id_lead_ms);
+            self.paid_keys.begin_at(if latest == 0 { 0 } else { time_ms + lead_ms + 1 });
+        }
         let mut run = earlier.unwrap_or(latest..latest);
         let mut feed = self.client.feed(self.cooperative, run.end)?;
         loop {
@@ -138,6 +148,8 @@ impl Entries {
             if statement.latest > run.end + MAX_LAG {
                 return Ok(());
             }
+            let keys = statement.entries.iter().map(|entry| entry.key);
+            self.paid_keys.note(keys.filter(|it| it.submitter == self.cooperative).map(|it| it.id));
             self.cache.note(statement.entries);
         }
     }

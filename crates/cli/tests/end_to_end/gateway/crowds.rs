@@ -12,7 +12,10 @@ use serde_json::json;
 use tallyport_client::unix_ms;
 use tallyport_known_issue::known_issue;
 
-use super::caller::{Caller, Process, leg, payment};
+use super::{
+    caller::{Caller, Process, leg, payment},
+    keys::new_gateway,
+};
 use crate::harness::{ONE_SHARD, OPENING, Scratch, eventually};
 
 const CALLERS: usize = 400;
@@ -82,20 +85,20 @@ fn a_gateway_that_is_short_of_cpu_refuses_some_calls_unsent_and_serves_the_other
     assert_eq!(caller.balance("1:1"), OPENING - paid - 1);
 }
 
-#[test]
-#[known_issue(T6)]
-fn a_gateway_that_is_short_of_cpu_gives_repeats_of_decided_keys_their_outcomes() {
-    let scratch = Scratch::new();
-    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
-    let mut gateway = Process::start(&scratch, "--as 1");
-    let caller = Caller::spending(&scratch, 1);
+/// Decides many keys, and repeats them at a gateway that has restarted since and is short of CPU.
+fn assert_starved_repeats_get(scratch: &Scratch, status: u16) {
+    let mut gateway = Process::start(scratch, "--as 1");
+    let caller = Caller::spending(scratch, 1);
     let (keys, _) = pay_together(&caller);
-    eventually("all have paid", || send_together(&caller, &keys)() == [200; CALLERS]);
+    eventually("all are decided", || send_together(&caller, &keys)() == [status; CALLERS]);
     gateway.restart();
     eventually("it is ready", || caller.get("/readyz").status == 200);
+    assert_eq!(send_starved(&gateway, &caller, &keys), [status; CALLERS]);
+}
 
+fn send_starved(gateway: &Process, caller: &Caller, keys: &[String]) -> Vec<u16> {
     gateway.signal(Signal::STOP);
-    let statuses = thread::spawn(send_together(&caller, &keys));
+    let statuses = thread::spawn(send_together(caller, keys));
     for _ in 0..10 {
         gateway.signal(Signal::CONT);
         sleep(Duration::from_millis(5));
@@ -103,7 +106,38 @@ fn a_gateway_that_is_short_of_cpu_gives_repeats_of_decided_keys_their_outcomes()
         sleep(Duration::from_millis(300));
     }
     gateway.signal(Signal::CONT);
-    assert_eq!(statuses.join().unwrap().iter().filter(|&&status| status != 200).count(), 0);
+    statuses.join().unwrap()
+}
+
+#[test]
+fn a_gateway_that_is_short_of_cpu_gives_repeats_of_decided_keys_their_outcomes() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    assert_starved_repeats_get(&scratch, 200);
+}
+
+#[test]
+fn so_it_does_for_keys_that_another_gateway_has_paid_while_it_ran() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --gateways 1"));
+    let (gateway, caller) = new_gateway(&scratch, "other");
+    caller.get("/v1/entries/progress").is(200);
+    let first = Caller::spending(&scratch, 1);
+    let (keys, _) = pay_together(&first);
+    eventually("all have paid", || send_together(&first, &keys)() == [200; CALLERS]);
+    eventually("it has followed them", || {
+        caller.get("/v1/entries/progress").is(200)["copied"] == CALLERS
+    });
+    assert_eq!(send_starved(&gateway, &caller, &keys), [200; CALLERS]);
+}
+
+#[test]
+#[known_issue(T6)]
+fn so_it_does_for_keys_that_were_aborted() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    scratch.json("account freeze 1:1", 0);
+    assert_starved_repeats_get(&scratch, 402);
 }
 
 /// The files are begun together, after a pulse, so that one round of the readers' thread is long.
