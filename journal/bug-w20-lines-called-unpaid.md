@@ -7,7 +7,7 @@ Both exited 3. But a program that reads each line's `outcome`, and pays those so
 **The cause.** Only the exit code went by what the run had proved. Each line's result came from this machine's record alone.
 
 **The fix.** A line is `aborted` only in a run that has finished its fences, and `unsent` only if the run has read the entries and found no payment of it. Any other line without a receipt of its commit is `unknown`,
-and has no file in `--receipts`. Even `unsent` is no outcome, since another run may be sending that line, and [docs/payroll.md](../docs/payroll.md) now says so.
+and this run writes no receipt for it. Even `unsent` is no outcome, since another run may be sending that line, and [docs/payroll.md](../docs/payroll.md) now says so.
 
 **The tests.** `payrolls::a_line_that_the_ledger_shows_paid…` and `payrolls::a_line_is_not_called_aborted…` both failed before. No other attempt was made.
 
