@@ -15,14 +15,15 @@ A first fix spared the lookup to the first refusal of a key that was 0 to 2 s ol
 **Short of CPU.** Such a gateway cannot look up every call that it refuses: [with 1% of a core](bug-t17-late-refusals.md) it keeps the 10 s only by refusing before it has even parsed the body.
 But it follows its cooperative's entries anyway, and those have the id of every transfer that has paid. It now [keeps the latest](../crates/gateway/src/dispatcher/paid_keys.rs), and neither the door nor the line
 refuses such a key, or one that is older than those entries. That key is looked up for 8 s, and gets its outcome or a 503. If five replicas call it unused, it gets the 429 after all.
+A gateway that has no room also looks such a key up for 6 s in place of one, and then gives a 503.
 
 The 429 also said only to wait and repeat. Like a 503, it now says that it is no outcome, and that an earlier call may have paid.
 
-**What is left.** An abort and an account change make no entry, so their repeats can still get a 429. So can a payment through another gateway that this one has yet to see in its entries, a repeat
-beyond the 1,024 that are spared at once, and one whose lookup takes over its second while there is no room. Only a lookup for every refused call would close the first two, and that was not tried, for the reason above.
+**What is left.** An abort and an account change make no entry, so their repeats can still get a 429. So can a payment through another gateway that this one has yet to see in its entries, and a repeat
+beyond the 1,024 that are spared at once. Without room, so can a key that is not among those ids, if its lookup takes over a second. Only a lookup for every refused call would close the first two, and that was not tried, for the reason above.
 
 **The tests.** `second_opinions::a_repeat_of_a_key_that_was_dated_a_little_ahead…`, `second_opinions::the_first_repeat_of_a_key_that_looks_new…` and
-`in_flight::a_repeat_of_a_transfer_in_flight…` pass. So do `crowds::a_gateway_that_is_short_of_cpu_gives_repeats…` and `crowds::so_it_does_for_keys_that_another_gateway…`, which both failed before the ids were kept.
+`in_flight::a_repeat_of_a_transfer_in_flight…` pass. So do `crowds::a_gateway_that_is_short_of_cpu_gives_repeats…`, `crowds::so_it_does_for_keys_that_another_gateway…` and `second_opinions::a_key_that_the_entries_show_paid…`, which all failed before.
 `crowds::so_it_does_for_keys_that_were_aborted` is marked, and shows what is left.
 
 **The cost.** In an overload, every call that is refused for want of room costs a lookup, and holds its connection for a second longer.

@@ -56,7 +56,8 @@ use parking_lot::Mutex;
 use tallyport_client::{self as client, Client, Clock, IdempotencyKey, WrongClock};
 use tallyport_protocol::{
     Absence, AccountId, Action, CooperativeId, Network, Request, RequestId, RequestKey, ShardId,
-    Signature, allowance::PROMISE,
+    Signature,
+    allowance::{PATIENCE, PROMISE},
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -481,12 +482,15 @@ impl Dispatcher {
         if let Err(refusal) = self.make_room(request, now).await {
             // A repeat needs no room if its id has been decided, at another gateway or with another disk.
             // Nothing in a key shows that it is not a repeat.
-            match self.client.lookup_within(request.key, REPEAT_PATIENCE).await {
+            let has_paid = self.paid_keys.has(key.id());
+            let patience = if has_paid { HISTORY_PATIENCE - PATIENCE } else { REPEAT_PATIENCE };
+            match self.client.lookup_within(request.key, patience).await {
                 Ok(found) => {
                     return Ok((Case::new(Record::decided(key.clone(), found.into())), false));
                 }
                 // Home's commit is enough, while another shard's proof is still to come.
                 Err(client::Error::InFlight { action, .. }) if *action == request.action => {}
+                Err(_) if has_paid => return Err(client::Error::Unavailable(self.shard).into()),
                 Err(_) => return Err(refusal),
             }
         }

@@ -40,6 +40,11 @@ impl PaidKeys {
         }
     }
 
+    /// Whether an id is among them.
+    pub fn has(&self, id: RequestId) -> bool {
+        self.0.lock().latest.contains(&id)
+    }
+
     /// Whether an id is among them, or is too old for its absence to mean anything.
     pub fn may_have(&self, id: RequestId) -> bool {
         let Known { latest, since_ms } = &*self.0.lock();
