@@ -1,6 +1,6 @@
 # T10: refusals and aborts while every shard had its quorum and room
 
-**Status.** Two causes are fixed. One is open, and two reports are not explained.
+**Status.** Four causes are fixed. One is open, and two reports are not explained.
 
 **How it showed.** Two shards had 150 transfers a second. With syncs of 200 ms, 181 of 6,115 were refused. With syncs of 100 ms and `leader-churn`, 64 were refused and 2 aborted as `shard_unavailable`.
 
@@ -15,13 +15,22 @@ A light stream's lag also [counts for half](bug-t8-slow-disks.md).
 `deferring::a_request_that_needs_two_shards_that_are_behind_waits_for_both` used up that allowance with eight transfers, and now works the number out.
 
 The simulator has a new check. With `--ground roomy`, `distant` or `slow-disks` a seed has the default limits, and a refusal or `shard_unavailable` is a violation if
-the request's shards had their quorums from 5 s before it was sent. A close needs every shard's. It does not count across a leap of all clocks, or for an id from a wrong clock.
+the request's shards had their quorums from when it was sent, or from 5 s before in the cases below. A close needs every shard's. It does not count across a leap of all clocks, or for an id from a wrong clock.
 
 **Cost.** In a network of few cooperatives, a shard that is behind may be sent up to one burst that is unearned. The sum for the 10 s already counted two.
 
-**Open.** An allowance is at most 2 s of what was decided, plus a fixed share. Where transfers take longer than that, a cooperative that needs more than its share is refused, however idle the shards are.
-At 600 transfers a second with syncs of 200 ms, 100 of 6,115 were (`slow_disks::nor_is_one_at_four_times_that_rate`). So were four requests behind three payrolls, in one seed of `--ground distant`.
-The allowance would have to grow with the time that a transfer takes with no queue. That was not tried.
+**A steady load on a slow path.** An allowance was at most 2 s of what was decided, plus a fixed share, and half a second of it for a shard that is behind. Where transfers took longer, a cooperative that needed more than its share was refused,
+however idle the shards were. At 600 transfers a second with syncs of 200 ms, 100 of 6,115 were. Those transfers took 3.6 s, and both shards had over 60% to spare.
+
+Now, while every shard on the path has half of its blocks to spare, decisions also count for as long as they took, up to 4 s. Twice the part of that beyond half a second may be outstanding. It stays under the ceiling,
+and is nothing while home is strained. `slow_disks::nor_is_one_at_four_times_that_rate` and `deferring::so_does_one_that_takes_three_seconds_and_counts_as_behind` test it.
+It costs more advice: replicas now say what their shard has done from a quarter of the load at which they did before.
+
+**Behind a payroll.** A request could overdraw only if it came last, so one payroll held up all that followed it for as long as it took. Now the heaviest outstanding request is the one that overdraws.
+The most that can be outstanding is the same. `deferring::light_requests_follow_a_payroll_as_far_as_they_could_have_gone_before_it` tests it.
+
+**Open.** An allowance grows only with decisions. Where the first takes 3 s, a load that starts at once has only its share until then (`deferring::so_does_such_a_path_from_a_cold_start`, which is marked).
+So has a second payroll that is heavier than the share. A larger share has no room in the sum for the 10 s: every cooperative may use its own at once.
 
 One seed of `--ground slow-disks` in 150 also aborted a transfer with quorums. It was sent as the network started, among liars that vote against blocks, while a replica restarted. It was not traced further.
 
@@ -31,5 +40,7 @@ In simulated time, where computing is free, cutting off one site of four failed 
 **Sweeps.** In 250 seeds of `--ground distant` and 150 of `--ground slow-disks`, no request took over 10 s. The longest took 9.9 and 8.4 s. One distant seed had the refusals above.
 One slow-disk seed failed the final audit, which did not read 450 entries within its 10 s from segments that each had one block. An earlier build, without the third copy of a request, missed the 10 s in one of 150 other distant seeds, after a power cut of every replica.
 
-**What the check excuses.** Its 5 s are longer than the promise allows for a refusal, which may come only before the quorums are back. With that time set to 0, seeds 7000 to 7059 of `--ground roomy` all passed, and
-16 of seeds 5000 to 5059 of `--ground slow-disks` failed. In 15 the first violation was an abort, which is an outcome within the 10 s. In seed 5039 it was a refusal.
+**What the check excuses.** It once excused a refusal too, for 5 s after a quorum was back. The promise allows none, and that hid one in seed 5039 of `--ground slow-disks`, behind two payrolls.
+That excuse is gone from `--ground roomy` and `slow-disks`. Seeds 8000 to 8099 of both pass without it, and so did seeds 5000 to 5059 of `slow-disks`.
+It stays for `--ground distant`, where seed 3, and one of seeds 8000 to 8099, failed without it. In both, payrolls that had been sent before the other shard's first decision still filled the allowance 2 s after its quorum was back.
+An abort keeps its 5 s, since it is an outcome within the 10 s. Without them 15 of those 60 seeds had failed.

@@ -4,7 +4,8 @@ use clap::Parser;
 use tallyport_known_issue::known_issue;
 use tallyport_lab::{
     sim::overload::{Report, Scenario, Second},
-    size::Size,
+    size::{Account, Size},
+    trace::{Action, Operation, Trace, Transfer},
 };
 
 /// What two shards of the usual speed can sustain, in transfers a second of `clearing`.
@@ -59,13 +60,50 @@ fn transfers_that_all_pay_one_merchant_are_decided_in_time() {
     let report = play_on(4, ONE_MERCHANT);
     assert_in_time(&report);
     assert_eq!(report.latency_ms.failed, report.refused, "some were aborted\n{report}");
+    assert!(report.latency_ms.max < Some(LONGEST_STEADY_WAIT_MS), "{report}");
+}
+
+/// Sixty clients of one cooperative get so many of the longest payrolls at once. If they are `known` to
+/// their shard, they have had 2 s of light traffic before.
+fn play_payrolls(count: u32, speed: u32, known: bool) -> Report {
+    let size = Size {
+        shards: 1,
+        cooperatives: 1,
+        accounts_per_cooperative: 2_000,
+        opening_balance: 9_999,
+    };
+    let flags = format!("overload --gateways 60 --speed {speed} --rate 200 --until 2 --seconds 2");
+    let report = Scenario::parse_from(flags.split(' ')).play_with(size, |light| {
+        let mut trace = if known { light } else { Trace::new(size)? };
+        let account = |member| Account { cooperative: 0, member };
+        for payer in 0..count {
+            let debits = [(account(payer), 999)].into();
+            let credits = (1_000..1_999).map(|payee| (account(payee), 1)).collect();
+            let action = Action::Transfer(Transfer { debits, credits });
+            trace.push(Operation { at_us: 2_000_000 + u64::from(payer) * 100, action })?;
+        }
+        Ok(trace)
+    });
+    report.unwrap()
 }
 
 #[test]
-#[known_issue(T23)]
-fn they_take_under_half_of_the_10_s_while_shards_keep_their_speed() {
-    let report = play_on(4, ONE_MERCHANT);
-    assert!(report.latency_ms.max < Some(LONGEST_STEADY_WAIT_MS), "{report}");
+fn the_payrolls_that_sixty_clients_send_to_a_slow_shard_are_decided_in_time() {
+    let report = play_payrolls(180, 8_000, true);
+    assert!(report.unknown == 0 && report.latency_ms.max < Some(10_000.0), "{report}");
+}
+
+#[test]
+#[known_issue(T15)]
+fn so_they_are_if_the_clients_have_only_just_started() {
+    let report = play_payrolls(180, 8_000, false);
+    assert!(report.unknown == 0 && report.latency_ms.max < Some(10_000.0), "{report}");
+}
+
+#[test]
+fn a_quick_shard_refuses_none_of_forty_such_payrolls() {
+    let report = play_payrolls(40, 300_000, true);
+    assert_eq!(report.latency_ms.failed, 0, "{report}");
 }
 
 #[test]

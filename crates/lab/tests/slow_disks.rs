@@ -77,7 +77,6 @@ fn no_transfer_is_refused_or_aborted_as_unavailable_while_every_shard_has_its_qu
 
 /// The shards are offered under a quarter of `least_legs_per_s`.
 #[test]
-#[known_issue(T10)]
 fn nor_is_one_at_four_times_that_rate() {
     let trace = Workload::Clearing.generate(size(2, 8), 600.0, 10.0, 201).unwrap();
     let geography =

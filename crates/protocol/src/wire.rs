@@ -78,6 +78,17 @@ pub enum ToReplica {
     Spares(Vec<SignedRequest>),
     /// Looks an id up, and asks for a signature if the answer is [never](ToClient::Never).
     AttestAbsence(Serial, RequestKey),
+    /// Asks for a [turn](ToClient::Turn) for a request that has not been sent.
+    WantTurn {
+        /// The request's.
+        key: RequestKey,
+        /// The request's.
+        weight: u32,
+        /// The client's date, by which all replicas put turns in one order.
+        asked_ms: u64,
+    },
+    /// Gives a turn back, or stops waiting for it.
+    EndTurn(RequestKey),
 }
 
 impl ToReplica {
@@ -132,6 +143,8 @@ pub enum ToClient {
     Absent(Serial, Signature),
     /// How much the client should hold back. It stands until the next, or until the link closes.
     Advice(Advice),
+    /// This request may [overdraw](Advice::needs_turn) its allowance.
+    Turn(RequestKey),
 }
 
 /// Which entries are wanted.

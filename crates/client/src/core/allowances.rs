@@ -4,6 +4,9 @@
 //! its path. Otherwise it is *deferred*: it stands in the line of an allowance that is used
 //! up, where it costs the replicas nothing and can still be refused.
 //!
+//! The last request may overdraw, and it makes no difference which came last. So lighter ones can follow a payroll.
+//! Where a cooperative has many clients, a heavy one also waits in home's line for its [turn](super::turns).
+//!
 //! Nothing is refused here until a request has run out of patience in a line. That line is then *standing*:
 //! it takes only half an allowance's worth, until it has gone a whole patience without refusing any.
 //!
@@ -15,18 +18,18 @@
 //! only the requests that need it, and the worst overdraft never grows.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     mem,
     sync::Arc,
     time::Duration,
 };
 
 use tallyport_protocol::{
-    CooperativeId, Header, Network, REPLICAS, ReplicaId, ShardId,
-    allowance::{Advice, Earned, Grant, PATIENCE},
+    CooperativeId, Header, Network, REPLICAS, ReplicaId, RequestKey, ShardId,
+    allowance::{Advice, Earned, Earnings, Grant, PATIENCE},
 };
 
-use super::waits::WaitId;
+use super::{turns::Turns, waits::WaitId};
 use crate::{Holdback, clock::Moment};
 
 /// Where a request goes, and how much of each allowance it takes.
@@ -53,6 +56,7 @@ pub struct Allowances {
     lines: BTreeSet<Holding>,
     /// The cooperatives whose lines may now move.
     eased: BTreeSet<CooperativeId>,
+    pub turns: Turns,
 }
 
 /// The use that is made of one allowance.
@@ -60,7 +64,11 @@ pub struct Allowances {
 struct Use {
     /// The weight that has been sent and has no outcome.
     outstanding: u32,
+    /// How many of those requests have each weight.
+    weights: BTreeMap<u32, u32>,
     earned: Earned,
+    /// The same, over the time that outcomes take while their shards have room.
+    in_transit: Earned,
     /// A moving average of how long outcomes took, while any were outstanding.
     delay: Duration,
     /// By the numbers of their calls.
@@ -69,12 +77,20 @@ struct Use {
     standing_until: Moment,
 }
 
+impl Use {
+    /// What would be outstanding with a request of this weight, but for the heaviest of all.
+    fn before(&self, weight: u32) -> u32 {
+        let heaviest = self.weights.last_key_value().map_or(0, |(&heaviest, _)| heaviest);
+        self.outstanding - heaviest.saturating_sub(weight)
+    }
+}
+
 impl Allowances {
     pub fn new(network: Arc<Network>) -> Self {
         let grants = vec![Default::default(); network.shards().len()];
         let advice = vec![Default::default(); network.shards().len()];
-        let (uses, lines, eased) = Default::default();
-        Self { network, grants, advice, uses, lines, eased }
+        let (uses, lines, eased, turns) = Default::default();
+        Self { network, grants, advice, uses, lines, eased, turns }
     }
 
     /// Takes the grant of a verified header, unless a newer one is known.
@@ -97,12 +113,19 @@ impl Allowances {
         *agreed
     }
 
+    /// Takes a replica's word that it is a request's turn.
+    pub fn give_turn(&mut self, from: ReplicaId, key: RequestKey) {
+        self.turns.give(from, key);
+        self.eased.extend(self.turns.has(key).then_some(key.submitter));
+    }
+
     /// Why a new request could not be sent at once, if it could not.
     pub fn holdback(&mut self, now: Moment, path: &Path) -> Option<Holdback> {
         let shard = self.obstacle_to_new(now, path)?;
-        let Use { standing_until, line_weight, earned, .. } = self.uses[&(path.submitter, shard)];
-        let is_full =
-            now < standing_until && line_weight >= self.allowance(path, shard, earned.at(now)) / 2;
+        let unused = Use::default();
+        let used = self.uses.get(&(path.submitter, shard)).unwrap_or(&unused);
+        let is_full = now < used.standing_until
+            && used.line_weight >= self.allowance(path, shard, used, Some(now)) / 2;
         if is_full {
             self.use_of((path.submitter, shard)).standing_until = now + PATIENCE;
         }
@@ -116,6 +139,12 @@ impl Allowances {
     /// Puts a new request in a line if it may not be sent yet, and returns whether it did.
     pub fn defer(&mut self, now: Moment, id: WaitId, path: &Path) -> bool {
         let obstacle = self.obstacle_to_new(now, path);
+        if obstacle == Some(path.home)
+            && !self.lines.contains(&(path.submitter, path.home))
+            && !self.is_used_up(now, path, path.home)
+        {
+            self.turns.want(id.0, path);
+        }
         obstacle.inspect(|&shard| self.join(shard, id, path.clone())).is_some()
     }
 
@@ -147,11 +176,20 @@ impl Allowances {
             let mut lines = Vec::from_iter(self.lines.range(all_of(cooperative)).copied());
             lines.sort_by_key(|&(_, shard)| self.network.shard_of(cooperative) == Some(shard));
             for holding @ (_, shard) in lines {
-                while let Some((&call, (_, path))) = self.uses[&holding].line.first_key_value()
+                while let Some((&call, (id, path))) = self.uses[&holding].line.first_key_value()
                     && !self.is_used_up(now, path, shard)
-                    && let Some((id, path)) = self.take(holding, call)
                 {
-                    match path.obstacle(|shard| self.is_used_up(now, &path, shard)) {
+                    let lacks_turn = self.needs_turn(path) && !self.turns.has(id.0);
+                    if lacks_turn && shard == path.home {
+                        self.turns.want(id.0, path);
+                        break;
+                    }
+                    let (id, path) = self.take(holding, call).expect("it is first in line");
+                    let obstacle = path.obstacle(|shard| self.is_used_up(now, &path, shard));
+                    if lacks_turn && obstacle.is_none() {
+                        self.turns.want(id.0, &path);
+                    }
+                    match obstacle.or(lacks_turn.then_some(path.home)) {
                         Some(other) => self.join(other, id, path),
                         None => {
                             self.enter(now, &path);
@@ -170,7 +208,9 @@ impl Allowances {
             let used = self.use_of(holding);
             if used.outstanding == 0 {
                 used.earned.add(now, 0);
+                used.in_transit.add(now, 0);
             }
+            *used.weights.entry(path.weight).or_default() += 1;
             used.outstanding += path.weight;
         }
     }
@@ -183,12 +223,28 @@ impl Allowances {
         took: Duration,
         decided: impl Fn(ShardId) -> bool,
     ) {
+        let has_room = path.shards.iter().all(|shard| self.grants[shard.index()].1.has_room());
         for holding in path.holdings() {
+            let is_queue =
+                holding.1 != path.home && self.grants[holding.1.index()].1.is_nearly_full();
+            let queued = if is_queue { took } else { Duration::ZERO };
             let used = self.use_of(holding);
             used.outstanding -= path.weight;
+            if let Entry::Occupied(mut count) = used.weights.entry(path.weight) {
+                *count.get_mut() -= 1;
+                if *count.get() == 0 {
+                    count.remove();
+                }
+            }
             if decided(holding.1) {
-                used.earned.add(now, path.weight);
+                used.earned.add_late(now, path.weight, queued);
                 used.delay = (used.delay * 15 + took) / 16;
+                used.in_transit.stretch(if has_room {
+                    took.max(used.delay)
+                } else {
+                    Duration::ZERO
+                });
+                used.in_transit.add(now, path.weight);
             }
             if used.outstanding == 0 {
                 used.delay = Duration::ZERO;
@@ -208,26 +264,46 @@ impl Allowances {
     /// The shard in whose line a new request must stand. It passes nobody who is there already.
     fn obstacle_to_new(&self, now: Moment, path: &Path) -> Option<ShardId> {
         path.obstacle(|shard| {
-            self.lines.contains(&(path.submitter, shard)) || self.is_used_up(now, path, shard)
+            self.lines.contains(&(path.submitter, shard))
+                || self.is_used_up(now, path, shard)
+                || (shard == path.home && self.needs_turn(path))
         })
+    }
+
+    /// Whether a request would overdraw its allowance at home by more than it may without a turn.
+    fn needs_turn(&self, path: &Path) -> bool {
+        let advice = self.advice[path.home.index()].1;
+        advice.needs_turn(path.weight) && {
+            let unused = Use::default();
+            let used = self.uses.get(&(path.submitter, path.home)).unwrap_or(&unused);
+            let allowance = self.allowance(path, path.home, used, None);
+            advice.needs_turn((used.before(path.weight) + path.weight).saturating_sub(allowance))
+        }
     }
 
     fn is_used_up(&self, now: Moment, path: &Path, shard: ShardId) -> bool {
         let Some(used) = self.uses.get(&(path.submitter, shard)) else { return false };
-        if used.outstanding < self.allowance(path, shard, used.earned.latest()) {
+        if used.before(path.weight) < self.allowance(path, shard, used, None) {
             return false;
         }
         let overdraft = |shard: ShardId, used: &Use| {
-            used.outstanding.saturating_sub(self.allowance(path, shard, used.earned.at(now)))
+            used.outstanding.saturating_sub(self.allowance(path, shard, used, Some(now)))
         };
         let (own, all) = (overdraft(shard, used), self.uses.range(all_of(path.submitter)));
         let mut avoided = all.filter(|((_, other), _)| !path.shards.contains(other));
         !avoided.any(|(&(_, other), used)| overdraft(other, used) > own)
     }
 
-    fn allowance(&self, path: &Path, shard: ShardId, earned: u32) -> u32 {
+    /// An allowance as of its last outcome, or as it would have `faded` by then.
+    fn allowance(&self, path: &Path, shard: ShardId, used: &Use, faded: Option<Moment>) -> u32 {
+        let [earned, in_transit] = [used.earned, used.in_transit].map(|mut earned| {
+            faded.inspect(|&now| earned.add(now, 0));
+            earned
+        });
+        let there = self.grants[shard.index()].1;
+        let earnings = Earnings { earned: earned.latest(), in_transit, there };
         let (grant, advice) = (self.grants[path.home.index()].1, self.advice[path.home.index()].1);
-        grant.advised_allowance(advice, &self.network, path.home, shard, earned)
+        grant.advised_allowance(advice, &self.network, path.home, shard, earnings)
     }
 
     fn join(&mut self, shard: ShardId, id: WaitId, path: Path) {

@@ -362,6 +362,34 @@ async fn a_path_that_is_slow_and_has_no_queue_still_carries_its_load() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn so_does_one_that_takes_three_seconds_and_counts_as_behind() {
+    let mut scene = Scene::used_to(10, &[1]).await;
+    scene.grants_behind = vec![ShardId(1)];
+    for latency_ms in [700, 1_400, 2_200, 3_000] {
+        scene.latencies_ms = vec![latency_ms];
+        scene.run(100, (10, &[1]), usize::MAX).await;
+    }
+    assert_eq!(scene.finish(usize::MAX).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+#[known_issue(T10)]
+async fn so_does_such_a_path_from_a_cold_start() {
+    let mut scene = Scene { latencies_ms: vec![3_000], ..Scene::new() };
+    scene.run(100, (15, &[1]), usize::MAX).await;
+    assert_eq!(scene.finish(usize::MAX).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn light_requests_follow_a_payroll_as_far_as_they_could_have_gone_before_it() {
+    let shards = Shards::new(512).assumed_to_do(LEAST_LEGS_PER_S);
+    let mut scene = Scene { stage: Stage::on(shards, Config::default(), 0), ..Scene::new() };
+    scene.offer(0, &[0; 299], PATIENCE);
+    scene.run(1, (200, &[0]), 0).await;
+    assert_eq!(scene.queue.len(), scene.burst(&[0]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_shard_that_others_make_slow_and_uneven_has_nothing_refused() {
     for payees in [&[0][..], &[1]] {
         let mut scene = Scene::used_to(100, payees).await;
@@ -716,7 +744,6 @@ async fn a_strained_shard_is_asked_again_only_once_a_second_for_all_that_is_late
 }
 
 #[tokio::test(start_paused = true)]
-#[known_issue(T15)]
 async fn sixty_clients_with_one_payroll_each_send_no_more_than_the_floor_does_in_ten_seconds() {
     let mut sent_legs = 0;
     for seed in 0..60 {
@@ -727,4 +754,46 @@ async fn sixty_clients_with_one_payroll_each_send_no_more_than_the_floor_does_in
         sent_legs += 100 * scene.queue.len() as u32;
     }
     assert!(sent_legs <= 10 * LEAST_LEGS_PER_S, "{sent_legs} legs were sent");
+}
+
+#[tokio::test(start_paused = true)]
+async fn such_a_payroll_goes_once_more_than_f_replicas_give_it_a_turn_and_then_gives_that_back() {
+    let shards = Shards::new(128).assumed_to_do(LEAST_LEGS_PER_S);
+    let mut scene = Scene { stage: Stage::on(shards, Config::default(), 0), ..Scene::new() };
+    scene.advise(REPLICAS, Advice::default().among(60)).await;
+    let payroll = scene.offer(0, &[0; 99], PATIENCE);
+    let (key, heard) = (payroll.request.key, scene.stage.heard_after(10).await);
+    assert_eq!(heard.by(|it| matches!(it, ToReplica::WantTurn { .. })).len(), REPLICAS);
+    for replica in HOME.replicas().take(FAULTS + 1) {
+        assert!(!scene.has(&payroll));
+        scene.stage.say(replica, ToClient::Turn(key));
+        scene.listen(100).await;
+    }
+    assert!(scene.has(&payroll));
+    scene.commit(1);
+    let heard = scene.stage.heard_after(10).await;
+    assert_eq!(heard.by(|it| *it == ToReplica::EndTurn(key)).len(), REPLICAS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_shard_that_is_full_is_sent_no_more_than_it_has_decided_and_less_if_that_was_late()
+{
+    for (spare_percent, took_ms, earned_percent) in [(100, 200, 300), (0, 200, 100), (0, 2_000, 50)]
+    {
+        let mut scene = Scene::waiting_for(&[1]).await;
+        scene.listen(took_ms - 200).await;
+        let (burst, sent) = (scene.burst(&[1]), std::mem::take(&mut scene.queue));
+        let shards = &scene.stage.shards;
+        let decided =
+            Vec::from_iter(sent.iter().map(|it| shards.decision(&it.1, Outcome::Committed)));
+        for (shard, spare_percent) in [(HOME, 100), (ShardId(1), spare_percent)] {
+            let block =
+                scene.stage.shards.granting(Grant { spare_percent, behind: 0 }, shard, 9, &decided);
+            scene.stage.say(shard.replica(6), block);
+        }
+        scene.listen(1).await;
+        scene.run(1, (5 * burst, &[1]), 0).await;
+        let expected = burst + burst * earned_percent / 100;
+        assert!(scene.queue.len().abs_diff(expected) <= 2, "{} for {expected}", scene.queue.len());
+    }
 }

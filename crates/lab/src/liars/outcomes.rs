@@ -58,6 +58,8 @@ impl Liar {
             | ToReplica::AttestAbsence(..)
             | ToReplica::Relay(_)
             | ToReplica::Distrust
+            | ToReplica::WantTurn { .. }
+            | ToReplica::EndTurn(_)
             | ToReplica::Ping(_)
             | ToReplica::IsUnused(..)
             | ToReplica::Status(_)

@@ -17,7 +17,7 @@ use tallyport_protocol::{
 };
 
 use super::{
-    PROMISE,
+    Ground, PROMISE,
     findings::RarePath,
     hosts::Host,
     quorums::Age,
@@ -37,7 +37,8 @@ use crate::{
 /// The pause before a request that its client could not take is offered again.
 pub const PAUSE: Duration = Duration::from_millis(200);
 
-/// For so long after its quorum is back, a shard may still be taken for unavailable.
+/// For so long after its quorum is back, a shard may still be taken for unavailable. That abort is
+/// an outcome. A refusal is none, and has this time only among distant sites, which is known issue T10.
 const RECOVERY: Duration = Duration::from_secs(5);
 
 /// Starts a real client on a host.
@@ -221,10 +222,11 @@ impl<'a> Cooperative<'a> {
         answer: &Result<Decided, Error>,
     ) {
         let World { scenario, time, quorums, findings, .. } = self.world;
-        let how = match answer.as_ref().map(Decided::outcome) {
-            Err(Error::Refused) => "refused",
+        let (how, recovery) = match answer.as_ref().map(Decided::outcome) {
+            Err(Error::Refused) if scenario.ground == Ground::Distant => ("refused", RECOVERY),
+            Err(Error::Refused) => ("refused", Duration::ZERO),
             Ok(Verdict::Aborted { reason: Reason::ShardUnavailable, .. }) => {
-                "aborted as unavailable"
+                ("aborted as unavailable", RECOVERY)
             }
             _ => return,
         };
@@ -236,7 +238,7 @@ impl<'a> Cooperative<'a> {
         };
         if scenario.ground.has_room()
             && !self.misdated.borrow().contains(&id)
-            && quorums.held(self.host, &shards, sent.saturating_sub(RECOVERY)..time.now())
+            && quorums.held(self.host, &shards, sent.saturating_sub(recovery)..time.now())
         {
             findings.violation(format_args!("{id}, sent at {sent:.3?}, was {how} with quorums"));
         }

@@ -31,6 +31,10 @@ impl Node {
                 self.with_service(|it, cx| it.look_up(cx, client, old, Bodies::Known));
             }
             ToReplica::Spares(requests) => _ = self.submit(client, requests),
+            ToReplica::WantTurn { key, weight, asked_ms } => {
+                self.service.want_turn(&self.host, client, (key, weight), asked_ms);
+            }
+            ToReplica::EndTurn(key) => self.service.end_turn(client, key),
             ToReplica::Lookup(mut keys) => {
                 keys.truncate(MAX_ITEMS);
                 self.with_service(|it, cx| it.look_up(cx, client, keys, Bodies::Wanted));

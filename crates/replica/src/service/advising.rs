@@ -29,11 +29,16 @@ pub(super) struct Adviser {
     /// The advice for a client that is alone.
     given: Advice,
     is_due: bool,
+    are_turns_due: bool,
 }
 
 impl Adviser {
     pub fn sessions_changed(&mut self) {
-        self.is_due = true;
+        (self.is_due, self.are_turns_due) = (true, true);
+    }
+
+    pub fn turns_changed(&mut self) {
+        self.are_turns_due = true;
     }
 }
 
@@ -48,6 +53,9 @@ impl Service {
 
     /// Tells the clients whose advice has changed much, given how late the replica's loop runs.
     pub fn advise(&mut self, host: &Host, post: &Post, lag: Duration) {
+        if mem::take(&mut self.adviser.are_turns_due) {
+            self.give_turns(host, post);
+        }
         let (Adviser { peak: (earned, _), given, is_due, .. }, network) =
             (&mut self.adviser, &host.network);
         let is_strained = lag > if given.is_strained { STRAIN / 2 } else { STRAIN };

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | This one | Reads of balances and of blocks, and those who follow decisions |
 //! | `advising` | Nothing. It tells each client how much to hold back |
+//! | `turns` | Whether a heavy request may overdraw its allowance |
 //! | `lookups` | Questions about a request's id |
 //! | `statements` | Questions about entries |
 //! | `pulse` | Whether the shard would decide a request |
@@ -15,6 +16,7 @@ mod advising;
 mod lookups;
 mod pulse;
 mod statements;
+mod turns;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -69,6 +71,7 @@ pub(crate) struct Service {
     pulse: Pulse,
     signer: Arc<dyn Signer>,
     adviser: Adviser,
+    turns: turns::Turns,
 }
 
 /// All that the service works on besides its own state. The loop lends it for one call.
@@ -118,6 +121,7 @@ impl Service {
             pulse: Pulse::new(index),
             signer,
             adviser: Adviser::default(),
+            turns: Default::default(),
         }
     }
 
@@ -140,6 +144,7 @@ impl Service {
     pub fn left(&mut self, client: ClientId) {
         self.sessions.remove(&client);
         self.pulse.left(client);
+        self.turns.left(client);
         self.adviser.sessions_changed();
     }
 

@@ -13,7 +13,7 @@ use super::{WaitId, Waits, all_on};
 use crate::{
     Error, Holdback,
     clock::Moment,
-    core::{Answer, allowances::Path},
+    core::{Answer, allowances::Path, routes::Routes},
 };
 
 /// For how long a reservation that has been granted waits for its request.
@@ -35,6 +35,7 @@ impl Waits {
         now_ms: u64,
         key: RequestKey,
         path: Path,
+        routes: &mut Routes,
     ) -> Result<Option<Answer<()>>, Error> {
         let holdback = self.check_room(now, now_ms, &path)?;
         self.count(holdback);
@@ -47,6 +48,7 @@ impl Waits {
         }
         let due = now + if reply.is_some() { PATIENCE } else { HELD_FOR };
         self.file_reservation(id, Reservation { path, asked: now, due, reply });
+        self.tend_turns(now, Some(now_ms), routes);
         Ok(answer)
     }
 

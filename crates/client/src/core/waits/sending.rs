@@ -41,6 +41,23 @@ impl Waits {
         routes.set_strained(from.shard, self.allowances.advise(from, advice).is_strained);
     }
 
+    /// Takes a replica's word that it is a request's [turn](crate::core::turns).
+    pub fn give_turn(&mut self, from: ReplicaId, key: RequestKey) {
+        self.allowances.give_turn(from, key);
+    }
+
+    /// Asks for turns, and gives them back. Only a new request brings the date.
+    pub(super) fn tend_turns(&mut self, now: Moment, now_ms: Option<u64>, routes: &mut Routes) {
+        let Self { waits, reservations, allowances, epoch_ms, .. } = self;
+        let elapsed_ms = now.as_millis() as u64;
+        *epoch_ms = now_ms.map_or(*epoch_ms, |now_ms| now_ms.saturating_sub(elapsed_ms));
+        let is_pending = |key| {
+            waits.range(all_on(key)).any(|(_, it)| !it.is_lookup() && it.lacks(it.path.home))
+                || reservations.range(all_on(key)).next().is_some()
+        };
+        allowances.turns.tend(*epoch_ms + elapsed_ms, is_pending, &mut routes.outbox);
+    }
+
     pub fn allowances(&self) -> &Allowances {
         &self.allowances
     }
@@ -124,6 +141,7 @@ impl Waits {
         if is_new && self.allowances.defer(now, id, &wait.path) {
             wait.due = now.saturating_add(patience.duration()).min(wait.deadline);
             self.file(id, wait);
+            self.tend_turns(now, Some(now_ms), routes);
         } else {
             self.allowances.enter(now, &wait.path);
             self.send(now, id, wait, routes);

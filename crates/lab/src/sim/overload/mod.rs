@@ -88,11 +88,20 @@ pub struct Scenario {
 impl Scenario {
     /// Plays it on a new network of this size.
     pub fn play(self, size: Size) -> Result<Report> {
+        self.play_with(size, Ok)
+    }
+
+    /// The same, with a change to the workload's trace.
+    pub fn play_with(
+        self,
+        size: Size,
+        change: impl FnOnce(Trace) -> Result<Trace>,
+    ) -> Result<Report> {
         ensure!(self.speed > 0.0 && self.gateways > 0, "speed and gateways must be above 0");
         ensure!(self.cores.is_none_or(|cores| cores > 0.0), "cores must be above 0");
         ensure!(self.frame_legs >= 0.0, "a frame cannot cost less than nothing");
         ensure!(self.from < self.until && self.until <= self.seconds, "the episode must fit");
-        let trace = self.trace(size)?;
+        let trace = change(self.trace(size)?)?;
         let (history, busy_shares) = Time::run(self.seed, async |time| {
             let _log = EnvFilter::try_from_default_env().map(|it| print_events(it, &time));
             anyhow::Ok(Scene::start(self, size, time)?.play(&trace).await)
