@@ -88,5 +88,16 @@ Also `audit::a_later_block_is_seen_if_its_proof_has_brought_news_and_only_then` 
 **Cost.** A delivery and each stream's state grow by 8 bytes, so by at most 312 bytes a block at 40 shards, with no new hash or signature. The wire format is version 5, and older logs and snapshots cannot be read.
 `rebuild` also refuses if a block that the backup lacks has proved a repeated batch or a late acknowledgement to another shard. That block may have had no commit, and nothing can show it.
 
-**What is left.** A notarization reaches the disk with the next vote or its repeat, so a peer that restarts before that is no witness.
+## Five answers were taken for a shard's
+
+**How it showed.** A replica stopped asking a shard once five of its replicas had answered. If two of those were behind and two lied, the one that objected was not believed, and the two others that knew were
+not waited for, although they would have answered within the 1.5 s. The shard forked: `a_shard_is_heard_out_while_its_silent_replicas_could_still_object`.
+
+**Fix.** A shard has been heard once its silent replicas and its objectors together are fewer than three, or none is silent.
+
+**Cost.** Two faulty replicas of a shard cannot make that three: `one_of_its_liars_that_objects_and_one_that_is_silent_cost_no_time`. If a correct one has seen more than the asker has, and others are silent, the asker waits as for any silent witness.
+
+## What is left
+
+A notarization reaches the disk with the next vote or its repeat, so a peer that restarts before that is no witness.
 `forged_notarizations_keep_no_intact_replica_out` and `intact_disks_go_on_though…deep_in_a_pile` guard the other side.

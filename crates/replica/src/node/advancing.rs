@@ -118,7 +118,7 @@ impl Node {
         } else {
             self.storage.flush_log();
         }
-        self.post.deliver(self.sync.ask_to_rejoin());
+        self.post.deliver(self.sync.ask_to_rejoin(&self.chain));
         if let Some(own) = self.chain.notarization() {
             self.sync.on_notarized(&self.host, &self.chain, self.host.me.index, own, &mut self.rng);
         }

@@ -159,16 +159,16 @@ impl Rejoin {
                 "not voting without a block that others know to be final"
             );
         }
-        !is_lost && (self.witnesses.have_answered() || self.witnesses.is_overdue(now))
+        !is_lost && (self.witnesses.have_answered(chain) || self.witnesses.is_overdue(now))
     }
 }
 
 impl Synchronizer {
     /// Our nonce for the peers, and our questions for the witnesses, until this replica votes.
-    pub fn ask_to_rejoin(&mut self) -> Vec<Envelope> {
+    pub fn ask_to_rejoin(&mut self, chain: &Chain) -> Vec<Envelope> {
         let Some(rejoin) = &mut self.rejoin else { return Vec::new() };
         let mut questions = vec![Envelope::Shard(PeerMessage::Rejoin(rejoin.nonce))];
-        questions.extend(rejoin.witnesses.ask());
+        questions.extend(rejoin.witnesses.ask(chain));
         questions
     }
 

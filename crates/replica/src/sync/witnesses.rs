@@ -16,7 +16,7 @@
 
 use std::time::Duration;
 
-use tallyport_protocol::{Digest, FAULTS, Network, QUORUM, REPLICAS, ReplicaId, ShardId};
+use tallyport_protocol::{Digest, FAULTS, Network, REPLICAS, ReplicaId, ShardId};
 
 use crate::{
     chain::{Chain, Reach},
@@ -47,8 +47,6 @@ pub(super) struct Witnesses {
     due: Vec<(Look, Duration)>,
     /// By shard, what each of its replicas first said that it has seen of ours.
     seen: Vec<[Option<Reach>; REPLICAS]>,
-    /// By shard, the most that three of them have said.
-    proved: Vec<Reach>,
     /// The shard to ask next.
     next: usize,
 }
@@ -65,7 +63,6 @@ impl Witnesses {
             looking: Look::ALL.into(),
             due: Look::ALL.map(|look| (look, Duration::ZERO)).into(),
             seen: vec![Default::default(); shards],
-            proved: vec![Reach::default(); shards],
             next: me.index(),
         }
     }
@@ -76,13 +73,13 @@ impl Witnesses {
     }
 
     /// This tick's questions, once there is a deadline.
-    pub fn ask(&mut self) -> Vec<Envelope> {
+    pub fn ask(&mut self, chain: &Chain) -> Vec<Envelope> {
         if self.deadline.is_none() {
             return Vec::new();
         }
-        let shards = self.seen.len();
+        let (shards, is_heard) = (self.seen.len(), self.have_heard(chain));
         let in_turn = (self.next..self.next + shards).map(|at| ShardId((at % shards) as u16));
-        let unheard = in_turn.filter(|&shard| !self.has_heard(shard));
+        let unheard = in_turn.filter(|shard| !is_heard[shard.index()]);
         let asked = Vec::from_iter(unheard.take(shards.div_ceil(TICKS).max(SHARDS_PER_TICK)));
         self.next = asked.last().map_or(self.next, |shard| shard.index() + 1);
         let outsiders = asked.into_iter().map(|shard| {
@@ -106,23 +103,11 @@ impl Witnesses {
     }
 
     pub fn heard_outsider(&mut self, ReplicaId { shard, index }: ReplicaId, seen: Reach) {
-        let all = &mut self.seen[shard.index()];
-        all[usize::from(index)].get_or_insert(seen);
-        let third = |count: fn(Reach) -> u64| {
-            let mut counts = all.map(|seen| seen.map_or(0, count));
-            counts.sort_unstable();
-            counts[REPLICAS - 1 - FAULTS]
-        };
-        self.proved[shard.index()] = Reach {
-            sent: third(|it| it.sent),
-            received: third(|it| it.received),
-            view: third(|it| it.view),
-        };
+        self.seen[shard.index()][usize::from(index)].get_or_insert(seen);
     }
 
-    pub fn have_answered(&self) -> bool {
-        let mut shards = (0..self.seen.len() as u16).map(ShardId);
-        self.looking.is_empty() && shards.all(|shard| self.has_heard(shard))
+    pub fn have_answered(&self, chain: &Chain) -> bool {
+        self.looking.is_empty() && self.have_heard(chain).into_iter().all(|is_heard| is_heard)
     }
 
     /// Whether the silent have had their time.
@@ -132,11 +117,32 @@ impl Witnesses {
 
     /// The shards that have seen more than this replica's notarized blocks account for.
     pub fn objectors(&self, chain: &Chain) -> Vec<ShardId> {
-        let shards = (0..).map(ShardId).zip(chain.reach().into_iter().zip(&self.proved));
-        shards.filter(|(_, (own, seen))| !own.covers(**seen)).map(|(shard, _)| shard).collect()
+        let shards = (0..).map(ShardId).zip(chain.reach().into_iter().zip(&self.seen));
+        let objects = |own: Reach, seen| !own.covers(proved(seen, Reach::default()));
+        shards.filter(|&(_, (own, seen))| objects(own, seen)).map(|(shard, _)| shard).collect()
     }
 
-    fn has_heard(&self, shard: ShardId) -> bool {
-        shard == self.me || self.seen[shard.index()].iter().flatten().count() >= QUORUM
+    /// By shard, whether it would not object whatever its silent replicas said, or has none. Five answers
+    /// are not enough: two may be behind, and two may lie.
+    fn have_heard(&self, chain: &Chain) -> Vec<bool> {
+        let most = Reach { sent: u64::MAX, received: u64::MAX, view: u64::MAX };
+        let shards = (0..).map(ShardId).zip(chain.reach().into_iter().zip(&self.seen));
+        Vec::from_iter(shards.map(|(shard, (own, seen))| {
+            shard == self.me || !seen.contains(&None) || own.covers(proved(seen, most))
+        }))
+    }
+}
+
+/// The most that three replicas of a shard have said, if the silent ones are taken to say `presumed`.
+fn proved(seen: &[Option<Reach>; REPLICAS], presumed: Reach) -> Reach {
+    let third = |count: fn(Reach) -> u64| {
+        let mut counts = seen.map(|seen| count(seen.unwrap_or(presumed)));
+        counts.sort_unstable();
+        counts[REPLICAS - 1 - FAULTS]
+    };
+    Reach {
+        sent: third(|it| it.sent),
+        received: third(|it| it.received),
+        view: third(|it| it.view),
     }
 }

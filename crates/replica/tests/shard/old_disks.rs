@@ -21,7 +21,10 @@ use tallyport_replica::{
     messages::{Channel, PeerMessage, Reach},
 };
 use tallyport_store::{Disk, MemoryDisk};
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
 use crate::{
     archiving::Hanging,
@@ -203,6 +206,41 @@ async fn or_one_whose_batch_was_acknowledged() {
     testify(&shard, 0..3, Reach { sent: 0, received: 1, view: 0 });
     start_five(&mut shard, images);
     assert_eq!(shard.pay().await, None, "the shard has forked");
+}
+
+/// Of the first five to answer, two were down when it took the batch, and two lie.
+#[tokio::test(start_paused = true)]
+async fn a_shard_is_heard_out_while_its_silent_replicas_could_still_object() {
+    let (mut shard, images) = one_of_two().await;
+    send_a_batch_and_crash(&mut shard).await;
+    start_five(&mut shard, images);
+    let (wires, began) = (shard.wires.clone(), Instant::now());
+    while began.elapsed() < MS * 1_400 {
+        let is_up = |index| index < 5 || began.elapsed() > MS * 1_200;
+        let asked = mem::take(&mut wires.state().asked);
+        for (asker, index) in asked.into_iter().filter(|&(_, index)| is_up(index)) {
+            let seen = PeerMessage::Seen(Reach { sent: (index >= 4).into(), received: 0, view: 0 });
+            let from = Peer::Replica(PARTICIPANT.replica(index));
+            wires.deliver(asker, Event::Frame(from, encode(&seen).into()));
+        }
+        sleep(MS * 10).await;
+    }
+    assert_eq!(shard.pay().await, None, "the shard has forked");
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_of_its_liars_that_objects_and_one_that_is_silent_cost_no_time() {
+    let (mut shard, _) = one_of_two().await;
+    kill_the_rest(&mut shard);
+    start_five(&mut shard, Vec::new());
+    let lie = PeerMessage::Seen(Reach { sent: u64::MAX, received: u64::MAX, view: u64::MAX });
+    let (from, five) = (Peer::Replica(PARTICIPANT.replica(0)), ROLLED_BACK.chain(BEHIND));
+    five.clone().for_each(|to| shard.wires.deliver(to, Event::Frame(from, encode(&lie).into())));
+    testify(&shard, 2..7, Reach::default());
+    sleep(MS * 1_200).await;
+    for index in five {
+        assert!(shard.status(index).await.voting);
+    }
 }
 
 /// Nobody knows any more that the block is final, and two of the five have never seen it.
