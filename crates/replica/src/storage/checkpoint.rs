@@ -87,6 +87,7 @@ impl Storage {
             return None;
         }
         let certified = chain.certified()?;
+        Record::Owner(self.identity).append_to(&self.log);
         self.journal.relog();
         chain.relog(&self.log);
         // Should the snapshot be lost, this says up to where the log may lack votes.

@@ -29,7 +29,7 @@ pub(crate) use self::checkpoint::Saved;
 use self::{
     backup::{Found, Look, Shipper, Step},
     checkpoint::Checkpoints,
-    recovery::{AMNESIA, Recovered},
+    recovery::{AMNESIA, Identity, Record, Recovered},
 };
 use crate::{
     Error,
@@ -39,6 +39,7 @@ use crate::{
 };
 
 pub(crate) struct Storage {
+    identity: Identity,
     disk: Arc<dyn Disk>,
     log: Log,
     journal: Journal,
@@ -71,12 +72,19 @@ impl Storage {
         rng: &mut impl CryptoRng,
     ) -> Result<Opened, Error> {
         let began = clock.elapsed();
-        recovery::claim(&disk, &**clock, network, *me).await?;
+        let identity = Identity::of(network, *me);
+        let is_named = identity.check(&disk, &**clock).await?;
         let archive = Archive::new(store, network.clone(), me.shard);
         let (history, wants) =
             recovery::open_history(&archive, *me, limits, &disk, clock, rng).await?;
+        let replayed =
+            recovery::replay(network, *me, opening, limits, &disk, &history, rng).await?;
+        if !is_named {
+            identity.claim(&disk).await?;
+        }
         let Recovered { chain, log, writer, journal, checkpoint, amnesia } =
-            recovery::recover(network, *me, opening, limits, &disk, &history, rng).await?;
+            recovery::recover(replayed, network, limits, &disk, &history).await?;
+        Record::Owner(identity).append_to(&log);
         let replayed_bytes = checkpoint.map(|start| log.end().bytes_since(start));
         let took_ms = (clock.elapsed() - began).as_millis() as u64;
         tracing::info!(height = chain.tip().height, amnesia, replayed_bytes, took_ms, "recovered");
@@ -84,8 +92,17 @@ impl Storage {
         history.follow(chain.ledger().catalog());
         let checkpoints = Checkpoints::new(checkpoint, limits, rng);
         let shipper = Shipper::new(archive, me.index, clock.elapsed());
-        let storage =
-            Self { disk, log, journal, history, checkpoints, shipper, amnesia, is_marking: false };
+        let storage = Self {
+            identity,
+            disk,
+            log,
+            journal,
+            history,
+            checkpoints,
+            shipper,
+            amnesia,
+            is_marking: false,
+        };
         Ok(Opened { storage, chain, writer, wants })
     }
 

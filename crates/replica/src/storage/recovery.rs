@@ -2,7 +2,7 @@
 //!
 //! | File | Holds | If it is lost |
 //! |---|---|---|
-//! | `identity` | The shard's [signing id](Network::signing_id) and the replica's id | Written again |
+//! | `identity` | The shard's [signing id](Network::signing_id) and the replica's id | Written again, unless the log names another |
 //! | `log*` | [`Record`]s: blocks, certificates, and the engine's journal | Amnesia |
 //! | `snapshot` | A certified header, and the state after it | Fetched from peers |
 //! | `history*` | The newest segments of history | Read from the archive, or refilled from peers |
@@ -55,6 +55,8 @@ pub(crate) enum Record {
     Landmark(Arc<Block>, Certificate),
     /// The latest notarization. It comes before any vote to finalize its block, and can be read without the engine.
     Notarized(Notarization),
+    /// Whose log this is. It is logged at each start and with each snapshot.
+    Owner(Identity),
 }
 
 impl Record {
@@ -85,24 +87,31 @@ fn log_config(limits: &Limits) -> LogConfig {
     LogConfig { segment_bytes: limits.log_segment_bytes, ..LogConfig::default() }
 }
 
-/// Refuses a disk that another replica has written. One that names nobody known is claimed.
+/// Whose a disk is: a shard's latest signing id, and one of its replicas.
 ///
-/// A disk from before its shard's resume is another's too, since it may have the lost blocks. So is
+/// So a disk from before its shard's resume is another's, since it may have the lost blocks. So is
 /// one from after a resume that the manifest lacks.
-pub(crate) async fn claim(
-    disk: &dyn Disk,
-    clock: &dyn Clock,
-    network: &Network,
-    me: ReplicaId,
-) -> Result<(), Error> {
-    let identity = (network.signing_id(me.shard, u64::MAX), me);
-    let seal = |identity: &(Digest, ReplicaId)| IDENTITY_DOMAIN.hash(identity);
-    let found =
-        read_replaceable(disk, clock, IDENTITY).await?.and_then(|bytes| decode(&bytes).ok());
-    match found.filter(|(identity, digest)| seal(identity) == *digest) {
-        Some((found, _)) if found == identity => Ok(()),
-        Some(_) => Err(Error::ForeignData),
-        None => Ok(disk.replace(IDENTITY, encode(&(identity, seal(&identity))).into()).await?),
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub(crate) struct Identity(Digest, ReplicaId);
+
+impl Identity {
+    pub fn of(network: &Network, me: ReplicaId) -> Self {
+        Self(network.signing_id(me.shard, u64::MAX), me)
+    }
+
+    /// Refuses a disk whose `identity` file names another. Returns whether it names anyone.
+    pub async fn check(self, disk: &dyn Disk, clock: &dyn Clock) -> Result<bool, Error> {
+        let found: Option<(Self, Digest)> =
+            read_replaceable(disk, clock, IDENTITY).await?.and_then(|bytes| decode(&bytes).ok());
+        match found.filter(|(identity, seal)| IDENTITY_DOMAIN.hash(identity) == *seal) {
+            Some((found, _)) if found != self => Err(Error::ForeignData),
+            found => Ok(found.is_some()),
+        }
+    }
+
+    /// Writes that file. The log must have been [replayed](replay), since it may name another.
+    pub async fn claim(self, disk: &dyn Disk) -> Result<(), StoreError> {
+        disk.replace(IDENTITY, encode(&(self, IDENTITY_DOMAIN.hash(&self))).into()).await
     }
 }
 
@@ -128,19 +137,15 @@ pub(crate) async fn open_history(
     .await
 }
 
-/// Replays the disk, and makes its log ready for more, or else begins a new one.
+/// Makes a log that has been replayed ready for more, or else begins a new one.
 pub(crate) async fn recover(
+    Replayed { mut chain, mut sections, mut checkpoint, rest }: Replayed,
     network: &Arc<Network>,
-    me: ReplicaId,
-    opening: Option<OpeningBalances>,
     limits: &Limits,
     disk: &Arc<dyn Disk>,
     history: &History,
-    rng: &mut impl CryptoRng,
 ) -> Result<Recovered, Error> {
     let mut amnesia = disk.read(AMNESIA).await?.is_some();
-    let Replayed { mut chain, mut sections, mut checkpoint, rest } =
-        replay(network, me, opening, limits, disk, history, rng).await?;
     let intact = match rest {
         Some(rest) => rest.finish().await?,
         None => None,
@@ -191,7 +196,8 @@ impl Replayed {
     }
 }
 
-/// Loads the snapshot, and replays the log on top of it and into the history. It writes nothing.
+/// Loads the snapshot, and replays the log on top of it and into the history. It writes nothing,
+/// and refuses another's log.
 pub(crate) async fn replay(
     network: &Arc<Network>,
     me: ReplicaId,
@@ -233,6 +239,8 @@ pub(crate) async fn replay(
                     finalized.into_iter().for_each(|block| record(history, block));
                     Journal::trim(&mut sections, chain.tip().view);
                 }
+                Record::Owner(owner) if owner == Identity::of(network, me) => {}
+                Record::Owner(_) => return Err(Error::ForeignData),
                 Record::Journal(changed) => sections.extend(changed),
                 Record::Landmark(block, certificate) => chain.restore_landmark(block, certificate),
                 Record::Notarized(notarization) => chain.add_notarization(notarization, None),

@@ -19,7 +19,7 @@ use super::Backup;
 use crate::{
     Error, Limits,
     storage::recovery::{
-        self, AMNESIA, IDENTITY, OWN_ROOM_BYTES, SNAPSHOT, load_snapshot, save_snapshot,
+        self, AMNESIA, IDENTITY, Identity, OWN_ROOM_BYTES, SNAPSHOT, load_snapshot, save_snapshot,
     },
 };
 
@@ -72,9 +72,13 @@ impl Installer {
         if backup.shard() != me.shard {
             return Err(Error::ForeignData);
         }
-        recovery::claim(disk, &**clock, network, me).await?;
+        let identity = Identity::of(network, me);
+        let is_named = identity.check(disk, &**clock).await?;
         let (history, _) = recovery::open_history(archive, me, limits, disk, clock, rng).await?;
         let replayed = recovery::replay(network, me, opening, limits, disk, &history, rng).await?;
+        if !is_named {
+            identity.claim(disk).await?;
+        }
         let (logged_view, mut own) = (replayed.logged_view(), replayed.into_chain());
         let Certified { header: base, certificate } =
             backup.base(network, rng).ok_or(Error::ForeignData)?;
