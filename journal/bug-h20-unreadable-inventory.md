@@ -13,4 +13,8 @@ Any other error still stops the start, since wrong permissions or too many open 
 The reads are now spread over 5 s. The archive's `unreadable::reads_that_fail_for_a_few_seconds_of_a_start_lose_nothing` failed before.
 A bad sector in `identity` still stopped every start, although a damaged one is written again. It now has the same rule, and the same test.
 
-**Cost.** A start takes 5 s longer for each such file. One that could have been read later than that is written over. An unreadable log still stops the replica.
+**What the second fix missed.** An error that lasted over 5 s still had a good `history-loose` written over, which may be the only copy of the newest history. It is now left alone: the replica goes on
+under the name `history-loose-1`, and tries the old file every 30 s while any history is missing. Once that can be read, its blocks are synced and it is removed.
+`unreadable::nor_do_reads_that_fail_for_an_hour_and_across_a_restart` failed before. An unreadable snapshot is replaced only by one of a certified state. For `identity`, see [L16](bug-l16-nameless-disk.md).
+
+**Cost.** A start takes 5 s longer for each such file. An inventory that is never read again stays on the disk. An unreadable log still stops the replica.

@@ -87,6 +87,10 @@ pub struct Holdings {
     loose_bytes: u64,
     /// The segments of which that file has blocks.
     saved: Vec<u64>,
+    /// The number in that file's name.
+    pub inventory_number: u64,
+    /// Those of the earlier inventories, which could not be read.
+    pub unread: BTreeSet<u64>,
     /// What the disk had free when it was last measured.
     pub free_bytes: Option<u64>,
     /// The segments that are believed to be in the store. It directs work, and proves nothing.
@@ -152,6 +156,16 @@ impl Holdings {
         }
         self.loose.extend(recent.map(|recent| (number, recent)));
         blocks.into_iter().for_each(|block| self.loose.entry(number).or_default().insert(block));
+    }
+
+    /// Adds the blocks of an earlier inventory.
+    pub fn add_salvaged(&mut self, loose: BTreeMap<u64, Loose>) {
+        for (number, old) in loose {
+            self.add_fetched(number, old.blocks().cloned().collect(), true);
+            if let Some(loose) = self.loose.get_mut(&number) {
+                loose.closing = loose.closing.take().or(old.closing);
+            }
+        }
     }
 
     /// How many whole segments wait in memory for their files.

@@ -155,6 +155,7 @@ impl History {
         tokio::select! {
             biased;
             error = self.write() => error,
+            error = self.salvage() => error,
             never = self.report() => match never {},
             never = self.upload() => match never {},
             never = self.refill() => match never {},

@@ -4,6 +4,10 @@
 //! |---|---|---|
 //! | `history-NUMBER` | A whole segment, as the store has it | From the next sync |
 //! | `history-loose` | The last sync's [`Inventory`], with the blocks of segments that are not whole | At once |
+//! | `history-loose-NUMBER` | The same, once so many of those could not be read | At once |
+//!
+//! An inventory that cannot be read is never written over, since the error may pass. The next gets a
+//! new name, and the old one is [tried again](History::salvage) whenever some history is missing.
 //!
 //! The log is pruned only behind a sync. So whatever a power cut tears here is in the log, and its
 //! replay writes that segment again, or else it was refilled and did not count as held yet. A file that
@@ -13,7 +17,7 @@
 //! a peer waits for it. It also does when `history-loose` alone is over the limit, and some of it has since
 //! been filed or archived, because an idle shard may save no snapshot for a long time.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{collections::BTreeMap, future::pending, mem, time::Duration};
 
 use bytes::Bytes;
 use tallyport_net::Clock;
@@ -32,8 +36,10 @@ const SYNC_PAUSE: Duration = Duration::from_millis(500);
 /// How often the disk's room is measured while there is nothing to write.
 const MEASURE_PAUSE: Duration = Duration::from_secs(1);
 
-/// The pauses between the reads of a file, all of which must fail before it counts as damaged. It is
-/// then written over, so a disk that is only away for a moment must have time to come back.
+/// The pause between two tries of an inventory that could not be read.
+const SALVAGE_PAUSE: Duration = Duration::from_secs(30);
+
+/// The pauses between the reads of a file, all of which must fail before a start goes on without it.
 const READ_PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
 
 /// A whole file that can be had again from elsewhere. One that the disk cannot read is empty, and so
@@ -58,6 +64,10 @@ pub fn file_name(number: u64) -> String {
     format!("{PREFIX}{number:012}")
 }
 
+fn inventory_name(number: u64) -> String {
+    if number == 0 { LOOSE.to_owned() } else { format!("{LOOSE}-{number}") }
+}
+
 /// Finds what an earlier run left.
 pub async fn recover(disk: &dyn Disk, clock: &dyn Clock) -> Result<Holdings, StoreError> {
     let mut holdings = Holdings::default();
@@ -66,8 +76,15 @@ pub async fn recover(disk: &dyn Disk, clock: &dyn Clock) -> Result<Holdings, Sto
         if let Some(number) = number.filter(|&number| file_name(number) == name) {
             holdings.add_file(number, bytes, None);
         }
+        let number = name.rsplit('-').next().and_then(|digits| digits.parse().ok()).unwrap_or(0);
+        holdings.unread.extend((inventory_name(number) == name).then_some(number));
     }
-    let bytes = read_replaceable(disk, clock, LOOSE).await?;
+    holdings.inventory_number = holdings.unread.pop_last().unwrap_or(0);
+    let bytes = read_replaceable(disk, clock, &inventory_name(holdings.inventory_number)).await?;
+    if bytes.as_ref().is_some_and(Bytes::is_empty) {
+        holdings.unread.insert(holdings.inventory_number);
+        holdings.inventory_number += 1;
+    }
     let inventory = bytes.as_ref().map_or_else(Inventory::default, |bytes| {
         checksum::decode(bytes).unwrap_or_else(|| {
             tracing::warn!(
@@ -105,6 +122,29 @@ impl History {
                 return error;
             }
         }
+    }
+
+    /// Takes the blocks of the inventories that could not be read, once they can, and then removes those.
+    pub(super) async fn salvage(&self) -> StoreError {
+        let (disk, mut unread) = (&self.0.setup.disk, mem::take(&mut self.holdings().unread));
+        while !unread.is_empty() {
+            self.sleep(SALVAGE_PAUSE).await;
+            if self.health().missing_segments == 0 {
+                continue;
+            }
+            for number in unread.clone() {
+                let name = inventory_name(number);
+                let Ok(bytes) = disk.read(&name).await else { continue };
+                let inventory = bytes.and_then(|bytes| checksum::decode::<Inventory>(&bytes));
+                self.holdings().add_salvaged(inventory.unwrap_or_default().loose);
+                self.sync().await;
+                if let Err(error) = disk.remove(&name).await {
+                    return error;
+                }
+                unread.remove(&number);
+            }
+        }
+        pending().await
     }
 
     /// Waits for work, and meanwhile keeps measuring the disk's room. Others take and free room too,
@@ -190,7 +230,8 @@ impl History {
         }
         let bytes = checksum::encode(&inventory);
         let length = bytes.len() as u64;
-        disk.replace(LOOSE, bytes.into()).await?;
+        let name = inventory_name(self.holdings().inventory_number);
+        disk.replace(&name, bytes.into()).await?;
         self.holdings().synced(&inventory, debts, length);
         Ok(())
     }
