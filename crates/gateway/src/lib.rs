@@ -22,6 +22,7 @@ pub mod dispatcher;
 mod error;
 mod floor;
 mod gateway;
+mod journal;
 mod metrics;
 mod moving;
 mod places;

@@ -23,6 +23,7 @@ use tallyport_protocol::{Digest, Network, Request, RequestId};
 use crate::{
     Error,
     dispatcher::{Consents, Record, RequestStore},
+    journal,
     store::{Keeping, Slot, Store, Table, Transaction},
 };
 
@@ -101,6 +102,7 @@ impl Disk {
         commit_seconds: Histogram,
     ) -> Result<Self, Error> {
         let store = Store::open(path, commit_seconds)?;
+        journal::rewrite(path).map_err(|cause| Error::file(path, cause))?;
         let owners = store.table("owner")?;
         let claim = move |transaction: &mut Transaction| {
             let first = owners.get(transaction, "owner")?.unwrap_or(owner);

@@ -177,3 +177,59 @@ fn a_gateway_starts_on_a_full_disk_and_comes_back_by_itself_once_there_is_room()
     }
     propose("third").is(202);
 }
+
+/// The gateway's disk is thin: its image is on a file system that fills up, so a sync fails although the
+/// disk has room. Mounting it again empties the kernel's cache of it, as a power cut does.
+#[test]
+fn a_gateway_whose_sync_once_failed_keeps_its_later_202s_through_a_power_cut() {
+    const MAKE: &str = "mount -t tmpfs -o size=16m pool pool && truncate -s 64m pool/image \
+        && mkfs.ext4 -q -b 4096 -O ^has_journal -e continue -E lazy_itable_init=0 pool/image";
+    const MOUNT: &str = "mount -o loop pool/image tallyport-dev/gateways/1/data";
+    let (scratch, port) = (Scratch::new(), Ports::reserve(1).unwrap());
+    fs::create_dir_all(scratch.create().path().join("gateways/1/data")).unwrap();
+    fs::create_dir(scratch.path("pool")).unwrap();
+    if !can_mount(&mut apart(&scratch, &format!("{MAKE} && {MOUNT}")), "a sync that fails") {
+        return;
+    }
+    let _dev = scratch.dev("--no-gateways");
+    let listen = format!("--listen 127.0.0.1:{}", port.first());
+    let start = format!("setpriv --pdeathsig KILL \"$0\" gateway --as 1 {listen}");
+    let cut = "read cut; kill -9 $!; wait; umount tallyport-dev/gateways/1/data";
+    let line = format!("{MAKE} && {MOUNT} && {{ {start} & {cut} && {MOUNT} && exec {start}; }}");
+    let mut command = apart(&scratch, &line);
+    let child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut shell = Running { child, fuse: None };
+    let mut said = BufReader::new(shell.child.stdout.take().unwrap()).lines();
+    let mut await_start = || assert!(said.next().expect("it has ended").unwrap().contains("ready"));
+    await_start();
+    let caller = Caller::spending(&scratch, 1);
+    let joint = json!({ "debits": [leg("1:1", 1), leg("2:1", 1)], "credits": [leg("0:1", 2)] });
+    let propose = |name: &str| caller.post("/v1/transfers", name, &joint);
+    let insist = |name: &str| {
+        eventually("it is accepted", || propose(name).status == 202);
+        propose(name).is(202)
+    };
+    let first = insist("first");
+
+    let filler =
+        format!("/proc/{}/root{}", shell.child.id(), scratch.path("pool/filler").display());
+    fs::write(&filler, vec![1; 16 << 20]).unwrap_err();
+    // It takes several pages, and later writes touch only the last.
+    let amounts = (0..998).map(|member| (member, u64::from(rand::random::<u32>()) + 1));
+    let credits = Vec::from_iter(amounts.map(|(it, amount)| leg(&format!("0:{it}"), amount)));
+    let total = credits.iter().map(|it| it["amount"].as_u64().unwrap()).sum::<u64>();
+    let long = json!({ "debits": [leg("1:1", total - 1), leg("2:1", 1)], "credits": credits });
+    let mut names = (0..).map(|number| format!("long{number}"));
+    eventually("a sync fails", || {
+        let reply = caller.post("/v1/transfers", &names.next().unwrap(), &long);
+        reply.status == 503 && reply.text().contains("store")
+    });
+    fs::remove_file(&filler).unwrap();
+    let later = Vec::from_iter((0..10).map(|number| insist(&format!("later{number}"))));
+
+    drop(shell.child.stdin.take());
+    await_start();
+    for accepted in [first].iter().chain(&later) {
+        caller.get(&format!("/v1/transfers/{}", accepted["id"].as_str().unwrap())).is(200);
+    }
+}

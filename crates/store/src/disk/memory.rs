@@ -47,6 +47,8 @@ struct File {
     has_bad_sector: bool,
     /// Where each write since then went, and what it overwrote.
     undo: Vec<(usize, Vec<u8>)>,
+    /// The same for writes that no sync will save, unless they are made again.
+    abandoned: Vec<(usize, Vec<u8>)>,
 }
 
 impl MemoryDisk {
@@ -118,6 +120,12 @@ impl MemoryDisk {
     /// Makes every operation that syncs fail, or work again.
     pub fn fail_syncs(&self, fail: bool) {
         self.device().syncs_fail = fail;
+    }
+
+    /// Does what Linux does when a sync fails: the writes that are not durable stay visible, but later
+    /// syncs pass them over, and a power cut takes them.
+    pub fn fail_writeback(&self) {
+        self.device().files.values_mut().for_each(|file| file.abandoned.append(&mut file.undo));
     }
 
     /// Refuses whatever would grow the files past this many bytes in all.
@@ -295,6 +303,7 @@ impl File {
     fn write(&mut self, offset: usize, bytes: &[u8]) {
         let end = offset + bytes.len();
         self.bytes.resize(self.bytes.len().max(end), 0);
+        self.abandoned.retain(|(at, old)| *at < offset || end < at + old.len());
         self.undo.push((offset, self.bytes[offset..end].to_vec()));
         self.bytes[offset..end].copy_from_slice(bytes);
     }
@@ -320,6 +329,9 @@ impl File {
     fn lose_power(&mut self, rng: &mut impl Rng) -> bool {
         for (offset, old) in self.undo.iter().rev() {
             tear(&mut self.bytes[*offset..][..old.len()], old, rng);
+        }
+        for (offset, old) in self.abandoned.drain(..).rev() {
+            self.bytes[offset..][..old.len()].copy_from_slice(&old);
         }
         let synced_len = self.synced_len.unwrap_or(0);
         if self.bytes.len() > synced_len && rng.random() {

@@ -1,0 +1,18 @@
+# L17: after one failed sync, a power cut took what later syncs had confirmed
+
+**How it showed.** A gateway's data was on ext4, on a thin disk whose pool filled up for a moment. One sync failed, the gateway opened its store again, and gave ten more 202s.
+It was killed and the disk mounted again. A request that had one of those 202s was then a 404.
+
+**Cause.** When a sync fails, Linux goes on showing the pages and counts them as written. So the reopened journal looked whole and was appended to, while the disk had a hole in it.
+The next recovery ended the journal at that hole.
+
+A replica had the same mistake. It read a file of history that an earlier run had failed to sync, synced it with success, and counted it as held.
+
+**Fix.** What an earlier run may have failed to sync is written again before anything rests on it. A gateway [rewrites its journal](../crates/gateway/src/journal.rs) in place whenever it opens its
+request store, which needs no room. A replica rewrites each file of history that its inventory does not name. Its log needs nothing, since that is read and written past the cache.
+
+**Tests.** `mounts::a_gateway_whose_sync_once_failed…`, which needs root and uses the real kernel, and the archive's `unreadable::files_whose_sync_failed…`, in which `MemoryDisk` plays the kernel.
+
+**What is left.** On a file system that refuses direct I/O, the log's last write has the same weakness.
+
+**Cost.** Each opening of a request store reads and writes its journals once more, which are at most about 256 MiB. A replica that has lost its inventory writes all its files of history once more. Neither was timed.
