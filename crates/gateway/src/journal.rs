@@ -28,6 +28,23 @@ pub fn rewrite(store: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Runs `opening` with the last write to the journal cut short, which leaves that write out. If it fails
+/// even so, the fault lies earlier, and the journal is left as it was.
+///
+/// A power cut can keep the end of a write and lose its middle. Nobody was answered for it, but
+/// `fjall` takes that for damage, and refuses the whole store.
+pub fn without_last_write<T>(store: &Path, opening: impl FnOnce() -> T) -> io::Result<T> {
+    let (file, length) = open(&journals(store)?.pop().ok_or(ErrorKind::NotFound)?)?;
+    let Some(last) = length.checked_sub(1) else { return Ok(opening()) };
+    let byte = piece(&file, last, length)?;
+    file.write_all_at(&[0], last)?;
+    let opened = opening();
+    if file.metadata()?.len() >= length {
+        file.write_all_at(&byte, last)?;
+    }
+    Ok(opened)
+}
+
 /// Oldest first.
 fn journals(store: &Path) -> io::Result<Vec<PathBuf>> {
     let mut paths: Vec<_> =

@@ -101,7 +101,13 @@ impl Disk {
         owner: (Digest, u32),
         commit_seconds: Histogram,
     ) -> Result<Self, Error> {
-        let store = Store::open(path, commit_seconds)?;
+        let open = || Store::open(path, commit_seconds.clone());
+        let store = match open() {
+            Err(Error::Store(fjall::Error::JournalRecovery(_))) => {
+                journal::without_last_write(path, open).map_err(|it| Error::file(path, it))??
+            }
+            opened => opened?,
+        };
         journal::rewrite(path).map_err(|cause| Error::file(path, cause))?;
         let owners = store.table("owner")?;
         let claim = move |transaction: &mut Transaction| {

@@ -11,10 +11,10 @@ use std::{
 };
 
 use rustix::process::{Resource, getrlimit, prlimit};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::{
-    caller::{Caller, Process, payment},
+    caller::{Caller, Process, leg, payment},
     entries::{create_with_short_history, pay_everyone},
     keys::{new_gateway, uuid},
 };
@@ -56,6 +56,28 @@ fn a_transfer_that_was_accepted_and_never_sent_is_sent_after_a_restart_unasked()
     gateway.restart();
     let lookup = format!("lookup {} --as 1 --json", pending["id"].as_str().unwrap());
     assert_ne!(scratch.run(&lookup).json()["outcome"].as_str().unwrap(), "unknown");
+}
+
+/// The power fails during a long write, of which the disk has all but one sector. Nobody was answered.
+#[test]
+fn a_gateway_starts_with_what_it_had_accepted_although_its_last_write_is_torn() {
+    let scratch = Scratch::new();
+    let journal = scratch.create().path().join("gateways/1/data/requests/0.jnl");
+    let mut gateway = Process::start(&scratch, "--as 1");
+    let caller = Caller::spending(&scratch, 1);
+    let pay = |name, body| caller.post("/v1/transfers?wait=0", name, &body).is(202);
+    let rent = pay("rent", payment("1:1", "2:1", 100));
+    let credits = Vec::from_iter((0..90).map(|member| leg(&format!("2:{member}"), 1)));
+    pay("wages", json!({ "debits": [leg("1:1", 90)], "credits": credits }));
+    gateway.kill();
+    let mut bytes = fs::read(&journal).unwrap();
+    let end = (bytes.iter().rposition(|&byte| byte != 0).unwrap() - 64) / 512 * 512;
+    bytes[end - 512..end].fill(0);
+    fs::write(&journal, bytes).unwrap();
+
+    gateway.restart();
+    caller.get(&format!("/v1/transfers/{}", rent["id"].as_str().unwrap())).is(200);
+    pay("fees", payment("1:1", "2:1", 1));
 }
 
 /// Under the usual rules, that takes a minute and 16,384 ids.
