@@ -217,6 +217,9 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [L13. `rebuild` and `resume` went on past two traces of a later block](bug-l13-traces-of-a-later-block.md) | Fixed |
 | [L14. Losing the segment that carried an index hid all the segments before it](bug-l14-lost-index.md) | Fixed |
 | [L15. The gauge of missing history read 0 for segments that a store had lost](bug-l15-silent-losses.md) | Fixed |
+| [L16. A disk without its `identity` was taken for the replica's own](bug-l16-nameless-disk.md) | Fixed |
+| [L17. After one failed sync, a power cut took what later syncs had confirmed](bug-l17-failed-syncs.md) | Fixed |
+| [L18. Replicas that share a store deleted each other's snapshot](bug-l18-deleted-snapshot.md) | Fixed |
 | [W1. A payroll that was run again after an outage paid twice](bug-w1-payroll-after-an-outage.md) | Fixed |
 | [W2. A payroll whose lines were sorted was paid again](bug-w2-sorted-lines.md) | Fixed |
 | [W3. A file that was edited while a run was in doubt paid a payee twice](bug-w3-edited-while-in-doubt.md) | Fixed |
@@ -258,6 +261,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H19. Three fast clocks stopped a shard that had two more faults](bug-h19-three-fast-clocks.md) | Fixed |
 | [H20. A bad sector in `history-loose` or `snapshot` stopped every start](bug-h20-unreadable-inventory.md) | Fixed |
 | [H21. A shard whose blocks were slower than its votes stopped for good](bug-h21-slow-blocks.md) | Fixed |
+| [H22. A power cut during a long write kept a gateway from ever starting again](bug-h22-torn-journal.md) | Fixed |
 | [S1. Whoever coordinated a deployment could take six of a shard's keys](bug-s1-coordinator-takes-a-shard.md) | Fixed |
 | [S2. `join` skipped the plan if the manifest was already in the folder](bug-s2-join-skips-the-plan.md) | Fixed |
 | [S3. Every user of the machine could read the ledger from `DIR/archive`](bug-s3-readable-archive.md) | Fixed |

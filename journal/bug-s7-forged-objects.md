@@ -18,6 +18,10 @@ certificate was looked at, and a backup had the memory of the replica's own disk
 **Tests.** The archive's `outsize::a_forged_segment_in_the_store_does_not_take_a_replicas_memory` and `forged::`, `a_store_has_a_forged_shipment_of_64_mib_for_the_command_that_verifies_it` in `denial`,
 and `a_false_snapshot_in_a_store_takes_under_six_times_its_size` in `memory`. True long objects still get through in `outsize::`, `piles::` and `downloads::`.
 
+**What the first fix missed.** A replica that starts [looks in its store](bug-l10-witnesses.md) for later blocks. It read the last shipment whole, up to 4 GiB, and decoded the last segment's records
+unproved: a forgery of 6.6 MB took 183 MB. It now goes through a shipment 4 MiB at a time, and decodes only a segment's proofs. A forged copy of indexes could also cost a million hashes
+for each read, and is now searched for 16 at most. The tests are in the replica's `backups::`, and `forged::a_copy_is_searched…`. A true shipment of over 4 MiB takes more requests.
+
 **What is left.** An object is still read whole, since nothing certified gives a true one's length: up to 256 MiB of a segment, and 4 GiB of a backup by a command. Decoding it takes a few times that.
 
 **Cost.** A block of over 1 MiB from a store is parsed and hashed twice, and a segment of unusual length takes one more request. Neither was timed.

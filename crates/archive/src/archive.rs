@@ -21,7 +21,7 @@ use tallyport_protocol::{
     decode_first,
 };
 
-use crate::{Flaw, Segment, Store, StoreFailure};
+use crate::{Flaw, Segment, Store, StoreFailure, segment::MAX_INDEXES};
 
 /// What a segment may have beyond twice `[rules]` `segment_bytes`: its last block, and long proofs.
 /// A longer one does not read back, so its replica would keep its file.
@@ -163,8 +163,8 @@ impl Archive {
         let Some(name) = self.indexes_name(carrier) else { return Ok(None) };
         let bytes = self.store.get(&name, MAX_COPY_BYTES).await?.unwrap_or_default();
         let mut rest = &bytes[..];
-        let mut indexes = iter::from_fn(|| decode_first::<Index>(&mut rest).ok());
-        Ok(indexes.find(|index| index.digest() == digest))
+        let indexes = iter::from_fn(|| decode_first::<Index>(&mut rest).ok());
+        Ok(indexes.take(MAX_INDEXES).find(|index| index.digest() == digest))
     }
 
     /// Sees to it that the store has a copy of a true segment's indexes.

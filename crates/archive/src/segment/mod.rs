@@ -31,8 +31,8 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use rand::CryptoRng;
 use tallyport_protocol::{
-    BlockDecisions, BlockEntries, BookRoots, CooperativeId, DecodeError, Digest, ExtractProof,
-    Finality, Network, ProofError, Salt, ShardId, SignatureBatch,
+    BlockDecisions, BlockEntries, BookRoots, Certified, CooperativeId, DecodeError, Digest,
+    ExtractProof, Finality, Network, ProofError, Salt, ShardId, SignatureBatch,
     catalog::{Index, LEAST_BLOCK_BYTES, Span, Summary, estimated_bytes},
     decode, encode,
 };
@@ -48,7 +48,7 @@ pub(crate) const ANSWER_ANCESTORS: usize = 4_096;
 const UNPROVED_BYTES: usize = 1 << 20;
 
 /// No segment carries more indexes, since its number has no more digits in base 16.
-const MAX_INDEXES: usize = 16;
+pub(crate) const MAX_INDEXES: usize = 16;
 
 /// What is wrong with a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -180,6 +180,11 @@ impl Segment {
         let wanted =
             proofs.into_iter().zip(shares).filter(|(it, _)| is_wanted(it.numbers(), it.ids));
         wanted.map(|(proof, shares)| proof.assemble(network, &shares)).collect()
+    }
+
+    /// The header and certificate that make its last block final. They have not been checked.
+    pub fn last_certified(&self) -> Option<Certified> {
+        Some(self.proofs().ok()?.pop()?.finality.certified)
     }
 
     /// Checks every block against its certificate, and every other byte against the blocks.

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
 use tallyport_archive::Segment;
-use tallyport_protocol::{Action, BlockDecisions, CooperativeId, Few};
+use tallyport_protocol::{Action, BlockDecisions, CooperativeId, Few, encode};
 use tokio::{runtime, time::Instant};
 
 use crate::rig::Rig;
@@ -63,4 +63,16 @@ async fn many_questions_read_a_long_object_one_at_a_time() {
     let began = Instant::now();
     join_all((0..READERS).map(|_| rig.entries(0, whose(&rig), 1..2))).await;
     assert!(began.elapsed().as_secs() >= READERS);
+}
+
+/// Each empty index takes four bytes to store, and a hash to rule out.
+#[tokio::test(start_paused = true)]
+async fn a_copy_is_searched_for_no_more_indexes_than_a_segment_can_carry() {
+    let rig = Rig::new(17).run(0..1).await;
+    let (archive, digest) = (rig.archive(0), rig.catalog().summaries().next().unwrap().index);
+    let search = async || archive.copied_index(15, digest.unwrap()).await.unwrap();
+    let (name, index) = (archive.indexes_name(15).unwrap(), search().await.unwrap());
+    let padded = [vec![0; 2 << 20], encode(&index)].concat();
+    archive.store().put(&name, padded.into()).await.unwrap();
+    assert_eq!(search().await, None);
 }

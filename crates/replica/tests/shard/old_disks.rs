@@ -95,6 +95,21 @@ async fn so_does_a_shipment_whose_head_is_spoiled() {
     assert_waits_for_the_others(&mut shard).await;
 }
 
+/// A shipment is read a part at a time.
+#[tokio::test(start_paused = true)]
+async fn however_long_it_is() {
+    let (mut shard, images, store) = stopped_after_a_commit().await;
+    store.objects().retain(|name, _| name.contains("blocks"));
+    for bytes in store.objects().values_mut() {
+        let (count, padding) = (decode::<u32>(&bytes[..4]).unwrap(), (vec![0_u8; 999], false));
+        *bytes = [&encode(&(count + 9_000)), &encode(&padding).repeat(9_000), &bytes[4..]]
+            .concat()
+            .into();
+    }
+    start_five(&mut shard, images);
+    assert_waits_for_the_others(&mut shard).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn so_does_a_segment() {
     let store = MemoryStore::default();

@@ -1,16 +1,21 @@
 //! The last blocks that a store proves to be final, for a replica that must doubt its disk.
 //!
 //! There are three places to look, and each look stands alone, so that one which hangs or finds
-//! junk hides nothing that another finds.
+//! junk hides nothing that another finds. No request or decision is decoded, since nothing has proved it.
 
+use borsh::BorshDeserializeBounded;
+use bytes::Bytes;
 use rand::CryptoRng;
 use tallyport_archive::{Archive, ArchiveError, StoreFailure};
-use tallyport_protocol::{Certified, decode_first};
+use tallyport_protocol::{Certified, Header, decode_first, wire::MAX_SNAPSHOT_BYTES};
 
-use super::{Head, MAX_HEAD_BYTES, Object, rebuilding::unpack};
+use super::{Head, MAX_HEAD_BYTES, Object};
 
 /// How many segments are tried for being there. That finds the last of 2^30.
 const MAX_PROBES: usize = 512;
+
+/// How much of a shipment is in memory at once. A usual one is shorter.
+const WINDOW_BYTES: u64 = 4 << 20;
 
 /// Where a certificate may be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,13 +65,56 @@ async fn beyond_head(archive: &Archive, height: u64, rng: &mut impl CryptoRng) -
             let start = archive.store().get_range(&object.name(archive), 0..MAX_HEAD_BYTES).await?;
             start.and_then(|bytes| decode_first(&mut &bytes[..]).ok())
         }
-        Some(object) => object.get(archive).await?.and_then(|bytes| {
-            let (block, certificate) =
-                unpack(&bytes, archive.network(), archive.shard(), rng)?.pop()?;
-            Some(Certified { header: block.header.clone(), certificate: certificate? })
-        }),
+        Some(object) => last_shipped(archive, object.name(archive)).await?,
         None => None,
     })
+}
+
+/// The last of a shipment's [blocks](super::Shipped).
+async fn last_shipped(archive: &Archive, name: String) -> Found {
+    let mut reader = Reader { archive, name, offset: 0, window: Bytes::new(), is_last: false };
+    let mut last = None;
+    for _ in 0..reader.next::<u32>().await?.unwrap_or(0) {
+        let Some(length) = reader.next::<u32>().await? else { return Ok(None) };
+        let end = reader.offset + u64::from(length);
+        let start = reader.next::<(u8, Header)>().await?.filter(|_| reader.offset <= end);
+        let Some((_kind, header)) = start else { return Ok(None) };
+        reader.skip_to(end);
+        let Some(certificate) = reader.next::<Option<_>>().await? else { return Ok(None) };
+        last = certificate.map(|certificate| Certified { header, certificate });
+    }
+    Ok(last)
+}
+
+/// Reads short values from an object of any length.
+struct Reader<'a> {
+    archive: &'a Archive,
+    name: String,
+    offset: u64,
+    /// What has been fetched from `offset` on.
+    window: Bytes,
+    /// Whether the object has no more than that.
+    is_last: bool,
+}
+
+impl Reader<'_> {
+    async fn next<T: BorshDeserializeBounded>(&mut self) -> Result<Option<T>, StoreFailure> {
+        if (self.window.len() as u64) < MAX_HEAD_BYTES && !self.is_last {
+            let end = self.offset + WINDOW_BYTES;
+            let read = self.archive.store().get_range(&self.name, self.offset..end);
+            self.window = read.await?.unwrap_or_default();
+            self.is_last = (self.window.len() as u64) < WINDOW_BYTES || end > MAX_SNAPSHOT_BYTES;
+        }
+        let mut rest = &self.window[..];
+        let value = decode_first(&mut rest).ok();
+        self.skip_to(self.offset + (self.window.len() - rest.len()) as u64);
+        Ok(value)
+    }
+
+    fn skip_to(&mut self, offset: u64) {
+        let skipped = (offset - self.offset).min(self.window.len() as u64);
+        (self.window, self.offset) = (self.window.slice(skipped as usize..), offset);
+    }
 }
 
 /// Listing would take as long as the archive is old, so this goes on from `open` in growing strides.
@@ -84,12 +132,9 @@ async fn last_segment(archive: &Archive, open: u64) -> Found {
         }
     }
     let Some(last) = last else { return Ok(None) };
-    let segment = match archive.get(last).await {
-        Ok(segment) => segment,
-        Err(ArchiveError::Store(failure)) => return Err(failure),
-        Err(_) => return Ok(None),
-    };
-    let end = segment.head().decisions.end;
-    let blocks = segment.blocks(archive.network(), |numbers, _| numbers.end == end);
-    Ok(blocks.ok().and_then(|mut blocks| blocks.pop()).map(|block| block.finality.certified))
+    match archive.get(last).await {
+        Ok(segment) => Ok(segment.last_certified()),
+        Err(ArchiveError::Store(failure)) => Err(failure),
+        Err(_) => Ok(None),
+    }
 }

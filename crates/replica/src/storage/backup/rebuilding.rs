@@ -214,7 +214,7 @@ fn shipped<'a>(
 /// A shipment's blocks, if they are a chain, whole, and final.
 ///
 /// Inputs can take many times their length in memory, so none is decoded until all the headers are proved.
-pub(super) fn unpack(
+fn unpack(
     shipment: &[u8],
     network: &Network,
     shard: ShardId,

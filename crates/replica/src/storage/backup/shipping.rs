@@ -18,7 +18,7 @@ use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use rand::CryptoRng;
 use tallyport_archive::{Archive, StoreFailure};
-use tallyport_protocol::{Certified, REPLICAS, encode, encode_large};
+use tallyport_protocol::{Certified, Header, REPLICAS, decode_first, encode, encode_large};
 use tallyport_store::Log;
 
 use super::{Base, Head, Object, Shipped};
@@ -179,8 +179,12 @@ impl Turn {
         let object = Object::Snapshot { height };
         object.put(&self.archive, snapshot.clone()).await?;
         let read = self.archive.store().get(&object.name(&self.archive), snapshot_bytes);
-        if read.await?.as_ref() != Some(snapshot) {
-            self.archive.store().delete(&object.name(&self.archive)).await?;
+        let read = read.await?.unwrap_or_default();
+        if read != snapshot {
+            // It may be another replica's by now, with another certificate, and a head may rest on it.
+            if without_certificate(&read) != without_certificate(snapshot) {
+                self.archive.store().delete(&object.name(&self.archive)).await?;
+            }
             return Err(StoreFailure("a snapshot did not read back as it was written".to_owned()));
         }
         delete_older(&self.archive, height).await?;
@@ -198,6 +202,11 @@ impl Base {
         let shipped_bytes = self.shipped_bytes.saturating_add(bytes);
         Self { shipped_bytes, shipments: self.shipments + 1, ..self }
     }
+}
+
+/// A snapshot's header and state.
+fn without_certificate(mut snapshot: &[u8]) -> Option<(Header, &[u8])> {
+    Some((decode_first::<Certified>(&mut snapshot).ok()?.header, snapshot))
 }
 
 /// Deletes what a rebuild would not read if it began at the last snapshot before `newest`.

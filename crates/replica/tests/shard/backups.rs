@@ -1,0 +1,131 @@
+//! A store that is slow to take the backup, or that has forgeries where a start looks for later blocks.
+
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{FutureExt, TryFutureExt, stream::BoxStream};
+use tallyport_archive::{Archive, MemoryStore, Reply, Segment, Store, StoreFailure};
+use tallyport_protocol::{Action, Few, Outcome::Committed, catalog::SEGMENT_AGE_MS, encode};
+use tallyport_replica::Limits;
+use tokio::{runtime, time::sleep};
+
+use crate::{
+    shard::{ALL, Shard},
+    wires::SHARD,
+};
+
+const MIB: usize = 1 << 20;
+
+#[derive(Clone, Default)]
+struct Watched {
+    inner: MemoryStore,
+    /// How long a snapshot takes to be read or deleted.
+    snapshot_time: Duration,
+    /// The most bytes that one read has given.
+    longest_read: Arc<AtomicUsize>,
+}
+
+impl Watched {
+    async fn shard(&self, round_trip_ms: u16) -> (Shard, Archive) {
+        let shard = Shard::with(round_trip_ms, Limits::default(), Arc::new(self.clone())).await;
+        let archive = Archive::new(shard.store.clone(), shard.wires.network.clone(), SHARD);
+        (shard, archive)
+    }
+
+    fn has(&self, part: &str) -> bool {
+        self.inner.objects().keys().any(|name| name.contains(part))
+    }
+}
+
+impl Store for Watched {
+    fn get_range(&self, name: &str, range: Range<u64>) -> Reply<Option<Bytes>> {
+        let (read, longest) = (self.inner.get_range(name, range), self.longest_read.clone());
+        let time = if name.contains("snapshot") { self.snapshot_time } else { Duration::ZERO };
+        let note = move |bytes: &Option<Bytes>| {
+            longest.fetch_max(bytes.as_ref().map_or(0, Bytes::len), Relaxed);
+        };
+        sleep(time).then(|()| read).inspect_ok(note).boxed()
+    }
+
+    fn put(&self, name: &str, bytes: Bytes) -> Reply<()> {
+        self.inner.put(name, bytes)
+    }
+
+    fn delete(&self, name: &str) -> Reply<()> {
+        let delete = self.inner.delete(name);
+        sleep(self.snapshot_time).then(|()| delete).boxed()
+    }
+
+    fn list(&self, folder: &str) -> BoxStream<'static, Result<(String, u64), StoreFailure>> {
+        self.inner.list(folder)
+    }
+}
+
+/// Their turns overlap, and each has its own certificate for the shard's last block.
+#[tokio::test(start_paused = true)]
+async fn replicas_that_save_the_same_snapshot_do_not_delete_it_for_each_other() {
+    let store = Watched { snapshot_time: Duration::from_millis(2_500), ..Watched::default() };
+    let (mut shard, _) = store.shard(20).await;
+    assert_eq!(shard.pay().await, Some(Committed));
+    shard.wires.tap(|_, _, _, _| false);
+    sleep(Duration::from_secs(30)).await;
+    // Each time another replica is the first to find the store empty.
+    for _ in 0..14 {
+        store.inner.objects().clear();
+        sleep(Duration::from_secs(61)).await;
+        assert!(store.has("head") && store.has("snapshot"), "{:?}", store.inner.objects().keys());
+    }
+}
+
+/// With two peers down nothing becomes final without it, so it must hear its store before it votes.
+async fn restart_when_needed(shard: &mut Shard) {
+    ALL.take(2).for_each(|index| shard.kill(index));
+    shard.restart(6).await;
+    assert_eq!(shard.pay().await, Some(Committed));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_start_never_holds_all_of_a_forged_shipment() {
+    let store = Watched::default();
+    let (mut shard, archive) = store.shard(0).await;
+    let forged = encode(&vec![(vec![0_u8; MIB], false); 64]);
+    let name = archive.name("backup/blocks-000000000001-999999999999");
+    archive.store().put(&name, forged.into()).await.unwrap();
+    restart_when_needed(&mut shard).await;
+    let longest = store.longest_read.load(Relaxed);
+    assert!((MIB..8 * MIB).contains(&longest), "it read {longest} bytes at once");
+}
+
+#[test]
+fn nor_does_it_decode_the_records_of_a_forged_segment() {
+    let runtime = runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+    let (runtime, store) = (runtime.unwrap(), Watched::default());
+    let (mut shard, stored) = runtime.block_on(async {
+        let (mut shard, archive) = store.shard(0).await;
+        assert_eq!(shard.pay().await, Some(Committed));
+        sleep(Duration::from_millis(SEGMENT_AGE_MS + 5_000)).await;
+        let segment = archive.get(0).await.unwrap();
+        let mut block = segment.blocks(archive.network(), |_, _| true).unwrap().remove(0);
+        let mut hollow = block.requests[0].clone();
+        let Action::Transfer(transfer) = &mut hollow.request.action else { unreachable!() };
+        (transfer.debits, transfer.credits) = Default::default();
+        hollow.signatures = Few::default();
+        block.decisions.extend(vec![block.decisions[0]; 200_000]);
+        block.requests.extend(vec![hollow; 200_000]);
+        block.finality.certified.header.decided += 200_000;
+        let forged = Segment::build(archive.network(), 1, &[block], &[]);
+        archive.put(&forged).await.unwrap();
+        (shard, forged.bytes().len())
+    });
+    let restart = || runtime.block_on(restart_when_needed(&mut shard));
+    let taken = allocation_counter::measure(restart).bytes_max as usize;
+    assert_eq!(store.longest_read.load(Relaxed), stored);
+    assert!(taken < 4 * stored, "an object of {stored} bytes took {taken}");
+}
