@@ -48,7 +48,7 @@ impl Error {
         };
         matches!(
             cause.map(io::Error::kind),
-            Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge)
+            Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
         )
     }
 

@@ -108,7 +108,10 @@ impl Disk {
             }
             opened => opened?,
         };
-        journal::rewrite(path).map_err(|cause| Error::file(path, cause))?;
+        if let Err(error) = journal::rewrite(path) {
+            tracing::error!(%error, "cannot write");
+            return Err(Error::Stopped);
+        }
         let owners = store.table("owner")?;
         let claim = move |transaction: &mut Transaction| {
             let first = owners.get(transaction, "owner")?.unwrap_or(owner);
