@@ -26,3 +26,9 @@ So [`blinding.rs`](../crates/ledger/tests/ledger/blinding.rs) shows that whoever
 CPU was measured with the example `cold`, as `cold 40 50000 30`, in optimized debug builds. The builds before and after ran side by side, on a machine so busy that the totals say little: 13.1, 14.9 and 14.7 µs for each transfer
 and replica before, and 12.6, 17.1 and 20.1 µs after. Decoding, encoding and committing hash nothing, and rose and fell alike. Measured against those, verifying and executing
 grew by 2 to 5%. That is at most 0.5 µs for each replica, or about 1% of the 321 to 362 µs that all replicas spend on a transfer. No whole network was measured.
+
+## What the first fix missed
+
+A proof of a count or of an extract also has the digest of the signatures on the requests that its block decided as their home, and that had no salt. Nobody can guess another's signature. But a cooperative could try the digest of
+no signatures, or of its own, and so tell whether a neighbour had made a request or had only been paid. That digest now has the block's salt too.
+`no_hash_in_a_cooperatives_proofs_can_be_computed_without_the_salt` had left it out. It now takes all four book roots, and failed before. Each block hashes 16 bytes more, and old segments and snapshots do not verify.

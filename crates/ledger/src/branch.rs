@@ -128,7 +128,7 @@ impl<'a> Branch<'a> {
         books.salt = inputs.salt.or(books.salt);
         let (accounts, ids, heads) = (accounts.seal(books.salt), ids.seal(), books.heads());
         let mut entries = daybook.close(&mut books, &decisions);
-        books.signatures = SignedRequest::digest_of_signatures(&requests);
+        books.signatures = SignedRequest::digest_of_signatures(&requests, books.salt);
         let (network, shard) = (&ledger.network, parent.shard);
         let filing = books.catalog.file(network, shard, time_ms, &decisions, &requests, &entries);
         books.note_holds(network.residents(shard));

@@ -157,7 +157,8 @@ impl BlockDecisions {
         let digests = Request::digests(network, requests.iter().map(|signed| &signed.request));
         let leads = self.tree().root() == finality.header().decisions
             && decisions.iter().filter(is_own).map(|decision| decision.request).eq(digests)
-            && SignedRequest::digest_of_signatures(requests) == entries.roots.signatures
+            && SignedRequest::digest_of_signatures(requests, entries.salt)
+                == entries.roots.signatures
             && requests.iter().all(|signed| signed.tags.is_none());
         if !leads {
             return Err(ProofError::Path);

@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 
 use crate::{
     AccountId, Amount, CooperativeId, Digest, Domain, Few, Network, Posting, RequestId, RequestKey,
-    SecretKey, ShardId, Side, Signature, SignatureBatch, TagKeys, Tags, VERSION,
+    Salt, SecretKey, ShardId, Side, Signature, SignatureBatch, TagKeys, Tags, VERSION,
 };
 
 const REQUEST: Domain = Domain::new("tallyport request");
@@ -337,8 +337,10 @@ impl SignedRequest {
 
     /// What fixes the signatures that history keeps. They may be spoiled, where a tag stood in for
     /// them, so checking them cannot tell whether they are those that a block had.
-    pub fn digest_of_signatures(requests: &[Self]) -> Digest {
-        SIGNATURES.hash(&Vec::from_iter(requests.iter().map(|signed| &signed.signatures)))
+    ///
+    /// Cooperatives see it, so it has the block's salt.
+    pub fn digest_of_signatures(requests: &[Self], salt: Salt) -> Digest {
+        SIGNATURES.hash(&(salt, Vec::from_iter(requests.iter().map(|signed| &signed.signatures))))
     }
 
     /// Checks the body, leaves the signatures to `batch`, and returns the home shard.

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    AccountId, CooperativeId, DecisionProof, Digest, Inputs, PAGE_ACCOUNTS, Salt, ShardId,
-    SignatureBatch, Verified,
+    AccountId, BookRoots, CooperativeId, DecisionProof, Digest, Inputs, PAGE_ACCOUNTS, Salt,
+    ShardId, SignatureBatch, Verified,
 };
 
 use crate::harness::World;
@@ -44,7 +44,8 @@ fn shown(world: &World) -> BTreeSet<Digest> {
     let own_levels = (world.network.rules().member_limit as usize / PAGE_ACCOUNTS).ilog2() as usize;
     let paths = [&balance.path.0[own_levels..], &count.path.0, &extract.path.0, &decision.path.0];
     let roots = [header.inputs, header.accounts, header.books, header.decisions, header.streams];
-    let books = [count.roots.working, count.roots.counts, count.roots.extracts];
+    let BookRoots { working, counts, extracts, signatures } = count.roots;
+    let books = [working, counts, extracts, signatures];
     let links = world.ledgers[HOME.index()].stream_heads().map(|head| head.link);
     paths.concat().into_iter().chain(roots).chain(books).chain(links).collect()
 }
