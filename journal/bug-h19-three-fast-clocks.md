@@ -45,3 +45,6 @@ The wait is now 3 s, and only a later reading ends it, so silence is not insiste
 **Two tests had stopped testing their fixes.** In `so_do_two_whose_clocks_two_liars_bear_out` the liars sent `FastClock`, which the test dropped, so they bore nothing out. It now fails again if four clocks are enough.
 In the test of four clocks that were set back, the date stayed right even after the stall that had been added, and the test passed without the rule on steady readings. It is back as it was,
 and `nor_one_that_stalled_for_as_long_as_they_were_set_back` asserts that the date follows the four. That one fails without the rule.
+
+**So had a third.** `overtime::nor_while_its_clock_was_wrong` passes without the rule that a peer with a wrong clock counts as out. All five correct replicas give up each view at once there, so the liars' votes come after it has ended.
+The liars then seem to have been out, and cancel overtime themselves by leading. In `nor_if_only_its_clock_shows_that_anyone_was_out` their votes come first, and that test fails without the rule.

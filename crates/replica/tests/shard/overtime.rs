@@ -123,6 +123,31 @@ async fn nor_while_its_clock_was_wrong() {
     .await;
 }
 
+/// Here the liars' votes overtake the others. So they never seem to be out, and cannot cancel overtime by leading.
+#[tokio::test(start_paused = true)]
+async fn nor_if_only_its_clock_shows_that_anyone_was_out() {
+    assert_not_spent(
+        |shard| {
+            shard.wires.state().skews_ms[usize::from(VICTIM)] = -3_600_000;
+            shard.wires.tap(|wires, from, to, message| {
+                match *message {
+                    _ if LIARS.contains(&to) => return true,
+                    PeerMessage::Clock(unix_ms) if to == VICTIM => {
+                        wires.say(from, to, &PeerMessage::Clock(unix_ms - 3_600_000), MS);
+                    }
+                    _ => wires.say(from, to, message, MS * 10),
+                }
+                false
+            });
+        },
+        |shard| {
+            shard.wires.state().skews_ms = Default::default();
+            shard.wires.untap();
+        },
+    )
+    .await;
+}
+
 /// The liars second the fourth vote to give up a view, which ends it before the slow vote can come.
 /// They rest in four views of eight, so each seems to come back again and again.
 #[tokio::test(start_paused = true)]
