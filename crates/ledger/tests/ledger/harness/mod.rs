@@ -67,7 +67,7 @@ pub struct World {
     /// What an eavesdropper recorded, and whom it was meant for.
     tapes: BTreeMap<String, (ShardId, Slice)>,
     /// Every request that has been in a block.
-    submitted: Vec<Request>,
+    pub submitted: Vec<Request>,
     ids_made: u64,
 }
 
