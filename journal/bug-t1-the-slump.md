@@ -53,3 +53,6 @@ Replicas send clients one new message, `Advice`.
 A neighbour's request that weighed more than that half was never chosen. Blocks shrink to a weight of 500, and a payroll may weigh 1,000. Now the part that is kept for the turns always holds the first of them.
 In `mempool/requests.rs`, `requests_that_are_dated_back_do_not_keep_a_neighbours_payroll_out_of_small_blocks` failed without that, and the test before it shows the half for old requests.
 `reading::each_id_of_a_long_block_is_found_…` tests the answers of the index, and not its speed. The bound on gathering has no test.
+
+**Advice could be lost for good.** A link whose queue is full drops a frame and stays open, and a replica told a client only of changes. A client that stopped reading for a while could so miss the start of a strain, or its end, or its company, at every replica at once.
+A replica now repeats its advice every 2 s to each client that has had any, which costs one frame of 10 bytes. `advice::advice_that_may_have_been_dropped_is_given_again` failed before.

@@ -1,7 +1,8 @@
 //! Giving each client its [`Advice`].
 //!
 //! A client is told only of a large change. One that is alone, at a shard that has CPU to spare and is not
-//! far above the floor of speed, is told nothing.
+//! far above the floor of speed, is told nothing. Any other is told again and again, since a link whose queue
+//! is full drops a frame and stays open.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -21,6 +22,9 @@ const HALF_LIFE: Duration = Duration::from_secs(2);
 /// A replica is strained from when its loop lags by this much, until it lags by less than half of it.
 const STRAIN: Duration = Duration::from_millis(100);
 
+/// How often a client is told its advice again.
+const REPEAT: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub(super) struct Adviser {
     earned: Earned,
@@ -30,6 +34,7 @@ pub(super) struct Adviser {
     given: Advice,
     is_due: bool,
     are_turns_due: bool,
+    next_repeat: Duration,
 }
 
 impl Adviser {
@@ -56,6 +61,7 @@ impl Service {
         if mem::take(&mut self.adviser.are_turns_due) {
             self.give_turns(host, post);
         }
+        self.repeat_advice(post, host.clock.elapsed());
         let (Adviser { peak: (earned, _), given, is_due, .. }, network) =
             (&mut self.adviser, &host.network);
         let is_strained = lag > if given.is_strained { STRAIN / 2 } else { STRAIN };
@@ -81,10 +87,20 @@ impl Service {
             // A client of several cooperatives goes by the most crowded.
             let clients = residents(session).iter().map(|it| counts[it]).max();
             let advice = clients.map(|clients| given.among(clients)).unwrap_or_default();
-            if advice.differs_much(&session.advice) {
-                session.advice = advice;
+            if advice.differs_much(&session.advice.unwrap_or_default()) {
+                session.advice = Some(advice);
                 post.to_client(client, &ToClient::Advice(advice));
             }
+        }
+    }
+
+    fn repeat_advice(&mut self, post: &Post, now: Duration) {
+        if now < self.adviser.next_repeat {
+            return;
+        }
+        self.adviser.next_repeat = now + REPEAT;
+        for (&client, session) in &self.sessions {
+            session.advice.inspect(|&advice| post.to_client(client, &ToClient::Advice(advice)));
         }
     }
 }

@@ -103,8 +103,8 @@ struct Session {
     attestations: VecDeque<(RequestKey, Serial)>,
     reads: Vec<Read>,
     readers: Readers,
-    /// What it was last told.
-    advice: Advice,
+    /// What it was last told, if anything.
+    advice: Option<Advice>,
 }
 
 struct Read {

@@ -1,5 +1,6 @@
 //! One real replica, among peers that the tests play.
 
+mod advice;
 mod backup;
 mod clocks;
 mod downloads;
