@@ -48,3 +48,23 @@ and `nor_one_that_stalled_for_as_long_as_they_were_set_back` asserts that the da
 
 **So had a third.** `overtime::nor_while_its_clock_was_wrong` passes without the rule that a peer with a wrong clock counts as out. All five correct replicas give up each view at once there, so the liars' votes come after it has ended.
 The liars then seem to have been out, and cancel overtime themselves by leading. In `nor_if_only_its_clock_shows_that_anyone_was_out` their votes come first, and that test fails without the rule.
+
+## What the second fix missed
+
+Two liars could still stop a shard that has fast clocks, in three ways. Each time a transfer had no outcome in its 10 s.
+
+| Fast clocks | The liars | Why no block with a request had five votes | Test in `late_keys` |
+|---|---|---|---|
+| Three | Bear them out once, and then tell the true time unsteadily | The three called such blocks overdue by the furthest readings. But every leader, those three too, dated its block by the latest ones | `nor_by_taking_it_half_back` |
+| Three | Also give their word to one of them and take it back, every 1.2 s | That one told the fast date often enough for the other two to refuse blocks, and never for the 3 s after which it is followed | `nor_by_giving_it_and_taking_it_back_again_and_again` |
+| Two | Bear them out to everyone | Every leader's median was fast, and three voters refused it. This is older than the fix of W10 | `nor_by_bearing_out_two_fast_clocks_to_everyone` |
+
+**Fix.** The cause is that leaders dated blocks by one thing and voters judged them by another. A leader now dates its block no earlier than the date that it says five clocks have reached, and goes far beyond its own clock only as far as three peers say so.
+A replica goes on telling such a date for 5 s after it last found it, and dates by it for 3 s more, since its peers may still hold it to that. It keeps no date in the first 5 s in which it hears peers, when it may only have yet to hear the rest.
+
+All three tests failed before, and the second fails without the 5 s. Liars that told each replica the fast or the true time by a random pattern were also tried, in 200 runs of four transfers for each of one, two and three fast clocks. Every transfer had its outcome in time.
+Without the 5 s, 70 of the 800 with three fast clocks had none.
+
+**Cost.** Two liars now need to bear three fast clocks out only for a moment, to bring the wrong date about. No message or format has changed.
+
+**What is left.** If the date is already fast, and only one or two correct clocks still show it, two replicas that are down or lie stop the shard until those clocks are put right. A step back takes five clocks, or liars and one slow clock could set the date back.

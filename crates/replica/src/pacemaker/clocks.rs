@@ -30,7 +30,7 @@
 //! **Following.** Three clocks that are ahead can seem to be five, and cannot tell that they are wrong.
 //! So each replica also tells how far it finds that five clocks have come, and calls a block overdue only
 //! by a date that five replicas find so. Then three correct ones have told everyone that date, and whoever
-//! hears three votes by it in place of its own clock. Likewise nobody steps back from a date that three
+//! hears three votes by it in place of its own clock. Those three date their blocks by it. Likewise nobody steps back from a date that three
 //! clocks still show. Either way the shard goes on with a wrong date, where it would have had no quorum for any.
 
 use std::{cmp::Ordering, iter::zip, time::Duration};
@@ -51,6 +51,10 @@ const STEADY: Duration = Duration::from_secs(1);
 /// A date counts as insisted on once it has been told for this long. A replica that has just started
 /// takes every peer to agree with it, and may hear none of them before a [`RETELL`].
 const INSISTED: Duration = RETELL.saturating_add(STEADY);
+
+/// We go on telling a date for this long after we last found it reached, so that peers hear us insist on it.
+/// Otherwise liars could have us tell it often enough to make blocks overdue, and never long enough to be followed.
+const KEPT: Duration = INSISTED.saturating_add(RETELL);
 
 /// What a clock showed, and when by our monotonic clock.
 #[derive(Clone, Copy)]
@@ -75,6 +79,10 @@ pub(super) struct Clocks {
     reached: Dates,
     /// What we last told of both.
     told: Option<[Reading; 2]>,
+    /// The furthest that we have lately found a quorum's clocks to have reached.
+    kept: Option<Reading>,
+    /// When we first heard any peer's clock.
+    first_heard: Option<Duration>,
 }
 
 /// A date that each peer tells again and again.
@@ -97,6 +105,26 @@ impl Clocks {
         let last_ms = heard.map(|it| it.run_on(now)).filter(|&it| !disagree(it, unix_ms, timing));
         let unix_ms = unix_ms.max(last_ms.unwrap_or(0).saturating_sub(1));
         *heard = Some(Reading { unix_ms, taken: now });
+    }
+
+    /// How far we find a quorum's clocks to have come. The word of f + 1 peers will do for that,
+    /// or our one slow link would let two liars excuse an old block to everyone.
+    fn reached_ms(&self, Reading { unix_ms, taken: now }: Reading) -> u64 {
+        self.shown.quorums_ms(unix_ms, now).max(self.reached.insisted_ms(now).min(unix_ms))
+    }
+
+    /// Notes that date before a reading can lower it, unless it may be only that we have yet to hear our peers.
+    fn keep(&mut self, own: Reading, timing: &Timing) {
+        let found = Reading { unix_ms: self.reached_ms(own), ..own };
+        let is_further = |kept: Reading| {
+            own.taken < kept.taken + KEPT + INSISTED
+                && kept.run_on(own.taken).min(own.unix_ms)
+                    > found.unix_ms.saturating_add(timing.heartbeat_ms.into())
+        };
+        let has_listened = *self.first_heard.get_or_insert(own.taken) + KEPT <= own.taken;
+        if has_listened && !self.kept.is_some_and(is_further) {
+            self.kept = Some(found);
+        }
     }
 
     /// A peer that has not been heard counts as agreeing with us.
@@ -138,6 +166,11 @@ impl Dates {
         own_ms.min(latest_of(QUORUM, readings))
     }
 
+    /// The latest date that f + 1 peers have told, and not taken back.
+    fn vouched_ms(&self, now: Duration) -> u64 {
+        latest_of(FAULTS + 1, self.furthest.map(|reading| reading.map_or(0, |it| it.run_on(now))))
+    }
+
     /// The latest date that f + 1 peers have insisted on, and not taken back.
     fn insisted_ms(&self, now: Duration) -> u64 {
         let date_ms = |reading: Option<Reading>| reading.map_or(0, |it| it.run_on(now));
@@ -166,8 +199,15 @@ impl Pacemaker {
     }
 
     /// The date of a block that we make now, on a parent of this date.
+    ///
+    /// Voters do not go by the median, and liars can move it. So the date is not far beyond our clock unless f + 1 peers
+    /// find it reached, nor far behind one by which our word may have peers call the block overdue.
     pub fn block_date_ms(&self, clock: &dyn Clock, parent_ms: u64) -> u64 {
-        self.unless_kept(clock, parent_ms, self.date_ms(clock))
+        let (median_ms, now) = (self.date_ms(clock), clock.elapsed());
+        let usable_ms = clock.unix_ms().max(self.clocks.reached.vouched_ms(now));
+        let date_ms = if self.is_beyond(usable_ms, median_ms) { usable_ms } else { median_ms };
+        let date_ms = self.follow(date_ms, self.reached_ms(clock, KEPT + INSISTED));
+        self.unless_kept(clock, parent_ms, date_ms)
     }
 
     /// `date_ms`, unless that is a step back which f + 1 clocks would not take. Then it is theirs.
@@ -183,12 +223,16 @@ impl Pacemaker {
 
     /// `ours_ms`, unless `theirs_ms` is beyond its tolerance.
     fn follow(&self, ours_ms: u64, theirs_ms: u64) -> u64 {
-        let tolerance_ms = u64::from(self.network.timing().clock_tolerance_ms);
-        if theirs_ms.saturating_sub(ours_ms) > tolerance_ms { theirs_ms } else { ours_ms }
+        if self.is_beyond(ours_ms, theirs_ms) { theirs_ms } else { ours_ms }
+    }
+
+    fn is_beyond(&self, ours_ms: u64, theirs_ms: u64) -> bool {
+        theirs_ms.saturating_sub(ours_ms) > u64::from(self.network.timing().clock_tolerance_ms)
     }
 
     pub fn heard_clock(&mut self, peer: u8, unix_ms: u64, reached_ms: u64, clock: &dyn Clock) {
         let own = Reading { unix_ms: clock.unix_ms(), taken: clock.elapsed() };
+        self.clocks.keep(own, self.network.timing());
         self.clocks.heard(peer, unix_ms, own.taken, self.network.timing());
         self.clocks.shown.heard(peer, unix_ms, own, self.network.timing());
         self.clocks.reached.heard(peer, reached_ms, own, self.network.timing());
@@ -212,12 +256,17 @@ impl Pacemaker {
         })
     }
 
-    /// What our clock shows, and how far we find a quorum's clocks to have come. The word of f + 1
-    /// peers will do for that, or our one slow link would let two liars excuse an old block to everyone.
+    /// What our clock shows, and how far we say that a quorum's clocks have come.
     fn own_dates_ms(&self, clock: &dyn Clock) -> [u64; 2] {
-        let (unix_ms, now) = (clock.unix_ms(), clock.elapsed());
-        let insisted_ms = self.clocks.reached.insisted_ms(now).min(unix_ms);
-        [unix_ms, self.clocks.shown.quorums_ms(unix_ms, now).max(insisted_ms)]
+        [clock.unix_ms(), self.reached_ms(clock, KEPT)]
+    }
+
+    /// The furthest that we have found a quorum's clocks to be within this span, as far as ours agrees.
+    fn reached_ms(&self, clock: &dyn Clock, span: Duration) -> u64 {
+        let own = Reading { unix_ms: clock.unix_ms(), taken: clock.elapsed() };
+        let kept = self.clocks.kept.filter(|it| own.taken < it.taken + span);
+        let kept_ms = kept.map_or(0, |it| it.run_on(own.taken)).min(own.unix_ms);
+        self.clocks.reached_ms(own).max(kept_ms)
     }
 
     /// Keeps the peers from going by a reading of a clock that has since been set.
