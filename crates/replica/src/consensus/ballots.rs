@@ -26,6 +26,7 @@
 //! A replica that waits overtime may have no vote to send, so it says in each heartbeat which view it is in.
 //! Otherwise its peers, who wait likewise, would not learn that it is back. It also says whether blocks
 //! reach it too late. It casts no vote for those, so nothing else would show its peers that they must wait longer.
+//! And it says when its own time for the view is over, since it does not give up on such a view alone.
 
 use std::{collections::VecDeque, mem, time::Duration};
 
@@ -33,7 +34,7 @@ use tallyport_protocol::{REPLICAS, Vote, VoteKind, Voting, leaders};
 
 use super::{Consensus, Context, engine::Phase};
 use crate::{
-    messages::{Channel, PeerMessage},
+    messages::{Channel, PeerMessage, Waiting},
     relay::Turnout,
 };
 
@@ -55,8 +56,8 @@ pub(super) struct Ballots {
     let_down: u64,
     /// The latest view that we have voted to nullify.
     nullified: u64,
-    /// When we are next to say that we wait overtime.
-    waiting_due: Duration,
+    /// What we last said of our wait for a view, and when that is to be repeated.
+    waiting: Option<(Waiting, Duration)>,
     /// The latest view in which each replica has voted to notarize, and to finalize.
     voted: [[u64; 2]; REPLICAS],
     /// A view of ours, and those parts of its proposal that leave with our vote for it.
@@ -88,6 +89,11 @@ impl Ballots {
         self.untold = self.held.len().min(self.untold + 1);
     }
 
+    /// Whether a certificate of this view is kept for peers.
+    pub fn holds_end_of(&self, view: u64) -> bool {
+        self.held.iter().any(|&((its_view, _), _)| its_view == view)
+    }
+
     fn untold(&self) -> impl Iterator<Item = &(Stage, PeerMessage)> {
         self.held.range(self.held.len() - self.untold..)
     }
@@ -117,10 +123,8 @@ impl Consensus {
         let leader = leaders::leader(cx.host.me.shard, vote.view);
         let phase = match vote.kind {
             VoteKind::Nullify => {
-                // A replica that is stuck has no new vote to take a later notarization to the disk.
-                let is_stuck = mem::replace(&mut self.ballots.nullified, vote.view) == vote.view;
-                if is_stuck && cx.chain.notarization().is_some_and(|it| it.view >= vote.view) {
-                    cx.storage.flush_log();
+                if mem::replace(&mut self.ballots.nullified, vote.view) == vote.view {
+                    save_notarization(cx, vote.view);
                 }
                 return self.tell_everyone(cx, &message);
             }
@@ -262,26 +266,22 @@ impl Consensus {
         wanted.for_each(|(_, certificate)| cx.post.to_peers([peer], certificate));
     }
 
-    /// Tells everyone which view we are in, if we wait overtime. Returns when to do so again.
+    /// Tells everyone how we wait for our view, if it may last overtime. Returns when to do so again.
     pub fn tell_waiting(&mut self, cx: &mut Context<'_>, now: Duration) -> Option<Duration> {
-        if !cx.pacemaker.has_overtime() || !self.is_voting() {
-            return None;
+        let waiting = cx.pacemaker.waiting(self.view).filter(|_| self.is_voting())?;
+        let is_news = |told: Waiting| waiting.is_out_of_time && told != waiting;
+        if self.ballots.waiting.is_none_or(|(told, due)| due <= now || is_news(told)) {
+            self.ballots.waiting = Some((waiting, now + cx.pacemaker.pace().heartbeat()));
+            cx.post.to_shard(&PeerMessage::Waiting(waiting));
+            save_notarization(cx, self.view);
         }
-        if self.ballots.waiting_due <= now {
-            self.ballots.waiting_due = now + cx.pacemaker.pace().heartbeat();
-            cx.post.to_shard(&PeerMessage::Waiting(self.view, cx.pacemaker.was_block_late()));
-        }
-        Some(self.ballots.waiting_due)
+        self.ballots.waiting.map(|(_, due)| due)
     }
 
-    /// Takes a peer's word that it waits in this view.
-    pub fn on_waiting(&self, cx: &mut Context<'_>, peer: u8, view: u64, was_block_late: bool) {
-        cx.pacemaker.heard_waiting(peer, cx.host.clock.elapsed());
-        if was_block_late {
-            cx.pacemaker.heard_of_late_block();
-        }
-        cx.pacemaker.heard_in_view(peer, view, self.view, &*cx.host.clock);
-        self.send_held(cx, peer, (view, Phase::Notarize));
+    /// Takes a peer's word on how it waits.
+    pub fn on_waiting(&self, cx: &mut Context<'_>, peer: u8, waiting: Waiting) {
+        cx.pacemaker.heard_waiting(peer, waiting, self.view, &*cx.host.clock);
+        self.send_held(cx, peer, (waiting.view, Phase::Notarize));
     }
 
     fn tell_everyone(&mut self, cx: &mut Context<'_>, vote: &PeerMessage) {
@@ -293,6 +293,13 @@ impl Consensus {
     pub(super) fn tell_certificates(&mut self, cx: &mut Context<'_>) {
         self.ballots.untold().for_each(|(_, certificate)| cx.post.to_shard(certificate));
         self.ballots.untold = 0;
+    }
+}
+
+/// A replica that is stuck in `view` has no new vote to take a later notarization to the disk.
+fn save_notarization(cx: &Context<'_>, view: u64) {
+    if cx.chain.notarization().is_some_and(|it| it.view >= view) {
+        cx.storage.flush_log();
     }
 }
 

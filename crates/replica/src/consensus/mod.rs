@@ -157,7 +157,8 @@ impl Consensus {
 
     pub fn progress(&self) -> Progress {
         let built = self.ahead.1.as_ref().map(Built::view_and_weight);
-        Progress { view: self.view, is_voting: self.is_voting(), built }
+        let can_show_entry = self.ballots.holds_end_of(self.view.saturating_sub(1));
+        Progress { view: self.view, is_voting: self.is_voting(), can_show_entry, built }
     }
 }
 

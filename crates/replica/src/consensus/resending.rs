@@ -32,7 +32,8 @@ impl Consensus {
     pub(super) fn ask_for_lost_block(&self, cx: &Context<'_>, peer: u8, vote: &Vote) {
         let names_proposal = matches!(vote.kind, VoteKind::Notarize { .. })
             && (vote.view, peer) == (self.view, leaders::leader(cx.host.me.shard, self.view));
-        if names_proposal && cx.pacemaker.has_overtime() && cx.chain.proposal(self.view).is_none() {
+        let is_lacking = cx.chain.proposal(self.view).is_none();
+        if names_proposal && is_lacking && cx.pacemaker.waiting(self.view).is_some() {
             cx.post.to_peers([peer], &PeerMessage::WantProposal(self.view));
         }
     }

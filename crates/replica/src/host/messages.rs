@@ -23,6 +23,17 @@ pub use crate::{
     consensus::engine::{read_vote, write_vote},
 };
 
+/// How a replica waits for the view that it is in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct Waiting {
+    /// That view.
+    pub view: u64,
+    /// Whether it would give up, but for peers that hold out.
+    pub is_out_of_time: bool,
+    /// Whether a block has lately reached it too late.
+    pub was_block_late: bool,
+}
+
 /// The most weight in a slice.
 pub(crate) const SLICE_WEIGHT: u32 = 8_192;
 
@@ -113,8 +124,8 @@ pub enum PeerMessage {
     Landmark(Arc<Block>, Certificate),
     /// In place of `Clock`: what the sender's clock shows, and the earlier date that a quorum's have reached.
     FastClock(u64, u64),
-    /// The sender is in this view, and waits overtime before it gives up. The flag says that a block has lately reached it too late.
-    Waiting(u64, bool),
+    /// The sender is in a view that may last overtime.
+    Waiting(Waiting),
     /// Asks the leader of this view to send its block again.
     WantProposal(u64),
     /// The sender has started, and asks another shard how far its own had got under this signing id.

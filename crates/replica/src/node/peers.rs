@@ -59,9 +59,7 @@ impl Node {
             Plan(plan) => self.with_consensus(|it, cx| it.on_plan(cx, peer, plan, frame_bytes)),
             Proposal(header) => self.with_consensus(|it, cx| it.on_proposal(cx, peer, *header)),
             Hearsay(signer, vote) => self.consensus.on_hearsay(host, signer, vote),
-            Waiting(view, was_block_late) => {
-                self.with_consensus(|it, cx| it.on_waiting(cx, peer, view, was_block_late))
-            }
+            Waiting(waiting) => self.with_consensus(|it, cx| it.on_waiting(cx, peer, waiting)),
             WantProposal(view) => self.with_consensus(|it, cx| it.on_want_proposal(cx, peer, view)),
 
             Pressure(wish_ms) => pacemaker.heard_pressure(peer, wish_ms),

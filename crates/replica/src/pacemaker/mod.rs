@@ -84,11 +84,6 @@ impl Pacemaker {
         self.plain.is_on(view)
     }
 
-    /// Whether views may last [beyond their bound](plain).
-    pub fn has_overtime(&self) -> bool {
-        self.plain.overtime() > 0
-    }
-
     pub fn schedule<'a>(
         &'a self,
         chain: &'a Chain,

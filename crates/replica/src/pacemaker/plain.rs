@@ -11,12 +11,13 @@
 //! - If blocks or votes come later than even that, a replica waits **overtime**, which doubles without limit.
 //! - So it does in a [long run](LONG_RUN) of views that a peer misses, since that peer will have to fetch a certificate or a block for each.
 //!   A leader on a pile then pauses for half of it.
+//! - A pulse cuts overtime down to what five leaders needed for their blocks. Plain mode lasts until that is none.
 //!
 //! Liars can make overtime grow while a correct replica is out, and would spend it when that one is back. So a
 //! peer that comes back cancels it. Each time that one peer does so it leaves one more doubling in place,
 //! so liars that come and go can only put the growth off. `docs/protocol.md` has the whole argument.
 
-use std::time::Duration;
+use std::{array, time::Duration};
 
 use tallyport_protocol::{FAULTS, Header, QUORUM, REPLICAS, leaders};
 
@@ -45,18 +46,20 @@ pub(super) struct Plain {
     led: [u64; REPLICAS],
     /// The latest view in which each peer was heard to be before we had left it.
     present: [u64; REPLICAS],
+    /// How many doublings of overtime each leader's latest view needed.
+    needed: [u32; REPLICAS],
+    /// The latest view in which each peer was heard to have overtime left.
+    patient: [Option<u64>; REPLICAS],
     /// The latest view whose block is known to have a quorum's votes.
     pub notarized: u64,
     spell: Spell,
 }
 
-/// What has built up since the shard last had a pulse.
+/// What has built up since plain mode began.
 #[derive(Default)]
 struct Spell {
     /// How many views have been entered.
     views: u32,
-    /// When the first of them was.
-    since: Duration,
     /// When this round began.
     began: Duration,
     /// Whether a block, or a vote for one, has come in this round after we had given up on its view.
@@ -71,8 +74,17 @@ struct Spell {
 }
 
 impl Plain {
-    /// Whether the shard is without a pulse, to a replica that is in `view`.
+    /// Whether a replica that is in `view` takes no shortcut.
     pub fn is_on(&self, view: u64) -> bool {
+        self.has_overtime() || self.lacks_pulse(view)
+    }
+
+    /// Whether we or f + 1 peers have overtime.
+    pub fn has_overtime(&self) -> bool {
+        self.spell.overtime > 0 || self.patient.iter().flatten().count() > FAULTS
+    }
+
+    fn lacks_pulse(&self, view: u64) -> bool {
         PULSE.iter().any(|&(leaders, views)| self.leaders_within(views, view) < leaders)
     }
 
@@ -90,11 +102,37 @@ impl Plain {
         }
     }
 
-    /// Forgets all that has grown, if the pulse is back.
+    /// Forgets what has grown, as far as a pulse shows that the shard can do without it.
+    /// Five correct leaders can show that whatever the liars do.
     pub fn review(&mut self, view: u64) {
-        if !self.is_on(view) {
-            self.spell = Spell::default();
+        if self.lacks_pulse(view) {
+            return;
         }
+        let [_, (leaders, views)] = PULSE;
+        let mut needed: [_; REPLICAS] = array::from_fn(|leader| {
+            if self.led[leader] + views >= view { self.needed[leader] } else { u32::MAX }
+        });
+        let needed = *needed.select_nth_unstable(leaders - 1).1;
+        self.spell.overtime = self.spell.overtime.min(needed);
+        if needed == 0 {
+            self.spell = Spell::default();
+            self.patient = self.patient.map(|it| it.filter(|heard| heard + 1 >= view));
+        }
+    }
+
+    /// Notes how many doublings of overtime a leader's view has needed.
+    pub fn turn_needed(&mut self, leader: u8, doublings: u32) {
+        self.needed[usize::from(leader)] = doublings;
+    }
+
+    /// Notes that a peer has overtime left, while we are in `view`.
+    pub fn heard_patient(&mut self, peer: u8, view: u64) {
+        self.patient[usize::from(peer)] = Some(view);
+    }
+
+    /// Whether a peer has said so since plain mode began, or just now.
+    pub fn is_patient(&self, peer: usize) -> bool {
+        self.patient[peer].is_some()
     }
 
     /// Overtime now gives a view this `span`. A round that took less has not tried it, and does not double it.
@@ -102,9 +140,6 @@ impl Plain {
         let is_stalled = self.leaders_within(ROTATION, view) <= FAULTS;
         let is_missed = self.is_missed(view, me);
         let spell = &mut self.spell;
-        if spell.views == 0 {
-            spell.since = now;
-        }
         spell.views = spell.views.saturating_add(1);
         if spell.views.is_multiple_of(ROUND) {
             let was_tried = spell.began + span <= now;
@@ -162,11 +197,6 @@ impl Plain {
     /// How often the time for a whole view has.
     pub fn overtime(&self) -> u32 {
         self.spell.overtime
-    }
-
-    /// When the first view without a pulse began.
-    pub fn since(&self) -> Duration {
-        self.spell.since
     }
 
     /// When a peer last cancelled overtime.

@@ -18,6 +18,8 @@ pub(crate) struct Progress {
     /// The view that the engine is in.
     pub view: u64,
     pub is_voting: bool,
+    /// Whether a peer that is behind would be sent the certificate by which we entered that view.
+    pub can_show_entry: bool,
     /// The view and the weight of a block that we have built ahead of our turn.
     pub built: Option<(u64, u32)>,
 }

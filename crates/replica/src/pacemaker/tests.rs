@@ -16,7 +16,7 @@ use crate::chain::Chain;
 const SHARD: ShardId = ShardId(0);
 
 /// A replica is in its first view, which another leads.
-const PROGRESS: Progress = Progress { view: 1, is_voting: true, built: None };
+const PROGRESS: Progress = Progress { view: 1, is_voting: true, can_show_entry: true, built: None };
 
 /// A clock that stands at this time.
 struct At(Duration);

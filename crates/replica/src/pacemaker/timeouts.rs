@@ -20,6 +20,10 @@
 //! Only broadcast votes show who is behind. With them, a replica that loses power costs a whole wait
 //! only if it does so between its last vote and its own proposal. While this replica lags, a peer that
 //! has lately voted is neither silent nor behind.
+//!
+//! Replicas differ in their [overtime](super::plain). One that gave up alone could leave the view without a quorum, and
+//! the others would wait in vain. So while f + 1 peers hold out, a replica only says that it is **out of time**, and
+//! can still vote for the block. A replica is out of time too when f + 1 peers are. So five correct replicas all give up, or none does.
 
 use std::time::Duration;
 
@@ -27,7 +31,7 @@ use tallyport_net::Clock;
 use tallyport_protocol::{FAULTS, QUORUM, REPLICAS, Vote, VoteKind, Voting, leaders};
 
 use super::{Pacemaker, Progress, Schedule, pace::PILED_INTERVAL};
-use crate::chain::Chain;
+use crate::{chain::Chain, messages::Waiting};
 
 /// A replica that is not heard for this many views may be gone.
 const SILENT_VIEWS: u64 = 2;
@@ -36,6 +40,10 @@ const SILENT_VIEWS: u64 = 2;
 pub(super) struct Timeouts {
     /// When the present view began here.
     entered: Duration,
+    /// The latest view that has lasted longer than it could have without overtime.
+    overran: u64,
+    /// The latest view for which our time is over.
+    out_of_time: u64,
     /// The latest view given up on, and when.
     abandoned: (u64, Duration),
     /// The latest view whose block we have voted for.
@@ -46,11 +54,9 @@ pub(super) struct Timeouts {
     heard_in: [u64; REPLICAS],
     /// When each peer's last vote came, whatever its view.
     heard_at: [Duration; REPLICAS],
-    /// When each peer last said that it waits overtime.
-    waiting_at: [Duration; REPLICAS],
-    /// Whether each peer's link has closed since it did either.
+    /// Whether each peer's link has closed since it last voted, or said that it waits.
     hung_up: [bool; REPLICAS],
-    /// The latest view that each peer has given up on.
+    /// The latest view for which each peer is out of time.
     gave_up: [u64; REPLICAS],
 }
 
@@ -71,6 +77,9 @@ impl Pacemaker {
         let took = now.saturating_sub(self.timeouts.entered);
         self.timeouts.entered = now;
         self.pace.entered_view(view.saturating_sub(final_view), took);
+        let has_overrun = self.timeouts.overran == view - 1;
+        let needed = if has_overrun { self.pace.doublings_for(took) } else { 0 };
+        self.plain.turn_needed(leaders::leader(self.me.shard, view - 1), needed);
         self.plain.entered_view(
             view,
             self.me.index,
@@ -105,20 +114,32 @@ impl Pacemaker {
         }
     }
 
-    /// Whether a block has lately reached us after we had given up on its view.
-    pub fn was_block_late(&self) -> bool {
-        self.plain.was_block_late()
+    /// What to tell our peers while we are in `view`, if they need to know.
+    pub fn waiting(&self, view: u64) -> Option<Waiting> {
+        let is_out_of_time = self.timeouts.out_of_time == view;
+        let is_told =
+            self.plain.overtime() > 0 || (is_out_of_time && self.timeouts.abandoned.0 < view);
+        is_told.then(|| Waiting {
+            view,
+            is_out_of_time,
+            was_block_late: self.plain.was_block_late(),
+        })
     }
 
-    /// Notes that one has so reached a peer. A liar gains no more by saying so than by a late vote.
-    pub fn heard_of_late_block(&mut self) {
-        self.plain.was_late();
-    }
-
-    /// Notes that a peer waits overtime. It is there, although liars may keep it from ever voting.
-    pub fn heard_waiting(&mut self, peer: u8, now: Duration) {
-        self.timeouts.waiting_at[usize::from(peer)] = now;
-        self.timeouts.hung_up[usize::from(peer)] = false;
+    /// Notes how a peer waits, while we are in `view`. It is there, although liars may keep it from ever voting.
+    pub fn heard_waiting(&mut self, peer: u8, waiting: Waiting, view: u64, clock: &dyn Clock) {
+        let (timeouts, index) = (&mut self.timeouts, usize::from(peer));
+        timeouts.hung_up[index] = false;
+        if waiting.is_out_of_time {
+            timeouts.gave_up[index] = waiting.view;
+        } else {
+            self.plain.heard_patient(peer, view);
+        }
+        // A liar gains no more by saying so than by a late vote.
+        if waiting.was_block_late {
+            self.plain.was_late();
+        }
+        self.heard_in_view(peer, waiting.view, view, clock);
     }
 
     /// Notes what a peer's vote says about [overtime](super::plain).
@@ -131,7 +152,7 @@ impl Pacemaker {
     }
 
     /// Notes that a peer is in `its_view`, while we are in `view`. One with a wrong clock is as good as out.
-    pub fn heard_in_view(&mut self, peer: u8, its_view: u64, view: u64, clock: &dyn Clock) {
+    fn heard_in_view(&mut self, peer: u8, its_view: u64, view: u64, clock: &dyn Clock) {
         if (view..=view + 1).contains(&its_view) && !self.is_misdated(peer, clock) {
             self.plain.took_part(peer, view, clock.elapsed());
         }
@@ -161,7 +182,7 @@ impl Pacemaker {
         }
     }
 
-    /// The peers whose latest vote to nullify is for this view.
+    /// The peers that have last voted to nullify this view, or said that they are out of time for it.
     pub fn quitters(&self, view: u64) -> impl Iterator<Item = u8> {
         (0..REPLICAS as u8).filter(move |&peer| self.timeouts.gave_up[usize::from(peer)] == view)
     }
@@ -181,19 +202,38 @@ impl Pacemaker {
     ) -> Verdict {
         self.plain.saw_final(chain.tip());
         self.plain.review(progress.view);
-        let (schedule, view) = (self.schedule(chain, clock, progress), progress.view);
+        let schedule = self.schedule(chain, clock, progress);
+        let Progress { view, can_show_entry, .. } = progress;
         let leader = leaders::leader(self.me.shard, view);
         let has_no_chance = chain.proposal(view).is_none() && schedule.is_passed_over(leader, view);
-        let deadline = match self.timeouts.abandoned {
+        let (bound, overtime) = match self.timeouts.abandoned {
             // An engine that was still starting did not hear us. One that did just repeats its vote.
             (abandoned, when) if abandoned == view => {
-                when + self.pace.heartbeat() + self.pace.patience()
+                (when + self.pace.heartbeat() + self.pace.patience(), Duration::ZERO)
             }
-            _ if has_no_chance => now,
-            _ => schedule.view_deadline(view),
+            // Without these no quorum is left for the view, and they wait for us to say so too. A peer
+            // that only seems to be gone does not count: it must have time to vote, or it would stay so.
+            _ if self.quitters(view).count() > FAULTS => (now, now),
+            _ if has_no_chance || self.timeouts.out_of_time == view => (now, now),
+            _ if chain.proposal(view).is_some_and(|(_, is_invalid)| is_invalid) => (now, now),
+            _ => (schedule.view_deadline(view), schedule.overtime_deadline(view)),
         };
-        if deadline > now {
-            return Verdict::WaitUntil(deadline);
+        // Peers may be stuck in the view before. Unless we can show them its end, our vote must have the engine do so.
+        let must_agree =
+            self.timeouts.abandoned.0 < view && can_show_entry && self.do_peers_hold_out(view);
+        // To agree takes a crossing, which must not lengthen the view.
+        let ahead = if must_agree { self.pace.crossing() } else { Duration::ZERO };
+        let [bound, overtime] = [bound, overtime].map(|it| it.saturating_sub(ahead));
+        if bound > now {
+            return Verdict::WaitUntil(bound);
+        }
+        if overtime > now {
+            self.timeouts.overran = view;
+            return Verdict::WaitUntil(overtime);
+        }
+        self.timeouts.out_of_time = view;
+        if must_agree {
+            return Verdict::WaitUntil(now + self.pace.heartbeat());
         }
         tracing::debug!(view, waited = ?now.saturating_sub(self.timeouts.entered), "giving up");
         self.timeouts.abandoned = (view, now);
@@ -203,19 +243,19 @@ impl Pacemaker {
         }
         Verdict::GiveUp
     }
+
+    /// Whether f + 1 peers have overtime, and may have some left for this view.
+    fn do_peers_hold_out(&self, view: u64) -> bool {
+        let holds_out =
+            |&peer: &usize| self.plain.is_patient(peer) && self.timeouts.gave_up[peer] != view;
+        (0..REPLICAS).filter(holds_out).count() > FAULTS
+    }
 }
 
 impl Schedule<'_> {
+    /// When our time for a view is over, if there is no overtime.
     fn view_deadline(&self, view: u64) -> Duration {
         let entered = self.pacemaker.timeouts.entered;
-        // Without these no quorum is left for the view, and they wait for us to say so too. A peer
-        // that only seems to be gone does not count: it must have time to vote, or it would stay so.
-        if self.pacemaker.quitters(view).count() > FAULTS {
-            return entered;
-        }
-        if self.chain.proposal(view).is_some_and(|(_, is_invalid)| is_invalid) {
-            return entered;
-        }
         let due = self.chain.possible_parents(view).map(|parent| {
             let expected = self.pace().expected_after(&parent) + self.pace().vacancy(&parent, view);
             let wait =
@@ -258,39 +298,28 @@ impl Schedule<'_> {
         usual: Duration,
         longest: Duration,
     ) -> Duration {
-        let Pacemaker { timeouts, plain, me, .. } = self.pacemaker;
-        let Timeouts { entered, voted, heard_at, .. } = timeouts;
-        let patience = self.pace().plain_patience(plain.rounds());
+        let entered = self.pacemaker.timeouts.entered;
+        let patience = self.pace().plain_patience(self.pacemaker.plain.rounds());
         let has_begun =
             self.chain.proposal(view).is_some() || self.chain.speculated(view).is_some();
-        let due = due.max(*entered + self.pace().heartbeat());
-        let deadline =
-            usual.max(due + patience * if has_begun { 2 } else { 1 }).min(*entered + longest);
+        let due = due.max(entered + self.pace().heartbeat());
+        usual.max(due + patience * if has_begun { 2 } else { 1 }).min(entered + longest)
+    }
+
+    /// When a view's overtime is over.
+    fn overtime_deadline(&self, view: u64) -> Duration {
+        let Pacemaker { timeouts, plain, me, .. } = self.pacemaker;
+        let Timeouts { entered, voted, heard_at, .. } = timeouts;
         // A block may be as slow as a vote. But a leader that has long been silent has sent none.
         let leader = leaders::leader(me.shard, view);
         let is_alive = *voted == view || leader == me.index;
         let since = if is_alive { *entered } else { heard_at[usize::from(leader)].min(*entered) };
-        // A run that a peer is missing is slowed whether or not its views can succeed.
-        let is_of_use = self.may_have_quorum(view) || plain.is_missed(view, me.index);
-        let overtime = (plain.overtime() > 0 && is_of_use)
-            .then(|| since + self.pace().overtime(plain.overtime()));
+        let overtime =
+            (plain.overtime() > 0).then(|| since + self.pace().overtime(plain.overtime()));
         // The vote that cancelled overtime may be the very one that the view was waiting for.
         let last_vote = plain.cancelled().filter(|_| *voted == view);
         let last_vote = last_vote.map(|then| then + self.pace().collection_time());
-        overtime.into_iter().chain(last_vote).fold(deadline, Duration::max)
-    }
-
-    /// Whether five may yet finalize this view. A peer with less overtime than ours gives up sooner. One that has
-    /// been heard since the pulse was lost may only be slow, however long it has been silent since.
-    fn may_have_quorum(&self, view: u64) -> bool {
-        let Pacemaker { timeouts, plain, me, .. } = self.pacemaker;
-        let Timeouts { gave_up, hung_up, heard_at, waiting_at, .. } = timeouts;
-        let is_lost = |&peer: &usize| {
-            let is_silent = heard_at[peer].max(waiting_at[peer]) < plain.since();
-            gave_up[peer] == view || hung_up[peer] || is_silent
-        };
-        (0..REPLICAS).filter(|&peer| peer != usize::from(me.index)).filter(is_lost).count()
-            <= FAULTS
+        overtime.max(last_vote).unwrap_or_default()
     }
 
     /// Whether the leader of `view` is not waited for at all.
