@@ -345,6 +345,10 @@ impl Consensus {
         asked: Duration,
     ) -> Result<(), Wait> {
         cx.chain.execute(parent, Some(cx.storage.log()))?;
+        // The engine takes no block while it saves its vote for the parent. What comes meanwhile would miss ours.
+        if cx.pacemaker.pace().has_slow_disks() && !self.is_at_rest() {
+            return Err(Wait::Event);
+        }
         let has_work = |parent: Branch<'_>, when| cx.mempool.has_work(parent, when);
         let due = self.schedule(cx).proposal_time(parent, view, asked, has_work);
         let time = due.max(asked + self.proposer.delay(view));
