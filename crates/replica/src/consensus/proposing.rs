@@ -147,8 +147,9 @@ impl Consensus {
             let left_out = cx.mempool.fill(cx.host, parent, &mut plan, filling, cx.rng);
             // These wait for a quicker block, or for one that can abort them.
             let requests = &mut plan.inputs.requests;
-            requests
-                .retain(|it| !cx.pacemaker.risks_being_overdue(&it.request, parent_ms, time_ms));
+            requests.retain(|it| {
+                !cx.pacemaker.risks_being_overdue(&it.request, view, parent_ms, time_ms)
+            });
             left_out
         })?;
         hand_over(cx, view, left_out);

@@ -291,12 +291,23 @@ impl Pacemaker {
 
     /// Whether starting this request could make a block of this date overdue, if the block's way to
     /// the voters takes as long as has passed since its parent. Each lost view adds to that.
-    /// In overtime the way may take a whole view, since a lost block is sent again, and peers may have more of it than we do.
-    pub fn risks_being_overdue(&self, request: &Request, parent_ms: u64, time_ms: u64) -> bool {
+    /// In overtime the way may take a whole view, since a lost block is sent again. A view has no overtime once its
+    /// block is overdue, so a leader that has lost its last turn allows for all of it, however fresh the parent.
+    pub fn risks_being_overdue(
+        &self,
+        request: &Request,
+        view: u64,
+        parent_ms: u64,
+        time_ms: u64,
+    ) -> bool {
         let tolerance_ms = u64::from(self.network.timing().clock_tolerance_ms);
         let margin_ms = time_ms.saturating_sub(parent_ms).saturating_sub(tolerance_ms);
-        let most_ms = if self.plain.has_overtime() { u64::MAX } else { PROMISE.as_millis() as u64 };
-        let margin_ms = margin_ms.min(most_ms);
+        let overtime = self.pace.overtime(self.plain.overtime());
+        let is_wary =
+            self.plain.overtime() > 0 && self.plain.was_last_turn_lost(self.me.index, view);
+        let least = if is_wary { overtime } else { Duration::ZERO };
+        let margin = Duration::from_millis(margin_ms).clamp(least, PROMISE.max(overtime));
+        let margin_ms = margin.as_millis() as u64;
         !request.has_expired(time_ms) && request.has_expired(time_ms.saturating_add(margin_ms))
     }
 

@@ -14,7 +14,7 @@
 //! - A pulse cuts overtime down to what five leaders needed for their blocks. Plain mode lasts until that is none.
 //!
 //! Liars can make overtime grow while a correct replica is out, and would spend it when that one is back. So a
-//! peer that comes back cancels it. Each time that one peer does so it leaves one more doubling in place,
+//! peer that comes back cancels it. Each time that one peer has done so, overtime must have doubled once more before it can again,
 //! so liars that come and go can only put the growth off. `docs/protocol.md` has the whole argument.
 
 use std::{array, time::Duration};
@@ -76,12 +76,8 @@ struct Spell {
 impl Plain {
     /// Whether a replica that is in `view` takes no shortcut.
     pub fn is_on(&self, view: u64) -> bool {
-        self.has_overtime() || self.lacks_pulse(view)
-    }
-
-    /// Whether we or f + 1 peers have overtime.
-    pub fn has_overtime(&self) -> bool {
-        self.spell.overtime > 0 || self.patient.iter().flatten().count() > FAULTS
+        let peers_have_overtime = self.patient.iter().flatten().count() > FAULTS;
+        self.spell.overtime > 0 || peers_have_overtime || self.lacks_pulse(view)
     }
 
     fn lacks_pulse(&self, view: u64) -> bool {
@@ -118,6 +114,11 @@ impl Plain {
             self.spell = Spell::default();
             self.patient = self.patient.map(|it| it.filter(|heard| heard + 1 >= view));
         }
+    }
+
+    /// Whether the turn that the leader of `view` had before it brought no final block.
+    pub fn was_last_turn_lost(&self, leader: u8, view: u64) -> bool {
+        self.led[usize::from(leader)] + (REPLICAS as u64) < view
     }
 
     /// Notes how many doublings of overtime a leader's view has needed.
@@ -183,7 +184,7 @@ impl Plain {
         let (peer, spell) = (usize::from(peer), &mut self.spell);
         self.present[peer] = view;
         if was_out && spell.comebacks[peer] < spell.overtime + u32::from(spell.was_late) {
-            (spell.overtime, spell.was_late) = (spell.comebacks[peer], false);
+            (spell.overtime, spell.was_late) = (0, false);
             spell.comebacks[peer] += 1;
             spell.cancelled = Some(now);
         }

@@ -310,12 +310,19 @@ impl Schedule<'_> {
     fn overtime_deadline(&self, view: u64) -> Duration {
         let Pacemaker { timeouts, plain, me, .. } = self.pacemaker;
         let Timeouts { entered, voted, heard_at, .. } = timeouts;
+        // A replica that got such a block from now on would not vote for it.
+        let is_overdue = || {
+            let life = self.chain.executed_proposal(view).and_then(|it| self.chain.timeliness(&it));
+            life.is_some_and(|(life, _)| {
+                self.pacemaker.is_overdue(self.clock, life, self.clock.elapsed())
+            })
+        };
         // A block may be as slow as a vote. But a leader that has long been silent has sent none.
         let leader = leaders::leader(me.shard, view);
         let is_alive = *voted == view || leader == me.index;
         let since = if is_alive { *entered } else { heard_at[usize::from(leader)].min(*entered) };
-        let overtime =
-            (plain.overtime() > 0).then(|| since + self.pace().overtime(plain.overtime()));
+        let overtime = (plain.overtime() > 0 && !is_overdue())
+            .then(|| since + self.pace().overtime(plain.overtime()));
         // The vote that cancelled overtime may be the very one that the view was waiting for.
         let last_vote = plain.cancelled().filter(|_| *voted == view);
         let last_vote = last_vote.map(|then| then + self.pace().collection_time());

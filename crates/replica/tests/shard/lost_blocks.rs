@@ -2,7 +2,6 @@
 
 use std::{mem, time::Duration};
 
-use tallyport_known_issue::known_issue;
 use tallyport_protocol::{VoteKind, leaders, wire::ToReplica};
 use tallyport_replica::messages::PeerMessage;
 use tokio::{
@@ -59,8 +58,42 @@ async fn nor_does_it_if_requests_have_expired_meanwhile() {
     assert_recovers(SECOND * 20, true).await;
 }
 
+/// Two leaders' blocks get through again, so the second sees no long gap, and starts requests that are about to expire.
+/// Then its block is lost, and the copy is overdue.
+#[tokio::test(start_paused = true)]
+async fn nor_if_the_lost_block_has_become_overdue() {
+    let mut shard = Shard::new(0).await;
+    DOWN.into_iter().for_each(|index| shard.kill(index));
+    let lose_blocks_of = |shard: &Shard, leaders: &'static [u8]| {
+        shard.wires.tap(move |_, from, to, message| {
+            let is_lost = leaders.contains(&from) && to == if from == 4 { 5 } else { 4 };
+            !(is_lost && matches!(message, PeerMessage::Plan(_)))
+        });
+    };
+    let await_turn_of = async |shard: &Shard, leader| {
+        while leaders::leader(SHARD, shard.status(2).await.view) != leader {
+            sleep(SECOND).await;
+        }
+    };
+    lose_blocks_of(&shard, &[1, 2, 4, 5, 6]);
+    sleep(SECOND * 400).await;
+    await_turn_of(&shard, 6).await;
+    lose_blocks_of(&shard, &[4, 5, 6]);
+    await_turn_of(&shard, 4).await;
+    await_turn_of(&shard, 6).await;
+    lose_blocks_of(&shard, &[2, 4, 5, 6]);
+    while leaders::leader(SHARD, shard.status(2).await.view) == 6 {
+        let request = shard.transfer(shard.wires.true_date_ms() - 55_000, 1);
+        shard.ask_all(&ToReplica::Submit(vec![request]));
+        sleep(SECOND).await;
+    }
+    sleep(SECOND * 9).await;
+    shard.wires.untap();
+    shard.must_pay(SECOND * 600).await;
+}
+
 /// One replica gets no block and no vote for one, while its peers also get each vote again 10 s late. So it has less overtime.
-/// The links heal as it gives up on a view, which then cannot succeed.
+/// The links heal as it gives up on a view, or says that it is out of time, which would leave that view no quorum.
 async fn assert_no_wait_in_vain(are_its_blocks_lost: bool) {
     let mut shard = Shard::new(0).await;
     DOWN.into_iter().for_each(|index| shard.kill(index));
@@ -84,6 +117,12 @@ async fn assert_heals_in_time(mut shard: Shard, are_its_blocks_lost: bool) {
                 || vote.kind == VoteKind::Nullify
         }
         None => {
+            if let PeerMessage::Waiting(waiting) = message
+                && (from, leaders::leader(SHARD, waiting.view)) == (HASTY, 2)
+                && waiting.is_out_of_time
+            {
+                given_up.send_if_modified(|view| mem::replace(view, waiting.view) < waiting.view);
+            }
             let is_lost = to == HASTY || (from == HASTY && are_its_blocks_lost);
             !(is_lost && matches!(message, PeerMessage::Plan(_)))
         }
@@ -102,14 +141,12 @@ async fn nobody_waits_overtime_for_a_view_that_has_no_quorum_left() {
 
 /// The views are then slowed for the sake of the two that are down.
 #[tokio::test(start_paused = true)]
-#[known_issue(T21)]
 async fn nor_after_a_long_run_of_views_with_no_block() {
     assert_no_wait_in_vain(true).await;
 }
 
 /// They close no link, and have been heard since the pulse was lost.
 #[tokio::test(start_paused = true)]
-#[known_issue(T21)]
 async fn nor_if_the_two_lost_power_during_the_stall() {
     let shard = Shard::new(0).await;
     shard.wires.tap(|_, _, _, message| !matches!(message, PeerMessage::Plan(_)));

@@ -176,6 +176,32 @@ async fn liars_that_come_and_go_do_not_stop_a_shard_that_needs_a_slow_vote() {
     assert!(height().await > before, "no block in ten minutes");
 }
 
+/// The liars give up on every view at once. In each they close a link to one replica, and so seem to come back to it.
+/// They go round the five, since one that has too little overtime is enough to end a view.
+#[tokio::test(start_paused = true)]
+async fn nor_do_liars_that_come_back_to_one_replica_after_another() {
+    let mut shard = Shard::new(0).await;
+    LIARS.into_iter().for_each(|liar| shard.kill(liar));
+    let mut ended = 0;
+    shard.wires.tap(move |wires, from, to, message| {
+        if from == VICTIM {
+            wires.say(from, to, message, MS * 4_000);
+        } else if let Some((Vote { view, kind: VoteKind::Nullify, .. }, _)) = vote_in(message)
+            && view > ended
+        {
+            ended = view;
+            let (peer, liar) = (2 + (view / 3 % 5) as u8, LIARS[(view / 15 % 2) as usize]);
+            for (liar, peer) in LIARS.into_iter().flat_map(|liar| ALL.map(move |it| (liar, it))) {
+                wires.say(liar, peer, &wires.nullify_vote(liar, view), MS);
+                wires.say(liar, peer, &wires.nullify_vote(liar, view + 1), MS * 20);
+            }
+            wires.deliver(peer, Event::Left(Peer::Replica(SHARD.replica(liar))));
+        }
+        from != VICTIM
+    });
+    assert_goes_on(&shard, Duration::from_secs(180)).await;
+}
+
 /// Whether a block becomes final in the second of two such spans.
 async fn assert_goes_on(shard: &Shard, span: Duration) {
     let height = async || shard.status(2).await.tip.unwrap().header.height;
@@ -259,13 +285,11 @@ async fn a_slow_replica_that_has_missed_nullified_views_comes_to_vote_again() {
     assert_goes_on(&shard, Duration::from_secs(120)).await;
 }
 
-/// The victim is back for a moment after every few views, and each return cancels less overtime.
-#[tokio::test(start_paused = true)]
-#[known_issue(T18)]
-async fn liars_cannot_spend_waits_that_grew_while_a_replica_came_and_went() {
+/// The victim is out so many times for 28 views, and back for a moment after each. Then it is out for `last` views.
+async fn assert_not_spent_after(absences: usize, last: u64) {
     let mut shard = Shard::new(0).await;
     let mut liars = Puppets::replace(&mut shard, LIARS);
-    for _ in 0..3 {
+    for _ in 0..absences {
         shard.wires.state().cut_off = vec![VICTIM];
         // The liars lead these two views, so it takes part in no view that could succeed.
         let turn = (liars.view + 28).next_multiple_of(REPLICAS as u64);
@@ -278,7 +302,7 @@ async fn liars_cannot_spend_waits_that_grew_while_a_replica_came_and_went() {
         }
     }
     shard.wires.state().cut_off = vec![VICTIM];
-    let turn = (liars.view + 28).next_multiple_of(REPLICAS as u64);
+    let turn = (liars.view + last).next_multiple_of(REPLICAS as u64);
     while liars.view < turn - 1 {
         vote_late(&mut liars).await;
     }
@@ -286,4 +310,16 @@ async fn liars_cannot_spend_waits_that_grew_while_a_replica_came_and_went() {
     shard.wires.state().cut_off.clear();
     tokio::spawn(spend_turns(liars));
     shard.must_pay(LIMIT).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn liars_cannot_spend_waits_that_grew_while_a_replica_came_and_went() {
+    assert_not_spent_after(3, 28).await;
+}
+
+/// Overtime has not grown far enough for the last return to cancel it.
+#[tokio::test(start_paused = true)]
+#[known_issue(T18)]
+async fn nor_if_its_last_absence_was_shorter_than_the_others() {
+    assert_not_spent_after(4, 14).await;
 }

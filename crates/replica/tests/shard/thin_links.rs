@@ -96,9 +96,8 @@ async fn so_does_one_in_which_only_some_replicas_get_blocks_late() {
     assert_goes_on(|_| {}, |_, to| [1, 2, 4, 5].contains(&to)).await;
 }
 
-/// Each pulse takes overtime away, and the shard stalls until it has grown again.
+/// If a pulse took overtime away, the shard would stall until it had grown again.
 #[tokio::test(start_paused = true)]
-#[known_issue(T20)]
 async fn a_shard_whose_blocks_stay_slow_does_not_stall_again_and_again() {
     let mut shard = Shard::new(0).await;
     kill_two(&mut shard);

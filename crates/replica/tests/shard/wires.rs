@@ -49,6 +49,9 @@ pub struct State {
     pub misdating: (Vec<u8>, i64),
     /// What the liars fill their blocks with. It decides nothing.
     pub padding: Inputs,
+    /// What each leg of a block costs. A replica's monotonic clock leaps by that, so its loop runs late.
+    pub leg_time: Duration,
+    worked: [Duration; REPLICAS],
     /// Nothing reaches these, or comes from them.
     pub cut_off: Vec<u8>,
     /// What has been sent to each replica of the other shard.
@@ -207,11 +210,17 @@ impl Clock for End {
     }
 
     fn elapsed(&self) -> Duration {
-        self.wires.clock.elapsed()
+        self.wires.clock.elapsed() + self.wires.state().worked[usize::from(self.index)]
     }
 
     fn sleep_until(&self, elapsed: Duration) -> BoxFuture<'static, ()> {
-        self.wires.clock.sleep_until(elapsed)
+        let worked = self.wires.state().worked[usize::from(self.index)];
+        self.wires.clock.sleep_until(elapsed.saturating_sub(worked))
+    }
+
+    fn worked(&self, legs: u32, _: usize) {
+        let State { leg_time, worked, .. } = &mut *self.wires.state();
+        worked[usize::from(self.index)] += *leg_time * legs;
     }
 }
 
