@@ -293,6 +293,8 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T17. A starved gateway refused late](bug-t17-late-refusals.md) | Open |
 | [T18. Liars can spend waits that grew for a slow block or vote](bug-t18-spent-waits.md) | Open |
 | [T19. The test of lies about time waited for liars that were on the bench](bug-t19-benched-liars.md) | Fixed |
+| [T20. A shard whose blocks stayed slow stalled after every pulse](bug-t20-forgotten-overtime.md) | Fixed |
+| [T21. One replica gave up on a view, and the others waited for it in vain](bug-t21-giving-up-alone.md) | Fixed |
 | [T22. At 50,000 a second under liars, some runs refuse over 0.01%](bug-t22-refusals-under-liars.md) | Open |
 | [T23. A surge of payments to one merchant can take over 4.72 s at a steady speed](bug-t23-one-merchants-tail.md) | Fixed |
 

@@ -17,7 +17,7 @@ could tell that it was back. A replica in overtime now sends `Waiting` in each h
 To time leaders by their blocks was considered and not built. It fails where each replica has only one slow leader.
 
 **Cost.** One more kind of message between replicas, of 10 bytes, sent only in overtime. Such a shard is slow: with blocks of 1.2 s transfers took 2 to 8 s. With blocks of 4 s most took 6 to 8 s.
-But each pulse takes overtime away, and the shard then stalled for 20 to 55 s while it learnt it again. Liars can spend the waits just after the links turn quick, which is [T18](bug-t18-spent-waits.md).
+But each pulse took overtime away, and the shard then stalled for 20 to 55 s while it learnt it again. Liars can spend the waits just after the links turn quick, which is [T18](bug-t18-spent-waits.md).
 
 ## What the first fix missed
 
@@ -25,6 +25,5 @@ But each pulse takes overtime away, and the shard then stalled for 20 to 55 s wh
 The three others saw nothing come late, since a replica casts no vote for a block whose view is over. They gave up on every view, and the rest had to follow.
 `Waiting` now says whether a block has reached its sender too late, and that counts as a late vote does. The test is `thin_links::so_does_one_in_which_only_some_replicas_get_blocks_late`.
 
-**Open, as T20.** The stalls under Cost break the 10 s with no liar, and the tests above make too few transfers to meet one. With blocks of 4 s every third transfer took 38 s, and 60 to 66 s with two replicas down.
-With blocks of 2.5 s every third took nearly 11 s. `thin_links::a_shard_whose_blocks_stay_slow_does_not_stall_again_and_again` shows it. No cure was built. Overtime could outlast a pulse while three leaders' blocks are slow, which liars cannot fake.
-That would not help a shard that needs two slow leaders, and it would leave overtime open to [T18](bug-t18-spent-waits.md) at all times.
+**This was T20.** The stalls under Cost broke the 10 s with no liar, and the tests above make too few transfers to meet one. With blocks of 4 s every third transfer took 38 s, and 60 to 66 s with two replicas down.
+With blocks of 2.5 s every third took nearly 11 s. `thin_links::a_shard_whose_blocks_stay_slow_does_not_stall_again_and_again` showed it. A pulse now [leaves the overtime that it needed](bug-t20-forgotten-overtime.md).

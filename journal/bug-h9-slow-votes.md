@@ -32,8 +32,7 @@ ignored an answer that took over 1 s. At a round trip of 200 ms each question to
 Each question now goes to three peers, and every answer counts. The longest of 142 runs with random liars at that distance then took 8.5 s. That triples the messages of catching up. The tests are
 `overtime::a_slow_replica_that_has_missed_nullified_views_comes_to_vote_again` and `comebacks::a_replica_asks_a_correct_peer_for_each_certificate_that_it_missed`.
 
-**Open, as T18.** The cost above breaks the 10 s. After four returns of one replica in one stall a transfer took 18 s:
-`overtime::liars_cannot_spend_waits_that_grew_while_a_replica_came_and_went`. See [its own entry](bug-t18-spent-waits.md).
+**Open, as T18.** The cost above breaks the 10 s. After four returns of one replica in one stall a transfer took 18 s. The rule for returns has changed since. See [its own entry](bug-t18-spent-waits.md).
 
 **A view with no quorum left.** Two replicas were down, and links that came and went had left the others with different overtimes. The one with the least gave up, and the rest waited all of theirs in vain, with no liar.
 A view now has no overtime once three peers have given up on it, have closed their links, or have not been heard since the pulse was lost. A peer that is only slow is heard in the end.
@@ -41,8 +40,8 @@ The test is `lost_blocks::nobody_waits_overtime_for_a_view_that_has_no_quorum_le
 
 In 80 runs with such links, a transfer took over 10 s after they healed in 15 on `b081d0c`, and up to 76 s. With lost blocks [sent again](bug-t9-long-stalls.md) that was 5 of the 80, and up to 15.5 s. With this rule too, none of the first 66 took over 7 s.
 
-**Open, as T21.** That rule does not apply while a long run of views is slowed for a peer that is out, since it would undo the fix of [T9](bug-t9-long-stalls.md). One peer that gives up and two that are silent may as well be
-two liars and their victim. `lost_blocks::nor_after_a_long_run_of_views_with_no_block` takes 42.5 s, and took 95.5 s on `b081d0c`. Replicas could agree on overtime by taking their peers' word for it. That was not built, since
+**This was T21.** That rule does not apply while a long run of views is slowed for a peer that is out, since it would undo the fix of [T9](bug-t9-long-stalls.md). One peer that gives up and two that are silent may as well be
+two liars and their victim. `lost_blocks::nor_after_a_long_run_of_views_with_no_block` took 42.5 s, and took 95.5 s on `b081d0c`. Replicas could agree on overtime by taking their peers' word for it. That was not built, since
 two liars and a replica that has just come back could then keep it from being cancelled.
 
 **What that rule missed.** It counted only votes as a sign of life, and so let two liars stop a shard. A replica heard its correct peers 4 s late, and its link to one of them had closed and opened again. The liars passed it each view's
@@ -50,5 +49,7 @@ certificate before it could vote. That peer took it for lost, waited no overtime
 `Waiting` now counts as being heard, and shows that a link is open. A replica that sends neither is out, and the long run then brings overtime back.
 The test is `overtime::a_slow_replica_that_liars_keep_from_voting_is_not_taken_for_lost`.
 
-**Also open, as T21.** Two replicas that lose power after the pulse was lost close no link, and have been heard. So the rule does not count them, and the others wait in vain as before:
-`lost_blocks::nor_if_the_two_lost_power_during_the_stall` takes 48.5 s. No fix was tried. To count a peer as lost after some silence would need an argument that overtime still grows for one that is only slow.
+**This was T21 too.** Two replicas that lose power after the pulse was lost close no link, and have been heard. So the rule does not count them, and the others wait in vain as before:
+`lost_blocks::nor_if_the_two_lost_power_during_the_stall` took 48.5 s. To count a peer as lost after some silence would need an argument that overtime still grows for one that is only slow.
+
+[The fix of T21](bug-t21-giving-up-alone.md) has since replaced that rule. No replica now takes a peer for lost.

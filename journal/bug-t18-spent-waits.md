@@ -1,25 +1,44 @@
 # T18: liars can spend waits that grew for a slow block or vote
 
-**Status.** Open.
+**Status.** Open. A return now cancels all of overtime, which cures the case that was first seen and not its family.
 
 **How it shows.** Two liars lead just as five correct replicas are connected and quick again, and each of their views lasts all of [overtime](../docs/protocol.md#plain-mode).
 
 | Before that | A transfer took | Test |
 |---|---|---|
-| One replica came back four times in one stall | 18 s | `overtime::liars_cannot_spend_waits_that_grew_while_a_replica_came_and_went` |
+| One replica came back five times in one stall, the last time sooner | 30 s | `overtime::nor_if_its_last_absence_was_shorter_than_the_others` |
 | Blocks took 4 s | 12.25 s | `thin_links::liars_cannot_spend_waits_that_grew_for_links_which_have_turned_quick` |
 
 **Cause.** A view that has been given up on cannot become final. So a shard whose messages take long must wait long in some view, or stop for good as in [H9](bug-h9-slow-votes.md) and
 [H21](bug-h21-slow-blocks.md). Until that view is over, a replica has heard the same from a slow correct leader as from a liar that sends no block. Whatever the rule for waiting, liars can lead the view in which it first waits long.
 
-**Cures that were worked through.** None was built.
+**Returns.** Each return of one peer used to leave one more doubling in place. Two other rules were built and tried. The table has the seconds that a transfer took after the last return.
+
+| Absences, in views | The old rule | A return sets overtime aside for three views, once in 14 | A return cancels all of it, if it has doubled once more than at the last |
+|---|---:|---:|---:|
+| Four of 28 | 18.25 | 4.75 | 4.75 |
+| Six of 28 | 72 | 4.75 | 4.75 |
+| Four of 28, and one of under 7 | 25.25 | 25.5 | 7.5 |
+| Five of 28, and one of under 7 | 49.5 | 49.75 | 7.5 |
+| Sixteen of under 7 | Over 600 | Over 600 | 19.5 |
+
+The last rule is in force, and `overtime::liars_cannot_spend_waits_that_grew_while_a_replica_came_and_went` passes. It never leaves more at a return than the old one would at the same count.
+But a return that finds overtime below that count cancels nothing, which the first test above shows.
+
+**Its cost.** Liars that come and go put off the growth for longer, in a shard that needs a slow vote. With a vote of 4 s, and liars that came back to one replica after another, the first blocks took 68 s and not 20 s:
+`overtime::nor_do_liars_that_come_back_to_one_replica_after_another`. Each cancelling needs one more doubling than the last, so the delay ends. But liars that also draw out their own views get more doublings, and by reckoning could make it hours. No test plays that.
+
+**No rule for returns cures all.** A liar can close its link and come back in every view, while the other gives up on each. A shard that needs a slow vote must then at some time wait in spite of a return.
+A correct replica whose link comes and goes looks the same, until it votes for a correct leader's block. Liars can lead the two views before that.
+
+**Other cures that were worked through.** None was built.
 
 | Cure | Why not |
 |---|---|
 | Cap overtime at what the 10 s allow | That brings back H9 and H21, and a halt is worse. |
-| Set overtime aside whenever a peer returns from a long absence | It would pass the first test. The same attack works with short absences, and the second test has no absence. |
-| Limit how often each peer may cancel overtime, and let it cancel all | Two returns close together would then leave all of overtime, where they now leave one doubling. |
 | Vote for a block after giving up on its view | The engine casts no such vote. It would not help where a liar sends no block, or one whose tags are true for only three replicas. |
 | Give overtime to one view in eight | Liars would spend one view and not three, but that view has no bound either. |
 
-A cure needs a consensus protocol in which a slow block can become final while later views go on.
+**How far the argument goes.** It holds for every rule that goes by the messages which replicas now send, since in the second test none of those differs between the two cases. It does not show that no cure exists.
+During a long wait replicas could send each other messages as long as blocks, and so learn that their links have turned quick. They would also have to pass a block on to those who lack it, and prove a leader's false tags, since a liar can show its block to too few.
+That is a new protocol, and it was not built. So is one in which a slow block can become final while later views go on.

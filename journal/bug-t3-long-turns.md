@@ -16,3 +16,12 @@ the heartbeat, the longer eighth view, and the view that was under way.
 
 **Left.** The assertions are for one shard, and do not count liars at each later block of a transfer. Waits that grew because three leaders in a row were truly late
 stay long until a leader is prompt, so liars who lead just then can spend them.
+
+## What the first fix missed
+
+**A lag that liars cause.** A replica's own lag lengthened the bound, up to about 5 s, and the assertions left that out as something that liars cannot fake. But a replica checks a leader's plans in its loop, and a liar may send two of the greatest weight.
+With 20 µs charged for each leg, the lag reached 340 ms. The three lost views took 2.2, 5.0 and 3.5 s, and a transfer 10.8 s. That cost of a leg is presumed, from that of a signature, and the attack was not run on real processes.
+
+Lag now lengthens a view to at most 2.8 s, and one on a pile not at all. A third assertion counts three such views. The test is `long_turns::nor_do_the_views_of_liars_whose_plans_make_every_replica_lag`.
+
+That costs starved replicas the views that would take them over 2.8 s, until three leaders in a row have been late. It was not measured on real processes.

@@ -1,6 +1,6 @@
 # T8: with slow disks and liars, transfers across six shards took over 10 s
 
-**Status.** Open. The first case keeps the 10 s with nothing to spare, and slightly slower ones do not.
+**Status.** Open. Syncs of 150 ms keep the 10 s, and those of 200 ms mostly do.
 
 **How it showed.** Syncs took 150 ms, and two liars in each shard swallowed inputs or drew their views out. After [the fix of T4](bug-t4-dropped-slices.md),
 the longest of 300 transfers still took 12.9 s, and 52 were aborted as `shard_unavailable`.
@@ -33,5 +33,33 @@ Liars of several shards that timed their first wasted turns to one transfer coul
 | 200 | 20 | 1 to 4 | 10.5 to 12.7 | 4 of 4 | 43 of 1,200 |
 | 150 | 100 | 1 to 4 | 8.6 to 12.4 | 3 of 4 | 19 of 1,200 |
 
-`slow_disks::so_they_are_among_such_liars_though_syncs_take_200_ms` plays seed 2 of the second row, and is marked. No fix was tried. The aborts belong to [T10](bug-t10-refusals-with-room.md).
+`slow_disks::so_they_are_among_such_liars_though_syncs_take_200_ms` plays seed 2 of the second row. The aborts belong to [T10](bug-t10-refusals-with-room.md).
 In seeds 5000 to 5119 of `sim --ground slow-disks` the longest wait was 9.0 s, and seed 5104 refused five requests while there were quorums.
+
+## The second fix
+
+With syncs of 200 ms a view takes 620 ms, since three syncs follow each other. With no liar a transfer across six shards took up to 6.8 s. Two causes came on top of that.
+
+| Cause | Fix |
+|---|---|
+| A leader chose its block's inputs while its engine still saved its vote for the parent, and could take no block for a whole sync | It chooses them when that vote is saved |
+| A liar showed its block to three replicas, who waited three times a block's latency for its votes. The view took 1.7 s | They wait that latency once, and twice the slack |
+
+Both apply only while a block's two syncs take over 250 ms, and the replica neither lags nor is in a shard that has slowed down for want of CPU. Neither adds a message.
+
+| Syncs, ms | Round trip, ms | Seeds | Longest transfer of a seed, s | Seeds over 10 s | Aborted as `shard_unavailable` |
+|---:|---:|---|---|---:|---|
+| 150 | 20 | 1 to 6 | 6.8 to 7.3 | 0 of 6 | 0 of 1,800 |
+| 150 | 100 | 1 to 6 | 7.3 to 8.3 | 0 of 6 | 0 of 1,800 |
+| 200 | 20 | 1 to 12 | 8.4 to 11.6 | 3 of 12 | 3 of 3,600 |
+| 250 | 20 | 1 and 2 | 12.1 and 13.5 | 2 of 2 | 58 of 600 |
+
+**Tests.** `slow_disks::so_they_are_among_such_liars_though_syncs_take_200_ms` passes, and is no longer marked. `slow_disks::and_though_they_take_250_ms` is marked.
+
+**Failed attempts.** The first of the two alone left all of four seeds over 10 s. To bench a leader for one wasted turn on slow disks took about 0.7 s more off most seeds, but one of twelve still took 10.7 s.
+It would also bench a correct leader for minutes after one accident, so it was not kept.
+
+**Cost.** On slow disks a block whose votes take over 2.5 times as long as usual loses its view, and a leader no longer executes its block during that sync.
+
+**Left.** No wait can cure the rest. Two liars can lead valid, empty blocks that are on time, and take 620 ms each. An input that has just missed a block then waits for those two, and for its own block to be final.
+That is about 2.5 s for each of four blocks. A cure needs fewer syncs in a view, such as one for a leader's two votes. The engine waits for each sync before it goes on, and that was not changed.
