@@ -1,6 +1,6 @@
 # T15: dozens of clients of one cooperative each have its whole share
 
-**Status.** Open for clients that have only just started. The share is now divided, and heavy requests take turns.
+**Status.** Fixed. The share is now divided, and heavy requests take turns.
 
 **How it showed.** 60 gateways of one cooperative sent 24 payrolls each to a starved shard, and some waited 14 s. With 48 simulated clients, 8,936 simple transfers had no outcome in 15 s.
 
@@ -17,7 +17,10 @@ home's replicas for a turn, and goes when three have given one. They give turns 
 `overload::the_payrolls_that_sixty_clients_send_to_a_slow_shard_are_decided_in_time` tests it. At one and a half times that test's speed, the longest wait fell from 10.2 to 4.9 s.
 `a_quick_shard_refuses_none_of_forty_such_payrolls` and `deferring::such_a_payroll_goes_once_more_than_f_replicas_give_it_a_turn_…` show that the turns come.
 
-**What is left.** A client that sends before it has heard from three replicas has the whole share, and asks for no turn. `overload::so_they_are_if_the_clients_have_only_just_started` shows that, and is marked.
+**New clients.** A client that had not yet heard from three replicas had the whole share, and asked for no turn. Of 180 payrolls from 60 such clients, 79 had no outcome in 15 s.
+Now a new client needs a turn to have more outstanding than its part of the ceiling would be among 64. Replicas send their advice before a turn, so that ends once five have answered or hung up.
+It also ends a second after the client has asked, so that one which can reach a single replica still works. Replicas that take longer than that to answer can still be sent the whole share by each new client.
+`overload::so_they_are_if_the_clients_have_only_just_started` tests it. The scripted replicas of the client's tests now give their advice at the start.
 
 **Cost.** Idle clients count, so one busy client among 60 needs about three more round trips to reach its rate.
-A turn takes a round trip and three new messages. Forty payrolls at once on a quick shard took up to 1.1 s, where they had taken 0.7 s. A cooperative with one or two clients never asks.
+A turn takes a round trip and three new messages. Forty payrolls at once on a quick shard took up to 1.1 s, where they had taken 0.7 s. A cooperative with one or two clients asks only for its first burst or payroll.

@@ -1,7 +1,6 @@
 //! Overload in the simulator, where work takes time and every cooperative has a client of its own.
 
 use clap::Parser;
-use tallyport_known_issue::known_issue;
 use tallyport_lab::{
     sim::overload::{Report, Scenario, Second},
     size::{Account, Size},
@@ -94,7 +93,6 @@ fn the_payrolls_that_sixty_clients_send_to_a_slow_shard_are_decided_in_time() {
 }
 
 #[test]
-#[known_issue(T15)]
 fn so_they_are_if_the_clients_have_only_just_started() {
     let report = play_payrolls(180, 8_000, false);
     assert!(report.unknown == 0 && report.latency_ms.max < Some(10_000.0), "{report}");

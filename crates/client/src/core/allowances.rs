@@ -24,12 +24,13 @@ use std::{
     time::Duration,
 };
 
+use tallyport_net::tcp::MAX_CLIENTS_PER_GRANTOR;
 use tallyport_protocol::{
-    CooperativeId, Header, Network, REPLICAS, ReplicaId, RequestKey, ShardId,
-    allowance::{Advice, Earned, Earnings, Grant, PATIENCE},
+    CooperativeId, Header, MAX_LEGS, Network, QUORUM, REPLICAS, ReplicaId, RequestKey, ShardId,
+    allowance::{Advice, Earned, Earnings, Grant, PATIENCE, ceiling},
 };
 
-use super::{turns::Turns, waits::WaitId};
+use super::{ReplicaSet, turns::Turns, waits::WaitId};
 use crate::{Holdback, clock::Moment};
 
 /// Where a request goes, and how much of each allowance it takes.
@@ -51,6 +52,8 @@ pub struct Allowances {
     grants: Vec<(u64, Grant)>,
     /// By shard: each replica's latest advice, and what they agree on.
     advice: Vec<([Advice; REPLICAS], Advice)>,
+    /// By shard: the replicas whose advice is known, or cannot be had.
+    heard: Vec<ReplicaSet>,
     uses: BTreeMap<Holding, Use>,
     /// The lines that are not empty.
     lines: BTreeSet<Holding>,
@@ -89,8 +92,9 @@ impl Allowances {
     pub fn new(network: Arc<Network>) -> Self {
         let grants = vec![Default::default(); network.shards().len()];
         let advice = vec![Default::default(); network.shards().len()];
+        let heard = vec![Default::default(); network.shards().len()];
         let (uses, lines, eased, turns) = Default::default();
-        Self { network, grants, advice, uses, lines, eased, turns }
+        Self { network, grants, advice, heard, uses, lines, eased, turns }
     }
 
     /// Takes the grant of a verified header, unless a newer one is known.
@@ -105,6 +109,7 @@ impl Allowances {
 
     /// Takes a replica's advice in place of its last. Returns what its shard's replicas now agree on.
     pub fn advise(&mut self, from: ReplicaId, advice: Advice) -> Advice {
+        self.heard(from);
         let (said, agreed) = &mut self.advice[from.shard.index()];
         said[usize::from(from.index)] = advice;
         if mem::replace(agreed, Advice::agreed(said)) != *agreed {
@@ -113,8 +118,16 @@ impl Allowances {
         *agreed
     }
 
+    /// Notes that no more advice is to be awaited from a replica.
+    fn heard(&mut self, from: ReplicaId) {
+        if self.heard[from.shard.index()].insert(from) {
+            self.eased.extend(self.lines.iter().map(|&(cooperative, _)| cooperative));
+        }
+    }
+
     /// Takes a replica's word that it is a request's turn.
     pub fn give_turn(&mut self, from: ReplicaId, key: RequestKey) {
+        self.heard(from);
         self.turns.give(from, key);
         self.eased.extend(self.turns.has(key).then_some(key.submitter));
     }
@@ -143,7 +156,7 @@ impl Allowances {
             && !self.lines.contains(&(path.submitter, path.home))
             && !self.is_used_up(now, path, path.home)
         {
-            self.turns.want(id.0, path);
+            self.turns.want(now, id.0, path);
         }
         obstacle.inspect(|&shard| self.join(shard, id, path.clone())).is_some()
     }
@@ -170,6 +183,9 @@ impl Allowances {
 
     /// Moves the lines. Returns the requests that may now be sent, which have [entered](Self::enter).
     pub fn release(&mut self, now: Moment) -> Vec<WaitId> {
+        for home in self.turns.long_asked(now) {
+            home.replicas().for_each(|replica| self.heard(replica));
+        }
         let mut released = Vec::new();
         for cooperative in mem::take(&mut self.eased) {
             // Home's line moves last, since the others' requests may join it and are older.
@@ -181,13 +197,13 @@ impl Allowances {
                 {
                     let lacks_turn = self.needs_turn(path) && !self.turns.has(id.0);
                     if lacks_turn && shard == path.home {
-                        self.turns.want(id.0, path);
+                        self.turns.want(now, id.0, path);
                         break;
                     }
                     let (id, path) = self.take(holding, call).expect("it is first in line");
                     let obstacle = path.obstacle(|shard| self.is_used_up(now, &path, shard));
                     if lacks_turn && obstacle.is_none() {
-                        self.turns.want(id.0, &path);
+                        self.turns.want(now, id.0, &path);
                     }
                     match obstacle.or(lacks_turn.then_some(path.home)) {
                         Some(other) => self.join(other, id, path),
@@ -273,6 +289,12 @@ impl Allowances {
     /// Whether a request would overdraw its allowance at home by more than it may without a turn.
     fn needs_turn(&self, path: &Path) -> bool {
         let advice = self.advice[path.home.index()].1;
+        if advice.others == 0 && self.heard[path.home.index()].len() < QUORUM {
+            let outstanding = self.uses.get(&(path.submitter, path.home)).map(|it| it.outstanding);
+            let little =
+                (ceiling(&self.network) + MAX_LEGS as u32) / MAX_CLIENTS_PER_GRANTOR as u32;
+            return outstanding.unwrap_or(0) + path.weight > little;
+        }
         advice.needs_turn(path.weight) && {
             let unused = Use::default();
             let used = self.uses.get(&(path.submitter, path.home)).unwrap_or(&unused);

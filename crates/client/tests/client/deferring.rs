@@ -6,10 +6,10 @@ use std::{
 };
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use tallyport_client::{Config, Error, Holdback, Patience};
+use tallyport_client::{Config, Credentials, Error, Holdback, Patience};
 use tallyport_known_issue::known_issue;
 use tallyport_protocol::{
-    FAULTS, Outcome, REPLICAS, RequestKey, ShardId, SignedRequest,
+    CooperativeId, FAULTS, Outcome, QUORUM, REPLICAS, RequestKey, ShardId, SignedRequest,
     allowance::{Advice, Grant},
     wire::{ToClient, ToReplica},
 };
@@ -795,5 +795,23 @@ async fn another_shard_that_is_full_is_sent_no_more_than_it_has_decided_and_less
         scene.run(1, (5 * burst, &[1]), 0).await;
         let expected = burst + burst * earned_percent / 100;
         assert!(scene.queue.len().abs_diff(expected) <= 2, "{} for {expected}", scene.queue.len());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_client_sends_little_until_a_quorum_has_advised_it_or_a_second_has_passed() {
+    for (advisers, held_ms) in [(QUORUM, 0), (QUORUM - 1, 800)] {
+        let shards = Shards::new(16).assumed_to_do(LEAST_LEGS_PER_S);
+        let cooperatives = [(CooperativeId(0), shards.keyring.cooperatives[0].clone())].into();
+        let credentials = Credentials { cooperatives, auditor: None };
+        let stage = Stage::unadvised(credentials, shards, Config::default(), 0);
+        let mut scene = Scene { stage, ..Scene::new() };
+        scene.run(1, (100, &[0]), 0).await;
+        assert_eq!(scene.queue.len(), 17);
+        scene.advise(advisers, Advice::default()).await;
+        scene.listen(held_ms).await;
+        assert!(held_ms == 0 || scene.queue.len() == 17);
+        scene.listen(400).await;
+        assert_eq!(scene.queue.len(), 100);
     }
 }

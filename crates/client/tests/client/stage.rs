@@ -98,7 +98,17 @@ impl Stage {
         Self::acting_for(credentials, shards, config, seed)
     }
 
+    /// The client knows from the start that it is alone.
     pub fn acting_for(credentials: Credentials, shards: Shards, config: Config, seed: u64) -> Self {
+        let stage = Self::unadvised(credentials, shards, config, seed);
+        let homes = (0..3).filter_map(|it| stage.shards.network.shard_of(CooperativeId(it)));
+        for replica in homes.flat_map(ShardId::replicas) {
+            stage.say(replica, ToClient::Advice(Default::default()));
+        }
+        stage
+    }
+
+    pub fn unadvised(credentials: Credentials, shards: Shards, config: Config, seed: u64) -> Self {
         let (sender, events) = mpsc::channel(4_096);
         let wires = Wires { replicas: Arc::default(), events: sender };
         let (network, rng) = (shards.network.clone(), StdRng::seed_from_u64(seed));

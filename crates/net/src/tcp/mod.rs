@@ -57,6 +57,7 @@ use self::{
 pub use self::{
     coalescing::Coalescer,
     hello::{Incompatible, probe},
+    limits::MAX_CLIENTS_PER_GRANTOR,
 };
 use crate::{ClientId, Credentials, Events, Links, Peer, Setbacks};
 

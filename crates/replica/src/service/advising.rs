@@ -58,10 +58,15 @@ impl Service {
 
     /// Tells the clients whose advice has changed much, given how late the replica's loop runs.
     pub fn advise(&mut self, host: &Host, post: &Post, lag: Duration) {
+        self.give_advice(host, post, lag);
+        // A client takes a turn to mean that it has had all the advice that there is.
         if mem::take(&mut self.adviser.are_turns_due) {
             self.give_turns(host, post);
         }
         self.repeat_advice(post, host.clock.elapsed());
+    }
+
+    fn give_advice(&mut self, host: &Host, post: &Post, lag: Duration) {
         let (Adviser { peak: (earned, _), given, is_due, .. }, network) =
             (&mut self.adviser, &host.network);
         let is_strained = lag > if given.is_strained { STRAIN / 2 } else { STRAIN };
