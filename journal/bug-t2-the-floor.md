@@ -18,6 +18,9 @@ a core, a view with a light block takes 1 to 1.6 s, the lease lapses, and a full
 Smaller windows were not built. A window decides outcomes, and `least_legs_per_s` is not part of the network's id, so it would take a new rule. With 40 shards, 5 s of the floor is 512 legs for each home, and
 one cooperative may use half. At 50,000 transfers a second of `lopsided`, one home sends another shard 870 legs a second, so that would be full whenever an acknowledgement took 0.3 s.
 
+Since [T23](bug-t23-one-merchants-tail.md), clients that keep to their allowances send less to another shard as it fills, and a crowd's payrolls [take turns](bug-t15-a-crowd-of-clients.md). Neither makes a window smaller, and the case above was not run again.
+The ceiling on what is sent to another shard is still each home's own, so all homes together can send it more than one ceiling.
+
 **Cost.** A shard that is far above its declared floor refuses more. Single runs of `clearing`, unless a row says otherwise:
 
 | | Before | After |

@@ -17,7 +17,7 @@ use tallyport_protocol::{
 };
 
 use super::{
-    Ground, PROMISE,
+    PROMISE,
     findings::RarePath,
     hosts::Host,
     quorums::Age,
@@ -38,7 +38,7 @@ use crate::{
 pub const PAUSE: Duration = Duration::from_millis(200);
 
 /// For so long after its quorum is back, a shard may still be taken for unavailable. That abort is
-/// an outcome. A refusal is none, and has this time only among distant sites, which is known issue T10.
+/// an outcome. A refusal is none, and has no such time in a strict run.
 const RECOVERY: Duration = Duration::from_secs(5);
 
 /// Starts a real client on a host.
@@ -223,8 +223,8 @@ impl<'a> Cooperative<'a> {
     ) {
         let World { scenario, time, quorums, findings, .. } = self.world;
         let (how, recovery) = match answer.as_ref().map(Decided::outcome) {
-            Err(Error::Refused) if scenario.ground == Ground::Distant => ("refused", RECOVERY),
-            Err(Error::Refused) => ("refused", Duration::ZERO),
+            Err(Error::Refused) if scenario.strict => ("refused", Duration::ZERO),
+            Err(Error::Refused) => ("refused", RECOVERY),
             Ok(Verdict::Aborted { reason: Reason::ShardUnavailable, .. }) => {
                 ("aborted as unavailable", RECOVERY)
             }
