@@ -30,7 +30,7 @@ Both were so at `a315713` too. The commits between were not bisected.
 a decision that took over 1 s earns less in proportion. The allowance at home is as it was.
 
 **Tests.** `deferring::another_shard_that_is_full_is_sent_no_more_than_it_has_decided_and_less_if_that_was_late`. The bar is back in `transfers_that_all_pay_one_merchant_…`, with its load and seed.
-While the bar was in a marked test, the planted bug `no-allowance-abroad` survived that test. It fails it again.
+While the bar was in a marked test, the planted bug `no-allowance-abroad` survived that test: its longest wait was 6.7 s, and it had no abort, so only the bar could tell. It fails that test again.
 
 **Failed attempts.** Seed 0 still took 4,933 to 5,132 ms with each of these turned off: the larger allowance for a shard that is behind (T10), leftovers and light streams (T8), and copies by the timer (T4).
 To let growth fall from the first unused percent, and not from half, was no better: with both halves the longest of 16 seeds took 4,566 ms.
