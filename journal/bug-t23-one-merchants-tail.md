@@ -17,6 +17,7 @@ The simulator is deterministic, and any change of timing makes a seed another ru
 | `3b048bb` | 2 | 5,269 |
 | The first half of the fix | 1 | 5,190 |
 | Both halves | 0 | 4,158 |
+| Both, with the fixes of T8 and T15 | 0 | 4,509 |
 
 **Cause.** In seed 0 the slowest transfers stood 2 s in their client's line. The stream to the merchant's shard was by then over 2 s long, so its lease had lapsed. They took the full vote,
 and so went through that stream twice. Two things had let the stream grow so long.
