@@ -88,6 +88,10 @@ Also `audit::a_later_block_is_seen_if_its_proof_has_brought_news_and_only_then` 
 **Cost.** A delivery and each stream's state grow by 8 bytes, so by at most 312 bytes a block at 40 shards, with no new hash or signature. The wire format is version 5, and older logs and snapshots cannot be read.
 `rebuild` also refuses if a block that the backup lacks has proved a repeated batch or a late acknowledgement to another shard. That block may have had no commit, and nothing can show it.
 
+**What that missed.** A replica can log a delivery of a lost block, be down during the resume, and start with the new manifest. Until it had caught up, it named that void view under the new signing id.
+Two liars made it three, and a resumed replica that heard them did not vote: `nor_is_one_that_it_had_logged_before_it_got_the_new_manifest`, which shows the witness's answer.
+After a shard's resume, the log now counts only once the final state has a later proof of that shard. So for the first delivery after a resume, a witness that has restarted knows only what is final.
+
 ## Five answers were taken for a shard's
 
 **How it showed.** A replica stopped asking a shard once five of its replicas had answered. If two of those were behind and two lied, the one that objected was not believed, and the two others that knew were

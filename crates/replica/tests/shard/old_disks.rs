@@ -13,8 +13,8 @@ use tallyport_archive::{MemoryStore, Store};
 use tallyport_ledger::Ledger;
 use tallyport_net::{Event, Peer};
 use tallyport_protocol::{
-    Digest, Inputs, Outcome::Committed, Verified, Vote, VoteKind, catalog::SEGMENT_AGE_MS, decode,
-    encode, leaders, wire::ToReplica,
+    Digest, Inputs, Outcome::Committed, Resume, Verified, Vote, VoteKind, catalog::SEGMENT_AGE_MS,
+    decode, encode, leaders, wire::ToReplica,
 };
 use tallyport_replica::{
     Limits,
@@ -32,7 +32,7 @@ use crate::{
     replacements::Down,
     shard::{ALL, Shard},
     streams::{PARTICIPANT, Participant, transfer},
-    wires::{SHARD, vote_in},
+    wires::{SHARD, Wires, vote_in},
 };
 
 const ROLLED_BACK: Range<u8> = 0..3;
@@ -523,6 +523,21 @@ async fn a_proof_that_it_has_not_acted_on_is_not_held_against_a_shard_that_has_r
     let shard = Shard::one_of_two().await;
     take_a_batch(&shard, false).await;
     assert_eq!(answers(&shard, 0..2, Digest::ZERO).await, [Reach::default(); 2]);
+}
+
+/// Nor by a replica that logged it, was down during the resume, and has yet to catch up. Two liars would make it three.
+#[tokio::test(start_paused = true)]
+async fn nor_is_one_that_it_had_logged_before_it_got_the_new_manifest() {
+    let mut shard = Shard::one_of_two().await;
+    take_a_batch(&shard, false).await;
+    ALL.for_each(|index| shard.kill(index));
+    let genesis = Ledger::genesis(shard.wires.network.clone(), PARTICIPANT, None).unwrap();
+    let resumed = shard.wires.network.resumed([Resume::after(genesis.header(), vec![])]).unwrap();
+    let signing_id = resumed.signing_id(PARTICIPANT, u64::MAX);
+    shard.wires = Wires::new(resumed, shard.wires.keyring.clone(), Duration::ZERO);
+    shard.start(0);
+    sleep(MS * 100).await;
+    assert_eq!(answers(&shard, 0..1, signing_id).await, [Reach::default()]);
 }
 
 /// `recalled` is what the other shard still knows of what it has seen.
