@@ -15,3 +15,9 @@ still lists what it can prove, names the block, says that this may not be all, a
 
 **What the first fix missed.** A CSV file without `before_ms` took no pulse, and unlike a page it does not name its block. Every file now waits for
 one, and so is a 503 while the shard is halted. The test is `gateway::entries::no_file_is_served…`.
+
+## A statement that left out pruned entries
+
+A statement by date passed over what was pruned if the oldest kept entry was dated before its period. But block time may have stepped back before that entry, and
+the pruned ones can then be in the period. The statement had only half of its entries, and said that it was whole: `statements::so_is_one_whose_dates_came_twice…`.
+After such a step, a statement now passes over them only if its period begins within the retention. Any other fails as too old, with the cursor from which it works.

@@ -10,6 +10,8 @@
 
 use std::ops::Range;
 
+use tallyport_protocol::Entry;
+
 use super::{
     Selection,
     sources::{Copies, Sources},
@@ -22,21 +24,26 @@ pub(super) struct Stretch {
     pub until: u64,
 }
 
-/// The stretches between `after` and `latest` whose entries have these dates, in order.
+/// The stretches between `after` and `latest` whose entries have these dates, in order. No entry that is dated
+/// `retained_ms` or later can have been pruned.
 pub(super) async fn stretches(
     sources: &Sources<impl Copies>,
     after: u64,
     latest: u64,
     dates_ms: &Range<u64>,
+    retained_ms: u64,
 ) -> Result<Vec<Stretch>, Error> {
     if *dates_ms == Selection::default().dates_ms {
         return Ok(vec![Stretch { after, until: latest }]);
     }
+    // What was pruned is older than the oldest entry that is kept, unless time stepped back before that one.
+    let hides_nothing = |oldest: Entry| {
+        oldest.time_ms < dates_ms.start && (oldest.era <= after || retained_ms <= dates_ms.start)
+    };
     match search(sources, after, latest, dates_ms).await {
-        // What the network's retention has ended is older than the oldest entry that it keeps.
         Err(Error::TooOld { resume_after, .. })
             if (after..latest).contains(&resume_after)
-                && sources.entry(resume_after + 1).await?.time_ms < dates_ms.start =>
+                && hides_nothing(sources.entry(resume_after + 1).await?) =>
         {
             search(sources, resume_after, latest, dates_ms).await
         }

@@ -105,7 +105,7 @@ impl<C: Copies> Statements<C> {
         self.sources.note_latest(latest);
         let page = Page { entries: Vec::new(), next, latest, height };
         let mut draft = Draft { page, limit, deadline: self.sources.now() + PAGE_TIME };
-        match self.fill(&mut draft, selection).await {
+        match self.fill(&mut draft, selection, count.time_ms).await {
             Err(error) if draft.page.next == selection.after => Err(error),
             // The next page meets the error again, if it lasts.
             Ok(()) | Err(_) => Ok(draft.page),
@@ -117,9 +117,17 @@ impl<C: Copies> Statements<C> {
         self.sources.consecutive(after, until).await
     }
 
-    async fn fill(&self, draft: &mut Draft, selection: &Selection) -> Result<(), Error> {
+    async fn fill(
+        &self,
+        draft: &mut Draft,
+        selection: &Selection,
+        now_ms: u64,
+    ) -> Result<(), Error> {
         let (after, latest) = (draft.page.next, draft.page.latest);
-        let stretches = dates::stretches(&self.sources, after, latest, &selection.dates_ms).await?;
+        let retained_ms = now_ms.saturating_sub(self.client.network().rules().retention_ms());
+        let stretches =
+            dates::stretches(&self.sources, after, latest, &selection.dates_ms, retained_ms)
+                .await?;
         let mut trail = match selection.member.filter(|_| !stretches.is_empty()) {
             // The client has seen the block of `latest`, so this balance is no older.
             Some(member) => {
