@@ -43,3 +43,5 @@ That missed a stray value which is itself a verb, as in `tallyport --dir dev tra
 
 Four more mistakes still exited 2. One was any wrong flag of a payroll that has no `--key`, such as `transfer --csv pay.csv --timeout 0`, though every payroll has a name. The others were a misspelt verb, a flag that lacks its value and
 so takes the word of an account change, and `--dir transfer retry` with a payroll's id. One rule now serves all four verbs: a key, an id or `--csv` anywhere leaves the outcome open. They are five more cases of that test.
+
+That missed a misspelt `--csv`. A file whose name ends in `.csv` now leaves the outcome open too, which is one more case of that test.

@@ -125,6 +125,7 @@ fn a_wrong_flag_on_a_repeat_is_not_its_outcome() {
         (format!("account --dir freeze 1:7 --key {key}"), "1:7", 3),
         ("transfer --csv pay.csv --timeout 0".to_owned(), "seconds", 3),
         ("transfer --csv=pay.csv --name may --hurry".to_owned(), "--hurry", 3),
+        ("transfer --cvs pay.csv --line-by-line".to_owned(), "--cvs", 3),
         (format!("--dir net balance {SOME_ID}"), "--dir", 2),
         (format!("transfer --from 1:7=1.005 --to 2:9=1.005 --key {key}"), "not an amount", 2),
         (format!("transfer --from 1:7=1.00 --key {key}"), "--to", 2),

@@ -100,11 +100,11 @@ pub fn is_named(command: &clap::Command, arguments: &[String], error: &clap::Err
         || error.kind() == ErrorKind::InvalidSubcommand;
     // Legs beside a file are no payroll that any run can have begun.
     let has_legs = arguments.iter().any(|it| parse_leg(it).is_ok());
-    // The key's flag may be misspelt, and a payroll's id is no key.
+    // The flag of the key or the file may be misspelt, and a payroll's id is no key.
     let is_name = |it: &String| {
         let split = it.split_once('=').filter(|(flag, _)| flag.starts_with('-'));
         let (flag, value) = split.unwrap_or((it, it));
-        (flag == "--csv" && !has_legs)
+        ((flag == "--csv" || value.ends_with(".csv")) && !has_legs)
             || value.parse::<IdempotencyKey>().is_ok()
             || value.parse::<RequestId>().is_ok()
     };
