@@ -39,9 +39,17 @@ Tests: `so_does_one_in_which_the_store_is_lost_too`, `nothing_that_is_left_after
 It costs each operator one command in the runbook's first step. A `resume` that is killed between spending the voucher and making the log cannot be repeated, and if that leaves fewer than five, all begin again.
 The record has a new field, which both verifiers hash.
 
+**A copy of the folder brought the voucher back.** With a copy from between drawing and resuming, and the store lost, a replica resumed twice: `nor_can_a_copy_from_between_drawing_and_resuming_…`.
+The voucher now also covers the time at which the secret's file was created, which no copy reproduces. So a folder that moves to another file system after drawing loses its voucher.
+
+A replica that joins without resuming keeps its voucher. But three correct replicas have spent theirs before a shard goes on, so at most four could vote again under that signing id.
+
 **`--accept-resumes` also took a manifest that dropped an earlier resume** of the shard that it named. At a second, true resume a coordinator could so bring the first one's lost blocks back, and every party took that by following the runbook.
 The option now takes only added resumes, none of which goes back before an earlier one. Giving up the last one takes `--withdraw-resume`, and nothing takes any other change:
 `deploying::a_coordinator_cannot_drop_or_alter_an_earlier_resume_beside_a_true_one`.
+
+**The runbook could not be followed on a deployed network.** It said to stop the seven replicas, and then to use the other shards. But a supervisor runs all of a machine's replicas or none.
+The steps now leave the machines running, and stop one at a time to resume. They were followed by hand on eight supervised folders with two shards, each with its own store. No test does that.
 
 **Options that were not built.** The resumed shard could announce a new epoch on its streams. But an old slice can arrive before the announcement, and a replica with an empty disk
 or an offline verifier would never hear it. The header's `epoch` was left alone too: it is for a change of members, and the engine would have had to change epoch in mid-chain.
@@ -54,5 +62,5 @@ A status has 32 more bytes, and the wire format is version 4. Nothing changes in
 **What is left.** Whoever keeps the old manifest still believes the lost blocks, and takes the new ones for forgeries. The manifest is all that a verifier has, so nothing else can tell it.
 A receipt of a block that was kept is void if a lost descendant's certificate proves it, and must be looked up again.
 
-A copy of a replica's folder from between drawing and resuming has the secret, and `deploy restore` leaves it out. If five such copies are put back by hand, and the stores are lost, the five can resume twice.
-Copies from just after resuming could do the same without the command: those are [old disks that no witness can tell](bug-l10-witnesses.md#what-no-rule-can-tell), and that is L10.
+An image of a replica's disk from between drawing and resuming has the voucher, as a copy has on a file system that keeps no time of creation. If five of those are put back, and the stores are lost, the five can resume twice.
+Images from just after resuming could do the same without the command: those are [old disks that no witness can tell](bug-l10-witnesses.md#what-no-rule-can-tell), and that is L10.

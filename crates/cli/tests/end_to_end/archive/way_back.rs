@@ -386,6 +386,23 @@ fn nothing_that_is_left_after_a_second_loss_can_resume_under_the_first_signing_i
 }
 
 #[test]
+fn nor_can_a_copy_from_between_drawing_and_resuming_though_the_store_is_lost() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    past.pay_at([days_ago(5)]);
+    past.snapshot();
+    scratch.json("archive rebuild --shard 0 --out rebuilt", 0);
+    install_manifest(&scratch);
+    scratch.shell("rm -r tallyport-dev/replicas/*/data; cp -a tallyport-dev copy").exits(0);
+    let resume = || scratch.run("archive resume rebuilt/0.backup --accept-loss-after 2");
+    resume().exits(0);
+    scratch.shell("rm -r tallyport-dev/replicas/*/data tallyport-dev/archive").exits(0);
+    scratch.shell("cp -a copy/. tallyport-dev").exits(0);
+    resume().exits(1).says("has no voucher that the manifest names");
+}
+
+/// Hard links stand in for an image of the disk, which no file can tell from the original.
+#[test]
 fn a_voucher_that_a_copy_has_brought_back_is_refused_by_the_store() {
     let scratch = Scratch::new();
     let mut past = Past::new(&scratch);
@@ -394,11 +411,11 @@ fn a_voucher_that_a_copy_has_brought_back_is_refused_by_the_store() {
     scratch.json("archive rebuild --shard 0 --out rebuilt", 0);
     install_manifest(&scratch);
     scratch
-        .shell("rm -r tallyport-dev/replicas/*/data; cp -r tallyport-dev/replicas copy")
+        .shell("rm -r tallyport-dev/replicas/*/data; cp -al tallyport-dev/replicas copy")
         .exits(0);
     let resume = || scratch.run("archive resume rebuilt/0.backup --accept-loss-after 2");
     resume().exits(0);
-    scratch.shell("rm -r tallyport-dev/replicas; cp -r copy tallyport-dev/replicas").exits(0);
+    scratch.shell("rm -r tallyport-dev/replicas; mv copy tallyport-dev/replicas").exits(0);
     resume().exits(1).says("has resumed under this manifest before");
 }
 

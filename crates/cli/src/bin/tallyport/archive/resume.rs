@@ -7,7 +7,7 @@
 //!
 //! A resume voids the blocks that were lost before it, and none that are lost after it. So a file serves only
 //! under the signing id for which it was confirmed, and each replica spends its [`voucher`] for that id. Its store
-//! records that too, in case a copy of the replica's folder brings the voucher back.
+//! records that too, in case an image of the replica's disk brings the voucher back.
 
 use std::{fs, path::PathBuf, slice};
 

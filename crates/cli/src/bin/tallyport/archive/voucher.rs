@@ -5,11 +5,17 @@
 //! secret's digest is the voucher, which goes into the manifest's [`Resume`], and so into the signing id.
 //! Resuming deletes the secret. A second loss then needs new vouchers, and so a new signing id, under
 //! which nothing counts that was certified in between.
+//!
+//! The digest also covers the moment at which the file system created the secret's file. So a copy of the
+//! replica's folder brings no voucher back, though an image of its whole disk does.
 
 use std::{
-    fmt, fs, io,
+    fmt,
+    fs::{self, File},
+    io,
     path::{Path, PathBuf},
     str::FromStr,
+    time::UNIX_EPOCH,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -25,10 +31,8 @@ use crate::{
 
 const VOUCHER: Domain = Domain::new("tallyport resume voucher");
 
-/// The file in a replica's folder that has its unspent secrets, end to end.
+/// The folder in a replica's own that has a file for each unspent secret.
 const SECRETS: &str = "vouchers";
-
-type Secret = [u8; 32];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -48,8 +52,11 @@ pub struct Voucher {
 }
 
 impl Voucher {
-    fn of(replica: ReplicaId, secret: &Secret) -> Self {
-        Self { replica, digest: VOUCHER.hash(&(replica, secret)) }
+    fn of(replica: ReplicaId, file: &Path) -> io::Result<Self> {
+        let (secret, created) = (fs::read(file)?, file.metadata()?.created().ok());
+        let created = created.and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        let digest = VOUCHER.hash(&(replica, secret, created.map(|it| it.as_nanos())));
+        Ok(Self { replica, digest })
     }
 }
 
@@ -82,35 +89,35 @@ pub fn run(Args { shard, dir }: Args) -> Result<Answer> {
 }
 
 /// A voucher that no manifest has yet. Earlier ones stay good, since one may be on its way into a
-/// manifest. They are never given out again, since a copy of the folder may have brought them back.
+/// manifest. They are never given out again, since an image of the disk may have brought them back.
 pub fn draw(folder: &NetworkFolder, id: ReplicaId) -> Result<Voucher> {
-    let (path, secret) = (path(folder, id), rand::random::<Secret>());
-    write(&path, &[&read(&path)?, &secret[..]].concat())?;
-    Ok(Voucher::of(id, &secret))
+    let secrets = path(folder, id);
+    let file = secrets.join(format!("{:016x}", rand::random::<u64>()));
+    durable::create_folder(&secrets)
+        .and_then(|()| durable::replace(&file, &rand::random::<[u8; 32]>()))
+        .and_then(|()| Voucher::of(id, &file))
+        .with_context(|| format!("cannot write {}", file.display()))
 }
 
 /// Whether the replica has yet to spend a voucher that this resume names.
 pub fn is_held(folder: &NetworkFolder, id: ReplicaId, resume: &Resume) -> Result<bool> {
-    let secrets = read(&path(folder, id))?;
-    Ok(secrets.as_chunks().0.iter().any(|it| resume.vouchers.contains(&Voucher::of(id, it).digest)))
+    let secrets = path(folder, id);
+    let held: io::Result<Vec<_>> = match secrets.read_dir() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        files => files.and_then(|files| files.map(|it| Voucher::of(id, &it?.path())).collect()),
+    };
+    let held = held.with_context(|| format!("cannot read {}", secrets.display()))?;
+    Ok(held.iter().any(|it| resume.vouchers.contains(&it.digest)))
 }
 
-/// Spends all of the replica's vouchers.
+/// Spends all of the replica's vouchers, of which it must have one.
 pub fn spend(folder: &NetworkFolder, id: ReplicaId) -> Result<()> {
-    write(&path(folder, id), &[])
+    let secrets = path(folder, id);
+    fs::remove_dir_all(&secrets)
+        .and_then(|()| File::open(folder.replica_path(id))?.sync_all())
+        .with_context(|| format!("cannot delete {}", secrets.display()))
 }
 
 fn path(folder: &NetworkFolder, id: ReplicaId) -> PathBuf {
     folder.replica_path(id).join(SECRETS)
-}
-
-fn read(path: &Path) -> Result<Vec<u8>> {
-    match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-        read => read.with_context(|| format!("cannot read {}", path.display())),
-    }
-}
-
-fn write(path: &Path, secrets: &[u8]) -> Result<()> {
-    durable::replace(path, secrets).with_context(|| format!("cannot write {}", path.display()))
 }
