@@ -25,3 +25,5 @@ receipt, and is that receipt's outcome if its body equals the caller's. Every ot
 
 Four new cases of `test_a_paid_transfer_never_raises` failed before. So did `test_a_key_that_paid_is_not_reused_on_a_proxys_word` and `test_a_repeat_with_the_same_legs_in_another_order…`. Two older tests
 expected a wrong token to raise, and now expect `Unknown` with the same code. That is the cost: a program that repeats every `Unknown` must look at `refusal`, or it repeats until its token is put right. A 409 takes one more call.
+
+The README's example now prints an `Unknown`'s `why`. With a wrong token it said only to run it again, which could never help.
