@@ -107,7 +107,7 @@ impl Inbox {
             usable.clone().next().map(|_| (next, usable))
         }));
         let sources = offers.len().max(1);
-        offers.rotate_left((turn % sources as u64) as usize);
+        offers.rotate_left(super::opener(turn, sources));
 
         let share = (room / sources as u32).max(Batch::MAX_WEIGHT);
         let mut is_first = true;

@@ -153,3 +153,25 @@ impl Mempool {
         self.previews.expire(now);
     }
 }
+
+/// Which of so many senders goes first in this view, and so may overfill a small block. If their number is a multiple of
+/// the replicas', each would always fall to the same leader, which may be down. So then each round starts one further on.
+fn opener(view: u64, senders: usize) -> usize {
+    let senders = senders.max(1) as u64;
+    let shift = if senders.is_multiple_of(REPLICAS as u64) { view / senders } else { 0 };
+    ((view % senders + shift) % senders) as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_sender_goes_first_with_every_leader() {
+        for senders in 1..50 {
+            let own_views = (3..).step_by(REPLICAS).take(senders);
+            let openers = BTreeSet::from_iter(own_views.map(|view| opener(view, senders)));
+            assert_eq!(openers.len(), senders, "of {senders}");
+        }
+    }
+}

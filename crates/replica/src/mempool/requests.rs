@@ -216,7 +216,7 @@ impl RequestQueues {
             let distinct = merged.dedup_by(|a, b| a.1.request.key == b.1.request.key);
             (suspect.is_some(), distinct.peekable())
         }));
-        let first = (turn % groups.len().max(1) as u64) as usize;
+        let first = super::opener(turn, groups.len());
         groups.rotate_left(first);
         // Suspects get only what is left: their copies may be spoiled, or made up to waste the room.
         let mut suspects = Vec::from_iter(groups.extract_if(.., |(is_suspect, _)| *is_suspect));
