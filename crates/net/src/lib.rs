@@ -14,7 +14,7 @@ use std::{collections::BTreeSet, time::Duration};
 use bytes::Bytes;
 use tallyport_protocol::{CooperativeId, Network, ReplicaId, ShardId};
 
-pub use clock::{Clock, TokioClock, unix_ms};
+pub use clock::{Clock, CoreTimes, TokioClock, unix_ms};
 pub use credentials::{Credentials, CredentialsError};
 pub use setbacks::{Setback, Setbacks};
 

@@ -161,6 +161,11 @@ impl Allowances {
         obstacle.inspect(|&shard| self.join(shard, id, path.clone())).is_some()
     }
 
+    /// How long a request of this home is deferred, unless its caller says otherwise.
+    pub fn patience(&self, home: ShardId) -> Duration {
+        self.advice[home.index()].1.patience()
+    }
+
     pub fn has_deferred(&self) -> bool {
         !self.lines.is_empty()
     }
@@ -325,7 +330,7 @@ impl Allowances {
         let there = self.grants[shard.index()].1;
         let earnings = Earnings { earned: earned.latest(), in_transit, there };
         let (grant, advice) = (self.grants[path.home.index()].1, self.advice[path.home.index()].1);
-        grant.advised_allowance(advice, &self.network, path.home, shard, earnings)
+        advice.cut(grant.advised_allowance(advice, &self.network, path.home, shard, earnings))
     }
 
     fn join(&mut self, shard: ShardId, id: WaitId, path: Path) {

@@ -726,6 +726,19 @@ async fn a_shard_that_stops_finds_only_what_the_floor_allows_however_fast_it_was
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_shard_that_more_than_f_call_starved_is_sent_little_and_the_rest_is_soon_refused() {
+    for (advisers, is_starved) in [(FAULTS, false), (FAULTS + 1, true)] {
+        let mut scene = Scene::new();
+        scene.advise(advisers, Advice { is_starved: true, ..Advice::default() }).await;
+        scene.run(1, (200, &[0]), 0).await;
+        scene.listen(500).await;
+        let sent = scene.queue.len();
+        assert_eq!(sent, scene.burst(&[0]).div_ceil(if is_starved { 32 } else { 1 }));
+        assert_eq!(scene.ended.len(), if is_starved { 200 - sent } else { 0 });
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_strained_shard_is_asked_again_only_once_a_second_for_all_that_is_late() {
     let mut scene = Scene::new();
     scene.advise(FAULTS + 1, Advice { is_strained: true, ..Advice::default() }).await;

@@ -140,6 +140,11 @@ impl AdmissionControl {
         self.scheduler.due()
     }
 
+    /// See [`Scheduler::allow_for_waits`].
+    pub fn allow_for_waits(&mut self, wait: Duration) {
+        self.scheduler.allow_for_waits(wait);
+    }
+
     /// What each account has had, and whether it is resting.
     pub fn usage(&self, now: Duration) -> Vec<(Account, Usage, bool)> {
         let usage = self.scheduler.usage();

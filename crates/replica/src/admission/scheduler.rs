@@ -22,6 +22,9 @@ use tallyport_protocol::{CooperativeId, FAULTS, ReplicaId};
 /// How much work an account may have at once, before its share applies.
 pub(super) const SAVINGS: Duration = Duration::from_millis(200);
 
+/// At a replica that is starved, it may also have so many waits for a core.
+const SAVED_WAITS: u32 = 4;
+
 /// A peer's votes may take one part in this many of the time.
 const VOTER_PARTS: u32 = 5;
 const _: () = assert!(2 * FAULTS < VOTER_PARTS as usize, "liars must leave most of the time");
@@ -117,6 +120,7 @@ pub(crate) struct Scheduler<Job> {
     /// begins to wait starts from there, so idling earns it nothing.
     levels: [Duration; 2],
     places_given: u64,
+    savings: Duration,
 }
 
 struct Balance<Job> {
@@ -132,7 +136,13 @@ struct Balance<Job> {
 impl<Job> Scheduler<Job> {
     pub fn new() -> Self {
         let (accounts, line, resting, levels) = Default::default();
-        Self { accounts, line, resting, levels, places_given: 0 }
+        Self { accounts, line, resting, levels, places_given: 0, savings: SAVINGS }
+    }
+
+    /// Work is timed by the clock, so any job may be charged for a wait for a core, which takes this long.
+    /// That evens out over many jobs. Meanwhile it must not put a leader's votes to rest.
+    pub fn allow_for_waits(&mut self, wait: Duration) {
+        self.savings = SAVINGS + wait * SAVED_WAITS;
     }
 
     /// Queues a job whose frame has so many bytes, and returns whether there was room for it.
@@ -204,7 +214,7 @@ impl<Job> Scheduler<Job> {
 
     fn rests_until(&self, account: Account) -> Duration {
         let paid_at = self.accounts.get(&account).map(|balance| balance.paid_at);
-        paid_at.unwrap_or_default().saturating_sub(SAVINGS * account.parts())
+        paid_at.unwrap_or_default().saturating_sub(self.savings * account.parts())
     }
 
     fn line_up(&mut self, account: Account) {
@@ -303,6 +313,17 @@ mod tests {
             assert!(thread.scheduler.push(account, MS, 0, thread.now));
         }
         assert_eq!([(); 4].map(|()| thread.step()), [voter, light, light, light]);
+    }
+
+    #[test]
+    fn a_voter_whose_jobs_waited_for_a_core_does_not_rest_but_a_flood_still_does() {
+        let (mut scheduler, voter) = (Scheduler::<()>::new(), Account::Voter(1));
+        scheduler.allow_for_waits(MS * 300);
+        let rests = Vec::from_iter((1..=10).map(|job| {
+            scheduler.charge(voter, SAVINGS, SAVINGS * job);
+            scheduler.is_resting(voter, SAVINGS * job)
+        }));
+        assert_eq!((rests[2], rests[9]), (false, true));
     }
 
     #[test]

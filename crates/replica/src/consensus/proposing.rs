@@ -160,7 +160,8 @@ impl Consensus {
     /// Checks and executes a plan. `None` if something in it is false.
     async fn build(&mut self, cx: &mut Context<'_>, plan: Plan) -> Option<Built> {
         let (weight, plan) = (plan.inputs.weight(), Arc::new(plan));
-        let unsent = (weight <= LIGHT).then(|| plan.clone());
+        // A starved leader would lose its core to the followers that it woke.
+        let unsent = (weight <= LIGHT || cx.pacemaker.pace().is_starved()).then(|| plan.clone());
         let kept = cx.pacemaker.is_plain(plan.view).then(|| plan.clone());
         if unsent.is_none() {
             // The plan leaves first, so that the others work on it while we do.

@@ -34,6 +34,7 @@ use prometheus_client::{
     registry::Registry,
 };
 use tallyport_archive::history::Health;
+use tallyport_net::CoreTimes;
 use tallyport_protocol::{ReplicaId, Work};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -174,6 +175,15 @@ impl Collector for Vitals {
         out.gauge("undecided", "Transfers voted for and not decided", self.undecided as u64)?;
         out.gauge("log_backlog_bytes", "Log that is not on disk yet", self.log_backlog_bytes)?;
         out.gauge("backup_height", "The last block in its store's backup", self.backup_height)?;
+        out.gauge("lag_seconds", "How late its loop has lately run", self.lag.as_secs_f64())?;
+        let CoreTimes { ran, waited } = self.core_times;
+        let times = [("running", ran), ("waiting", waited)];
+        let times = times.into_iter().map(|(state, time)| ([("state", state)], time.as_secs_f64()));
+        out.counters(
+            "loop_seconds",
+            "Time that its loop has had a core, or waited for one",
+            times,
+        )?;
         out.gauge("clients", "Clients that are connected", self.clients as u64)?;
         let Health { unarchived_bytes, room_bytes, missing_segments, repairs, failures } =
             self.archive;

@@ -236,8 +236,9 @@ impl Mempool {
             return None;
         }
         let copy = is_passed_on.then(|| {
-            // Over a distance, a second try would miss the block after that too.
-            let copies = if schedule.pace().crossing().is_zero() { 1 } else { 2 };
+            // Over a distance, or behind a wait for a core, a second try would miss the block after that too.
+            let is_near = schedule.pace().crossing().is_zero() && !schedule.pace().is_starved();
+            let copies = if is_near { 1 } else { 2 };
             Envelope::Peers(proposers[..copies].into(), PeerMessage::Slice(Box::new(slice.clone())))
         });
         self.inbox.insert(sender, slice);

@@ -103,6 +103,9 @@ impl Node {
     }
 
     fn tick(&mut self, now: Duration) {
+        if let Some(times) = self.host.clock.core_times() {
+            self.pacemaker.read_core_times(times, now);
+        }
         // A little at a time, so that neither the start nor the first busy block waits for it.
         // A replica that has restarted leads again within a second, and needs its links by then.
         for shard in self.unprepared.by_ref().take(5).map(ShardId) {
@@ -127,7 +130,8 @@ impl Node {
             self.chores.start_in_background(found.map(move |it| Ok(Done::Looked(look, it.into()))));
         }
         self.post.deliver(self.pacemaker.retell_clock(&*self.host.clock, now));
-        self.service.advise(&self.host, &self.post, self.pacemaker.pace().lag());
+        self.service.advise(&self.host, &self.post, self.pacemaker.pace());
+        self.admission.allow_for_waits(self.pacemaker.pace().wait_for_core());
         self.relay.allow_for_lag(self.pacemaker.pace().leeway());
         self.with_service(|service, cx| {
             service.answer_waiting(cx);

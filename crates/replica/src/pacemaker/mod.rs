@@ -7,6 +7,7 @@
 //! | `pace` | The block interval, and how long each wait is |
 //! | `pressure` | What a shortage of CPU adds to the interval |
 //! | `lag` | How late this replica's own loop runs |
+//! | `crowding` | How long it waits for a core |
 //! | `schedule` | Who proposes next, and when |
 //! | `timeouts` | Which wait applies to the present view |
 //! | `plain` | Doing without shortcuts, while the shard has no pulse |
@@ -16,6 +17,7 @@
 //! | `typical` | Measurements that f liars cannot move |
 
 mod clocks;
+mod crowding;
 mod lag;
 mod pace;
 mod plain;
@@ -30,14 +32,14 @@ mod view_ages;
 
 use std::{sync::Arc, time::Duration};
 
-use tallyport_net::Clock;
+use tallyport_net::{Clock, CoreTimes};
 use tallyport_protocol::{Header, Network, ReplicaId};
 
 use self::{
-    clocks::Clocks, pace::Pace, plain::Plain, reputation::Reputation, timeouts::Timeouts,
-    view_ages::ViewAges,
+    clocks::Clocks, plain::Plain, reputation::Reputation, timeouts::Timeouts, view_ages::ViewAges,
 };
 pub(crate) use self::{
+    pace::Pace,
     schedule::{Progress, Schedule},
     timeouts::Verdict,
 };
@@ -108,6 +110,11 @@ impl Pacemaker {
     /// Notes that the replica's loop runs.
     pub fn ran(&mut self, now: Duration) {
         self.pace.ran(now);
+    }
+
+    /// Notes how its thread has fared.
+    pub fn read_core_times(&mut self, times: CoreTimes, now: Duration) {
+        self.pace.crowding.read(times, now);
     }
 
     /// Notes when it must run again.

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures::future::BoxFuture;
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_ledger::Ledger;
-use tallyport_net::Clock;
+use tallyport_net::{Clock, CoreTimes};
 use tallyport_protocol::{
     Amount, FAULTS, Manifest, Network, Opening, Rules, ShardId, Vote, VoteKind, leaders,
 };
@@ -97,4 +97,22 @@ fn f_peers_cannot_end_a_view_but_one_more_can() {
         follower.hear_nullify(leader(2 + turn), 1);
     }
     assert_eq!(follower.watch(Duration::ZERO), Verdict::GiveUp);
+}
+
+#[test]
+fn a_starved_replica_goes_round_a_leader_long_before_it_would_give_up_on_one() {
+    let (Follower { mut pacemaker, .. }, waited) = (Follower::new(), Duration::from_millis(400));
+    pacemaker.read_core_times(CoreTimes::default(), Duration::ZERO);
+    pacemaker.read_core_times(CoreTimes { ran: waited / 100, waited }, waited);
+    assert!(pacemaker.pace().collection_time() < pacemaker.pace().patience() / 3);
+}
+
+#[test]
+fn a_starved_replica_does_not_shrink_its_blocks_for_the_time_that_it_waited_for_a_core() {
+    let (Follower { mut pacemaker, .. }, waited) = (Follower::new(), Duration::from_millis(400));
+    pacemaker.executed(1_000, waited);
+    let shrunk = pacemaker.room();
+    pacemaker.read_core_times(CoreTimes::default(), Duration::ZERO);
+    pacemaker.read_core_times(CoreTimes { ran: waited / 100, waited }, waited);
+    assert_eq!((shrunk, pacemaker.room()), (super::LEAST_ROOM, 3_000));
 }

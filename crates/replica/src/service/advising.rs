@@ -13,7 +13,7 @@ use tallyport_protocol::{
 };
 
 use super::{Service, Session};
-use crate::{host::Host, messages::Post};
+use crate::{host::Host, messages::Post, pacemaker::Pace};
 
 /// What all have earned is said to halve in no less than this. A client's own figure fades only with its
 /// next outcome, so just after a shard has slowed down it is too high.
@@ -56,9 +56,9 @@ impl Service {
         *peak = earned.latest().max((f64::from(*peak) * kept) as u32);
     }
 
-    /// Tells the clients whose advice has changed much, given how late the replica's loop runs.
-    pub fn advise(&mut self, host: &Host, post: &Post, lag: Duration) {
-        self.give_advice(host, post, lag);
+    /// Tells the clients whose advice has changed much, given how short of CPU the replica is.
+    pub fn advise(&mut self, host: &Host, post: &Post, pace: &Pace) {
+        self.give_advice(host, post, pace);
         // A client takes a turn to mean that it has had all the advice that there is.
         if mem::take(&mut self.adviser.are_turns_due) {
             self.give_turns(host, post);
@@ -66,13 +66,15 @@ impl Service {
         self.repeat_advice(post, host.clock.elapsed());
     }
 
-    fn give_advice(&mut self, host: &Host, post: &Post, lag: Duration) {
+    fn give_advice(&mut self, host: &Host, post: &Post, pace: &Pace) {
         let (Adviser { peak: (earned, _), given, is_due, .. }, network) =
             (&mut self.adviser, &host.network);
-        let is_strained = lag > if given.is_strained { STRAIN / 2 } else { STRAIN };
+        let is_starved = pace.is_starved();
+        let is_strained =
+            is_starved || pace.lag() > if given.is_strained { STRAIN / 2 } else { STRAIN };
         // A shard that does less because it is short of CPU has no more room for that.
         let earned = if is_strained { given.earned.max(*earned) } else { *earned };
-        let latest = Advice::new(network, earned, is_strained);
+        let latest = Advice { is_starved, ..Advice::new(network, earned, is_strained) };
         if latest.differs_much(given) {
             (*given, *is_due) = (latest, true);
         }

@@ -14,5 +14,6 @@ mod pruning;
 mod shard;
 mod slices;
 mod stage;
+mod starving;
 mod votes;
 mod waste;

@@ -7,7 +7,7 @@ use futures::{FutureExt, future::BoxFuture};
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_archive::MemoryStore;
 use tallyport_ledger::Ledger;
-use tallyport_net::{ClientId, Clock, Event, Links, Peer, Rights, TokioClock};
+use tallyport_net::{ClientId, Clock, CoreTimes, Event, Links, Peer, Rights, TokioClock};
 use tallyport_protocol::{
     Amount, Certificate, Certified, Header, Keyring, Manifest, Network, Opening, QUORUM, REPLICAS,
     ReplicaId, Rules, ShardId, TagKeys, Timing, decode, encode,
@@ -30,7 +30,11 @@ pub const START_MS: u64 = 1_800_000_000_000;
 
 /// A clock whose date too stands still and leaps with tokio's time.
 #[derive(Clone, Copy, Default)]
-pub struct StageClock(TokioClock);
+pub struct StageClock {
+    time: TokioClock,
+    /// How many busy threads share the replica's core, by the system's word.
+    rivals: u32,
+}
 
 impl Clock for StageClock {
     fn unix_ms(&self) -> u64 {
@@ -38,11 +42,16 @@ impl Clock for StageClock {
     }
 
     fn elapsed(&self) -> Duration {
-        self.0.elapsed()
+        self.time.elapsed()
     }
 
     fn sleep_until(&self, elapsed: Duration) -> BoxFuture<'static, ()> {
-        self.0.sleep_until(elapsed)
+        self.time.sleep_until(elapsed)
+    }
+
+    fn core_times(&self) -> Option<CoreTimes> {
+        let ran = self.elapsed() / (self.rivals + 1);
+        Some(CoreTimes { ran, waited: ran * self.rivals })
     }
 }
 
@@ -103,14 +112,21 @@ impl Stage {
 
     /// The same, from whatever is on this disk.
     pub fn start(disk: Arc<MemoryDisk>, round_trip_ms: u16, send_takes: Duration) -> Self {
-        Self::launch(disk, Limits::default(), round_trip_ms, send_takes)
+        Self::launch(disk, Limits::default(), round_trip_ms, send_takes, 0)
     }
 
     /// A new replica with these limits.
     pub async fn limited(limits: Limits) -> Self {
         let disk = Arc::new(MemoryDisk::new());
         format(disk.clone(), &limits).await.unwrap();
-        Self::launch(disk, limits, 0, Duration::ZERO)
+        Self::launch(disk, limits, 0, Duration::ZERO, 0)
+    }
+
+    /// A new replica whose system says that it takes turns with so many busy threads.
+    pub async fn crowded(rivals: u32, send_takes: Duration) -> Self {
+        let disk = Arc::new(MemoryDisk::new());
+        format(disk.clone(), &Limits::default()).await.unwrap();
+        Self::launch(disk, Limits::default(), 0, send_takes, rivals)
     }
 
     fn launch(
@@ -118,6 +134,7 @@ impl Stage {
         limits: Limits,
         round_trip_ms: u16,
         send_takes: Duration,
+        rivals: u32,
     ) -> Self {
         let opening = Opening::Generated { accounts_per_cooperative: 8, balance: Amount(100) };
         let rng = &mut StdRng::seed_from_u64(0);
@@ -130,7 +147,8 @@ impl Stage {
         let (network, key) = (Arc::new(Network::new(manifest).unwrap()), &keyring.replicas[0]);
         let ((events, received), (frames, sent)) =
             (mpsc::channel(4_096), mpsc::unbounded_channel());
-        let ((dials, dialled), clock) = (mpsc::unbounded_channel(), StageClock::default());
+        let (dials, dialled) = mpsc::unbounded_channel();
+        let clock = StageClock { rivals, ..StageClock::default() };
         let (slowings, slowed) = mpsc::unbounded_channel();
         let store = MemoryStore::default();
         tokio::spawn(serve(Parts {

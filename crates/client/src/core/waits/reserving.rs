@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tallyport_protocol::{RequestKey, allowance::PATIENCE};
+use tallyport_protocol::RequestKey;
 use tokio::sync::oneshot;
 
 use super::{WaitId, Waits, all_on};
@@ -46,7 +46,8 @@ impl Waits {
         if reply.is_none() {
             self.allowances.enter(now, &path);
         }
-        let due = now + if reply.is_some() { PATIENCE } else { HELD_FOR };
+        let due =
+            now + if reply.is_some() { self.allowances.patience(path.home) } else { HELD_FOR };
         self.file_reservation(id, Reservation { path, asked: now, due, reply });
         self.tend_turns(now, Some(now_ms), routes);
         Ok(answer)

@@ -139,7 +139,9 @@ impl Waits {
         wait.repeat = sent_before || key.id.time_ms() + fresh_ms < now_ms;
         wait.unsent = Some(Unsent { patience });
         if is_new && self.allowances.defer(now, id, &wait.path) {
-            wait.due = now.saturating_add(patience.duration()).min(wait.deadline);
+            let usual = self.allowances.patience(wait.path.home);
+            let longest = if patience == Patience::default() { usual } else { patience.duration() };
+            wait.due = now.saturating_add(longest).min(wait.deadline);
             self.file(id, wait);
             self.tend_turns(now, Some(now_ms), routes);
         } else {
