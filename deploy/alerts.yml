@@ -97,6 +97,15 @@ groups:
         annotations:
           summary: The disk of replica {{ $labels.replica }} does not keep up with its log.
           runbook: docs/runbook.md#a-dead-disk
+      - alert: ReplicaShortOfCpu
+        # It waits for a core a quarter of the time, and gets under a tenth of one when it has work.
+        expr: |
+          rate(tallyport_replica_loop_seconds_total{state="waiting"}[1m]) > 0.25
+            > ignoring (state) 9 * rate(tallyport_replica_loop_seconds_total{state="running"}[1m])
+        labels: { severity: page }
+        annotations:
+          summary: Replica {{ $labels.replica }} gets under a tenth of a core, and with less its shard will refuse most transfers.
+          runbook: docs/runbook.md#a-replica-that-is-short-of-cpu
       - alert: ArchiveFailing
         expr: increase(tallyport_replica_archive_failures_total[2m]) > 0
         for: 5m

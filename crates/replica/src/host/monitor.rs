@@ -175,7 +175,6 @@ impl Collector for Vitals {
         out.gauge("undecided", "Transfers voted for and not decided", self.undecided as u64)?;
         out.gauge("log_backlog_bytes", "Log that is not on disk yet", self.log_backlog_bytes)?;
         out.gauge("backup_height", "The last block in its store's backup", self.backup_height)?;
-        out.gauge("lag_seconds", "How late its loop has lately run", self.lag.as_secs_f64())?;
         let CoreTimes { ran, waited } = self.core_times;
         let times = [("running", ran), ("waiting", waited)];
         let times = times.into_iter().map(|(state, time)| ([("state", state)], time.as_secs_f64()));
