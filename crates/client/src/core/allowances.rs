@@ -310,7 +310,10 @@ impl Allowances {
 
     fn is_used_up(&self, now: Moment, path: &Path, shard: ShardId) -> bool {
         let Some(used) = self.uses.get(&(path.submitter, shard)) else { return false };
-        if used.before(path.weight) < self.allowance(path, shard, used, None) {
+        // At a starved shard one payroll is many allowances, and nothing follows it.
+        let is_starved = self.advice[path.home.index()].1.is_starved;
+        let before = if is_starved { used.outstanding } else { used.before(path.weight) };
+        if before < self.allowance(path, shard, used, None) {
             return false;
         }
         let overdraft = |shard: ShardId, used: &Use| {

@@ -739,6 +739,15 @@ async fn a_shard_that_more_than_f_call_starved_is_sent_little_and_the_rest_is_so
 }
 
 #[tokio::test(start_paused = true)]
+async fn nothing_follows_a_payroll_to_a_starved_shard() {
+    let mut scene = Scene::new();
+    scene.advise(REPLICAS, Advice { is_starved: true, ..Advice::default() }).await;
+    scene.run(1, (1, &[0; 9]), 0).await;
+    scene.run(1, (5, &[0]), 0).await;
+    assert_eq!(scene.queue.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_strained_shard_is_asked_again_only_once_a_second_for_all_that_is_late() {
     let mut scene = Scene::new();
     scene.advise(FAULTS + 1, Advice { is_strained: true, ..Advice::default() }).await;

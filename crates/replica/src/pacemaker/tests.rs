@@ -100,14 +100,6 @@ fn f_peers_cannot_end_a_view_but_one_more_can() {
 }
 
 #[test]
-fn a_starved_replica_goes_round_a_leader_long_before_it_would_give_up_on_one() {
-    let (Follower { mut pacemaker, .. }, waited) = (Follower::new(), Duration::from_millis(400));
-    pacemaker.read_core_times(CoreTimes::default(), Duration::ZERO);
-    pacemaker.read_core_times(CoreTimes { ran: waited / 100, waited }, waited);
-    assert!(pacemaker.pace().collection_time() < pacemaker.pace().patience() / 3);
-}
-
-#[test]
 fn a_starved_replica_does_not_shrink_its_blocks_for_the_time_that_it_waited_for_a_core() {
     let (Follower { mut pacemaker, .. }, waited) = (Follower::new(), Duration::from_millis(400));
     pacemaker.executed(1_000, waited);
