@@ -1,6 +1,6 @@
 # T1: when CPU falls in a surge, repeats and lookups choke the shard
 
-**Status.** Open. The collapse is gone. Since replicas know [when they are starved](#starved-replicas), the longest waits beside 100 busy loops are 6 to 12 s, where they were 17 to 21 s.
+**Status.** Open. The collapse is gone. Replicas now know [when they are starved](#starved-replicas). Beside 100 busy loops that first gave 6 to 12 s, but later runs took up to 22 s again, though with fewer late transfers.
 
 **How it showed.** 400 clients offered 45,000 transfers a second to 28 replicas, which then fell from four cores to one. Transfers waited 15 to 38 s.
 
@@ -73,8 +73,8 @@ The slowest fiftieth of the transfers spent 1.9 s in the mempool, 2.1 s in their
 
 - Its wait for a core counts as its lag, and senders may have four such waits on top of their savings.
 - As a leader it gathers nothing, and sends plan, header and vote together. Its blocks keep room for a weight of 3,000 until views fail.
-- It passes a slice on to two proposers, and goes round a leader after one turn on a core.
-- It tells its clients. While three say so, their allowances are a thirty-second, and a request waits 0.5 s for one.
+- It passes a slice on to two proposers.
+- It tells its clients. While three say so, their allowances are a thirty-second, nothing follows a request that overdraws one, and a request waits 0.5 s for one.
 
 **Figures.** The longest wait of each run, in seconds. The machine was very busy, and a run had four cores unless its row says otherwise.
 
@@ -86,17 +86,22 @@ The slowest fiftieth of the transfers spent 1.9 s in the mempool, 2.1 s in their
 | The same with a quarter of the allowance and rounds of 2 s | **16.8** | |
 | Starved by the system's figures, with an eighth of the allowance. Data in memory | **11.6** | 7.3 |
 | With a thirty-second, slices for two, and the history's threads at full priority, which was not kept. Data in memory | 5.9 | 9.4 |
-| What was kept, with the data on a shared disk | 9.9, but void | **12.4** |
-@I@
+| Together with the fixes of T10, T15 and T23, and going round a leader after one turn on a core. Data on a shared disk | 9.9 but void, **17.8**, and **14.3** in memory | **12.4** |
+| The same on eight cores | **15.9** | **17.3** |
+| What was kept: no such going round, and nothing follows a payroll | **21.8** | **22.0** |
 
-@TS@
+The recorder sent 74 to 94% of the surge in time in the runs on four cores of the last three rows, and about 99% in earlier ones. The machine's load was about 200, so its cores may have been slower.
+Then two builds ran side by side on seed 41, with their data on the disk. That of `3b048bb` took **20.9** s, with 564 late transfers. One with a thirty-second and slices for two, and without those other fixes, took **15.1** s, with 42.
+What was kept had 130 and 199 late transfers. Whether the other fixes account for that is not known.
+
+The first case took **10.1**, 7.6, 9.7 and 8.5 s on seeds 1 to 4, with the build of the 9.9 s above. Earlier, with its data in memory, it took 5.0 and 7.9 s on seeds 1 and 2. The payrolls of T2 took **14.7** s.
 
 Eighteen shortened runs tried other things. Broadcast votes, building ahead, writing the log on the loop's thread, and handing on leftovers showed no gain that could be told from noise.
 
 **What is left.** Most late transfers were admitted just at the fall, after 2 s in line. In the one such run that was timed, they then lay 5 s in a mempool. Simulated replicas are never starved, so the simulated cases are unchanged.
 
-**Tests.** In `starving.rs` a replica is told that it has 80 rivals for its core. There are also the tests of `crowding.rs`, two in `pacemaker/tests.rs`, one in `scheduler.rs`, and `deferring::a_shard_that_more_than_f_call_starved_…`.
+**Tests.** In `starving.rs` a replica is told that it has 80 rivals for its core. There are also the tests of `crowding.rs`, one each in `pacemaker/tests.rs` and `scheduler.rs`, and two in `deferring.rs`.
 
-**Cost.** A starved shard refuses most of its load: `slump` commits 12,800 to 15,400 transfers, where it committed 13,900 to 15,900. [T16](bug-t16-starved-with-liars.md) loses more than half. That lasts for up to 6 s after the CPU is back.
+**Cost.** A starved shard refuses most of its load: `slump` commits 11,900 to 15,400 transfers, where it committed 13,900 to 15,900. [T16](bug-t16-starved-with-liars.md) loses more than half. That lasts for up to 6 s after the CPU is back.
 `Advice` has one more byte, and a replica reads one line of `/proc` ten times a second. Where that file is missing, no replica is ever starved.
 Ten shards with liars, at 12,500 transfers a second on eight cores, failed none. Their longest wait for a core was 51 ms, and starvation begins at 75 ms. The 40 shards were not run.
