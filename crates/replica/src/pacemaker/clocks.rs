@@ -81,8 +81,6 @@ pub(super) struct Clocks {
     told: Option<[Reading; 2]>,
     /// The furthest that we have lately found a quorum's clocks to have reached.
     kept: Option<Reading>,
-    /// When we first heard any peer's clock.
-    first_heard: Option<Duration>,
 }
 
 /// A date that each peer tells again and again.
@@ -113,16 +111,18 @@ impl Clocks {
         self.shown.quorums_ms(unix_ms, now).max(self.reached.insisted_ms(now).min(unix_ms))
     }
 
-    /// Notes that date before a reading can lower it, unless it may be only that we have yet to hear our peers.
-    fn keep(&mut self, own: Reading, timing: &Timing) {
+    /// Notes that date before a peer's reading can lower it. A peer's first reading takes nothing back,
+    /// since we had only supposed that it agreed with us. So that one ends what we keep.
+    fn keep(&mut self, peer: u8, own: Reading, timing: &Timing) {
         let found = Reading { unix_ms: self.reached_ms(own), ..own };
         let is_further = |kept: Reading| {
             own.taken < kept.taken + KEPT + INSISTED
                 && kept.run_on(own.taken).min(own.unix_ms)
                     > found.unix_ms.saturating_add(timing.heartbeat_ms.into())
         };
-        let has_listened = *self.first_heard.get_or_insert(own.taken) + KEPT <= own.taken;
-        if has_listened && !self.kept.is_some_and(is_further) {
+        if self.heard[usize::from(peer)].is_none() {
+            self.kept = None;
+        } else if !self.kept.is_some_and(is_further) {
             self.kept = Some(found);
         }
     }
@@ -232,7 +232,7 @@ impl Pacemaker {
 
     pub fn heard_clock(&mut self, peer: u8, unix_ms: u64, reached_ms: u64, clock: &dyn Clock) {
         let own = Reading { unix_ms: clock.unix_ms(), taken: clock.elapsed() };
-        self.clocks.keep(own, self.network.timing());
+        self.clocks.keep(peer, own, self.network.timing());
         self.clocks.heard(peer, unix_ms, own.taken, self.network.timing());
         self.clocks.shown.heard(peer, unix_ms, own, self.network.timing());
         self.clocks.reached.heard(peer, reached_ms, own, self.network.timing());
