@@ -258,7 +258,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H16. A full disk ended a gateway](bug-h16-a-gateways-full-disk.md) | Fixed |
 | [H17. A repeat of a transfer across many shards got its receipt late, or never](bug-h17-repeats-across-many-shards.md) | Fixed |
 | [H18. A busy account's statement stayed empty for minutes](bug-h18-empty-statements.md) | Fixed |
-| [H19. Three fast clocks stopped a shard that had two more faults](bug-h19-three-fast-clocks.md) | Fixed |
+| [H19. Three fast clocks stopped a shard that had two more faults](bug-h19-three-fast-clocks.md) | Open |
 | [H20. A bad sector in `history-loose` or `snapshot` stopped every start](bug-h20-unreadable-inventory.md) | Fixed |
 | [H21. A shard whose blocks were slower than its votes stopped for good](bug-h21-slow-blocks.md) | Fixed |
 | [H22. A power cut during a long write kept a gateway from ever starting again](bug-h22-torn-journal.md) | Fixed |

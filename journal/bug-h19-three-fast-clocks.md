@@ -68,3 +68,20 @@ Without the 5 s, 70 of the 800 with three fast clocks had none.
 **Cost.** Two liars now need to bear three fast clocks out only for a moment, to bring the wrong date about. No message or format has changed.
 
 **What is left.** If the date is already fast, and only one or two correct clocks still show it, two replicas that are down or lie stop the shard until those clocks are put right. A step back takes five clocks, or liars and one slow clock could set the date back.
+
+## What the third fix missed
+
+**It brought wrong dates about that the second had kept out.** A replica takes a peer that it has never heard to agree with it, and went on telling such a date for 5 s after it had heard better, if it had waited over 5 s for that.
+So three fast clocks moved the date with no liar, just by starting 10 s before the other four. So did two liars and one fast clock, which had started out of reach of the other four. A transfer was then aborted as `expired`, 10 s after everyone was in touch.
+
+A peer's first reading now ends whatever date a replica keeps, since it takes no word back. That replaces the rule on the first 5 s.
+`three_fast_clocks_do_not_move_the_date_by_starting_first` and `nor_once_it_hears_peers_that_were_out_of_its_reach` pass before the third fix, fail with it, and pass now.
+
+**Within two faults nothing was found.** In 400 random runs of four transfers, any two replicas lied about the date or had clocks that jumped either way, and single replicas or the whole shard started again. Every transfer committed,
+within 4 s before this change and 3 s after it, and the date was never ahead when one did.
+
+**Still open: a lie that keeps moving.** Two liars bear three fast clocks out by 70 s, and by 0.3 s more each second. The three refuse blocks by that date, and never tell one date for the 3 s after which it is followed. The transfer has no outcome in its 10 s.
+`nor_by_bearing_out_a_little_more_each_second` shows it, and failed before the third fix too. Two liars that first speak just as three fast replicas have started again also held a transfer for 12.25 s, at 5 of 35 timings, before this change and after it.
+
+No fix was tried. Following the lowest date of the last 3 s would cure only a slow climb: liars could still raise each of the three just before its turn, beyond what the other two have told.
+A leader would have to date by what five replicas tell, so those with right clocks would have to repeat a wrong date, and that date would then keep itself going.
