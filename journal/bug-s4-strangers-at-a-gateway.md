@@ -23,3 +23,16 @@ At 500 transfers a second each, gateways took 244 and 260 µs of CPU for a trans
 **What the first fix missed.** A reader's call stood in the line until the readers' thread took its turn, so that thread's delay counted as the gateway's. With 2,000 readers of
 `statement.csv`, 74 of 200 payments got a 429 while the thread that makes payments was nearly idle. A reader now waits for one turn without standing in the line, and all 200 paid.
 `crowds::readers_who_keep_their_own_thread_busy…` shows it.
+
+**A flood of handshakes.** A stranger replayed a recorded first message without pause, while a caller paid 20 times in 4 s, each time on a new TLS connection. These are single runs of a release build, with a 2,048-bit RSA key, on a busy machine. Every payment committed.
+
+| Flooded | Connections | Handshakes a second | Median payment | Slowest |
+|---|---|---|---|---|
+| Nothing | | | 0.04 s | 0.05 s |
+| The gateway | 250 | 1,400 | 0.20 s | 0.30 s |
+| The gateway | 4,000 | 1,300 | 3.1 s | 3.3 s |
+| Three of its home's replicas | 250 each | 2,200 to 2,600 each | 0.37 s | 0.79 s |
+| The same | 1,000 each | 2,400 to 2,900 each | 0.28 s | 0.52 s |
+
+A new connection to a gateway waits for every handshake before it, so by this trend about 13,000 would hold it for 10 s. No flood of that size was run. A payment on a connection that was open already took 0.02 s under both floods of the gateway.
+`access::a_stranger_that_begins_handshakes…` keeps the second row's case.

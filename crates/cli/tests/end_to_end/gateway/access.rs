@@ -4,8 +4,9 @@ use std::{
     fs,
     io::{BufRead, BufReader, Read, Write},
     iter::repeat_with,
-    net::TcpStream,
+    net::{TcpListener, TcpStream},
     os::unix::fs::PermissionsExt,
+    thread,
     time::Duration,
 };
 
@@ -89,23 +90,70 @@ fn a_gateway_signs_only_as_a_co_payer_and_only_for_now() {
     proposal(future, 1 << 47, ["2:1", "1:1"]).is_problem(400, "invalid_request");
 }
 
+/// A gateway that serves HTTPS, and the flags with which a caller trusts it.
+fn start_with_tls(scratch: &Scratch) -> (Process, Vec<String>) {
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    fs::write(scratch.path("cert.pem"), made.cert.pem()).unwrap();
+    fs::write(scratch.path("key.pem"), made.signing_key.serialize_pem()).unwrap();
+    let gateway = Process::start(scratch, "--as 1 --tls-cert cert.pem --tls-key key.pem");
+    (gateway, vec!["--cacert".to_owned(), scratch.path("cert.pem").display().to_string()])
+}
+
 #[test]
 fn beyond_the_loopback_it_needs_https() {
     let scratch = Scratch::new();
     scratch.create();
     scratch.run("gateway --as 1 --listen 192.0.2.1:8401").exits(2).says("--tls-cert");
 
-    let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
-    fs::write(scratch.path("cert.pem"), made.cert.pem()).unwrap();
-    fs::write(scratch.path("key.pem"), made.signing_key.serialize_pem()).unwrap();
-    let _gateway = Process::start(&scratch, "--as 1 --tls-cert cert.pem --tls-key key.pem");
-    let flags = vec!["--cacert".to_owned(), scratch.path("cert.pem").display().to_string()];
+    let (_gateway, flags) = start_with_tls(&scratch);
     let caller = Caller { flags, ..Caller::reading(&scratch, 1) };
     assert!(caller.url.starts_with("https://"));
     assert_eq!(caller.get("/v1/network").is(200)["cooperative"], 1);
 
     let plain = Caller { url: caller.url.replace("https", "http"), ..caller };
     assert!(plain.try_post("/v1/transfers", "key", &json!({})).is_none());
+}
+
+/// The stranger has recorded a caller's first message, so only the gateway computes anything.
+#[test]
+fn a_stranger_that_begins_handshakes_without_pause_on_250_connections_stops_no_payment() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let (_gateway, flags) = start_with_tls(&scratch);
+    let caller = Caller { flags, ..Caller::spending(&scratch, 1) };
+    caller.pay("before", "1:1", "2:1", 100).is(200);
+
+    let hello = first_message_of(Caller::reading(&scratch, 1));
+    let begin = |_| {
+        let mut stream = TcpStream::connect(caller.url.trim_start_matches("https://")).unwrap();
+        stream.write_all(&hello).unwrap();
+        stream
+    };
+    let mut begun = Vec::from_iter((0..250).map(begin));
+    thread::scope(|scope| {
+        let payer = scope.spawn(|| {
+            (0..5).for_each(|n| _ = caller.pay(&format!("rent-{n}"), "1:1", "2:1", 100).is(200));
+        });
+        for slot in (0..250).cycle().take(100_000).take_while(|_| !payer.is_finished()) {
+            let mut kind = [0];
+            begun[slot].read_exact(&mut kind).unwrap();
+            assert_eq!(kind[0], hello[0], "the gateway goes on with the handshake");
+            begun[slot] = begin(slot);
+        }
+    });
+}
+
+/// The first record of a caller's TLS handshake.
+fn first_message_of(caller: Caller) -> Vec<u8> {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("https://{}", listener.local_addr().unwrap());
+    let mut curl = Caller { url, ..caller }.curl("/").spawn().unwrap();
+    let (mut stream, mut record) = (listener.accept().unwrap().0, vec![0; 5]);
+    stream.read_exact(&mut record).unwrap();
+    let length = u16::from_be_bytes([record[3], record[4]]);
+    stream.take(length.into()).read_to_end(&mut record).unwrap();
+    curl.wait().unwrap();
+    record
 }
 
 /// With few files to open, it takes few connections to hold every place, or to use up every file.
