@@ -21,6 +21,7 @@ const CLOCK_ERROR: &str = "clock_error_us";
 const ENTRIES: &str = "entries.csv";
 const ONLY_FEED: &str = "only_feed";
 const FAULTS: &str = "faults.jsonl";
+const HAS_ROOM: &str = "has_room";
 const FLOOD: &str = "flood.json";
 
 /// What clients sent and got back, and the balances on either side of it.
@@ -36,6 +37,8 @@ pub struct Evidence {
     pub absences: Vec<Absence>,
     /// `flood.json`, with a line for each flooder. Without that file, nobody flooded.
     pub floods: Vec<Flood>,
+    /// `has_room`: whether the machines, the clients' too, had room for the load. Without that file, nobody knows.
+    pub has_room: bool,
     /// `clock_error_us`: the most that two clients' clocks differed. Without that file, they had one.
     pub clock_error_us: u64,
     /// `balances.csv`.
@@ -65,12 +68,14 @@ impl Evidence {
         let floods = optional(FLOOD).map(|path| lines::read_json(&path)).transpose()?;
         let clock_error = optional(CLOCK_ERROR).map(|path| lines::read_json(&path)).transpose()?;
         let only_feed = optional(ONLY_FEED).map(|path| lines::read_json(&path)).transpose()?;
+        let has_room = optional(HAS_ROOM).map(|path| lines::read_json(&path)).transpose()?;
         Ok(Self {
             opening: opening.unwrap_or(Opening::Generated(*trace.size())),
             trace,
             history: history?,
             absences: absences.unwrap_or_default(),
             floods: floods.unwrap_or_default(),
+            has_room: has_room.and_then(|mut lines| lines.pop()).unwrap_or(false),
             clock_error_us: clock_error.and_then(|mut lines| lines.pop()).unwrap_or(0),
             balances: balances?,
             entries: optional(ENTRIES).map(|path| Entry::read_all(&path)).transpose()?,
@@ -97,7 +102,8 @@ impl Evidence {
 
     /// Writes a run's folder, in place of any earlier run's files.
     pub fn write(&self, folder: &Path) -> Result<()> {
-        for path in [OPENING, FLOOD, CLOCK_ERROR, ENTRIES, ONLY_FEED].map(|name| folder.join(name))
+        for path in [OPENING, FLOOD, HAS_ROOM, CLOCK_ERROR, ENTRIES, ONLY_FEED]
+            .map(|name| folder.join(name))
         {
             if let Err(error) = fs::remove_file(&path)
                 && error.kind() != io::ErrorKind::NotFound
@@ -110,6 +116,9 @@ impl Evidence {
         }
         if !self.floods.is_empty() {
             lines::write(&folder.join(FLOOD), |file| lines::write_json(file, &self.floods))?;
+        }
+        if self.has_room {
+            lines::write(&folder.join(HAS_ROOM), |file| lines::write_json(file, &[true]))?;
         }
         if let error_us @ 1.. = self.clock_error_us {
             lines::write(&folder.join(CLOCK_ERROR), |file| lines::write_json(file, &[error_us]))?;

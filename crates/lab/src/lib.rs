@@ -32,3 +32,6 @@ pub mod workload;
 
 /// How long a transfer may wait for its certified outcome, once its shards have quorums.
 const PROMISE_US: u64 = 10_000_000;
+
+/// For so long after its quorum is back, a shard may still be taken for unavailable.
+const RECOVERY_US: u64 = 5_000_000;

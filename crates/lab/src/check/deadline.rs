@@ -3,11 +3,12 @@
 //! The 10 s start when it is sent, and start again whenever one of those quorums comes back, or its
 //! gateway does. A replica that was killed is back as soon as it is started with its disk intact. A
 //! cooperative that floods forfeits the promise where those 10 s overlap its flood or the draining.
+//! Where the machines had room, nothing excuses a late sending, so they start when it was due.
 //!
 //! "Never paid" is not a certified outcome. It has the same 10 s, and is allowed only for a key that
 //! was made about a lifetime earlier.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use tallyport_protocol::MAX_LIFETIME_MS;
 
@@ -32,6 +33,12 @@ impl Quorums {
         Self { outages: outages(absences) }
     }
 
+    /// Whether all of `shards` had quorums throughout this time.
+    pub fn held(&self, shards: &[u16], during_us: RangeInclusive<u64>) -> bool {
+        let mut outages = self.outages.iter().filter(|(shard, _)| shards.contains(shard));
+        outages.all(|(_, it)| it.end <= *during_us.start() || *during_us.end() < it.start)
+    }
+
     /// The end of the first 10 s after `from_us` in which all of `shards` had quorums. It is
     /// `u64::MAX` if there were none.
     pub fn deadline_us(&self, shards: &[u16], from_us: u64) -> u64 {
@@ -43,9 +50,11 @@ impl Quorums {
     }
 }
 
-pub fn check(case: &Case, quorums: &Quorums, verdict: &mut Verdict) {
+pub fn check(case: &Case, quorums: &Quorums, has_room: bool, verdict: &mut Verdict) {
     for record in case.records() {
-        let waited_us = record.done_us.saturating_sub(record.sent_us);
+        let due_us = case.trace.operations()[record.op as usize].at_us;
+        let start_us = if has_room { due_us } else { record.sent_us };
+        let waited_us = record.done_us.saturating_sub(start_us);
         let unknown = record.outcome == Outcome::Unknown;
         if record.is_void()
             && let Some((first, _)) = case.trace.transfer(record.op)
@@ -58,8 +67,8 @@ pub fn check(case: &Case, quorums: &Quorums, verdict: &mut Verdict) {
         {
             let from = |from_us| quorums.deadline_us(&transfer.shards(case.size), from_us);
             let deadline_us = match &record.away_us {
-                Some(away_us) if away_us.start < from(record.sent_us) => from(away_us.end),
-                _ => from(record.sent_us),
+                Some(away_us) if away_us.start < from(start_us) => from(away_us.end),
+                _ => from(start_us),
             };
             let is_flooded = case.flood_by(record.op).is_some_and(|flood| {
                 record.sent_us < flood.drained_us() && flood.from_us < deadline_us
@@ -70,8 +79,10 @@ pub fn check(case: &Case, quorums: &Quorums, verdict: &mut Verdict) {
                     Outcome::Refused => "was called never paid",
                     _ => "was certified only",
                 };
-                let (op, sent_ms, waited_ms) = (record.op, record.sent_us / 1000, waited_us / 1000);
-                let detail = format!("op {op}, sent at {sent_ms} ms, {how} {waited_ms} ms later");
+                let (op, start_ms, waited_ms) = (record.op, start_us / 1000, waited_us / 1000);
+                let began = if has_room { "due" } else { "sent" };
+                let detail =
+                    format!("op {op}, {began} at {start_ms} ms, {how} {waited_ms} ms later");
                 verdict.add(Kind::Late, detail);
             }
         }

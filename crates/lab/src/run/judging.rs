@@ -55,6 +55,7 @@ pub fn judge(plan: &Plan, trace: Trace, strikes: usize, observed: Observed) -> R
         history,
         absences,
         floods: plan.floods.clone(),
+        has_room: plan.has_room,
         clock_error_us: 0,
         balances,
         entries,

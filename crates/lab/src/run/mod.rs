@@ -115,6 +115,8 @@ pub struct Plan {
     pub surges: bool,
     /// What some cooperatives send besides.
     pub floods: Vec<Flood>,
+    /// Whether the machine is known to have room for the load.
+    pub has_room: bool,
     /// What is done to the replicas meanwhile.
     pub faults: Option<Faults>,
     /// What the faults are drawn from.

@@ -2,6 +2,7 @@
 
 mod feeds;
 mod gateways;
+mod refusals;
 mod story;
 
 use story::{SECOND_US, Story};
@@ -52,6 +53,7 @@ fn evidence_reads_back_as_it_was_written() {
     let generated = story.evidence.opening.clone();
     for opening in [Opening::Recorded(generated.iter().collect()), generated] {
         story.evidence.opening = opening;
+        story.evidence.has_room ^= true;
         story.evidence.write(folder.path()).unwrap();
         assert_eq!(Evidence::read(folder.path()).unwrap(), story.evidence);
     }

@@ -124,7 +124,8 @@ fn every_workload_commits_with_no_violation() {
         [("clearing", 4, 2), ("hot-merchant", 2, 1), ("hot-payer", 2, 3), ("uniform", 1, 1)]
     {
         let (report, evidence) = bench.clean_run(&format!(
-            "--workload {workload} --shards {shards} --clients {clients} --rate 200 --seconds 3"
+            "--workload {workload} --shards {shards} --clients {clients} --rate 200 --seconds 3 \
+             --has-room"
         ));
         assert!(committed_share(&report) > 0.95, "{report}");
         assert_eq!((&report["failed_share"], &report["clients"]), (&0.0.into(), &clients.into()));

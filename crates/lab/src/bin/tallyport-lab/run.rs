@@ -62,6 +62,10 @@ pub struct RunArgs {
     seed: u64,
     #[command(flatten)]
     size: SizeArgs,
+    /// The machine has room for this load, so it is a violation if a transfer whose shards have their
+    /// quorums is refused, or aborted as shard_unavailable, or undecided 10 s after it was due
+    #[arg(long, conflicts_with = "drill")]
+    has_room: bool,
     /// What to do to the replicas meanwhile
     #[arg(long, value_name = "NAME")]
     faults: Option<Faults>,
@@ -133,6 +137,7 @@ impl RunArgs {
             duration_us,
             surges,
             floods,
+            has_room: self.has_room,
             faults,
             seed,
             clients,

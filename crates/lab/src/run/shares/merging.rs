@@ -75,6 +75,7 @@ pub async fn merge(subject: &Subject, merge: &Merge, progress: impl Fn(&str)) ->
         history,
         absences,
         floods: Vec::new(),
+        has_room: false,
         clock_error_us,
         balances,
         entries: None,
