@@ -39,7 +39,7 @@ pub const PAUSE: Duration = Duration::from_millis(200);
 
 /// For so long after its quorum is back, a shard may still be taken for unavailable. That abort is
 /// an outcome. A refusal is none, and has no such time in a strict run.
-const RECOVERY: Duration = Duration::from_secs(5);
+pub const RECOVERY: Duration = Duration::from_micros(crate::RECOVERY_US);
 
 /// Starts a real client on a host.
 pub fn connect(
@@ -194,6 +194,7 @@ impl<'a> Cooperative<'a> {
         }
         if !is_decided {
             self.judge_denial(signed, sent, &answer);
+            self.judge_expiry(signed, sent, &answer);
         }
         match &answer {
             Ok(decided) => {
@@ -241,6 +242,24 @@ impl<'a> Cooperative<'a> {
             && quorums.held(self.host, &shards, sent.saturating_sub(recovery)..time.now())
         {
             findings.violation(format_args!("{id}, sent at {sent:.3?}, was {how} with quorums"));
+        }
+    }
+
+    /// Holds it against the network if a request was called expired before its time.
+    fn judge_expiry(
+        &self,
+        signed: &SignedRequest,
+        sent: Duration,
+        answer: &Result<Decided, Error>,
+    ) {
+        let outcome = answer.as_ref().map(Decided::outcome);
+        if matches!(outcome, Ok(Verdict::Aborted { reason: Reason::Expired, .. }))
+            && self.world.is_unexpired(&signed.request, self.host, sent)
+        {
+            let id = signed.request.key.id;
+            self.world
+                .findings
+                .violation(format_args!("{id}, sent at {sent:.3?}, had not expired"));
         }
     }
 
@@ -301,6 +320,11 @@ impl<'a> Cooperative<'a> {
                     }
                 }
                 Some(answer) => {
+                    let deadline = self.world.deadline(key, self.host, &shards, from);
+                    if time.now() > deadline {
+                        findings
+                            .violation(format_args!("{}, sent at {sent:.3?}, was late", key.id));
+                    }
                     findings.answered(deadline);
                     return answer;
                 }

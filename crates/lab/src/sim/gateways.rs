@@ -1,11 +1,14 @@
 //! One cooperative whose every request goes to both of its two gateways.
 //!
 //! Each gateway is the real [`Dispatcher`] on a real client. They are killed, wiped and given wrong clocks
-//! all through the storm. A co-payer's signature goes to only one of them, or to neither, and some
+//! all through the storm, or only as a long one begins. A co-payer's signature goes to only one of them, or to neither, and some
 //! keys are old when they are first sent.
 //!
 //! Both must end each key alike, and as the shards did. What they tell goes to the history checker,
 //! which would find a second payment in the balances, and a stale one among the reads.
+//!
+//! The 10 s hold at each gateway while it is up, its clock is right, and it has [quorums](super::quorums). It may then
+//! refuse no key that has been decided. On a ground that has room it may refuse none, and none may be aborted as `shard_unavailable`.
 
 use std::{
     cell::{Cell, RefCell},
@@ -25,16 +28,18 @@ use rand::RngExt;
 use tallyport_client::{Client, Config, Credentials, IdempotencyKey};
 use tallyport_gateway::dispatcher::{self, Dispatcher, Parts, Refusal, RequestStore, Stage};
 use tallyport_protocol::{
-    Action, CooperativeId, Outcome as Verdict, RequestId, RequestKey, ShardId,
+    Action, CooperativeId, Outcome as Verdict, Reason as Abort, Request, RequestId, RequestKey,
+    ShardId,
 };
 
 use super::{
     PROMISE,
-    clients::PAUSE,
+    clients::{PAUSE, RECOVERY},
     findings::RarePath,
     hosts::{Host, Hosts},
+    quorums::Age,
     readers::reference,
-    scenario::{AFTERMATH, millis, pick},
+    scenario::{AFTERMATH, aside, millis, pick},
     time::Time,
     wire::Identity,
     world::{Process, World},
@@ -74,6 +79,15 @@ struct Payment {
     is_born_old: bool,
 }
 
+/// One key on its way through one gateway.
+struct Errand<'a, 'w> {
+    gateway: &'a Gateway<'w>,
+    payment: &'a Payment,
+    request: &'a Request,
+    /// When it was sent, or last refused for want of room while the gateway was ending others.
+    since: Cell<Duration>,
+}
+
 /// What a gateway says of a key in the end.
 #[derive(Debug, PartialEq)]
 enum End {
@@ -92,6 +106,8 @@ struct Gateway<'a> {
     shown: Cell<u64>,
     /// When it last ended a key.
     last_end: Cell<Duration>,
+    /// When its latest harm ended, or will.
+    well_from: Cell<Duration>,
 }
 
 struct Running {
@@ -122,24 +138,15 @@ impl<'a> Gateways<'a> {
         let World { time, scenario, findings, .. } = self.world;
         let payment = self.payment(first, transfer);
         let (id, sent) = (payment.key.id(), time.now());
-        // A transfer that nobody co-signs is sent only once its key has expired.
-        let unsent_ms =
-            payment.collector.map_or(IdempotencyKey::LIFETIME_MS - NEARLY_EXPIRED_MS, |_| 0);
-        let due = (sent + Duration::from_millis(unsent_ms)).max(scenario.calm + AFTERMATH);
-        let dues = [due, due].map(Cell::new);
-        // Co-payers' signatures go to one gateway. Nothing is submitted while that one refuses the key.
-        let is_joint = payment
-            .key
-            .request(COOPERATIVE, payment.action.clone())
-            .signers(&scenario.network)
-            .len()
-            > 1;
-        let collector =
-            self.pair.iter().position(|it| is_joint && payment.collector == Some(it.host));
-        let end = |place: usize| {
-            self.pair[place].end(&payment, &dues[place], &dues[collector.unwrap_or(place)])
-        };
-        let (one, other) = join(end(0), end(1)).await;
+        let request = payment.key.request(COOPERATIVE, payment.action.clone());
+        let was_decided = self.world.watch.lock().chains.outcome(request.key).is_some();
+        let errands = self.pair.each_ref().map(|gateway| Errand {
+            gateway,
+            payment: &payment,
+            request: &request,
+            since: sent.into(),
+        });
+        let (one, other) = join(errands[0].end(&errands), errands[1].end(&errands)).await;
         let ended = one.zip(other);
         let record = Record::new(op, sent.as_micros() as u64, time.now_us(), Outcome::Unknown);
         let Some((one, other)) = ended else {
@@ -152,6 +159,9 @@ impl<'a> Gateways<'a> {
         }
         match one {
             End::Decided(outcome, heights) => {
+                if !was_decided {
+                    self.judge_abort(&request, sent, outcome);
+                }
                 self.try_another_body(&payment).await;
                 with_outcome(record, outcome, heights)
             }
@@ -173,7 +183,7 @@ impl<'a> Gateways<'a> {
     /// Reads at either gateway. It is sent a token only for what it has not shown itself.
     pub async fn read(&self, op: Op, account: Account) -> Record {
         let (time, gateway) = (&self.world.time, &self.pair[op as usize % 2]);
-        let sent_us = time.now_us();
+        let (sent, sent_us) = (time.now(), time.now_us());
         let seen = self.pair.iter().map(|each| each.shown.get()).max();
         let seen = seen.filter(|&seen| seen > gateway.shown.get()).unwrap_or(0);
         let read = gateway.call(async |dispatcher| {
@@ -182,10 +192,17 @@ impl<'a> Gateways<'a> {
         });
         let answer = read.await;
         let record = Record::new(op, sent_us, time.now_us(), Outcome::Unknown);
+        let World { scenario, quorums, findings, .. } = self.world;
+        let shards = [COOPERATIVE, account_id(account).cooperative];
+        let shards = Vec::from_iter(shards.iter().filter_map(|&it| scenario.network.shard_of(it)));
+        let from = sent.max(gateway.well_from.get());
+        if time.now() >= quorums.deadline(gateway.host, &shards, Age::New, from) {
+            findings.violation(format_args!("a read of {account}, sent at {sent:.3?}, was late"));
+        }
         match answer {
             Some(Ok(balance)) => with_balance(record, Ok(balance)),
             Some(Err(unreached @ Refusal::Unreached(..))) => {
-                self.world.findings.violation(unreached);
+                findings.violation(unreached);
                 record
             }
             _ => record,
@@ -250,6 +267,31 @@ impl<'a> Gateways<'a> {
         )
     }
 
+    /// Holds it against the network if a new key was called expired before its time, or aborted as
+    /// unavailable while there were quorums and room.
+    fn judge_abort(&self, request: &Request, sent: Duration, outcome: Verdict) {
+        let World { scenario, quorums, time, findings, .. } = self.world;
+        let Verdict::Aborted { reason, .. } = outcome else { return };
+        let (shards, during) =
+            (request.shards(&scenario.network), sent.saturating_sub(RECOVERY)..time.now());
+        let is_false = |Gateway { host, well_from, .. }: &Gateway| match reason {
+            // A gateway whose own clock is wrong may withdraw the request.
+            Abort::Expired => {
+                well_from.get() <= sent && self.world.is_unexpired(request, *host, sent)
+            }
+            Abort::ShardUnavailable => {
+                scenario.ground.has_room() && quorums.held(*host, &shards, during.clone())
+            }
+            _ => false,
+        };
+        if self.pair.iter().all(is_false) {
+            let id = request.key.id;
+            findings.violation(format_args!(
+                "key {id}, sent at {sent:.3?}, was {reason:?} with quorums"
+            ));
+        }
+    }
+
     /// Now and then, sends a key that has been decided with another body.
     async fn try_another_body(&self, Payment { key, action, .. }: &Payment) {
         let (Action::Transfer(mut other), true) =
@@ -272,8 +314,8 @@ impl<'a> Gateways<'a> {
 impl<'a> Gateway<'a> {
     fn start(world: &'a World, host: Host) -> Self {
         let disk = RefCell::new(Disk::new(world).into());
-        let (running, shown, last_end) = Default::default();
-        let gateway = Self { world, host, disk, running, shown, last_end };
+        let (running, shown, last_end, well_from) = Default::default();
+        let gateway = Self { world, host, disk, running, shown, last_end, well_from };
         gateway.restart();
         gateway
     }
@@ -311,13 +353,17 @@ impl<'a> Gateway<'a> {
 
     async fn suffer(&self) {
         let (World { time, scenario, findings, .. }, mut rng) = (self.world, self.world.rng());
+        // A key's 10 s can end in a long storm only at a gateway that is left in peace.
+        let is_spared = scenario.calm > PROMISE + AFTERMATH && aside(&rng, 1).random();
+        let last = if is_spared { AFTERMATH } else { scenario.calm };
         loop {
             let begins = time.now() + millis(&mut rng, 100..4_000);
             let ends = begins + millis(&mut rng, 1..1_500);
-            if ends > scenario.calm {
+            if ends > last {
                 return;
             }
             time.sleep_until(begins).await;
+            self.well_from.set(ends);
             if rng.random_ratio(1, 4) {
                 let by_ms = pick(&mut rng, [-180_000, 180_000, 30 * 86_400_000]);
                 tracing::info!(self.host, by_ms, "a gateway's clock is wrong");
@@ -335,65 +381,6 @@ impl<'a> Gateway<'a> {
             }
             time.sleep_until(ends).await;
             self.restart();
-        }
-    }
-
-    /// A key's end, if that comes within the 10 s after `due`. They begin later for an undecided key that is
-    /// refused as overload, but only as far as the gateway was ending others instead. They begin no
-    /// earlier than those of the gateway that can send the request, at `senders_due`, unless the key
-    /// expires first: any gateway can then send its withdrawal.
-    async fn end(
-        &self,
-        payment: &Payment,
-        due: &Cell<Duration>,
-        senders_due: &Cell<Duration>,
-    ) -> Option<Arc<dispatcher::Record>> {
-        let time = &self.world.time;
-        let deadline = || due.get().max(senders_due.get().min(self.expiry(payment))) + PROMISE;
-        let mut insisting = pin!(self.insist(payment, due));
-        while time.now() < deadline() {
-            if let Some(record) = time.by(deadline(), &mut insisting).await {
-                self.last_end.set(time.now());
-                return Some(record);
-            }
-        }
-        None
-    }
-
-    /// When a key expires or expired, by the date of the clock that made it.
-    fn expiry(&self, payment: &Payment) -> Duration {
-        let World { time, scenario, .. } = self.world;
-        let expires =
-            Duration::from_millis(payment.key.id().time_ms() + IdempotencyKey::LIFETIME_MS);
-        let date = Duration::from_millis(time.date_ms(scenario.auditor_host()));
-        (time.now() + expires).saturating_sub(date)
-    }
-
-    /// Does what the answers say, until one is an end.
-    async fn insist(&self, payment: &Payment, due: &Cell<Duration>) -> Arc<dispatcher::Record> {
-        let World { time, watch, findings, .. } = self.world;
-        let key = RequestKey { submitter: COOPERATIVE, id: payment.key.id() };
-        loop {
-            match self.call(async |dispatcher| self.attempt(dispatcher, payment).await).await {
-                Some(Ok(record)) if !record.is_open() => return record,
-                Some(Ok(record))
-                    if !self.disk.borrow().records.lock().contains_key(&record.id()) =>
-                {
-                    findings.violation(format_args!(
-                        "{} was shown open, and is not on file",
-                        record.id()
-                    ));
-                }
-                Some(Err(Refusal::Overloaded)) if watch.lock().chains.outcome(key).is_none() => {
-                    due.set(due.get().max(self.last_end.get()));
-                }
-                Some(Err(Refusal::WrongClock(_))) => findings.reached(RarePath::WrongClockRefused),
-                Some(Err(refusal @ (Refusal::KeyReused(_) | Refusal::FalseSignature(_)))) => {
-                    findings.violation(refusal);
-                }
-                _ => {}
-            }
-            time.sleep(PAUSE).await;
         }
     }
 
@@ -430,6 +417,110 @@ impl<'a> Gateway<'a> {
         };
         self.shown.set(self.shown.get().max(dispatcher.seen()));
         Some(answer)
+    }
+}
+
+impl Errand<'_, '_> {
+    /// The key's end, if that comes in time. `both` are its errands at the two gateways.
+    async fn end(&self, both: &[Self]) -> Option<Arc<dispatcher::Record>> {
+        let World { scenario, time, findings, .. } = self.gateway.world;
+        let mut insisting = pin!(self.insist());
+        while time.now() < self.deadline(both) {
+            if let Some(record) = time.by(self.deadline(both), &mut insisting).await {
+                let deadline = self.deadline(both);
+                if deadline < scenario.calm {
+                    findings.reached(RarePath::GatewayDeadlineInStorm);
+                }
+                findings.answered(deadline);
+                self.gateway.last_end.set(time.now());
+                return Some(record).filter(|_| time.now() <= deadline);
+            }
+        }
+        None
+    }
+
+    /// The end of its 10 s. A transfer with co-payers is submitted only by the gateway that has their
+    /// signatures, or else by any gateway as a withdrawal, once its key has expired.
+    fn deadline(&self, both: &[Self]) -> Duration {
+        let own = self.deadline_from(Duration::ZERO);
+        if self.request.signers(&self.gateway.world.scenario.network).len() <= 1 {
+            return own;
+        }
+        let collector = both.iter().filter(|it| self.payment.collector == Some(it.gateway.host));
+        let if_signed = collector.map(|it| it.deadline_from(Duration::ZERO));
+        own.max(if_signed.fold(self.deadline_from(self.expiry()), Duration::min))
+    }
+
+    fn deadline_from(&self, earliest: Duration) -> Duration {
+        let Gateway { world, host, well_from, .. } = self.gateway;
+        let from = earliest.max(self.since.get()).max(well_from.get());
+        world.deadline(self.request.key, *host, &self.shards(), from)
+    }
+
+    fn shards(&self) -> Vec<ShardId> {
+        self.request.shards(&self.gateway.world.scenario.network)
+    }
+
+    /// When the key expires or expired, by the date of the clock that made it.
+    fn expiry(&self) -> Duration {
+        let World { time, scenario, .. } = self.gateway.world;
+        let date = Duration::from_millis(time.date_ms(scenario.auditor_host()));
+        (time.now() + Duration::from_millis(self.request.expires_ms)).saturating_sub(date)
+    }
+
+    /// Does what the answers say, until one is an end.
+    async fn insist(&self) -> Arc<dispatcher::Record> {
+        let (gateway, World { time, findings, .. }) = (self.gateway, self.gateway.world);
+        loop {
+            let asked = time.now();
+            match gateway.call(async |it| gateway.attempt(it, self.payment).await).await {
+                Some(Ok(record)) if !record.is_open() => return record,
+                Some(Ok(record))
+                    if !gateway.disk.borrow().records.lock().contains_key(&record.id()) =>
+                {
+                    findings.violation(format_args!(
+                        "{} was shown open, and is not on file",
+                        record.id()
+                    ));
+                }
+                Some(Err(Refusal::Overloaded | Refusal::Behind)) => self.judge_refusal(asked),
+                Some(Err(Refusal::WrongClock(_))) => findings.reached(RarePath::WrongClockRefused),
+                Some(Err(refusal @ (Refusal::KeyReused(_) | Refusal::FalseSignature(_)))) => {
+                    findings.violation(refusal);
+                }
+                _ => {}
+            }
+            time.sleep(PAUSE).await;
+        }
+    }
+
+    /// Judges a 429. Where there is no room, an undecided key's 10 s begin later for it, but only as far
+    /// as the gateway was ending others instead.
+    fn judge_refusal(&self, asked: Duration) {
+        let Gateway { world, host, last_end, well_from, .. } = self.gateway;
+        let World { scenario, quorums, time, watch, findings, .. } = world;
+        let key = self.request.key;
+        let (is_decided, was_decided) = {
+            let chains = &watch.lock().chains;
+            let is_decided = chains.outcome(key).is_some();
+            (is_decided, is_decided && chains.was_settled_by(key, asked))
+        };
+        let held = |age, from: Duration| {
+            well_from.get() <= asked
+                && quorums.held_for(age, *host, &self.shards(), from..time.now())
+        };
+        let recovery = if scenario.strict { Duration::ZERO } else { RECOVERY };
+        if was_decided && held(Age::Old, asked) {
+            findings
+                .violation(format_args!("key {} was decided, and refused with quorums", key.id));
+        } else if scenario.ground.has_room() && held(Age::New, asked.saturating_sub(recovery)) {
+            findings.violation(format_args!(
+                "key {}, sent at {asked:.3?}, was refused with quorums",
+                key.id
+            ));
+        } else if !is_decided {
+            self.since.set(self.since.get().max(last_end.get()));
+        }
     }
 }
 

@@ -7,22 +7,25 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tallyport_archive::MemoryStore;
+use tallyport_protocol::{Request, RequestKey, ShardId};
 use tokio::sync::mpsc;
 use tracing::{Instrument, Span};
 
 use super::{
+    PROMISE,
+    clients::RECOVERY,
     findings::Findings,
     hosts::Host,
-    quorums::Quorums,
+    quorums::{Age, Quorums},
     scenario::Scenario,
-    time::Time,
+    time::{SKEW_MS, Time},
     watch::Watch,
     wire::{Weather, Wire},
 };
 
 pub struct World {
     pub scenario: Scenario,
-    pub quorums: Quorums,
+    pub quorums: Arc<Quorums>,
     pub time: Time,
     pub wire: Wire,
     pub watch: Arc<Mutex<Watch>>,
@@ -49,7 +52,9 @@ impl World {
     ) -> Self {
         let findings = Findings::new(time.clone());
         let wire_rng = ChaCha8Rng::from_rng(&mut rng);
-        let watch = Arc::new(Mutex::new(Watch::new(&scenario, findings.clone(), time.clone())));
+        let quorums = Arc::new(quorums);
+        let watch = Watch::new(&scenario, quorums.clone(), findings.clone(), time.clone());
+        let watch = Arc::new(Mutex::new(watch));
         let watcher = watch.clone();
         let tap = move |host, from, frame: &_| watcher.lock().delivered(host, from, frame);
         // Colluders hear first, and are heard first.
@@ -70,6 +75,29 @@ impl World {
     /// A new stream of randomness.
     pub fn rng(&self) -> ChaCha8Rng {
         ChaCha8Rng::from_rng(&mut *self.rng.lock())
+    }
+
+    /// By when a client must have the answer to a key, as far as is known now.
+    pub fn deadline(
+        &self,
+        key: RequestKey,
+        client: Host,
+        shards: &[ShardId],
+        from: Duration,
+    ) -> Duration {
+        let deadline = |age| self.quorums.deadline(client, shards, age, from);
+        let is_old = self.watch.lock().chains.was_settled_by(key, deadline(Age::New) - PROMISE);
+        deadline(if is_old { Age::Old } else { Age::New })
+    }
+
+    /// Whether a request that was sent at `sent`, and is now aborted as expired, cannot have expired by any
+    /// date that a correct replica would vote for. A clock that was wrong a moment before may have dated the block.
+    pub fn is_unexpired(&self, request: &Request, client: Host, sent: Duration) -> bool {
+        let Self { scenario, quorums, time, .. } = self;
+        let lead_ms = u64::from(scenario.network.timing().clock_tolerance_ms) + 2 * SKEW_MS as u64;
+        let home = scenario.network.shard_of(request.key.submitter);
+        !request.has_expired(time.date_ms(scenario.auditor_host()) + lead_ms)
+            && quorums.held(client, home.as_slice(), sent.saturating_sub(RECOVERY)..time.now())
     }
 
     /// Runs `main` on a host that has been plugged in. A panic in it is a violation.
