@@ -112,19 +112,22 @@ fn ten_cooperatives_that_ignore_their_allowances_get_nothing_of_their_neighbours
 
 #[test]
 fn a_flood_that_fills_every_block_at_most_doubles_its_neighbours_latency() {
-    let report = play("--speed 90000 --rate 2000 --from 3 --until 6 --seconds 6 --flooders 10");
-    let p99 = |second: usize| report.seconds[second].latency_ms.p99.unwrap();
-    assert!(p99(4).max(p99(5)) <= 2.0 * p99(1), "{report}");
+    for seed in 0..3 {
+        let flood = "--from 3 --until 6 --seconds 6 --flooders 10";
+        let report = play(&format!("--speed 90000 --rate 2000 {flood} --seed {seed}"));
+        let p99 = |second: usize| report.seconds[second].latency_ms.p99.unwrap();
+        assert!(p99(4).max(p99(5)) <= 2.0 * p99(1), "seed {seed}\n{report}");
+    }
 }
 
 /// Its shards seem quick while idle, and then do far less than the manifest assumes.
 #[test]
-fn a_surge_on_a_starved_machine_is_decided_in_time_and_commits_resume_within_two_seconds() {
+fn a_surge_on_a_starved_machine_is_decided_in_time_and_commits_resume_within_a_second() {
     let machine = "--round-trip-ms 0 --speed 50000 --cores 1";
     let report =
         play(&format!("{machine} --rate 500 --surge 10000 --from 2 --until 6 --seconds 12"));
     assert_in_time(&report);
-    assert!(report.seconds[4..6].iter().all(|second| second.committed > 250), "{report}");
+    assert!(report.seconds[3..6].iter().all(|second| second.committed > 250), "{report}");
 }
 
 #[test]

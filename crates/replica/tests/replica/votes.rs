@@ -5,7 +5,7 @@ use std::time::Duration;
 use tallyport_net::{Clock, Event, Peer};
 use tallyport_protocol::{Digest, Signature, Vote, VoteKind, encode, leaders};
 use tallyport_replica::messages::{Channel, PeerMessage, write_vote};
-use tokio::time::interval;
+use tokio::{runtime::Builder, time::interval};
 
 use crate::{
     shard::Shard,
@@ -47,8 +47,17 @@ async fn final_blocks(votes_per_ms: usize) -> usize {
     blocks
 }
 
-#[tokio::test(start_paused = true)]
-async fn attack_26_a_liar_floods_its_peer_with_forged_votes() {
-    let (usual, flooded) = (final_blocks(0).await, final_blocks(10).await);
-    assert!(flooded >= usual * 19 / 20, "{flooded} blocks, and {usual} without the flood");
+#[test]
+fn attack_26_a_liar_floods_its_peer_with_forged_votes() {
+    // A flood ends only with its runtime.
+    let blocks = |votes_per_ms| {
+        let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
+        runtime.unwrap().block_on(final_blocks(votes_per_ms))
+    };
+    let (usual, flooded) = (blocks(0), [1, 2, 3, 5, 7, 10, 15, 20, 50, 200].map(blocks));
+    let least = usual * 19 / 20;
+    assert!(
+        flooded.iter().all(|&it| it >= least),
+        "{flooded:?} blocks, and {usual} without a flood"
+    );
 }
