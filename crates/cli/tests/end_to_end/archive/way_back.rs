@@ -10,7 +10,9 @@ use std::{
 
 use serde_json::Value;
 use tallyport::folder::NetworkFolder;
+use tallyport_client::{Client, Config, health};
 use tallyport_protocol::{Network, ShardId};
+use tokio::runtime::Runtime;
 
 use super::{
     load::{Load, create},
@@ -46,10 +48,40 @@ fn backup(folder: &NetworkFolder, kind: &str) -> Vec<PathBuf> {
 }
 
 /// Waits until the shards have told each other all, and the backup has that.
-fn settle(scratch: &Scratch, folder: &NetworkFolder) {
-    // Heartbeats go on for up to four leases, and acknowledgements take a few blocks.
+fn settle(folder: &NetworkFolder) {
+    // Heartbeats go on for four leases by each shard's own blocks, which a busy machine can delay.
     thread::sleep(Duration::from_millis(folder.network().rules().standing_vote_ms.into()) * 4);
-    wait_for_backup(folder, height(scratch).unwrap() + 10);
+    eventually("the streams are empty, and stay so for ten blocks", || {
+        let Some([(own_height, own), (other_height, other)]) = streams(folder) else {
+            return false;
+        };
+        if own != (other.1, other.0) {
+            return false;
+        }
+        wait_for_backup(folder, own_height + 10);
+        let mut later = None;
+        eventually("the other shard goes on", || {
+            later = streams(folder);
+            later.is_some_and(|[_, (height, _)]| height >= other_height + 10)
+        });
+        later.is_some_and(|later| later.map(|(_, batches)| batches) == [own, other])
+    });
+}
+
+/// The latest height of the lost shard and of the other, each with the batches that it has sent to its peer and received.
+fn streams(folder: &NetworkFolder) -> Option<[(u64, (u64, u64)); 2]> {
+    let shards = Runtime::new().unwrap().block_on(async {
+        let (network, credentials) = (folder.network().clone(), folder.credentials().unwrap());
+        health::survey(&Client::connect(network, credentials, Config::default()).unwrap()).await
+    });
+    let end = |own: usize| {
+        let ends = shards[own].statuses().filter_map(|status| {
+            let (tip, head) = (status.tip.as_ref()?, status.streams.get(1 - own)?);
+            Some((tip.header.height, (head.sent, head.received)))
+        });
+        ends.max_by_key(|&(height, _)| height)
+    };
+    Some([end(0)?, end(1)?])
 }
 
 fn wait_for_backup(folder: &NetworkFolder, wanted: u64) {
@@ -93,7 +125,7 @@ fn a_shard_that_lost_all_seven_disks_comes_back_with_all_that_it_certified() {
     load.commit(500);
     load.stop();
     scratch.json("account freeze 0:99 --receipt last.receipt", 0);
-    settle(&scratch, &folder);
+    settle(&folder);
     lose_every_disk(&scratch, &folder);
     let stranded = "transfer --from 1:1=1.00 --to 0:1=1.00";
     assert_eq!(scratch.abort_reason(stranded), "shard_unavailable");
@@ -162,13 +194,13 @@ fn a_shard_is_not_rebuilt_while_anything_shows_that_it_went_further() {
     let folder = create(&scratch, &[]);
     let _dev = scratch.dev("--no-gateways");
     scratch.json("transfer --from 0:1=1.00 --to 2:1=1.00 --receipt old.receipt", 0);
-    settle(&scratch, &folder);
+    settle(&folder);
     copy_archive(&scratch, "before-crossing");
     scratch.json("transfer --from 0:1=1.00 --to 1:1=1.00", 0);
-    settle(&scratch, &folder);
+    settle(&folder);
     copy_archive(&scratch, "before-local");
     scratch.json("transfer --from 0:1=1.00 --to 2:1=1.00 --receipt new.receipt", 0);
-    settle(&scratch, &folder);
+    settle(&folder);
     let rebuild =
         |variables| follow(&scratch, "rebuild", &format!("RECEIPTS=old.receipt {variables}"));
     refused(rebuild("STORE=before-local"), "a replica that still runs");
@@ -461,11 +493,14 @@ fn replicas_that_all_lost_their_snapshots_under_load_roll_forward_to_their_last_
     let (mut load, replicas) = (Load::start(&folder), scratch.replicas());
     let snapshot = |id| folder.replica_path(id).join("data/snapshot");
     let mut saved = BTreeSet::new();
-    eventually("every log has lost its start", || {
-        let changed = |id| Some((id, snapshot(id).metadata().ok()?.modified().ok()?));
-        saved.extend(LOST.replicas().filter_map(changed));
-        LOST.replicas().all(|id| saved.iter().filter(|it| it.0 == id).count() > 4)
-    });
+    // After five, every log has lost its start. How soon that is depends on the machine.
+    for count in 1..=5 {
+        eventually("every replica saves another snapshot", || {
+            let changed = |id| Some((id, snapshot(id).metadata().ok()?.modified().ok()?));
+            saved.extend(LOST.replicas().filter_map(changed));
+            LOST.replicas().all(|id| saved.iter().filter(|it| it.0 == id).count() >= count)
+        });
+    }
     LOST.replicas().for_each(|id| replicas.kill(id).unwrap());
     LOST.replicas().for_each(|id| fs::remove_file(snapshot(id)).unwrap());
     LOST.replicas().for_each(|id| replicas.restart(id).unwrap());
