@@ -179,6 +179,7 @@ measurements or bugs, and decides nothing.
 | [The history checker rebuilds each account from block heights, and searches for no order](checker.md) | In force |
 | [Real replicas and clients run in a deterministic simulator](simulator.md) | In force |
 | [Simulated liars collude, and the 10 s are checked during faults](an-adversary-that-aims.md) | In force |
+| [The simulator and the checker excuse less](checks-without-excuses.md) | In force |
 | [Tests that failed now and then](tests-that-failed-now-and-then.md) | In force |
 | [A lost gateway is a drill inside an ordinary run](losing-gateways.md) | In force |
 | [The archive is tested against a real S3 server, Garage](a-real-s3-server.md) | In force |

@@ -84,7 +84,7 @@ These are of `67ce951`, less two small changes that came between the build and t
 | `sale` and `lopsided` at 4,000 a second | 0.6, 0.9 | | None fails. The busiest replica is 46% busy at most |
 | A starved machine | 7.4, 7.3 | 5, 5 | Commits nearly stop for the surge's first 1.5 s |
 
-That stop is a miss. The test of a starved machine first asked for 250 commits in the surge's second second, got 58, and now asks that from the third.
+That stop is a miss. The test of a starved machine first asked for 250 commits in the surge's second second, got 58, and then asked that from the third. It has since been [restored](checks-without-excuses.md).
 
 **Real processes**, by [`scripts/overload`](../scripts/overload), on virtual machines of 8 cores that differ in speed by a factor of two. Unless a row says otherwise there
 are 4 shards and 400 clients, with `--accounts-per-cooperative 1000 --cooperatives 400`, and the replicas have four cores.

@@ -77,14 +77,18 @@ has five correct, connected replicas. Before that, a transfer may be delayed or 
 | S | A link that loses or delays frames, and a disk that is slow or failing, count against a quorum | Such a replica is not connected. No protocol can bound its time without a bound on theirs |
 | S | So does a failing store, where history is short, for a request that was settled before its 10 s began | It has had its outcome, and the proof may be only there |
 | S | So does a replica or client while its clock is wrong | It is not correct. Safety is checked throughout, and the 10 s hold from the moment that it is right |
-| S, C | A replica that lost its disk counts as faulty: for good (S), or until it votes (C) | It has forgotten what it promised. It must still vote again, in 10 s (S) or 30 s (C) |
+| S, C | A replica that lost its disk counts as faulty until it votes again | It has forgotten what it promised. It must still vote again, in 10 s (S) or 30 s (C) |
 | S | One whose disk was rolled back may contradict its old votes | It is one of the shard's two faults. No fork is excused |
 | S | A request that a wrong clock dated ahead has its 10 s from 10 s before that date. One that is further off is left unknown | Its client is not correct, and a shard cannot remember ids from any future. It must still be applied wholly or not at all |
 | S | "Never decided, and never will be" in place of an abort, for an id that was born old or was rightly forgotten before it was first sent, or with `outage_grace_ms` at 0 | A quorum says so, and the simulator checks that it is true. Memory for ids is bounded |
-| S, C | A client may refuse a request that it has never sent | It was not submitted. A run reports it as failed |
-| S, C | `expired` and `shard_unavailable` are never called false | The promise is of a commit *or* an abort. A run reports them as failed |
+| S, C | A refusal or a `shard_unavailable` where there may be no room: under tiny limits (S), or without `--has-room` (C) | Every queue has a bound. A run reports them as failed. [With room they are violations](checks-without-excuses.md) |
+| S, C | A `shard_unavailable` for 5 s after a quorum is back | It is an outcome within the 10 s, and home cannot know at once |
+| S | A gateway's 10 s begin again when it has been killed, or its clock has been wrong | It was not a correct client |
+| S | They begin for a transfer with co-payers when the gateway that has their signatures is well, or when the key expires | Nothing could be submitted before |
+| S | Under tiny limits they begin later for an undecided key that is refused, but only while the gateway is ending others | It had no room |
+| S | A frozen account may be paid until the payer's shard has been told | It is [how a standing vote works](standing-votes.md). A payment that asks for the full vote must fail at once |
+| C | `expired` is never called false | A history has no expiry dates. The simulator checks it |
 | S | The last payment stays at home under a vote deadline below the usual 5 s | Liars may move block time by 2.5 s |
-| S | Junk notices stop for a moment, to see streams empty | All real messages must first get through in spite of them |
 | C | A cooperative that floods has no deadline during its flood | The promise would otherwise need unbounded memory. Every other cooperative keeps it |
 | C | The 10 s begin again with a new gateway, if the only one was stopped within them | The cooperative had no client |
 | C | "Never paid" in place of an abort, within the same 10 s, for a key that is over 50 s old | Memory for ids is bounded. It must have no other outcome, and move nothing |

@@ -34,6 +34,8 @@ So has a second payroll that is heavier than the share. A larger share has no ro
 
 One seed of `--ground slow-disks` in 150 also aborted a transfer with quorums. It was sent as the network started, among liars that vote against blocks, while a replica restarted. It was not traced further.
 
+Through gateways, 3 of 200 seeds of the two slow grounds [had keys refused](checks-without-excuses.md#sweeps) with quorums, and one key for all of its 10 s.
+
 **Not explained.** The failure of `attack_26_liars_send_long_chains` on a busy machine, and the 2,847 refusals after [a site's power cut](runs/a-machine-for-each-replica.md), were not run again.
 In simulated time, where computing is free, cutting off one site of four failed none of 95,734 transfers on eight shards, before these fixes or after.
 

@@ -44,7 +44,7 @@ timing of reads and 373 with it. One pair cannot tell that from noise.
 **Two tests were replaced**, and a reviewer found each new one the stricter. The old test of the links' meter counted the
 sender's CPU too. The old test of forged votes counted the flooder's own views, which had got through by a lucky phase.
 It now needs 81 of the correct leaders' 86 blocks, and gets 82, or 40 with no charge. At most other rates
-of flooding it would get 72 to 77, so its bound is no property of the system.
+of flooding it would get 72 to 77, so its bound was no property of the system. It [now holds at ten rates](checks-without-excuses.md).
 
 ## What is left
 

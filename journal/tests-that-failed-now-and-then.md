@@ -13,3 +13,18 @@
 | `attack_18_block_time_stays_near_the_clock_and_never_goes_back` | That liars who also waste their turns get a date ahead into a final block within 60 s. In 10 of 96 runs they had not after 13 s, most likely because they were benched | If they have not after 45 s, liars that only date ahead must. In such a run, running ahead is not tried together with the other two lies |
 
 That last change was not enough, and the test has been [replaced again](bug-t19-benched-liars.md).
+
+## Those that a review thought likely to fail
+
+Those on real processes were run once each, with 130 to 250 threads waiting for 32 cores.
+
+| Test | State |
+|---|---|
+| The tests of `way_back` that wait for the streams to settle | They slept for four leases, which a shard counts by its own blocks. Now they also wait until both streams are empty, and have stayed so for ten blocks of each shard |
+| `replicas_that_all_lost_their_snapshots_under_load…` | The review had not named it, and it failed. It needed five snapshots of every replica within 120 s, which is a speed. Now each of the five has those 120 s |
+| `the_fixed_seeds_keep_every_promise_and_reach_every_rare_path` | It no longer needs every rare path in 64 seeds. It goes on, up to 384, until it has them all |
+| `a_shard_survives_two_deaths_and_a_third_strands_no_money` | Unchanged, and it passed. Its 2 s count from the replica's death, and a busy machine only lengthens them |
+| The floods of `net` | Unchanged, and not run. They bound the thread's CPU time by the time that has passed, and a busy machine adds only to the second |
+| `attack_18_block_time_stays_near_the_clock…` | Unchanged, and it passed. It reads the clock after the block, so a delay cannot put the block too far ahead |
+| The floods of `attacks`, `replicas_come_back_from_empty_old_and_corrupted_disks` and `every_workload_commits_with_no_violation` | They passed. They ask for the 10 s and for no refusal, which are promises, so they stay. They can fail while [T10](bug-t10-refusals-with-room.md) and [T1](bug-t1-the-slump.md) are open |
+| `a_new_gateway_has_the_whole_past_after_history_has_turned_over_ten_times` | Unchanged, and **still fragile**. It passed. In two more runs of its half with `amnesia`, the ten turnovers took 40 and 44 of their 48 s, and there were 20 and 70 violations. The 70 were late transfers, and the first 20 were not kept. The cause was not traced |
