@@ -63,3 +63,6 @@ It would also bench a correct leader for minutes after one accident, so it was n
 
 **Left.** No wait can cure the rest. Two liars can lead valid, empty blocks that are on time, and take 620 ms each. An input that has just missed a block then waits for those two, and for its own block to be final.
 That is about 2.5 s for each of four blocks. A cure needs fewer syncs in a view, such as one for a leader's two votes. The engine waits for each sync before it goes on, and that was not changed.
+
+**After an outage.** In seed 122095 of `--gateways --ground slow-disks`, one of 300 on that ground, four transfers missed the 10 s with syncs of 100 ms. A shard with two liars had started again as a whole, and
+its next blocks became final 4.6, 7.6, 7.9 and 9.7 s later. Views that were lost took over a second each, and a correct leader lost one too. No fix was tried. `simulator::liars_on_slow_disks_delay_no_transfer_past_ten_seconds_after_an_outage` is marked.

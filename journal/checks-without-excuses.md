@@ -3,7 +3,7 @@
 **Decision.** A review of `a315713` listed what the checks let pass, and the tests that had been fitted to their results. Each excuse
 is gone, or has a reason below. [What is still excused](an-adversary-that-aims.md#what-is-excused) is listed in one place.
 
-**Status.** In force. The stricter checks found no new bug, and two more cases of open ones: [T10](bug-t10-refusals-with-room.md) and [T1](bug-t1-the-slump.md).
+**Status.** In force. The stricter checks found no new bug, and more cases of three open ones: [T1](bug-t1-the-slump.md), [T8](bug-t8-slow-disks.md) and [T10](bug-t10-refusals-with-room.md).
 
 ## The excuses
 
@@ -29,7 +29,7 @@ network. Without `--has-room`, refusals count only in `failed_share`. `merge` ha
 | Test | It had been | Now |
 |---|---|---|
 | `overload::a_surge_on_a_starved_machine…` | Moved to ask for 250 commits from the surge's third second | It asks from the second again, and passes |
-| `overload::what_was_sent_is_decided_in_time…` | Played on two shards, which passed, and not on eight | `ten_seconds::so_it_is_though_eight_slow_shards_fall_to_a_quarter` has the eight. It is marked for T1: the longest wait was 13.1 s |
+| `overload::what_was_sent_is_decided_in_time…` | Played on two shards, which passed, and not on eight | `ten_seconds::so_it_is_though_eight_slow_shards_fall_to_a_quarter` has the eight. Its longest wait was 13.1 s, and is 8.5 s after the latest fixes of T1. It stays marked, since any change of timing moves it by seconds |
 | `overload::a_flood_that_fills_every_block…` | Played on one seed | It plays three. The eight shards that once had 2.25 times the usual p99 had 1.02 and 1.05 times, on seeds 1 and 2 in a run of 8 s |
 | `attack_26_a_liar_floods_its_peer_with_forged_votes` | True at one rate of flooding | The same bound holds at ten rates, from 1 to 200 votes a millisecond |
 | `a_false_snapshot_takes_under_280_mib_for_60` | Given 280 MiB, where 240 had been guessed | Unchanged. [The limit](../docs/limits.md) is twice the length plus 32 MiB, and a growing list is briefly there twice, which makes 304 MiB |
@@ -50,8 +50,12 @@ All are new seeds of `tallyport-lab sim`. They ran on three builds, while other 
 | `--gateways --ground roomy` * | 100, from 101000 | 0 | 5.0 s |
 | `--gateways --ground distant` * | 100, from 103000 | **2** | 9.8 s |
 | `--gateways --ground slow-disks` * | 100, from 104000 | **1** | 9.6 s |
-MORE
-The three are 103053, 103070 and 104068, and each had keys refused with quorums. The two that were traced have payrolls, and a gateway that had just been
+| `--gateways --ground roomy` | 100, from 120000 | 0 | 4.5 s |
+| `--gateways --ground distant` | 100, from 121000 | 0 | 9.6 s |
+| `--gateways --ground slow-disks` | 100, from 122000 | **1** | Over 10 s |
+
+The last is 122095, in which four transfers [missed the 10 s](bug-t8-slow-disks.md) among liars, after an outage.
+The other three are 103053, 103070 and 104068, and each had keys refused with quorums. The two that were traced have payrolls, and a gateway that had just been
 started. In 103070 one key was refused until its 10 s were over. That is T10, and `simulator::nor_do_they_among_distant_sites` is marked for it.
 Seven more seeds failed only the first check of `expired`, and passed when it had been put right.
 
