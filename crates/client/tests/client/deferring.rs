@@ -725,6 +725,18 @@ async fn a_shard_that_stops_finds_only_what_the_floor_allows_however_fast_it_was
     scene.finish_in_time(25).await;
 }
 
+/// The shard does three times the floor, and has just done twice that to make up for a few lost views.
+#[tokio::test(start_paused = true)]
+async fn the_ceiling_refuses_nothing_that_is_only_in_transit_through_blocks_that_have_become_slow()
+{
+    let mut scene = Scene::used_to(80, &[0]).await;
+    let advice = Advice::new(&scene.stage.shards.network, 2 * 80 * 2 * 5, true);
+    scene.advise(REPLICAS, advice.with_block_time(Duration::from_millis(300))).await;
+    scene.latencies_ms = vec![300, 600, 900, 1_200];
+    scene.run(60, (80, &[0]), usize::MAX).await;
+    assert_eq!(scene.finish(usize::MAX).await, 0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_shard_that_more_than_f_call_starved_is_sent_little_and_the_rest_is_soon_refused() {
     for (advisers, is_starved) in [(FAULTS, false), (FAULTS + 1, true)] {

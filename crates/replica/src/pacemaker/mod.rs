@@ -8,6 +8,7 @@
 //! | `pressure` | What a shortage of CPU adds to the interval |
 //! | `lag` | How late this replica's own loop runs |
 //! | `crowding` | How long it waits for a core |
+//! | `onset` | A load that has only just begun |
 //! | `schedule` | Who proposes next, and when |
 //! | `timeouts` | Which wait applies to the present view |
 //! | `plain` | Doing without shortcuts, while the shard has no pulse |
@@ -19,6 +20,7 @@
 mod clocks;
 mod crowding;
 mod lag;
+mod onset;
 mod pace;
 mod plain;
 mod pressure;
@@ -33,7 +35,7 @@ mod view_ages;
 use std::{sync::Arc, time::Duration};
 
 use tallyport_net::{Clock, CoreTimes};
-use tallyport_protocol::{Header, Network, ReplicaId};
+use tallyport_protocol::{Header, Network, ReplicaId, leaders};
 
 use self::{
     clocks::Clocks, plain::Plain, reputation::Reputation, timeouts::Timeouts, view_ages::ViewAges,
@@ -141,6 +143,7 @@ impl Pacemaker {
     pub fn score(&mut self, header: &Header, weight: u32, now: Duration) {
         self.reputation.score(header, weight, !self.plain.is_on(header.view), now);
         self.plain.saw_final(header);
+        self.pace.saw_final(leaders::leader(header.shard, header.view), weight);
     }
 
     /// Notes how much a peer would add to the block interval.

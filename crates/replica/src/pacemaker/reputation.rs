@@ -120,6 +120,6 @@ impl Reputation {
 }
 
 /// The most that f + 1 leaders reach.
-fn usual<T: Ord + Copy>(mut figures: [T; REPLICAS]) -> T {
+pub(super) fn usual<T: Ord + Copy>(mut figures: [T; REPLICAS]) -> T {
     *figures.select_nth_unstable(REPLICAS - 1 - FAULTS).1
 }

@@ -108,3 +108,25 @@ fn a_starved_replica_does_not_shrink_its_blocks_for_the_time_that_it_waited_for_
     pacemaker.read_core_times(CoreTimes { ran: waited / 100, waited }, waited);
     assert_eq!((shrunk, pacemaker.room()), (super::LEAST_ROOM, 3_000));
 }
+
+#[test]
+fn a_load_that_begins_at_once_is_not_judged_by_the_idle_blocks_before_it() {
+    let Follower { mut pacemaker, chain } = Follower::new();
+    let quick = Duration::from_millis(5);
+    let mut header = chain.ledger().header().clone();
+    let mut patience_after = |weights: &[u32]| {
+        for &weight in weights {
+            (header.parent_view, header.view) = (header.view, header.view + 1);
+            pacemaker.executed(weight, quick);
+            pacemaker.finalized(leader(header.view), quick, true);
+            pacemaker.score(&header, weight, Duration::ZERO);
+        }
+        pacemaker.pace().patience()
+    };
+    let idle = patience_after(&[0; 7]);
+    assert_eq!(patience_after(&[100]), idle);
+    assert!(patience_after(&[400; 13]) > 3 * idle);
+    assert_eq!(patience_after(&[400]), idle);
+    // Nor does the block that makes up for a few lost views begin a load.
+    assert_eq!(patience_after(&[2_000]), idle);
+}

@@ -75,6 +75,7 @@ impl Service {
         // A shard that does less because it is short of CPU has no more room for that.
         let earned = if is_strained { given.earned.max(*earned) } else { *earned };
         let latest = Advice { is_starved, ..Advice::new(network, earned, is_strained) };
+        let latest = if is_starved { latest } else { latest.with_block_time(pace.block_time()) };
         if latest.differs_much(given) {
             (*given, *is_due) = (latest, true);
         }
