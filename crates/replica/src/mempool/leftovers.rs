@@ -40,7 +40,7 @@ impl Mempool {
         rng: &mut impl CryptoRng,
     ) -> Vec<Envelope> {
         let proposers = schedule.proposers_before_us();
-        if proposers.is_empty() || schedule.is_short() || schedule.pace().is_pressed() {
+        if proposers.is_empty() || schedule.is_short() {
             return Vec::new();
         }
         let (times, turn) = ((schedule.date_ms(), host.clock.elapsed()), self.open_view.0);
