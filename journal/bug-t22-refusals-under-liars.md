@@ -79,7 +79,7 @@ Proposals, lost views, grants and clients' lines were traced on 10 to 30 shards 
 
 A new client may have 400 outstanding, which is 0.17 s of the busiest cooperative's load. So a stall of about 2 s at the start refuses transfers whatever comes after it.
 
-**Fixes.** For step 4, advice now says how long a block takes, and the ceiling allows four such blocks, up to 1.5 s in all.
+**Fixes.** For step 4, advice now says how long a block takes, and the ceiling allows four such blocks, up to 1.5 s in all. A starved replica gives no such time.
 For step 1, a block of weight 128 that is eight times the usual begins an *onset* (`pacemaker/onset.rs`). For 14 final blocks, a replica then waits as if a block took at least 150 ms.
 
 **Tests.** `deferring::the_ceiling_refuses_nothing_that_is_only_in_transit_…`, and `a_load_that_begins_at_once_is_not_judged_by_the_idle_blocks_before_it` in `pacemaker/tests.rs`. No simulated test plays the whole chain.
@@ -88,6 +88,9 @@ For step 1, a block of weight 128 that is eight times the usual begins an *onset
 6 to 11 shards lost their pulse without them, and 3 to 7 with them. All nine runs were overloaded, and refused 1 to 34%.
 
 **A failed attempt.** The first onset presumed 250 ms, and let blocks grow with the longer wait. A flood's first blocks were then so large that `a_flood_that_fills_every_block_at_most_doubles_its_neighbours_latency` failed, and a test in `slow_disks` had one abort.
+
+**A seed that failed.** On the commit that was measured below, `sim --ground roomy --seed 3` refused two requests while there were quorums. That was not traced, and may be [T10](bug-t10-refusals-with-room.md).
+The seed passes together with later changes to allowances and the pacemaker, which does not show that its cause is gone. Those changes are not in the runs below.
 
 **Cost.** During an onset a leader that is gone is waited for up to 150 ms longer, and one that proposes in vain up to 450 ms longer. One payroll on a quiet shard can begin an onset.
 A shard whose blocks are slow may have up to 1.5 s of its own rate outstanding, whatever the floor of speed.
