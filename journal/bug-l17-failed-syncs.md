@@ -9,10 +9,11 @@ The next recovery ended the journal at that hole.
 A replica had the same mistake. It read a file of history that an earlier run had failed to sync, synced it with success, and counted it as held.
 
 **Fix.** What an earlier run may have failed to sync is written again before anything rests on it. A gateway [rewrites its journal](../crates/gateway/src/journal.rs) in place whenever it opens its
-request store, which needs no room. A replica rewrites each file of history that its inventory does not name. Its log needs nothing, since that is read and written past the cache.
+request store, which needs no room. A replica rewrites each file of history that its inventory does not name.
 
 **Tests.** `mounts::a_gateway_whose_sync_once_failed…`, which needs root and uses the real kernel, and the archive's `unreadable::files_whose_sync_failed…`, in which `MemoryDisk` plays the kernel.
 
-**What is left.** On a file system that refuses direct I/O, the log's last write has the same weakness.
+**What the first fix missed.** It left the log alone, since that is read past the cache. On a file system that refuses direct I/O it is not, and a power cut took a record that a replay had
+called durable. A replay now makes the last write again, where it only synced it. `a_write_whose_sync_failed…`, in the store's `log_crashes`, failed before. No real file system was tried.
 
-**Cost.** Each opening of a request store reads and writes its journals once more, which are at most about 256 MiB. A replica that has lost its inventory writes all its files of history once more. Neither was timed.
+**Cost.** Each opening of a request store reads and writes its journals once more, which are at most about 256 MiB. A replica that has lost its inventory writes all its files of history once more. Each start writes the log's last write again, which is at most 4 MiB. None of this was timed.

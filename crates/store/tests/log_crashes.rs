@@ -168,3 +168,23 @@ proptest! {
         }
     }
 }
+
+/// Without direct I/O such a write can still be read, and the next sync succeeds without making it.
+#[test]
+fn a_write_whose_sync_failed_outlasts_a_power_cut_once_it_has_been_replayed() {
+    for size in [100, 10_000, 24_000] {
+        let mut model = Model::after(vec![Action::Append(5_000)], 0);
+        model.driver.until(model.log.sync());
+        model.act(Action::Work(100));
+        model.act(Action::Append(size));
+        model.act(Action::Sync);
+        model.disk.fail_syncs(true);
+        poll(&mut model.driver.0, 100).expect("the writer stops");
+        model.disk.fail_syncs(false);
+        model.disk.fail_writeback();
+
+        model.crash(false, &[]);
+        assert_eq!(model.promised, 2);
+        model.crash(true, &[]);
+    }
+}

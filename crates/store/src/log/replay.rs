@@ -22,6 +22,8 @@ pub struct Replay {
     sector: u64,
     /// The rest of the current segment, from that sector on.
     unread: Bytes,
+    /// The sectors of the last write, as far as it has been read.
+    last_write: Vec<Bytes>,
     /// A record whose last fragment is still to come.
     partial: Option<(Position, Vec<u8>)>,
     /// Records that ended in the last sector read.
@@ -47,6 +49,7 @@ impl Replay {
             layout,
             layout_is_lost,
             unread: Bytes::new(),
+            last_write: Vec::new(),
             partial: None,
             ready: VecDeque::new(),
         }))
@@ -59,12 +62,14 @@ impl Replay {
                 let Some(extent) = self.layout.extent(self.sector..u64::MAX) else { break };
                 self.unread = self.disk.read_sectors(&extent.file, extent.bytes).await?;
             }
-            let sector = self.unread.get(..SECTOR_BYTES);
-            if !sector.is_some_and(|sector| Stamp::matches(sector, self.sector)) {
-                break;
+            let stamp = self.unread.get(..SECTOR_BYTES).and_then(Stamp::read);
+            let Some(stamp) = stamp.filter(|stamp| stamp.number == self.sector) else { break };
+            if stamp.durable == self.sector {
+                self.last_write.clear();
             }
             let sector = self.unread.split_to(SECTOR_BYTES);
             self.assemble(&sector);
+            self.last_write.push(sector);
             self.sector += 1;
         }
         Ok(self.ready.pop_front())
@@ -122,12 +127,14 @@ impl Replay {
         Ok(None)
     }
 
-    /// The last write may be readable and yet not durable, so its good part is synced. Whatever
+    /// The last write may be readable and yet not durable, so its good part is made again: if its
+    /// sync failed, no later one would save it. Whatever
     /// lies beyond a tear is erased, or it would come back once new sectors closed the gap.
     async fn settle_last_write(&self) -> Result<(), StoreError> {
-        let last = self.sector.checked_sub(1);
-        if let Some(good) = last.and_then(|last| self.layout.extent(last..self.sector)) {
-            self.disk.sync(&good.file).await?;
+        let good = self.sector - self.last_write.len() as u64..self.sector;
+        if let Some(good) = self.layout.extent(good).filter(|good| !good.sectors.is_empty()) {
+            let sectors = self.last_write.concat().into();
+            self.disk.write_sectors(&good.file, good.bytes.start, sectors).await?;
         }
         if let Some(rest) = self.layout.extent(self.sector..u64::MAX) {
             let zeros = vec![0; (rest.bytes.end - rest.bytes.start) as usize];
