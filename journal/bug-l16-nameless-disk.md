@@ -10,6 +10,9 @@ resume had voided. Another replica's disk was taken in the same way, with that o
 
 **Tests.** `identities::`, in the replica's `shard`.
 
-**What is left.** A foreign disk that has lost its log as well is claimed. The replica then has amnesia and checks the snapshot, but believes the files of history.
+**What the first fix missed.** A foreign disk that had lost its log as well was claimed, with the voided payments in its history. Before a disk is claimed, the certificates of its newest
+blocks of history are now checked, and one that is false refuses the disk. `identities::even_if_it_has_lost_its_log_too` failed before.
+
+**What is left.** A peer's disk without `identity` and log is claimed, with amnesia. Its history is true. An inventory that [cannot be read](bug-h20-unreadable-inventory.md) at that start is not checked.
 
 **Cost.** About 40 bytes of log for each start and each snapshot. Earlier versions cannot read the new record.

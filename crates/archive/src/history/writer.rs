@@ -103,6 +103,22 @@ impl History {
         read_replaceable(&*self.0.setup.disk, &*self.0.setup.clock, name).await
     }
 
+    /// Whether the disk has a block that is not final in this shard, such as one that a resume has voided.
+    /// Those would be the newest, so of the files only the last that can be read is checked.
+    pub async fn has_foreign_blocks(&self) -> bool {
+        let loose = self.holdings().loose.clone();
+        let blocks = loose.values().filter_map(|loose| loose.blocks().next_back());
+        let mut newest = Vec::from_iter(blocks.map(|it| it.contents.finality.certified.clone()));
+        let files = Vec::from_iter(self.holdings().files_round_from(0));
+        for file in files.into_iter().rev() {
+            if let Some(last) = self.read_file(file).await.and_then(|it| it.last_certified()) {
+                newest.push(last);
+                break;
+            }
+        }
+        newest.iter().any(|it| it.verify(self.network(), self.shard(), &mut self.rng()).is_err())
+    }
+
     /// Makes all that was recorded durable. It is for when [`History::keep`] does not run.
     pub async fn flush(&self) -> Result<(), StoreError> {
         self.write_files().await?;

@@ -80,7 +80,7 @@ impl Storage {
         let replayed =
             recovery::replay(network, *me, opening, limits, &disk, &history, rng).await?;
         if !is_named {
-            identity.claim(&disk).await?;
+            identity.claim(&disk, &history).await?;
         }
         let Recovered { chain, log, writer, journal, checkpoint, amnesia } =
             recovery::recover(replayed, network, limits, &disk, &history).await?;

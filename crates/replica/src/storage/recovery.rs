@@ -2,7 +2,7 @@
 //!
 //! | File | Holds | If it is lost |
 //! |---|---|---|
-//! | `identity` | The shard's [signing id](Network::signing_id) and the replica's id | Written again, unless the log names another |
+//! | `identity` | The shard's [signing id](Network::signing_id) and the replica's id | Written again, unless the log or the history is another's |
 //! | `log*` | [`Record`]s: blocks, certificates, and the engine's journal | Amnesia |
 //! | `snapshot` | A certified header, and the state after it | Fetched from peers |
 //! | `history*` | The newest segments of history | Read from the archive, or refilled from peers |
@@ -109,9 +109,12 @@ impl Identity {
         }
     }
 
-    /// Writes that file. The log must have been [replayed](replay), since it may name another.
-    pub async fn claim(self, disk: &dyn Disk) -> Result<(), StoreError> {
-        disk.replace(IDENTITY, encode(&(self, IDENTITY_DOMAIN.hash(&self))).into()).await
+    /// Writes that file, unless the history is another's. The log must have been [replayed](replay), since it may name another.
+    pub async fn claim(self, disk: &dyn Disk, history: &History) -> Result<(), Error> {
+        if history.has_foreign_blocks().await {
+            return Err(Error::ForeignData);
+        }
+        Ok(disk.replace(IDENTITY, encode(&(self, IDENTITY_DOMAIN.hash(&self))).into()).await?)
     }
 }
 

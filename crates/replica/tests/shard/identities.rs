@@ -2,7 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tallyport_protocol::{Digest, Outcome::Committed, REPLICAS, Resume};
+use tallyport_archive::MemoryStore;
+use tallyport_protocol::{Digest, Outcome::Committed, REPLICAS, Resume, catalog::SEGMENT_AGE_MS};
+use tallyport_replica::Limits;
 use tallyport_store::{Disk, MemoryDisk};
 use tokio::time::sleep;
 
@@ -57,5 +59,39 @@ async fn so_is_a_disk_with_the_blocks_that_a_resume_has_voided() {
         sleep(START).await;
         assert!(shard.has_stopped(6), "it runs with a payment that was voided");
         shard.kill(6);
+    }
+}
+
+/// The payment is in `history-loose`, or else in the file of a segment that has ended.
+#[tokio::test(start_paused = true)]
+async fn even_if_it_has_lost_its_log_too() {
+    for age_ms in [0, SEGMENT_AGE_MS + 5_000] {
+        let limits = Limits { snapshot_interval_bytes: 16 << 10, ..Limits::default() };
+        let mut shard = Shard::with(0, limits, Arc::new(MemoryStore::default())).await;
+        let tip = shard.status(0).await.tip.unwrap().header;
+        for _ in 0..8 {
+            assert_eq!(shard.pay().await, Some(Committed));
+        }
+        sleep(Duration::from_millis(age_ms)).await;
+        shard.kill(6);
+        for (name, _) in shard.disks[6].files() {
+            let is_kept = name.starts_with("history") && name.contains("loose") == (age_ms == 0);
+            if !is_kept {
+                shard.disks[6].remove(&name).await.unwrap();
+            }
+        }
+        let nameless = Arc::new(shard.disks[6].copy());
+        shard.start(6);
+        sleep(START).await;
+        assert!(!shard.has_stopped(6), "it refuses history that is true");
+
+        ALL.for_each(|index| shard.kill(index));
+        let resume = Resume::after(&tip, vec![Digest::ZERO; REPLICAS]);
+        let resumed = shard.wires.network.resumed([resume]).unwrap();
+        shard.wires = Wires::new(resumed, shard.wires.keyring.clone(), Duration::ZERO);
+        shard.disks[6] = nameless;
+        shard.start(6);
+        sleep(START).await;
+        assert!(shard.has_stopped(6), "it runs with payments that were voided {age_ms} ms later");
     }
 }

@@ -77,7 +77,7 @@ impl Installer {
         let (history, _) = recovery::open_history(archive, me, limits, disk, clock, rng).await?;
         let replayed = recovery::replay(network, me, opening, limits, disk, &history, rng).await?;
         if !is_named {
-            identity.claim(disk).await?;
+            identity.claim(disk, &history).await?;
         }
         let (logged_view, mut own) = (replayed.logged_view(), replayed.into_chain());
         let Certified { header: base, certificate } =
