@@ -8,6 +8,10 @@
 
 **Test.** `backups::replicas_that_save_the_same_snapshot_do_not_delete_it_for_each_other`, in the replica's `shard`.
 
-**What is left.** A replica still deletes a snapshot that the store fails to read back, on which another's head may rest by then. `archive verify` reports that, and the runbook has the cure.
+**What the first fix missed.** A replica still deleted a snapshot that the store garbled in reading it back, although another's head rested on it. It now keeps one that the head names, and saves another in its next turn.
+Nor did any replica notice a backup that had lost its snapshot or a shipment, so the gap stayed until the next snapshot, or for good in a stalled shard. In every ninth turn, about once a minute,
+a replica now lists the backup, and saves a snapshot if it does not reach the head. `backups::nor_does_one_that_cannot_read_back…` and `backups::a_backup_that_loses_an_object…` failed before.
 
-**Cost.** A snapshot of which the store spoils only the certificate stays until it is among the old ones.
+**What is left.** An object that is listed and spoiled is found only by `archive verify`. A head that is written in the moment before a deletion rests on nothing until that replica's next turn.
+
+**Cost.** A snapshot of which the store spoils only the certificate stays until it is among the old ones. Each replica lists up to 2,000 names a minute.

@@ -1,4 +1,4 @@
-//! A store that is slow to take the backup, or that has forgeries where a start looks for later blocks.
+//! A store that is slow to take the backup or loses some of it, or that has forgeries where a start looks for later blocks.
 
 use std::{
     ops::Range,
@@ -11,9 +11,10 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, stream::BoxStream};
+use rand::{SeedableRng, rngs::StdRng};
 use tallyport_archive::{Archive, MemoryStore, Reply, Segment, Store, StoreFailure};
 use tallyport_protocol::{Action, Few, Outcome::Committed, catalog::SEGMENT_AGE_MS, encode};
-use tallyport_replica::Limits;
+use tallyport_replica::{Limits, backup::Findings};
 use tokio::{runtime, time::sleep};
 
 use crate::{
@@ -30,6 +31,9 @@ struct Watched {
     snapshot_time: Duration,
     /// The most bytes that one read has given.
     longest_read: Arc<AtomicUsize>,
+    /// Whether every read of a snapshot but the first is cut short.
+    garbles: bool,
+    snapshot_reads: Arc<AtomicUsize>,
 }
 
 impl Watched {
@@ -46,6 +50,10 @@ impl Watched {
 
 impl Store for Watched {
     fn get_range(&self, name: &str, range: Range<u64>) -> Reply<Option<Bytes>> {
+        let is_garbled = self.garbles
+            && name.contains("snapshot")
+            && self.snapshot_reads.fetch_add(1, Relaxed) > 0;
+        let range = if is_garbled { 0..1 } else { range };
         let (read, longest) = (self.inner.get_range(name, range), self.longest_read.clone());
         let time = if name.contains("snapshot") { self.snapshot_time } else { Duration::ZERO };
         let note = move |bytes: &Option<Bytes>| {
@@ -81,6 +89,41 @@ async fn replicas_that_save_the_same_snapshot_do_not_delete_it_for_each_other() 
         store.inner.objects().clear();
         sleep(Duration::from_secs(61)).await;
         assert!(store.has("head") && store.has("snapshot"), "{:?}", store.inner.objects().keys());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_one_that_cannot_read_back_what_a_head_rests_on() {
+    let snapshot_time = Duration::from_millis(2_500);
+    let store = Watched { snapshot_time, garbles: true, ..Watched::default() };
+    let (mut shard, _) = store.shard(20).await;
+    assert_eq!(shard.pay().await, Some(Committed));
+    shard.wires.tap(|_, _, _, _| false);
+    sleep(Duration::from_secs(30)).await;
+    store.inner.objects().clear();
+    store.snapshot_reads.store(0, Relaxed);
+    for _ in 0..1_200 {
+        sleep(Duration::from_millis(100)).await;
+        assert!(store.has("snapshot") || !store.has("head"), "a head rests on nothing");
+    }
+    assert!(store.has("head"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_loses_an_object_is_whole_again_within_two_minutes() {
+    for (lost, is_stalled) in [("snapshot", false), ("blocks", false), ("snapshot", true)] {
+        let store = Watched::default();
+        let (mut shard, archive) = store.shard(0).await;
+        assert_eq!(shard.pay().await, Some(Committed));
+        shard.wires.tap(move |_, _, _, _| !is_stalled);
+        sleep(Duration::from_secs(10)).await;
+        let height = shard.status(0).await.tip.unwrap().header.height;
+        store.inner.objects().retain(|name, _| !name.contains(lost));
+
+        sleep(Duration::from_secs(120)).await;
+        let findings = Findings::of(&[archive], &mut StdRng::seed_from_u64(0)).await.unwrap();
+        let reached = findings.rebuilt.map(|it| it.ledger.header().height);
+        assert!(reached >= Some(height), "without its {lost} it reaches {reached:?} of {height}");
     }
 }
 

@@ -9,16 +9,18 @@
 //! enough has been shipped since the last snapshot. Once it has read that snapshot back, it deletes
 //! all that is older than the one before. No date comes into that.
 //!
+//! A turn also adds one if the backup has a gap. Now and then a replica lists the store to find out.
+//!
 //! Nothing waits for a turn, and a replica has one turn at a time, so a slow store costs the memory
 //! of one snapshot and one stretch of log.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
-use futures::{FutureExt, future::BoxFuture};
+use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use rand::CryptoRng;
 use tallyport_archive::{Archive, StoreFailure};
-use tallyport_protocol::{Certified, Header, REPLICAS, decode_first, encode, encode_large};
+use tallyport_protocol::{Certified, Header, REPLICAS, decode, decode_first, encode, encode_large};
 use tallyport_store::Log;
 
 use super::{Base, Head, Object, Shipped};
@@ -29,6 +31,9 @@ use crate::{
 
 /// The time from one of a replica's turns to its next.
 const ROUND: Duration = Duration::from_secs(7);
+
+/// A replica lists the backup in one of so many turns.
+const TURNS_PER_LIST: u64 = 9;
 
 /// A snapshot is due once this many times its size has been shipped, or this many shipments.
 const SHIPPED_PER_SNAPSHOT: u64 = 8;
@@ -44,12 +49,20 @@ pub(crate) struct Shipper {
     /// The height that the store was last known to reach.
     reached: u64,
     is_failing: bool,
+    turns: u64,
+    /// The height of a snapshot that read back wrong, or from which the backup has a gap. No new head may rest on it.
+    unsound: Option<u64>,
 }
 
 /// A part of a turn that has ended.
 pub(crate) enum Step {
-    /// The store's head has been read.
-    Looked(Option<Bytes>),
+    /// The store's head has been read, and the backup may have been found not to reach it.
+    Looked {
+        head: Option<Bytes>,
+        has_gap: bool,
+    },
+    /// The snapshot of this height read back wrong.
+    Spoiled(u64),
     /// The store now reaches this height.
     Reached(u64),
     Failed(StoreFailure),
@@ -60,7 +73,7 @@ type Work = BoxFuture<'static, Step>;
 impl Shipper {
     pub fn new(archive: Archive, index: u8, now: Duration) -> Self {
         let due = now + ROUND * (u32::from(index) + 1) / REPLICAS as u32;
-        Self { archive, due: Some(due), reached: 0, is_failing: false }
+        Self { archive, due: Some(due), reached: 0, is_failing: false, turns: 0, unsound: None }
     }
 
     pub fn archive(&self) -> &Archive {
@@ -75,9 +88,9 @@ impl Shipper {
     /// Begins a turn, if one is due.
     pub fn tick(&mut self, now: Duration) -> Option<Work> {
         self.due.take_if(|due| *due <= now)?;
-        let archive = self.archive.clone();
-        let look = async move { Object::Head.get(&archive).await };
-        Some(look.map(|head| head.map_or_else(Step::Failed, Step::Looked)).boxed())
+        self.turns += 1;
+        let look = look(self.archive.clone(), self.turns.is_multiple_of(TURNS_PER_LIST));
+        Some(look.unwrap_or_else(Step::Failed).boxed())
     }
 
     /// Goes on with the turn, or ends it.
@@ -90,19 +103,26 @@ impl Shipper {
         rng: &mut impl CryptoRng,
     ) -> Option<Work> {
         match step {
-            Step::Looked(bytes) => {
-                let head = bytes.and_then(|bytes| Head::load(&bytes, &self.archive, rng));
+            Step::Looked { head, has_gap } => {
+                let head = head.and_then(|bytes| Head::load(&bytes, &self.archive, rng));
                 self.reached = head.as_ref().map_or(0, |head| head.latest.header.height);
-                if let Some(latest) =
-                    chain.certified().filter(|_| chain.tip().height > self.reached)
-                {
-                    let turn = Turn::plan(self.archive.clone(), head, latest, chain, log);
-                    let step = |end: Result<_, _>| end.map_or_else(Step::Failed, Step::Reached);
-                    return Some(turn.take().map(step).boxed());
+                let base = head.as_ref().map(|head| head.base.height);
+                self.unsound = base.filter(|_| has_gap || base == self.unsound);
+                let is_sound = self.unsound.is_none();
+                let has_work = chain.tip().height >= self.reached + u64::from(is_sound);
+                if let Some(latest) = chain.certified().filter(|_| has_work) {
+                    let turn = Turn::plan(self.archive.clone(), head, is_sound, latest, chain, log);
+                    return Some(turn.take().unwrap_or_else(Step::Failed).boxed());
                 }
                 self.is_failing = false;
             }
-            Step::Reached(height) => (self.reached, self.is_failing) = (height, false),
+            Step::Reached(height) => {
+                (self.reached, self.is_failing, self.unsound) = (height, false, None);
+            }
+            Step::Spoiled(height) => {
+                self.unsound.get_or_insert(height);
+                return self.step(Step::Failed(misread()), chain, log, now, rng);
+            }
             Step::Failed(_) if self.is_failing => {}
             Step::Failed(failure) => {
                 tracing::warn!(%failure, "the backup is falling behind");
@@ -114,6 +134,16 @@ impl Shipper {
     }
 }
 
+/// Reads the head, and then lists the backup if asked to. A list that fails holds no shipment up.
+async fn look(archive: Archive, lists: bool) -> Result<Step, StoreFailure> {
+    let head = Object::Head.get(&archive).await?;
+    let has_gap = match head.as_ref().filter(|_| lists).and_then(|it| decode::<Head>(it).ok()) {
+        Some(head) => Object::list(&archive).await.is_ok_and(|it| !head.is_reached_by(&it)),
+        None => false,
+    };
+    Ok(Step::Looked { head, has_gap })
+}
+
 /// What one turn writes.
 struct Turn {
     archive: Archive,
@@ -121,7 +151,7 @@ struct Turn {
     latest: Certified,
     /// Where the log has the blocks from the old head to `latest`. None, if it lacks any.
     blocks: Vec<Logged>,
-    /// What the old head said.
+    /// What the old head said, if that is sound.
     base: Option<Base>,
     snapshot: Option<Bytes>,
 }
@@ -130,29 +160,32 @@ impl Turn {
     fn plan(
         archive: Archive,
         head: Option<Head>,
+        is_sound: bool,
         latest: Certified,
         chain: &Chain,
         log: &Log,
     ) -> Self {
         let after = head.as_ref().and_then(|head| chain.logged_after(head.latest.header.height));
         let blocks = Vec::from_iter(after.into_iter().flatten().cloned());
-        let base = head.map(|head| head.base);
+        let base = head.map(|head| head.base).filter(|_| is_sound);
         let is_due = blocks.is_empty() || base.is_none_or(Base::is_worn);
         let snapshot = is_due.then(|| save_snapshot(&latest, chain.ledger()));
         Self { archive, log: log.clone(), latest, blocks, base, snapshot }
     }
 
-    /// Returns the height that the store then reaches.
-    async fn take(self) -> Result<u64, StoreFailure> {
+    async fn take(self) -> Result<Step, StoreFailure> {
         let (archive, last) = (&self.archive, self.latest.header.height);
         let shipped_bytes = self.ship_blocks().await?;
         let base = match (&self.snapshot, self.base, shipped_bytes) {
-            (Some(snapshot), ..) => self.save(snapshot).await?,
+            (Some(snapshot), ..) => match self.save(snapshot).await? {
+                Some(base) => base,
+                None => return Ok(Step::Spoiled(last)),
+            },
             (None, Some(base), Some(bytes)) => base.after_shipping(bytes),
             _ => return Err(StoreFailure("the log was pruned before it was shipped".to_owned())),
         };
         Object::Head.put(archive, encode(&Head { latest: self.latest, base }).into()).await?;
-        Ok(last)
+        Ok(Step::Reached(last))
     }
 
     /// Returns the shipment's size, unless the log does not have its blocks.
@@ -174,7 +207,8 @@ impl Turn {
         Ok(Some(bytes.len() as u64))
     }
 
-    async fn save(&self, snapshot: &Bytes) -> Result<Base, StoreFailure> {
+    /// Returns nothing if the store has spoiled it, or seems to have.
+    async fn save(&self, snapshot: &Bytes) -> Result<Option<Base>, StoreFailure> {
         let (height, snapshot_bytes) = (self.latest.header.height, snapshot.len() as u64);
         let object = Object::Snapshot { height };
         object.put(&self.archive, snapshot.clone()).await?;
@@ -182,13 +216,32 @@ impl Turn {
         let read = read.await?.unwrap_or_default();
         if read != snapshot {
             // It may be another replica's by now, with another certificate, and a head may rest on it.
-            if without_certificate(&read) != without_certificate(snapshot) {
+            if without_certificate(&read) == without_certificate(snapshot) {
+                return Err(misread());
+            }
+            // Or only the read was wrong.
+            let head = Object::Head.get(&self.archive).await?.and_then(|it| decode(&it).ok());
+            if head.is_none_or(|head: Head| head.base.height != height) {
                 self.archive.store().delete(&object.name(&self.archive)).await?;
             }
-            return Err(StoreFailure("a snapshot did not read back as it was written".to_owned()));
+            return Ok(None);
         }
         delete_older(&self.archive, height).await?;
-        Ok(Base { height, snapshot_bytes, shipped_bytes: 0, shipments: 0 })
+        Ok(Some(Base { height, snapshot_bytes, shipped_bytes: 0, shipments: 0 }))
+    }
+}
+
+impl Head {
+    /// Whether its snapshot is among these objects, and so is every block from there on.
+    fn is_reached_by(&self, objects: &BTreeSet<Object>) -> bool {
+        let reached = objects.iter().fold(self.base.height, |reached, object| match *object {
+            Object::Blocks { first, last } if first.saturating_sub(1) <= reached => {
+                reached.max(last)
+            }
+            _ => reached,
+        });
+        objects.contains(&Object::Snapshot { height: self.base.height })
+            && reached >= self.latest.header.height
     }
 }
 
@@ -202,6 +255,10 @@ impl Base {
         let shipped_bytes = self.shipped_bytes.saturating_add(bytes);
         Self { shipped_bytes, shipments: self.shipments + 1, ..self }
     }
+}
+
+fn misread() -> StoreFailure {
+    StoreFailure("a snapshot did not read back as it was written".to_owned())
 }
 
 /// A snapshot's header and state.
