@@ -17,4 +17,7 @@ A bad sector in `identity` still stopped every start, although a damaged one is 
 under the name `history-loose-1`, and tries the old file every 30 s while any history is missing. Once that can be read, its blocks are synced and it is removed.
 `unreadable::nor_do_reads_that_fail_for_an_hour_and_across_a_restart` failed before. An unreadable snapshot is replaced only by one of a certified state. For `identity`, see [L16](bug-l16-nameless-disk.md).
 
+**What the third fix missed.** A snapshot was not read again. If no replica could read its own at a start, the shard stood still after the disks had come back, until it was restarted.
+A replica now tries the file every 5 s, and jumps to it if it is ahead, as to a peer's. `custody::a_shard_that_could_read_none_of_its_snapshots_goes_on_once_it_can` failed before.
+
 **Cost.** A start takes 5 s longer for each such file. An inventory that is never read again stays on the disk. An unreadable log still stops the replica.

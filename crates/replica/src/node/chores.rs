@@ -1,5 +1,6 @@
 //! Which part each ended chore is for.
 
+use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use tallyport_archive::history::{Custody, Offer, Want, Wants};
 use tallyport_net::ClientId;
@@ -18,6 +19,7 @@ use crate::{
 /// A chore that has ended.
 pub(super) enum Done {
     Checkpoint(Saved),
+    Reread(Bytes),
     Amnesia,
     Backup(Step),
     Looked(Look, Box<Found>),
@@ -41,6 +43,9 @@ impl Node {
     pub(super) fn on_done(&mut self, done: Done) {
         match done {
             Done::Checkpoint(saved) => self.storage.checkpoint_saved(saved),
+            Done::Reread(bytes) => {
+                self.storage.snapshot_reread(&self.host, &mut self.chain, &bytes, &mut self.rng);
+            }
             Done::Amnesia => self.storage.amnesia_marked(),
             Done::Backup(step) => {
                 let now = self.host.clock.elapsed();

@@ -4,17 +4,24 @@
 //! snapshot itself. The log is pruned as it grows, down to its newest *stretch*. That is twice as long, so that a
 //! peer can download a snapshot and still find the blocks after it. So the same few files are written over and over, which disks take far better than new ones.
 
-use rand::{Rng, RngExt};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::{CryptoRng, Rng, RngExt};
+use tallyport_protocol::{Certified, decode_first};
 use tallyport_store::Position;
 
 use super::{
     Storage,
-    recovery::{AMNESIA, Record, SNAPSHOT, save_snapshot},
+    recovery::{AMNESIA, OWN_ROOM_BYTES, Record, SNAPSHOT, load_snapshot, save_snapshot},
 };
-use crate::{Error, Limits, chain::Chain};
+use crate::{Error, Limits, chain::Chain, host::Host};
 
 /// The log is pruned this many times in a stretch.
 const PRUNINGS: u64 = 8;
+
+/// The pause between two tries of a snapshot that could not be read.
+const REREAD_PAUSE: Duration = Duration::from_secs(5);
 
 pub(super) struct Checkpoints {
     /// Where the log goes on from the latest snapshot.
@@ -63,6 +70,38 @@ impl Storage {
     pub fn jumped(&mut self, chain: &Chain) {
         self.history.follow(chain.ledger().catalog());
         (self.checkpoints.owed, self.checkpoints.borrowed) = (true, Some(chain.tip().height));
+    }
+
+    /// Tries the snapshot until it can be read, or has been replaced. No peer may have the state either.
+    pub fn reread_snapshot(&self, host: &Host) -> impl Future<Output = Bytes> + use<> {
+        let (disk, clock) = (self.disk.clone(), host.clock.clone());
+        async move {
+            loop {
+                clock.sleep_until(clock.elapsed() + REREAD_PAUSE).await;
+                if let Ok(bytes) = disk.read(SNAPSHOT).await {
+                    return bytes.unwrap_or_default();
+                }
+            }
+        }
+    }
+
+    /// Jumps to that snapshot, if it is ahead. Its history was synced before it was saved.
+    pub fn snapshot_reread(
+        &mut self,
+        host: &Host,
+        chain: &mut Chain,
+        bytes: &[u8],
+        rng: &mut impl CryptoRng,
+    ) {
+        let is_ahead = |it: Certified| it.header.height > chain.tip().height;
+        if decode_first(&mut &*bytes).is_ok_and(is_ahead)
+            && let Some((ledger, certificate)) =
+                load_snapshot(&host.network, host.me.shard, bytes, OWN_ROOM_BYTES, rng)
+        {
+            tracing::info!(height = ledger.header().height, "the snapshot can be read again");
+            chain.install(ledger, certificate);
+            self.jumped(chain);
+        }
     }
 
     /// Whether a restart would get back to the present state. Until it would, a vote for a block

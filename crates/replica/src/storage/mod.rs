@@ -60,6 +60,8 @@ pub(crate) struct Opened {
     pub writer: Writer,
     /// The history's questions for peers.
     pub wants: Wants,
+    /// Whether the disk failed to read the snapshot, which is then [tried again](Storage::reread_snapshot).
+    pub is_snapshot_unread: bool,
 }
 
 impl Storage {
@@ -82,7 +84,7 @@ impl Storage {
         if !is_named {
             identity.claim(&disk, &history).await?;
         }
-        let Recovered { chain, log, writer, journal, checkpoint, amnesia } =
+        let Recovered { chain, log, writer, journal, checkpoint, amnesia, is_snapshot_unread } =
             recovery::recover(replayed, network, limits, &disk, &history).await?;
         Record::Owner(identity).append_to(&log);
         let replayed_bytes = checkpoint.map(|start| log.end().bytes_since(start));
@@ -103,7 +105,7 @@ impl Storage {
             amnesia,
             is_marking: false,
         };
-        Ok(Opened { storage, chain, writer, wants })
+        Ok(Opened { storage, chain, writer, wants, is_snapshot_unread })
     }
 
     pub fn log(&self) -> &Log {

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | `identity` | The shard's [signing id](Network::signing_id) and the replica's id | Written again, unless the log or the history is another's |
 //! | `log*` | [`Record`]s: blocks, certificates, and the engine's journal | Amnesia |
-//! | `snapshot` | A certified header, and the state after it | Fetched from peers |
+//! | `snapshot` | A certified header, and the state after it | Fetched from peers, or read again if it could not be |
 //! | `history*` | The newest segments of history | Read from the archive, or refilled from peers |
 //! | `amnesia` | Nothing. It says that votes may have been forgotten | |
 
@@ -75,6 +75,7 @@ pub(crate) struct Recovered {
     pub checkpoint: Option<Position>,
     /// Whether it knows that it may have forgotten votes.
     pub amnesia: bool,
+    pub is_snapshot_unread: bool,
 }
 
 /// Prepares the disk of a replica whose key has never signed a vote. On a disk that is merely
@@ -142,7 +143,7 @@ pub(crate) async fn open_history(
 
 /// Makes a log that has been replayed ready for more, or else begins a new one.
 pub(crate) async fn recover(
-    Replayed { mut chain, mut sections, mut checkpoint, rest }: Replayed,
+    Replayed { mut chain, mut sections, mut checkpoint, rest, is_snapshot_unread }: Replayed,
     network: &Arc<Network>,
     limits: &Limits,
     disk: &Arc<dyn Disk>,
@@ -173,7 +174,7 @@ pub(crate) async fn recover(
         }
     };
     let journal = Journal::new(log.clone(), sections);
-    Ok(Recovered { chain, log, writer, journal, checkpoint, amnesia })
+    Ok(Recovered { chain, log, writer, journal, checkpoint, amnesia, is_snapshot_unread })
 }
 
 /// What a disk's snapshot and log lead to.
@@ -184,6 +185,7 @@ pub(crate) struct Replayed {
     checkpoint: Option<Position>,
     /// The log, if there is one, read as far as it goes.
     rest: Option<Replay>,
+    is_snapshot_unread: bool,
 }
 
 impl Replayed {
@@ -210,10 +212,9 @@ pub(crate) async fn replay(
     history: &History,
     rng: &mut impl CryptoRng,
 ) -> Result<Replayed, Error> {
-    let saved = history
-        .read_replaceable(SNAPSHOT)
-        .await?
-        .map(|bytes| load_snapshot(network, me.shard, &bytes, OWN_ROOM_BYTES, rng));
+    let saved = history.read_replaceable(SNAPSHOT).await?;
+    let is_snapshot_unread = saved.as_ref().is_some_and(Bytes::is_empty);
+    let saved = saved.map(|bytes| load_snapshot(network, me.shard, &bytes, OWN_ROOM_BYTES, rng));
     if matches!(saved, Some(None)) {
         tracing::warn!("the snapshot is damaged; the state will be fetched from peers");
     }
@@ -250,7 +251,7 @@ pub(crate) async fn replay(
             }
         }
     }
-    Ok(Replayed { chain, sections, checkpoint, rest })
+    Ok(Replayed { chain, sections, checkpoint, rest, is_snapshot_unread })
 }
 
 /// Keeps a final block's decisions and entries.
