@@ -19,6 +19,11 @@ pub enum Error {
     Locked(PathBuf),
     #[error("{} belongs to another cooperative or another network", .0.display())]
     Foreign(PathBuf),
+    #[error(
+        "{} is damaged, and has lost requests that were accepted: move it away, and repeat each request that had no outcome",
+        .0.display()
+    )]
+    Lost(PathBuf),
     #[error("the gateway's store has failed: {0}")]
     Store(#[from] fjall::Error),
     #[error("the gateway's store is damaged: {0}")]

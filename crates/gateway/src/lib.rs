@@ -17,6 +17,7 @@
 //!
 //! Stopping is the same as crashing. `docs/gateway.md` describes the routes.
 
+mod answered;
 mod api;
 pub mod dispatcher;
 mod error;

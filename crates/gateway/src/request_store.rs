@@ -19,13 +19,19 @@ use futures::{
 };
 use prometheus_client::metrics::histogram::Histogram;
 use tallyport_protocol::{Digest, Network, Request, RequestId};
+use tokio::task::spawn_blocking;
 
 use crate::{
     Error,
+    answered::Answered,
     dispatcher::{Consents, Record, RequestStore},
     journal,
     store::{Keeping, Slot, Store, Table, Transaction},
 };
+
+/// The key of the count of writes that were kept. It is before every id, and in their table, so
+/// that it is written out only together with them.
+const KEPT: [u8; 1] = [0];
 
 pub struct DiskRequestStore {
     pub path: PathBuf,
@@ -38,6 +44,8 @@ struct Disk {
     store: Store,
     /// By id.
     open: Arc<Table<Filed>>,
+    kept: Arc<Table<u64>>,
+    answered: Arc<Answered>,
 }
 
 #[derive(BorshSerialize, BorshDeserializeBounded)]
@@ -121,13 +129,19 @@ impl Disk {
         if store.write(Keeping::Durable, claim).await? != owner {
             return Err(Error::Foreign(path.to_owned()));
         }
-        Ok(Self { open: store.table("unsettled")?.into(), store })
+        let answered = Answered::open(path).map_err(|cause| Error::file(path, cause))?;
+        let kept = Arc::new(store.table("unsettled")?);
+        let table = kept.clone();
+        if store.read(move |view| table.get(view, KEPT)).await?.unwrap_or(0) < answered.count() {
+            return Err(Error::Lost(path.to_owned()));
+        }
+        Ok(Self { open: store.table("unsettled")?.into(), kept, answered: answered.into(), store })
     }
 
     async fn unsettled(&self, network: &Network) -> Result<Vec<Record>, Error> {
         let open = self.open.clone();
         let filed: Vec<_> =
-            self.store.read(move |view| open.range::<&[u8]>(view, ..).collect()).await?;
+            self.store.read(move |view| open.range(view, [0; 16]..).collect()).await?;
         let restore = |Filed { key, request, consents }| {
             let key = key.parse().unwrap_or_else(|_| request.key.id.into());
             Record::new(network, key, request, consents)
@@ -149,16 +163,23 @@ fn lock_folder_of(store: &Path) -> io::Result<File> {
 impl RequestStore for DiskRequestStore {
     fn keep(&self, record: Arc<Record>) -> BoxFuture<'_, Result<(), Error>> {
         let Ok(disk) = self.disk.get() else { return ready(Err(Error::Stopped)).boxed() };
-        let open = disk.open.clone();
+        let (open, kept) = (disk.open.clone(), disk.kept.clone());
         let file = move |transaction: &mut Transaction| {
             let Record { key, request, mut consents, .. } = Arc::unwrap_or_clone(record);
             let id = request.key.id;
             let earlier = open.get(transaction, id.0)?.filter(|filed| filed.request == request);
             consents.extend(earlier.into_iter().flat_map(|filed| filed.consents));
             open.put(transaction, id.0, &Filed { key: key.to_string(), request, consents });
-            Ok(())
+            let count = kept.get(transaction, KEPT)?.unwrap_or(0) + 1;
+            kept.put(transaction, KEPT, &count);
+            Ok(count)
         };
-        async move { disk.store.write(Keeping::Durable, file).await }.boxed()
+        async move {
+            let count = disk.store.write(Keeping::Durable, file).await?;
+            let answered = disk.answered.clone();
+            spawn_blocking(move || answered.raise(count)).await.map_err(|_| Error::Stopped)
+        }
+        .boxed()
     }
 
     fn remove(&self, id: RequestId) -> BoxFuture<'_, ()> {

@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeSet,
     fs,
+    io::{BufRead, BufReader},
     path::Path,
     process::Stdio,
     sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
@@ -67,9 +68,12 @@ fn a_gateway_starts_with_what_it_had_accepted_although_its_last_write_is_torn() 
     let caller = Caller::spending(&scratch, 1);
     let pay = |name, body| caller.post("/v1/transfers?wait=0", name, &body).is(202);
     let rent = pay("rent", payment("1:1", "2:1", 100));
+    let answered = journal.with_file_name("answered");
+    let before = fs::read(&answered).unwrap();
     let credits = Vec::from_iter((0..90).map(|member| leg(&format!("2:{member}"), 1)));
     pay("wages", json!({ "debits": [leg("1:1", 90)], "credits": credits }));
     gateway.kill();
+    fs::write(answered, before).unwrap();
     let mut bytes = fs::read(&journal).unwrap();
     let end = (bytes.iter().rposition(|&byte| byte != 0).unwrap() - 64) / 512 * 512;
     bytes[end - 512..end].fill(0);
@@ -78,6 +82,37 @@ fn a_gateway_starts_with_what_it_had_accepted_although_its_last_write_is_torn() 
     gateway.restart();
     caller.get(&format!("/v1/transfers/{}", rent["id"].as_str().unwrap())).is(200);
     pay("fees", payment("1:1", "2:1", 1));
+}
+
+/// The damage is to the last write, or else to a sector on which `fjall` would end the journal.
+#[test]
+fn a_gateway_does_not_start_as_if_it_had_never_accepted_what_its_disk_has_spoiled() {
+    let damages: [fn(&mut [u8]); 2] =
+        [|journal| journal[journal.len() - 100] ^= 1, |journal| journal[512..1_024].fill(0)];
+    for damage in damages {
+        let scratch = Scratch::new();
+        let journal = scratch.create().path().join("gateways/1/data/requests/0.jnl");
+        let mut gateway = Process::start(&scratch, "--as 1");
+        let caller = Caller::spending(&scratch, 1);
+        for name in 0..8 {
+            let body = payment("1:1", "2:1", 1);
+            caller.post("/v1/transfers?wait=0", &format!("rent{name}"), &body).is(202);
+        }
+        gateway.kill();
+        let mut bytes = fs::read(&journal).unwrap();
+        let last = bytes.iter().rposition(|&byte| byte != 0).unwrap();
+        damage(&mut bytes[..=last]);
+        fs::write(&journal, bytes).unwrap();
+
+        for _ in 0..2 {
+            let mut command = scratch.command("gateway --as 1 --listen 127.0.0.1:0");
+            let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+            let said = BufReader::new(child.stdout.take().unwrap()).lines().next();
+            child.kill().unwrap();
+            let log = String::from_utf8(child.wait_with_output().unwrap().stderr).unwrap();
+            assert!(said.is_none() && log.contains("has lost requests"), "{said:?} {log}");
+        }
+    }
 }
 
 /// Under the usual rules, that takes a minute and 16,384 ids.
