@@ -32,7 +32,7 @@ pub const TWO_SHARDS: &str = "--shards 2 --cooperatives 4 --accounts-per-coopera
 pub const ONE_SHARD: &str = "--shards 1 --cooperatives 4 --accounts-per-cooperative 20";
 
 /// Only a hang takes this long.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Two cores carry no more networks than this.
 const MAX_NETWORKS: usize = 2;

@@ -6,7 +6,8 @@ use std::{
     fs::{self, File},
     io::{self, BufRead, BufReader, Write},
     process::{Child, Command, Stdio},
-    thread::sleep,
+    sync::mpsc,
+    thread::{self, sleep},
     time::{Duration, Instant},
 };
 
@@ -15,13 +16,16 @@ use tallyport::ports::Ports;
 
 use crate::{
     gateway::caller::{Caller, leg},
-    harness::{BINARY, ONE_SHARD, Scratch, eventually, replica},
+    harness::{BINARY, ONE_SHARD, PATIENCE, Scratch, eventually, replica},
 };
 
 /// Mounts a file system at `mnt`, whose server is whoever has the other end of standard input.
 const MOUNT_FUSE: &str = "mount -i -t fuse -o fd=0,rootmode=40000,user_id=0,group_id=0 hung mnt";
 
 const MOUNT_SMALL: &str = "mount -t tmpfs -o size=4m small tallyport-dev/gateways/1/data";
+
+/// `tallyport`, which ends with whatever started it, so that a test which fails leaves no mount behind.
+const MORTAL: &str = "setpriv --pdeathsig KILL \"$0\"";
 
 /// A line of shell with mounts of its own, in which `$0` is `tallyport`.
 fn apart(scratch: &Scratch, line: &str) -> Command {
@@ -44,6 +48,16 @@ struct Running {
     child: Child,
     /// Its mount hangs for as long as this is open.
     fuse: Option<File>,
+}
+
+impl Running {
+    /// Waits for the next gateway that this shell starts. The shell's output stays open if that one ends.
+    fn starts(&mut self) -> impl Fn() + use<> {
+        let mut lines = BufReader::new(self.child.stdout.take().unwrap()).lines();
+        let (tell, said) = mpsc::channel();
+        thread::spawn(move || lines.try_for_each(|line| tell.send(line.ok()?).ok()));
+        move || assert!(said.recv_timeout(PATIENCE).expect("it did not start").contains("ready"))
+    }
 }
 
 impl Drop for Running {
@@ -131,17 +145,20 @@ fn a_gateway_starts_on_a_full_disk_and_comes_back_by_itself_once_there_is_room()
     let (scratch, port) = (Scratch::new(), Ports::reserve(1).unwrap());
     let folder = scratch.create().path().join("gateways/1");
     fs::create_dir_all(&folder).unwrap();
-    if !can_mount(&mut apart(&scratch, MOUNT), "a gateway's start on a full disk") {
+    if !can_mount(
+        &mut apart(&scratch, &format!("{MOUNT} && {MORTAL} --help")),
+        "a gateway's start on a full disk",
+    ) {
         return;
     }
     let _dev = scratch.dev("--no-gateways");
-    let start = format!("\"$0\" gateway --as 1 --listen 127.0.0.1:{}", port.first());
-    let line = format!("{MOUNT} && {{ {start} & read again; kill -9 $!; wait; exec {start}; }}");
+    let start = format!("{MORTAL} gateway --as 1 --listen 127.0.0.1:{}", port.first());
+    let line =
+        format!("{MOUNT} && {{ {start} & read again && kill -9 $! && wait && exec {start}; }}");
     let mut command = apart(&scratch, &line);
     let child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     let mut shell = Running { child, fuse: None };
-    let mut said = BufReader::new(shell.child.stdout.take().unwrap()).lines();
-    let mut await_start = || assert!(said.next().expect("it has ended").unwrap().contains("ready"));
+    let await_start = shell.starts();
     await_start();
     let inside = format!("/proc/{}/root{}", shell.child.id(), folder.display());
     let caller = Caller::with(&scratch, &format!("{inside}/../.."), 1, "spend.token");
@@ -166,7 +183,7 @@ fn a_gateway_starts_on_a_full_disk_and_comes_back_by_itself_once_there_is_room()
     let second = propose("second").is(202);
 
     overfill("late");
-    drop(shell.child.stdin.take());
+    writeln!(shell.child.stdin.as_ref().unwrap(), "again").unwrap();
     await_start();
     eventually("it says why", || caller.get("/readyz").text().contains("disk is full"));
     caller.pay("fees", "1:1", "2:1", 100).is(200);
@@ -188,19 +205,20 @@ fn a_gateway_whose_sync_once_failed_keeps_its_later_202s_through_a_power_cut() {
     let (scratch, port) = (Scratch::new(), Ports::reserve(1).unwrap());
     fs::create_dir_all(scratch.create().path().join("gateways/1/data")).unwrap();
     fs::create_dir(scratch.path("pool")).unwrap();
-    if !can_mount(&mut apart(&scratch, &format!("{MAKE} && {MOUNT}")), "a sync that fails") {
+    if !can_mount(
+        &mut apart(&scratch, &format!("{MAKE} && {MOUNT} && {MORTAL} --help")),
+        "a sync that fails",
+    ) {
         return;
     }
     let _dev = scratch.dev("--no-gateways");
-    let listen = format!("--listen 127.0.0.1:{}", port.first());
-    let start = format!("setpriv --pdeathsig KILL \"$0\" gateway --as 1 {listen}");
-    let cut = "read cut; kill -9 $!; wait; umount tallyport-dev/gateways/1/data";
+    let start = format!("{MORTAL} gateway --as 1 --listen 127.0.0.1:{}", port.first());
+    let cut = "read cut && kill -9 $! && wait && umount tallyport-dev/gateways/1/data";
     let line = format!("{MAKE} && {MOUNT} && {{ {start} & {cut} && {MOUNT} && exec {start}; }}");
     let mut command = apart(&scratch, &line);
     let child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     let mut shell = Running { child, fuse: None };
-    let mut said = BufReader::new(shell.child.stdout.take().unwrap()).lines();
-    let mut await_start = || assert!(said.next().expect("it has ended").unwrap().contains("ready"));
+    let await_start = shell.starts();
     await_start();
     let caller = Caller::spending(&scratch, 1);
     let joint = json!({ "debits": [leg("1:1", 1), leg("2:1", 1)], "credits": [leg("0:1", 2)] });
@@ -227,7 +245,7 @@ fn a_gateway_whose_sync_once_failed_keeps_its_later_202s_through_a_power_cut() {
     fs::remove_file(&filler).unwrap();
     let later = Vec::from_iter((0..10).map(|number| insist(&format!("later{number}"))));
 
-    drop(shell.child.stdin.take());
+    writeln!(shell.child.stdin.as_ref().unwrap(), "cut").unwrap();
     await_start();
     for accepted in [first].iter().chain(&later) {
         caller.get(&format!("/v1/transfers/{}", accepted["id"].as_str().unwrap())).is(200);
