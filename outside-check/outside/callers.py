@@ -21,6 +21,7 @@ MERCHANT, HOT_PAYER = "0:0", "1:1"
 RACERS = range(2, 6)  # members whose money is spent in races. The ordinary ones follow them.
 NOBODY = 60_000  # a member that is never opened
 WINDING_DOWN = 75  # seconds after the load, for stories to end
+VOLLEY_EVERY = 6  # seconds between the payrolls of a crowd
 
 
 def owner(account):
@@ -71,6 +72,9 @@ class Callers:
     def key(self, age=None):
         if age is None:
             age = self.random.uniform(-2, 40) if self.random.random() < 0.15 else 0
+        start, end, ahead = self.plan["shared_date"] or (0, 0, 0)
+        if start < now() - self.plan["start"] < end:
+            age -= ahead
         ms = int((time.time() - age) * 1000)
         if self.random.random() < 0.25:
             return f"{ms}/{self.name}-{next(self.numbers)}"
@@ -220,6 +224,23 @@ class Callers:
         payer, *payees = self.random.choice(self.staffs)
         await self.send(self.body([payer], payees, amount=1), self.key(0), give_up=1)
 
+    async def volleys(self):
+        """Every gateway of the crowd is sent a payroll of 400 payees at the same moment."""
+        crowd = list(self.plan["gateways"])[-self.plan["crowd"] :]
+
+        async def pay_at(due, gateway):
+            payer = self.member(0)
+            body = self.body([payer], self.members(400, [payer]), amount=1)
+            await asyncio.sleep(due - now())
+            async with asyncio.timeout(self.plan["end"] + WINDING_DOWN - now()):
+                await self.send(body, self.key(0), gateway)
+
+        offsets = range(0, int(self.plan["end"] - self.plan["start"]), VOLLEY_EVERY)
+        payrolls = (pay_at(self.plan["start"] + at, it) for at in offsets for it in crowd)
+        for failure in await asyncio.gather(*payrolls, return_exceptions=True):
+            if failure and not isinstance(failure, TimeoutError):  # The judge finds those.
+                raise failure
+
     async def race(self):
         """Three transfers at once, each for over half of one balance. One may come by way of
         another cooperative."""
@@ -276,10 +297,15 @@ class Callers:
                 "old receipt", gateway, outcome["receipt"], seen=self.seen[cooperative], **about
             )
 
-    async def walk_away(self):
+    async def walk_away_from_a_payroll(self):
+        """Its request is longer than a disk's sector."""
+        payer = self.member()
+        await self.walk_away(self.body([payer], self.members(60, [payer]), amount=1))
+
+    async def walk_away(self, body=None):
         """Takes a 202 and does not repeat it. After the load, the other gateway must know the
         outcome."""
-        body, key = self.any_body(), self.key(0)
+        body, key = body or self.any_body(), self.key(0)
         gateway, about = (
             self.gateway(owner(body["debits"][0]["account"])),
             {"key": key, "shards": self.shards(body)},
@@ -472,6 +498,8 @@ async def main(folder, name):
     try:
         if name == "surge":
             await callers.play({Callers.large_payroll: 1}, plan["surge"], *plan["surge_during"])
+        elif name == "crowd":
+            await callers.volleys()
         else:
             mix = Callers.EVERYDAY | {
                 getattr(Callers, story): weight for story, weight in plan["mix"].items()

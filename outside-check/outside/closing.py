@@ -28,16 +28,18 @@ async def close(folder, plan):
         )
 
     async def repeat(key):
-        first = next(
-            call
-            for call in key.posts
-            if not call["body"]
-            or key.outcome.get("reference") in (None, call["body"].get("reference"))
-        )
-        details = {name: first[name] for name in ("key", "body", "shards")}
-        await ask(
-            "old repeat", key.cooperative, first["path"].partition("?")[0], method="POST", **details
-        )
+        """A key that has no outcome yet is asked about with each body, since any may have won."""
+        firsts = {}
+        for call in key.posts:
+            reference = (call["body"] or {}).get("reference")
+            if not call["body"] or (
+                reference and key.outcome.get("reference") in (None, reference)
+            ):
+                firsts.setdefault(reference, call)
+        for first in firsts.values():
+            details = {name: first[name] for name in ("key", "body", "shards")}
+            path = first["path"].partition("?")[0]
+            await ask("old repeat", key.cooperative, path, method="POST", **details)
 
     async def fetch_receipt(key):
         await ask(
@@ -74,9 +76,8 @@ async def close(folder, plan):
         for cooperative in range(plan["cooperatives"])
         for member in range(plan["members"])
     }
-    accounts |= {
-        key.outcome["account"] for key in keys if key.committed and "change" in key.outcome
-    }
+    # An opening whose caller never heard of it may have been committed too.
+    accounts |= {key.calls[0]["account"] for key in keys if "change" in key.calls[0]}
     try:
         await for_each(repeat, [key for key in keys if not key.outcome and not key.never_sent])
         await for_each(read_statement, range(plan["cooperatives"]))

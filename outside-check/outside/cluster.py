@@ -11,6 +11,7 @@ import secrets
 import shutil
 import signal
 import socket
+import string
 import subprocess
 import sys
 import threading
@@ -184,6 +185,9 @@ class Cluster:
                         self.first_port + 100 + len(self.gateways),
                     )
                 )
+        for side in string.ascii_letters[2 : 2 + scenario.crowd]:
+            port = self.first_port + 100 + len(self.gateways)
+            self.gateways.append(self.create_gateway(0, f"g0{side}", port))
         self.nodes = self.replicas + self.gateways
         for node in self.nodes if "disks" in scenario.needs else ():
             node.disk = Disk(node.folder, node.image)

@@ -1,12 +1,13 @@
 """Holds a record against each promise. The numbers are those of promise-list.md."""
 
+import tomllib
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from itertools import accumulate, pairwise
 
 from . import receipt
 from .callers import owner
-from .health import Health, is_excused_by
+from .health import Health, is_excused_by, is_joint
 from .record import keys_of
 from .recorder import code_in, cooperative_of, is_refusal, outcome_in, request_in
 
@@ -45,7 +46,13 @@ PROMISES = {
     35: "A payroll that is edited or copied pays nobody twice",
     36: "A malformed payroll sends nothing",
     37: "What was finally refused never pays",
+    47: "The runbook's steps bring a lost shard back",
     50: "What ends as too_late has a certificate of absence",
+    54: "What a resume has undone proves nothing, and an old disk does not start",
+    55: "A receipt's path shows nothing of other decisions",
+    56: "A replica with a full disk says so, and ends once its store is back",
+    58: "Keys of a wrong date still pay when it truly comes",
+    60: "No replica resumes twice under one manifest",
 }
 SYSTEM_FAILURES = ("expired", "too_late", "shard_unavailable")
 LOOKUPS = (
@@ -377,8 +384,65 @@ class Judge:
                     "or still lacked history",
                 )
 
+    def check_resumes(self):
+        def verifies(event, manifest):
+            try:
+                return receipt.verify(bytes.fromhex(event["lost_receipt"]), manifest)
+            except receipt.Invalid:
+                return None
+
+        for event in self.events("resumed"):
+            self.figures["resumes"] += 1
+            codes = event["codes"]
+            for step in event["steps"]:
+                if step["code"]:
+                    self.broken(47, f"a step of the way back failed: {step}", [event])
+            if not verifies(event, tomllib.loads(event["manifest_before"])):
+                self.broken(1, "the receipt of the lost payment never was valid", [event])
+            if codes["rebuild with the receipt"] != 1:
+                self.broken(47, "`rebuild` did not refuse a receipt of a later block", [event])
+            if verifies(event, self.record.manifest) or codes["verify"] not in (1, 2):
+                self.broken(54, "a lost block's receipt holds under the new manifest", [event])
+            if not codes["old disk"]:
+                self.broken(54, "a disk from before the loss started", [event])
+            if not codes["second resume"]:
+                self.broken(60, "replicas resumed twice under one manifest", [event])
+
+    def check_full_disks(self):
+        for event in self.events("filled"):
+            if event["ready"]:
+                self.doubts.append(f"{event['node']} never ran out of room")
+            elif not event["said"]:
+                self.broken(56, f"{event['node']} did not say that its disk is full", [event])
+            elif not event["ended"]:
+                self.broken(56, f"{event['node']} still waited 30 s after its store came", [event])
+
+    def check_keys_after_a_wrong_date(self):
+        """Such a key has 20 s or more to live, so one that is too late within 10 s was in time."""
+        for key in self.keys if self.clocks_were_wrong else ():
+            first = key.calls[0]
+            if (
+                key.outcome.get("reason") == "too_late"
+                and not first.get("late")
+                and not is_joint(first["body"] or {})
+                and key.answers[0]["end"] < first["start"] + DEADLINE
+                and not any(
+                    state.clocks_wrong
+                    for *_, state in self.health.during(first["start"] - 30, key.answers[0]["end"])
+                )
+            ):
+                self.broken(58, f"{key} was new, every clock right, and it was too_late", key.calls)
+
     def check_surroundings(self):
         """No promise: these figures show that the scenario did what it says."""
+        self.figures["three old disks"] = len(self.events("three old disks"))
+        self.figures["kills of gateways"] = sum(
+            event["node"].startswith("g") and event["at"] < self.plan["end"]
+            for event in self.events("kill")
+        )
+        self.figures["payrolls of the crowd paid"] = sum(
+            key.committed and key.calls[0]["ask"].startswith("crowd/") for key in self.keys
+        )
         self.figures["attacks"] = sum(event["count"] for event in self.events("attack ends"))
         self.figures["delayed packets"] = sum(event["packets"] for event in self.events("wire"))
         late_ms = [event["late_ms"] for event in self.events("wire")]
@@ -405,7 +469,7 @@ class Judge:
             self.broken(2, f"the total has changed by {gain}")
 
     def check_receipts(self):
-        blocks = {}
+        blocks, paths = {}, {}
         for key in self.keys:
             for call in key.calls:
                 if call["kind"] not in ("receipt", "old receipt") or call["status"] != 200:
@@ -441,11 +505,20 @@ class Judge:
                         f"the receipt of {key} proves {proved[:5]}, which its caller was not told",
                         key.calls,
                     )
+                paths |= {leaf: (path, call) for leaf, path in proved.leaves}
                 for shard, height, digest in proved.blocks:
                     if blocks.setdefault((shard, height), digest) != digest:
                         self.broken(
                             1, f"shard {shard} has two final blocks at height {height}", [call]
                         )
+        self.judge_blinds(paths)
+
+    def judge_blinds(self, paths):
+        """The best guess is a decision that another receipt has, or the blind that it had."""
+        blinds = Counter(path[0] for path, _ in paths.values() if path)
+        for path, call in paths.values():
+            if not path or blinds[path[0]] > 1 or any(sibling in paths for sibling in path):
+                self.broken(55, f"a decision of {call['key']} has no blind of its own", [call])
 
     def proves_absence(self, key, call):
         if call["kind"] not in ("receipt", "old receipt") or call["status"] != 200:

@@ -8,6 +8,7 @@ import time
 from contextlib import contextmanager
 from itertools import product
 
+from .callers import VOLLEY_EVERY
 from .cluster import CannotRun
 
 LIES = {
@@ -142,6 +143,29 @@ def gateways(*kinds):
                 nemesis.harm(victims, nemesis.random.choice(kinds), 0.1, 2)
 
     return [fault]
+
+
+def kill_at_home(nemesis, many=False):
+    """Strikes the crowd's home just as its payrolls take turns."""
+    cluster, chance, start = nemesis.cluster, nemesis.random, nemesis.plan["start"]
+    while nemesis.wait((start - time.monotonic()) % VOLLEY_EVERY + chance.uniform(0.05, 0.8)):
+        with nemesis.victims(cluster.shards[0], chance.randint(3, 7) if many else 1) as victims:
+            nemesis.harm(victims, chance.choice(("kill", "pause")) if many else "kill", 0.1, 4)
+        nemesis.wait(VOLLEY_EVERY * many)
+
+
+def restart_the_crowd(nemesis):
+    """So some of the crowd have had no advice yet, and some die with a turn."""
+    cluster = nemesis.cluster
+    while nemesis.wait(1, 4):
+        with nemesis.victims(cluster.gateways[-cluster.scenario.crowd :], 6) as victims:
+            nemesis.harm(victims, "kill", 0.1, 0.5)
+
+
+def crash_a_gateway(nemesis):
+    while nemesis.wait(0.1, 1.5):
+        with nemesis.victims(nemesis.cluster.gateways, 1) as victims:
+            nemesis.harm(victims, nemesis.random.choice(("kill", "power")), 0.01, 0.1)
 
 
 def fill_both_gateways(nemesis, cooperative):
@@ -388,6 +412,14 @@ def many_wrong_clocks(nemesis):
             9,
         )
         nemesis.wait(6)
+
+
+def share_a_wrong_date(nemesis):
+    cluster, (start, end, seconds) = nemesis.cluster, nemesis.plan["shared_date"]
+    nemesis.wait(start)
+    cluster.set_clocks(cluster.nodes, seconds)
+    nemesis.wait(end - start)
+    cluster.set_clocks(cluster.nodes, 0)
 
 
 def spin(nemesis, count, cores, until):

@@ -34,6 +34,7 @@ class Proved(NamedTuple):
     outcome: str  # "committed", or the reason for an abort
     heights: dict
     blocks: list  # (shard, height, digest) of each final header
+    leaves: list  # (the hash of a decision, its path) of each proof
 
 
 def require(holds, step):
@@ -158,7 +159,8 @@ def verify(file, manifest):
             all(proof["decision"][name] == value for name, value in expected.items()), "decision"
         )
         verify_path(proof)
-        verify_certificate(proof, shard, network, manifest["replicas"][7 * shard : 7 * shard + 7])
+        signing = signing_id(manifest, shard, proof["headers"][-1]["view"])
+        verify_certificate(proof, shard, signing, manifest["replicas"][7 * shard : 7 * shard + 7])
     return Proved(
         request["submitter"],
         str(uuid.UUID(bytes=request["id"])),
@@ -169,7 +171,25 @@ def verify(file, manifest):
             for shard, proof in zip(shards, proofs, strict=False)
         },
         [(h["shard"], h["height"], h["digest"]) for proof in proofs for h in proof["headers"]],
+        [(digest("decision", proof["decision"]["bytes"]), proof["path"]) for proof in proofs],
     )
+
+
+def signing_id(manifest, shard, view):
+    signing = bytes.fromhex(manifest["id"])
+    for resume in manifest.get("resumes", ()):
+        if resume["shard"] == shard and resume["view"] < view:
+            signing = digest(
+                "resume",
+                signing,
+                shard.to_bytes(2, "little"),
+                resume["height"].to_bytes(8, "little"),
+                resume["view"].to_bytes(8, "little"),
+                bytes.fromhex(resume["block"]),
+                len(resume["vouchers"]).to_bytes(4, "little"),
+                *map(bytes.fromhex, resume["vouchers"]),
+            )
+    return signing
 
 
 def verify_absence(file, manifest):
@@ -182,9 +202,10 @@ def verify_absence(file, manifest):
     require(submitter < len(manifest["cooperatives"]), "request")
     signers = [index for index in range(8) if signers >> index & 1]
     require(len(signers) == 5 and 7 not in signers, "signers")
-    named = bytes.fromhex(manifest["id"]), submitter.to_bytes(4, "little"), id
+    home = manifest["cooperatives"][submitter]["shard"]
+    named = signing_id(manifest, home, 2**64 - 1), submitter.to_bytes(4, "little"), id
     message = b"\x09tallyport" + digest("absence", *named)
-    replicas = manifest["replicas"][7 * manifest["cooperatives"][submitter]["shard"] :]
+    replicas = manifest["replicas"][7 * home :]
     for signer, signature in zip(signers, signatures, strict=False):
         require(ed_verify(signature, message, bytes.fromhex(replicas[signer]["key"])), "signature")
     return submitter, str(uuid.UUID(bytes=id))
@@ -202,7 +223,7 @@ def verify_path(proof):
     require(node == proof["headers"][0]["decisions"], "path")
 
 
-def verify_certificate(proof, shard, network, replicas):
+def verify_certificate(proof, shard, signing, replicas):
     headers = proof["headers"]
     require(
         all(child["parent"] == parent["digest"] for parent, child in itertools.pairwise(headers)),
@@ -221,6 +242,6 @@ def verify_certificate(proof, shard, network, replicas):
         certified["parent_view"].to_bytes(8, "little"),
         certified["digest"],
     )
-    message = b"\x09tallyport" + digest("vote", network, *vote)
+    message = b"\x09tallyport" + digest("vote", signing, *vote)
     for signer, signature in zip(signers, proof["signatures"], strict=False):
         require(ed_verify(signature, message, bytes.fromhex(replicas[signer]["key"])), "signature")

@@ -1,8 +1,10 @@
-"""Every scenario. At most two replicas of a shard ever lie or lack their disks at once."""
+"""Every scenario. At most two replicas of a shard lie or lack their disks at once, but in
+`three-old-disks` and `resume`."""
 
 from dataclasses import dataclass, field
 from functools import partial
 
+from . import disasters
 from . import nemesis as n
 from .nemesis import each_shard, gateways, lose_quorums, one_replica_at_a_time
 from .payrolls import change_while_in_doubt, meddle, rerun_across_a_minute
@@ -69,6 +71,8 @@ class Scenario:
     attack: tuple = ()  # what a dishonest cooperative does, and its number
     cooperatives: int = 8
     bystanders: int = 0  # further cooperatives, which have no callers
+    crowd: int = 0  # further gateways of cooperative 0, which all send a payroll at once
+    shared_date: tuple = ()  # from and until which second every clock is how many seconds ahead
     shards = 3
     members = 100
     opening = 1_000_000
@@ -419,5 +423,65 @@ SCENARIOS = {
         liars=("droppers", "misdating droppers", "misdating droppers"),
         round_trip_ms=200,
         needs=("firewall",),
+    ),
+    "crowd": Scenario(
+        "Forty gateways of one cooperative send a payroll each at once, again and again, while "
+        "two replicas of their home are killed, and some of them restart.",
+        [n.kill_at_home] * 2 + [n.restart_the_crowd],
+        rate=100,
+        crowd=40,
+    ),
+    "crowd-outages": Scenario(
+        "The same, but three to seven replicas of their home are killed or paused.",
+        [partial(n.kill_at_home, many=True), n.restart_the_crowd],
+        seconds=60,
+        rate=100,
+        crowd=40,
+    ),
+    "gateway-crashes": Scenario(
+        "Gateways are killed or lose power every second, with long requests that only they have.",
+        [n.crash_a_gateway] * 3 + lose_quorums("kill"),
+        seconds=60,
+        rate=100,
+        cooperatives=3,
+        needs=("disks",),
+        mix={"walk_away": 300, "walk_away_from_a_payroll": 200},
+    ),
+    "three-old-disks": Scenario(
+        "Three replicas come back with old disks, and make a quorum with two that are as far "
+        "behind.",
+        [disasters.three_old_disks],
+        seconds=65,
+        rate=100,
+    ),
+    "resume": Scenario(
+        "An idle shard loses all seven disks and its last payment, and resumes from its backup.",
+        [disasters.lose_seven_disks],
+        seconds=102,
+        burst_every=50,
+        payroll_files=False,
+        bystanders=1,
+    ),
+    "full-no-store": Scenario(
+        "While the store is away, the disk of one replica of each shard fills up.",
+        [disasters.fill_disks_without_a_store],
+        rate=200,
+        needs=("disks",),
+        **FORGETFUL,
+    ),
+    "lost-objects": Scenario(
+        "Objects are deleted from the store, while two replicas of each shard lose their disks.",
+        [disasters.delete_objects, *each_shard(disasters.replace_the_same_two)],
+        rate=200,
+        rules={"segment_bytes": 1 << 16},
+    ),
+    "shared-date": Scenario(
+        "Every clock, the callers' too, is 80 s ahead for a while. Then that date truly comes.",
+        [n.share_a_wrong_date],
+        seconds=110,
+        rate=200,
+        shared_date=(5, 20, 80),
+        needs=("faketime",),
+        **FORGETFUL,
     ),
 }

@@ -4,7 +4,9 @@ for the right promise."""
 import multiprocessing
 import os
 import uuid
+from types import SimpleNamespace
 
+from . import judge as judge_module
 from . import receipt
 from .judge import PROMISES, Judge
 from .record import Record
@@ -625,6 +627,89 @@ def too_late_names_no_certificate(p):
     key = p.simple_key()
     p.too_late(key)
     del key.outcome["receipt"]
+
+
+def resume(p, is_void=True, step=0, **codes):
+    """A calm run has no resume, so its receipt is made void by changing the later manifest."""
+    call = p.call("receipt", lambda call: call["answer"]["hex"].startswith(receipt.MAGIC.hex()))
+    before = dict(p.record.manifest)
+    judge_module.tomllib = SimpleNamespace(loads=lambda _: before)
+    if is_void:
+        loss = {"height": 0, "view": 0, "block": "00" * 32, "vouchers": []}
+        p.record.manifest["resumes"] = [loss | {"shard": shard} for shard in call["shards"]]
+        p.record.calls = [call for call in p.record.calls if "receipt" not in call["kind"]]
+    usual = {"verify": 1, "rebuild with the receipt": 1, "old disk": 2, "second resume": 1}
+    p.happen(
+        p.record.plan["end"],
+        "resumed",
+        steps=[{"code": step}],
+        manifest_before="",
+        lost_receipt=call["answer"]["hex"],
+        codes=usual | {name.replace("_", " "): code for name, code in codes.items()},
+    )
+
+
+@breaks(None)
+def a_shard_resumes(p):
+    resume(p)
+
+
+@breaks(47)
+def a_step_of_the_way_back_fails(p):
+    resume(p, step=3)
+
+
+@breaks(47)
+def a_shard_is_rebuilt_in_spite_of_a_later_receipt(p):
+    resume(p, rebuild_with_the_receipt=0)
+
+
+@breaks(54)
+def a_lost_receipt_still_holds(p):
+    resume(p, is_void=False)
+
+
+@breaks(54)
+def the_command_accepts_a_lost_receipt(p):
+    resume(p, verify=0)
+
+
+@breaks(54)
+def a_disk_from_before_the_loss_starts(p):
+    resume(p, old_disk=0)
+
+
+@breaks(60)
+def a_shard_resumes_twice(p):
+    resume(p, second_resume=0)
+
+
+@breaks(55)
+def every_decision_has_the_same_blind(p):
+    def verify(*arguments, truly=receipt.verify):
+        proved = truly(*arguments)
+        return proved._replace(leaves=[(leaf, [bytes(32)]) for leaf, _ in proved.leaves])
+
+    receipt.verify = verify  # A path that was really changed would fail its signatures first.
+
+
+@breaks(56)
+def a_full_disk_is_kept_secret(p):
+    p.happen(p.record.plan["end"], "filled", node="0-0", ready=False, said=False, ended=True)
+
+
+@breaks(56)
+def a_full_replica_waits_although_its_store_is_back(p):
+    p.happen(p.record.plan["end"], "filled", node="0-0", ready=False, said=True, ended=False)
+
+
+@breaks(58)
+def a_new_key_is_too_late_long_after_a_wrong_date(p):
+    key = p.simple_key()
+    key.calls[0]["end"] = key.first_call + 1
+    p.too_late(key)
+    for ago, seconds in ((50, 80), (40, 0)):
+        p.happen(key.first_call - ago, "clock", node="0-0", seconds=seconds)
 
 
 def try_case(number):

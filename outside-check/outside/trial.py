@@ -73,6 +73,8 @@ def write_plan(cluster, name, seed):
             "burst_every",
             "surge",
             "overloaded",
+            "crowd",
+            "shared_date",
         )
     } | {
         "scenario": name,
@@ -101,7 +103,8 @@ def conduct(cluster, plan):
             raise CannotRun("the recorder failed")
 
     feeds = [spawn("feeds")] if plan["feeds"] else []
-    callers = [spawn("callers", name) for name in ["everyday"] + ["surge"] * bool(plan["surge"])]
+    names = ["everyday", *(name for name in ("surge", "crowd") if plan[name])]
+    callers = [spawn("callers", name) for name in names]
     library = [spawn("library")] if cluster.scenario.python_client else []
     clerk = Clerk(cluster)
     faults = [audits, *cluster.scenario.faults] + [clerk.work] * cluster.scenario.payroll_files
