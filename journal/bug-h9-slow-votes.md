@@ -32,7 +32,7 @@ ignored an answer that took over 1 s. At a round trip of 200 ms each question to
 Each question now goes to three peers, and every answer counts. The longest of 142 runs with random liars at that distance then took 8.5 s. That triples the messages of catching up. The tests are
 `overtime::a_slow_replica_that_has_missed_nullified_views_comes_to_vote_again` and `comebacks::a_replica_asks_a_correct_peer_for_each_certificate_that_it_missed`.
 
-**Open, as T18.** The cost above breaks the 10 s. After four returns of one replica in one stall a transfer took 18 s. The rule for returns has changed since. See [its own entry](bug-t18-spent-waits.md).
+**Open, as T18.** The cost above breaks the 10 s. After four returns of one replica in one stall a transfer took 18 s. Other rules for returns were tried. See [its own entry](bug-t18-spent-waits.md).
 
 **A view with no quorum left.** Two replicas were down, and links that came and went had left the others with different overtimes. The one with the least gave up, and the rest waited all of theirs in vain, with no liar.
 A view now has no overtime once three peers have given up on it, have closed their links, or have not been heard since the pulse was lost. A peer that is only slow is heard in the end.

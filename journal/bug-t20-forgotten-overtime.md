@@ -16,7 +16,7 @@ These are 20 transfers in a row, after 30 s of slow blocks. They took the same w
 | 4 s | 8.25 s |
 
 A fuzzer also gave each link a lasting delay of up to 5 s for some kinds of message, with two replicas down or lying. In 40 runs of eight transfers, the longest took 118 s before the fix and 23 s after it.
-With the later [rule for returns](bug-t18-spent-waits.md), two of 60 runs with liars had waits of 68 to 107 s among their first seven transfers, and none over 15 s in the next 33.
+With a [rule for returns](bug-t18-spent-waits.md) that was later undone, two of 60 runs with liars had waits of 68 to 107 s among their first seven transfers, and none over 15 s in the next 33.
 
 **Test.** `thin_links::a_shard_whose_blocks_stay_slow_does_not_stall_again_and_again`, which was marked.
 
@@ -26,4 +26,5 @@ The count of returns now lasts until five leaders have needed no overtime.
 **Cost.** A slow shard stays in plain mode, and sends every vote and certificate to everyone. Its overtime is open to [T18](bug-t18-spent-waits.md) at all times, where it was so only after each stall.
 
 **Left.** The first stall, in which overtime grows, is as long as ever. Liars can bring it back a few times by seeming to return, or by helping to a pulse with quick blocks of their own and then stopping.
-Overtime stops growing once three leaders have final blocks. In one of the 60 runs, with no liar, every other transfer took 31 s. That was not looked into.
+Overtime stops growing once three leaders have final blocks. In one of the 60 runs, with no liar, every other transfer took 31 s. Its links took up to 5 s, and two replicas were down.
+A rotation took 42.5 s, of which 16 s went on giving up those two leaders' views. In two more views a replica gave up just before the last vote came, so their blocks were final only with the next leader's.

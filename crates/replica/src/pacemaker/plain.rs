@@ -14,7 +14,7 @@
 //! - A pulse cuts overtime down to what five leaders needed for their blocks. Plain mode lasts until that is none.
 //!
 //! Liars can make overtime grow while a correct replica is out, and would spend it when that one is back. So a
-//! peer that comes back cancels it. Each time that one peer has done so, overtime must have doubled once more before it can again,
+//! peer that comes back cancels it. Each time that one peer does so it leaves one more doubling in place,
 //! so liars that come and go can only put the growth off. `docs/protocol.md` has the whole argument.
 
 use std::{array, time::Duration};
@@ -184,7 +184,7 @@ impl Plain {
         let (peer, spell) = (usize::from(peer), &mut self.spell);
         self.present[peer] = view;
         if was_out && spell.comebacks[peer] < spell.overtime + u32::from(spell.was_late) {
-            (spell.overtime, spell.was_late) = (0, false);
+            (spell.overtime, spell.was_late) = (spell.comebacks[peer], false);
             spell.comebacks[peer] += 1;
             spell.cancelled = Some(now);
         }

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
@@ -14,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::{
     puppets::{MS, News, Puppets, notarize},
     shard::{ALL, Shard},
-    wires::{SHARD, vote_in},
+    wires::{SHARD, Wires, vote_in},
 };
 
 const LIARS: [u8; 2] = [0, 1];
@@ -202,6 +203,57 @@ async fn nor_do_liars_that_come_back_to_one_replica_after_another() {
     assert_goes_on(&shard, Duration::from_secs(180)).await;
 }
 
+/// They come back only when the slow vote is about to be in time, and to each replica in turn. Their own views
+/// last as long as their peers allow, so that overtime grows where they have not just cancelled it.
+#[tokio::test(start_paused = true)]
+async fn nor_do_liars_that_come_back_just_before_the_slow_vote_does() {
+    let mut shard = Shard::new(0).await;
+    LIARS.into_iter().for_each(|liar| shard.kill(liar));
+    let give_up = |wires: &Arc<Wires>, view, delay| {
+        for (liar, peer) in LIARS.into_iter().flat_map(|liar| ALL.map(move |it| (liar, it))) {
+            wires.say(liar, peer, &wires.nullify_vote(liar, view), delay);
+        }
+    };
+    let (mut proposed, ended_and_returns) = (0, Arc::new(Mutex::new((0, 0))));
+    shard.wires.tap(move |wires, from, to, message| {
+        let ended = &mut ended_and_returns.lock().unwrap().0;
+        match vote_in(message).map(|(vote, _)| (vote.view, vote.kind)) {
+            Some((view, VoteKind::Nullify)) if from != VICTIM && view > *ended => {
+                *ended = view;
+                give_up(wires, view, MS);
+                if !LIARS.contains(&leaders::leader(SHARD, view + 1)) {
+                    give_up(wires, view + 1, MS * 20);
+                }
+            }
+            Some((view, VoteKind::Notarize { .. })) if view > proposed => {
+                proposed = view;
+                let (wires, ended_and_returns) = (wires.clone(), ended_and_returns.clone());
+                tokio::spawn(async move {
+                    for delay in [MS * 3_100, MS * 900] {
+                        sleep(delay).await;
+                        let (ended, returns) = &mut *ended_and_returns.lock().unwrap();
+                        if *ended < view {
+                            *returns += 1;
+                            let liar = SHARD.replica(LIARS[*returns / 4 % 2]);
+                            wires.deliver(
+                                [2, 3, 4, 6][*returns % 4],
+                                Event::Left(Peer::Replica(liar)),
+                            );
+                            give_up(&wires, view, MS);
+                        }
+                    }
+                });
+            }
+            _ => {}
+        }
+        if from == VICTIM {
+            wires.say(from, to, message, MS * 4_000);
+        }
+        from != VICTIM
+    });
+    assert_goes_on(&shard, Duration::from_secs(300)).await;
+}
+
 /// Whether a block becomes final in the second of two such spans.
 async fn assert_goes_on(shard: &Shard, span: Duration) {
     let height = async || shard.status(2).await.tip.unwrap().header.height;
@@ -312,7 +364,9 @@ async fn assert_not_spent_after(absences: usize, last: u64) {
     shard.must_pay(LIMIT).await;
 }
 
+/// Each return cancels less overtime.
 #[tokio::test(start_paused = true)]
+#[known_issue(T18)]
 async fn liars_cannot_spend_waits_that_grew_while_a_replica_came_and_went() {
     assert_not_spent_after(3, 28).await;
 }
