@@ -24,4 +24,18 @@ With 20 µs charged for each leg, the lag reached 340 ms. The three lost views t
 
 Lag now lengthens a view to at most 2.8 s, and one on a pile not at all. A third assertion counts three such views. The test is `long_turns::nor_do_the_views_of_liars_whose_plans_make_every_replica_lag`.
 
-That costs starved replicas the views that would take them over 2.8 s, until three leaders in a row have been late. It was not measured on real processes.
+## What the second fix missed
+
+**Replicas that are starved with no liar.** They lost the views that took them over 2.8 s. Late leaders and overtime lengthened the views only for a while, so the shard stalled again and again.
+The table has the seconds that ten transfers in a row took, when each replica waited 250 to 750 ms for a core whenever it was woken.
+
+| What lag adds to a view | First transfer | The other nine | The same, with two replicas down |
+|---|---:|---|---|
+| Up to 5 s | 6 | 5 to 12 | 6 to 14 |
+| Up to 2.8 s | 22 | 3 to 31 | 5 to 52 |
+| Up to 2.8 s, and up to 5 s if it is steady | 20 | 6 to 8 | 5 to 14 |
+
+A lag is **steady** as far as the latest views of five leaders have all had it. That is the rule now, and `long_turns::replicas_that_lag_in_every_view_do_not_stall_again_and_again` tests it.
+
+**Left.** A lag that has just begun takes five views to become steady, and those may be lost. Two liars that do not lead in a row may be able to cause a lag in five views, and so have views of 5 s.
+A correct leader then comes between theirs. No test plays that, and none of this was measured on real processes.

@@ -4,7 +4,9 @@
 //! is as slow as itself. Its own lateness shows that before any view is lost, and no peer can claim it.
 //! SWIM's Lifeguard uses the same evidence, and calls it local health.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
+
+use super::typical::Typical;
 
 /// A lag fades to a half in this much time in which the replica is not held up.
 const HALF_LIFE: Duration = Duration::from_secs(1);
@@ -20,11 +22,24 @@ pub(crate) struct Lag {
     /// When the loop last ran, and when it was to run again at the latest.
     ran: Duration,
     due: Option<Duration>,
+    /// The longest delay in the present view, and in each leader's latest.
+    in_view: Duration,
+    by_leader: Typical,
 }
 
 impl Lag {
     pub fn value(&self) -> Duration {
         self.value
+    }
+
+    /// As much of it as the latest views of five leaders have all had. The plans of two liars in a row reach only four.
+    pub fn steady(&self) -> Duration {
+        if self.by_leader.is_full() { self.by_leader.value.min(self.value) } else { Duration::ZERO }
+    }
+
+    /// Notes that a view of this leader has ended.
+    pub fn view_ended(&mut self, leader: u8) {
+        self.by_leader.add(leader, mem::take(&mut self.in_view), self.value);
     }
 
     /// Notes when the loop must run again.
@@ -36,6 +51,7 @@ impl Lag {
     /// pause of the process leaves no long wait.
     pub fn ran(&mut self, now: Duration, step: Duration) {
         let delay = self.due.take().map_or(Duration::ZERO, |due| now.saturating_sub(due));
+        self.in_view = self.in_view.max(delay);
         let calm = now.saturating_sub(self.ran + delay);
         let half_life = if self.value > GRAVE.0 { GRAVE.1 } else { HALF_LIFE };
         let faded = self.value.mul_f64((-calm.div_duration_f64(half_life)).exp2());

@@ -76,7 +76,7 @@ impl Pacemaker {
     pub fn entered_view(&mut self, view: u64, final_view: u64, now: Duration) {
         let took = now.saturating_sub(self.timeouts.entered);
         self.timeouts.entered = now;
-        self.pace.entered_view(view.saturating_sub(final_view), took);
+        self.pace.entered_view(view, final_view, took);
         let has_overrun = self.timeouts.overran == view - 1;
         let needed = if has_overrun { self.pace.doublings_for(took) } else { 0 };
         self.plain.turn_needed(leaders::leader(self.me.shard, view - 1), needed);

@@ -52,6 +52,8 @@ pub struct State {
     /// What each leg of a block costs. A replica's monotonic clock leaps by that, so its loop runs late.
     pub leg_time: Duration,
     worked: [Duration; REPLICAS],
+    /// About how long a replica waits for a core, whenever it has something to do.
+    pub core_wait: Duration,
     /// Nothing reaches these, or comes from them.
     pub cut_off: Vec<u8>,
     /// What has been sent to each replica of the other shard.
