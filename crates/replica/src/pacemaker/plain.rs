@@ -62,7 +62,7 @@ struct Spell {
     views: u32,
     /// When this round began.
     began: Duration,
-    /// Whether a block, or a vote for one, has come in this round after we had given up on its view.
+    /// Whether a block, or a vote for one, has come in this round after its view was over for us.
     was_late: bool,
     /// Whether we have seen such a block ourselves. Only that is told to peers, or two could keep each other's overtime growing.
     was_block_late: bool,

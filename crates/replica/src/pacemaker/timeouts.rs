@@ -107,9 +107,9 @@ impl Pacemaker {
         }
     }
 
-    /// Notes that the leader of this view has sent us its block.
-    pub fn heard_proposal(&mut self, view: u64) {
-        if view <= self.timeouts.abandoned.0 {
+    /// Notes that the block of `its_view` has come, while we are in `view`. Peers may have ended its view before we gave up.
+    pub fn heard_proposal(&mut self, its_view: u64, view: u64) {
+        if its_view < view || its_view <= self.timeouts.abandoned.0 {
             self.plain.block_was_late();
         }
     }

@@ -302,6 +302,8 @@ async fn a_slow_replica_that_liars_keep_from_voting_is_not_taken_for_lost() {
     let before = height().await;
     sleep(LIMIT).await;
     assert!(height().await > before, "no block in ten minutes");
+    // By now it has more overtime than its peers, and so gives up on no view itself.
+    assert_goes_on(&shard, Duration::from_secs(180)).await;
 }
 
 /// Its peers wait for its vote. But its own time is over when that has been saved, and no peer's vote is late.
