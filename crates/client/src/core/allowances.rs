@@ -184,6 +184,8 @@ impl Allowances {
                 self.use_of(holding).standing_until = now + PATIENCE;
             }
         }
+        // What held it up may not hold up a lighter one that stood behind it.
+        self.eased.insert(path.submitter);
     }
 
     /// Moves the lines. Returns the requests that may now be sent, which have [entered](Self::enter).
@@ -194,10 +196,11 @@ impl Allowances {
         let mut released = Vec::new();
         for cooperative in mem::take(&mut self.eased) {
             // Home's line moves last, since the others' requests may join it and are older.
-            let mut lines = Vec::from_iter(self.lines.range(all_of(cooperative)).copied());
-            lines.sort_by_key(|&(_, shard)| self.network.shard_of(cooperative) == Some(shard));
-            for holding @ (_, shard) in lines {
-                while let Some((&call, (id, path))) = self.uses[&holding].line.first_key_value()
+            let home = self.network.shard_of(cooperative).map(|home| (cooperative, home));
+            let abroad = self.lines.range(all_of(cooperative)).filter(|&&it| Some(it) != home);
+            for holding @ (_, shard) in Vec::from_iter(abroad.copied().chain(home)) {
+                while let Some(used) = self.uses.get(&holding)
+                    && let Some((&call, (id, path))) = used.line.first_key_value()
                     && !self.is_used_up(now, path, shard)
                 {
                     let lacks_turn = self.needs_turn(path) && !self.turns.has(id.0);
@@ -207,9 +210,6 @@ impl Allowances {
                     }
                     let (id, path) = self.take(holding, call).expect("it is first in line");
                     let obstacle = path.obstacle(|shard| self.is_used_up(now, &path, shard));
-                    if lacks_turn && obstacle.is_none() {
-                        self.turns.want(now, id.0, &path);
-                    }
                     match obstacle.or(lacks_turn.then_some(path.home)) {
                         Some(other) => self.join(other, id, path),
                         None => {
