@@ -9,16 +9,23 @@
 //! home, it needs a turn for all but a little. Each replica sends its advice before any turn. A client that cannot
 //! reach so many goes on without their advice after [`ADVICE_PATIENCE`].
 //!
+//! Only the first in home's line asks. It asks again while it waits, since a link may drop a frame and a replica may restart.
+//!
 //! The turn is given back when home has decided the request, or the request has ended.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tallyport_protocol::{FAULTS, ReplicaId, RequestKey, ShardId, wire::ToReplica};
+use tallyport_protocol::{
+    FAULTS, ReplicaId, RequestKey, ShardId, allowance::PATIENCE, wire::ToReplica,
+};
 
 use super::{ReplicaSet, allowances::Path, outbox::Outbox};
 use crate::clock::Moment;
 
 const ADVICE_PATIENCE: Duration = Duration::from_secs(1);
+
+/// How long a replica has to give a turn before it is asked again.
+const REPEAT: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub struct Turns(BTreeMap<RequestKey, Turn>);
@@ -26,16 +33,17 @@ pub struct Turns(BTreeMap<RequestKey, Turn>);
 struct Turn {
     home: ShardId,
     since: Moment,
-    /// The request's weight, until home has been asked.
-    unasked: Option<u32>,
+    weight: u32,
+    /// The date on which home was first asked, and when it was last.
+    asked: Option<(u64, Moment)>,
     given_by: ReplicaSet,
 }
 
 impl Turns {
     /// Notes that a request waits for nothing but its turn.
     pub fn want(&mut self, now: Moment, key: RequestKey, path: &Path) {
-        let (home, unasked, given_by) = (path.home, Some(path.weight), ReplicaSet::default());
-        self.0.entry(key).or_insert(Turn { home, since: now, unasked, given_by });
+        let (home, weight, given_by) = (path.home, path.weight, ReplicaSet::default());
+        self.0.entry(key).or_insert(Turn { home, since: now, weight, asked: None, given_by });
     }
 
     /// Takes a replica's word that it is a request's turn.
@@ -55,16 +63,28 @@ impl Turns {
     }
 
     /// Asks for the turns that are wanted, and gives back those of requests that are no longer `pending`.
-    pub fn tend(&mut self, now_ms: u64, is_pending: impl Fn(RequestKey) -> bool, to: &mut Outbox) {
+    pub fn tend(
+        &mut self,
+        now: Moment,
+        now_ms: u64,
+        is_pending: impl Fn(RequestKey) -> bool,
+        to: &mut Outbox,
+    ) {
         self.0.retain(|&key, turn| {
-            let is_pending = is_pending(key);
-            let message = match (is_pending, turn.unasked.take()) {
-                (true, Some(weight)) => ToReplica::WantTurn { key, weight, asked_ms: now_ms },
-                (false, None) => ToReplica::EndTurn(key),
-                _ => return is_pending,
-            };
-            turn.home.replicas().for_each(|replica| to.send(replica, &message));
-            is_pending
+            if !is_pending(key) {
+                let told = turn.home.replicas().filter(|_| turn.asked.is_some());
+                told.for_each(|replica| to.send(replica, &ToReplica::EndTurn(key)));
+                return false;
+            }
+            let waits = turn.given_by.len() <= FAULTS && now < turn.since + PATIENCE;
+            if turn.asked.is_none_or(|(_, last)| waits && last + REPEAT <= now) {
+                let asked_ms = turn.asked.map_or(now_ms, |(first_ms, _)| first_ms);
+                turn.asked = Some((asked_ms, now));
+                let want = ToReplica::WantTurn { key, weight: turn.weight, asked_ms };
+                let silent = turn.home.replicas().filter(|&it| !turn.given_by.contains(it));
+                silent.for_each(|replica| to.send(replica, &want));
+            }
+            true
         });
     }
 }

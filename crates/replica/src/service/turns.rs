@@ -42,7 +42,7 @@ impl Turns {
 }
 
 impl Service {
-    /// Puts a request of one of the client's cooperatives in the order.
+    /// Puts a request of one of the client's cooperatives in the order. One that asks again keeps its place, and is told again.
     pub fn want_turn(
         &mut self,
         host: &Host,
@@ -51,6 +51,7 @@ impl Service {
         asked_ms: u64,
     ) {
         if self.rights(client).is_some_and(|it| it.cooperatives.contains(&key.submitter)) {
+            self.turns.0.remove(&(asked_ms, key, client));
             let mut own = self.turns.0.keys().rev().filter(|&&(.., of)| of == client);
             own.nth(PER_CLIENT - 1).copied().inspect(|oldest| _ = self.turns.0.remove(oldest));
             let turn = Turn { weight, is_given: false, lapses: host.clock.elapsed() + PROMISE };

@@ -55,7 +55,7 @@ impl Waits {
             waits.range(all_on(key)).any(|(_, it)| !it.is_lookup() && it.lacks(it.path.home))
                 || reservations.range(all_on(key)).next().is_some()
         };
-        allowances.turns.tend(*epoch_ms + elapsed_ms, is_pending, &mut routes.outbox);
+        allowances.turns.tend(now, *epoch_ms + elapsed_ms, is_pending, &mut routes.outbox);
     }
 
     pub fn allowances(&self) -> &Allowances {
