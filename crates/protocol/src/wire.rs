@@ -84,6 +84,8 @@ pub enum ToReplica {
         key: RequestKey,
         /// The request's.
         weight: u32,
+        /// The other shards that it needs, as [bits](crate::allowance::bits).
+        abroad: u64,
         /// The client's date, by which all replicas put turns in one order.
         asked_ms: u64,
     },

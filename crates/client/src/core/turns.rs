@@ -16,7 +16,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_protocol::{
-    FAULTS, ReplicaId, RequestKey, ShardId, allowance::PATIENCE, wire::ToReplica,
+    FAULTS, ReplicaId, RequestKey, ShardId,
+    allowance::{PATIENCE, bits},
+    wire::ToReplica,
 };
 
 use super::{ReplicaSet, allowances::Path, outbox::Outbox};
@@ -34,6 +36,7 @@ struct Turn {
     home: ShardId,
     since: Moment,
     weight: u32,
+    abroad: u64,
     /// The date on which home was first asked, and when it was last.
     asked: Option<(u64, Moment)>,
     given_by: ReplicaSet,
@@ -43,7 +46,8 @@ impl Turns {
     /// Notes that a request waits for nothing but its turn.
     pub fn want(&mut self, now: Moment, key: RequestKey, path: &Path) {
         let (home, weight, given_by) = (path.home, path.weight, ReplicaSet::default());
-        self.0.entry(key).or_insert(Turn { home, since: now, weight, asked: None, given_by });
+        let (abroad, asked) = (bits(path.abroad()), None);
+        self.0.entry(key).or_insert(Turn { home, since: now, weight, abroad, asked, given_by });
     }
 
     /// Takes a replica's word that it is a request's turn.
@@ -80,7 +84,8 @@ impl Turns {
             if turn.asked.is_none_or(|(_, last)| waits && last + REPEAT <= now) {
                 let asked_ms = turn.asked.map_or(now_ms, |(first_ms, _)| first_ms);
                 turn.asked = Some((asked_ms, now));
-                let want = ToReplica::WantTurn { key, weight: turn.weight, asked_ms };
+                let Turn { weight, abroad, .. } = *turn;
+                let want = ToReplica::WantTurn { key, weight, abroad, asked_ms };
                 let silent = turn.home.replicas().filter(|&it| !turn.given_by.contains(it));
                 silent.for_each(|replica| to.send(replica, &want));
             }

@@ -31,8 +31,8 @@ impl Node {
                 self.with_service(|it, cx| it.look_up(cx, client, old, Bodies::Known));
             }
             ToReplica::Spares(requests) => _ = self.submit(client, requests),
-            ToReplica::WantTurn { key, weight, asked_ms } => {
-                self.service.want_turn(&self.host, client, (key, weight), asked_ms);
+            ToReplica::WantTurn { key, weight, abroad, asked_ms } => {
+                self.service.want_turn(&self.host, client, (key, weight, abroad), asked_ms);
             }
             ToReplica::EndTurn(key) => self.service.end_turn(client, key),
             ToReplica::Lookup(mut keys) => {

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use tallyport_protocol::{
     CooperativeId,
-    allowance::{Advice, Earned},
+    allowance::{Advice, Earned, Grant},
     wire::ToClient,
 };
 
@@ -56,12 +56,12 @@ impl Service {
         *peak = earned.latest().max((f64::from(*peak) * kept) as u32);
     }
 
-    /// Tells the clients whose advice has changed much, given how short of CPU the replica is.
-    pub fn advise(&mut self, host: &Host, post: &Post, pace: &Pace) {
+    /// Tells the clients whose advice has changed much, given how short of CPU the replica is, and those whose turn has come.
+    pub fn advise(&mut self, host: &Host, post: &Post, grant: Grant, pace: &Pace) {
         self.give_advice(host, post, pace);
         // A client takes a turn to mean that it has had all the advice that there is.
         if mem::take(&mut self.adviser.are_turns_due) {
-            self.give_turns(host, post);
+            self.give_turns(host, post, grant);
         }
         self.repeat_advice(post, host.clock.elapsed());
     }

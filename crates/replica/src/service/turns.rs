@@ -1,20 +1,21 @@
 //! Giving turns to the requests that would [overdraw by much](tallyport_protocol::allowance::Advice::needs_turn).
 //!
 //! A request has its turn when all that asked before it, and have not ended, weigh less than the ceiling.
-//! Each cooperative's first always has one, so that no neighbour can shut it out.
+//! Nothing proves a weight or a date. So only residents may ask, a neighbour counts for at most half of the
+//! ceiling, and each cooperative's first always has a turn.
+//!
+//! A request that needs a shard which is behind keeps its turn for seconds. It does not count against those
+//! that need no such shard, so a shard that stops holds up only the requests that need it.
 //!
 //! The order is by the clients' own dates. By order of arrival, every replica could choose other requests,
 //! and none would have the word of more than f.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_net::ClientId;
 use tallyport_protocol::{
-    RequestKey,
-    allowance::{PROMISE, ceiling},
+    CooperativeId, RequestKey,
+    allowance::{Grant, PROMISE, ceiling},
     wire::ToClient,
 };
 
@@ -30,9 +31,31 @@ pub(super) struct Turns(BTreeMap<(u64, RequestKey, ClientId), Turn>);
 
 struct Turn {
     weight: u32,
+    /// The other shards that it needs, as in [`Grant::behind`].
+    abroad: u64,
     is_given: bool,
     /// In case its client never says that it has ended.
     lapses: Duration,
+}
+
+/// The weight of the requests that are earlier in the order.
+#[derive(Default)]
+struct Earlier {
+    by_cooperative: BTreeMap<CooperativeId, u64>,
+    /// Of all cooperatives, each as it counts for a neighbour.
+    total: u64,
+}
+
+impl Earlier {
+    /// Adds a request, and returns whether the earlier ones leave it a turn.
+    fn add(&mut self, of: CooperativeId, weight: u32, ceiling: u64) -> bool {
+        let own = self.by_cooperative.entry(of).or_default();
+        let neighbours = self.total - (*own).min(ceiling / 2);
+        let has_turn = *own == 0 || neighbours + *own < ceiling;
+        *own += u64::from(weight);
+        self.total = neighbours + (*own).min(ceiling / 2);
+        has_turn
+    }
 }
 
 impl Turns {
@@ -47,14 +70,17 @@ impl Service {
         &mut self,
         host: &Host,
         client: ClientId,
-        (key, weight): (RequestKey, u32),
+        (key, weight, abroad): (RequestKey, u32, u64),
         asked_ms: u64,
     ) {
-        if self.rights(client).is_some_and(|it| it.cooperatives.contains(&key.submitter)) {
+        if host.network.shard_of(key.submitter) == Some(host.me.shard)
+            && self.rights(client).is_some_and(|it| it.cooperatives.contains(&key.submitter))
+        {
             self.turns.0.remove(&(asked_ms, key, client));
             let mut own = self.turns.0.keys().rev().filter(|&&(.., of)| of == client);
             own.nth(PER_CLIENT - 1).copied().inspect(|oldest| _ = self.turns.0.remove(oldest));
-            let turn = Turn { weight, is_given: false, lapses: host.clock.elapsed() + PROMISE };
+            let lapses = host.clock.elapsed() + PROMISE;
+            let turn = Turn { weight, abroad, is_given: false, lapses };
             self.turns.0.insert((asked_ms, key, client), turn);
             self.adviser.turns_changed();
         }
@@ -66,16 +92,19 @@ impl Service {
     }
 
     /// Tells the clients whose turn has come.
-    pub(super) fn give_turns(&mut self, host: &Host, post: &Post) {
-        let (now, mut room) = (host.clock.elapsed(), ceiling(&host.network));
-        let mut served = BTreeSet::new();
+    pub(super) fn give_turns(&mut self, host: &Host, post: &Post, grant: Grant) {
+        let (now, ceiling) = (host.clock.elapsed(), ceiling(&host.network).into());
+        let (mut all, mut unhindered) = (Earlier::default(), Earlier::default());
         self.turns.0.retain(|_, turn| now < turn.lapses);
         for (&(_, key, client), turn) in &mut self.turns.0 {
-            if (served.insert(key.submitter) || room > 0) && !turn.is_given {
+            let mut has_turn = all.add(key.submitter, turn.weight, ceiling);
+            if turn.abroad & grant.behind == 0 {
+                has_turn = unhindered.add(key.submitter, turn.weight, ceiling);
+            }
+            if has_turn && !turn.is_given {
                 turn.is_given = true;
                 post.to_client(client, &ToClient::Turn(key));
             }
-            room = room.saturating_sub(turn.weight);
         }
     }
 }
