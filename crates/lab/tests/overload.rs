@@ -62,6 +62,12 @@ fn transfers_that_all_pay_one_merchant_are_decided_in_time() {
     assert!(report.latency_ms.max < Some(LONGEST_STEADY_WAIT_MS), "{report}");
 }
 
+/// The longest payroll, to members of one cooperative.
+fn payroll(payer: Account, cooperative: u32) -> Action {
+    let credits = (1_000..1_999).map(|member| (Account { cooperative, member }, 1)).collect();
+    Action::Transfer(Transfer { debits: [(payer, 999)].into(), credits })
+}
+
 /// Sixty clients of one cooperative get so many of the longest payrolls at once. If they are `known` to
 /// their shard, they have had 2 s of light traffic before.
 fn play_payrolls(count: u32, speed: u32, known: bool) -> Report {
@@ -74,11 +80,8 @@ fn play_payrolls(count: u32, speed: u32, known: bool) -> Report {
     let flags = format!("overload --gateways 60 --speed {speed} --rate 200 --until 2 --seconds 2");
     let report = Scenario::parse_from(flags.split(' ')).play_with(size, |light| {
         let mut trace = if known { light } else { Trace::new(size)? };
-        let account = |member| Account { cooperative: 0, member };
         for payer in 0..count {
-            let debits = [(account(payer), 999)].into();
-            let credits = (1_000..1_999).map(|payee| (account(payee), 1)).collect();
-            let action = Action::Transfer(Transfer { debits, credits });
+            let action = payroll(Account { cooperative: 0, member: payer }, 0);
             trace.push(Operation { at_us: 2_000_000 + u64::from(payer) * 100, action })?;
         }
         Ok(trace)
@@ -102,6 +105,30 @@ fn so_they_are_if_the_clients_have_only_just_started() {
 fn a_quick_shard_refuses_none_of_forty_such_payrolls() {
     let report = play_payrolls(40, 300_000, true);
     assert_eq!(report.latency_ms.failed, 0, "{report}");
+}
+
+#[test]
+fn payrolls_that_wait_for_a_stopped_shard_keep_no_turn_from_those_that_avoid_it() {
+    let size = Size {
+        shards: 2,
+        cooperatives: 2,
+        accounts_per_cooperative: 2_000,
+        opening_balance: 9_999,
+    };
+    let flags =
+        "overload --gateways 60 --speed 300000 --from 1 --until 2 --seconds 4 --stall-ms 6000";
+    let report = Scenario::parse_from(flags.split(' ')).play_with(size, |_| {
+        let mut trace = Trace::new(size)?;
+        for member in 0..25 {
+            let (at_us, payees) = if member < 20 { (1_500_000, 0) } else { (3_000_000, 1) };
+            let action = payroll(Account { cooperative: 1, member }, payees);
+            trace.push(Operation { at_us: at_us + u64::from(member) * 100, action })?;
+        }
+        Ok(trace)
+    });
+    let report = report.unwrap();
+    let at_home = &report.seconds[3].latency_ms;
+    assert!(at_home.failed == 0 && at_home.max < Some(1_000.0), "{report}");
 }
 
 #[test]

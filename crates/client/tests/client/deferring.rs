@@ -84,6 +84,20 @@ impl Scene {
         (Self { stage, ..Self::new() }, triples.cycle())
     }
 
+    /// One whose client has been told that it is one of sixty.
+    async fn crowded(seed: u64) -> Self {
+        let shards = Shards::new(128).assumed_to_do(LEAST_LEGS_PER_S);
+        let mut scene = Self { stage: Stage::on(shards, Config::default(), seed), ..Self::new() };
+        scene.advise(REPLICAS, Advice::default().among(60)).await;
+        scene
+    }
+
+    /// All of home's replicas give a request its turn.
+    async fn give_turn(&mut self, signed: &SignedRequest) {
+        HOME.replicas().for_each(|it| self.stage.say(it, ToClient::Turn(signed.request.key)));
+        self.listen(100).await;
+    }
+
     /// One whose client has known a rate of `usual` in each tenth of a second for six seconds.
     async fn used_to(usual: usize, payees: &[u32]) -> Self {
         let mut scene = Self::new();
@@ -807,6 +821,48 @@ async fn such_a_payroll_goes_once_more_than_f_replicas_give_it_a_turn_and_then_g
     scene.commit(1);
     let heard = scene.stage.heard_after(10).await;
     assert_eq!(heard.by(|it| *it == ToReplica::EndTurn(key)).len(), REPLICAS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_stands_behind_a_payroll_that_got_no_turn_goes_once_that_is_refused() {
+    let mut scene = Scene::crowded(0).await;
+    scene.offer(0, &[0; 99], PATIENCE);
+    scene.listen(500).await;
+    for _ in 0..10 {
+        scene.offer(0, &[0], PATIENCE);
+        scene.run(10, (0, &[]), usize::MAX).await;
+    }
+    assert_eq!(scene.finish(usize::MAX).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_turn_is_asked_for_again_with_its_first_date_from_those_that_have_not_given_it() {
+    let mut scene = Scene::crowded(0).await;
+    let payroll = scene.offer(0, &[0; 99], PATIENCE);
+    let mut heard = scene.stage.heard_after(10).await.0.into_iter().map(|it| it.1);
+    let want = heard.find(|it| matches!(it, ToReplica::WantTurn { .. })).unwrap();
+    for replica in HOME.replicas().take(FAULTS) {
+        scene.stage.say(replica, ToClient::Turn(payroll.request.key));
+    }
+    let asked = scene.stage.heard_after(500).await.by(|it| *it == want);
+    assert_eq!(asked, Vec::from_iter(HOME.replicas().skip(FAULTS)));
+    scene.give_turn(&payroll).await;
+    assert_eq!(scene.stage.heard_after(1_000).await.by(|it| *it == want), []);
+}
+
+/// A replica keeps only the newest 16 of a client's claims, and the oldest is first in line.
+#[tokio::test(start_paused = true)]
+async fn of_many_payrolls_that_come_from_another_shards_line_only_the_first_asks_for_a_turn() {
+    let mut scene = Scene::crowded(0).await;
+    scene.run(1, (1, &[1; 9]), 0).await;
+    let payrolls = Vec::from_iter((0..20).map(|_| scene.offer(0, &[1; 99], PATIENCE)));
+    scene.listen(10).await;
+    scene.commit(1);
+    let wanted = scene.stage.heard_after(10).await.0.into_iter().filter_map(|(_, it)| match it {
+        ToReplica::WantTurn { key, .. } => Some(key),
+        _ => None,
+    });
+    assert_eq!(BTreeSet::from_iter(wanted), [payrolls[0].request.key].into());
 }
 
 #[tokio::test(start_paused = true)]

@@ -15,5 +15,6 @@ mod shard;
 mod slices;
 mod stage;
 mod starving;
+mod turns;
 mod votes;
 mod waste;

@@ -112,26 +112,34 @@ impl Stage {
 
     /// The same, from whatever is on this disk.
     pub fn start(disk: Arc<MemoryDisk>, round_trip_ms: u16, send_takes: Duration) -> Self {
-        Self::launch(disk, Limits::default(), round_trip_ms, send_takes, 0)
+        Self::launch(disk, Limits::default(), 2, round_trip_ms, send_takes, 0)
     }
 
     /// A new replica with these limits.
     pub async fn limited(limits: Limits) -> Self {
         let disk = Arc::new(MemoryDisk::new());
         format(disk.clone(), &limits).await.unwrap();
-        Self::launch(disk, limits, 0, Duration::ZERO, 0)
+        Self::launch(disk, limits, 2, 0, Duration::ZERO, 0)
     }
 
     /// A new replica whose system says that it takes turns with so many busy threads.
     pub async fn crowded(rivals: u32, send_takes: Duration) -> Self {
         let disk = Arc::new(MemoryDisk::new());
         format(disk.clone(), &Limits::default()).await.unwrap();
-        Self::launch(disk, Limits::default(), 0, send_takes, rivals)
+        Self::launch(disk, Limits::default(), 2, 0, send_takes, rivals)
+    }
+
+    /// A new replica in a network of so many cooperatives.
+    pub async fn among(cooperatives: u32) -> Self {
+        let disk = Arc::new(MemoryDisk::new());
+        format(disk.clone(), &Limits::default()).await.unwrap();
+        Self::launch(disk, Limits::default(), cooperatives, 0, Duration::ZERO, 0)
     }
 
     fn launch(
         disk: Arc<MemoryDisk>,
         limits: Limits,
+        cooperatives: u32,
         round_trip_ms: u16,
         send_takes: Duration,
         rivals: u32,
@@ -140,7 +148,7 @@ impl Stage {
         let rng = &mut StdRng::seed_from_u64(0);
         // Forgotten ids leave no traces, or it would take too many to make a span.
         let rules = Rules { id_limit: 1 << 19, ..Rules::new(2, 8) };
-        let (manifest, keyring) = Manifest::generate(2, 2, opening, rules, 20_000, rng);
+        let (manifest, keyring) = Manifest::generate(2, cooperatives, opening, rules, 20_000, rng);
         let block_interval_ms = Timing::local(2).block_interval_ms.max((2 * round_trip_ms).into());
         let timing = Timing { block_interval_ms, ..Timing::for_round_trip(2, round_trip_ms) };
         let manifest = Manifest { timing, ..manifest };
