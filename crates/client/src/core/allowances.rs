@@ -93,7 +93,8 @@ impl Allowances {
         let grants = vec![Default::default(); network.shards().len()];
         let advice = vec![Default::default(); network.shards().len()];
         let heard = vec![Default::default(); network.shards().len()];
-        let (uses, lines, eased, turns) = Default::default();
+        let turns = Turns::new(network.shards().len());
+        let (uses, lines, eased) = Default::default();
         Self { network, grants, advice, heard, uses, lines, eased, turns }
     }
 
@@ -116,6 +117,17 @@ impl Allowances {
             self.eased.extend(self.lines.iter().map(|&(cooperative, _)| cooperative));
         }
         *agreed
+    }
+
+    /// Notes that a replica's link is down. Returns what is left of its advice. The other clients are still
+    /// there, and may all have lost their links too.
+    pub fn left(&mut self, replica: ReplicaId) -> Advice {
+        if self.turns.gone(replica.shard).insert(replica) {
+            self.eased.extend(self.lines.iter().map(|&(cooperative, _)| cooperative));
+        }
+        let Advice { others, .. } =
+            self.advice[replica.shard.index()].0[usize::from(replica.index)];
+        Advice { others, ..Advice::default() }
     }
 
     /// Notes that no more advice is to be awaited from a replica.

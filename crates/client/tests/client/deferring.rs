@@ -850,6 +850,36 @@ async fn a_turn_is_asked_for_again_with_its_first_date_from_those_that_have_not_
     assert_eq!(scene.stage.heard_after(1_000).await.by(|it| *it == want), []);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_client_that_has_lost_its_links_needs_a_turn_still_and_from_fewer_replicas() {
+    for (reached, needed) in [(1, 1), (3, 1), (4, 2)] {
+        let mut scene = Scene::crowded(0).await;
+        HOME.replicas().skip(reached).for_each(|it| scene.stage.kill(it));
+        scene.listen(10).await;
+        let payroll = scene.offer(0, &[0; 99], PATIENCE);
+        scene.listen(100).await;
+        for replica in HOME.replicas().take(needed) {
+            assert!(!scene.has(&payroll), "with {reached} replicas");
+            scene.stage.say(replica, ToClient::Turn(payroll.request.key));
+            scene.listen(300).await;
+        }
+        assert!(scene.has(&payroll), "with {reached} replicas");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_needs_none_once_the_replicas_are_back_and_say_nothing_of_a_crowd() {
+    let mut scene = Scene::crowded(0).await;
+    HOME.replicas().for_each(|it| scene.stage.kill(it));
+    scene.listen(10).await;
+    scene.stage.revive_all();
+    HOME.replicas().for_each(|it| scene.stage.say(it, ToClient::Busy(Vec::new())));
+    scene.listen(1_500).await;
+    let payroll = scene.offer(0, &[0; 99], PATIENCE);
+    scene.listen(300).await;
+    assert!(scene.has(&payroll));
+}
+
 /// A replica keeps only the newest 16 of a client's claims, and the oldest is first in line.
 #[tokio::test(start_paused = true)]
 async fn of_many_payrolls_that_come_from_another_shards_line_only_the_first_asks_for_a_turn() {

@@ -41,6 +41,19 @@ impl Waits {
         routes.set_strained(from.shard, self.allowances.advise(from, advice).is_strained);
     }
 
+    /// Notes that a replica's link is down.
+    pub fn left(&mut self, replica: ReplicaId, routes: &mut Routes) {
+        let advice = self.allowances.left(replica);
+        self.advise(replica, advice, routes);
+    }
+
+    /// Notes that a replica's link is up. On a new link it gives its advice anew, if it has any.
+    pub fn spoke(&mut self, replica: ReplicaId, routes: &mut Routes) {
+        if self.allowances.turns.gone(replica.shard).remove(replica) {
+            self.advise(replica, Advice::default(), routes);
+        }
+    }
+
     /// Takes a replica's word that it is a request's [turn](crate::core::turns).
     pub fn give_turn(&mut self, from: ReplicaId, key: RequestKey) {
         self.allowances.give_turn(from, key);
