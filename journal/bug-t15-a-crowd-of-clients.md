@@ -22,5 +22,21 @@ Now a new client needs a turn to have more outstanding than its part of the ceil
 It also ends a second after the client has asked, so that one which can reach a single replica still works. Replicas that take longer than that to answer can still be sent the whole share by each new client.
 `overload::so_they_are_if_the_clients_have_only_just_started` tests it. The scripted replicas of the client's tests now give their advice at the start.
 
+**What the turns first missed.** Each of these has a test that failed without its fix.
+
+| What went wrong | Fix | Test |
+|---|---|---|
+| A payroll that got no turn was refused, and nothing then moved its line. Light requests that stood behind it were refused at an idle shard, as were those that joined them | A line moves whenever a request leaves it | `deferring::what_stands_behind_a_payroll_…` |
+| Twenty payrolls for a stopped shard held all turns, and five of five payrolls that stayed at home were refused | A claim names the other shards that it needs. One that needs a shard which is behind does not count against those that need none | `overload::payrolls_that_wait_for_a_stopped_shard_…` |
+| One claim of any weight, from any cooperative of the network, left each resident one turn at a time for 10 s | Only residents may ask, and a neighbour counts for at most half of the ceiling | `turns::a_cooperative_of_another_shard_…`, `turns::a_neighbour_…` |
+| A claim or a turn that was dropped, or lost in a restart, was never sent again | The client asks again every 0.3 s with its first date, and the claim keeps its place | `deferring::a_turn_is_asked_for_again_…`, `turns::asking_again_…` |
+| All that came from another shard's line asked at once. A replica keeps a client's newest 16, so the first in line could lose its claim | Only the first in home's line asks | `deferring::of_many_payrolls_…` |
+| A client that lost five links forgot the crowd, and sent its payroll with no turn. One that reached three replicas needed the word of all three | The count of clients outlives a link, until that replica speaks again. With four links a turn takes two replicas, and with fewer it takes one | `deferring::a_client_that_has_lost_its_links_…` |
+
+`sixty_clients_with_one_payroll_each_…` shows only that no payroll goes without a turn, since its scripted replicas give none. The two overload tests have real replicas, and now also require that 20 payrolls commit.
+With turns off, all three fail: one overload test waits 12.0 s, and the other leaves 78 payrolls with no outcome. `no-turns` is a planted bug.
+
+Two neighbours that lie together can still leave a cooperative one turn at a time. Two honest ones can now have one and a half ceilings between them, and as much again can wait for shards that are behind.
+
 **Cost.** Idle clients count, so one busy client among 60 needs about three more round trips to reach its rate.
 A turn takes a round trip and three new messages. Forty payrolls at once on a quick shard took up to 1.1 s, where they had taken 0.7 s. A cooperative with one or two clients asks only for its first burst or payroll.

@@ -89,16 +89,23 @@ fn play_payrolls(count: u32, speed: u32, known: bool) -> Report {
     report.unwrap()
 }
 
+/// To refuse all 180 would also be in time.
+#[track_caller]
+fn assert_some_payrolls_in_time(report: &Report) {
+    assert!(report.unknown == 0 && report.latency_ms.max < Some(10_000.0), "{report}");
+    assert!(report.latency_ms.failed <= 160, "{report}");
+}
+
 #[test]
 fn the_payrolls_that_sixty_clients_send_to_a_slow_shard_are_decided_in_time() {
     let report = play_payrolls(180, 8_000, true);
-    assert!(report.unknown == 0 && report.latency_ms.max < Some(10_000.0), "{report}");
+    assert_some_payrolls_in_time(&report);
 }
 
 #[test]
 fn so_they_are_if_the_clients_have_only_just_started() {
     let report = play_payrolls(180, 8_000, false);
-    assert!(report.unknown == 0 && report.latency_ms.max < Some(10_000.0), "{report}");
+    assert_some_payrolls_in_time(&report);
 }
 
 #[test]
