@@ -21,6 +21,19 @@ one cooperative may use half. At 50,000 transfers a second of `lopsided`, one ho
 Since [T23](bug-t23-one-merchants-tail.md), clients that keep to their allowances send less to another shard as it fills, and a crowd's payrolls [take turns](bug-t15-a-crowd-of-clients.md). Neither makes a window smaller, and the case above was not run again.
 The ceiling on what is sent to another shard is still each home's own, so all homes together can send it more than one ceiling.
 
+**Smaller windows, tried.** A window is at most half of `stream_weight`, so settings can stand in for that rule. These are single runs of the marked test on five cores, while the machine's load was 220 to 300.
+
+| Setting | Late, of those sent | Longest wait, s |
+|---|--:|--:|
+| None, twice | 229 of 5,578; 406 of 6,294 | 20.7; 21.1 |
+| `stream_weight=10240`, so that the windows hold 5 s of the floor | 426 of 7,510 | 20.5 |
+| `standing_vote_ms=0`, so that there are no windows | 1,198 of 7,345 | 23.3 |
+| `least_legs_per_s=1000`, so that the ceiling and the bursts are a quarter | 102 of 7,407 | 13.9 |
+| That, and `stream_weight=10240` | 173 of 2,822 | 12.3 |
+| `least_legs_per_s=250`, a sixteenth | 1 of 1,172 | 11.4 |
+
+Smaller windows showed no gain, so the rule was not built. Admitting less did, but even a sixteenth missed the 10 s, and it sent about a fifth as many transfers.
+
 **Cost.** A shard that is far above its declared floor refuses more. Single runs of `clearing`, unless a row says otherwise:
 
 | | Before | After |
