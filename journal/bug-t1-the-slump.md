@@ -105,3 +105,21 @@ Eighteen shortened runs tried other things. Broadcast votes, building ahead, wri
 **Cost.** A starved shard refuses most of its load: `slump` commits 11,900 to 15,400 transfers, where it committed 13,900 to 15,900. [T16](bug-t16-starved-with-liars.md) loses more than half. That lasts for up to 6 s after the CPU is back.
 `Advice` has one more byte, and a replica reads one line of `/proc` ten times a second. Where that file is missing, no replica is ever starved.
 Ten shards with liars, at 12,500 transfers a second on eight cores, failed none. Their longest wait for a core was 51 ms, and starvation begins at 75 ms. The 40 shards were not run.
+
+## What the word of starvation missed
+
+**A crowded shard refused a light load that it could do in time.** A replica told its clients of starvation by its share of a core alone. Three shards of `tallyport-lab run --workload clearing --rate 200 --seconds 3 --clients 2`
+shared four cores with 32 busy loops, whose priority was ten steps higher than the replicas'. A machine that runs many tests at once can be like that.
+
+| Build | Refused of about 570, on seeds 1 to 3 | Longest wait, s |
+|---|---|---|
+| Before replicas knew of starvation | 0, 0, 0 | 1.8, 2.0, 1.9 |
+| Starved by the share of a core | **50**, **172**, **14** | 3.1, 4.9, 3.1 |
+| Only after a late block | 0, 0, 0 | 2.2, 2.4, 2.0 |
+
+Beside 16 loops the second build refused nothing in three runs.
+
+**Fix.** A starved replica now tells its clients so only within 5 s of a time in which no block became final for a heartbeat and 0.6 s. Its own waits follow its share of a core as before.
+`starving::a_starved_replica_tells_its_clients_so_but_not_before_a_block_is_late` failed without that. It replaces a test that expected the word from a replica that had seen no block at all. No test shows the end of the 5 s.
+
+**Cost.** Clients hear of a fall up to 0.8 s after the last final block. A crowded shard that also loses a leader can still refuse a light load for those 5 s.

@@ -22,14 +22,26 @@ const HALF_LIFE: Duration = Duration::from_secs(2);
 /// A replica is strained from when its loop lags by this much, until it lags by less than half of it.
 const STRAIN: Duration = Duration::from_millis(100);
 
+/// Clients hear of starvation only once it has made a final block this much later than a heartbeat. A crowded
+/// machine that still makes quick blocks keeps the promise, and nothing need be refused.
+const LATE_BLOCK: Duration = Duration::from_millis(600);
+
+/// They hear of it for at most this long after the last such block.
+const LATE_BLOCK_COUNTS: Duration = Duration::from_secs(5);
+
 /// How often a client is told its advice again.
 const REPEAT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Adviser {
     earned: Earned,
-    /// The most that this has lately been, fading, and as of when.
-    peak: (u32, Duration),
+    /// The most that this has lately been, fading.
+    peak: u32,
+    last_final: Option<Duration>,
+    /// The longest time between final blocks since the last advice.
+    longest_gap: Duration,
+    /// Until when its blocks count as late for want of a core.
+    late_until: Duration,
     /// The advice for a client that is alone.
     given: Advice,
     is_due: bool,
@@ -45,14 +57,26 @@ impl Adviser {
     pub fn turns_changed(&mut self) {
         self.are_turns_due = true;
     }
+
+    /// Whether the replica is starved, and that has lately kept a block from becoming final.
+    fn is_starved(&mut self, pace: &Pace, now: Duration) -> bool {
+        let since_final = self.last_final.map_or(Duration::ZERO, |then| now - then);
+        let gap = mem::take(&mut self.longest_gap).max(since_final);
+        if pace.is_starved() && gap > pace.heartbeat() + LATE_BLOCK {
+            self.late_until = now + LATE_BLOCK_COUNTS;
+        }
+        pace.is_starved() && now < self.late_until
+    }
 }
 
 impl Service {
     /// Counts the weight of a final block.
     pub fn count_earnings(&mut self, weight: u32, now: Duration) {
-        let Adviser { earned, peak: (peak, as_of), .. } = &mut self.adviser;
+        let Adviser { earned, peak, last_final, longest_gap, .. } = &mut self.adviser;
         earned.add(now, weight);
-        let kept = (-(now - mem::replace(as_of, now)).div_duration_f64(HALF_LIFE)).exp2();
+        let gap = last_final.replace(now).map_or(Duration::ZERO, |then| now - then);
+        *longest_gap = gap.max(*longest_gap);
+        let kept = (-gap.div_duration_f64(HALF_LIFE)).exp2();
         *peak = earned.latest().max((f64::from(*peak) * kept) as u32);
     }
 
@@ -67,15 +91,16 @@ impl Service {
     }
 
     fn give_advice(&mut self, host: &Host, post: &Post, pace: &Pace) {
-        let (Adviser { peak: (earned, _), given, is_due, .. }, network) =
+        let is_starved = self.adviser.is_starved(pace, host.clock.elapsed());
+        let (Adviser { peak: earned, given, is_due, .. }, network) =
             (&mut self.adviser, &host.network);
-        let is_starved = pace.is_starved();
         let is_strained =
-            is_starved || pace.lag() > if given.is_strained { STRAIN / 2 } else { STRAIN };
+            pace.is_starved() || pace.lag() > if given.is_strained { STRAIN / 2 } else { STRAIN };
         // A shard that does less because it is short of CPU has no more room for that.
         let earned = if is_strained { given.earned.max(*earned) } else { *earned };
         let latest = Advice { is_starved, ..Advice::new(network, earned, is_strained) };
-        let latest = if is_starved { latest } else { latest.with_block_time(pace.block_time()) };
+        let latest =
+            if pace.is_starved() { latest } else { latest.with_block_time(pace.block_time()) };
         if latest.differs_much(given) {
             (*given, *is_due) = (latest, true);
         }

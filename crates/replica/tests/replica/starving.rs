@@ -95,13 +95,15 @@ async fn a_starved_leader_sends_a_heavy_plan_only_with_its_vote() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_starved_replica_tells_its_clients_so() {
+async fn a_starved_replica_tells_its_clients_so_but_not_before_a_block_is_late() {
     for (rivals, is_starved) in [(FEW, false), (MANY, true)] {
-        let mut stage = Stage::crowded(rivals, Duration::ZERO).await;
+        let Shard { mut stage, .. } = warm_shard(rivals, Duration::ZERO).await;
         let rights = Rights { cooperatives: [CooperativeId(0)].into(), ..Rights::default() };
-        stage.events.try_send(Event::Joined(CLIENT, rights)).unwrap();
-        let told = stage.play(500 * MS, |_, _| None).await;
+        stage.events.try_send(Event::Joined(ClientId(2), rights)).unwrap();
         let says_so = |it: &ToClient| matches!(it, ToClient::Advice(advice) if advice.is_starved);
-        assert_eq!(told.iter().any(says_so), is_starved, "beside {rivals}");
+        for is_late in [false, true] {
+            let told = stage.play(500 * MS, |_, _| None).await;
+            assert_eq!(told.iter().any(says_so), is_starved && is_late, "beside {rivals}");
+        }
     }
 }
