@@ -93,7 +93,11 @@ For step 1, a block of weight 128 that is eight times the usual begins an *onset
 The seed passes together with later changes to allowances and the pacemaker, which does not show that its cause is gone. Those changes are not in the runs below.
 
 **Cost.** During an onset a leader that is gone is waited for up to 150 ms longer, and one that proposes in vain up to 450 ms longer. One payroll on a quiet shard can begin an onset.
-A shard whose blocks are slow may have up to 1.5 s of its own rate outstanding, whatever the floor of speed.
+A shard whose blocks are slow and at most half full may have up to 1.5 s of its own rate outstanding, whatever the floor of speed. The sum that `allowance.rs` asserts leaves that out.
+
+**What the ceiling's fix missed.** A surge fills blocks and so makes them slow, and the four blocks then lifted the ceiling just where it is needed.
+In `deferring::so_does_one_whose_blocks_were_slow_because_they_were_full` a client had 8 s of the floor outstanding, where the sum allows 3.5 s. The block time now counts only while home has room.
+The traced case had 84% to spare. The 40 shards were not run again. Each of the two tests above fails with its fix switched off.
 
 **Runs at full size.** Each pair took turns on one idle 32-core machine, built without LTO. No run had a violation, the host took at most 0.2 cores, and none is left out.
 Each cell has p50, p99 and the longest wait in ms, and the number refused out of a million. Over 100 is in bold.

@@ -35,3 +35,6 @@ that were late already, and p99 rose by 40% or more. A shard now waits 60 ms for
 Some runs still refuse too much, which is [T22](bug-t22-refusals-under-liars.md). That entry has every run.
 
 **Left.** A correct recipient passes a copy on to one or two proposers, and they may be liars. The batch then waits for the next copies, or for a recipient to lead.
+
+**The longest wait, among liars that drop slices.** Anyone who keeps 25 streams busy raises the wait to 1.5 s. With the wait held at that, `crossings` was played 32 times, with several plots, gaps and seats for the liars.
+None of the 1,920 transfers was aborted. The longest took 1.6 s at round trips of up to 20 ms, and 5.7 s at 50 to 73 ms, where four runs with the usual wait had 2.7 s. So little is left of a vote's 5 s there. Beyond 73 ms copies go with every block.

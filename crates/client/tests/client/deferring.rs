@@ -739,6 +739,18 @@ async fn a_shard_that_stops_finds_only_what_the_floor_allows_however_fast_it_was
     scene.finish_in_time(25).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn so_does_one_whose_blocks_were_slow_because_they_were_full() {
+    let mut scene = Scene::used_to(400, &[0]).await;
+    let advice = Advice::new(&scene.stage.shards.network, 400 * 2 * 5, false);
+    scene.advise(REPLICAS, advice.with_block_time(Duration::from_millis(300))).await;
+    scene.run(1, (400, &[0]), 400).await;
+    scene.run(15, (400, &[0]), 0).await;
+    let seconds = scene.queue.len() as f64 * 2.0 / f64::from(LEAST_LEGS_PER_S);
+    assert!(seconds < 3.5, "{seconds} s of the floor were sent");
+    scene.finish_in_time(25).await;
+}
+
 /// The shard does three times the floor, and has just done twice that to make up for a few lost views.
 #[tokio::test(start_paused = true)]
 async fn the_ceiling_refuses_nothing_that_is_only_in_transit_through_blocks_that_have_become_slow()
