@@ -103,6 +103,7 @@ async fn a_file_that_refuses_direct_io_is_read_and_written_without() {
     assert_eq!(refusal.unwrap_err().kind(), std::io::ErrorKind::InvalidInput);
 
     let disk = FileDisk::open(folder.path()).unwrap();
+    assert!(!disk.is_direct("log").await.unwrap());
     assert_eq!(disk.read_sectors("log", 0..sector).await.unwrap(), "");
     let error = disk.write_sectors("log", 0, vec![1; SECTOR_BYTES].into()).await.unwrap_err();
     assert!(error.to_string().ends_with("the disk is full"), "{error}");

@@ -188,3 +188,17 @@ fn a_write_whose_sync_failed_outlasts_a_power_cut_once_it_has_been_replayed() {
         model.crash(true, &[]);
     }
 }
+
+#[test]
+fn a_power_cut_that_garbles_what_a_replay_writes_takes_no_synced_record() {
+    for steps in 0..30 {
+        let mut model = Model::after(vec![Action::Append(5_000), Action::Sync], 0);
+        model.act(Action::Work(100));
+        assert_eq!(model.promised, 1);
+        model.disk.set_direct();
+        model.disk = model.disk.crash();
+        poll(&mut replay(model.disk.clone()).boxed(), steps);
+        model.disk = model.disk.lose_power_and_garble();
+        model.crash(false, &[]);
+    }
+}

@@ -225,6 +225,14 @@ impl Disk for FileDisk {
         })
     }
 
+    #[cfg(target_os = "linux")]
+    fn is_direct(&self, name: &str) -> Io<bool> {
+        self.run("read", name, |_, path| {
+            let file = open_direct(File::options().read(true), path)?;
+            Ok(rustix::fs::fcntl_getfl(file)?.contains(rustix::fs::OFlags::DIRECT))
+        })
+    }
+
     fn write_sectors(&self, name: &str, offset: u64, bytes: Bytes) -> Io<()> {
         if bytes.len() > SMALL_WRITE_BYTES || !self.0.is_quick.load(Ordering::Relaxed) {
             return self.run("write", name, move |folder, path| {

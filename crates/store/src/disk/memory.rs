@@ -35,6 +35,7 @@ struct Device {
     syncs_fail: bool,
     capacity_bytes: Option<u64>,
     tells_room: bool,
+    is_direct: bool,
     delay: Option<Delay>,
 }
 
@@ -81,6 +82,24 @@ impl MemoryDisk {
         let next = self.crash();
         self.device().files.retain(|_, file| file.lose_power(rng));
         next
+    }
+
+    /// Like [`Self::crash`], and each unsynced write leaves neither its bytes nor those that were there.
+    #[must_use]
+    pub fn lose_power_and_garble(&self) -> Self {
+        let next = self.crash();
+        for file in self.device().files.values_mut() {
+            for (offset, old) in &file.undo {
+                file.bytes[*offset..][..old.len()].fill(0xa5);
+            }
+            file.sync();
+        }
+        next
+    }
+
+    /// Makes it say that it [reads past any cache](Disk::is_direct).
+    pub fn set_direct(&self) {
+        self.device().is_direct = true;
     }
 
     /// A separate disk with the same contents and settings. To roll back, restart on it later.
@@ -262,6 +281,11 @@ impl Disk for MemoryDisk {
     fn read_sectors(&self, name: &str, range: Range<u64>) -> Io<Bytes> {
         assert_aligned(&range);
         self.read_at(name, range)
+    }
+
+    fn is_direct(&self, _name: &str) -> Io<bool> {
+        let is_direct = self.device().is_direct;
+        Box::pin(async move { Ok(is_direct) })
     }
 
     fn write_sectors(&self, name: &str, offset: u64, bytes: Bytes) -> Io<()> {

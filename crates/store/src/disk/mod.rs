@@ -60,6 +60,11 @@ pub trait Disk: Send + Sync + 'static {
     /// Like [`Disk::read_at`], for whole [sectors](SECTOR_BYTES) of an allocated file.
     fn read_sectors(&self, name: &str, range: Range<u64>) -> Io<Bytes>;
 
+    /// Whether a file's sectors are known to be read past any cache, so that a sync saves all that was read.
+    fn is_direct(&self, _name: &str) -> Io<bool> {
+        Box::pin(async { Ok(false) })
+    }
+
     /// Durably overwrites whole sectors of an allocated file, as quickly as the disk can.
     fn write_sectors(&self, name: &str, offset: u64, bytes: Bytes) -> Io<()>;
 }
@@ -103,6 +108,10 @@ impl<D: Disk + ?Sized> Disk for Arc<D> {
 
     fn read_sectors(&self, name: &str, range: Range<u64>) -> Io<Bytes> {
         D::read_sectors(self, name, range)
+    }
+
+    fn is_direct(&self, name: &str) -> Io<bool> {
+        D::is_direct(self, name)
     }
 
     fn write_sectors(&self, name: &str, offset: u64, bytes: Bytes) -> Io<()> {

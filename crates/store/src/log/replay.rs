@@ -127,14 +127,20 @@ impl Replay {
         Ok(None)
     }
 
-    /// The last write may be readable and yet not durable, so its good part is made again: if its
-    /// sync failed, no later one would save it. Whatever
-    /// lies beyond a tear is erased, or it would come back once new sectors closed the gap.
+    /// The last write may be readable and yet not durable, so its good part is synced. If it was read
+    /// from a cache it is made again, since no sync saves what an earlier one has failed to. Otherwise it
+    /// must not be: it may be durable, and a tear could damage it.
+    ///
+    /// Whatever lies beyond a tear is erased, or it would come back once new sectors closed the gap.
     async fn settle_last_write(&self) -> Result<(), StoreError> {
         let good = self.sector - self.last_write.len() as u64..self.sector;
         if let Some(good) = self.layout.extent(good).filter(|good| !good.sectors.is_empty()) {
-            let sectors = self.last_write.concat().into();
-            self.disk.write_sectors(&good.file, good.bytes.start, sectors).await?;
+            if self.disk.is_direct(&good.file).await? {
+                self.disk.sync(&good.file).await?;
+            } else {
+                let sectors = self.last_write.concat().into();
+                self.disk.write_sectors(&good.file, good.bytes.start, sectors).await?;
+            }
         }
         if let Some(rest) = self.layout.extent(self.sector..u64::MAX) {
             let zeros = vec![0; (rest.bytes.end - rest.bytes.start) as usize];
