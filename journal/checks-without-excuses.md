@@ -11,7 +11,7 @@ is gone, or has a reason below. [What is still excused](an-adversary-that-aims.m
 |---|---|
 | 1. No seed had distance or a lasting slow disk | Gone. `--ground distant` and `--ground slow-disks` have them, and `--campaign` has long runs |
 | 2. A refusal was never a violation, and the checker counted the 10 s from the sending | In the simulator it is one on every ground that has room, at gateways too. The first 5 s after a quorum is back count only with `--strict`, because of T10. The checker calls it one with `run --has-room`, and then counts from when a transfer was due |
-| 3. With gateways the 10 s began 3 s after the storm, reads had no deadline, and a decided key could get a 429 | Gone. Keys and reads have their 10 s whenever the gateway is well and has quorums. A 429 for a decided key is then a violation, with or without room. Half of the gateways in a long storm are harmed only in its first 3 s, since no 10 s would otherwise end in it |
+| 3. With gateways the 10 s began 3 s after the storm, reads had no deadline, and a decided key could get a 429 | Gone. Keys and reads have their 10 s whenever the gateway is well and has quorums. A 429 for a decided key is then a violation, with or without room. Half of the gateways in a `--campaign` are harmed only in its first 3 s, since no 10 s would otherwise end in it. In the sweeps below that was so in every long storm, which had taken harm away from seeds that had it |
 | 3. A key's 10 s began when it was no longer refused, and when the gateway with its signatures could send it | The first stays for an undecided key under tiny limits, or within those 5 s. The second stays, since nothing has been submitted before |
 | 4. `shard_unavailable` and `expired` were never false | The first is judged like a refusal, but always keeps the 5 s. The simulator calls the second false if no correct replica could have voted for such a date. A history has no expiry dates, so the checker cannot |
 | 5. A frozen account could be paid until home had been told | It stays, since that is the [design](standing-votes.md). A payment that asks for the full vote must fail at once |

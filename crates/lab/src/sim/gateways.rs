@@ -1,7 +1,7 @@
 //! One cooperative whose every request goes to both of its two gateways.
 //!
 //! Each gateway is the real [`Dispatcher`] on a real client. They are killed, wiped and given wrong clocks
-//! all through the storm, or only as a long one begins. A co-payer's signature goes to only one of them, or to neither, and some
+//! all through the storm, or only as a campaign begins. A co-payer's signature goes to only one of them, or to neither, and some
 //! keys are old when they are first sent.
 //!
 //! Both must end each key alike, and as the shards did. What they tell goes to the history checker,
@@ -353,8 +353,8 @@ impl<'a> Gateway<'a> {
 
     async fn suffer(&self) {
         let (World { time, scenario, findings, .. }, mut rng) = (self.world, self.world.rng());
-        // A key's 10 s can end in a long storm only at a gateway that is left in peace.
-        let is_spared = scenario.calm > PROMISE + AFTERMATH && aside(&rng, 1).random();
+        // A key's 10 s can end in a storm only at a gateway that is left in peace. Only a campaign leaves any.
+        let is_spared = scenario.is_campaign && aside(&rng, 1).random();
         let last = if is_spared { AFTERMATH } else { scenario.calm };
         loop {
             let begins = time.now() + millis(&mut rng, 100..4_000);
