@@ -11,4 +11,7 @@ and this run writes no receipt for it. Even `unsent` is no outcome, since anothe
 
 **The tests.** `payrolls::a_line_that_the_ledger_shows_paid…` and `payrolls::a_line_is_not_called_aborted…` both failed before. No other attempt was made.
 
+**What the first fix missed.** An earlier run's receipt of an abort stayed in `--receipts` or `--receipt`, while a run with `--retry-declined` left that line `unknown`, or was killed. A run now removes such receipts
+before it sends anything, and one that finishes writes again those that stand. Receipts of commits stay. `payrolls::nor_does_an_earlier_runs_receipt…` failed before. The removal is not synced, so a power cut can undo it.
+
 **The cost.** A run that stops early no longer shows why its declined lines were declined. The run that finishes does.

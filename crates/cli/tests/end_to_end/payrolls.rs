@@ -205,6 +205,34 @@ fn a_line_is_not_called_aborted_without_its_fence() {
 }
 
 #[test]
+fn nor_does_an_earlier_runs_receipt_of_that_abort_stay() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    write(&scratch, "0:1,1:1,100\n0:1,1:99,20\n");
+    let by_line = format!("{BY_LINE} --receipts proofs");
+    let as_one = format!("{AS_ONE} --name whole --receipt whole.receipt");
+    let kept = || {
+        ["proofs/2.receipt", "proofs/3.receipt", "whole.receipt"]
+            .map(|it| scratch.path(it).exists())
+    };
+    let run_both = |flags: &str, code| {
+        for pay in [&by_line, &as_one] {
+            scratch.json(&format!("{pay} {flags}"), code);
+        }
+    };
+    run_both("", 1);
+    assert_eq!(kept(), [true; 3]);
+
+    let stall = Stall::begin(&scratch);
+    run_both("--retry-declined --timeout 3", 3);
+    assert_eq!(kept(), [true, false, false]);
+
+    drop(stall);
+    run_both("", 1);
+    assert_eq!(kept(), [true; 3]);
+}
+
+#[test]
 fn a_request_that_expired_while_nobody_ran_it_is_replaced() {
     let scratch = Scratch::new();
     let mut dev = scratch.dev(ONE_SHARD);

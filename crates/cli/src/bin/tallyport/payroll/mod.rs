@@ -108,7 +108,10 @@ async fn pay(
         let failure = || format!("cannot write receipts in {}", folder.display());
         fs::create_dir_all(folder).with_context(failure)?;
         tempfile::tempfile_in(folder).with_context(failure)?;
+        let files = plan.sheet.lines.iter().map(|line| report::receipt_path(folder, line));
+        report::remove_aborts(files).with_context(failure)?;
     }
+    report::remove_aborts(ending.receipt.clone()).context("cannot remove the earlier receipt")?;
 
     let payrolls = session.memory.payrolls()?;
     let since_ms = made_ms.map(|made_ms| made_ms.saturating_sub(KEY_MARGIN_MS));

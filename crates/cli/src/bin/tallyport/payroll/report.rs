@@ -1,10 +1,13 @@
 //! What a run of a payroll has to say. It speaks of the whole payroll, earlier runs included.
 
-use std::{fs, path::Path};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
 
 use indicatif::HumanCount;
 use serde_json::{Value, json};
-use tallyport_protocol::{Amount, Outcome};
+use tallyport_protocol::{Amount, Outcome, Receipt};
 
 use super::{
     record::{Payment, Progress, Record},
@@ -161,6 +164,22 @@ fn line_json((line, progress, result): Row) -> Value {
     json
 }
 
+pub fn receipt_path(folder: &Path, line: &Line) -> PathBuf {
+    folder.join(format!("{}.receipt", line.number))
+}
+
+/// Removes those of these files that are receipts of aborts. That comes before anything is sent, since
+/// this run or another may pay after all. A run that finishes writes again those that still stand.
+pub fn remove_aborts(files: impl IntoIterator<Item = PathBuf>) -> io::Result<()> {
+    let is_abort = |bytes: Vec<u8>| {
+        let outcome = Receipt::from_file(&bytes).ok().and_then(|it| it.claimed_outcome());
+        matches!(outcome, Some(Outcome::Aborted { .. }))
+    };
+    let mut aborts =
+        files.into_iter().filter(|it| it.is_file() && fs::read(it).is_ok_and(is_abort));
+    aborts.try_for_each(fs::remove_file)
+}
+
 /// The record keeps every receipt, so these copies need not survive a power cut.
 fn with_receipts<'a>(
     answer: Answer,
@@ -171,7 +190,7 @@ fn with_receipts<'a>(
         let (Progress::Decided(receipt), "committed" | "aborted") = (progress, result) else {
             return Ok(());
         };
-        fs::write(folder.join(format!("{}.receipt", line.number)), receipt.to_file())
+        fs::write(receipt_path(folder, line), receipt.to_file())
     });
     let folder = folder.display().to_string();
     match written {
