@@ -1,6 +1,6 @@
 # T1: when CPU falls in a surge, repeats and lookups choke the shard
 
-**Status.** Open. The collapse is gone. Replicas now know [when they are starved](#starved-replicas). Beside 100 busy loops that first gave 6 to 12 s, but later runs took up to 22 s again, though with fewer late transfers.
+**Status.** Open. The collapse is gone. Replicas now know [when they are starved](#starved-replicas). Beside 100 busy loops the longest waits are now [11 to 22 s](#slump-side-by-side), where they were 17 to 23 s, and far fewer transfers are late.
 
 **How it showed.** 400 clients offered 45,000 transfers a second to 28 replicas, which then fell from four cores to one. Transfers waited 15 to 38 s.
 
@@ -122,4 +122,25 @@ Beside 16 loops the second build refused nothing in three runs.
 **Fix.** A starved replica now tells its clients so only within 5 s of a time in which no block became final for a heartbeat and 0.6 s. Its own waits follow its share of a core as before.
 `starving::a_starved_replica_tells_its_clients_so_but_not_before_a_block_is_late` failed without that. It replaces a test that expected the word from a replica that had seen no block at all. No test shows the end of the 5 s.
 
-**Cost.** Clients hear of a fall up to 0.8 s after the last final block. A crowded shard that also loses a leader can still refuse a light load for those 5 s.
+**Cost.** Clients hear of a fall no sooner than 0.8 s after the last final block, and the runs below suggest that more transfers are then late. A crowded shard that also loses a leader can still refuse a light load for those 5 s.
+
+## Slump, side by side
+
+Two runs of `outside-check/run --scenario slump` went at a time, each on four cores of its own, with its data on a shared disk. The machine's other cores were very busy, and the builds were for release without link-time optimization.
+Each cell has the longest wait in seconds and the number of late transfers. No run is left out.
+
+| Build | Seed 41 | 42 | 43 | 44 | 45 | 46 |
+|---|---|---|---|---|---|---|
+| Before replicas knew of starvation | 20.0; 802 | 21.7; 471 | 17.4; 349 | 18.1; 331 | 23.4; 509 | 20.3; 471 |
+| What was kept above | 13.8; 32 | 15.3; 87 | 8.5; 0, void | 12.5; 19 | | |
+| With [T22](bug-t22-refusals-under-liars.md)'s fixes | 17.3; 70 | | | 12.4; 12 | 12.7; 34 | |
+| The same, without the block time in the ceiling | 7.0; 0, void | | | 9.8; 0, void | | |
+| With T22's fixes, and going round a leader after one turn | | | | 14.9; 66 | | |
+| With T22's fixes, and starved only after a late block | 13.1; 38 | | | 16.3; 73 | 12.3; 28 | |
+| The same, without the block time in the ceiling | | | | 14.1; 29 | | |
+| **As it is now:** a late block, and the block time only with room | 11.2; 17 | 21.8; 334 | | 15.6; 107 | 16.0; 193 | 16.5; 66 |
+
+So the gain is real, and was not lost to the fixes of T10, T15 and T23. No later run had as many late transfers as the older build on its seed. Runs of one build differ by up to 10 s, so these are too few to rank the later builds.
+The recorder had one core, and sent as little as 61% of the surge in time. The judge takes its stalls off each wait, so every figure may be too low, and the three void runs do not show that the promise held.
+
+Before the last two changes, the starved tests of T2, T16 and T17 took 17.3, 16.7 and 11.2 s, with 374, 607 and 117 late. With the late block, T16's took 15.6 s, with 941 late. The three simulated tests of `ten_seconds` passed, and the two of T1 stay marked.
