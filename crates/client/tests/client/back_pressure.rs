@@ -73,10 +73,12 @@ async fn requests_that_wait_for_a_stalled_shard_hold_up_none_that_avoid_it() {
 }
 
 /// The client has no feed and no other traffic, so it sees no header that it does not ask for.
+/// A light transfer may follow the payroll without one. A transfer of the payroll's weight may not.
 #[tokio::test(start_paused = true)]
 async fn a_payroll_that_waits_for_a_stalled_shard_has_no_transfer_to_its_other_shard_refused() {
-    for (is_in_flight, first_liar) in
-        [true, false].into_iter().flat_map(|it| (0..7).map(move |n| (it, n)))
+    let cases = [(1, true), (1, false), (998, true), (998, false)];
+    for ((payees, is_in_flight), first_liar) in
+        cases.into_iter().flat_map(|it| (0..7).map(move |n| (it, n)))
     {
         let stage = Stage::on(Shards::new(16).assumed_to_do(500), Config::default(), 0);
         let payroll = stage.transfer(&[1, 2].repeat(499));
@@ -96,10 +98,14 @@ async fn a_payroll_that_waits_for_a_stalled_shard_has_no_transfer_to_its_other_s
             stage.say(shard.replica(6), stage.shards.commit(shard, 1, &payroll));
         }
         pass(50).await;
-        let request = stage.transfer(&[2]);
+        let request = stage.transfer(&[2].repeat(payees));
         drop(stage.client.submit(request.clone()));
         let sent = stage.heard_after(2_000).await.submitted(&request);
-        assert_ne!(sent, [], "in flight: {is_in_flight}, first liar: {first_liar}");
+        assert_ne!(
+            sent,
+            [],
+            "{payees} payees, in flight: {is_in_flight}, first liar: {first_liar}"
+        );
     }
 }
 
