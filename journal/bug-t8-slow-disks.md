@@ -65,4 +65,5 @@ It would also bench a correct leader for minutes after one accident, so it was n
 That is about 2.5 s for each of four blocks. A cure needs fewer syncs in a view, such as one for a leader's two votes. The engine waits for each sync before it goes on, and that was not changed.
 
 **After an outage.** In seed 122095 of `--gateways --ground slow-disks`, one of 300 on that ground, four transfers missed the 10 s with syncs of 100 ms. A shard with two liars had started again as a whole, and
-its next blocks became final 4.6, 7.6, 7.9 and 9.7 s later. Views that were lost took over a second each, and a correct leader lost one too. No fix was tried. `simulator::liars_on_slow_disks_delay_no_transfer_past_ten_seconds_after_an_outage` is marked.
+its next blocks became final 4.6, 7.6, 7.9 and 9.7 s later. Views that were lost took over a second each, and a correct leader lost one too. No fix was tried, and the cause was never found.
+That seed passes now, after changes that were not aimed at it, so `simulator::liars_on_slow_disks_delay_no_transfer_past_ten_seconds_after_an_outage` is no longer marked. The other seeds were not run again for this, and another may still show it.
