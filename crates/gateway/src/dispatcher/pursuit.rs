@@ -75,7 +75,15 @@ impl Dispatcher {
         }
         // Home would call a request that is dated too far ahead busy, which slows all the others.
         let lead_ms = self.network().rules().id_lead_ms.into();
-        self.until(record.id().time_ms().saturating_sub(lead_ms)).await;
+        let due_ms = record.id().time_ms().saturating_sub(lead_ms);
+        if self.now().await.shard_ms < due_ms {
+            tokio::select! {
+                biased;
+                () = self.until(due_ms) => {}
+                // It may have been decided while the shard's date was ahead.
+                found = self.client.lookup(record.request.key) => return Ok(found?.into()),
+            }
+        }
         self.send(&case.record.get()).await
     }
 

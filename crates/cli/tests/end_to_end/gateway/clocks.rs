@@ -1,9 +1,13 @@
 //! A gateway whose clock is minutes wrong says so, and signs nothing that can never run. No wrong date,
 //! its own or its shard's, makes it forget a key.
 
+use std::{thread, time::Duration};
+
+use tallyport_known_issue::known_issue;
+
 use super::{
     caller::{Caller, Process, payment},
-    keys::{new_folder, uuid},
+    keys::{new_folder, new_gateway, uuid},
 };
 use crate::harness::{ONE_SHARD, OPENING, Scratch, eventually};
 
@@ -90,4 +94,41 @@ fn a_block_dated_over_a_month_ahead_makes_no_key_forgotten() {
     eventually("it is ready", || caller.get("/readyz").status == 200);
     caller.pay("later", "1:1", "2:1", 1).is(200);
     assert_eq!(caller.balance("1:1"), OPENING - 101);
+}
+
+/// Once the clocks are right, the key is too early to be sent, but not early enough to be refused.
+#[test]
+fn a_key_that_paid_while_every_clock_was_ahead_has_its_outcome_before_its_date_comes() {
+    let scratch = Scratch::new();
+    scratch.set_clocks("+80");
+    let _dev = scratch.dev_with_set_clock(ONE_SHARD);
+    let rent = uuid(59);
+    let paid = Caller::spending(&scratch, 1).pay(&rent, "1:1", "2:1", 100).is(200);
+
+    scratch.set_clocks("+0");
+    let (_other, other) = new_gateway(&scratch, "other");
+    eventually("the shard's date is right", || other.get("/readyz").status == 200);
+    assert_eq!(other.pay(&rent, "1:1", "2:1", 100).is(200), paid);
+    assert_eq!(other.balance("1:1"), OPENING - 100);
+}
+
+#[test]
+#[known_issue(T24)]
+fn a_transfer_that_is_open_when_every_clock_steps_back_is_decided_within_ten_seconds() {
+    let scratch = Scratch::new();
+    scratch.set_clocks("+80");
+    let _dev = scratch.dev_with_set_clock(ONE_SHARD);
+    let (caller, replicas) = (Caller::spending(&scratch, 1), scratch.replicas());
+    assert_eq!(caller.balance("1:1"), OPENING);
+    let silent = Vec::from_iter(replicas.folder().replicas());
+    silent.iter().for_each(|&id| replicas.pause(id).unwrap());
+    let (rent, body) = (uuid(80), payment("1:1", "2:1", 100));
+    caller.post("/v1/transfers?wait=0", &rent, &body).is(202);
+
+    scratch.set_clocks("+0");
+    thread::sleep(Duration::from_secs(3));
+    silent.iter().for_each(|&id| replicas.resume(id).unwrap());
+    eventually("the shard's date is right", || caller.get("/readyz").status == 200);
+    let repeat = caller.post("/v1/transfers?wait=10", &rent, &body);
+    assert!(matches!(repeat.status, 200 | 402), "{}", repeat.text());
 }
