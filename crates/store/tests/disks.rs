@@ -197,3 +197,21 @@ async fn a_short_file_does_not_expand_without_bound_and_a_huge_plain_one_is_stil
     disk.replace("large", huge.clone()).await.unwrap();
     assert!(disk.read("large").await.unwrap().unwrap() == huge);
 }
+
+#[tokio::test]
+async fn a_real_file_is_renewed_without_a_write_to_its_old_sectors() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = FileDisk::open(folder.path()).unwrap();
+    let sector = |byte| Bytes::from(vec![byte; SECTOR_BYTES]);
+    disk.allocate("file", 4 << 20).await.unwrap();
+    disk.write_sectors("file", 0, sector(1)).await.unwrap();
+    let old = std::fs::File::open(folder.path().join("file")).unwrap();
+    old.set_modified(std::time::UNIX_EPOCH).unwrap();
+
+    assert!(disk.renew("file").await.unwrap());
+    disk.write_sectors("file", SECTOR_BYTES as u64, sector(2)).await.unwrap();
+    let read = disk.read_sectors("file", 0..2 * SECTOR_BYTES as u64).await.unwrap();
+    assert_eq!(read, [sector(1), sector(2)].concat());
+    assert_eq!(disk.list().await.unwrap(), [("file".to_owned(), 4 << 20)]);
+    assert_eq!(old.metadata().unwrap().modified().unwrap(), std::time::UNIX_EPOCH);
+}

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use proptest::{collection::vec, prelude::*, sample::Index};
 use support::{Driver, complete, poll, rng, stepped_disk};
+use tallyport_known_issue::known_issue;
 use tallyport_store::{Log, LogConfig, MemoryDisk, Position, SECTOR_BYTES, StoreError, Writer};
 
 const CONFIG: LogConfig =
@@ -172,8 +173,13 @@ proptest! {
 /// Without direct I/O such a write can still be read, and the next sync succeeds without making it.
 #[test]
 fn a_write_whose_sync_failed_outlasts_a_power_cut_once_it_has_been_replayed() {
-    for size in [100, 10_000, 24_000] {
+    for (size, has_room) in
+        [100, 10_000, 24_000].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
         let mut model = Model::after(vec![Action::Append(5_000)], 0);
+        if has_room {
+            model.disk.allow_renewal();
+        }
         model.driver.until(model.log.sync());
         model.act(Action::Work(100));
         model.act(Action::Append(size));
@@ -191,11 +197,26 @@ fn a_write_whose_sync_failed_outlasts_a_power_cut_once_it_has_been_replayed() {
 
 #[test]
 fn a_power_cut_that_garbles_what_a_replay_writes_takes_no_synced_record() {
+    garble_replays(MemoryDisk::set_direct);
+}
+
+#[test]
+fn a_garbled_replay_without_direct_io_takes_no_synced_record() {
+    garble_replays(MemoryDisk::allow_renewal);
+}
+
+#[test]
+#[known_issue(L17)]
+fn a_garbled_replay_without_direct_io_or_room_takes_no_synced_record() {
+    garble_replays(|_| {});
+}
+
+fn garble_replays(prepare: fn(&MemoryDisk)) {
     for steps in 0..30 {
         let mut model = Model::after(vec![Action::Append(5_000), Action::Sync], 0);
         model.act(Action::Work(100));
         assert_eq!(model.promised, 1);
-        model.disk.set_direct();
+        prepare(&model.disk);
         model.disk = model.disk.crash();
         poll(&mut replay(model.disk.clone()).boxed(), steps);
         model.disk = model.disk.lose_power_and_garble();

@@ -103,6 +103,15 @@ impl Folder {
         self.handle.sync_all()
     }
 
+    fn replace(&self, path: &Path, partial: &Path, bytes: &[u8]) -> io::Result<()> {
+        let mut file = File::create(partial)?;
+        file.write_all(bytes)?;
+        file.sync_all()?;
+        self.close(path);
+        fs::rename(partial, path)?;
+        self.handle.sync_all()
+    }
+
     fn write_sectors(&self, path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let (file, zeros) = self.open_for_sectors(path, offset..offset + bytes.len() as u64)?;
         let (mut aligned, start) = (aligned_buffer(bytes.len() + zeros), Instant::now());
@@ -169,12 +178,7 @@ impl Disk for FileDisk {
     fn replace(&self, name: &str, bytes: Bytes) -> Io<()> {
         let partial = self.0.path.join(format!("{name}{PARTIAL}"));
         self.run("write", name, move |folder, path| {
-            let mut file = File::create(&partial)?;
-            file.write_all(&compress(bytes)?)?;
-            file.sync_all()?;
-            folder.close(path);
-            fs::rename(&partial, path)?;
-            folder.handle.sync_all()
+            folder.replace(path, &partial, &compress(bytes)?)
         })
     }
 
@@ -230,6 +234,23 @@ impl Disk for FileDisk {
         self.run("read", name, |_, path| {
             let file = open_direct(File::options().read(true), path)?;
             Ok(rustix::fs::fcntl_getfl(file)?.contains(rustix::fs::OFlags::DIRECT))
+        })
+    }
+
+    fn renew(&self, name: &str) -> Io<bool> {
+        let partial = self.0.path.join(format!("{name}{PARTIAL}"));
+        self.run("write", name, move |folder, path| {
+            let Err(error) = folder.replace(path, &partial, &fs::read(path)?) else {
+                return Ok(true);
+            };
+            if_exists(fs::remove_file(&partial))?;
+            match error.kind() {
+                // The rename may have been made.
+                ErrorKind::StorageFull | ErrorKind::QuotaExceeded => {
+                    folder.handle.sync_all().map(|()| false)
+                }
+                _ => Err(error),
+            }
         })
     }
 

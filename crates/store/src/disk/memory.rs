@@ -36,6 +36,7 @@ struct Device {
     capacity_bytes: Option<u64>,
     tells_room: bool,
     is_direct: bool,
+    renews: bool,
     delay: Option<Delay>,
 }
 
@@ -100,6 +101,11 @@ impl MemoryDisk {
     /// Makes it say that it [reads past any cache](Disk::is_direct).
     pub fn set_direct(&self) {
         self.device().is_direct = true;
+    }
+
+    /// Makes it [renew](Disk::renew) a file when asked. Until then it has no room for that.
+    pub fn allow_renewal(&self) {
+        self.device().renews = true;
     }
 
     /// A separate disk with the same contents and settings. To roll back, restart on it later.
@@ -286,6 +292,19 @@ impl Disk for MemoryDisk {
     fn is_direct(&self, _name: &str) -> Io<bool> {
         let is_direct = self.device().is_direct;
         Box::pin(async move { Ok(is_direct) })
+    }
+
+    fn renew(&self, name: &str) -> Io<bool> {
+        if !self.device().renews {
+            return Box::pin(async { Ok(false) });
+        }
+        let renewal = self.atomically("write", name, |device, name| {
+            let file = device.files.get_mut(name).ok_or(ErrorKind::NotFound)?;
+            file.abandoned.clear();
+            file.sync();
+            Ok(())
+        });
+        Box::pin(async { renewal.await.map(|()| true) })
     }
 
     fn write_sectors(&self, name: &str, offset: u64, bytes: Bytes) -> Io<()> {

@@ -65,6 +65,11 @@ pub trait Disk: Send + Sync + 'static {
         Box::pin(async { Ok(false) })
     }
 
+    /// Puts a durable copy of an allocated file in its place, atomically. Says whether it could: that takes room.
+    fn renew(&self, _name: &str) -> Io<bool> {
+        Box::pin(async { Ok(false) })
+    }
+
     /// Durably overwrites whole sectors of an allocated file, as quickly as the disk can.
     fn write_sectors(&self, name: &str, offset: u64, bytes: Bytes) -> Io<()>;
 }
@@ -112,6 +117,10 @@ impl<D: Disk + ?Sized> Disk for Arc<D> {
 
     fn is_direct(&self, name: &str) -> Io<bool> {
         D::is_direct(self, name)
+    }
+
+    fn renew(&self, name: &str) -> Io<bool> {
+        D::renew(self, name)
     }
 
     fn write_sectors(&self, name: &str, offset: u64, bytes: Bytes) -> Io<()> {

@@ -128,8 +128,8 @@ impl Replay {
     }
 
     /// The last write may be readable and yet not durable, so its good part is synced. If it was read
-    /// from a cache it is made again, since no sync saves what an earlier one has failed to. Otherwise it
-    /// must not be: it may be durable, and a tear could damage it.
+    /// from a cache its file is copied, since no sync saves what an earlier one has failed to. It is made
+    /// again in place only if there is no room for that: it may be durable, and a tear could damage it.
     ///
     /// Whatever lies beyond a tear is erased, or it would come back once new sectors closed the gap.
     async fn settle_last_write(&self) -> Result<(), StoreError> {
@@ -137,7 +137,7 @@ impl Replay {
         if let Some(good) = self.layout.extent(good).filter(|good| !good.sectors.is_empty()) {
             if self.disk.is_direct(&good.file).await? {
                 self.disk.sync(&good.file).await?;
-            } else {
+            } else if !self.disk.renew(&good.file).await? {
                 let sectors = self.last_write.concat().into();
                 self.disk.write_sectors(&good.file, good.bytes.start, sectors).await?;
             }
