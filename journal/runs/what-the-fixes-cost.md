@@ -5,7 +5,8 @@ schedules of faults. Its replicas spend 4% more CPU when healthy. **Under `collu
 Three of its twelve runs refused a few transfers as `overloaded`, and none of `a315713`'s did.
 
 **Status.** A record of runs. The causes of these costs were not looked for. Later fixes, some of them to the pacemaker and the ledger, have only
-shorter series, [at `36faa92`](#again-at-36faa92) and [at `3b048bb`](#again-at-3b048bb-in-turn-with-b081d0c), **which refuses more under `liars`**. Gateways, overload, and runs longer than 20 s are not measured here.
+shorter series, [at `36faa92`](#again-at-36faa92) and [at `3b048bb`](#again-at-3b048bb-in-turn-with-b081d0c), **which refuses more under `liars`**.
+[With the fixes for T22](#again-with-the-fixes-for-t22-in-turn-with-b081d0c) it refuses about as often as `b081d0c`. Gateways, overload, and runs longer than 20 s are not measured here.
 
 **Key numbers.** Each figure is the median of three runs, with their range. A median above `a315713`'s range is in bold.
 
@@ -144,3 +145,37 @@ A share over 0.01% is in bold. Every failure was a refusal as `overloaded`, but 
 
 An earlier commit of the same fixes, `40737a5`, ran alone on the seeds 9801 to 9803. Healthy, its p99 was 566, 227 and 194 ms. Under `colluders` it was 424, 818 and 485 ms, with a longest wait of 3.2 s.
 None of those six runs had a failure. Its runs under `liars` are those that showed T22.
+
+## Again, with the fixes for T22, in turn with `b081d0c`
+
+**Healthy, the later code carries 50,000 transfers a second with no failure. Under `liars` it failed over 0.01% in four of six runs, and `b081d0c` in five.**
+The later code has the fixes that followed `2a27bc5`, up to those of W20 and L17, and all of [T22's](../bug-t22-refusals-under-liars.md).
+The commands, the size and the kind of machine were as above, but both were built without LTO and with 16 codegen units. No run had a violation, and none is left out.
+
+| Faults | Seed | Code | Committed/s | p50 | p99 | Longest | Failed in a million | Replica µs | Stolen |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|
+| None | 9861 | `b081d0c` | 49,072 | 265 | 1,023 | 3,087 | 6 | 342 | 5.0 |
+| | | Later | 49,534 | 189 | 772 | 1,836 | 0 | 324 | 5.1 |
+| | 9862 | `b081d0c` | 49,505 | 116 | 358 | 1,195 | 0 | 349 | 3.2 |
+| | | Later | 49,505 | 101 | 268 | 554 | 0 | 381 | 0.9 |
+| | 9863 | `b081d0c` | 49,566 | 112 | 322 | 679 | 0 | 358 | 2.6 |
+| | | Later | 49,566 | 119 | 347 | 873 | 0 | 358 | 2.4 |
+| `liars` | 9861 | `b081d0c` | 44,621 | 1,656 | Never | 7,799 | **28,525** | 412 | 4.9 |
+| | | Later | 43,057 | 2,035 | Never | 7,499 | **34,620** | 424 | 4.0 |
+| | 9862 | `b081d0c` | 43,245 | 1,813 | Never | 8,509 | **48,009** | 401 | 5.2 |
+| | | Later | 48,092 | 1,216 | Never | 6,425 | **12,041** | 386 | 2.8 |
+| | 9863 | `b081d0c` | 49,321 | 347 | 2,223 | 4,466 | **2,447** | 384 | 2.3 |
+| | | Later | 49,322 | 221 | 1,384 | 4,147 | **365** | 411 | 0.9 |
+| | 9864 | `b081d0c` | 49,344 | 239 | 1,633 | 4,611 | 20 | 412 | 1.0 |
+| | | Later | 49,085 | 245 | 1,389 | 4,069 | 34 | 416 | 0.9 |
+| | 9865 | `b081d0c` | 49,460 | 248 | 1,795 | 4,297 | **2,521** | 421 | 0.6 |
+| | | Later | 48,002 | 304 | 2,660 | 6,381 | **3,890** | 450 | 0.1 |
+| | 9866 | `b081d0c` | 49,165 | 259 | 1,713 | 4,038 | **1,381** | 423 | 0.6 |
+| | | Later | 49,432 | 286 | 1,115 | 3,577 | 0 | 439 | 0.3 |
+
+Over 100 in a million is in bold. Every failure was a refusal as `overloaded`, but for aborts as `shard_unavailable` under `liars`: 10 of `b081d0c`'s on seed 9862, and 22 and 2 of the later code's on seeds 9861 and 9865.
+
+- **The host was busy, and took more from `b081d0c` in most turns**, so these runs show neither a gain nor a loss. While it took 2.8 to 5.2 cores, both failed 1 to 5% under `liars`.
+- A busy host does not explain every failure: the later code failed 0.39% on seed 9865, when the host took 0.1 cores.
+- Under `liars` no run of either kept p99 under 1 s. The longest wait of all was 8.5 s, against the promise of 10 s.
+- On the three seeds under `liars` where the host took at most one core from both, the later code's replicas spent 1, 7 and 4% more CPU. In the two healthy turns where it took about as much from both, they spent 5% less and the same.
