@@ -61,3 +61,9 @@ Seven more seeds failed only the first check of `expired`, and passed when it ha
 
 **Wrong guesses.** The check of `expired` was twice too strict at first. A block may have been dated a moment before the clocks were put right, and a
 gateway whose own clock is wrong may withdraw a new key. Both are what a wrong clock is allowed to cost.
+
+## A false alarm in the roll call
+
+`sim --ground slow-disks --seed 6200439` said that four replicas lacked their last 25 to 30 entries. An answer ends with its segment, and the roll call asked once every 250 ms for 10 s.
+So it could read 40 segments, and that run had about 60. It now asks for the next entries as soon as an answer has brought some. What each replica owes, and its 10 s, are as before.
+`the_roll_call_reads_a_long_history_to_its_end` plays the seed.

@@ -113,7 +113,7 @@ pub async fn roll_call(world: &World) {
     let deadline = time.now() + PROMISE;
     while !debts.is_empty() && time.now() < deadline {
         debts.iter().for_each(|debt| debt.ask(&socket));
-        time.by(time.now() + ROUND, collect(world, &mut debts, &mut events)).await;
+        time.by(time.now() + ROUND, collect(world, &socket, &mut debts, &mut events)).await;
     }
     for Debt { id, height, keys, requests, unused, entries } in debts {
         findings.violation(match height {
@@ -133,14 +133,14 @@ fn next_to(mut key: RequestKey) -> RequestKey {
     key
 }
 
-async fn collect(world: &World, debts: &mut Vec<Debt>, events: &mut Events) {
+async fn collect(world: &World, socket: &Socket, debts: &mut Vec<Debt>, events: &mut Events) {
     while !debts.is_empty()
         && let Some(event) = events.recv().await
     {
         if let Event::Frame(Peer::Replica(id), frame) = event
             && let Ok(answer) = decode(&frame)
         {
-            debts.retain_mut(|debt| debt.id != id || !debt.settle(world, &answer));
+            debts.retain_mut(|debt| debt.id != id || !debt.settle(world, socket, &answer));
         }
     }
 }
@@ -148,23 +148,23 @@ async fn collect(world: &World, debts: &mut Vec<Debt>, events: &mut Events) {
 impl Debt {
     fn ask(&self, socket: &Socket) {
         let lookup = ToReplica::Lookup(self.keys.iter().chain(&self.unused).copied().collect());
-        let entries = self.entries.iter().map(|(&cooperative, numbers)| {
-            let request = EntriesRequest {
-                cooperative,
-                after: numbers.start - 1,
-                until: u64::MAX,
-                wait: false,
-                sequels: 0,
-            };
-            ToReplica::Entries(cooperative.0.into(), request)
-        });
-        for question in [ToReplica::Status(0), lookup].into_iter().chain(entries) {
+        for question in [ToReplica::Status(0), lookup] {
             socket.send(Peer::Replica(self.id), encode(&question).into());
         }
+        self.entries.keys().for_each(|&cooperative| self.ask_for_entries(socket, cooperative));
+    }
+
+    fn ask_for_entries(&self, socket: &Socket, cooperative: CooperativeId) {
+        let Some(owed) = self.entries.get(&cooperative).filter(|it| !it.is_empty()) else { return };
+        let after = owed.start - 1;
+        let request =
+            EntriesRequest { cooperative, after, until: u64::MAX, wait: false, sequels: 0 };
+        let question = ToReplica::Entries(cooperative.0.into(), request);
+        socket.send(Peer::Replica(self.id), encode(&question).into());
     }
 
     /// Returns whether nothing more is owed.
-    fn settle(&mut self, world: &World, answer: &ToClient) -> bool {
+    fn settle(&mut self, world: &World, socket: &Socket, answer: &ToClient) -> bool {
         match answer {
             ToClient::Status(_, status) if status.voting => {
                 let reached = status.tip.as_ref().map_or(0, |tip| tip.header.height);
@@ -190,10 +190,14 @@ impl Debt {
             }
             ToClient::Entries(_, excerpt) => {
                 let proved = excerpt.extracts.iter().filter(|proof| proof.check().is_ok());
+                let mut advanced = None;
                 for entry in proved.cloned().flat_map(ExtractProof::into_entries) {
                     let owed = self.entries.get_mut(&entry.account.cooperative);
-                    owed.filter(|owed| owed.start == entry.number).and_then(Iterator::next);
+                    let paid = owed.filter(|it| it.start == entry.number).and_then(Iterator::next);
+                    advanced = paid.map(|_| entry.account.cooperative).or(advanced);
                 }
+                // An answer ends with its segment, and a run can have more segments than rounds.
+                advanced.into_iter().for_each(|whose| self.ask_for_entries(socket, whose));
             }
             _ => {}
         }
