@@ -6,7 +6,7 @@ Three of its twelve runs refused a few transfers as `overloaded`, and none of `a
 
 **Status.** A record of runs. The causes of these costs were not looked for. Later fixes, some of them to the pacemaker and the ledger, have only
 shorter series, [at `36faa92`](#again-at-36faa92) and [at `3b048bb`](#again-at-3b048bb-in-turn-with-b081d0c), **which refuses more under `liars`**.
-[With the fixes for T22](#again-with-the-fixes-for-t22-in-turn-with-b081d0c) it refuses about as often as `b081d0c`. Gateways, overload, and runs longer than 20 s are not measured here.
+[With the fixes for T22](#again-with-the-fixes-for-t22-in-turn-with-b081d0c) it refuses about as often as `b081d0c`, but **[under `colluders-and-restarts`](#the-later-code-alone-with-restarts) a few transfers took over 10 s**. Gateways, overload, and runs longer than 20 s are not measured here.
 
 **Key numbers.** Each figure is the median of three runs, with their range. A median above `a315713`'s range is in bold.
 
@@ -179,3 +179,19 @@ Over 100 in a million is in bold. Every failure was a refusal as `overloaded`, b
 - A busy host does not explain every failure: the later code failed 0.39% on seed 9865, when the host took 0.1 cores.
 - Under `liars` no run of either kept p99 under 1 s. The longest wait of all was 8.5 s, against the promise of 10 s.
 - On the three seeds under `liars` where the host took at most one core from both, the later code's replicas spent 1, 7 and 4% more CPU. In the two healthy turns where it took about as much from both, they spent 5% less and the same.
+
+## The later code alone, with restarts
+
+**Both runs under `colluders-and-restarts` broke the promise of 10 s**: 6 and 5 transfers were `late`, and the runs failed 10.9 and 4.5%. There was no other kind of violation.
+The code is that of the series above, with further fixes for T24 and L17, and was built and run in the same way, with `--faults` as below. None of the runs is left out.
+
+| Faults | Seed | Committed/s | p50 | p99 | Longest | Refused as `overloaded` | Aborted as `shard_unavailable` | Replica µs | Stolen | Violations |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| `leader-churn` | 9871 | 49,469 | 125 | 579 | 1,788 | 0 | 0 | 400 | 0.9 | 0 |
+| `colluders-and-restarts` | 9871 | 39,807 | 1,158 | Never | **11,107** | 107,280 | 2,008 | 540 | 0.7 | **6** |
+| | 9873 | 43,397 | 593 | Never | **10,627** | 44,059 | 844 | 515 | 0.2 | **5** |
+| `amnesia` | 9872 | 47,278 | 240 | 1,746 | 3,768 | 163 | 0 | 456 | 0.1 | 0 |
+| `blackout` | 9872 | 44,318 | 934 | Never | 7,900 | 96,434 | 253 | 470 | 0.1 | 0 |
+
+Each run offered about a million transfers. The cause was not looked for, and no older commit ran beside these, so they do not show which change brought this, if any did.
+[At `d58d38e`](one-machine.md), one run of 30 s under `colluders-and-restarts` had no failure, and a longest wait of 4.1 s.
