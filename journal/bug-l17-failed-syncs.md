@@ -35,4 +35,7 @@ Dropping the cached pages, so as to write nothing at all, was considered and not
 
 A file system that accepts direct I/O and still reads from a cache would hide a failed sync from both the gateway and the log. None was tried.
 
+**What the copy missed.** It read the segment afresh, so a page that the cache had dropped since the replay was copied as the disk had it, with a hole. The copy now gets the last write as the replay read it.
+`a_renewed_file_has_the_sectors_that_were_read…`, in `disks`, tests that. No page was really dropped.
+
 **Cost.** Each opening of a request store reads its journals once more from the cache and once from the disk, and they are at most about 256 MiB. A replica that has lost its inventory writes all its files of history once more. Without direct I/O, each start copies one segment of the log, which is 4 MiB. None of this was timed.

@@ -237,10 +237,13 @@ impl Disk for FileDisk {
         })
     }
 
-    fn renew(&self, name: &str) -> Io<bool> {
+    fn renew(&self, name: &str, offset: u64, bytes: Bytes) -> Io<bool> {
         let partial = self.0.path.join(format!("{name}{PARTIAL}"));
         self.run("write", name, move |folder, path| {
-            let Err(error) = folder.replace(path, &partial, &fs::read(path)?) else {
+            let mut copy = fs::read(path)?;
+            let place = copy.get_mut(offset as usize..offset as usize + bytes.len());
+            place.ok_or(ErrorKind::UnexpectedEof)?.copy_from_slice(&bytes);
+            let Err(error) = folder.replace(path, &partial, &copy) else {
                 return Ok(true);
             };
             if_exists(fs::remove_file(&partial))?;

@@ -294,7 +294,8 @@ impl Disk for MemoryDisk {
         Box::pin(async move { Ok(is_direct) })
     }
 
-    fn renew(&self, name: &str) -> Io<bool> {
+    /// Its cache drops nothing while it has power, so the file has those bytes already.
+    fn renew(&self, name: &str, _offset: u64, _bytes: Bytes) -> Io<bool> {
         if !self.device().renews {
             return Box::pin(async { Ok(false) });
         }

@@ -66,7 +66,9 @@ pub trait Disk: Send + Sync + 'static {
     }
 
     /// Puts a durable copy of an allocated file in its place, atomically. Says whether it could: that takes room.
-    fn renew(&self, _name: &str) -> Io<bool> {
+    ///
+    /// The copy has `bytes` at `offset`. They were read there earlier, from a cache that may since have dropped them.
+    fn renew(&self, _name: &str, _offset: u64, _bytes: Bytes) -> Io<bool> {
         Box::pin(async { Ok(false) })
     }
 
@@ -119,8 +121,8 @@ impl<D: Disk + ?Sized> Disk for Arc<D> {
         D::is_direct(self, name)
     }
 
-    fn renew(&self, name: &str) -> Io<bool> {
-        D::renew(self, name)
+    fn renew(&self, name: &str, offset: u64, bytes: Bytes) -> Io<bool> {
+        D::renew(self, name, offset, bytes)
     }
 
     fn write_sectors(&self, name: &str, offset: u64, bytes: Bytes) -> Io<()> {

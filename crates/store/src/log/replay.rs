@@ -135,10 +135,10 @@ impl Replay {
     async fn settle_last_write(&self) -> Result<(), StoreError> {
         let good = self.sector - self.last_write.len() as u64..self.sector;
         if let Some(good) = self.layout.extent(good).filter(|good| !good.sectors.is_empty()) {
+            let sectors = Bytes::from(self.last_write.concat());
             if self.disk.is_direct(&good.file).await? {
                 self.disk.sync(&good.file).await?;
-            } else if !self.disk.renew(&good.file).await? {
-                let sectors = self.last_write.concat().into();
+            } else if !self.disk.renew(&good.file, good.bytes.start, sectors.clone()).await? {
                 self.disk.write_sectors(&good.file, good.bytes.start, sectors).await?;
             }
         }
