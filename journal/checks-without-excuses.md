@@ -64,6 +64,7 @@ gateway whose own clock is wrong may withdraw a new key. Both are what a wrong c
 
 ## A false alarm in the roll call
 
-`sim --ground slow-disks --seed 6200439` said that four replicas lacked their last 25 to 30 entries. An answer ends with its segment, and the roll call asked once every 250 ms for 10 s.
-So it could read 40 segments, and that run had about 60. It now asks for the next entries as soon as an answer has brought some. What each replica owes, and its 10 s, are as before.
+`sim --ground slow-disks --seed 6200439` said that four replicas lacked their last 25 to 30 entries. They had them. That run has about 60 segments on slow disks, an answer spans at most 16 or 500 ms of reading,
+and the roll call asked only once every 250 ms. It now asks for the next entries as soon as an answer has brought some, and gets them all. What each replica owes, and its 10 s, are as before.
+A still longer history on such disks could raise the same alarm.
 `the_roll_call_reads_a_long_history_to_its_end` plays the seed.

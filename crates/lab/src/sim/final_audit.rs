@@ -196,7 +196,7 @@ impl Debt {
                     let paid = owed.filter(|it| it.start == entry.number).and_then(Iterator::next);
                     advanced = paid.map(|_| entry.account.cooperative).or(advanced);
                 }
-                // An answer ends with its segment, and a run can have more segments than rounds.
+                // One answer spans only some segments, and a slow disk leaves no time to idle between them.
                 advanced.into_iter().for_each(|whose| self.ask_for_entries(socket, whose));
             }
             _ => {}

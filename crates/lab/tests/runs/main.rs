@@ -118,6 +118,17 @@ fn a_full_load_among_liars_fails_under_one_transfer_in_ten_thousand() {
 }
 
 #[test]
+#[ignore = "it needs a release build, and 32 idle cores"]
+#[known_issue(T25)]
+fn a_full_load_among_colluders_and_restarts_keeps_the_ten_seconds() {
+    for seed in [9_871, 9_873] {
+        let size = "--shards 40 --cooperatives 400 --accounts-per-cooperative 50000";
+        let load = "--workload clearing --rate 50000 --seconds 20 --faults colluders-and-restarts";
+        Bench::new().clean_run(&format!("{size} {load} --seed {seed}"));
+    }
+}
+
+#[test]
 fn every_workload_commits_with_no_violation() {
     let bench = Bench::new();
     for (workload, shards, clients) in
