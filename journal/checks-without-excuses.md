@@ -68,3 +68,11 @@ gateway whose own clock is wrong may withdraw a new key. Both are what a wrong c
 and the roll call asked only once every 250 ms. It now asks for the next entries as soon as an answer has brought some, and gets them all. What each replica owes, and its 10 s, are as before.
 A still longer history on such disks could raise the same alarm.
 `the_roll_call_reads_a_long_history_to_its_end` plays the seed.
+
+## New seeds on `f725114`
+
+| Flags of `sim` | Seeds | Failed | Longest wait with quorums |
+|---|---|---|--:|
+| `--ground distant` | 1,000 from 6100000 | None | 9.6 s |
+| `--ground slow-disks` | 1,000 from 6200000 | 6200166 aborted a healthy transfer as `shard_unavailable` (T10). 6200439 was the false alarm above. | 9.2 s |
+| `--campaign 600` | 200 from 5100000 | None | 7.9 s |
