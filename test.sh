@@ -61,6 +61,10 @@ ln -sf "$garage/bin/garage" target/venv/bin/garage
 # The lab's tests and the Python ones start the `tallyport` binary.
 cargo build --workspace --bins --locked
 
+# What failed is told again at the end, which may be all that is kept of a long log.
+export failures=$PWD/target/failures
+: >"$failures"
+
 # Runs one suite, and prints its output whole.
 suite() {
   local output status=0 for_root=() began=$SECONDS
@@ -73,6 +77,7 @@ suite() {
     --*) output=$(cargo test --workspace --locked --no-fail-fast "$1" -- "${for_root[@]}" 2>&1) ;;
   esac || status=1
   printf '%s\n== %s %s in %s s\n' "$output" "$1" "$( ((status)) && echo FAILED || echo passed)" $((SECONDS - began))
+  ((status == 0)) || printf '%s\n== %s FAILED\n' "$(tail -n 60 <<<"$output" | cut -c 1-300)" "$1" >>"$failures"
   return $status
 }
 export -f suite
@@ -95,4 +100,5 @@ for package in json.load(sys.stdin)["packages"]:
   xargs -P $((($(nproc) + 7) / 8)) -I{} bash -c 'suite "$1"' _ {} || status=1
 for name in "${alone[@]}"; do suite "$name" || status=1; done
 ((EUID == 0)) || echo "NOT RUN: the tests in crates/net/tests/tcp/silence.rs, which need root." >&2
+cat "$failures"
 exit $status
