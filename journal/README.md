@@ -187,7 +187,7 @@ measurements or bugs, and decides nothing.
 | [The lab plays its load through real gateways, over HTTP](load-through-gateways.md) | In force |
 | [Headline figures are measured through 400 gateways, since pooled clients flattered them](what-the-figures-hid.md) | In force |
 | [A transfer's latency is traced backwards from the frames of a simulated run](where-the-time-goes.md) | In force |
-| [Every bug that was found, what found it, and its fix](bugs.md) | Record |
+| [The earlier bugs, what found each, and its fix](bugs.md) | Record |
 | [Five bugs that the first review of the ledger found](ledger-bugs.md) | Record |
 
 ### The code
@@ -290,7 +290,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T12. Closes that had waited made one light block take seconds](bug-t12-waiting-closes.md) | Fixed |
 | [T13. A co-payer's money was held for a home that had stopped long before](bug-t13-pledges-to-a-stopped-home.md) | Fixed |
 | [T14. A lookup dropped a proof that came before the request](bug-t14-early-proofs.md) | Fixed |
-| [T15. Dozens of clients of one cooperative each have its whole share](bug-t15-a-crowd-of-clients.md) | Fixed |
+| [T15. Dozens of clients of one cooperative each had its whole share](bug-t15-a-crowd-of-clients.md) | Fixed |
 | [T16. Starved replicas with liars](bug-t16-starved-with-liars.md) | Open |
 | [T17. A starved gateway refused late](bug-t17-late-refusals.md) | Open |
 | [T18. Liars can spend waits that grew for a slow block or vote](bug-t18-spent-waits.md) | Open |
@@ -298,7 +298,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T20. A shard whose blocks stayed slow stalled after every pulse](bug-t20-forgotten-overtime.md) | Fixed |
 | [T21. One replica gave up on a view, and the others waited for it in vain](bug-t21-giving-up-alone.md) | Fixed |
 | [T22. At 50,000 a second under liars, some runs refuse over 0.01%](bug-t22-refusals-under-liars.md) | Open |
-| [T23. A surge of payments to one merchant can take over 4.72 s at a steady speed](bug-t23-one-merchants-tail.md) | Fixed |
+| [T23. A surge of payments to one merchant took over 4.72 s at a steady speed](bug-t23-one-merchants-tail.md) | Fixed |
 | [T24. Keys of a wrong date waited for that date](bug-t24-keys-of-a-wrong-date.md) | Open |
 | [T25. At 50,000 a second among colluders and restarts, some transfers take over 10 s](bug-t25-colluders-and-restarts.md) | Open |
 

@@ -4,6 +4,8 @@
 or 54 µs with two standbys. Our replicas take [about 340](runs/one-machine.md), so PostgreSQL wins on CPU by a wide margin. With batches of 1,000
 it did not keep up with 50,000 a second. With stripes it carries `hot-merchant` in full.
 
+**Status.** In force.
+
 ## One transfer at a time
 
 A comparison is worth nothing if the other side was built carelessly. The first version of

@@ -4,6 +4,7 @@
 refused. So a gateway that is short of CPU answers 429, and does not accept calls that it would answer late.
 
 **Status.** In force. **A refusal is still not prompt.**
+[T17](bug-t17-late-refusals.md) has later figures, and [S4](bug-s4-strangers-at-a-gateway.md) gave connections a thread of their own.
 
 **Key numbers.** With about 1% of a core for each gateway, the longest wait of an accepted call fell from 20.3 s to 4.5 s. Over
 5,400 accepted calls had waited for more than 10 s, and now none does. In the final runs no accepted call waited over 6.4 s. Refusals took 60 to 450 ms at the median, and up to 17 s

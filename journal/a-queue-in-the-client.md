@@ -74,7 +74,7 @@ The first versions were no better than the old client. One run for each figure, 
 
 ## What a review found
 
-A reviewer played the first whole version (`29135a8`) against scripted shards. Nothing that it refused ever applied, but it was too quick to hold back:
+A review played the first whole version (`29135a8`) against scripted shards. Nothing that it refused ever applied, but it was too quick to hold back:
 
 - **A slow path is not a queue.** With a latency of 1.5 s and no queue at all, 0.75 s of the rate cannot carry the load.
   The limit now grows with the time that even the quickest decision takes, as BBR's does. It learns that slowly, or a surge's
@@ -165,7 +165,7 @@ We ran the third row against the last on the real system, with too few cores. Un
 had 9,356 and 7,529 refusals in all, and each was ahead on about half of the seeds. Under `liars` on 20 cores they failed 0.27, 0.13 and 0.04%
 against 0.02, 0.10 and 0.00%. The machine's own speed varies by more than that, so we removed the rule of three times the average delay.
 
-A reviewer then found two faults, and each got a test that failed. One request that jumps the queue, by a liar's choice or by an abort at home, excused
+A review then found two faults, and each got a test that failed. One request that jumps the queue, by a liar's choice or by an abort at home, excused
 *any* backlog, and transfers to a shard at a tenth of its speed waited over 15 s. Now each decision takes at most three requests out of the count. A limit of two leaves 108 refused in the table above,
 and limits of three, four and five let those transfers wait 8.1, 8.8 and 9.5 s. And requests that were stuck on a dead shard kept a healthy one from
 ever being well, so only those of the last 2 s count.

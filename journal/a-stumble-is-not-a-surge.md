@@ -37,7 +37,7 @@ Worse, a backlog forgot its rate whenever it was empty, which for most cooperati
   load then has almost nothing refused for nearly that long. A surge gains little, since the old count is small beside it.
 
 **The price** is in a lasting loss of speed, which at first looks the same. We began with 3 s, and reckoned
-that a fall to a third would mean waits of 6 s. A reviewer played it against the real client:
+that a fall to a third would mean waits of 6 s. A review played it against the real client:
 
 | Speed falls to | Longest wait if the old rate is not kept | With 3 s | With 2.1 s |
 |---|---|---|---|
@@ -47,7 +47,7 @@ that a fall to a third would mean waits of 6 s. A reviewer played it against the
 
 No client can keep the 10 s promise through every possible fall in speed, but 3 s gave away too much of the margin. With exactly 2 s
 (`58fb586`, where the full-size figures were taken) our test of a stop of 2 s failed, and we wrongly eased that test to 1.8 s.
-A reviewer showed that 2.1 s meets both tests, so the test has its old limit again.
+A review showed that 2.1 s meets both tests, so the test has its old limit again.
 
 **The fix was incomplete.** The [outside check](../docs/promises.md#what-earlier-checks-found) paused each of 4 shards for 1.5 s,
 and 4% of what was due there was refused, from 0.9 s on. All of that crossed shards, and most was one

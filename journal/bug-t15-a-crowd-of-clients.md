@@ -1,4 +1,4 @@
-# T15: dozens of clients of one cooperative each have its whole share
+# T15: dozens of clients of one cooperative each had its whole share
 
 **Status.** Fixed. The share is now divided, and heavy requests take turns.
 

@@ -55,6 +55,7 @@ With 80 loops those runs had up to 792 late transfers. The three runs before any
 Eight early runs with the new waits had their data on a disk, and took 12.7 to 21.9 s. In those that were examined all the shards stood still together, for up to 9 s, so the shared disk had probably stalled.
 
 **What is left.** A lying leader still wastes a view of over 2 s, and a full vote meets several. The joint transfers that once took 11.8 s after a restart were not looked into.
-`starved::transfers_are_decided_in_time_by_starved_replicas_…` stays marked.
+
+**Test.** `starved::transfers_are_decided_in_time_by_starved_replicas_…` stays marked.
 
 **Cost.** A starved network refuses 78 to 90% of this load, where it refused 53 to 61%. It commits 2,400 to 5,000 transfers, where it committed 8,100 to 11,000.

@@ -1,6 +1,6 @@
 # T17: a starved gateway refused late
 
-This is better, and still open. A late refusal was never sent, so nothing here paid twice.
+**Status.** Open, though it is better. A late refusal was never sent, so nothing here paid twice.
 
 **How it showed.** Eight gateways took 500 calls a second each, and shared one core with 80 busy loops for 14 s. Over 3,000 refusals took more than 10 s, and up to 16 s.
 
@@ -17,7 +17,9 @@ shared the crowded core, so the gateways had less than the loops alone would lea
 | Also at once, while the line is behind, as now | 3.1, 4.9, 2.9 | 13.0 | 13.7, 12.1 | 14.0 |
 
 **Where the promise breaks.** With 80 loops each thread has about 1% of a core, which is 20 µs for each call. With 120 it has about 14 µs, and the door falls behind. Calls that have
-aged in the kernel may then be accepted too, and those are late as well. The test, `starved::a_gateway_that_is_starved…`, has 80 loops. It passed one run of six while the machine had
+aged in the kernel may then be accepted too, and those are late as well.
+
+**The test.** `starved::a_gateway_that_is_starved…` has 80 loops. It passed one run of six while the machine had
 about six other runnable threads for each core, and took up to 17 s. So it keeps its mark.
 
 **The alert.** `GatewayShortOfCpu` fires at the first refusal for want of CPU, which comes when a call has waited 250 ms.

@@ -52,3 +52,5 @@ A correct replica whose link comes and goes looks the same, until it votes for a
 **How far the argument goes.** It holds for every rule that goes by the messages which replicas now send, since in the second test none of those differs between the two cases. It does not show that no cure exists.
 During a long wait replicas could send each other messages as long as blocks, and so learn that their links have turned quick. They would also have to pass a block on to those who lack it, and prove a leader's false tags, since a liar can show its block to too few.
 That is a new protocol, and it was not built. So is one in which a slow block can become final while later views go on.
+
+**Tests and cost.** The three tests of the first table are marked. No fix is in force, so there is no cost.

@@ -8,10 +8,12 @@
 
 **What changed.** Replicas tell clients how much their shard has lately done. Each client then keeps to its part, in proportion, of a *ceiling* of 2.5 s of the floor, or half
 of that at a [strained](bug-t1-the-slump.md) shard. Equal parts would refuse a busy cooperative at a quiet shard. The ceiling always allows what is in transit for four blocks,
-or distance alone would get transfers refused. `deferring::a_shard_that_stops_finds_only_what_the_floor_allows_however_fast_it_was` tests the client's part.
+or distance alone would get transfers refused.
+
+**Tests.** `deferring::a_shard_that_stops_finds_only_what_the_floor_allows_however_fast_it_was` tests the client's part, and `starved::payrolls_that_were_admitted_…` plays the case.
 
 **What is left.** On a very busy machine with a shared disk, the case took 27.9 s before, and 13.5 and 15.7 s after, on seeds 1 and 2. What is outstanding is no longer the matter. Each replica has 0.7% of
-a core, a view with a light block takes 1 to 1.6 s, the lease lapses, and a full vote needs too many blocks. `starved::payrolls_that_were_admitted_…` stays marked.
+a core, a view with a light block takes 1 to 1.6 s, the lease lapses, and a full vote needs too many blocks. Its test stays marked.
 
 **Attempts.** One run each, on seed 1. A ceiling of 3.5 s gave 14.2 s, and one of 2 s gave 14.1 s. Waits that grew at the first late proposal lost hardly a view, and gave 13.9 s.
 

@@ -1,4 +1,4 @@
-# T23: a surge of payments to one merchant can take over 4.72 s at a steady speed
+# T23: a surge of payments to one merchant took over 4.72 s at a steady speed
 
 **Status.** Fixed.
 

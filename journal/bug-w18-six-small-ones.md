@@ -1,5 +1,7 @@
 # W18: six small ones
 
+Each section has how one showed, its cause, its fix and its test. They cost one more line on standard error, and an exit code of 3 for lost output. Speed was not measured.
+
 ## Overwritten receipts
 
 Every line of a payroll whose lines ended in a bare carriage return was line 1, so `--receipts` wrote each over the last. That now ends a line as a line feed does.

@@ -41,7 +41,7 @@ No quota or meter of the replica fired in four honest runs of 10 s, on 1 to 8 sh
 to 107,000 a second. One shard at 102,000 a second for 15 s, one run each, had a p99 of 311 ms without the
 timing of reads and 373 with it. One pair cannot tell that from noise.
 
-**Two tests were replaced**, and a reviewer found each new one the stricter. The old test of the links' meter counted the
+**Two tests were replaced**, and a review found each new one the stricter. The old test of the links' meter counted the
 sender's CPU too. The old test of forged votes counted the flooder's own views, which had got through by a lucky phase.
 It now needs 81 of the correct leaders' 86 blocks, and gets 82, or 40 with no charge. At most other rates
 of flooding it would get 72 to 77, so its bound was no property of the system. It [now holds at ten rates](checks-without-excuses.md).

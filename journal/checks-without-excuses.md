@@ -19,7 +19,7 @@ is gone, or has a reason below. [What is still excused](an-adversary-that-aims.m
 | 7. "Never decided" was excused with no grace after an outage, or for an id that was misdated or belated | It stays, and is checked to be true. Every ground that has room has the real grace, vote deadline and `stream_weight`. No wrong date ever comes true in a seed, so [H8](bug-h8-forgotten-dates.md) has tests of its own |
 | 8. A failing store, the last payment under a short vote deadline, and the flooder's own deadline | They stay. The review found them sound |
 | 9. Tests were fitted to their results | See below |
-| 10. No test was ignored. `fuzz/` and `postgres/` were outside `./test.sh` | Three are ignored, since they need a release build. `./test.sh` checks that `fuzz/` compiles, and still leaves out `postgres/` |
+| 10. No test was ignored. `fuzz/` and `postgres/` were outside `./test.sh` | A few are ignored, since they need a release build or a whole machine. `./test.sh` checks that `fuzz/` compiles, and still leaves out `postgres/` |
 
 **Why the checker needs a flag.** A history cannot show that the machine had CPU to spare, and the checker must never accuse a correct
 network. Without `--has-room`, refusals count only in `failed_share`. `merge` has no such flag, so runs across machines are judged as before.

@@ -6,6 +6,7 @@ place of one watermark. So wrong clocks do no lasting harm.
 
 **Status.** In force. Two later rules build on it: [eras](ids-bound-to-an-era.md), and
 [deadlines on three leaders' word](deadlines-need-three-leaders.md).
+A forgotten id now [leaves a trace](bug-h8-forgotten-dates.md) before it joins a span.
 
 **Key numbers.** Before, five clocks that were a month ahead for 2 s stopped a shard for that month. Now an error that lasts
 under 60 s makes a shard forget no id.

@@ -5,6 +5,7 @@ keys are in it, and all compare the network's id. A replica's empty log is only 
 lost disk cannot pass for a new replica.
 
 **Status.** In force.
+Parties now also hold the coordinator to [one plan](bug-s1-coordinator-takes-a-shard.md) and [a safe timing](bug-s12-coordinator-chooses-the-timing.md).
 
 **Key numbers.** Nothing here was measured. [The runs on separate machines](runs/separate-machines.md) were deployed this way.
 

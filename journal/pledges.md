@@ -6,6 +6,7 @@ it. A transfer with several payers then takes three blocks and not four.
 [The protocol](../docs/protocol.md#payers-on-several-shards) has the rules.
 
 **Status.** In force.
+A pledge now [needs a lease](bug-t13-pledges-to-a-stopped-home.md).
 
 **Key numbers.** In simulated time at 50,000 transfers a second, 1,509 of 1,602 prepares for a debited shard were answered by a
 pledge. p99.9 is 229 ms and the longest wait is 244 ms, where four blocks take up to 298 ms.

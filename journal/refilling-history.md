@@ -4,6 +4,7 @@
 that three peers have not archived, and not only as much as fits a fixed part of its disk.
 
 **Status.** In force.
+What is refilled now [counts only once it is synced](bug-l1-vouching-from-memory.md), and a store that hangs [no longer holds it up](bug-l5-hanging-store.md).
 
 **Key numbers.** Before, five disks that were lost in turn during an outage of the store lost 15 of 20 segments of history for
 good. The defect was found by reading, and then shown by a test.

@@ -6,6 +6,7 @@ proposer. New batches renew neither wait, so liars cannot put the repeat off.
 
 **Status.** In force. Early votes, which exposed the flaw in acknowledgements, were removed. A quiet shard now also
 [acknowledges unasked](acknowledging-unasked.md).
+Five replicas now also [copy a silent stream](bug-t4-dropped-slices.md).
 
 **Key numbers.** Before, two liars kept a commit from arriving for over 30 s. The rule adds no slices on one site, and takes
 them from 67,250 to 68,900 in a simulated run with sites 20 ms apart.

@@ -6,6 +6,7 @@ only before it answers 202.
 
 **Status.** In force. It replaced most of [the first gateway](the-gateway.md). A gateway has since gone from four threads
 [to one](a-gateways-cpu.md).
+A key that comes too late now has [a certificate of absence](bug-t7-accepted-too-late.md).
 
 **Key numbers.** Before, one key paid three times at three gateways. Now 200 of 200 simulated seeds pass, with 405 wipes of a
 gateway's disk. The price is that a key must first be sent within a minute of its time.
