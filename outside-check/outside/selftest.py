@@ -74,9 +74,13 @@ class Patient:
 
     def clear_the_way(self, call):
         """Nothing will excuse a wait of this call: no stall of its recorder, and not the kills
-        that close a run, however soon they came."""
+        and the empty disks that close a run, however soon they came."""
         call["ask"] = "doctored/0"
-        self.record.events = [event for event in self.record.events if event["event"] != "kill"]
+        self.record.events = [
+            event
+            for event in self.record.events
+            if event["event"] != "kill" and event.get("disk") != "empty"
+        ]
 
     def delay(self, seconds, call=None):
         call = call or self.simple_key().calls[0]
