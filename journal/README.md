@@ -214,7 +214,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [L9. A file of history that could not be read was never repaired or reported](bug-l9-unreadable-file.md) | Fixed |
 | [L10. Three old disks undid a confirmed commit](bug-l10-witnesses.md) | Open |
 | [L11. `supervise` took old data that was copied over the folder](bug-l11-copied-back.md) | Fixed |
-| [L12. After `resume`, a slice kept from the lost blocks made money](bug-l12-void-after-a-resume.md) | Fixed |
+| [L12. After `resume`, a slice kept from the lost blocks made money](bug-l12-void-after-a-resume.md) | Open |
 | [L13. `rebuild` and `resume` went on past two traces of a later block](bug-l13-traces-of-a-later-block.md) | Fixed |
 | [L14. Losing the segment that carried an index hid all the segments before it](bug-l14-lost-index.md) | Fixed |
 | [L15. The gauge of missing history read 0 for segments that a store had lost](bug-l15-silent-losses.md) | Fixed |

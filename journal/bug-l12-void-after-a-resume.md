@@ -1,5 +1,7 @@
 # L12: after `resume`, a slice kept from the lost blocks made money
 
+**State.** Fixed, but for images of whole disks. There no rule can help: see [the proof](#what-no-rule-can-prevent).
+
 **How it showed.** Shard 0 committed a transfer to shard 1, whose leader kept the slice back. Shard 0 lost its seven disks, and went on from a backup
 without that block. Shard 1 then took the slice. The payee was credited and the payer was not debited: 6,030 in a network of 6,000.
 
@@ -62,5 +64,27 @@ A status has 32 more bytes, and the wire format is version 4. Nothing changes in
 **What is left.** Whoever keeps the old manifest still believes the lost blocks, and takes the new ones for forgeries. The manifest is all that a verifier has, so nothing else can tell it.
 A receipt of a block that was kept is void if a lost descendant's certificate proves it, and must be looked up again.
 
+## What no rule can prevent
+
 An image of a replica's disk from between drawing and resuming has the voucher, as a copy has on a file system that keeps no time of creation. If five of those are put back, and the stores are lost, the five can resume twice.
-Images from just after resuming could do the same without the command: those are [old disks that no witness can tell](bug-l10-witnesses.md#what-no-rule-can-tell), and that is L10.
+Both runs then have one signing id, so the first run's commits are undone, and a slice that was kept from it is as good as before any of these fixes.
+`images_of_a_shards_disks_do_not_resume_twice_though_the_store_is_lost_too` shows the second resume, and is expected to fail. It replays no slice.
+
+**Rules that were weighed.** None was built.
+
+| Rule | Why it fails |
+|---|---|
+| The voucher covers the machine's boot id, or a secret in memory | A volume can be put back without a boot, and an image of a machine has its memory. An honest restart between steps 1 and 6 would cost the voucher. |
+| `resume` works only before a date, and replicas vote only after it | Clocks are not trusted for safety, and an image of a machine can bring its clock back. |
+| Each resume is first recorded by the other shards | There may be none. And a record says only that the command has run, which it has in both histories below. |
+
+Each of them would refuse some images, and would only move the moment at which a harmful one is made. Take any rule for `resume`, and let T be the moment at which it has succeeded for five replicas, before any has started.
+
+- **A.** The five machines are off from T on. Later they are started.
+- **B.** Images are made at T. The five start, and commit a payment. A liar keeps back any slice of it, and no write reaches a store that answers. The images are put back, and the five are started.
+
+In both, each of the five has the same disk and the same manifest, and gets the same answers from its peers, its store and the other shards. The same time can have passed. So they act alike in both.
+A is an honest resume, so they must go on. In B they then do the same, under the same signing id and without the payment, and the kept slice still verifies.
+
+B never runs the command twice, so nothing that the command checks or uses up can stop it. It is [L10's history B](bug-l10-witnesses.md#what-no-rule-can-tell) with five old disks, and it does all the harm that a second resume does.
+So a stricter voucher might pass the test above, and would leave a shard whose disks are put back from images no safer in the worst case. The runbook forbids putting one back.

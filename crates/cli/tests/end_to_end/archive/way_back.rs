@@ -11,6 +11,7 @@ use std::{
 use serde_json::Value;
 use tallyport::folder::NetworkFolder;
 use tallyport_client::{Client, Config, health};
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::{Network, ShardId};
 use tokio::runtime::Runtime;
 
@@ -449,6 +450,24 @@ fn a_voucher_that_a_copy_has_brought_back_is_refused_by_the_store() {
     resume().exits(0);
     scratch.shell("rm -r tallyport-dev/replicas; mv copy tallyport-dev/replicas").exits(0);
     resume().exits(1).says("has resumed under this manifest before");
+}
+
+/// The second command sees all that the first did. The shard may have certified anything in between, and
+/// under one signing id those blocks stay valid beside the ones that replace them.
+#[test]
+#[known_issue(L12)]
+fn images_of_a_shards_disks_do_not_resume_twice_though_the_store_is_lost_too() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    past.pay_at([days_ago(5)]);
+    past.snapshot();
+    scratch.json("archive rebuild --shard 0 --out rebuilt", 0);
+    install_manifest(&scratch);
+    scratch.shell("rm -r tallyport-dev/replicas/*/data; cp -al tallyport-dev image").exits(0);
+    let resume = || scratch.run("archive resume rebuilt/0.backup --accept-loss-after 2");
+    resume().exits(0);
+    scratch.shell("rm -r tallyport-dev; mv image tallyport-dev").exits(0);
+    resume().exits(1);
 }
 
 #[test]
