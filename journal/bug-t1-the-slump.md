@@ -120,8 +120,12 @@ shared four cores with 32 busy loops, whose priority was ten steps higher than t
 Beside 16 loops the second build refused nothing in three runs.
 
 **Fix.** A starved replica now tells its clients so only within 5 s of a time in which no block became final for a heartbeat and 0.6 s. Its own waits follow its share of a core as before.
-`starving::a_starved_replica_tells_its_clients_so_but_not_before_a_block_is_late` failed without that. It replaces a test that expected the word from a replica that had seen no block at all. No test shows the end of the 5 s.
-That has a cost: a shard that starts while it is starved tells its clients nothing until a block after its first final one is late.
+`starving::a_starved_replica_tells_its_clients_so_but_not_before_a_block_is_late` failed without that. No test shows the end of the 5 s.
+
+**What that missed.** A shard that started while it was starved told its clients nothing until a block after its first final one was late, and the test of that case had been dropped.
+A starved replica now also tells them until it has seen a block become final as a voter. `starving::a_starved_replica_tells_its_clients_so` is back as it was, and failed without that.
+The wait for that first block does not count as a late block, or every start on a crowded machine would be followed by 5 s of refusals: `a_slow_start_is_not_held_against_…`.
+A client needs the word of three replicas, and while three do not vote their shard decides nothing.
 
 **Cost.** Clients hear of a fall no sooner than 0.8 s after the last final block, and the runs below suggest that more transfers are then late. A crowded shard that also loses a leader can still refuse a light load for those 5 s.
 

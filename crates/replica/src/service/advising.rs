@@ -59,13 +59,16 @@ impl Adviser {
     }
 
     /// Whether the replica is starved, and that has lately kept a block from becoming final.
+    ///
+    /// Before its first final block nothing shows that blocks are quick. That wait is not held against it
+    /// afterwards, since every start on a busy machine is slow.
     fn is_starved(&mut self, pace: &Pace, now: Duration) -> bool {
         let since_final = self.last_final.map_or(Duration::ZERO, |then| now - then);
         let gap = mem::take(&mut self.longest_gap).max(since_final);
         if pace.is_starved() && gap > pace.heartbeat() + LATE_BLOCK {
             self.late_until = now + LATE_BLOCK_COUNTS;
         }
-        pace.is_starved() && now < self.late_until
+        pace.is_starved() && (self.last_final.is_none() || now < self.late_until)
     }
 }
 

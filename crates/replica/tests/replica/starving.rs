@@ -95,6 +95,33 @@ async fn a_starved_leader_sends_a_heavy_plan_only_with_its_vote() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_starved_replica_tells_its_clients_so() {
+    for (rivals, is_starved) in [(FEW, false), (MANY, true)] {
+        let mut stage = Stage::crowded(rivals, Duration::ZERO).await;
+        let rights = Rights { cooperatives: [CooperativeId(0)].into(), ..Rights::default() };
+        stage.events.try_send(Event::Joined(CLIENT, rights)).unwrap();
+        let told = stage.play(500 * MS, |_, _| None).await;
+        let says_so = |it: &ToClient| matches!(it, ToClient::Advice(advice) if advice.is_starved);
+        assert_eq!(told.iter().any(says_so), is_starved, "beside {rivals}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_start_is_not_held_against_a_starved_replica_whose_blocks_then_come_in_time() {
+    let mut stage = Stage::crowded(MANY, Duration::ZERO).await;
+    stage.play(3_000 * MS, |_, _| None).await;
+    let mut shard = Shard::join(stage).await;
+    for _ in 0..2 {
+        shard.play_view(Duration::ZERO).await.expect("nobody is late");
+    }
+    let rights = Rights { cooperatives: [CooperativeId(0)].into(), ..Rights::default() };
+    shard.stage.events.try_send(Event::Joined(CLIENT, rights)).unwrap();
+    let told = shard.stage.play(500 * MS, |_, _| None).await;
+    assert!(told.iter().any(|it| matches!(it, ToClient::Advice(advice) if advice.is_strained)));
+    assert!(!told.iter().any(|it| matches!(it, ToClient::Advice(advice) if advice.is_starved)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_starved_replica_tells_its_clients_so_but_not_before_a_block_is_late() {
     for (rivals, is_starved) in [(FEW, false), (MANY, true)] {
         let Shard { mut stage, .. } = warm_shard(rivals, Duration::ZERO).await;
