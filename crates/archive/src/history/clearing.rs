@@ -44,7 +44,8 @@ impl History {
                 (dropped_bytes, deadline) = (dropped_bytes + bytes, self.now() + PATIENCE);
             } else if disk.free_bytes().await? >= wanted_bytes || deadline <= self.now() {
                 break;
-            } else {
+            } else if self.holdings().files_round_from(0).next().is_some() {
+                // The only file may have been one that the failed write tore, and that is gone now.
                 self.sleep(RETRY).await;
             }
         }

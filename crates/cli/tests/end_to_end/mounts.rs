@@ -15,6 +15,7 @@ use serde_json::json;
 use tallyport::ports::Ports;
 
 use crate::{
+    archive::past::{Past, days_ago},
     gateway::caller::{Caller, leg},
     harness::{BINARY, ONE_SHARD, PATIENCE, Scratch, eventually, replica},
 };
@@ -105,6 +106,41 @@ fn three_replicas_start_again_while_the_mount_of_their_store_hangs() {
     let are_back = within(40, || logs().iter().all(|it| it.contains("voting")));
     assert!(are_back, "they do not vote, and have logged {:?}", logs());
     scratch.run("transfer --from 1:1=1.00 --to 2:1=1.00").exits(0);
+}
+
+/// The replica has a segment that its store does not take, so it is still waiting when the room comes.
+#[test]
+fn a_replica_does_not_die_of_a_disk_that_has_room_again() {
+    const FOLDER: &str = "tallyport-dev/replicas/0-0";
+    let mount = format!("mount -t tmpfs -o size=1m small {FOLDER}/data");
+    let grow = format!("mount -o remount,size=128m {FOLDER}/data");
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    if !can_mount(
+        &mut apart(&scratch, &format!("{mount} && {grow} && {MORTAL} --help")),
+        "a replica's full disk",
+    ) {
+        return;
+    }
+    past.pay_at([days_ago(1)]);
+    fs::rename(past.segment_path(0), scratch.path("history-000000000000")).unwrap();
+    scratch.shell("rm -r tallyport-dev/archive && touch tallyport-dev/archive").exits(0);
+    let fill = format!("cp history-* {FOLDER}/data && ! cat /dev/zero >{FOLDER}/data/filler 2>&-");
+    let start = format!("{MORTAL} replica {FOLDER} 2>replica.log");
+    let line = format!("{mount} && {fill} && {{ {start} & read grow && {grow} && wait; }}");
+    let child = apart(&scratch, &line).stdin(Stdio::piped()).spawn().unwrap();
+    let mut shell = Running { child, fuse: None };
+    let mut orders = shell.child.stdin.take().unwrap();
+    let mut await_log = |words: &str| {
+        eventually(words, || {
+            let log = fs::read_to_string(scratch.path("replica.log")).unwrap_or_default();
+            assert_eq!(shell.child.try_wait().unwrap(), None, "{log}");
+            log.contains(words)
+        });
+    };
+    await_log("the disk is full");
+    writeln!(orders, "grow").unwrap();
+    await_log("recovered");
 }
 
 #[test]

@@ -200,6 +200,8 @@ pub enum Error {
     WouldLoseHistory(ReplicaId),
     #[error(transparent)]
     Store(#[from] StoreError),
+    #[error("{0}, but it has room again")]
+    HasRoomAgain(StoreError),
     #[error("the operating system refused: {0}")]
     System(#[from] io::Error),
     #[error("the {0} stopped")]
@@ -216,6 +218,7 @@ impl Error {
             Self::NotEmpty(_) => true,
             Self::Store(error) => matches!(error, StoreError::Locked { .. }),
             Self::WouldLoseHistory(_) | Self::System(_) | Self::Stopped(_) | Self::Broken => false,
+            Self::HasRoomAgain(_) => false,
         }
     }
 }

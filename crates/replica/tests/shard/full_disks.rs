@@ -14,7 +14,7 @@ use futures::{FutureExt, stream::BoxStream};
 use tallyport_archive::{MemoryStore, Reply, Store, StoreFailure};
 use tallyport_protocol::{Outcome::Committed, wire::ToReplica};
 use tallyport_replica::Limits;
-use tallyport_store::MemoryDisk;
+use tallyport_store::{Disk, MemoryDisk};
 use tokio::time::sleep;
 
 use crate::shard::{ALL, Shard};
@@ -139,4 +139,47 @@ async fn a_full_disk_waits_for_room_without_restarting_and_needs_no_store_once_i
     shard.disks[0].set_size(1_024 * MIB);
     supervise(&mut shard, 10, 0).await;
     assert!(shard.status(0).await.voting);
+}
+
+/// Starts replica 0 again, on a disk that has no room for the first thing that it writes.
+async fn start_without_room(shard: &mut Shard) {
+    shard.disks[0].remove("identity").await.unwrap();
+    shard.disks[0].set_size(used_bytes(&shard.disks[0]));
+    shard.start(0);
+}
+
+/// The write that finds a disk full leaves such a file.
+#[tokio::test(start_paused = true)]
+async fn a_torn_file_does_not_hold_up_the_end_of_a_replica_whose_disk_is_full() {
+    let (mut shard, _) = small_shard().await;
+    shard.kill(0);
+    shard.disks[0].write_at("history-000000000001", 0, Bytes::new()).await.unwrap();
+    start_without_room(&mut shard).await;
+    sleep(Duration::from_millis(100)).await;
+    assert!(shard.has_stopped(0), "it waits, with nothing to upload");
+    assert!(shard.last_words(0).await.ends_with("the disk is full"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_has_room_again_if_others_have_freed_it_and_not_for_its_own_uploads() {
+    for is_freed in [true, false] {
+        let (mut shard, store) = small_shard().await;
+        store.is_away.store(true, Relaxed);
+        supervise(&mut shard, 90, 10).await;
+        shard.kill(0);
+        start_without_room(&mut shard).await;
+        sleep(Duration::from_millis(2_050)).await;
+        assert!(!shard.has_stopped(0), "it waits for its store");
+
+        let full_bytes = used_bytes(&shard.disks[0]);
+        if is_freed {
+            shard.disks[0].set_size(full_bytes + 2 * MIB);
+            sleep(Duration::from_millis(200)).await;
+            assert!(shard.has_stopped(0), "it still waits");
+        }
+        store.is_away.store(false, Relaxed);
+        let said = shard.last_words(0).await;
+        assert_eq!(said.ends_with("it has room again"), is_freed, "{said}");
+        assert!(is_freed || used_bytes(&shard.disks[0]) + MIB < full_bytes, "it uploaded little");
+    }
 }

@@ -4,6 +4,7 @@ use std::{env, io, os::unix::process::CommandExt, path::PathBuf, process, thread
 
 use anyhow::Result;
 use tallyport::deploy::party;
+use tallyport_replica::Error;
 
 use crate::{
     answer::{Answer, Verdict},
@@ -35,8 +36,14 @@ pub fn run(args: &Args) -> Result<Answer> {
         });
     }
     // A process that holds standard input is a supervisor, and has seen to this.
-    let _renewal = if args.exit_with_stdin { None } else { party::admit_replica(&args.folder)? };
-    Ok(match tallyport_replica::run(&args.folder) {
+    let renewal = if args.exit_with_stdin { None } else { party::admit_replica(&args.folder)? };
+    let ended = tallyport_replica::run(&args.folder);
+    drop(renewal);
+    if matches!(ended, Err(Error::HasRoomAgain(_))) {
+        // Only this ends every thread, and with them any write that could land after the next replay.
+        _ = this_process().map(|mut it| it.exec());
+    }
+    Ok(match ended {
         Ok(()) => Answer::stopped(),
         Err(error) => {
             let verdict = if error.is_bad_input() { Verdict::BadInput } else { Verdict::Negative };
@@ -49,7 +56,14 @@ pub fn run(args: &Args) -> Result<Answer> {
 /// `main`, and has no safe way to change it afterwards. If this fails, the replica runs without it.
 fn keep_freed_memory() {
     let (name, delay_ms) = PURGE_DELAY;
-    if let (None, Ok(program)) = (env::var_os(name), env::current_exe()) {
-        _ = process::Command::new(program).args(env::args_os().skip(1)).env(name, delay_ms).exec();
+    if env::var_os(name).is_none() {
+        _ = this_process().map(|mut it| it.env(name, delay_ms).exec());
     }
+}
+
+/// The command that this process was started with.
+fn this_process() -> io::Result<process::Command> {
+    let mut command = process::Command::new(env::current_exe()?);
+    command.args(env::args_os().skip(1));
+    Ok(command)
 }
