@@ -82,22 +82,30 @@ suite() {
 }
 export -f suite
 
+# Runs the suites that its input names, several at once on a large machine. The longest go first.
+side_by_side() {
+  xargs -P $((($(nproc) + 7) / 8)) -I{} bash -c 'suite "$1"' _ {}
+}
+
+# These run real networks, and mostly wait. A replica that gets no core makes its clients refuse
+# transfers, so they never run beside the other suites, whose simulations take every core.
+networks=(--test={end_to_end,attacks,runs} outside-check clients/python clients/generated
+  --test={shares,tcp,file_limit})
 # These flood or starve real processes, so they have the machine to themselves.
 alone=(crates/console/tests --test=denial --test=ten_seconds)
 status=0
 
-# Most suites wait on real networks, so a large machine runs several at once. The longest go first.
 {
-  printf -- '--test=%s\n' attacks end_to_end runs shard
-  printf '%s\n' outside-check clients/python clients/generated --lib --bins --doc
+  printf -- '%s\n' --test={ledger,simulator,shard} --lib --bins --doc
   cargo metadata --locked --no-deps --format-version 1 | python3 -c '
 import json, sys
 for package in json.load(sys.stdin)["packages"]:
     for target in package["targets"]:
         if target["kind"] == ["test"]:
             print("--test=" + target["name"])'
-} | awk '!seen[$0]++' | grep -vxF -e "$(printf -- '%s\n' "${alone[@]}")" |
-  xargs -P $((($(nproc) + 7) / 8)) -I{} bash -c 'suite "$1"' _ {} || status=1
+} | awk '!seen[$0]++' | grep -vxF -e "$(printf -- '%s\n' "${networks[@]}" "${alone[@]}")" |
+  side_by_side || status=1
+printf -- '%s\n' "${networks[@]}" | side_by_side || status=1
 for name in "${alone[@]}"; do suite "$name" || status=1; done
 ((EUID == 0)) || echo "NOT RUN: the tests in crates/net/tests/tcp/silence.rs, which need root." >&2
 cat "$failures"
