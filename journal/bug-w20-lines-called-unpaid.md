@@ -14,4 +14,9 @@ and this run writes no receipt for it. Even `unsent` is no outcome, since anothe
 **What the first fix missed.** An earlier run's receipt of an abort stayed in `--receipts` or `--receipt`, while a run with `--retry-declined` left that line `unknown`, or was killed. A run now removes such receipts
 before it sends anything, and one that finishes writes again those that stand. Receipts of commits stay. `payrolls::nor_does_an_earlier_runs_receipt…` failed before. The removal is not synced, so a power cut can undo it.
 
+**What the second fix missed.** An independent attempt tried files whose lines move, and a folder that is used again, and found two more. A line that had moved, as by an empty line, kept the receipt of its abort under its old number
+after it had paid. A run now removes its payroll's aborts under every number. And a payment that was left `unknown` kept last month's receipt of a commit, which `verify` accepts. A run that reports a transfer
+with no outcome now removes any receipt from its file, but for that transfer's own commit. `payrolls::nor_one_that_has_the_number…` and `payrolls::an_unknown_payment_is_not_left…` failed before.
+A run that is killed, or stops before it has begun, still leaves another payroll's commits where they were.
+
 **The cost.** A run that stops early no longer shows why its declined lines were declined. The run that finishes does.

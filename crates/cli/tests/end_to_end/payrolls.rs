@@ -232,6 +232,47 @@ fn nor_does_an_earlier_runs_receipt_of_that_abort_stay() {
     assert_eq!(kept(), [true; 3]);
 }
 
+/// An empty line moves the payment, and changes no plan.
+#[test]
+fn nor_one_that_has_the_number_which_its_line_used_to_have() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let pay = format!("{BY_LINE} --receipts proofs --retry-declined");
+    let kept = || ["proofs/2.receipt", "proofs/3.receipt"].map(|it| scratch.path(it).exists());
+    write(&scratch, &format!("\n0:1,1:1,{}\n", OPENING + 1));
+    scratch.json(&pay, 1);
+    assert_eq!(kept(), [false, true]);
+
+    scratch.json("transfer --from 0:2=0.01 --to 0:1=0.01", 0);
+    write(&scratch, &format!("0:1,1:1,{}\n", OPENING + 1));
+    scratch.json(&pay, 0);
+    assert_eq!(kept(), [true, false]);
+}
+
+#[test]
+fn an_unknown_payment_is_not_left_with_the_receipt_of_last_months() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    write(&scratch, "0:1,1:1,100\n");
+    let kept = || ["proofs/2.receipt", "whole.receipt"].map(|it| scratch.path(it).exists());
+    let pays =
+        [format!("{BY_LINE} --receipts proofs"), format!("{AS_ONE} --receipt whole.receipt")];
+    for (number, pay) in pays.iter().enumerate() {
+        scratch.json(&format!("{pay} --name may{number}"), 0);
+    }
+    assert_eq!(kept(), [true; 2]);
+
+    let _stall = Stall::begin(&scratch);
+    for (number, pay) in pays.iter().enumerate() {
+        let run = start(&scratch, &format!("{pay} --name june{number}"));
+        let wave = scratch.path(&format!("tallyport-dev/client/payrolls/june{number}/waves/0"));
+        eventually("the wave is on record", || wave.exists());
+        kill_process(Pid::from_child(&run), Signal::INT).unwrap();
+        assert_eq!(run.wait_with_output().unwrap().status.code(), Some(3));
+    }
+    assert_eq!(kept(), [false; 2]);
+}
+
 #[test]
 fn a_request_that_expired_while_nobody_ran_it_is_replaced() {
     let scratch = Scratch::new();

@@ -11,6 +11,7 @@ mod claims;
 mod copies;
 mod paying;
 mod plan;
+mod receipts;
 mod record;
 mod report;
 mod shards;
@@ -108,10 +109,12 @@ async fn pay(
         let failure = || format!("cannot write receipts in {}", folder.display());
         fs::create_dir_all(folder).with_context(failure)?;
         tempfile::tempfile_in(folder).with_context(failure)?;
-        let files = plan.sheet.lines.iter().map(|line| report::receipt_path(folder, line));
-        report::remove_aborts(files).with_context(failure)?;
+        receipts::remove_aborts_in(folder, plan).with_context(failure)?;
     }
-    report::remove_aborts(ending.receipt.clone()).context("cannot remove the earlier receipt")?;
+    if let Some(file) = &ending.receipt {
+        receipts::remove_if(file, receipts::is_abort)
+            .context("cannot remove the earlier receipt")?;
+    }
 
     let payrolls = session.memory.payrolls()?;
     let since_ms = made_ms.map(|made_ms| made_ms.saturating_sub(KEY_MARGIN_MS));
@@ -143,8 +146,8 @@ async fn pay(
     let seem_unpaid = payer.seem_unpaid();
     let run =
         report::Run { record: &payer.record, ending: &ending, paid_before, seem_unpaid, stop };
-    let receipts = args.receipts.as_deref();
-    Ok(if args.line_by_line { run.by_line(&plan.sheet, receipts) } else { run.as_one() })
+    let folder = args.receipts.as_deref();
+    Ok(if args.line_by_line { run.by_line(&plan.sheet, folder) } else { run.as_one() })
 }
 
 /// The answer of a run that stopped before it had sent anything.

@@ -1,15 +1,13 @@
 //! What a run of a payroll has to say. It speaks of the whole payroll, earlier runs included.
 
-use std::{
-    fs, io,
-    path::{Path, PathBuf},
-};
+use std::{fs, path::Path};
 
 use indicatif::HumanCount;
 use serde_json::{Value, json};
-use tallyport_protocol::{Amount, Outcome, Receipt};
+use tallyport_protocol::{Amount, Outcome};
 
 use super::{
+    receipts,
     record::{Payment, Progress, Record},
     sheet::{Line, Sheet},
     stop::Stop,
@@ -37,6 +35,11 @@ impl Run<'_> {
         let answer = match progress {
             Progress::Decided(receipt) if !self.is_cut_short() => self.ending.decided(receipt),
             _ => {
+                if let Some(file) = &self.ending.receipt
+                    && let Err(error) = receipts::clear(file, self.record, 0)
+                {
+                    warn(format!("cannot remove the earlier receipt {}: {error}", file.display()));
+                }
                 let headline = keyword(Verdict::Unknown, "Unknown");
                 let headline = format!("{headline}  Either everyone is paid, or nobody.");
                 let json = json!({ "outcome": "unknown", "id": progress.id() });
@@ -83,7 +86,7 @@ impl Run<'_> {
             answer = self.unfinished(answer);
         }
         if let Some(folder) = receipts {
-            answer = with_receipts(answer, folder, lines());
+            answer = with_receipts(answer, folder, self.record, lines());
         }
         self.with_advice(answer)
     }
@@ -164,33 +167,19 @@ fn line_json((line, progress, result): Row) -> Value {
     json
 }
 
-pub fn receipt_path(folder: &Path, line: &Line) -> PathBuf {
-    folder.join(format!("{}.receipt", line.number))
-}
-
-/// Removes those of these files that are receipts of aborts. That comes before anything is sent, since
-/// this run or another may pay after all. A run that finishes writes again those that still stand.
-pub fn remove_aborts(files: impl IntoIterator<Item = PathBuf>) -> io::Result<()> {
-    let is_abort = |bytes: Vec<u8>| {
-        let outcome = Receipt::from_file(&bytes).ok().and_then(|it| it.claimed_outcome());
-        matches!(outcome, Some(Outcome::Aborted { .. }))
-    };
-    let mut aborts =
-        files.into_iter().filter(|it| it.is_file() && fs::read(it).is_ok_and(is_abort));
-    aborts.try_for_each(fs::remove_file)
-}
-
 /// The record keeps every receipt, so these copies need not survive a power cut.
 fn with_receipts<'a>(
     answer: Answer,
     folder: &Path,
-    mut lines: impl Iterator<Item = Row<'a>>,
+    record: &Record,
+    lines: impl Iterator<Item = Row<'a>>,
 ) -> Answer {
-    let written = lines.try_for_each(|(line, progress, result)| {
+    let written = lines.enumerate().try_for_each(|(number, (line, progress, result))| {
+        let file = receipts::path_of(folder, line);
         let (Progress::Decided(receipt), "committed" | "aborted") = (progress, result) else {
-            return Ok(());
+            return receipts::clear(&file, record, number);
         };
-        fs::write(receipt_path(folder, line), receipt.to_file())
+        fs::write(file, receipt.to_file())
     });
     let folder = folder.display().to_string();
     match written {
