@@ -13,6 +13,12 @@ the journal is put back as it was, and the gateway still refuses to start.
 silently at a sector that it cannot parse, with every later 202. Nobody then knew to repeat them. The store now counts its writes, and the gateway [notes that count](../crates/gateway/src/answered.rs) in
 another file before each 202. A store that has fewer is refused, with what to do. `crashes::a_gateway_does_not_start_as_if…` failed before. The first test now also takes back the count, as a true tear leaves it.
 
-**What is left.** A damaged request is not recovered, since there is one copy. The count is not synced, so damage to the last 202s before a power cut can still go unnoticed.
+**What the second fix missed.** An independent attempt cut the power under eight 202s, by copying the image of a mounted ext4. The intact gateway started. But the count had not been synced, so with the journal's first sector
+garbled the gateway started too, and said nothing. The count is now synced before each 202, and goes to two sectors in turn, since a power cut can garble it as well. That same run, which was by hand, now ends in a refusal.
+The tests in `answered.rs` check only that the file is opened for synced writes, and that one garbled count leaves the other.
 
-**Cost.** Each 202 takes one more entry in the journal and one write of 16 bytes, with no sync. That was not timed. A gateway with such damage stays down until its operator moves the store away.
+A gateway that was killed before it had counted a write also gave a repeat of that request a 202 without counting it. A start now counts all that is on file. `crashes::nor_if_the_202_was_for_a_repeat…` failed before.
+
+**What is left.** A damaged request is not recovered, since there is one copy. A count that the disk refuses fails no request, so damage to those 202s can go unnoticed.
+
+**Cost.** Each 202 takes one more entry in the journal, and waits for a second sync, which those that come together share. That was not timed. A gateway with such damage stays down until its operator moves the store away.

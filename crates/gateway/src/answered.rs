@@ -3,39 +3,105 @@
 //! `fjall` ends its journal at whatever it cannot parse, and a last write that is damaged is taken for
 //! torn. Only a count from outside tells that something which had a 202 went with it.
 //!
-//! The count is written after the journal's sync, so it is never too high. It may be too low, since it
-//! is never synced itself, and failing to write it fails no request.
+//! The count is written after the journal's sync, so it is never too high. It is synced before the 202, since
+//! a power cut is when a journal gets damaged. That may garble the count too, so writes go to two sectors
+//! in turn. Failing to write it fails no request.
 
-use std::{fs::File, io, os::unix::fs::FileExt, path::Path};
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+};
 
-use parking_lot::Mutex;
+use rustix::fs::OFlags;
+use tokio::{sync::Mutex, task::spawn_blocking};
+
+use crate::Error;
+
+/// Where the two counts are.
+const OFFSETS: [u64; 2] = [0, 4096];
 
 pub struct Answered {
+    /// The highest count that waits to be written. One sync serves all that came during the last.
+    wanted: AtomicU64,
+    written: Arc<Mutex<Written>>,
+}
+
+struct Written {
     file: File,
-    count: Mutex<u64>,
+    counts: [u64; 2],
 }
 
 impl Answered {
-    pub fn open(store: &Path) -> io::Result<Self> {
-        let path = store.join("answered");
-        let file =
-            File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        let mut words = [[0; 8]; 2];
-        _ = file.read_exact_at(words.as_flattened_mut(), 0);
-        let [count, check] = words.map(u64::from_le_bytes);
-        Ok(Self { file, count: Mutex::new(if check == !count { count } else { 0 }) })
+    /// Also returns the count.
+    pub fn open(store: &Path) -> io::Result<(Self, u64)> {
+        let mut options = File::options();
+        options.read(true).write(true).create(true).truncate(false);
+        options.custom_flags(OFlags::DSYNC.bits().cast_signed());
+        let file = options.open(store.join("answered"))?;
+        _ = File::open(store)?.sync_all();
+        let counts = OFFSETS.map(|offset| {
+            let mut words = [[0; 8]; 2];
+            _ = file.read_exact_at(words.as_flattened_mut(), offset);
+            let [count, check] = words.map(u64::from_le_bytes);
+            if check == !count { count } else { 0 }
+        });
+        let written = Written { file, counts };
+        let count = written.count();
+        Ok((Self { wanted: count.into(), written: Mutex::new(written).into() }, count))
     }
 
-    pub fn count(&self) -> u64 {
-        *self.count.lock()
-    }
-
-    /// It may wait for the disk.
-    pub fn raise(&self, to: u64) {
-        let mut count = self.count.lock();
-        if *count < to {
-            *count = to;
-            _ = self.file.write_all_at([to, !to].map(u64::to_le_bytes).as_flattened(), 0);
+    pub async fn raise(&self, to: u64) -> Result<(), Error> {
+        self.wanted.fetch_max(to, SeqCst);
+        let mut written = self.written.clone().lock_owned().await;
+        if written.count() >= to {
+            return Ok(());
         }
+        let wanted = self.wanted.load(SeqCst);
+        spawn_blocking(move || written.replace_older(wanted)).await.map_err(|_| Error::Stopped)
+    }
+}
+
+impl Written {
+    fn count(&self) -> u64 {
+        self.counts[0].max(self.counts[1])
+    }
+
+    fn replace_older(&mut self, count: u64) {
+        let older = usize::from(self.counts[1] < self.counts[0]);
+        self.counts[older] = count;
+        let words = [count, !count].map(u64::to_le_bytes);
+        _ = self.file.write_all_at(words.as_flattened(), OFFSETS[older]);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_count_is_synced_as_it_is_written() {
+        let folder = tempfile::tempdir().unwrap();
+        let (answered, _) = Answered::open(folder.path()).unwrap();
+        let flags = rustix::fs::fcntl_getfl(&answered.written.lock().await.file).unwrap();
+        assert!(flags.contains(OFlags::DSYNC));
+    }
+
+    #[tokio::test]
+    async fn a_power_cut_that_garbles_one_count_leaves_the_one_before_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let (answered, _) = Answered::open(folder.path()).unwrap();
+        for count in 1..=3 {
+            answered.raise(count).await.unwrap();
+        }
+        let count = || Answered::open(folder.path()).unwrap().1;
+        assert_eq!(count(), 3);
+        answered.written.lock().await.file.write_all_at(&[0xa5; 4096], 0).unwrap();
+        assert_eq!(count(), 2);
     }
 }

@@ -19,7 +19,6 @@ use futures::{
 };
 use prometheus_client::metrics::histogram::Histogram;
 use tallyport_protocol::{Digest, Network, Request, RequestId};
-use tokio::task::spawn_blocking;
 
 use crate::{
     Error,
@@ -45,7 +44,7 @@ struct Disk {
     /// By id.
     open: Arc<Table<Filed>>,
     kept: Arc<Table<u64>>,
-    answered: Arc<Answered>,
+    answered: Answered,
 }
 
 #[derive(BorshSerialize, BorshDeserializeBounded)]
@@ -129,13 +128,16 @@ impl Disk {
         if store.write(Keeping::Durable, claim).await? != owner {
             return Err(Error::Foreign(path.to_owned()));
         }
-        let answered = Answered::open(path).map_err(|cause| Error::file(path, cause))?;
+        let (answered, least) = Answered::open(path).map_err(|cause| Error::file(path, cause))?;
         let kept = Arc::new(store.table("unsettled")?);
         let table = kept.clone();
-        if store.read(move |view| table.get(view, KEPT)).await?.unwrap_or(0) < answered.count() {
+        let count = store.read(move |view| table.get(view, KEPT)).await?.unwrap_or(0);
+        if count < least {
             return Err(Error::Lost(path.to_owned()));
         }
-        Ok(Self { open: store.table("unsettled")?.into(), kept, answered: answered.into(), store })
+        // A repeat of any request that is on file gets its 202 with no write.
+        answered.raise(count).await?;
+        Ok(Self { open: store.table("unsettled")?.into(), kept, answered, store })
     }
 
     async fn unsettled(&self, network: &Network) -> Result<Vec<Record>, Error> {
@@ -176,8 +178,7 @@ impl RequestStore for DiskRequestStore {
         };
         async move {
             let count = disk.store.write(Keeping::Durable, file).await?;
-            let answered = disk.answered.clone();
-            spawn_blocking(move || answered.raise(count)).await.map_err(|_| Error::Stopped)
+            disk.answered.raise(count).await
         }
         .boxed()
     }

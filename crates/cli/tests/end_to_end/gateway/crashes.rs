@@ -99,19 +99,44 @@ fn a_gateway_does_not_start_as_if_it_had_never_accepted_what_its_disk_has_spoile
             caller.post("/v1/transfers?wait=0", &format!("rent{name}"), &body).is(202);
         }
         gateway.kill();
-        let mut bytes = fs::read(&journal).unwrap();
-        let last = bytes.iter().rposition(|&byte| byte != 0).unwrap();
-        damage(&mut bytes[..=last]);
-        fs::write(&journal, bytes).unwrap();
+        assert_damage_is_noticed(&scratch, &journal, damage);
+    }
+}
 
-        for _ in 0..2 {
-            let mut command = scratch.command("gateway --as 1 --listen 127.0.0.1:0");
-            let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-            let said = BufReader::new(child.stdout.take().unwrap()).lines().next();
-            child.kill().unwrap();
-            let log = String::from_utf8(child.wait_with_output().unwrap().stderr).unwrap();
-            assert!(said.is_none() && log.contains("has lost requests"), "{said:?} {log}");
-        }
+/// The gateway is killed after its journal's sync, and before it has counted that write. A repeat finds the request on file.
+#[test]
+fn nor_if_the_202_was_for_a_repeat_after_a_restart() {
+    let scratch = Scratch::new();
+    let journal = scratch.create().path().join("gateways/1/data/requests/0.jnl");
+    let mut gateway = Process::start(&scratch, "--as 1");
+    let caller = Caller::spending(&scratch, 1);
+    let credits = Vec::from_iter((0..90).map(|member| leg(&format!("2:{member}"), 1)));
+    let (key, body) = (uuid(0), json!({ "debits": [leg("1:1", 90)], "credits": credits }));
+    let answered = journal.with_file_name("answered");
+    let before = fs::read(&answered).unwrap();
+    caller.post("/v1/transfers?wait=0", &key, &body).is(202);
+    gateway.kill();
+    fs::write(answered, before).unwrap();
+
+    gateway.restart();
+    caller.post("/v1/transfers?wait=0", &key, &body).is(202);
+    gateway.kill();
+    assert_damage_is_noticed(&scratch, &journal, |journal| journal[512..].fill(0));
+}
+
+fn assert_damage_is_noticed(scratch: &Scratch, journal: &Path, damage: fn(&mut [u8])) {
+    let mut bytes = fs::read(journal).unwrap();
+    let last = bytes.iter().rposition(|&byte| byte != 0).unwrap();
+    damage(&mut bytes[..=last]);
+    fs::write(journal, bytes).unwrap();
+
+    for _ in 0..2 {
+        let mut command = scratch.command("gateway --as 1 --listen 127.0.0.1:0");
+        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let said = BufReader::new(child.stdout.take().unwrap()).lines().next();
+        child.kill().unwrap();
+        let log = String::from_utf8(child.wait_with_output().unwrap().stderr).unwrap();
+        assert!(said.is_none() && log.contains("has lost requests"), "{said:?} {log}");
     }
 }
 
