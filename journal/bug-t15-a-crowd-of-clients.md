@@ -36,6 +36,13 @@ It also ends a second after the client has asked, so that one which can reach a 
 `sixty_clients_with_one_payroll_each_…` shows only that no payroll goes without a turn, since its scripted replicas give none. The two overload tests have real replicas, and now also require that 20 payrolls commit.
 With turns off, all three fail: one overload test waits 12.0 s, and the other leaves 78 payrolls with no outcome. `no-turns` is a planted bug.
 
+**What those fixes missed.** An independent attempt tried payrolls for a stopped shard among light transfers, and a long patience, and found two more.
+
+- A payroll for a stopped shard waited for its turn in home's line, where it held up what stayed at home. Eight such payrolls had 12 of 16 simple transfers refused at an idle home. Such a payroll now waits
+  in the line of the shard that is behind, and asks from there. `deferring::payrolls_that_get_no_turn_for_a_stopped_shard_…` failed before.
+- A client stopped asking after 2 s, though its caller's patience was longer, so a claim that was lost after that was not made again. It now asks for as long as the request is deferred. No command or gateway has such a patience.
+  `deferring::it_is_asked_for_as_long_as_…` failed before.
+
 Two neighbours that lie together can still leave a cooperative one turn at a time. Two honest ones can now have one and a half ceilings between them, and as much again can wait for shards that are behind.
 
 **Cost.** Idle clients count, so one busy client among 60 needs about three more round trips to reach its rate.

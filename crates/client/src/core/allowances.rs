@@ -5,7 +5,8 @@
 //! up, where it costs the replicas nothing and can still be refused.
 //!
 //! The last request may overdraw, and it makes no difference which came last. So lighter ones can follow a payroll.
-//! Where a cooperative has many clients, a heavy one also waits in home's line for its [turn](super::turns).
+//! Where a cooperative has many clients, a heavy one also waits for its [turn](super::turns). It does so in home's line,
+//! unless it needs a shard that is behind. Such turns come slowly, so it then stands in that shard's.
 //!
 //! Nothing is refused here until a request has run out of patience in a line. That line is then *standing*:
 //! it takes only half an allowance's worth, until it has gone a whole patience without refusing any.
@@ -164,9 +165,9 @@ impl Allowances {
     /// Puts a new request in a line if it may not be sent yet, and returns whether it did.
     pub fn defer(&mut self, now: Moment, id: WaitId, path: &Path) -> bool {
         let obstacle = self.obstacle_to_new(now, path);
-        if obstacle == Some(path.home)
-            && !self.lines.contains(&(path.submitter, path.home))
-            && !self.is_used_up(now, path, path.home)
+        if let Some(shard) = obstacle
+            && !self.lines.contains(&(path.submitter, shard))
+            && !self.is_used_up(now, path, shard)
         {
             self.turns.want(now, id.0, path);
         }
@@ -216,13 +217,18 @@ impl Allowances {
                     && !self.is_used_up(now, path, shard)
                 {
                     let lacks_turn = self.needs_turn(path) && !self.turns.has(id.0);
-                    if lacks_turn && shard == path.home {
+                    let turn_line = lacks_turn.then(|| self.turn_line(path));
+                    if turn_line == Some(shard) {
                         self.turns.want(now, id.0, path);
                         break;
                     }
                     let (id, path) = self.take(holding, call).expect("it is first in line");
                     let obstacle = path.obstacle(|shard| self.is_used_up(now, &path, shard));
-                    match obstacle.or(lacks_turn.then_some(path.home)) {
+                    if obstacle.is_none() && turn_line.is_some_and(|it| it != path.home) {
+                        // That line may have moved already, and its first must ask.
+                        self.eased.insert(cooperative);
+                    }
+                    match obstacle.or(turn_line) {
                         Some(other) => self.join(other, id, path),
                         None => {
                             self.enter(now, &path);
@@ -299,8 +305,14 @@ impl Allowances {
         path.obstacle(|shard| {
             self.lines.contains(&(path.submitter, shard))
                 || self.is_used_up(now, path, shard)
-                || (shard == path.home && self.needs_turn(path))
+                || (shard == self.turn_line(path) && self.needs_turn(path))
         })
+    }
+
+    /// The shard in whose line a request waits for its turn.
+    fn turn_line(&self, path: &Path) -> ShardId {
+        let grant = self.grants[path.home.index()].1;
+        path.obstacle(|shard| grant.is_behind(shard)).unwrap_or(path.home)
     }
 
     /// Whether a request would overdraw its allowance at home by more than it may without a turn.

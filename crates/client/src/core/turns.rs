@@ -10,7 +10,7 @@
 //! home, it needs a turn for all but a little. Each replica sends its advice before any turn. A client that cannot
 //! reach so many goes on without their advice after [`ADVICE_PATIENCE`].
 //!
-//! Only the first in home's line asks. It asks again while it waits, since a link may drop a frame and a replica may restart.
+//! Only the first in a line asks. It asks again while it waits, since a link may drop a frame and a replica may restart.
 //!
 //! The turn is given back when home has decided the request, or the request has ended.
 
@@ -98,11 +98,13 @@ impl Turns {
     }
 
     /// Asks for the turns that are wanted, and gives back those of requests that are no longer `pending`.
+    /// One that is no longer `deferred` has been sent without its turn, and soon asks no more.
     pub fn tend(
         &mut self,
         now: Moment,
         now_ms: u64,
         is_pending: impl Fn(RequestKey) -> bool,
+        is_deferred: impl Fn(RequestKey) -> bool,
         to: &mut Outbox,
     ) {
         self.wanted.retain(|&key, turn| {
@@ -111,7 +113,8 @@ impl Turns {
                 told.for_each(|replica| to.send(replica, &ToReplica::EndTurn(key)));
                 return false;
             }
-            let waits = !turn.is_given(&self.gone) && now < turn.since + PATIENCE;
+            let waits =
+                !turn.is_given(&self.gone) && (now < turn.since + PATIENCE || is_deferred(key));
             if turn.asked.is_none_or(|(_, last)| waits && last + REPEAT <= now) {
                 let asked_ms = turn.asked.map_or(now_ms, |(first_ms, _)| first_ms);
                 turn.asked = Some((asked_ms, now));

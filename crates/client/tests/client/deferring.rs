@@ -863,6 +863,49 @@ async fn a_turn_is_asked_for_again_with_its_first_date_from_those_that_have_not_
 }
 
 #[tokio::test(start_paused = true)]
+async fn it_is_asked_for_as_long_as_its_callers_patience_lasts() {
+    let mut scene = Scene::crowded(0).await;
+    scene.offer(0, &[0; 99], Patience::Limited(Duration::from_secs(8)));
+    scene.listen(4_000).await;
+    let heard = scene.stage.heard_after(1_000).await;
+    assert_ne!(heard.by(|it| matches!(it, ToReplica::WantTurn { .. })), []);
+}
+
+/// Other clients' payrolls for that shard have all the turns that there are for it.
+#[tokio::test(start_paused = true)]
+async fn payrolls_that_get_no_turn_for_a_stopped_shard_cost_no_transfer_that_stays_at_home() {
+    let mut scene = Scene::crowded(0).await;
+    scene.grants_behind = vec![ShardId(1)];
+    scene.run(1, (1, &[0]), usize::MAX).await;
+    for _ in 0..8 {
+        scene.offer(0, &[1; 99], PATIENCE);
+        for _ in 0..2 {
+            scene.offer(0, &[0], PATIENCE);
+            scene.run(5, (0, &[]), usize::MAX).await;
+        }
+    }
+    assert_eq!(scene.finish(usize::MAX).await, 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_do_those_that_stood_in_line_before_it_stopped_and_each_still_goes_in_its_turn() {
+    let mut scene = Scene::crowded(0).await;
+    scene.run(1, (1, &[0]), 0).await;
+    let payrolls = [(); 2].map(|()| scene.offer(0, &[1; 99], PATIENCE));
+    let light = scene.offer(0, &[0], PATIENCE);
+    scene.listen(100).await;
+    assert!(!scene.has(&light));
+    scene.grants_behind = vec![ShardId(1)];
+    scene.run(2, (0, &[]), usize::MAX).await;
+    assert!(scene.has(&light));
+    for payroll in &payrolls {
+        scene.run(2, (0, &[]), usize::MAX).await;
+        scene.give_turn(payroll).await;
+        assert!(scene.has(payroll));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_client_that_has_lost_its_links_needs_a_turn_still_and_from_fewer_replicas() {
     for (reached, needed) in [(1, 1), (3, 1), (4, 2)] {
         let mut scene = Scene::crowded(0).await;

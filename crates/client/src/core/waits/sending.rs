@@ -68,7 +68,14 @@ impl Waits {
             waits.range(all_on(key)).any(|(_, it)| !it.is_lookup() && it.lacks(it.path.home))
                 || reservations.range(all_on(key)).next().is_some()
         };
-        allowances.turns.tend(now, *epoch_ms + elapsed_ms, is_pending, &mut routes.outbox);
+        let is_deferred = |key| waits.range(all_on(key)).any(|(_, it)| it.unsent.is_some());
+        allowances.turns.tend(
+            now,
+            *epoch_ms + elapsed_ms,
+            is_pending,
+            is_deferred,
+            &mut routes.outbox,
+        );
     }
 
     pub fn allowances(&self) -> &Allowances {
