@@ -220,7 +220,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [L15. The gauge of missing history read 0 for segments that a store had lost](bug-l15-silent-losses.md) | Fixed |
 | [L16. A disk without its `identity` was taken for the replica's own](bug-l16-nameless-disk.md) | Fixed |
 | [L17. After one failed sync, a power cut took what later syncs had confirmed](bug-l17-failed-syncs.md) | Open |
-| [L18. Replicas that share a store deleted each other's snapshot](bug-l18-deleted-snapshot.md) | Fixed |
+| [L18. Replicas that share a store deleted each other's snapshot](bug-l18-deleted-snapshot.md) | Open |
 | [W1. A payroll that was run again after an outage paid twice](bug-w1-payroll-after-an-outage.md) | Fixed |
 | [W2. A payroll whose lines were sorted was paid again](bug-w2-sorted-lines.md) | Fixed |
 | [W3. A file that was edited while a run was in doubt paid a payee twice](bug-w3-edited-while-in-doubt.md) | Fixed |
@@ -279,7 +279,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [S13. The proof of one's own balance gave away a neighbour's payment](bug-s13-guessable-neighbours.md) | Fixed |
 | [T1. When CPU falls in a surge, repeats and lookups choke the shard](bug-t1-the-slump.md) | Open |
 | [T2. What is admitted is not tied to the floor of speed](bug-t2-the-floor.md) | Open |
-| [T3. A liar kept its view open for five to seven waits, or for as long as the last stall](bug-t3-long-turns.md) | Fixed |
+| [T3. A liar kept its view open for five to seven waits, or for as long as the last stall](bug-t3-long-turns.md) | Open |
 | [T4. At a distance, liars that dropped slices aborted healthy transfers](bug-t4-dropped-slices.md) | Fixed |
 | [T5. A read at a second gateway got a 503 after 5 s, with no fault](bug-t5-displaced-pulses.md) | Fixed |
 | [T6. A repeat of a decided key got a 429](bug-t6-a-429-for-a-decided-key.md) | Open |

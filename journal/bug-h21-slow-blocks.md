@@ -28,6 +28,7 @@ The three others saw nothing come late, since a replica casts no vote for a bloc
 **A replica that never gave up.** A block counted as late only if its receiver had given up on the view itself. Liars cancelled the overtime of four replicas, and then showed the fifth, which got blocks 4 s late and
 still had overtime, that each view was over. It gave up on none, so nobody saw anything come late, and no block became final again. A block now also counts as late if its view has ended.
 `overtime::a_slow_replica_that_liars_keep_from_voting_is_not_taken_for_lost` had passed on the blocks before that halt, and now also asks for later ones.
+An independent attempt played that attack in eight other forms, with the liars and the slow replica in other places, delays of 1.3 to 9 s, and a link that closed for up to 200 s, and the shard went on in each.
 
 **This was T20.** The stalls under Cost broke the 10 s with no liar, and the tests above make too few transfers to meet one. With blocks of 4 s every third transfer took 38 s, and 60 to 66 s with two replicas down.
 With blocks of 2.5 s every third took nearly 11 s. `thin_links::a_shard_whose_blocks_stay_slow_does_not_stall_again_and_again` showed it. A pulse now [leaves the overtime that it needed](bug-t20-forgotten-overtime.md).

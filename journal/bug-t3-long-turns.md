@@ -1,5 +1,7 @@
 # T3: a liar kept its view open for five to seven waits, or for as long as the last stall
 
+**Status.** Open. Liars can still lengthen their views by [a lag that they fake](#what-the-third-fix-missed).
+
 **How it showed.** Two liars led just as a quorum came back. With two plans and a header each, a transfer took 10.75 s. With proposals for views long past, it took 34 s.
 
 **Cause.** A plan, a header and any proposal for an earlier view each started the wait again. The assertion counted three waits for each liar, and left out
@@ -39,3 +41,11 @@ A lag is **steady** as far as the latest views of five leaders have all had it. 
 
 **Left.** A lag that has just begun takes five views to become steady, and those may be lost. Two liars that do not lead in a row may be able to cause a lag in five views, and so have views of 5 s.
 A correct leader then comes between theirs. No test plays that, and none of this was measured on real processes.
+
+## What the third fix missed
+
+**Liars can fake a steady lag.** An independent attempt had two liars in a row spread their plans over five views, while the two leaders after them were out. A plan is executed until one for a later view has come,
+so their four plans reached four views, and the first for their next turn a fifth. The quorum came back in that view. The three lost views took 2.8, 3.4 and 4.4 s, and a transfer 10.8 s.
+With much the same plans in only four views it took 8.6 s. `long_turns::nor_do_they_if_the_liars_spread_their_plans_over_five_views` shows it, with the same presumed 20 µs for a leg.
+
+No fix was built. To execute no plan for a past view would not be enough, since its header has it executed too, and the test charges nothing for that. To drop the steady lag brings back the stalls above, which need no liar.

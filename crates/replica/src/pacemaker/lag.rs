@@ -32,7 +32,7 @@ impl Lag {
         self.value
     }
 
-    /// As much of it as the latest views of five leaders have all had. The plans of two liars in a row reach only four.
+    /// As much of it as the latest views of five leaders have all had. Liars' plans can reach so many while the next leaders are out (T3).
     pub fn steady(&self) -> Duration {
         if self.by_leader.is_full() { self.by_leader.value.min(self.value) } else { Duration::ZERO }
     }

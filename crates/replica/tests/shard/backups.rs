@@ -4,7 +4,7 @@ use std::{
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, stream::BoxStream};
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_archive::{Archive, MemoryStore, Reply, Segment, Store, StoreFailure};
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::{Action, Few, Outcome::Committed, catalog::SEGMENT_AGE_MS, encode};
 use tallyport_replica::{Limits, backup::Findings};
 use tokio::{runtime, time::sleep};
@@ -34,6 +35,8 @@ struct Watched {
     /// Whether every read of a snapshot but the first is cut short.
     garbles: bool,
     snapshot_reads: Arc<AtomicUsize>,
+    /// Whether every read of anything is, for now.
+    garbles_all: Arc<AtomicBool>,
 }
 
 impl Watched {
@@ -53,7 +56,7 @@ impl Store for Watched {
         let is_garbled = self.garbles
             && name.contains("snapshot")
             && self.snapshot_reads.fetch_add(1, Relaxed) > 0;
-        let range = if is_garbled { 0..1 } else { range };
+        let range = if is_garbled || self.garbles_all.load(Relaxed) { 0..1 } else { range };
         let (read, longest) = (self.inner.get_range(name, range), self.longest_read.clone());
         let time = if name.contains("snapshot") { self.snapshot_time } else { Duration::ZERO };
         let note = move |bytes: &Option<Bytes>| {
@@ -107,6 +110,47 @@ async fn nor_does_one_that_cannot_read_back_what_a_head_rests_on() {
         assert!(store.has("snapshot") || !store.has("head"), "a head rests on nothing");
     }
     assert!(store.has("head"));
+}
+
+/// The shard has stalled at the block of its only snapshot.
+#[tokio::test(start_paused = true)]
+async fn nor_does_one_that_cannot_read_the_head_either() {
+    let store = Watched::default();
+    let (mut shard, _) = store.shard(20).await;
+    assert_eq!(shard.pay().await, Some(Committed));
+    shard.wires.tap(|_, _, _, _| false);
+    sleep(Duration::from_secs(30)).await;
+    store.inner.objects().clear();
+    sleep(Duration::from_secs(30)).await;
+    assert!(store.has("snapshot"));
+    store.garbles_all.store(true, Relaxed);
+    sleep(Duration::from_secs(15)).await;
+    assert!(store.has("snapshot"), "the only snapshot has been deleted");
+}
+
+/// Its name and its length stay.
+#[tokio::test(start_paused = true)]
+#[known_issue(L18)]
+async fn a_backup_with_a_spoiled_object_is_whole_again_within_two_minutes() {
+    let mut broken = Vec::new();
+    for spoiled in ["snapshot", "blocks"] {
+        let store = Watched::default();
+        let (mut shard, archive) = store.shard(0).await;
+        assert_eq!(shard.pay().await, Some(Committed));
+        sleep(Duration::from_secs(10)).await;
+        shard.wires.tap(|_, _, _, _| false);
+        let height = shard.status(0).await.tip.unwrap().header.height;
+        if let Some((_, bytes)) = store.inner.objects().iter_mut().find(|it| it.0.contains(spoiled))
+        {
+            *bytes = vec![0; bytes.len()].into();
+        }
+
+        sleep(Duration::from_secs(120)).await;
+        let findings = Findings::of(&[archive], &mut StdRng::seed_from_u64(0)).await.unwrap();
+        let reached = findings.rebuilt.map(|it| it.ledger.header().height);
+        broken.extend((reached < Some(height)).then_some((spoiled, reached, height)));
+    }
+    assert_eq!(broken, []);
 }
 
 #[tokio::test(start_paused = true)]

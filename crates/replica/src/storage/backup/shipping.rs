@@ -104,7 +104,9 @@ impl Shipper {
     ) -> Option<Work> {
         match step {
             Step::Looked { head, has_gap } => {
+                let is_headless = head.is_none();
                 let head = head.and_then(|bytes| Head::load(&bytes, &self.archive, rng));
+                let is_blind = !is_headless && head.is_none();
                 self.reached = head.as_ref().map_or(0, |head| head.latest.header.height);
                 let base = head.as_ref().map(|head| head.base.height);
                 self.unsound = base.filter(|_| has_gap || base == self.unsound);
@@ -112,6 +114,7 @@ impl Shipper {
                 let has_work = chain.tip().height >= self.reached + u64::from(is_sound);
                 if let Some(latest) = chain.certified().filter(|_| has_work) {
                     let turn = Turn::plan(self.archive.clone(), head, is_sound, latest, chain, log);
+                    let turn = Turn { is_blind, ..turn };
                     return Some(turn.take().unwrap_or_else(Step::Failed).boxed());
                 }
                 self.is_failing = false;
@@ -154,6 +157,8 @@ struct Turn {
     /// What the old head said, if that is sound.
     base: Option<Base>,
     snapshot: Option<Bytes>,
+    /// Whether the store has a head that could not be read. That may rest on any snapshot.
+    is_blind: bool,
 }
 
 impl Turn {
@@ -170,7 +175,7 @@ impl Turn {
         let base = head.map(|head| head.base).filter(|_| is_sound);
         let is_due = blocks.is_empty() || base.is_none_or(Base::is_worn);
         let snapshot = is_due.then(|| save_snapshot(&latest, chain.ledger()));
-        Self { archive, log: log.clone(), latest, blocks, base, snapshot }
+        Self { archive, log: log.clone(), latest, blocks, base, snapshot, is_blind: false }
     }
 
     async fn take(self) -> Result<Step, StoreFailure> {
@@ -211,6 +216,7 @@ impl Turn {
     async fn save(&self, snapshot: &Bytes) -> Result<Option<Base>, StoreFailure> {
         let (height, snapshot_bytes) = (self.latest.header.height, snapshot.len() as u64);
         let object = Object::Snapshot { height };
+        let was_there = self.is_blind && Object::list(&self.archive).await?.contains(&object);
         object.put(&self.archive, snapshot.clone()).await?;
         let read = self.archive.store().get(&object.name(&self.archive), snapshot_bytes);
         let read = read.await?.unwrap_or_default();
@@ -221,7 +227,7 @@ impl Turn {
             }
             // Or only the read was wrong.
             let head = Object::Head.get(&self.archive).await?.and_then(|it| decode(&it).ok());
-            if head.is_none_or(|head: Head| head.base.height != height) {
+            if !was_there && head.is_none_or(|head: Head| head.base.height != height) {
                 self.archive.store().delete(&object.name(&self.archive)).await?;
             }
             return Ok(None);
