@@ -219,7 +219,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [L14. Losing the segment that carried an index hid all the segments before it](bug-l14-lost-index.md) | Fixed |
 | [L15. The gauge of missing history read 0 for segments that a store had lost](bug-l15-silent-losses.md) | Fixed |
 | [L16. A disk without its `identity` was taken for the replica's own](bug-l16-nameless-disk.md) | Fixed |
-| [L17. After one failed sync, a power cut took what later syncs had confirmed](bug-l17-failed-syncs.md) | Open |
+| [L17. After one failed sync, a power cut took what later syncs had confirmed](bug-l17-failed-syncs.md) | Fixed |
 | [L18. Replicas that share a store deleted each other's snapshot](bug-l18-deleted-snapshot.md) | Open |
 | [W1. A payroll that was run again after an outage paid twice](bug-w1-payroll-after-an-outage.md) | Fixed |
 | [W2. A payroll whose lines were sorted was paid again](bug-w2-sorted-lines.md) | Fixed |

@@ -4,7 +4,7 @@
 
 **Cause.** `fjall` leaves out a last write that lacks its end. One that has its end and lacks its middle it takes for damage. It takes a request of over 512 bytes, such as a payroll.
 
-**Fix.** After that error the gateway [spoils the end](../crates/gateway/src/journal.rs) of the last write, and tries once more. Nobody was answered for a write that was not synced. If the fault lies earlier,
+**Fix.** After that error the gateway [cuts off](../crates/gateway/src/journal.rs) the last write, and tries once more. Nobody was answered for a write that was not synced. If the fault lies earlier,
 the journal is put back as it was, and the gateway still refuses to start.
 
 **Test.** `crashes::a_gateway_starts_with_what_it_had_accepted_although_its_last_write_is_torn`.

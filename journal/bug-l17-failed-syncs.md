@@ -8,8 +8,8 @@ The next recovery ended the journal at that hole.
 
 A replica had the same mistake. It read a file of history that an earlier run had failed to sync, synced it with success, and counted it as held.
 
-**Fix.** What an earlier run may have failed to sync is written again before anything rests on it. A gateway [rewrites what the disk lacks of its journal](../crates/gateway/src/journal.rs) in place whenever it opens its
-request store, which needs no room. A replica rewrites each file of history that its inventory does not name.
+**Fix.** What an earlier run may have failed to sync is written again before anything rests on it. A gateway [rewrites what the disk lacks of its journal](../crates/gateway/src/journal.rs) whenever it opens its
+request store. A replica rewrites each file of history that its inventory does not name.
 
 **Tests.** `mounts::a_gateway_whose_sync_once_failed…`, which needs root and uses the real kernel, and the archive's `unreadable::files_whose_sync_failed…`, in which `MemoryDisk` plays the kernel.
 
@@ -22,20 +22,35 @@ such as a vote, and the next start saw only a tear. With direct I/O a replay now
 **What the first fix broke.** A gateway wrote its whole journal again at every opening, so such a power cut could take any request that had a 202. It now reads the journal twice, from the cache and past it,
 and writes only the sectors that differ. `an_opening_writes_no_sector_that_the_disk_has`, in the gateway's `journal.rs`, failed before.
 
-A log without direct I/O still had its last write made again in place. A replay now copies that segment, syncs the copy and renames it, and writes in place only if the disk is full.
-`a_garbled_replay_without_direct_io_takes_no_synced_record`, in `log_crashes`, failed before. `disks` tests the copy in a real folder. Run by hand, it was made on ramfs, and declined on a tmpfs without room.
+A log without direct I/O still had its last write made again in place. A replay now copies that segment, syncs the copy and renames it.
+`a_garbled_replay_without_direct_io_takes_no_synced_record`, in `log_crashes`, failed before. `disks` tests the copy in a real folder.
 
 Dropping the cached pages, so as to write nothing at all, was considered and not tried. The kernel may keep a page without saying so, and the first bug would then be back.
 
-**What is left.** Durable sectors are still written again in three places. That is safe only on a disk that leaves each byte old or new in a power cut.
-
-- `fjall` starts each write where the last one ended, in the middle of a sector. It always has, and no fix was tried: each write would have to be padded to a sector's end. `a_power_cut_that_garbles_a_write_leaves_the_one_before_it` shows it.
-- Without direct I/O a gateway cannot tell what the disk has, and writes its whole journal again. A copy would have to be made before `fjall` opens the store, and under its lock. That was not tried. `an_opening_without_direct_io_writes_no_sector_that_the_disk_has` shows it.
-- Without direct I/O and without room for a copy, a replay makes the log's last write again in place. `a_garbled_replay_without_direct_io_or_room_takes_no_synced_record` shows it.
-
-A file system that accepts direct I/O and still reads from a cache would hide a failed sync from both the gateway and the log. None was tried.
-
 **What the copy missed.** It read the segment afresh, so a page that the cache had dropped since the replay was copied as the disk had it, with a hole. The copy now gets the last write as the replay read it.
-`a_renewed_file_has_the_sectors_that_were_read…`, in `disks`, tests that. No page was really dropped.
+`a_renewed_file_has_the_sectors_that_were_read…`, in `disks`, and `a_replay_keeps_its_last_write_as_it_read_it`, in `log_crashes`, test that. No page was really dropped.
+A gateway had the same gap between `fjall`'s reading of the journal and its own. Its own now comes first. No test drops a page there.
 
-**Cost.** Each opening of a request store reads its journals once more from the cache and once from the disk, and they are at most about 256 MiB. A replica that has lost its inventory writes all its files of history once more. Without direct I/O, each start copies one segment of the log, which is 4 MiB. None of this was timed.
+**The last three places** in which a durable sector was written again each had a test that failed before.
+
+- `fjall` started each write where the last one ended, in the middle of a sector. Each write to the request store is now padded to whole sectors of 4 KiB, with a value in a table of its own. That needs the write's
+  length, so the journal is not compressed. Removals are padded and synced too, so that only one write is ever in flight. An opening cuts off a write that is short or garbled, and so goes on at a sector's start.
+  A journal from before this is left as it is, and a new one is begun. The tests are `a_power_cut_that_garbles_a_write_leaves_the_one_before_it` and three that follow it in the gateway's `journal.rs`.
+- Without direct I/O a gateway wrote its whole journal again. It now copies the journal and renames the copy, under `fjall`'s lock and before `fjall` reads it. So it does if a direct read fails.
+  The test is `an_opening_without_direct_io_writes_no_sector_that_the_disk_has`.
+- Without direct I/O and without room for a copy, a replay made the log's last write again in place. It now removes unused segments first, and otherwise fails with a full disk.
+  The test is `a_garbled_replay_without_direct_io_or_room_takes_no_synced_record`.
+
+The gateway's tests of crashes, full disks and a failed sync also passed once with a preloaded library that refused direct I/O. No power was really cut.
+
+**What is assumed.** [A disk](../docs/runbook.md#what-a-disk-must-do) garbles only the 4 KiB sectors that are being written. A file system that accepts direct I/O and still reads from a cache
+would hide a failed sync from both the gateway and the log. None was tried.
+
+**Cost.** A 202 takes up to 8 KiB of journal, half to keep it and half to remove it, where it took a few hundred bytes. Writes that share a sync share their padding, and a request that gets no 202 writes nothing.
+A removal now takes a sync. The caller's outcome does not wait for it, but the next 202 may.
+
+The journal's limit went from 256 MiB to 64 MiB, since it fills sooner. In one run of 60,000 values of 200 bytes, each kept and removed by itself, a new journal was begun about every 8,000,
+and the journals took at most 133 MB. So 400 gateways on one machine can take 53 GB, once each has given some 16,000 lone 202s.
+
+Each opening of a request store reads its journals once more from the cache and once from the disk, or copies them. A replica that has lost its inventory writes all its files of history once more.
+Without direct I/O, a replica needs 4 MiB free to start, and a gateway needs room for its largest journal to give 202s. Both wait for that room, where they went on before. Nothing here was timed.

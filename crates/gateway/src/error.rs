@@ -32,6 +32,8 @@ pub enum Error {
     Stopped,
     #[error("the gateway's disk is full")]
     DiskFull,
+    #[error("the gateway's disk is full: without direct I/O, it needs {bytes} bytes for a copy of {}", path.display())]
+    NoRoomForCopy { path: PathBuf, bytes: u64 },
     #[error(transparent)]
     Client(#[from] tallyport_client::Error),
 }
@@ -45,7 +47,7 @@ impl Error {
     /// Whether a write was refused. A quota refuses some while the disk seems to have room.
     pub(crate) fn is_a_refused_write(&self) -> bool {
         let cause = match self {
-            Self::Stopped => return true,
+            Self::Stopped | Self::NoRoomForCopy { .. } => return true,
             Self::File { cause, .. } => Some(cause),
             _ => {
                 iter::successors(self.source(), |&it| it.source()).find_map(|it| it.downcast_ref())

@@ -91,7 +91,9 @@ impl Disk {
     ) -> Result<Self, Error> {
         let (draft, failure) = (path.with_extension("new"), |cause| Error::file(path, cause));
         let folder = lock_folder_of(path).map_err(failure)?;
-        if !path.try_exists().map_err(failure)? {
+        if path.try_exists().map_err(failure)? {
+            journal::rewrite(path)?;
+        } else {
             match fs::remove_dir_all(&draft) {
                 Err(cause) if cause.kind() != ErrorKind::NotFound => return Err(failure(cause)),
                 _ => drop(Self::open_in_place(&draft, owner, commit_seconds.clone()).await?),
@@ -108,24 +110,14 @@ impl Disk {
         owner: (Digest, u32),
         commit_seconds: Histogram,
     ) -> Result<Self, Error> {
-        let open = || Store::open(path, commit_seconds.clone());
-        let store = match open() {
-            Err(Error::Store(fjall::Error::JournalRecovery(_))) => {
-                journal::without_last_write(path, open).map_err(|it| Error::file(path, it))??
-            }
-            opened => opened?,
-        };
-        if let Err(error) = journal::rewrite(path) {
-            tracing::error!(%error, "cannot write");
-            return Err(Error::Stopped);
-        }
+        let store = Store::open(path, Keeping::Durable, commit_seconds)?;
         let owners = store.table("owner")?;
         let claim = move |transaction: &mut Transaction| {
             let first = owners.get(transaction, "owner")?.unwrap_or(owner);
             owners.put(transaction, "owner", &first);
             Ok(first)
         };
-        if store.write(Keeping::Durable, claim).await? != owner {
+        if store.write(claim).await? != owner {
             return Err(Error::Foreign(path.to_owned()));
         }
         let (answered, least) = Answered::open(path).map_err(|cause| Error::file(path, cause))?;
@@ -177,7 +169,7 @@ impl RequestStore for DiskRequestStore {
             Ok(count)
         };
         async move {
-            let count = disk.store.write(Keeping::Durable, file).await?;
+            let count = disk.store.write(file).await?;
             disk.answered.raise(count).await
         }
         .boxed()
@@ -190,6 +182,6 @@ impl RequestStore for DiskRequestStore {
             open.remove(transaction, id.0);
             Ok(())
         };
-        async move { _ = disk.store.write(Keeping::Unsynced, remove).await }.boxed()
+        async move { _ = disk.store.write(remove).await }.boxed()
     }
 }

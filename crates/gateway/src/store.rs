@@ -1,14 +1,15 @@
 //! Ordered tables on disk, with one writer that commits in groups.
 //!
 //! A write is a function. The writer's thread runs those that are waiting one after another in one
-//! transaction, syncs it if any of them must be [durable](Keeping::Durable), and only then answers them.
+//! transaction, syncs it if the store is [durable](Keeping::Durable), and only then answers them.
 //! So each is atomic and sees all before it, and one sync serves however many arrived during the last.
 //!
 //! The first failure stops the writer: after a failed sync, nobody knows what is on disk. The store's
 //! owner keeps it in a [`Slot`], and opens it afresh once the disk [has room](has_room).
 
 use std::{
-    iter, marker::PhantomData, ops::RangeBounds, path::Path, sync::Arc, thread, time::Instant,
+    collections::HashMap, iter, marker::PhantomData, ops::RangeBounds, path::Path, sync::Arc,
+    thread, time::Instant,
 };
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
@@ -25,7 +26,7 @@ use tokio::{
     task::spawn_blocking,
 };
 
-use crate::Error;
+use crate::{Error, journal};
 
 /// The most writes that wait, and so the most in a group. Further writers wait for a place.
 const QUEUED_WRITES: usize = 4_096;
@@ -36,15 +37,31 @@ const MEMTABLE_BYTES: u64 = 4 << 20;
 /// The most journal that a start has to replay.
 const JOURNAL_BYTES: u64 = 256 << 20;
 
+/// The same for a durable store, whose padding fills a journal sooner. `fjall` allows no less.
+const PADDED_JOURNAL_BYTES: u64 = 64 << 20;
+
+/// The table of a durable store that takes its padding, and the one key there.
+const PADDING: &str = "padding";
+
 /// With less than this free, a disk counts as full.
 const LEAST_FREE_BYTES: u64 = 256 << 10;
 
-pub type Transaction<'a> = fjall::SingleWriterWriteTx<'a>;
+/// The changes of one group of writes.
+pub struct Transaction<'a> {
+    changes: fjall::SingleWriterWriteTx<'a>,
+    /// In a durable store, the length of the latest value of each key that it changes, by table and key.
+    lengths: Option<HashMap<(u64, Vec<u8>), usize>>,
+}
 
-/// What a write must outlast.
+/// What a table can be read through.
+pub trait View {
+    fn readable(&self) -> &impl Readable;
+}
+
+/// What a store's writes must outlast.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Keeping {
-    /// A power cut.
+    /// A power cut. Each group is [whole sectors](journal), and is synced before the next is written.
     Durable,
     /// Only the process. It costs no sync.
     Unsynced,
@@ -56,7 +73,7 @@ type Reply = Box<dyn FnOnce()>;
 
 pub struct Store {
     database: SingleWriterTxDatabase,
-    writes: mpsc::Sender<(Keeping, Write)>,
+    writes: mpsc::Sender<Write>,
     _writer: Writer,
 }
 
@@ -73,16 +90,22 @@ impl Drop for Writer {
 
 impl Store {
     /// Opens or creates a store in a folder of its own, and times its commits in `commit_seconds`.
-    pub fn open(path: &Path, commit_seconds: Histogram) -> Result<Self, Error> {
-        let builder = SingleWriterTxDatabase::builder(path).max_journaling_size(JOURNAL_BYTES);
-        let database = builder.worker_threads(2).open().map_err(|error| match error {
-            fjall::Error::Locked => Error::Locked(path.to_owned()),
-            error => error.into(),
-        })?;
+    pub fn open(path: &Path, keeping: Keeping, commit_seconds: Histogram) -> Result<Self, Error> {
+        let open = || open_database(path, keeping);
+        let (database, padding) = match keeping {
+            Keeping::Durable => {
+                let database = journal::recover(path, open)?;
+                let padding = open_keyspace(&database, PADDING)?;
+                (database, Some(padding))
+            }
+            Keeping::Unsynced => (open()?, None),
+        };
         let (writes, mut queue) = mpsc::channel(QUEUED_WRITES);
         let writer = database.clone();
         let write = move || {
-            if let Err(error) = commit_groups(&writer, &mut queue, &commit_seconds) {
+            if let Err(error) =
+                commit_groups(&writer, padding.as_ref(), &mut queue, &commit_seconds)
+            {
                 tracing::error!(%error, "cannot write");
             }
         };
@@ -92,19 +115,12 @@ impl Store {
     }
 
     pub fn table<V>(&self, name: &str) -> Result<Table<V>, Error> {
-        // Neighbouring receipts share most of their paths, so they compress well.
-        let options = || {
-            KeyspaceCreateOptions::default()
-                .max_memtable_size(MEMTABLE_BYTES)
-                .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4))
-        };
-        Ok(Table(self.database.keyspace(name, options)?, PhantomData))
+        Ok(Table(open_keyspace(&self.database, name)?, PhantomData))
     }
 
     /// Runs `change`, and returns its result once that is kept.
     pub async fn write<T: Send + 'static>(
         &self,
-        keeping: Keeping,
         change: impl FnOnce(&mut Transaction) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let (reply, answer) = oneshot::channel();
@@ -112,7 +128,7 @@ impl Store {
             let result = change(transaction)?;
             Ok(Box::new(move || drop(reply.send(result))))
         });
-        self.writes.send((keeping, write)).await.map_err(|_| Error::Stopped)?;
+        self.writes.send(write).await.map_err(|_| Error::Stopped)?;
         answer.await.map_err(|_| Error::Stopped)
     }
 
@@ -171,48 +187,106 @@ impl<T: Send + Sync + 'static> Slot<T> {
     }
 }
 
+fn open_database(path: &Path, keeping: Keeping) -> Result<SingleWriterTxDatabase, Error> {
+    let builder = SingleWriterTxDatabase::builder(path).worker_threads(2);
+    let builder = match keeping {
+        // Compression would hide how long a write is.
+        Keeping::Durable => builder
+            .max_journaling_size(PADDED_JOURNAL_BYTES)
+            .journal_compression(CompressionType::None),
+        Keeping::Unsynced => builder.max_journaling_size(JOURNAL_BYTES),
+    };
+    builder.open().map_err(|error| match error {
+        fjall::Error::Locked => Error::Locked(path.to_owned()),
+        error => error.into(),
+    })
+}
+
+fn open_keyspace(
+    database: &SingleWriterTxDatabase,
+    name: &str,
+) -> Result<SingleWriterTxKeyspace, Error> {
+    // Neighbouring receipts share most of their paths, so they compress well.
+    let options = || {
+        KeyspaceCreateOptions::default()
+            .max_memtable_size(MEMTABLE_BYTES)
+            .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4))
+    };
+    Ok(database.keyspace(name, options)?)
+}
+
+/// Only a durable store has `padding`.
 fn commit_groups(
     database: &SingleWriterTxDatabase,
-    queue: &mut mpsc::Receiver<(Keeping, Write)>,
+    padding: Option<&SingleWriterTxKeyspace>,
+    queue: &mut mpsc::Receiver<Write>,
     commit_seconds: &Histogram,
 ) -> Result<(), Error> {
+    let mode = if padding.is_some() { PersistMode::SyncData } else { PersistMode::Buffer };
     while let Some(first) = queue.blocking_recv() {
         let began = Instant::now();
         let group = iter::once(first).chain(iter::from_fn(|| queue.try_recv().ok()));
         let group = Vec::from_iter(group.take(QUEUED_WRITES));
-        let is_synced = group.iter().any(|(keeping, _)| *keeping == Keeping::Durable);
-        let mode = if is_synced { PersistMode::SyncData } else { PersistMode::Buffer };
-        let mut transaction = database.write_tx().durability(Some(mode));
-        let replies = group.into_iter().map(|(_, write)| write(&mut transaction));
+        let changes = database.write_tx().durability(Some(mode));
+        let mut transaction = Transaction { changes, lengths: padding.map(|_| HashMap::new()) };
+        let replies = group.into_iter().map(|write| write(&mut transaction));
         let replies: Vec<Reply> = replies.collect::<Result<_, _>>()?;
-        transaction.commit()?;
+        let Transaction { mut changes, lengths } = transaction;
+        if let Some((padding, lengths)) = padding.zip(lengths) {
+            let items = lengths.iter().map(|((_, key), length)| key.len() + length);
+            changes.insert(padding, PADDING, journal::padding(items.chain([PADDING.len()])));
+        }
+        changes.commit()?;
         commit_seconds.observe(began.elapsed().as_secs_f64());
         replies.into_iter().for_each(|reply| reply());
     }
     Ok(())
 }
 
+impl Transaction<'_> {
+    fn note(&mut self, table: &SingleWriterTxKeyspace, key: &[u8], length: usize) {
+        if let Some(lengths) = &mut self.lengths {
+            lengths.insert((table.inner().id(), key.to_vec()), length);
+        }
+    }
+}
+
+impl View for Transaction<'_> {
+    fn readable(&self) -> &impl Readable {
+        &self.changes
+    }
+}
+
+impl View for Snapshot {
+    fn readable(&self) -> &impl Readable {
+        self
+    }
+}
+
 /// Values of one type, in the order of their keys' bytes.
 pub struct Table<V>(SingleWriterTxKeyspace, PhantomData<fn() -> V>);
 
 impl<V: BorshSerialize + BorshDeserializeBounded> Table<V> {
-    pub fn get(&self, view: &impl Readable, key: impl AsRef<[u8]>) -> Result<Option<V>, Error> {
-        Ok(view.get(&self.0, key)?.map(|bytes| decode(&bytes)).transpose()?)
+    pub fn get(&self, view: &impl View, key: impl AsRef<[u8]>) -> Result<Option<V>, Error> {
+        Ok(view.readable().get(&self.0, key)?.map(|bytes| decode(&bytes)).transpose()?)
     }
 
     pub fn range<K: AsRef<[u8]>>(
         &self,
-        view: &impl Readable,
+        view: &impl View,
         keys: impl RangeBounds<K>,
     ) -> impl Iterator<Item = Result<V, Error>> {
-        view.range(&self.0, keys).map(|found| Ok(decode(&found.value()?)?))
+        view.readable().range(&self.0, keys).map(|found| Ok(decode(&found.value()?)?))
     }
 
     pub fn put(&self, transaction: &mut Transaction, key: impl AsRef<[u8]>, value: &V) {
-        transaction.insert(&self.0, key.as_ref(), encode(value));
+        let value = encode(value);
+        transaction.note(&self.0, key.as_ref(), value.len());
+        transaction.changes.insert(&self.0, key.as_ref(), value);
     }
 
     pub fn remove(&self, transaction: &mut Transaction, key: impl AsRef<[u8]>) {
-        transaction.remove(&self.0, key.as_ref());
+        transaction.note(&self.0, key.as_ref(), 0);
+        transaction.changes.remove(&self.0, key.as_ref());
     }
 }

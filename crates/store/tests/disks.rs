@@ -208,7 +208,7 @@ async fn a_real_file_is_renewed_without_a_write_to_its_old_sectors() {
     let old = std::fs::File::open(folder.path().join("file")).unwrap();
     old.set_modified(std::time::UNIX_EPOCH).unwrap();
 
-    assert!(disk.renew("file", 0, sector(1)).await.unwrap());
+    disk.renew("file", 0, sector(1)).await.unwrap();
     disk.write_sectors("file", SECTOR_BYTES as u64, sector(2)).await.unwrap();
     let read = disk.read_sectors("file", 0..2 * SECTOR_BYTES as u64).await.unwrap();
     assert_eq!(read, [sector(1), sector(2)].concat());
@@ -225,7 +225,7 @@ async fn a_renewed_file_has_the_sectors_that_were_read_though_the_cache_has_drop
     disk.allocate("file", 4 << 20).await.unwrap();
     disk.write_sectors("file", 0, sector(1)).await.unwrap();
 
-    assert!(disk.renew("file", SECTOR_BYTES as u64, sector(2)).await.unwrap());
+    disk.renew("file", SECTOR_BYTES as u64, sector(2)).await.unwrap();
     let read = disk.read_sectors("file", 0..3 * SECTOR_BYTES as u64).await.unwrap();
     assert!(read == [sector(1), sector(2), sector(0)].concat());
 }

@@ -149,6 +149,8 @@ fn after_a_failed_sync_none_resolves() {
 #[test]
 fn a_full_disk_is_said_to_be_full_and_loses_nothing() {
     let store = Store::counting_to(3);
+    // Without direct I/O its replay would wait for room.
+    store.disk.set_direct();
     store.disk.set_capacity(Some(3 * CONFIG.segment_bytes));
     store.log.append(&[1; 200_000]);
     assert!(complete(store.driver.0).to_string().ends_with("the disk is full"));

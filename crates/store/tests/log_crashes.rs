@@ -6,8 +6,9 @@ use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use proptest::{collection::vec, prelude::*, sample::Index};
 use support::{Driver, complete, poll, rng, stepped_disk};
-use tallyport_known_issue::known_issue;
-use tallyport_store::{Log, LogConfig, MemoryDisk, Position, SECTOR_BYTES, StoreError, Writer};
+use tallyport_store::{
+    Disk, Log, LogConfig, MemoryDisk, Position, SECTOR_BYTES, StoreError, Writer,
+};
 
 const CONFIG: LogConfig =
     LogConfig { segment_bytes: 32 << 10, spare_segments: 2, buffer_bytes: 48 << 10 };
@@ -177,9 +178,6 @@ fn a_write_whose_sync_failed_outlasts_a_power_cut_once_it_has_been_replayed() {
         [100, 10_000, 24_000].into_iter().flat_map(|it| [(it, false), (it, true)])
     {
         let mut model = Model::after(vec![Action::Append(5_000)], 0);
-        if has_room {
-            model.disk.allow_renewal();
-        }
         model.driver.until(model.log.sync());
         model.act(Action::Work(100));
         model.act(Action::Append(size));
@@ -189,6 +187,12 @@ fn a_write_whose_sync_failed_outlasts_a_power_cut_once_it_has_been_replayed() {
         model.disk.fail_syncs(false);
         model.disk.fail_writeback();
 
+        if !has_room {
+            fill(&model.disk);
+            model.disk = model.disk.crash();
+            assert!(matches!(complete(replay(model.disk.clone())), Err(StoreError::Full { .. })));
+            model.disk.set_capacity(None);
+        }
         model.crash(false, &[]);
         assert_eq!(model.promised, 2);
         model.crash(true, &[]);
@@ -202,13 +206,12 @@ fn a_power_cut_that_garbles_what_a_replay_writes_takes_no_synced_record() {
 
 #[test]
 fn a_garbled_replay_without_direct_io_takes_no_synced_record() {
-    garble_replays(MemoryDisk::allow_renewal);
+    garble_replays(|_| {});
 }
 
 #[test]
-#[known_issue(L17)]
 fn a_garbled_replay_without_direct_io_or_room_takes_no_synced_record() {
-    garble_replays(|_| {});
+    garble_replays(fill);
 }
 
 fn garble_replays(prepare: fn(&MemoryDisk)) {
@@ -220,6 +223,36 @@ fn garble_replays(prepare: fn(&MemoryDisk)) {
         model.disk = model.disk.crash();
         poll(&mut replay(model.disk.clone()).boxed(), steps);
         model.disk = model.disk.lose_power_and_garble();
+        model.disk.set_capacity(None);
         model.crash(false, &[]);
     }
+}
+
+/// The spoiled byte stands for a page that the cache has dropped, and that the disk never had.
+#[test]
+fn a_replay_keeps_its_last_write_as_it_read_it() {
+    let mut model = Model::after(vec![Action::Append(100)], 0);
+    model.driver.until(model.log.sync());
+    model.act(Action::Append(5_000));
+    model.driver.until(model.log.sync());
+    model.promised = 2;
+    let disk = model.disk.crash();
+    let mut replay = complete(Log::open(disk.clone(), CONFIG)).unwrap().unwrap();
+    while complete(replay.next()).unwrap().is_some() {}
+    assert!(disk.corrupt("log-0000000000", 2 * SECTOR_BYTES as u64));
+    assert!(complete(replay.finish()).unwrap().is_some());
+    model.crash(true, &[]);
+}
+
+/// A segment that found too little room is left behind, and no layout names it.
+#[test]
+fn a_replay_on_a_full_disk_takes_its_room_from_a_segment_that_was_never_used() {
+    let mut model = Model::after(vec![Action::Append(100), Action::Sync, Action::Work(100)], 0);
+    complete(model.disk.allocate("log-0000000099", CONFIG.segment_bytes)).unwrap();
+    fill(&model.disk);
+    model.crash(false, &[]);
+}
+
+fn fill(disk: &MemoryDisk) {
+    disk.set_capacity(Some(disk.files().iter().map(|(_, bytes)| bytes).sum()));
 }

@@ -245,6 +245,7 @@ impl Dispatcher {
     /// Takes up what is in a request store that has been opened again. Meanwhile some of those requests
     /// have ended, and others may have been repeated.
     pub async fn resume(&self, unsettled: Vec<Record>) {
+        let mut removals = Vec::new();
         for filed in unsettled {
             let (case, _) = self.take_up(filed.clone());
             if case.record.get().request == filed.request {
@@ -255,9 +256,11 @@ impl Dispatcher {
                 case.filed.fetch_max(1 + filed.consents.len(), SeqCst);
             }
             if !case.record.get().is_open() {
-                self.request_store.remove(filed.id()).await;
+                removals.push(self.request_store.remove(filed.id()));
             }
         }
+        // Together, so that they share their syncs.
+        futures::future::join_all(removals).await;
     }
 
     /// The network that it belongs to.

@@ -178,7 +178,7 @@ impl Cache {
             disk.contents.put(transaction, CONTENTS, &(disk.owner, list));
             change(&disk, transaction)
         };
-        open.store.write(Keeping::Unsynced, write).await?;
+        open.store.write(write).await?;
         *open.held.lock() = held;
         Ok(())
     }
@@ -248,7 +248,7 @@ impl Recent {
 
 impl Disk {
     async fn open(path: &Path, owner: Owner, timer: Histogram) -> Result<Self, Error> {
-        let store = Store::open(path, timer)?;
+        let store = Store::open(path, Keeping::Unsynced, timer)?;
         let contents = store.table("contents")?;
         let reader = store.table::<(Owner, Vec<Range<u64>>)>("contents")?;
         let found = store.read(move |view| reader.get(view, CONTENTS)).await?;

@@ -237,23 +237,13 @@ impl Disk for FileDisk {
         })
     }
 
-    fn renew(&self, name: &str, offset: u64, bytes: Bytes) -> Io<bool> {
+    fn renew(&self, name: &str, offset: u64, bytes: Bytes) -> Io<()> {
         let partial = self.0.path.join(format!("{name}{PARTIAL}"));
-        self.run("write", name, move |folder, path| {
+        self.run("copy", name, move |folder, path| {
             let mut copy = fs::read(path)?;
             let place = copy.get_mut(offset as usize..offset as usize + bytes.len());
             place.ok_or(ErrorKind::UnexpectedEof)?.copy_from_slice(&bytes);
-            let Err(error) = folder.replace(path, &partial, &copy) else {
-                return Ok(true);
-            };
-            if_exists(fs::remove_file(&partial))?;
-            match error.kind() {
-                // The rename may have been made.
-                ErrorKind::StorageFull | ErrorKind::QuotaExceeded => {
-                    folder.handle.sync_all().map(|()| false)
-                }
-                _ => Err(error),
-            }
+            folder.replace(path, &partial, &copy).inspect_err(|_| _ = fs::remove_file(&partial))
         })
     }
 

@@ -36,7 +36,6 @@ struct Device {
     capacity_bytes: Option<u64>,
     tells_room: bool,
     is_direct: bool,
-    renews: bool,
     delay: Option<Delay>,
 }
 
@@ -101,11 +100,6 @@ impl MemoryDisk {
     /// Makes it say that it [reads past any cache](Disk::is_direct).
     pub fn set_direct(&self) {
         self.device().is_direct = true;
-    }
-
-    /// Makes it [renew](Disk::renew) a file when asked. Until then it has no room for that.
-    pub fn allow_renewal(&self) {
-        self.device().renews = true;
     }
 
     /// A separate disk with the same contents and settings. To roll back, restart on it later.
@@ -294,18 +288,15 @@ impl Disk for MemoryDisk {
         Box::pin(async move { Ok(is_direct) })
     }
 
-    /// Its cache drops nothing while it has power, so the file has those bytes already.
-    fn renew(&self, name: &str, _offset: u64, _bytes: Bytes) -> Io<bool> {
-        if !self.device().renews {
-            return Box::pin(async { Ok(false) });
-        }
-        let renewal = self.atomically("write", name, |device, name| {
+    fn renew(&self, name: &str, offset: u64, bytes: Bytes) -> Io<()> {
+        self.atomically("copy", name, move |device, name| {
+            device.check_room(device.files.get(name).map_or(0, |file| file.bytes.len()))?;
             let file = device.files.get_mut(name).ok_or(ErrorKind::NotFound)?;
+            file.write(offset as usize, &bytes);
             file.abandoned.clear();
             file.sync();
             Ok(())
-        });
-        Box::pin(async { renewal.await.map(|()| true) })
+        })
     }
 
     fn write_sectors(&self, name: &str, offset: u64, bytes: Bytes) -> Io<()> {

@@ -65,12 +65,10 @@ pub trait Disk: Send + Sync + 'static {
         Box::pin(async { Ok(false) })
     }
 
-    /// Puts a durable copy of an allocated file in its place, atomically. Says whether it could: that takes room.
+    /// Puts a durable copy of an allocated file in its place, atomically. That takes room for both.
     ///
     /// The copy has `bytes` at `offset`. They were read there earlier, from a cache that may since have dropped them.
-    fn renew(&self, _name: &str, _offset: u64, _bytes: Bytes) -> Io<bool> {
-        Box::pin(async { Ok(false) })
-    }
+    fn renew(&self, name: &str, offset: u64, bytes: Bytes) -> Io<()>;
 
     /// Durably overwrites whole sectors of an allocated file, as quickly as the disk can.
     fn write_sectors(&self, name: &str, offset: u64, bytes: Bytes) -> Io<()>;
@@ -121,7 +119,7 @@ impl<D: Disk + ?Sized> Disk for Arc<D> {
         D::is_direct(self, name)
     }
 
-    fn renew(&self, name: &str, offset: u64, bytes: Bytes) -> Io<bool> {
+    fn renew(&self, name: &str, offset: u64, bytes: Bytes) -> Io<()> {
         D::renew(self, name, offset, bytes)
     }
 

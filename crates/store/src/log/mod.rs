@@ -4,8 +4,8 @@
 //! size that are allocated ahead and reused once pruned. A sync pads the last sector and writes
 //! all that is new in one durable operation. One write is in flight at a time, within one segment.
 //!
-//! - **A torn write damages nothing older**, because no sector is written twice. Only without direct I/O,
-//!   and without room to copy a segment, does a replay make the last write again, with the same bytes.
+//! - **A torn write damages nothing older**, because no sector is written twice. Without direct I/O
+//!   a replay copies the last write's segment, and fails if the disk has no room for that.
 //! - **Stale sectors are never valid**, because a reused file's old sectors bear old numbers.
 //! - **A payload cannot pass for the log's own structure**, because every sector starts with a
 //!   header of ours, and only a valid sector is parsed, from its start.

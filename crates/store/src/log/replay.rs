@@ -84,8 +84,9 @@ impl Replay {
             warn!(file, "the log is damaged");
             return Ok(None);
         }
-        self.settle_last_write().await?;
+        // First, since it may have the room that a copy needs.
         self.layout.remove_litter(&*self.disk).await?;
+        self.settle_last_write().await?;
         Ok(Some(Log::resume(self.disk, self.config, self.layout, self.sector)))
     }
 
@@ -128,18 +129,18 @@ impl Replay {
     }
 
     /// The last write may be readable and yet not durable, so its good part is synced. If it was read
-    /// from a cache its file is copied, since no sync saves what an earlier one has failed to. It is made
-    /// again in place only if there is no room for that: it may be durable, and a tear could damage it.
+    /// from a cache its file is copied, since no sync saves what an earlier one has failed to. Without room
+    /// for that the replay fails. The write is never made again in place: it may be durable, and a tear could damage it.
     ///
     /// Whatever lies beyond a tear is erased, or it would come back once new sectors closed the gap.
     async fn settle_last_write(&self) -> Result<(), StoreError> {
         let good = self.sector - self.last_write.len() as u64..self.sector;
         if let Some(good) = self.layout.extent(good).filter(|good| !good.sectors.is_empty()) {
-            let sectors = Bytes::from(self.last_write.concat());
             if self.disk.is_direct(&good.file).await? {
                 self.disk.sync(&good.file).await?;
-            } else if !self.disk.renew(&good.file, good.bytes.start, sectors.clone()).await? {
-                self.disk.write_sectors(&good.file, good.bytes.start, sectors).await?;
+            } else {
+                let sectors = self.last_write.concat().into();
+                self.disk.renew(&good.file, good.bytes.start, sectors).await?;
             }
         }
         if let Some(rest) = self.layout.extent(self.sector..u64::MAX) {

@@ -84,11 +84,14 @@ fn a_gateway_starts_with_what_it_had_accepted_although_its_last_write_is_torn() 
     pay("fees", payment("1:1", "2:1", 1));
 }
 
-/// The damage is to the last write, or else to a sector on which `fjall` would end the journal.
+/// The damage is to the last write, to an earlier one, or to a sector on which `fjall` would end the journal.
 #[test]
 fn a_gateway_does_not_start_as_if_it_had_never_accepted_what_its_disk_has_spoiled() {
-    let damages: [fn(&mut [u8]); 2] =
-        [|journal| journal[journal.len() - 100] ^= 1, |journal| journal[512..1_024].fill(0)];
+    let damages: [fn(&mut [u8]); 3] = [
+        |journal| journal[journal.len() - 100] ^= 1,
+        |journal| journal[512..1_024].fill(0),
+        |journal| journal[12_288..12_800].fill(0),
+    ];
     for damage in damages {
         let scratch = Scratch::new();
         let journal = scratch.create().path().join("gateways/1/data/requests/0.jnl");
