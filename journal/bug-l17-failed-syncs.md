@@ -31,7 +31,7 @@ Dropping the cached pages, so as to write nothing at all, was considered and not
 `a_renewed_file_has_the_sectors_that_were_read…`, in `disks`, and `a_replay_keeps_its_last_write_as_it_read_it`, in `log_crashes`, test that. No page was really dropped.
 A gateway had the same gap between `fjall`'s reading of the journal and its own. Its own now comes first. No test drops a page there.
 
-**The last three places** in which a durable sector was written again each had a test that failed before.
+**The last four places** in which a durable sector was written again each had a test that failed before.
 
 - `fjall` started each write where the last one ended, in the middle of a sector. Each write to the request store is now padded to whole sectors of 4 KiB, with a value in a table of its own. That needs the write's
   length, so the journal is not compressed. Removals are padded and synced too, so that only one write is ever in flight. An opening cuts off a write that is short or garbled, and so goes on at a sector's start.
@@ -40,6 +40,8 @@ A gateway had the same gap between `fjall`'s reading of the journal and its own.
   The test is `an_opening_without_direct_io_writes_no_sector_that_the_disk_has`.
 - Without direct I/O and without room for a copy, a replay made the log's last write again in place. It now removes unused segments first, and otherwise fails with a full disk.
   The test is `a_garbled_replay_without_direct_io_or_room_takes_no_synced_record`.
+- A replica that had lost its inventory wrote its files of history again in place, though its log no longer had their blocks. It now copies and renames each.
+  The test is the archive's `unreadable::files_whose_inventory_is_lost…`.
 
 The gateway's tests of crashes, full disks and a failed sync also passed once with a preloaded library that refused direct I/O. No power was really cut.
 
@@ -52,5 +54,5 @@ A removal now takes a sync. The caller's outcome does not wait for it, but the n
 The journal's limit went from 256 MiB to 64 MiB, since it fills sooner. In one run of 60,000 values of 200 bytes, each kept and removed by itself, a new journal was begun about every 8,000,
 and the journals took at most 133 MB. So 400 gateways on one machine can take 53 GB, once each has given some 16,000 lone 202s.
 
-Each opening of a request store reads its journals once more from the cache and once from the disk, or copies them. A replica that has lost its inventory writes all its files of history once more.
+Each opening of a request store reads its journals once more from the cache and once from the disk, or copies them. A replica that has lost its inventory copies all its files of history, which takes room for one at a time.
 Without direct I/O, a replica needs 4 MiB free to start, and a gateway needs room for its largest journal to give 202s. Both wait for that room, where they went on before. Nothing here was timed.

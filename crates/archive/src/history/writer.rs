@@ -11,7 +11,7 @@
 //!
 //! The log is pruned only behind a sync. So whatever a power cut tears here is in the log, and its
 //! replay writes that segment again, or else it was refilled and did not count as held yet. A file that
-//! the inventory does not name is read, and written again, before it counts. Other damage shows when a file is read, and is then repaired.
+//! the inventory does not name is read, and copied, before it counts. Other damage shows when a file is read, and is then repaired.
 //!
 //! Snapshots ask for syncs. The writer makes one of its own when one is owed, as after a refill, or
 //! a peer waits for it. It also does when `history-loose` alone is over the limit, and some of it has since
@@ -236,10 +236,11 @@ impl History {
         for &file in &unsynced {
             let name = file_name(file.number);
             // A power cut may have torn what an earlier run wrote. Or its sync may have failed, after
-            // which the kernel still shows those bytes, and no later sync writes them.
+            // which the kernel still shows those bytes, and no later sync writes them. Or it may
+            // be durable and in no log, if the inventory was lost, so it is not written in place.
             if file.is_inherited {
                 let Some(segment) = self.read_file(file).await else { continue };
-                disk.write_at(&name, 0, segment.bytes().clone()).await?;
+                disk.renew(&name, 0, segment.bytes().clone()).await?;
             }
             disk.sync(&name).await?;
             synced.push(file);

@@ -65,7 +65,7 @@ pub trait Disk: Send + Sync + 'static {
         Box::pin(async { Ok(false) })
     }
 
-    /// Puts a durable copy of an allocated file in its place, atomically. That takes room for both.
+    /// Puts a durable copy of a file in its place, atomically. That takes room for both.
     ///
     /// The copy has `bytes` at `offset`. They were read there earlier, from a cache that may since have dropped them.
     fn renew(&self, name: &str, offset: u64, bytes: Bytes) -> Io<()>;
