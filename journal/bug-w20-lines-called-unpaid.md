@@ -19,4 +19,8 @@ after it had paid. A run now removes its payroll's aborts under every number. An
 with no outcome now removes any receipt from its file, but for that transfer's own commit. `payrolls::nor_one_that_has_the_number…` and `payrolls::an_unknown_payment_is_not_left…` failed before.
 A run that is killed, or stops before it has begun, still leaves another payroll's commits where they were.
 
+**What the third fix broke.** An independent attempt asked whether the only copy of a receipt could go that way, and it could: last month's commit was deleted for an unknown payment, and a run that was refused deleted
+the original's aborts. Now only the payroll's own aborts are removed, and not by a run that is refused as it begins. Any other receipt that is in the way is renamed to `FILE.ID.earlier`. An outcome still overwrites
+last month's commit, as any `--receipt` does. `payrolls::an_unknown_payment_is_not_left…`, which now also looks for the old receipts, and `payrolls::the_receipt_of_an_abort_outlasts…` failed before.
+
 **The cost.** A run that stops early no longer shows why its declined lines were declined. The run that finishes does.

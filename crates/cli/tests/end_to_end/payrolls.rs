@@ -261,6 +261,8 @@ fn an_unknown_payment_is_not_left_with_the_receipt_of_last_months() {
         scratch.json(&format!("{pay} --name may{number}"), 0);
     }
     assert_eq!(kept(), [true; 2]);
+    let receipts = || scratch.shell("cat proofs/* whole.receipt* | cksum").exits(0).stdout;
+    let mays = receipts();
 
     let _stall = Stall::begin(&scratch);
     for (number, pay) in pays.iter().enumerate() {
@@ -271,6 +273,25 @@ fn an_unknown_payment_is_not_left_with_the_receipt_of_last_months() {
         assert_eq!(run.wait_with_output().unwrap().status.code(), Some(3));
     }
     assert_eq!(kept(), [false; 2]);
+    assert_eq!(receipts(), mays, "they may have been the only copies");
+}
+
+#[test]
+fn the_receipt_of_an_abort_outlasts_a_refused_run_and_another_payroll() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let pay = format!("{BY_LINE} --receipts proofs");
+    write(&scratch, "0:1,1:1,100\n0:1,1:99,20\n");
+    scratch.json(&pay, 1);
+    let abort = fs::read(scratch.path("proofs/3.receipt")).unwrap();
+
+    write(&scratch, "0:1,1:1,100\n0:1,1:2,20\n");
+    scratch.run(&pay).exits(2);
+    assert_eq!(fs::read(scratch.path("proofs/3.receipt")).ok().as_ref(), Some(&abort));
+
+    scratch.json(&format!("{pay} --name june"), 0);
+    let mut files = fs::read_dir(scratch.path("proofs")).unwrap();
+    assert!(files.any(|it| fs::read(it.unwrap().path()).unwrap() == abort));
 }
 
 #[test]

@@ -21,7 +21,7 @@ mod stop;
 mod tests;
 mod trail;
 
-use std::{ffi::OsString, fs, path::PathBuf};
+use std::{ffi::OsString, fs, io, path::PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueHint;
@@ -109,16 +109,19 @@ async fn pay(
         let failure = || format!("cannot write receipts in {}", folder.display());
         fs::create_dir_all(folder).with_context(failure)?;
         tempfile::tempfile_in(folder).with_context(failure)?;
-        receipts::remove_aborts_in(folder, plan).with_context(failure)?;
-    }
-    if let Some(file) = &ending.receipt {
-        receipts::remove_if(file, receipts::is_abort)
-            .context("cannot remove the earlier receipt")?;
     }
 
     let payrolls = session.memory.payrolls()?;
     let since_ms = made_ms.map(|made_ms| made_ms.saturating_sub(KEY_MARGIN_MS));
-    let mut payer = match Payer::begin(&client, plan, &payrolls, since_ms, session.timeout).await {
+    let begun = Payer::begin(&client, plan, &payrolls, since_ms, session.timeout).await;
+    // A file that is refused leaves the original's receipts alone.
+    if !matches!(begun, Err(Stop::Refusal(_))) {
+        let in_folder = args.receipts.iter().map(|it| receipts::clear_aborts_in(it, plan));
+        let in_file = ending.receipt.iter().map(|it| receipts::clear_abort(it, plan));
+        let cleared: io::Result<()> = in_folder.chain(in_file).collect();
+        cleared.context("cannot clear away an earlier receipt")?;
+    }
+    let mut payer = match begun {
         Ok(payer) => payer,
         Err(Stop::Failure(error)) => return Ok(unbegun(session, error)?),
         Err(stop) => return Err(stop),

@@ -1,4 +1,7 @@
-//! Removing the receipts that earlier runs left in a run's files, where they could pass for its outcomes.
+//! Clearing away the receipts that earlier runs left in a run's files, where they could pass for its outcomes.
+//!
+//! Only the payroll's own aborts are removed, since the run takes their place. Any other receipt may be the
+//! only copy, and is renamed to `FILE.ID.earlier`.
 
 use std::{
     collections::BTreeSet,
@@ -19,43 +22,55 @@ pub fn path_of(folder: &Path, line: &Line) -> PathBuf {
     folder.join(format!("{}.receipt", line.number))
 }
 
-pub fn is_abort(receipt: &Receipt) -> bool {
-    matches!(receipt.claimed_outcome(), Some(Outcome::Aborted { .. }))
-}
-
-/// Removes the receipts of aborts from the files of a plan's lines, and this payroll's from those of lines that
+/// Clears the receipts of aborts from the files of a plan's lines, and this payroll's from those of lines that
 /// have since moved. That comes before anything is sent, since this run or another may pay after all.
 /// A run that finishes writes again those that still stand.
-pub fn remove_aborts_in(folder: &Path, plan: &Plan) -> io::Result<()> {
+pub fn clear_aborts_in(folder: &Path, plan: &Plan) -> io::Result<()> {
     let own = BTreeSet::from_iter(plan.sheet.lines.iter().map(|line| path_of(folder, line)));
-    own.iter().try_for_each(|file| remove_if(file, is_abort))?;
+    own.iter().try_for_each(|file| clear_abort(file, plan))?;
     let name = Name::of(&plan.name);
-    let is_ours = |it: &Receipt| Place::of(it.request.key.id).is_some_and(|it| it.name == name);
     for entry in fs::read_dir(folder)? {
         let file = entry?.path();
         let number = file.file_name().and_then(|it| it.to_str()?.strip_suffix(".receipt"));
         if number.is_some_and(|it| it.parse::<u64>().is_ok()) && !own.contains(&file) {
-            remove_if(&file, |it| is_abort(it) && is_ours(it))?;
+            clear_if(&file, name, |it| is_abort_of(name, it))?;
         }
     }
     Ok(())
 }
 
-/// Clears the file of a transfer that has no outcome, unless it has that very transfer's commit. Any
-/// other receipt, such as last month's, would have been overwritten by an outcome.
+pub fn clear_abort(file: &Path, plan: &Plan) -> io::Result<()> {
+    clear_if(file, Name::of(&plan.name), is_abort)
+}
+
+/// Clears the file of a transfer that has no outcome, unless it has that very transfer's commit.
 pub fn clear(file: &Path, record: &Record, number: usize) -> io::Result<()> {
-    remove_if(file, |receipt| {
+    let name = Name::of(&record.name);
+    clear_if(file, name, |receipt| {
         let attempt = Attempt::of(receipt.request.key.id);
-        let place = Place { name: Name::of(&record.name), transfer: number as u16, attempt };
+        let place = Place { name, transfer: number as u16, attempt };
         is_abort(receipt) || receipt.request != place.request(&record.payments[number].transfer)
     })
 }
 
-/// Removes a file if it is such a receipt.
-pub fn remove_if(file: &Path, is_such: impl FnOnce(&Receipt) -> bool) -> io::Result<()> {
+/// Clears a file of the payroll with this name, if it has such a receipt.
+fn clear_if(file: &Path, name: Name, is_such: impl FnOnce(&Receipt) -> bool) -> io::Result<()> {
     let bytes = file.is_file().then(|| fs::read(file).ok()).flatten();
-    match bytes.and_then(|bytes| Receipt::from_file(&bytes).ok()) {
-        Some(receipt) if is_such(&receipt) => fs::remove_file(file),
-        _ => Ok(()),
+    match bytes.and_then(|bytes| Receipt::from_file(&bytes).ok()).filter(is_such) {
+        Some(receipt) if is_abort_of(name, &receipt) => fs::remove_file(file),
+        Some(receipt) => {
+            let mut aside = file.as_os_str().to_owned();
+            aside.push(format!(".{}.earlier", receipt.request.key.id));
+            fs::rename(file, aside)
+        }
+        None => Ok(()),
     }
+}
+
+fn is_abort(receipt: &Receipt) -> bool {
+    matches!(receipt.claimed_outcome(), Some(Outcome::Aborted { .. }))
+}
+
+fn is_abort_of(name: Name, receipt: &Receipt) -> bool {
+    is_abort(receipt) && Place::of(receipt.request.key.id).is_some_and(|it| it.name == name)
 }

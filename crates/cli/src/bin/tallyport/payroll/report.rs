@@ -38,7 +38,7 @@ impl Run<'_> {
                 if let Some(file) = &self.ending.receipt
                     && let Err(error) = receipts::clear(file, self.record, 0)
                 {
-                    warn(format!("cannot remove the earlier receipt {}: {error}", file.display()));
+                    warn(format!("cannot set aside the earlier {}: {error}", file.display()));
                 }
                 let headline = keyword(Verdict::Unknown, "Unknown");
                 let headline = format!("{headline}  Either everyone is paid, or nobody.");
