@@ -19,6 +19,9 @@ The tests in `answered.rs` check only that the file is opened for synced writes,
 
 A gateway that was killed before it had counted a write also gave a repeat of that request a 202 without counting it. A start now counts all that is on file. `crashes::nor_if_the_202_was_for_a_repeat…` failed before.
 
-**What is left.** A damaged request is not recovered, since there is one copy. A count that the disk refuses fails no request, so damage to those 202s can go unnoticed.
+**What the third fix missed.** An independent attempt had the disk refuse the count while the journal took its write, and got a 202 that nothing counted. That is now a 503, and the store is opened again as after any failed write.
+`crashes::a_request_gets_no_202_while…` failed before. By reading, it found no way to keep an intact gateway from starting, and no sync for a payment that gets no 202.
+
+**What is left.** A damaged request is not recovered, since there is one copy.
 
 **Cost.** Each 202 takes one more entry in the journal, and waits for a second sync, which those that come together share. That was not timed. A gateway with such damage stays down until its operator moves the store away.

@@ -5,7 +5,7 @@
 //!
 //! The count is written after the journal's sync, so it is never too high. It is synced before the 202, since
 //! a power cut is when a journal gets damaged. That may garble the count too, so writes go to two sectors
-//! in turn. Failing to write it fails no request.
+//! in turn. A count that cannot be written fails its request, and stops the store like any other failed write.
 
 use std::{
     fs::File,
@@ -14,7 +14,7 @@ use std::{
     path::Path,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
 };
 
@@ -30,6 +30,7 @@ pub struct Answered {
     /// The highest count that waits to be written. One sync serves all that came during the last.
     wanted: AtomicU64,
     written: Arc<Mutex<Written>>,
+    has_failed: AtomicBool,
 }
 
 struct Written {
@@ -53,7 +54,12 @@ impl Answered {
         });
         let written = Written { file, counts };
         let count = written.count();
-        Ok((Self { wanted: count.into(), written: Mutex::new(written).into() }, count))
+        let (wanted, written) = (count.into(), Mutex::new(written).into());
+        Ok((Self { wanted, written, has_failed: false.into() }, count))
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.has_failed.load(SeqCst)
     }
 
     pub async fn raise(&self, to: u64) -> Result<(), Error> {
@@ -63,7 +69,12 @@ impl Answered {
             return Ok(());
         }
         let wanted = self.wanted.load(SeqCst);
-        spawn_blocking(move || written.replace_older(wanted)).await.map_err(|_| Error::Stopped)
+        let replaced = spawn_blocking(move || written.replace_older(wanted)).await;
+        replaced.map_err(|_| Error::Stopped)?.map_err(|error| {
+            tracing::error!(%error, "cannot write");
+            self.has_failed.store(true, SeqCst);
+            Error::Stopped
+        })
     }
 }
 
@@ -72,11 +83,12 @@ impl Written {
         self.counts[0].max(self.counts[1])
     }
 
-    fn replace_older(&mut self, count: u64) {
+    fn replace_older(&mut self, count: u64) -> io::Result<()> {
         let older = usize::from(self.counts[1] < self.counts[0]);
-        self.counts[older] = count;
         let words = [count, !count].map(u64::to_le_bytes);
-        _ = self.file.write_all_at(words.as_flattened(), OFFSETS[older]);
+        self.file.write_all_at(words.as_flattened(), OFFSETS[older])?;
+        self.counts[older] = count;
+        Ok(())
     }
 }
 

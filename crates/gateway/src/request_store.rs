@@ -75,7 +75,7 @@ impl DiskRequestStore {
 
     /// Whether it is open, and no write has failed since.
     pub fn is_open(&self) -> bool {
-        self.disk.get().is_ok_and(|disk| !disk.store.has_stopped())
+        self.disk.get().is_ok_and(|disk| !disk.store.has_stopped() && !disk.answered.has_failed())
     }
 
     pub fn disk_bytes(&self) -> Result<u64, Error> {

@@ -127,6 +127,26 @@ fn nor_if_the_202_was_for_a_repeat_after_a_restart() {
     assert_damage_is_noticed(&scratch, &journal, |journal| journal[512..].fill(0));
 }
 
+/// The journal still takes writes, as one does whose last block has room.
+#[test]
+fn a_request_gets_no_202_while_the_disk_refuses_its_count() {
+    let scratch = Scratch::new();
+    let answered = scratch.create().path().join("gateways/1/data/requests/answered");
+    let mut gateway = Process::start(&scratch, "--as 1");
+    gateway.kill();
+    fs::remove_file(&answered).unwrap();
+    std::os::unix::fs::symlink("/dev/full", &answered).unwrap();
+    gateway.restart();
+    let caller = Caller::spending(&scratch, 1);
+    let pay = || caller.post("/v1/transfers?wait=0", "rent", &payment("1:1", "2:1", 100));
+    for _ in 0..2 {
+        pay().is(503);
+    }
+
+    fs::remove_file(&answered).unwrap();
+    eventually("it is accepted", || pay().status == 202);
+}
+
 fn assert_damage_is_noticed(scratch: &Scratch, journal: &Path, damage: fn(&mut [u8])) {
     let mut bytes = fs::read(journal).unwrap();
     let last = bytes.iter().rposition(|&byte| byte != 0).unwrap();
