@@ -291,7 +291,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T12. Closes that had waited made one light block take seconds](bug-t12-waiting-closes.md) | Fixed |
 | [T13. A co-payer's money was held for a home that had stopped long before](bug-t13-pledges-to-a-stopped-home.md) | Fixed |
 | [T14. A lookup dropped a proof that came before the request](bug-t14-early-proofs.md) | Fixed |
-| [T15. Dozens of clients of one cooperative each had its whole share](bug-t15-a-crowd-of-clients.md) | Fixed |
+| [T15. Dozens of clients of one cooperative each had its whole share](bug-t15-a-crowd-of-clients.md) | Open |
 | [T16. Starved replicas with liars](bug-t16-starved-with-liars.md) | Open |
 | [T17. A starved gateway refused late](bug-t17-late-refusals.md) | Open |
 | [T18. Liars can spend waits that grew for a slow block or vote](bug-t18-spent-waits.md) | Open |

@@ -24,4 +24,7 @@ At first any gain counted. On a shared disk with plenty of room, a neighbour tha
 
 **What is left.** Room that comes between the failed write and the first measurement is no gain, and nor is a raised quota. The replica then exits, as it does if its program's file has been replaced.
 
+An independent attempt read the new start for locks that outlive it, for loops and for lost signals, and ran the test on a real process. It found only that a SIGTERM is lost if it comes between the end of the loop and the new start,
+so that a second is needed. No test shows that.
+
 **Cost.** A replica that waits for room lists its folder ten times a second. One that has started again this way loads its accounts without huge pages, which was not measured.

@@ -80,7 +80,7 @@ Both runs then have one signing id, so the first run's commits are undone, and a
 
 Each of them would refuse some images, and would only move the moment at which a harmful one is made. Take any rule for `resume`, and let T be the moment at which it has succeeded for five replicas, before any has started.
 
-- **A.** The five machines are off from T on. Later they are started.
+- **A.** The five machines are off from T on. Later they are started. The other two stay off, here and in B.
 - **B.** Images are made at T. The five start, and commit a payment. A liar keeps back any slice of it, and no write reaches a store that answers. The images are put back, and the five are started.
 
 In both, each of the five has the same disk and the same manifest, and gets the same answers from its peers, its store and the other shards. The same time can have passed. So they act alike in both.
@@ -88,3 +88,5 @@ A is an honest resume, so they must go on. In B they then do the same, under the
 
 B never runs the command twice, so nothing that the command checks or uses up can stop it. It is [L10's history B](bug-l10-witnesses.md#what-no-rule-can-tell) with five old disks, and it does all the harm that a second resume does.
 So a stricter voucher might pass the test above, and would leave a shard whose disks are put back from images no safer in the worst case. The runbook forbids putting one back.
+
+An independent attempt tried the proof against a record on other shards and a fresh id for each resume, and it holds for the harm. It does not show that the command's second run could never be refused, so the README no longer says so.

@@ -126,6 +126,8 @@ Beside 16 loops the second build refused nothing in three runs.
 A starved replica now also tells them until it has seen a block become final as a voter. `starving::a_starved_replica_tells_its_clients_so` is back as it was, and failed without that.
 The wait for that first block does not count as a late block, or every start on a crowded machine would be followed by 5 s of refusals: `a_slow_start_is_not_held_against_…`.
 A client needs the word of three replicas, and while three do not vote their shard decides nothing.
+An independent attempt read this for refusals after a start, and for use by liars. `dev` is ready only after a final block, so what follows that is not affected. But two liars and one starved replica that has yet to vote
+are three, and get most transfers refused at a shard that makes quick blocks, until that replica votes. That was not run.
 
 **Cost.** Clients hear of a fall no sooner than 0.8 s after the last final block, and the runs below suggest that more transfers are then late. A crowded shard that also loses a leader can still refuse a light load for those 5 s.
 

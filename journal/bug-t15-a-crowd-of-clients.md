@@ -1,6 +1,6 @@
 # T15: dozens of clients of one cooperative each had its whole share
 
-**Status.** Fixed. The share is now divided, and heavy requests take turns.
+**Status.** Open for clients that start while their home is down. Otherwise the share is now divided, and heavy requests take turns.
 
 **How it showed.** 60 gateways of one cooperative sent 24 payrolls each to a starved shard, and some waited 14 s. With 48 simulated clients, 8,936 simple transfers had no outcome in 15 s.
 
@@ -42,6 +42,10 @@ With turns off, all three fail: one overload test waits 12.0 s, and the other le
   in the line of the shard that is behind, and asks from there. `deferring::payrolls_that_get_no_turn_for_a_stopped_shard_…` failed before.
 - A client stopped asking after 2 s, though its caller's patience was longer, so a claim that was lost after that was not made again. It now asks for as long as the request is deferred. No command or gateway has such a patience.
   `deferring::it_is_asked_for_as_long_as_…` failed before.
+
+**What is open.** Another independent attempt tried clients that start while home is down. Each takes its failed links, or a second's silence, for all the advice that there is. So it sends a payroll with no turn,
+while home is down or before its first advice has come. In `deferring::sixty_clients_that_started_while_home_was_down_…`, which is expected to fail, all 60 did so, and sent 12 s of the floor. The waits at real replicas were not measured.
+No fix was built. One would count only replicas that have spoken, and would then refuse a lone client's payroll for as long as its home is down.
 
 Two neighbours that lie together can still leave a cooperative one turn at a time. Two honest ones can now have one and a half ceilings between them, and as much again can wait for shards that are behind.
 

@@ -990,3 +990,30 @@ async fn a_new_client_sends_little_until_a_quorum_has_advised_it_or_a_second_has
         assert_eq!(scene.queue.len(), 100);
     }
 }
+
+/// No replica gives a turn here. The payroll is offered just after home is back, or 1.5 s before.
+#[tokio::test(start_paused = true)]
+#[known_issue(T15)]
+async fn sixty_clients_that_started_while_home_was_down_send_no_more_than_ten_seconds_of_the_floor()
+{
+    let mut sent_legs = [0; 2];
+    for (seed, down_ms) in (0..120).zip([0, 1_500].into_iter().cycle()) {
+        let shards = Shards::new(128).assumed_to_do(LEAST_LEGS_PER_S);
+        let cooperatives = [(CooperativeId(0), shards.keyring.cooperatives[0].clone())].into();
+        let credentials = Credentials { cooperatives, auditor: None };
+        let stage = Stage::unadvised(credentials, shards, Config::default(), seed);
+        let mut scene = Scene { stage, ..Scene::new() };
+        HOME.replicas().for_each(|it| scene.stage.kill(it));
+        scene.listen(10).await;
+        scene.offer(0, &[0; 99], PATIENCE);
+        if down_ms > 0 {
+            scene.listen(down_ms).await;
+        }
+        scene.stage.revive_all();
+        scene.listen(10).await;
+        scene.advise(REPLICAS, Advice::default().among(60)).await;
+        scene.listen(3_000).await;
+        sent_legs[usize::from(down_ms > 0)] += 100 * scene.queue.len() as u32;
+    }
+    assert!(sent_legs.iter().all(|&it| it <= 10 * LEAST_LEGS_PER_S), "{sent_legs:?} were sent");
+}
