@@ -18,6 +18,8 @@ After its own uploads it exits, as the runbook says.
 - `full_disks::a_full_disk_has_room_again_if_others_have_freed_it_and_not_for_its_own_uploads`
 - `mounts::a_replica_does_not_die_of_a_disk_that_has_room_again`, on a real process. It needs root.
 
+With `ecb7885`, `full-disks` and `full-no-store` each held in one run on seed 72. A seed does not fix the timing, so that alone shows little.
+
 **What was not done.** The loop could start again inside the process, but a write that it had begun could then land after the replay.
 It could also start again whenever the disk shows room, but under a quota it would then do so for ever.
 At first any gain counted. On a shared disk with plenty of room, a neighbour that deleted a file could then have turned a refusal for another reason into a new start.

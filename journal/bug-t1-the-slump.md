@@ -129,6 +129,9 @@ A client needs the word of three replicas, and while three do not vote their sha
 An independent attempt read this for refusals after a start, and for use by liars. `dev` is ready only after a final block, so what follows that is not affected. But two liars and one starved replica that has yet to vote
 are three, and get most transfers refused at a shard that makes quick blocks, until that replica votes. That was not run.
 
+The light load above was run again in ten pairs, with that change (`ecb7885`) and without it (`ed78474`), beside 8 busy loops on a machine whose load was 110 to 160. Its longest waits were 2.3 to 7.1 s, so blocks were late.
+With the change five runs refused, 1 to 299 of about 570, and without it six, 5 to 167. That is too noisy to rank them. Two earlier runs with the change refused 71 and 297, and beside 32 loops two of three were not ready in 65 s. Those had no pair.
+
 **Cost.** Clients hear of a fall no sooner than 0.8 s after the last final block, and the runs below suggest that more transfers are then late. A crowded shard that also loses a leader can still refuse a light load for those 5 s.
 
 ## Slump, side by side
