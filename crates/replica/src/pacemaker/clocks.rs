@@ -32,6 +32,9 @@
 //! by a date that five replicas find so. Then three correct ones have told everyone that date, and whoever
 //! hears three votes by it in place of its own clock. Those three date their blocks by it. Likewise nobody steps back from a date that three
 //! clocks still show. Either way the shard goes on with a wrong date, where it would have had no quorum for any.
+//!
+//! Liars can move the date that each of the three tells, but never beyond what three correct clocks show. So a replica
+//! is **outrun** once three peers have told any dates beyond its tolerance, and then votes by what three clocks show.
 
 use std::{cmp::Ordering, iter::zip, time::Duration};
 
@@ -81,6 +84,10 @@ pub(super) struct Clocks {
     told: Option<[Reading; 2]>,
     /// The furthest that we have lately found a quorum's clocks to have reached.
     kept: Option<Reading>,
+    /// Since when each peer has been heard without a break, and so has not started again.
+    in_touch_since: [Option<Duration>; REPLICAS],
+    /// The last date beyond our tolerance that each peer found reached, once it had had time to hear the others.
+    outrunning: [Option<Reading>; REPLICAS],
 }
 
 /// A date that each peer tells again and again.
@@ -125,6 +132,31 @@ impl Clocks {
         } else if !self.kept.is_some_and(is_further) {
             self.kept = Some(found);
         }
+    }
+
+    /// Notes a peer's word on how far a quorum's clocks have come. The wait is for the peer, and not for
+    /// its date to hold still, so that liars cannot make it begin again.
+    fn heed(&mut self, peer: u8, reached_ms: u64, own: Reading, timing: &Timing) {
+        let peer = usize::from(peer);
+        // A machine that loses power closes no link.
+        if self.heard[peer].is_some_and(|last| last.taken + KEPT < own.taken) {
+            self.in_touch_since[peer] = None;
+        }
+        let since = *self.in_touch_since[peer].get_or_insert(own.taken);
+        if since + INSISTED <= own.taken && is_beyond(own.unix_ms, reached_ms, timing) {
+            self.outrunning[peer] = Some(Reading { unix_ms: reached_ms, ..own });
+        }
+    }
+
+    /// Whether f + 1 peers have found dates beyond our tolerance reached, so lately that they may still date blocks by them.
+    fn is_outrun(&self, own_ms: u64, now: Duration, timing: &Timing) -> bool {
+        let recent = self.outrunning.iter().flatten().filter(|it| now < it.taken + KEPT + INSISTED);
+        recent.filter(|it| is_beyond(own_ms, it.run_on(now), timing)).count() > FAULTS
+    }
+
+    /// Notes that a peer's link has closed, so that it may have started again when it is next heard.
+    pub(super) fn hung_up(&mut self, peer: u8) {
+        self.in_touch_since[usize::from(peer)] = None;
     }
 
     /// A peer that has not been heard counts as agreeing with us.
@@ -189,6 +221,11 @@ fn disagree(one_ms: u64, other_ms: u64, timing: &Timing) -> bool {
     one_ms.abs_diff(other_ms) > u64::from(timing.heartbeat_ms)
 }
 
+/// Whether a date is too far ahead of ours to vote for.
+fn is_beyond(ours_ms: u64, theirs_ms: u64, timing: &Timing) -> bool {
+    theirs_ms.saturating_sub(ours_ms) > u64::from(timing.clock_tolerance_ms)
+}
+
 impl Pacemaker {
     /// The time by which we date blocks and judge their age.
     pub fn date_ms(&self, clock: &dyn Clock) -> u64 {
@@ -200,14 +237,16 @@ impl Pacemaker {
 
     /// The date of a block that we make now, on a parent of this date.
     ///
-    /// Voters do not go by the median, and liars can move it. So the date is not far beyond our clock unless f + 1 peers
-    /// find it reached, nor far behind one by which our word may have peers call the block overdue.
+    /// Voters do not go by the median, and liars can move it. So the date is never far from how far we find a quorum's clocks
+    /// to have come, or f + 1 peers do if we would vote for that. Beyond it they may refuse the date, and behind it call the block overdue.
     pub fn block_date_ms(&self, clock: &dyn Clock, parent_ms: u64) -> u64 {
-        let (median_ms, now) = (self.date_ms(clock), clock.elapsed());
-        let usable_ms = clock.unix_ms().max(self.clocks.reached.vouched_ms(now));
-        let date_ms = if self.is_beyond(usable_ms, median_ms) { usable_ms } else { median_ms };
-        let date_ms = self.follow(date_ms, self.reached_ms(clock, KEPT + INSISTED));
-        self.unless_kept(clock, parent_ms, date_ms)
+        let vouched_ms = self.clocks.reached.vouched_ms(clock.elapsed());
+        let vouched_ms = vouched_ms.min(self.followed_ms(clock, clock.unix_ms()));
+        let reached_ms = self.reached_ms(clock, KEPT + INSISTED).max(vouched_ms);
+        let (median_ms, tolerance_ms) =
+            (self.date_ms(clock), self.network.timing().clock_tolerance_ms);
+        let is_near = median_ms.abs_diff(reached_ms) <= u64::from(tolerance_ms);
+        self.unless_kept(clock, parent_ms, if is_near { median_ms } else { reached_ms })
     }
 
     /// `date_ms`, unless that is a step back which f + 1 clocks would not take. Then it is theirs.
@@ -223,16 +262,21 @@ impl Pacemaker {
 
     /// `ours_ms`, unless `theirs_ms` is beyond its tolerance.
     fn follow(&self, ours_ms: u64, theirs_ms: u64) -> u64 {
-        if self.is_beyond(ours_ms, theirs_ms) { theirs_ms } else { ours_ms }
+        if is_beyond(ours_ms, theirs_ms, self.network.timing()) { theirs_ms } else { ours_ms }
     }
 
-    fn is_beyond(&self, ours_ms: u64, theirs_ms: u64) -> bool {
-        theirs_ms.saturating_sub(ours_ms) > u64::from(self.network.timing().clock_tolerance_ms)
+    /// `own_ms`, or the later date by which f + 1 peers' word has us vote.
+    fn followed_ms(&self, clock: &dyn Clock, own_ms: u64) -> u64 {
+        let (Self { clocks, .. }, unix_ms, now) = (self, clock.unix_ms(), clock.elapsed());
+        let is_outrun = clocks.is_outrun(unix_ms, now, self.network.timing());
+        let shown_ms = if is_outrun { clocks.vouched_ms(unix_ms, self.me.index, now) } else { 0 };
+        self.follow(own_ms, clocks.reached.insisted_ms(now).max(shown_ms))
     }
 
     pub fn heard_clock(&mut self, peer: u8, unix_ms: u64, reached_ms: u64, clock: &dyn Clock) {
         let own = Reading { unix_ms: clock.unix_ms(), taken: clock.elapsed() };
         self.clocks.keep(peer, own, self.network.timing());
+        self.clocks.heed(peer, reached_ms, own, self.network.timing());
         self.clocks.heard(peer, unix_ms, own.taken, self.network.timing());
         self.clocks.shown.heard(peer, unix_ms, own, self.network.timing());
         self.clocks.reached.heard(peer, reached_ms, own, self.network.timing());
@@ -313,8 +357,7 @@ impl Pacemaker {
 
     /// Whether we would now vote for a block of this date, on a parent of that one.
     pub fn accepts_date(&self, clock: &dyn Clock, parent_ms: u64, time_ms: u64) -> bool {
-        let own_ms = self.unless_kept(clock, parent_ms, clock.unix_ms());
-        let own_ms = self.follow(own_ms, self.clocks.reached.insisted_ms(clock.elapsed()));
+        let own_ms = self.followed_ms(clock, self.unless_kept(clock, parent_ms, clock.unix_ms()));
         let tolerance_ms = u64::from(self.network.timing().clock_tolerance_ms);
         let is_future = |time_ms: u64| time_ms.saturating_sub(own_ms) > tolerance_ms;
         match time_ms.cmp(&parent_ms) {

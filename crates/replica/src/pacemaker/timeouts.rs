@@ -190,6 +190,7 @@ impl Pacemaker {
     pub fn hung_up(&mut self, peer: u8) {
         self.timeouts.hung_up[usize::from(peer)] = true;
         self.plain.hung_up(peer);
+        self.clocks.hung_up(peer);
     }
 
     /// Whether it was time, at `now`, to give up on the present view.
