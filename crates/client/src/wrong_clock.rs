@@ -3,9 +3,9 @@
 //! Only a block that was made after the question counts against the clock. So neither a shard that
 //! has halted nor a liar with an old block can make a right clock seem wrong.
 
-use std::{fmt, time::Duration};
+use std::{fmt, future::pending, time::Duration};
 
-use tallyport_protocol::{AccountId, CooperativeId, Request};
+use tallyport_protocol::{AccountId, CooperativeId, Request, RequestKey};
 
 use crate::Client;
 
@@ -14,6 +14,9 @@ const TOLERANCE_MS: u64 = 30_000;
 
 /// A shard that proves no read in this time is no judge of clocks.
 const READ_PATIENCE: Duration = Duration::from_secs(3);
+
+/// How often an open request is held against the clock.
+const WATCH_PAUSE: Duration = Duration::from_secs(1);
 
 /// This machine's clock and a shard's are far apart. Nothing says which of them is wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -53,6 +56,25 @@ impl Client {
             ahead_ms = pulse.ahead_ms.try_into().unwrap_or(0);
         }
         has_expired(ahead_ms)
+    }
+
+    /// Resolves if the clocks are put back so far that home will not take this id yet. Only its withdrawal then has an outcome in time.
+    ///
+    /// `taken_ms` is the date at which the request was taken up, if that is known. One that was early then may stay as early.
+    /// This machine's clock must say so as well as home's pulse, which a liar can date behind after a stall.
+    pub async fn until_misdated(&self, key: RequestKey, taken_ms: Option<u64>) {
+        let home = self.network.shard_of(key.submitter).filter(|_| key.id.era().is_none());
+        let Some(home) = home else { return pending().await };
+        let due_ms = key.id.time_ms().saturating_sub(self.network.rules().id_lead_ms.into());
+        let (clock, limit_ms) = (&self.shared.clock, due_ms.min(taken_ms.unwrap_or(due_ms)));
+        loop {
+            clock.sleep_until(clock.elapsed() + WATCH_PAUSE).await;
+            if clock.unix_ms() < limit_ms
+                && Box::pin(self.pulse(home)).await.is_ok_and(|pulse| pulse.time_ms < limit_ms)
+            {
+                return;
+            }
+        }
     }
 
     /// Fails if a cooperative's shard proves that this machine's clock is wrong. It costs one read,

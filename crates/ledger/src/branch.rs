@@ -11,7 +11,7 @@ use crate::{
     books::Books,
     commit::{Claim, Closes, Closing, Execution},
     entries::Daybook,
-    ids::{self, Ids},
+    ids::{self, Ids, Turnover},
 };
 
 /// The state at the end of a chain of drafts.
@@ -44,10 +44,20 @@ impl<'a> Branch<'a> {
         Some(self.admission_at(slot, key.id, time_ms))
     }
 
+    /// The same for a request, which [may be early](Request::may_be_early).
+    pub fn admission_of(&self, request: &Request, time_ms: u64) -> Option<Admission> {
+        let network = &self.ledger.network;
+        let slot = network.slot(self.header.shard, request.key.submitter)?;
+        Some(self.ids(slot).admission_of(&self.books.ids[slot], request, time_ms, network.rules()))
+    }
+
     fn admission_at(&self, slot: usize, id: RequestId, time_ms: u64) -> Admission {
-        let since = self.drafts.iter().map(|draft| &draft.ids[slot]);
-        let ids = Ids { settled: &self.ledger.ids[slot], since };
-        ids.admission(&self.books.ids[slot], id, time_ms, self.ledger.network.rules())
+        self.ids(slot).admission(&self.books.ids[slot], id, time_ms, self.ledger.network.rules())
+    }
+
+    fn ids(&self, slot: usize) -> Ids<'a, impl Iterator<Item = &'a Turnover> + Clone> {
+        let since = self.drafts.iter().map(move |draft| &draft.ids[slot]);
+        Ids { settled: &self.ledger.ids[slot], since }
     }
 
     /// Whether a block at `time_ms` would look at this preview's signatures.

@@ -187,6 +187,12 @@ impl Request {
         self.expires_ms == 0
     }
 
+    /// Whether home may take it however far its id is dated ahead. That ends a request whose date was
+    /// wrong. An id that is bound to an era needs no such end, since the step back was one.
+    pub fn may_be_early(&self) -> bool {
+        self.is_withdrawal() && self.key.id.era().is_none()
+    }
+
     /// Whether home must abort it in a block of this date. A withdrawal lacks its co-payers'
     /// signatures, so it has expired at every date.
     pub fn has_expired(&self, time_ms: u64) -> bool {

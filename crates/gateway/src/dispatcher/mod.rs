@@ -162,7 +162,7 @@ pub struct Dispatcher {
     vigils: Vigils,
     cases: Mutex<Cases>,
     /// Bounded by [`MAX_OPEN`].
-    to_pursue: mpsc::UnboundedSender<Arc<Case>>,
+    to_pursue: mpsc::UnboundedSender<(Arc<Case>, Option<u64>)>,
 }
 
 /// The answer to a key and a body.
@@ -233,10 +233,12 @@ impl Dispatcher {
             cases: Mutex::default(),
             to_pursue,
         });
-        let filed = unsettled.into_iter().map(|record| dispatcher.take_up(record).0);
+        let filed = unsettled.into_iter().map(|record| dispatcher.take_up(record, None).0);
         filed.for_each(|case| case.filed.store(1 + case.record.get().consents.len(), SeqCst));
         let (pursuer, timer) = (dispatcher.clone(), dispatcher.clone());
-        let pursuits = cases.for_each_concurrent(None, move |case| pursuer.clone().pursue(case));
+        let pursuits = cases.for_each_concurrent(None, move |(case, taken_ms)| {
+            pursuer.clone().pursue(case, taken_ms)
+        });
         let time =
             async move { timer.timekeeper.run(&timer.client, &*timer.clock, timer.shard).await };
         Ok((dispatcher, join3(pursuits, moving, time).map(|((), (), never)| never)))
@@ -247,7 +249,7 @@ impl Dispatcher {
     pub async fn resume(&self, unsettled: Vec<Record>) {
         let mut removals = Vec::new();
         for filed in unsettled {
-            let (case, _) = self.take_up(filed.clone());
+            let (case, _) = self.take_up(filed.clone(), None);
             if case.record.get().request == filed.request {
                 for (&payer, &its) in &filed.consents {
                     case.record
@@ -498,7 +500,7 @@ impl Dispatcher {
             }
         }
         let record = Record::new(self.network(), key.clone(), request.clone(), Consents::new());
-        Ok(self.take_up(record))
+        Ok(self.take_up(record, Some(now.local_ms)))
     }
 
     /// Waits until a request is within the allowance, unless the gateway itself has no room for it.
@@ -575,12 +577,12 @@ impl Dispatcher {
     }
 
     /// Sees to it that an id is being pursued. Returns its case, and whether that is new.
-    fn take_up(&self, record: Record) -> (Arc<Case>, bool) {
+    fn take_up(&self, record: Record, taken_ms: Option<u64>) -> (Arc<Case>, bool) {
         let (case, is_new) = self.cases.lock().open(record);
         if is_new {
             self.metrics.pursued.inc();
             // Nothing receives only when the gateway is stopping.
-            let _ = self.to_pursue.unbounded_send(case.clone());
+            let _ = self.to_pursue.unbounded_send((case.clone(), taken_ms));
         }
         (case, is_new)
     }

@@ -1,6 +1,7 @@
 //! Seeing one id through to the ledger's word on it. No caller's leaving ends that.
 
 use std::{
+    pin::pin,
     sync::{Arc, atomic::Ordering::SeqCst},
     time::Duration,
 };
@@ -11,7 +12,7 @@ use futures::{
 };
 use tallyport_client::{self as client, Decided, Found, Patience};
 
-use super::{Dispatcher, Record, Stage, cases::Case};
+use super::{Dispatcher, Record, Stage, cases::Case, record::Consents};
 
 /// The pause before a request that the client had no room for, or gave up on, is sent again.
 const RESEND_PAUSE: Duration = Duration::from_millis(250);
@@ -20,17 +21,22 @@ const RESEND_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_SLEEP: Duration = Duration::from_secs(2);
 
 impl Dispatcher {
-    pub(super) async fn pursue(self: Arc<Self>, case: Arc<Case>) {
+    /// `taken_ms` is the gateway's date when it admitted the request. One from the request store has none.
+    pub(super) async fn pursue(self: Arc<Self>, case: Arc<Case>, taken_ms: Option<u64>) {
         let (mut lookup, mut pause) = (Fuse::terminated(), None);
+        let key = case.record.get().request.key;
+        let mut misdated = pin!(self.client.until_misdated(key, taken_ms).fuse());
         let ended = loop {
+            let is_misdated = misdated.is_terminated();
             let attempt = async {
                 OptionFuture::from(pause.map(|pause| self.sleep(pause))).await;
-                self.attempt(&case).await
+                if is_misdated { self.withdraw(&case).await } else { self.attempt(&case).await }
             };
             let answer = tokio::select! {
                 biased;
                 found = &mut lookup => Result::map(found, |found: Found| found.into()),
                 answer = attempt => answer,
+                () = &mut misdated => continue,
             };
             let record = case.record.get();
             let stage = match answer {
@@ -99,6 +105,14 @@ impl Dispatcher {
             Some(_) => record.request.clone().withdrawal(),
         };
         let signed = self.client.sign_request(request, &record.consents)?;
+        self.client.decide(signed, Patience::Promised).await
+    }
+
+    /// Ends a request that the clocks have been put back from. It would otherwise wait for as long as they were ahead.
+    async fn withdraw(&self, case: &Case) -> Result<Decided, client::Error> {
+        case.record.update(|record| Arc::make_mut(record).stop_collecting());
+        let request = case.record.get().request.clone().withdrawal();
+        let signed = self.client.sign_request(request, &Consents::new())?;
         self.client.decide(signed, Patience::Promised).await
     }
 

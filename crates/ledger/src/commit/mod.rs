@@ -194,10 +194,13 @@ impl Execution<'_> {
         }
         let slot = self.network.slot(self.shard, key.submitter).expect("inputs are verified");
         let (tally, rules) = (&mut self.books.ids[slot], self.network.rules());
-        if self.ids.of(slot).admission(tally, key.id, self.now_ms, rules) != Admission::Fresh {
+        if self.ids.of(slot).admission_of(tally, &signed.request, self.now_ms, rules)
+            != Admission::Fresh
+        {
             return;
         }
         self.ids.remember(slot, tally, key.id);
+        tally.note_if_early(key.id, self.now_ms, rules);
 
         let started = match action {
             _ if signed.request.has_expired(self.now_ms) || self.is_of_another_era(*key) => {

@@ -9,6 +9,9 @@
 //! forgotten for a while after the date has jumped, when new requests race the old ones, and when
 //! the new date may well be wrong. Nor is one forgotten before its own date has come.
 //!
+//! An id that is dated ahead waits for its date, and so would a request that was open when a wrong date was put right.
+//! So its withdrawal need not wait. That id is remembered until its date, so only a few may be [`Early`].
+//!
 //! Millions can fall due at once, and forgetting is work that no leader can leave out. So a block takes
 //! from each queue as many ids as it added to that queue, which its weight has paid for, and an equal
 //! part of one small allowance for the whole block. No flood outruns that, or holds up another queue.
@@ -23,7 +26,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    CooperativeId, Digest, Domain, MAX_LIFETIME_MS, Network, RequestId, Rules, ShardId,
+    CooperativeId, Digest, Domain, MAX_LIFETIME_MS, Network, Request, RequestId, Rules, ShardId,
 };
 
 use self::{spans::Spans, traces::Traces};
@@ -62,7 +65,7 @@ pub enum Admission {
     Used,
     /// It is too old to tell, and will never be admitted.
     Forgotten,
-    /// It cannot be admitted yet: it is dated in the future, or its cooperative is at its limit.
+    /// It cannot be admitted yet: it is dated in the future and may not be early, or its cooperative is at its limit.
     Premature,
 }
 
@@ -77,6 +80,22 @@ pub(crate) struct Tally {
     base: Digest,
     /// That chain, continued over the ids remembered.
     head: Digest,
+    early: Early,
+}
+
+/// The ids that were withdrawn before their dates. There is room for `remembered_ids`, which is all that a client may
+/// have outstanding. Otherwise a cooperative could fill `id_limit` at its leisure, with ids that are never forgotten.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserializeBounded)]
+struct Early {
+    count: u32,
+    latest_ms: u64,
+}
+
+impl Early {
+    /// They count until the date of the last of them has come.
+    fn as_of(self, now_ms: u64) -> Self {
+        if now_ms < self.latest_ms { self } else { Self::default() }
+    }
 }
 
 /// A queue of ids, in the order of their use.
@@ -105,8 +124,16 @@ pub(crate) struct Turnover {
 impl Tally {
     /// Commits to all of it.
     pub fn summary(&self) -> impl BorshSerialize {
-        let Self { forgotten, traces, count, base, head } = self;
-        (forgotten, traces.summary(), count, base, head)
+        let Self { forgotten, traces, count, base, head, early } = self;
+        (forgotten, traces.summary(), count, base, head, early)
+    }
+
+    /// Counts an id that has just been admitted, if it is early.
+    pub fn note_if_early(&mut self, id: RequestId, now_ms: u64, rules: &Rules) {
+        if is_ahead(id, now_ms, rules) {
+            let Early { count, latest_ms } = self.early.as_of(now_ms);
+            self.early = Early { count: count + 1, latest_ms: latest_ms.max(id.time_ms()) };
+        }
     }
 
     fn push(&mut self, id: RequestId) {
@@ -186,6 +213,20 @@ impl<'a, Turnovers: Iterator<Item = &'a Turnover> + Clone> Ids<'a, Turnovers> {
         } else {
             Admission::Fresh
         }
+    }
+
+    /// The same, for the id of this request.
+    pub fn admission_of(
+        &self,
+        tally: &Tally,
+        request: &Request,
+        now_ms: u64,
+        rules: &Rules,
+    ) -> Admission {
+        let id = request.key.id;
+        let is_let_in =
+            request.may_be_early() && tally.early.as_of(now_ms).count < rules.remembered_ids;
+        self.admission(tally, id, if is_let_in { id.time_ms() } else { now_ms }, rules)
     }
 
     /// The front of the queue, beyond the ids that the rules keep. It ends before any id so young

@@ -134,7 +134,7 @@ impl Mempool {
     pub fn finalized(&mut self, host: &Host, settled: Branch<'_>, inputs: &Inputs) {
         let (time_ms, now) = (settled.header().time_ms, host.clock.elapsed());
         for request in inputs.requests.iter().map(|signed| &signed.request) {
-            match settled.admission(request.key, time_ms) {
+            match settled.admission_of(request, time_ms) {
                 Some(Admission::Fresh) => host.setbacks.deferred("window_full", 1),
                 _ => self.requests.remove(request, now),
             }
@@ -144,8 +144,7 @@ impl Mempool {
 
     /// Drops whatever else the final state has no use for, and requests that are dated too far ahead.
     pub fn sweep(&mut self, host: &Host, settled: Branch<'_>, date_ms: u64) {
-        let latest_ms = date_ms.saturating_add(host.network.rules().id_lead_ms.into());
-        self.requests.sweep(settled, latest_ms, host.clock.elapsed());
+        self.requests.sweep(settled, date_ms, host.clock.elapsed());
         self.inbox.sweep(settled);
     }
 

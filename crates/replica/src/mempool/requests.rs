@@ -170,12 +170,14 @@ impl RequestQueues {
     }
 
     /// Drops, from the front of each queue, what a final state has used or forgotten. That finds the
-    /// requests of blocks that this replica jumped over. From the back it drops what is dated after
-    /// `latest_ms`, which a wrong clock let in, and which would keep its room until its date.
-    pub fn sweep(&mut self, settled: Branch<'_>, latest_ms: u64, now: Duration) {
+    /// requests of blocks that this replica jumped over. From the back it drops what is too far ahead
+    /// of `date_ms` to be admitted, which a wrong clock let in, and which would keep its room until its date.
+    pub fn sweep(&mut self, settled: Branch<'_>, date_ms: u64, now: Duration) {
+        let latest_ms = date_ms.saturating_add(self.network.rules().id_lead_ms.into());
         self.queues.retain(|_, queue| {
-            while let Some(&id) =
-                queue.requests.keys().next_back().filter(|id| id.time_ms() > latest_ms)
+            while let Some((&id, newest)) = queue.requests.last_key_value()
+                && id.time_ms() > latest_ms
+                && settled.admission_of(&newest.request, date_ms) != Some(Admission::Fresh)
             {
                 queue.remove(&id);
             }
@@ -199,7 +201,7 @@ impl RequestQueues {
         turn: u64,
     ) -> Selection {
         let is_fresh = |signed: &&SignedRequest| {
-            parent.admission(signed.request.key, time_ms) == Some(Admission::Fresh)
+            parent.admission_of(&signed.request, time_ms) == Some(Admission::Fresh)
                 && !parent.defers(&signed.request, time_ms)
         };
         // A suspect queue takes turns by itself, and a cooperative's other queues together.

@@ -117,5 +117,5 @@ fn admission(host: &Host, settled: Branch<'_>, signed: &SignedRequest) -> Option
     if signed.signatures.len() > signed.request.weight() as usize {
         return None;
     }
-    settled.admission(signed.request.key, host.clock.unix_ms())
+    settled.admission_of(&signed.request, host.clock.unix_ms())
 }

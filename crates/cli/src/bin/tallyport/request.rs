@@ -160,7 +160,7 @@ pub async fn retry(AgainArgs { id, body, ending }: AgainArgs) -> Result<Answer> 
         }
     };
     let client = ending.session.connect_as(signed.request.key.submitter)?;
-    send(&ending, &client, signed, Interrupt::catch()?).await
+    send(&ending, &client, signed, None, Interrupt::catch()?).await
 }
 
 /// The requests on file that have this id and any given body, and that the session may act on.
@@ -213,7 +213,7 @@ async fn sign_and_send(
         Some(key) => client.sign_request(key.request(submitter, action), &BTreeMap::new())?,
         None => client.sign(action)?,
     };
-    let request = &signed.request;
+    let (request, taken_ms) = (&signed.request, unix_ms());
     let checked = session.check_clock(&client, submitter).await.and_then(|()| {
         let ahead_ms = request.key.id.time_ms().saturating_sub(unix_ms());
         ensure!(
@@ -239,14 +239,16 @@ async fn sign_and_send(
         // Nothing else names this request, and the process or its terminal may not see the outcome.
         note(format!("Sending {}", signed.request.key.id));
     }
-    send(&ending, &client, signed, interrupt).await
+    send(&ending, &client, signed, Some(taken_ms), interrupt).await
 }
 
 /// Of a request that has expired only the withdrawal leaves, since a lying leader can date a block a little behind.
+/// One that the clocks are [put back from](Client::until_misdated) is withdrawn too.
 async fn send(
     ending: &Ending,
     client: &Client,
     mut signed: SignedRequest,
+    taken_ms: Option<u64>,
     mut interrupt: Interrupt,
 ) -> Result<Answer> {
     let question = Question::from(&signed.request);
@@ -257,8 +259,19 @@ async fn send(
     if is_late.unwrap_or_else(|_| signed.request.has_expired(unix_ms())) {
         signed = client.sign_request(signed.request.withdrawal(), &BTreeMap::new())?;
     }
-    let action = signed.request.action.clone();
-    let decided = interrupt.unless_raised(client.settle(signed, Patience::default())).await;
+    let (action, withdrawal) = (signed.request.action.clone(), signed.request.clone().withdrawal());
+    let withdrawn = async {
+        client.until_misdated(withdrawal.key, taken_ms).await;
+        client.settle(client.sign_request(withdrawal, &BTreeMap::new())?, Patience::default()).await
+    };
+    let settled = async {
+        tokio::select! {
+            biased;
+            Ok(receipt) = withdrawn => Ok(receipt),
+            settled = client.settle(signed, Patience::default()) => settled,
+        }
+    };
+    let decided = interrupt.unless_raised(settled).await;
     ending.session.remember(client);
     match decided {
         Some(Ok(receipt)) if receipt.request.action == action => Ok(ending.decided(&receipt)),

@@ -1,9 +1,12 @@
 //! A gateway whose clock is minutes wrong says so, and signs nothing that can never run. No wrong date,
 //! its own or its shard's, makes it forget a key.
 
-use std::{thread, time::Duration};
-
-use tallyport_known_issue::known_issue;
+use std::{
+    io::{BufRead, BufReader},
+    process::Stdio,
+    thread,
+    time::Duration,
+};
 
 use super::{
     caller::{Caller, Process, payment},
@@ -113,7 +116,6 @@ fn a_key_that_paid_while_every_clock_was_ahead_has_its_outcome_before_its_date_c
 }
 
 #[test]
-#[known_issue(T24)]
 fn a_transfer_that_is_open_when_every_clock_steps_back_is_decided_within_ten_seconds() {
     let scratch = Scratch::new();
     scratch.set_clocks("+80");
@@ -131,4 +133,41 @@ fn a_transfer_that_is_open_when_every_clock_steps_back_is_decided_within_ten_sec
     eventually("the shard's date is right", || caller.get("/readyz").status == 200);
     let repeat = caller.post("/v1/transfers?wait=10", &rent, &body);
     assert!(matches!(repeat.status, 200 | 402), "{}", repeat.text());
+}
+
+/// The error is an hour, so no wait here could outlast it. One transfer is in the store of a gateway that is down,
+/// one is on file for `retry`, and one is that of a command which still runs.
+#[test]
+fn so_is_one_that_a_stopped_gateway_or_a_command_had_sent() {
+    let scratch = Scratch::new();
+    scratch.set_clocks("+3600");
+    let _dev = scratch.dev_with_set_clock(&format!("{ONE_SHARD} --no-gateways"));
+    let replicas = scratch.replicas();
+    let silent = Vec::from_iter(replicas.folder().replicas());
+    silent.iter().for_each(|&id| replicas.pause(id).unwrap());
+
+    let gateway = Process::start_with_clock(&scratch, "--as 1", "+3600");
+    let (rent, body) = (uuid(3_600), payment("1:1", "2:1", 100));
+    Caller::spending(&scratch, 1).post("/v1/transfers?wait=0", &rent, &body).is(202);
+    drop(gateway);
+    let [(mut killed, id), (mut running, _)] = [(); 2].map(|()| {
+        let mut command =
+            scratch.command_with_set_clock("transfer --from 1:1=1 --to 2:1=1 --timeout 120");
+        let mut child = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut notes = BufReader::new(child.stderr.as_mut().unwrap()).lines();
+        let id = notes.find_map(|line| Some(line.unwrap().split_once("Sending ")?.1.to_owned()));
+        (child, id.unwrap())
+    });
+    killed.kill().unwrap();
+    killed.wait().unwrap();
+
+    scratch.set_clocks("+0");
+    thread::sleep(Duration::from_secs(3));
+    silent.iter().for_each(|&id| replicas.resume(id).unwrap());
+    assert_eq!(running.wait().unwrap().code(), Some(1));
+    assert_eq!(scratch.abort_reason(&format!("retry {id} --timeout 120")), "expired");
+    let _gateway = Process::start(&scratch, "--as 1");
+    let caller = Caller::spending(&scratch, 1);
+    caller.post("/v1/transfers?wait=60", &rent, &body).is_problem(402, "expired");
+    assert_eq!(caller.balance("1:1"), OPENING);
 }

@@ -178,10 +178,11 @@ impl Waits {
         let before = self.waits.len();
         let latest_ms = now_ms.saturating_add(self.network.rules().id_lead_ms.into());
         let last = (RequestKey { submitter, id: RequestId([u8::MAX; 16]) }, u64::MAX);
-        while let Some((&id, _)) = self.waits.range(..=last).next_back()
-            && id.0.submitter == submitter
-            && id.0.id.time_ms() > latest_ms
-        {
+        let ahead = self.waits.range(..=last).rev();
+        let ahead = ahead
+            .take_while(|(id, _)| id.0.submitter == submitter && id.0.id.time_ms() > latest_ms);
+        let may_be_early = |wait: &Wait| matches!(&wait.call, Call::Submit { signed, .. } if signed.request.may_be_early());
+        for id in Vec::from_iter(ahead.filter(|(_, wait)| !may_be_early(wait)).map(|(&id, _)| id)) {
             self.end(now, id).give_up();
         }
         self.waits.len() < before
