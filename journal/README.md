@@ -300,7 +300,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T21. One replica gave up on a view, and the others waited for it in vain](bug-t21-giving-up-alone.md) | Fixed |
 | [T22. At 50,000 a second under liars, some runs refuse over 0.01%](bug-t22-refusals-under-liars.md) | Open |
 | [T23. A surge of payments to one merchant took over 4.72 s at a steady speed](bug-t23-one-merchants-tail.md) | Fixed |
-| [T24. Keys of a wrong date waited for that date](bug-t24-keys-of-a-wrong-date.md) | Open |
+| [T24. Keys of a wrong date waited for that date](bug-t24-keys-of-a-wrong-date.md) | Fixed |
 | [T25. At 50,000 a second among colluders and restarts, some transfers take over 10 s](bug-t25-colluders-and-restarts.md) | Open |
 
 ### Other systems

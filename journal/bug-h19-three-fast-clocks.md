@@ -80,8 +80,36 @@ A peer's first reading now ends whatever date a replica keeps, since it takes no
 **Within two faults nothing was found.** In 400 random runs of four transfers, any two replicas lied about the date or had clocks that jumped either way, and single replicas or the whole shard started again. Every transfer committed,
 within 4 s before this change and 3 s after it, and the date was never ahead when one did.
 
-**Still open: a lie that keeps moving.** Two liars bear three fast clocks out by 70 s, and by 0.3 s more each second. The three refuse blocks by that date, and never tell one date for the 3 s after which it is followed. The transfer has no outcome in its 10 s.
+**It left a lie that keeps moving.** Two liars bear three fast clocks out by 70 s, and by 0.3 s more each second. The three refuse blocks by that date, and never tell one date for the 3 s after which it is followed. The transfer has no outcome in its 10 s.
 `nor_by_bearing_out_a_little_more_each_second` shows it, and failed before the third fix too. Two liars that first speak just as three fast replicas have started again also held a transfer for 12.25 s, at 5 of 35 timings, before this change and after it.
 
-No fix was tried. Following the lowest date of the last 3 s would cure only a slow climb: liars could still raise each of the three just before its turn, beyond what the other two have told.
-A leader would have to date by what five replicas tell, so those with right clocks would have to repeat a wrong date, and that date would then keep itself going.
+## The fourth fix
+
+**Cause.** Voters waited for a peer's date to hold still, and liars could move it. But the wait is only there to let a peer that has just started hear the others.
+And liars cannot move the date beyond what three correct clocks show, since it is the fifth of seven.
+
+**Fix.** The wait is now for the peer: 3 s since its link last closed, or since it was last silent for 5 s. A replica is *outrun* once three such peers have told any dates beyond its tolerance. For 8 s it then votes by what three clocks show,
+as it already did once one such block had been accepted. A leader's date is never far from what it finds five clocks to have reached, or three peers do if it would vote for that. The rule on overdue blocks is untouched.
+With every clock right, no correct replica tells a date beyond another's tolerance, so nobody is outrun.
+
+**Tests.** Four in `late_keys` failed before: `nor_by_bearing_out_a_little_more_each_second`, `nor_by_bearing_out_each_of_them_in_turn`, `nor_by_telling_leaders_a_date_that_no_voter_follows`,
+and `nor_by_first_speaking_just_before_they_would_be_followed`, which is the case of 12.25 s.
+
+Liars were also played at random, by a test that was not kept. It drew the replicas' places, equal or unequal errors, restarts, links that close, and six kinds of lie.
+
+| Random runs | Before | After |
+|---|---|---|
+| Three fast clocks: transfers over 10 s, of 1,600 | 206, some with no outcome in 20 s | None. The longest took 8.75 s |
+| Three unequal fast clocks that have just started again: transfers over 10 s, of 2,000 | Not run | One, of 10.25 s |
+| None, one or two fast clocks: the longest of 400 transfers each | Not run | 1, 2.5 and 3 s, and all committed |
+| Liars that vote, restarts, and one fast clock: runs in which the date moved, of 100 | None | None |
+| The same with two fast clocks | 66 | None |
+
+**Cost.** No message or format has changed. While three clocks are ahead, liars can bring the wrong date about at once, and not after 3 s. A leader goes by a slow clock if two liars bear that out, though it steps back to no such date.
+
+**Still open: one lost round after a restart.** While the three have just started, nobody can follow them, and views grow to 1.5 s. Liars can then bear out one of the three, and repeat its word to each leader alone, so that voters refuse those leaders' dates.
+The last leader's block they make overdue on its way, by bearing out the other two. That has everyone outrun, so the next correct leader succeeds. The transfer took 13 s, as
+`nor_can_they_make_a_transfer_late_by_spoiling_a_whole_round_after_a_restart` shows. Without the restart the same round cost at most 3 s.
+
+Three rules for a leader's date were tried in turn, and left two, one and one of those 2,000 transfers late. The date that all would accept is the third highest that correct replicas tell, and a leader cannot know which two of seven words to leave out.
+That is no proof that no rule works. Shorter views after a restart would also do, and were not tried.
