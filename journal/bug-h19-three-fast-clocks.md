@@ -89,7 +89,7 @@ within 4 s before this change and 3 s after it, and the date was never ahead whe
 And liars cannot move the date beyond what three correct clocks show, since it is the fifth of seven.
 
 **Fix.** The wait is now for the peer: 3 s since its link last closed, or since it was last silent for 5 s. A replica is *outrun* once three such peers have told any dates beyond its tolerance. For 8 s it then votes by what three clocks show,
-as it already did once one such block had been accepted. A leader's date is never far from what it finds five clocks to have reached, or three peers do if it would vote for that. The rule on overdue blocks is untouched.
+as it already did once one such block had been accepted. A leader's date is never far from what it finds five clocks to have reached, or three peers do if it would vote for that or no peer shares its clock. The rule on overdue blocks is untouched.
 With every clock right, no correct replica tells a date beyond another's tolerance, so nobody is outrun.
 
 **Tests.** Four in `late_keys` failed before: `nor_by_bearing_out_a_little_more_each_second`, `nor_by_bearing_out_each_of_them_in_turn`, `nor_by_telling_leaders_a_date_that_no_voter_follows`,

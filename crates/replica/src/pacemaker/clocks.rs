@@ -240,8 +240,11 @@ impl Pacemaker {
     /// Voters do not go by the median, and liars can move it. So the date is never far from how far we find a quorum's clocks
     /// to have come, or f + 1 peers do if we would vote for that. Beyond it they may refuse the date, and behind it call the block overdue.
     pub fn block_date_ms(&self, clock: &dyn Clock, parent_ms: u64) -> u64 {
-        let vouched_ms = self.clocks.reached.vouched_ms(clock.elapsed());
-        let vouched_ms = vouched_ms.min(self.followed_ms(clock, clock.unix_ms()));
+        // A clock that no peer shares is no reason to doubt their word.
+        let mut peers = (0..REPLICAS as u8).filter(|&peer| peer != self.me.index);
+        let is_alone = peers.all(|peer| self.is_misdated(peer, clock));
+        let most_ms = if is_alone { u64::MAX } else { self.followed_ms(clock, clock.unix_ms()) };
+        let vouched_ms = self.clocks.reached.vouched_ms(clock.elapsed()).min(most_ms);
         let reached_ms = self.reached_ms(clock, KEPT + INSISTED).max(vouched_ms);
         let (median_ms, tolerance_ms) =
             (self.date_ms(clock), self.network.timing().clock_tolerance_ms);
