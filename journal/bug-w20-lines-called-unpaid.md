@@ -12,7 +12,7 @@ and this run writes no receipt for it. Even `unsent` is no outcome, since anothe
 **The tests.** `payrolls::a_line_that_the_ledger_shows_paid…` and `payrolls::a_line_is_not_called_aborted…` both failed before. No other attempt was made.
 
 **What the first fix missed.** An earlier run's receipt of an abort stayed in `--receipts` or `--receipt`, while a run with `--retry-declined` left that line `unknown`, or was killed. A run now removes such receipts
-before it sends anything, and one that finishes writes again those that stand. Receipts of commits stay. `payrolls::nor_does_an_earlier_runs_receipt…` failed before. The removal is not synced, so a power cut can undo it.
+before it sends anything, and one that finishes writes again those that stand. Receipts of commits stay. `payrolls::nor_does_an_earlier_runs_receipt…` failed before.
 
 **What the second fix missed.** An independent attempt tried files whose lines move, and a folder that is used again, and found two more. A line that had moved, as by an empty line, kept the receipt of its abort under its old number
 after it had paid. A run now removes its payroll's aborts under every number. And a payment that was left `unknown` kept last month's receipt of a commit, which `verify` accepts. A run that reports a transfer
@@ -22,5 +22,8 @@ A run that is killed, or stops before it has begun, still leaves another payroll
 **What the third fix broke.** An independent attempt asked whether the only copy of a receipt could go that way, and it could: last month's commit was deleted for an unknown payment, and a run that was refused deleted
 the original's aborts. Now only the payroll's own aborts are removed, and not by a run that is refused as it begins. Any other receipt that is in the way is renamed to `FILE.ID.earlier`. An outcome still overwrites
 last month's commit, as any `--receipt` does. `payrolls::an_unknown_payment_is_not_left…`, which now also looks for the old receipts, and `payrolls::the_receipt_of_an_abort_outlasts…` failed before.
+
+**The removal was not synced.** A declined line was paid by a later run, and a power cut then brought the receipt of its abort back. A run that clears such receipts away now syncs their folder, once, before it sends anything.
+`mounts::a_power_cut_does_not_bring_back_the_abort_of_a_line_that_has_paid` failed before. It needs root, and takes a copy of an ext4 image for the power cut.
 
 **The cost.** A run that stops early no longer shows why its declined lines were declined. The run that finishes does.

@@ -17,13 +17,18 @@ pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     file.write_all(bytes)?;
     file.as_file().sync_all()?;
     file.persist(path)?;
-    File::open(folder_of(path))?.sync_all()
+    sync_folder_of(path)
 }
 
 /// Makes sure that there is a folder at `path`, in one that exists.
 pub fn create_folder(path: &Path) -> io::Result<()> {
     fs::create_dir_all(path)?;
     // Even if it was there: whoever made it may have been killed before this step.
+    sync_folder_of(path)
+}
+
+/// Makes what has been created, renamed or removed beside `path` survive a power cut.
+pub fn sync_folder_of(path: &Path) -> io::Result<()> {
     File::open(folder_of(path))?.sync_all()
 }
 

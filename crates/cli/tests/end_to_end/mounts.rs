@@ -287,3 +287,29 @@ fn a_gateway_whose_sync_once_failed_keeps_its_later_202s_through_a_power_cut() {
         caller.get(&format!("/v1/transfers/{}", accepted["id"].as_str().unwrap())).is(200);
     }
 }
+
+/// A line is declined, and paid by a later run. A copy of the disk's image has what a power cut would leave.
+#[test]
+fn a_power_cut_does_not_bring_back_the_abort_of_a_line_that_has_paid() {
+    const MOUNT: &str = "truncate -s 16m image && mkfs.ext4 -q -F -E lazy_itable_init=0 image \
+        && mount -o loop,commit=600 image proofs";
+    let scratch = Scratch::new();
+    ["proofs", "left"].into_iter().for_each(|it| fs::create_dir(scratch.path(it)).unwrap());
+    if !can_mount(&mut apart(&scratch, &format!("{MOUNT} && rm image")), "a removed receipt") {
+        return;
+    }
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    fs::write(scratch.path("pay.csv"), "from,to,amount\n0:1,1:99,20\n").unwrap();
+    let pay = format!("{MORTAL} transfer --csv pay.csv --line-by-line --receipts proofs");
+    let steps = [
+        MOUNT,
+        &format!("{{ {pay} --timeout 600; [ $? = 1 ]; }}"),
+        "cp proofs/2.receipt abort && sync -f proofs",
+        &format!("{MORTAL} account open 1:99 --timeout 600"),
+        &format!("{pay} --retry-declined --timeout 600"),
+        "cp image cut && mount -o loop cut left",
+        "! cmp abort left/2.receipt",
+    ];
+    let ran = apart(&scratch, &steps.join(" && ")).output().unwrap();
+    assert!(ran.status.success(), "{ran:?}");
+}

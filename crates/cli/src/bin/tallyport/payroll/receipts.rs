@@ -9,6 +9,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use tallyport::durable;
 use tallyport_protocol::{Outcome, Receipt};
 
 use super::{
@@ -27,20 +28,32 @@ pub fn path_of(folder: &Path, line: &Line) -> PathBuf {
 /// A run that finishes writes again those that still stand.
 pub fn clear_aborts_in(folder: &Path, plan: &Plan) -> io::Result<()> {
     let own = BTreeSet::from_iter(plan.sheet.lines.iter().map(|line| path_of(folder, line)));
-    own.iter().try_for_each(|file| clear_abort(file, plan))?;
-    let name = Name::of(&plan.name);
+    let (name, mut cleared) = (Name::of(&plan.name), None);
+    for file in &own {
+        if clear_if(file, name, is_abort)? {
+            cleared = Some(file.clone());
+        }
+    }
     for entry in fs::read_dir(folder)? {
         let file = entry?.path();
         let number = file.file_name().and_then(|it| it.to_str()?.strip_suffix(".receipt"));
-        if number.is_some_and(|it| it.parse::<u64>().is_ok()) && !own.contains(&file) {
-            clear_if(&file, name, |it| is_abort_of(name, it))?;
+        if number.is_some_and(|it| it.parse::<u64>().is_ok())
+            && !own.contains(&file)
+            && clear_if(&file, name, |it| is_abort_of(name, it))?
+        {
+            cleared = Some(file);
         }
     }
-    Ok(())
+    // Or a power cut could bring back the abort of a line that has paid.
+    cleared.map_or(Ok(()), |file| durable::sync_folder_of(&file))
 }
 
 pub fn clear_abort(file: &Path, plan: &Plan) -> io::Result<()> {
-    clear_if(file, Name::of(&plan.name), is_abort)
+    if clear_if(file, Name::of(&plan.name), is_abort)? {
+        durable::sync_folder_of(file)
+    } else {
+        Ok(())
+    }
 }
 
 /// Clears the file of a transfer that has no outcome, unless it has that very transfer's commit.
@@ -51,20 +64,22 @@ pub fn clear(file: &Path, record: &Record, number: usize) -> io::Result<()> {
         let place = Place { name, transfer: number as u16, attempt };
         is_abort(receipt) || receipt.request != place.request(&record.payments[number].transfer)
     })
+    .map(drop)
 }
 
-/// Clears a file of the payroll with this name, if it has such a receipt.
-fn clear_if(file: &Path, name: Name, is_such: impl FnOnce(&Receipt) -> bool) -> io::Result<()> {
+/// Clears a file of the payroll with this name, if it has such a receipt. Returns whether it had.
+fn clear_if(file: &Path, name: Name, is_such: impl FnOnce(&Receipt) -> bool) -> io::Result<bool> {
     let bytes = file.is_file().then(|| fs::read(file).ok()).flatten();
     match bytes.and_then(|bytes| Receipt::from_file(&bytes).ok()).filter(is_such) {
-        Some(receipt) if is_abort_of(name, &receipt) => fs::remove_file(file),
+        Some(receipt) if is_abort_of(name, &receipt) => fs::remove_file(file)?,
         Some(receipt) => {
             let mut aside = file.as_os_str().to_owned();
             aside.push(format!(".{}.earlier", receipt.request.key.id));
-            fs::rename(file, aside)
+            fs::rename(file, aside)?;
         }
-        None => Ok(()),
+        None => return Ok(false),
     }
+    Ok(true)
 }
 
 fn is_abort(receipt: &Receipt) -> bool {
