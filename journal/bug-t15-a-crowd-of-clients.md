@@ -47,7 +47,7 @@ With turns off, all three fail: one overload test waits 12.0 s, and the other le
 while home is down or before its first advice has come. In `deferring::sixty_clients_that_started_while_home_was_down_…`, which is expected to fail, all 60 did so, and sent 12 s of the floor. The waits at real replicas were not measured.
 No fix was built. One would count only replicas that have spoken, and would then refuse a lone client's payroll for as long as its home is down.
 
-Two neighbours that lie together can still leave a cooperative one turn at a time. Two honest ones can now have one and a half ceilings between them, and as much again can wait for shards that are behind.
+Two neighbours that lie together can still leave a cooperative one turn at a time, which is part of [S14](bug-s14-cartels.md). Two honest ones can now have one and a half ceilings between them, and as much again can wait for shards that are behind.
 
 **Cost.** Idle clients count, so one busy client among 60 needs about three more round trips to reach its rate.
 A turn takes a round trip and three new messages. Forty payrolls at once on a quick shard took up to 1.1 s, where they had taken 0.7 s. A cooperative with one or two clients asks only for its first burst or payroll.

@@ -5,7 +5,7 @@ second half is only for cooperatives that have less than an eighth of the stream
 neighbours' transfers aborted.
 
 **Status.** In force. Credits on [standing votes](standing-votes.md#what-went-wrong) now count in a cooperative's share too. The
-last paragraph is about notices, which were removed.
+last paragraph is about notices, which were removed. Each cooperative now also has a [reserve](bug-s14-cartels.md), against several that collude.
 
 **Key numbers.** A stream of a 40-shard network holds 16,384 legs, which one cooperative's payrolls filled within one block. The
 rule protects against one or two flooders, and not against several that collude.

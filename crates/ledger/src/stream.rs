@@ -196,9 +196,13 @@ impl Stream {
     }
 
     /// Whether the other shard keeps up well enough to be sent a new prepare.
-    pub fn is_available(&self, rules: &Rules) -> bool {
-        self.counts.load < rules.stream_weight.into()
-            && self.counts.silence_ms < rules.silence_limit_ms.into()
+    pub fn keeps_up(&self, rules: &Rules) -> bool {
+        self.counts.silence_ms < rules.silence_limit_ms.into()
+    }
+
+    /// Whether it has no room for a new prepare, but for the cooperatives' reserves.
+    pub fn is_full(&self, rules: &Rules) -> bool {
+        self.counts.load >= rules.stream_weight.into()
     }
 
     /// By how much its silence has passed the limit, if it has.
@@ -305,7 +309,7 @@ mod tests {
             );
             (0..weight).for_each(|_| stream.send(Message::Heartbeat, 0));
             Stream::flush(slice::from_mut(&mut stream));
-            stream.is_available(&rules)
+            stream.keeps_up(&rules) && !stream.is_full(&rules)
         })
     }
 

@@ -90,7 +90,8 @@ impl Execution<'_> {
         let (postings, elsewhere) = self.split(transfer)?;
         self.accounts.check(&postings)?;
         for (shard, postings) in &elsewhere {
-            if !self.has_room(key.submitter, postings.len(), *shard) {
+            let weight = prepare_weight(signed, postings);
+            if !self.has_room(key.submitter, postings.len(), weight, *shard) {
                 return Err(Refusal { reason: Reason::ShardUnavailable, leg: postings[0].leg });
             }
         }
@@ -119,8 +120,7 @@ impl Execution<'_> {
         self.books.home_legs.add(key.submitter, postings.len());
         let (ticket, signed) = (self.books.next_ticket(), Arc::new(signed.without_tags()));
         let enlist = |(shard, postings): (ShardId, Few<Posting>)| {
-            let weight =
-                1 + if is_debited(&postings) { signed.weight() } else { postings.len() as u32 };
+            let weight = prepare_weight(&signed, &postings);
             self.take_room(key.submitter, shard, weight);
             Participant { shard, postings, weight, vote: Vote::Unasked }
         };
@@ -250,6 +250,11 @@ type ByShard = BTreeMap<ShardId, Few<Posting>>;
 /// Debits come first among a shard's legs.
 fn is_debited(postings: &[Posting]) -> bool {
     postings[0].side == Side::Debit
+}
+
+/// The weight of what asks for a vote on these legs. A draw carries the whole transfer.
+fn prepare_weight(signed: &SignedRequest, postings: &[Posting]) -> u32 {
+    1 + if is_debited(postings) { signed.weight() } else { postings.len() as u32 }
 }
 
 fn net(posting: &Posting) -> i128 {

@@ -5,6 +5,7 @@
 //!
 //! A prepare takes room in its stream until its transfer is decided and it is acknowledged, and a credit until it is
 //! acknowledged. The second half of that room is only for cooperatives that have little in it, so that no flood can fill it against the others.
+//! Several cooperatives can fill it together, so each also has a small **reserve** beyond it, which nobody else can take.
 //!
 //! Home's own legs are in no stream, but every block copies those that wait, and one block may apply
 //! them all. So each cooperative has a limit for them too, and a transfer waits for that room as for a window.
@@ -113,23 +114,31 @@ impl Books {
 }
 
 impl Execution<'_> {
+    /// Whether a transfer may start that has so many legs on a shard, and a prepare of this weight.
     pub(super) fn has_room(
         &mut self,
         submitter: CooperativeId,
         legs: usize,
+        weight: u32,
         shard: ShardId,
     ) -> bool {
         let (stream, rules) = (&self.books.streams[shard.index()], self.network.rules());
-        if !self.books.has_window(submitter, legs, shard) || !stream.is_available(rules) {
+        if !self.books.has_window(submitter, legs, shard) || !stream.keeps_up(rules) {
             return false;
         }
         if !stream.is_crowded(rules) {
             return true;
         }
+        let is_full = stream.is_full(rules);
         let (asked, credited) = (stream.asked().of(submitter), stream.outstanding().of(submitter));
         // Most prepares are both undecided and unacknowledged, and count once.
         let share = self.share(submitter, shard).max(asked) + u64::from(credited);
-        share < u64::from(rules.stream_weight / 8).max(2 * MAX_LEGS as u64)
+        let eighth = u64::from(rules.stream_weight / 8);
+        if is_full {
+            // A prepare takes its room twice, so the reserves add about a quarter to a stream.
+            return share + u64::from(weight) <= eighth / self.books.entry_counts.len() as u64;
+        }
+        share < eighth.max(2 * MAX_LEGS as u64)
     }
 
     /// Counts a prepare against its stream, and against its submitter's share. The stream also keeps

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tallyport_known_issue::known_issue;
 use tallyport_net::{ClientId, Event, Peer, Rights};
 use tallyport_protocol::{
     CooperativeId, RequestId, RequestKey,
@@ -20,10 +21,14 @@ fn ask(stage: &Stage, cooperative: u32, number: u8, weight: u32) {
     stage.events.try_send(Event::Frame(client, frame.into())).unwrap();
 }
 
-/// The even ones of four cooperatives are residents.
 async fn joined() -> Stage {
-    let stage = Stage::among(4).await;
-    for cooperative in 0..4 {
+    joined_by(4).await
+}
+
+/// The even ones of these cooperatives are residents.
+async fn joined_by(cooperatives: u32) -> Stage {
+    let stage = Stage::among(cooperatives).await;
+    for cooperative in 0..cooperatives {
         let rights = Rights { cooperatives: [CooperativeId(cooperative)].into(), auditor: false };
         let client = ClientId(1 + u64::from(cooperative));
         stage.events.try_send(Event::Joined(client, rights)).unwrap();
@@ -56,6 +61,19 @@ async fn a_neighbour_that_claims_the_earliest_date_and_any_weight_takes_only_hal
     let tenth = ceiling(&stage.network) / 10;
     (11..=20).for_each(|number| ask(&stage, 0, number, tenth));
     assert_eq!(given(&mut stage).await, Vec::from_iter(11..=15));
+}
+
+/// They send nothing, so the shard is idle. What gets no turn in 2 s is refused.
+#[tokio::test(start_paused = true)]
+#[known_issue(S14)]
+async fn two_such_neighbours_leave_a_cooperative_more_than_one_turn() {
+    let mut stage = joined_by(6).await;
+    [2, 4].into_iter().for_each(|neighbour| ask(&stage, neighbour, 0, u32::MAX));
+    given(&mut stage).await;
+    let tenth = ceiling(&stage.network) / 10;
+    (11..=20).for_each(|number| ask(&stage, 0, number, tenth));
+    let given = given(&mut stage).await;
+    assert!(given.len() > 1, "only {given:?} has a turn");
 }
 
 #[tokio::test(start_paused = true)]
