@@ -35,7 +35,7 @@ The table has the seconds without a final block, in a shard that needs one repli
 | The same, but its first four leave none | | 3,533 | |
 | None, which was undone | No block in 15,000 | No block in 6,000 | |
 
-That is [H9](bug-h9-slow-votes.md) in all but name, and worse than a transfer of 18 s. `overtime::nor_do_liars_that_come_back_just_before_the_slow_vote_does` plays it with votes of 4 s.
+That is [H9](bug-h9-slow-votes.md) in all but name, and worse than a transfer of 18 s. `overtime::nor_do_liars_that_come_back_just_before_the_slow_vote_does` plays it with votes of 4 s. The stalls under the rule in force are [T26](bug-t26-slow-links.md).
 To double overtime only after three leaders' views have each used half of it did not mend the rule: with votes of 5 s the first block came after 9,806 s. With the rule in force it cut the 2,066 s to 1,477 s, and was not kept.
 
 **No rule for returns cures all.** A liar can close its link and come back in every view, while the other gives up on each. A shard that needs a slow vote must then at some time wait in spite of a return.

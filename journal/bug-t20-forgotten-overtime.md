@@ -25,6 +25,6 @@ The count of returns now lasts until five leaders have needed no overtime.
 
 **Cost.** A slow shard stays in plain mode, and sends every vote and certificate to everyone. Its overtime is open to [T18](bug-t18-spent-waits.md) at all times, where it was so only after each stall.
 
-**Left.** The first stall, in which overtime grows, is as long as ever. Liars can bring it back a few times by seeming to return, or by helping to a pulse with quick blocks of their own and then stopping.
+**Left, as [T26](bug-t26-slow-links.md).** The first stall, in which overtime grows, is as long as ever. Liars can bring it back a few times by seeming to return, or by helping to a pulse with quick blocks of their own and then stopping.
 Overtime stops growing once three leaders have final blocks. In one of the 60 runs, with no liar, every other transfer took 31 s. Its links took up to 5 s, and two replicas were down.
 A rotation took 42.5 s, of which 16 s went on giving up those two leaders' views. In two more views a replica gave up just before the last vote came, so their blocks were final only with the next leader's.

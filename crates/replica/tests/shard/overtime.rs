@@ -205,8 +205,7 @@ async fn nor_do_liars_that_come_back_to_one_replica_after_another() {
 
 /// They come back only when the slow vote is about to be in time, and to each replica in turn. Their own views
 /// last as long as their peers allow, so that overtime grows where they have not just cancelled it.
-#[tokio::test(start_paused = true)]
-async fn nor_do_liars_that_come_back_just_before_the_slow_vote_does() {
+async fn with_liars_that_come_back_just_in_time() -> Shard {
     let mut shard = Shard::new(0).await;
     LIARS.into_iter().for_each(|liar| shard.kill(liar));
     let give_up = |wires: &Arc<Wires>, view, delay| {
@@ -251,6 +250,12 @@ async fn nor_do_liars_that_come_back_just_before_the_slow_vote_does() {
         }
         from != VICTIM
     });
+    shard
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_do_liars_that_come_back_just_before_the_slow_vote_does() {
+    let shard = with_liars_that_come_back_just_in_time().await;
     assert_goes_on(&shard, Duration::from_secs(300)).await;
 }
 
@@ -378,4 +383,40 @@ async fn liars_cannot_spend_waits_that_grew_while_a_replica_came_and_went() {
 #[known_issue(T18)]
 async fn nor_if_its_last_absence_was_shorter_than_the_others() {
     assert_not_spent_after(4, 14).await;
+}
+
+/// Two replicas are down, and every message takes this long from now on.
+async fn slowed(delay: Duration) -> Shard {
+    let mut shard = Shard::new(0).await;
+    [0, 3].into_iter().for_each(|index| shard.kill(index));
+    shard.wires.tap(move |wires, from, to, message| {
+        wires.say(from, to, message, delay);
+        false
+    });
+    shard
+}
+
+/// Once the waits have grown, a transfer takes 4 to 6 s.
+#[tokio::test(start_paused = true)]
+#[known_issue(T26)]
+async fn the_first_transfer_after_links_have_turned_slow_is_in_time() {
+    slowed(MS * 1_000).await.must_pay(LIMIT).await;
+}
+
+/// Most of them take 8 s.
+#[tokio::test(start_paused = true)]
+#[known_issue(T26)]
+async fn so_is_each_once_the_waits_have_grown() {
+    let mut shard = slowed(MS * 2_000).await;
+    shard.pay_within(LIMIT).await.expect("the waits grow");
+    for _ in 0..7 {
+        shard.must_pay(LIMIT).await;
+    }
+}
+
+/// Without the liars it takes 41 s.
+#[tokio::test(start_paused = true)]
+#[known_issue(T26)]
+async fn so_is_one_while_liars_keep_the_waits_from_growing() {
+    with_liars_that_come_back_just_in_time().await.must_pay(LIMIT).await;
 }
