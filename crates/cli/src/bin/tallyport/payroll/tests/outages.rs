@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::{AccountChange, Amount, ShardId};
 use tokio::time::sleep;
 
@@ -180,4 +181,39 @@ async fn so_it_does_if_the_payee_was_frozen_and_it_is_asked_to_retry_declines() 
     };
     world.during(story).await;
     assert_eq!(world.credits(wage.1).len(), 1);
+}
+
+/// The clocks are an hour ahead, and a liar keeps an attempt back until its date truly comes.
+async fn assert_paid_once_after(steps_back: usize) {
+    let (world, wage) = (World::calm(), payment("0:1", "2:1"));
+    let (office, plan) = (Office::new(&world), plan("may", true, &[wage], false));
+    let story = async {
+        sleep(Duration::from_millis(70_000 - world.now_ms() % 60_000)).await;
+        world.set_clocks(HOUR.as_millis() as i64);
+        world.block(HOME);
+        let keep_back = world.keep_back_a_transfer(HOUR + Duration::from_secs(5));
+        assert!(!tokio::join!(office.run(&plan, 0), keep_back).0);
+        world.set_clocks(-(HOUR.as_millis() as i64));
+        world.block(HOME);
+        assert!(office.run(&plan, 1).await);
+        for step_ms in [30_000, -30_000].repeat(steps_back - 1) {
+            world.set_clocks(step_ms);
+            world.block(HOME);
+        }
+        sleep(2 * HOUR).await;
+    };
+    world.during(story).await;
+    assert_eq!(world.credits(wage.1).len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_attempt_that_was_kept_back_does_not_pay_after_4095_steps_back_of_the_date() {
+    assert_paid_once_after(4_095).await;
+}
+
+/// An id has 12 bits for its era.
+#[tokio::test(start_paused = true)]
+#[known_issue(W21)]
+async fn nor_after_4096() {
+    assert_paid_once_after(4_096).await;
 }
