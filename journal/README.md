@@ -220,7 +220,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [L15. The gauge of missing history read 0 for segments that a store had lost](bug-l15-silent-losses.md) | Fixed |
 | [L16. A disk without its `identity` was taken for the replica's own](bug-l16-nameless-disk.md) | Fixed |
 | [L17. After one failed sync, a power cut took what later syncs had confirmed](bug-l17-failed-syncs.md) | Fixed |
-| [L18. Replicas that share a store deleted each other's snapshot](bug-l18-deleted-snapshot.md) | Open |
+| [L18. Replicas that share a store deleted each other's snapshot](bug-l18-deleted-snapshot.md) | Fixed |
 | [W1. A payroll that was run again after an outage paid twice](bug-w1-payroll-after-an-outage.md) | Fixed |
 | [W2. A payroll whose lines were sorted was paid again](bug-w2-sorted-lines.md) | Fixed |
 | [W3. A file that was edited while a run was in doubt paid a payee twice](bug-w3-edited-while-in-doubt.md) | Fixed |

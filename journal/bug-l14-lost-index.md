@@ -11,4 +11,4 @@ Commands read the copy first. Either believes it only by the digest that the cat
 
 **What was not done.** An index cannot be made again from the segments that are left, since its digest covers the summary of the lost one too.
 
-**Cost.** One more small object for every sixteen segments, and up to three requests to write it. A copy that is lost is written again only while a replica has that segment's file, so losing both objects still hides the run.
+**Cost.** One more small object for every sixteen segments, and up to three requests to write it. A copy that is lost is written again [by the scrub](bug-l18-deleted-snapshot.md), so losing both objects within one pass still hides the run.

@@ -12,7 +12,6 @@
 
 use std::{iter, sync::Arc};
 
-use bytes::Bytes;
 use futures::TryStreamExt;
 use rangemap::RangeSet;
 use tallyport_protocol::{
@@ -167,15 +166,19 @@ impl Archive {
         Ok(indexes.take(MAX_INDEXES).find(|index| index.digest() == digest))
     }
 
+    /// Whether the store has a copy of just those indexes that a segment carries, if it carries any.
+    pub(crate) async fn has_indexes(&self, segment: &Segment) -> Result<bool, StoreFailure> {
+        let Some(name) = self.indexes_name(segment.head().number) else { return Ok(true) };
+        let copy = Vec::from_iter(segment.indexes()).concat();
+        Ok(self.store.get(&name, copy.len() as u64).await?.is_some_and(|found| found == copy))
+    }
+
     /// Sees to it that the store has a copy of a true segment's indexes.
     pub async fn copy_indexes(&self, segment: &Segment) -> Result<(), StoreFailure> {
         let Some(name) = self.indexes_name(segment.head().number) else { return Ok(()) };
-        let copy = Bytes::from(Vec::from_iter(segment.indexes()).concat());
-        let is_there =
-            async || Ok(self.store.get(&name, copy.len() as u64).await?.as_ref() == Some(&copy));
-        if !is_there().await? {
-            self.store.put(&name, copy.clone()).await?;
-            if !is_there().await? {
+        if !self.has_indexes(segment).await? {
+            self.store.put(&name, Vec::from_iter(segment.indexes()).concat().into()).await?;
+            if !self.has_indexes(segment).await? {
                 return Err(StoreFailure(
                     "indexes did not read back as they were written".to_owned(),
                 ));

@@ -7,13 +7,13 @@
 use std::{convert::Infallible, time::Duration};
 
 use rand::RngExt;
-use tallyport_protocol::catalog::Summary;
+use tallyport_protocol::{catalog::Summary, encode};
 
 use super::{
     History, Reach,
     walk::{Step, Walk},
 };
-use crate::ArchiveError;
+use crate::{ArchiveError, Segment};
 
 /// No segment counts as less, since each costs a request.
 const LEAST_BYTES: u64 = 64 << 10;
@@ -75,10 +75,42 @@ impl History {
         if let Err(ArchiveError::Missing(_)) = read {
             self.learn_horizon().await;
         }
+        if let Ok(segment) = &read
+            && let Ok(false) = self.archive().has_indexes(segment).await
+        {
+            self.mend_indexes(segment).await;
+        }
         match read.inspect_err(|error| self.lose(number, error)) {
             Err(ArchiveError::Store(_)) => None,
             read => Some(read.map_or(0, |it| it.bytes().len() as u64)),
         }
+    }
+
+    /// Copies a segment's indexes again, if they are the catalog's and it is not being pruned.
+    async fn mend_indexes(&self, segment: &Segment) {
+        let number = segment.head().number;
+        let indexes = self.carried_by(number).await;
+        self.learn_horizon().await;
+        let is_kept = number >= self.holdings().horizon;
+        if is_kept && indexes.is_some_and(|it| segment.indexes().eq(it.iter().map(Vec::as_slice))) {
+            let copied = self.archive().copy_indexes(segment).await;
+            copied.unwrap_or_else(|failure| self.failed(&failure));
+        }
+    }
+
+    /// The encoded indexes that the catalog says a segment carries, the narrowest first.
+    async fn carried_by(&self, number: u64) -> Option<Vec<Vec<u8>>> {
+        let has_it = |summary: &&Summary| summary.segments.contains(&number);
+        let mut summary = self.holdings().catalog.summaries().find(has_it)?.clone();
+        let mut carried = Vec::new();
+        while let Some(digest) = summary.index {
+            let index = self.index(summary.last_segment(), digest, Reach::Store).await?;
+            if summary.last_segment() == number {
+                carried.insert(0, encode(&*index));
+            }
+            summary = index.0.iter().find(has_it)?.clone();
+        }
+        Some(carried)
     }
 
     async fn summary(&self, number: u64) -> Option<Summary> {

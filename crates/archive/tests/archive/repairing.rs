@@ -84,6 +84,27 @@ async fn the_scrub_finds_what_nobody_reads() {
     }
 }
 
+/// The replica has no file of the carrier, and no peer.
+#[tokio::test(start_paused = true)]
+async fn it_mends_a_copy_of_indexes_too_but_never_from_a_forged_carrier() {
+    for is_forged in [false, true] {
+        let mut rig = Rig::new(20).keeping(0);
+        rig.scrub_bytes_per_s = 2 << 20;
+        let rig = rig.run(0..1).await;
+        let archive = rig.archive(0);
+        let name = archive.indexes_name(CARRIER).unwrap();
+        let copy = archive.store().get(&name, 1 << 20).await.unwrap().unwrap();
+        if is_forged {
+            let [.., (_, number, hiding)] = harms(&rig);
+            harm(&rig, number, hiding).await;
+        } else {
+            archive.store().put(&name, vec![0; copy.len()].into()).await.unwrap();
+        }
+        pass(30).await;
+        assert!(archive.store().get(&name, 1 << 20).await.unwrap() == Some(copy), "{is_forged}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_replica_with_nothing_gets_everything_although_two_peers_lie() {
     let lies: [fn(&mut Offer); 3] = [

@@ -3,17 +3,16 @@
 use std::{
     ops::Range,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, TryFutureExt, stream::BoxStream};
+use futures::{FutureExt, TryFutureExt, future::ready, stream::BoxStream};
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_archive::{Archive, MemoryStore, Reply, Segment, Store, StoreFailure};
-use tallyport_known_issue::known_issue;
 use tallyport_protocol::{Action, Few, Outcome::Committed, catalog::SEGMENT_AGE_MS, encode};
 use tallyport_replica::{Limits, backup::Findings};
 use tokio::{runtime, time::sleep};
@@ -37,6 +36,12 @@ struct Watched {
     snapshot_reads: Arc<AtomicUsize>,
     /// Whether every read of anything is, for now.
     garbles_all: Arc<AtomicBool>,
+    /// Whether all that is written is zeroed, for now.
+    spoils_writes: Arc<AtomicBool>,
+    /// Whether a write of the head is lost, for now.
+    loses_heads: Arc<AtomicBool>,
+    /// Reads of this object fail.
+    unreadable: Arc<OnceLock<String>>,
 }
 
 impl Watched {
@@ -46,6 +51,25 @@ impl Watched {
         (shard, archive)
     }
 
+    /// A shard that has stalled at the block of its only snapshot, and that block's height.
+    async fn stalled_shard(&self) -> (Shard, Archive, u64) {
+        let (mut shard, archive) = self.shard(20).await;
+        assert_eq!(shard.pay().await, Some(Committed));
+        shard.wires.tap(|_, _, _, _| false);
+        sleep(Duration::from_secs(30)).await;
+        self.inner.objects().clear();
+        sleep(Duration::from_secs(30)).await;
+        let height = self.rebuilt(&archive).await.unwrap();
+        (shard, archive, height)
+    }
+
+    /// The height that its objects lead to, however badly it reads them.
+    async fn rebuilt(&self, archive: &Archive) -> Option<u64> {
+        let inner = Archive::new(Arc::new(self.inner.clone()), archive.network().clone(), SHARD);
+        let findings = Findings::of(&[inner], &mut StdRng::seed_from_u64(0)).await.unwrap();
+        findings.rebuilt.map(|it| it.ledger.header().height)
+    }
+
     fn has(&self, part: &str) -> bool {
         self.inner.objects().keys().any(|name| name.contains(part))
     }
@@ -53,6 +77,9 @@ impl Watched {
 
 impl Store for Watched {
     fn get_range(&self, name: &str, range: Range<u64>) -> Reply<Option<Bytes>> {
+        if self.unreadable.get().is_some_and(|it| it == name) {
+            return ready(Err(StoreFailure("it is damaged".to_owned()))).boxed();
+        }
         let is_garbled = self.garbles
             && name.contains("snapshot")
             && self.snapshot_reads.fetch_add(1, Relaxed) > 0;
@@ -66,7 +93,11 @@ impl Store for Watched {
     }
 
     fn put(&self, name: &str, bytes: Bytes) -> Reply<()> {
-        self.inner.put(name, bytes)
+        if self.loses_heads.load(Relaxed) && name.ends_with("head") {
+            return ready(Ok(())).boxed();
+        }
+        let is_spoiled = self.spoils_writes.load(Relaxed);
+        self.inner.put(name, if is_spoiled { vec![0; bytes.len()].into() } else { bytes })
     }
 
     fn delete(&self, name: &str) -> Reply<()> {
@@ -128,9 +159,56 @@ async fn nor_does_one_that_cannot_read_the_head_either() {
     assert!(store.has("snapshot"), "the only snapshot has been deleted");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_store_that_spoils_writes_keeps_its_only_snapshot_and_does_not_grow() {
+    for garbles_reads in [false, true] {
+        let store = Watched::default();
+        let (_shard, archive, height) = store.stalled_shard().await;
+        store.inner.objects().insert(archive.name("backup/head"), vec![0; 9].into());
+        let before = store.inner.objects().len();
+        store.spoils_writes.store(true, Relaxed);
+        store.garbles_all.store(garbles_reads, Relaxed);
+        sleep(Duration::from_millis(70_500)).await;
+        assert_eq!(store.rebuilt(&archive).await, Some(height));
+        assert!(store.inner.objects().len() <= before + 1, "{:?}", store.inner.objects().keys());
+    }
+}
+
+/// The head stays behind, so each turn has the same blocks to ship.
+#[tokio::test(start_paused = true)]
+async fn nor_does_it_lose_a_shipment_that_is_due_again() {
+    let store = Watched::default();
+    let (mut shard, archive) = store.shard(0).await;
+    sleep(Duration::from_secs(10)).await;
+    store.loses_heads.store(true, Relaxed);
+    assert_eq!(shard.pay().await, Some(Committed));
+    shard.wires.tap(|_, _, _, _| false);
+    sleep(Duration::from_secs(15)).await;
+    let (height, before) = (store.rebuilt(&archive).await, store.inner.objects().clone());
+    store.spoils_writes.store(true, Relaxed);
+    sleep(Duration::from_secs(15)).await;
+    assert_eq!(store.rebuilt(&archive).await, height);
+    let is_shipment = |name: &&String| name.contains("blocks");
+    assert!(store.inner.objects().keys().filter(is_shipment).eq(before.keys().filter(is_shipment)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_is_left_alone_until_it_cannot_be_read() {
+    let store = Watched::default();
+    let (_shard, ..) = store.stalled_shard().await;
+    let snapshots = || {
+        Vec::from_iter(store.inner.objects().keys().filter(|it| it.contains("snapshot")).cloned())
+    };
+    let before = snapshots();
+    sleep(Duration::from_secs(130)).await;
+    assert_eq!((snapshots(), before.len()), (before.clone(), 1));
+    store.unreadable.set(before[0].clone()).unwrap();
+    sleep(Duration::from_secs(100)).await;
+    assert!(snapshots().len() == 1 && snapshots() != before, "{:?}", snapshots());
+}
+
 /// Its name and its length stay.
 #[tokio::test(start_paused = true)]
-#[known_issue(L18)]
 async fn a_backup_with_a_spoiled_object_is_whole_again_within_two_minutes() {
     let mut broken = Vec::new();
     for spoiled in ["snapshot", "blocks"] {

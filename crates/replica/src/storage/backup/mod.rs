@@ -2,12 +2,13 @@
 //!
 //! | Object, in `NETWORK/SHARD/backup/` | Holds |
 //! |---|---|
-//! | `snapshot-HEIGHT` | A certified header and the state after it, like the `snapshot` file |
-//! | `blocks-FIRST-LAST` | A *shipment*: consecutive blocks, of which the last has a certificate |
+//! | `snapshot-MARK-HEIGHT` | A certified header and the state after it, like the `snapshot` file |
+//! | `blocks-FIRST-MARK-LAST` | A *shipment*: consecutive blocks, of which the last has a certificate |
 //! | `head` | How far the shipments reach, so that replicas which share a store keep one copy |
 //!
 //! [`shipping`] writes them, a few seconds behind the shard. [`rebuilding`] reads them, believes
 //! only what a certificate proves, and executes the blocks again. [`looking`] finds only how far they go.
+//! [`scrubbing`] finds what has been spoiled since.
 //!
 //! A backup proves that the shard *reached* a block, and never that it went no further. So a rebuilt
 //! state may always be given to a replica to catch up from, but a shard may go on from one only if
@@ -16,9 +17,10 @@
 mod installing;
 mod looking;
 mod rebuilding;
+mod scrubbing;
 mod shipping;
 
-use std::{collections::BTreeSet, future::ready};
+use std::{collections::BTreeSet, fmt, future::ready};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
@@ -43,37 +45,78 @@ const MAX_OBJECTS: usize = 1 << 18;
 
 const MAX_HEAD_BYTES: u64 = 4 << 10;
 
-/// One of a backup's objects.
+/// One of a backup's objects. A rebuild reads those without a mark too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Object {
-    Snapshot { height: u64 },
-    Blocks { first: u64, last: u64 },
+    Snapshot { height: u64, mark: Option<Mark> },
+    Blocks { first: u64, last: u64, mark: Option<Mark> },
     Head,
+}
+
+/// Gives each write a name of its own, so that one which the store spoils replaces no good copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(BorshSerialize, BorshDeserializeBounded)]
+struct Mark {
+    /// Of two snapshots of one block, the later has the greater serial. A shipment's is 0.
+    serial: u32,
+    /// Drawn by a replica each time that it starts.
+    writer: u32,
+    checksum: u64,
+}
+
+impl Mark {
+    fn parse(text: &str) -> Option<Self> {
+        let number = u128::from_str_radix(text, 16).ok()?;
+        let (serial, writer) = ((number >> 96) as u32, (number >> 64) as u32);
+        Some(Self { serial, writer, checksum: number as u64 })
+    }
+}
+
+impl fmt::Display for Mark {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:08x}{:08x}{:016x}", self.serial, self.writer, self.checksum)
+    }
 }
 
 impl Object {
     fn name(self, archive: &Archive) -> String {
+        let mark = self.mark().map(|mark| format!("{mark}-")).unwrap_or_default();
         archive.name(&match self {
-            Self::Snapshot { height } => format!("{FOLDER}/snapshot-{height:012}"),
-            Self::Blocks { first, last } => format!("{FOLDER}/blocks-{first:012}-{last:012}"),
+            Self::Snapshot { height, .. } => format!("{FOLDER}/snapshot-{mark}{height:012}"),
+            Self::Blocks { first, last, .. } => {
+                format!("{FOLDER}/blocks-{first:012}-{mark}{last:012}")
+            }
             Self::Head => format!("{FOLDER}/head"),
         })
     }
 
     fn named(name: &str) -> Option<Self> {
-        match Vec::from_iter(name.rsplit('/').next()?.split('-'))[..] {
-            ["snapshot", height] => Some(Self::Snapshot { height: height.parse().ok()? }),
-            ["blocks", first, last] => {
-                Some(Self::Blocks { first: first.parse().ok()?, last: last.parse().ok()? })
+        let mut parts = Vec::from_iter(name.rsplit('/').next()?.split('-'));
+        let last = parts.pop()?.parse().ok()?;
+        let mark = match parts[..] {
+            ["snapshot", mark] | ["blocks", _, mark] => Some(Mark::parse(mark)?),
+            _ => None,
+        };
+        match parts[..] {
+            ["snapshot"] | ["snapshot", _] => Some(Self::Snapshot { height: last, mark }),
+            ["blocks", first] | ["blocks", first, _] => {
+                Some(Self::Blocks { first: first.parse().ok()?, last, mark })
             }
             _ => None,
+        }
+    }
+
+    fn mark(self) -> Option<Mark> {
+        match self {
+            Self::Snapshot { mark, .. } | Self::Blocks { mark, .. } => mark,
+            Self::Head => None,
         }
     }
 
     /// The last block that it has, by its name. A head names none.
     fn last_height(self) -> Option<u64> {
         match self {
-            Self::Snapshot { height: last } | Self::Blocks { last, .. } => Some(last),
+            Self::Snapshot { height: last, .. } | Self::Blocks { last, .. } => Some(last),
             Self::Head => None,
         }
     }
@@ -118,12 +161,29 @@ struct Head {
 #[derive(Clone, Copy, BorshSerialize, BorshDeserializeBounded)]
 struct Base {
     height: u64,
+    mark: Mark,
     snapshot_bytes: u64,
     shipped_bytes: u64,
     shipments: u32,
 }
 
+impl Base {
+    fn snapshot(self) -> Object {
+        Object::Snapshot { height: self.height, mark: Some(self.mark) }
+    }
+}
+
 impl Head {
+    /// Whether this is its snapshot, or a shipment on the way from there to its last block.
+    fn speaks_of(&self, object: Object) -> bool {
+        match object {
+            Object::Blocks { last, mark: Some(_), .. } => {
+                self.base.height < last && last <= self.latest.header.height
+            }
+            _ => object == self.base.snapshot(),
+        }
+    }
+
     fn load(bytes: &[u8], archive: &Archive, rng: &mut impl CryptoRng) -> Option<Self> {
         let head: Self = decode(bytes).ok()?;
         head.latest.verify(archive.network(), archive.shard(), rng).ok()?;

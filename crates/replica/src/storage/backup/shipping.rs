@@ -9,21 +9,28 @@
 //! enough has been shipped since the last snapshot. Once it has read that snapshot back, it deletes
 //! all that is older than the one before. No date comes into that.
 //!
-//! A turn also adds one if the backup has a gap. Now and then a replica lists the store to find out.
+//! A turn also adds one if the backup has a gap. Now and then a replica lists the store to find out,
+//! and then [reads what is listed](super::scrubbing). What is spoiled counts as a gap.
+//!
+//! Each write has a name of its own. A replica deletes only what a snapshot that it has read back
+//! makes needless, and a snapshot of its own that read back wrong, on which no head can rest.
 //!
 //! Nothing waits for a turn, and a replica has one turn at a time, so a slow store costs the memory
 //! of one snapshot and one stretch of log.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, mem, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use rand::CryptoRng;
 use tallyport_archive::{Archive, StoreFailure};
-use tallyport_protocol::{Certified, Header, REPLICAS, decode, decode_first, encode, encode_large};
+use tallyport_protocol::{Certified, REPLICAS, decode, encode, encode_large};
 use tallyport_store::Log;
 
-use super::{Base, Head, Object, Shipped};
+use super::{
+    Base, Head, Mark, Object, Shipped,
+    scrubbing::{Scrub, checksum},
+};
 use crate::{
     chain::{Chain, Logged},
     storage::recovery::save_snapshot,
@@ -50,8 +57,13 @@ pub(crate) struct Shipper {
     reached: u64,
     is_failing: bool,
     turns: u64,
-    /// The height of a snapshot that read back wrong, or from which the backup has a gap. No new head may rest on it.
-    unsound: Option<u64>,
+    /// The snapshot from which the backup has a gap. No new head may rest on it.
+    unsound: Option<Object>,
+    scrub: Scrub,
+    /// This replica's part of each [`Mark`].
+    writer: Option<u32>,
+    /// From which height and to which the latest turn meant to take the backup.
+    last_span: Option<(u64, u64)>,
 }
 
 /// A part of a turn that has ended.
@@ -60,9 +72,8 @@ pub(crate) enum Step {
     Looked {
         head: Option<Bytes>,
         has_gap: bool,
+        scrub: Scrub,
     },
-    /// The snapshot of this height read back wrong.
-    Spoiled(u64),
     /// The store now reaches this height.
     Reached(u64),
     Failed(StoreFailure),
@@ -73,7 +84,17 @@ type Work = BoxFuture<'static, Step>;
 impl Shipper {
     pub fn new(archive: Archive, index: u8, now: Duration) -> Self {
         let due = now + ROUND * (u32::from(index) + 1) / REPLICAS as u32;
-        Self { archive, due: Some(due), reached: 0, is_failing: false, turns: 0, unsound: None }
+        Self {
+            archive,
+            due: Some(due),
+            reached: 0,
+            is_failing: false,
+            turns: 0,
+            unsound: None,
+            scrub: Scrub::default(),
+            writer: None,
+            last_span: None,
+        }
     }
 
     pub fn archive(&self) -> &Archive {
@@ -89,7 +110,8 @@ impl Shipper {
     pub fn tick(&mut self, now: Duration) -> Option<Work> {
         self.due.take_if(|due| *due <= now)?;
         self.turns += 1;
-        let look = look(self.archive.clone(), self.turns.is_multiple_of(TURNS_PER_LIST));
+        let lists = self.turns.is_multiple_of(TURNS_PER_LIST);
+        let look = look(self.archive.clone(), lists, mem::take(&mut self.scrub));
         Some(look.unwrap_or_else(Step::Failed).boxed())
     }
 
@@ -103,28 +125,29 @@ impl Shipper {
         rng: &mut impl CryptoRng,
     ) -> Option<Work> {
         match step {
-            Step::Looked { head, has_gap } => {
-                let is_headless = head.is_none();
+            Step::Looked { head, has_gap, scrub } => {
+                self.scrub = scrub;
                 let head = head.and_then(|bytes| Head::load(&bytes, &self.archive, rng));
-                let is_blind = !is_headless && head.is_none();
                 self.reached = head.as_ref().map_or(0, |head| head.latest.header.height);
-                let base = head.as_ref().map(|head| head.base.height);
+                let base = head.as_ref().map(|head| head.base.snapshot());
                 self.unsound = base.filter(|_| has_gap || base == self.unsound);
                 let is_sound = self.unsound.is_none();
                 let has_work = chain.tip().height >= self.reached + u64::from(is_sound);
                 if let Some(latest) = chain.certified().filter(|_| has_work) {
-                    let turn = Turn::plan(self.archive.clone(), head, is_sound, latest, chain, log);
-                    let turn = Turn { is_blind, ..turn };
+                    let span = (self.reached, latest.header.height);
+                    let naming = Naming {
+                        writer: *self.writer.get_or_insert_with(|| rng.next_u32()),
+                        least_serial: self.turns as u32,
+                        is_repeat: self.last_span.replace(span) == Some(span),
+                    };
+                    let archive = self.archive.clone();
+                    let turn = Turn::plan(archive, head, is_sound, latest, naming, chain, log);
                     return Some(turn.take().unwrap_or_else(Step::Failed).boxed());
                 }
                 self.is_failing = false;
             }
             Step::Reached(height) => {
                 (self.reached, self.is_failing, self.unsound) = (height, false, None);
-            }
-            Step::Spoiled(height) => {
-                self.unsound.get_or_insert(height);
-                return self.step(Step::Failed(misread()), chain, log, now, rng);
             }
             Step::Failed(_) if self.is_failing => {}
             Step::Failed(failure) => {
@@ -137,14 +160,26 @@ impl Shipper {
     }
 }
 
-/// Reads the head, and then lists the backup if asked to. A list that fails holds no shipment up.
-async fn look(archive: Archive, lists: bool) -> Result<Step, StoreFailure> {
-    let head = Object::Head.get(&archive).await?;
-    let has_gap = match head.as_ref().filter(|_| lists).and_then(|it| decode::<Head>(it).ok()) {
-        Some(head) => Object::list(&archive).await.is_ok_and(|it| !head.is_reached_by(&it)),
-        None => false,
-    };
-    Ok(Step::Looked { head, has_gap })
+/// Reads the head, lists the backup if asked to, and scrubs. A list that fails holds no shipment up.
+async fn look(archive: Archive, lists: bool, mut scrub: Scrub) -> Result<Step, StoreFailure> {
+    let (head, mut has_gap) = (Object::Head.get(&archive).await?, false);
+    if let Some(head) = head.as_ref().and_then(|it| decode::<Head>(it).ok()) {
+        if lists && let Ok(listed) = Object::list(&archive).await {
+            has_gap = !head.is_reached_by(&listed);
+            scrub.begin(&head, &listed);
+        }
+        has_gap = has_gap || scrub.advance(&archive, &head).await;
+    }
+    Ok(Step::Looked { head, has_gap, scrub })
+}
+
+/// How a turn keeps from writing over anything.
+struct Naming {
+    writer: u32,
+    /// It grows with each turn, so that a snapshot's name is new even if the store's list is wrong.
+    least_serial: u32,
+    /// Whether an earlier turn may have written this turn's shipment.
+    is_repeat: bool,
 }
 
 /// What one turn writes.
@@ -157,8 +192,7 @@ struct Turn {
     /// What the old head said, if that is sound.
     base: Option<Base>,
     snapshot: Option<Bytes>,
-    /// Whether the store has a head that could not be read. That may rest on any snapshot.
-    is_blind: bool,
+    naming: Naming,
 }
 
 impl Turn {
@@ -167,6 +201,7 @@ impl Turn {
         head: Option<Head>,
         is_sound: bool,
         latest: Certified,
+        naming: Naming,
         chain: &Chain,
         log: &Log,
     ) -> Self {
@@ -175,17 +210,14 @@ impl Turn {
         let base = head.map(|head| head.base).filter(|_| is_sound);
         let is_due = blocks.is_empty() || base.is_none_or(Base::is_worn);
         let snapshot = is_due.then(|| save_snapshot(&latest, chain.ledger()));
-        Self { archive, log: log.clone(), latest, blocks, base, snapshot, is_blind: false }
+        Self { archive, log: log.clone(), latest, blocks, base, snapshot, naming }
     }
 
     async fn take(self) -> Result<Step, StoreFailure> {
         let (archive, last) = (&self.archive, self.latest.header.height);
         let shipped_bytes = self.ship_blocks().await?;
         let base = match (&self.snapshot, self.base, shipped_bytes) {
-            (Some(snapshot), ..) => match self.save(snapshot).await? {
-                Some(base) => base,
-                None => return Ok(Step::Spoiled(last)),
-            },
+            (Some(snapshot), ..) => self.save(snapshot).await?,
             (None, Some(base), Some(bytes)) => base.after_shipping(bytes),
             _ => return Err(StoreFailure("the log was pruned before it was shipped".to_owned())),
         };
@@ -206,48 +238,64 @@ impl Turn {
             return Ok(None);
         }
         let (last, bytes) = (self.latest.header.height, Bytes::from(encode_large(&shipment)));
-        let object = Object::Blocks { first: last + 1 - shipment.len() as u64, last };
+        let first = last + 1 - shipment.len() as u64;
         drop(shipment);
-        object.put(&self.archive, bytes.clone()).await?;
+        let object = Object::Blocks { first, last, mark: Some(self.mark(0, &bytes)) };
+        let (store, name) = (self.archive.store(), object.name(&self.archive));
+        if !self.naming.is_repeat || store.get_range(&name, 0..1).await?.is_none() {
+            object.put(&self.archive, bytes.clone()).await?;
+        }
         Ok(Some(bytes.len() as u64))
     }
 
-    /// Returns nothing if the store has spoiled it, or seems to have.
-    async fn save(&self, snapshot: &Bytes) -> Result<Option<Base>, StoreFailure> {
-        let (height, snapshot_bytes) = (self.latest.header.height, snapshot.len() as u64);
-        let object = Object::Snapshot { height };
-        let was_there = self.is_blind && Object::list(&self.archive).await?.contains(&object);
-        object.put(&self.archive, snapshot.clone()).await?;
-        let read = self.archive.store().get(&object.name(&self.archive), snapshot_bytes);
-        let read = read.await?.unwrap_or_default();
-        if read != snapshot {
-            // It may be another replica's by now, with another certificate, and a head may rest on it.
-            if without_certificate(&read) == without_certificate(snapshot) {
-                return Err(misread());
+    /// Writes a snapshot beside any others of its block, and reads it back.
+    async fn save(&self, snapshot: &Bytes) -> Result<Base, StoreFailure> {
+        let (archive, height) = (&self.archive, self.latest.header.height);
+        let snapshot_bytes = snapshot.len() as u64;
+        let base = |mark| Base { height, mark, snapshot_bytes, shipped_bytes: 0, shipments: 0 };
+        let is_there = async |mark| {
+            let read = archive.store().get(&base(mark).snapshot().name(archive), snapshot_bytes);
+            read.await.map(|read| read.as_ref() == Some(snapshot))
+        };
+        let others = Object::list(archive).await?.into_iter().filter_map(|it| match it {
+            Object::Snapshot { height: its, mark } if its == height => mark,
+            _ => None,
+        });
+        let others = Vec::from_iter(others);
+        let serial = others.last().map_or(0, |last| last.serial.saturating_add(1));
+        let mut mark = self.mark(serial.max(self.naming.least_serial), snapshot);
+        // An earlier turn's copy will do, or turns that fail later on would fill the store.
+        match others.into_iter().rfind(|it| it.writer == mark.writer) {
+            Some(own) if is_there(own).await? => mark = own,
+            _ => {
+                base(mark).snapshot().put(archive, snapshot.clone()).await?;
+                if !is_there(mark).await? {
+                    archive.store().delete(&base(mark).snapshot().name(archive)).await?;
+                    let why = "a snapshot did not read back as it was written";
+                    return Err(StoreFailure(why.to_owned()));
+                }
             }
-            // Or only the read was wrong.
-            let head = Object::Head.get(&self.archive).await?.and_then(|it| decode(&it).ok());
-            if !was_there && head.is_none_or(|head: Head| head.base.height != height) {
-                self.archive.store().delete(&object.name(&self.archive)).await?;
-            }
-            return Ok(None);
         }
-        delete_older(&self.archive, height).await?;
-        Ok(Some(Base { height, snapshot_bytes, shipped_bytes: 0, shipments: 0 }))
+        delete_older(archive, base(mark)).await?;
+        Ok(base(mark))
+    }
+
+    fn mark(&self, serial: u32, bytes: &[u8]) -> Mark {
+        Mark { serial, writer: self.naming.writer, checksum: checksum(bytes) }
     }
 }
 
 impl Head {
     /// Whether its snapshot is among these objects, and so is every block from there on.
     fn is_reached_by(&self, objects: &BTreeSet<Object>) -> bool {
-        let reached = objects.iter().fold(self.base.height, |reached, object| match *object {
-            Object::Blocks { first, last } if first.saturating_sub(1) <= reached => {
+        let needed = objects.iter().filter(|&&object| self.speaks_of(object));
+        let reached = needed.fold(self.base.height, |reached, object| match *object {
+            Object::Blocks { first, last, .. } if first.saturating_sub(1) <= reached => {
                 reached.max(last)
             }
             _ => reached,
         });
-        objects.contains(&Object::Snapshot { height: self.base.height })
-            && reached >= self.latest.header.height
+        objects.contains(&self.base.snapshot()) && reached >= self.latest.header.height
     }
 }
 
@@ -263,24 +311,20 @@ impl Base {
     }
 }
 
-fn misread() -> StoreFailure {
-    StoreFailure("a snapshot did not read back as it was written".to_owned())
-}
-
-/// A snapshot's header and state.
-fn without_certificate(mut snapshot: &[u8]) -> Option<(Header, &[u8])> {
-    Some((decode_first::<Certified>(&mut snapshot).ok()?.header, snapshot))
-}
-
-/// Deletes what a rebuild would not read if it began at the last snapshot before `newest`.
-async fn delete_older(archive: &Archive, newest: u64) -> Result<(), StoreFailure> {
+/// Deletes what a rebuild would not read if it began at the last snapshot of a block before `newest`.
+///
+/// Of the snapshots of `newest`'s own block it deletes only lesser ones, so two turns never delete each other's.
+async fn delete_older(archive: &Archive, newest: Base) -> Result<(), StoreFailure> {
     let objects = Object::list(archive).await?;
-    let previous = objects.range(..Object::Snapshot { height: newest }).next_back();
-    let Some(&Object::Snapshot { height: base }) = previous else { return Ok(()) };
+    let mut older = objects.range(..Object::Snapshot { height: newest.height, mark: None });
+    let previous = older.next_back().and_then(|it| it.last_height());
     for object in objects {
         let is_needless = match object {
-            Object::Snapshot { height } => height < base,
-            Object::Blocks { last, .. } => last <= base,
+            Object::Snapshot { height, .. } if height == newest.height => {
+                object < newest.snapshot()
+            }
+            Object::Snapshot { height, .. } => Some(height) < previous,
+            Object::Blocks { last, .. } => Some(last) <= previous,
             Object::Head => false,
         };
         if is_needless {
