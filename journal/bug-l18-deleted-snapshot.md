@@ -33,12 +33,25 @@ The copies of their indexes did have it. The scrub now compares each with its ca
 
 **The rest of that review.** The commit's other changes are T3's test and prose. They were read against `lag.rs`, and the test was run. Nothing was found, and no other attack on T3 was tried.
 
+**What an independent attempt found.** It broke the fix in three ways. Each test failed before its mend.
+
+| Test in `backups` | What went wrong | Mend |
+|---|---|---|
+| `a_shipment_that_is_due_again_some_turns_later…` | A replica remembered only its latest turn's span. After one turn with a garbled head it wrote over a good shipment, and the backup fell from block 77 to 75. | Any turn that ends at the same block as the one before asks the store first. |
+| `a_replica_replaces_its_own_snapshot…` | With a store of its own, a stalled replica tried for ever to reuse the snapshot that the scrub could not read. On a real store that takes reads which time out. | The snapshot of a backup with a gap is not reused. |
+| `a_scrub_goes_on_where_an_outage…` | One failed read of the head dropped the pass. With a short outage in each minute, no pass reached the 96th shipment. | The pass goes on where it was. |
+
+It also traced these through the code, without tests, and found no loss: a kill after each write and deletion, overlapping and late turns, stale lists, a replica on an old disk, void objects after a resume, and the objects and reads of an honest store at full size.
+Someone who can write to a store can delete its backup anyway.
+
 **Limits.** These were found by reading.
 
 - The checksum catches accidents. Someone who can write to the store can forge it, and only `archive verify` proves the objects.
 - A snapshot restores the state. It does not restore a spoiled shipment's blocks, whose history is only on the replicas' disks until their segment has ended.
 - A store that garbles every read gets no new snapshot, since a good write cannot be told from a spoiled one there. If it also refuses deletions, each turn leaves one more object, now in a stalled shard too.
 - A store that garbles a shipment's reads into "not found", and spoils its writes, can still have a shipment that is due again written over. The replica's log has those blocks, and the next pass finds the damage.
+  That also takes a head that stayed behind, and such a store breaks the rule that it shows what was put. A commit is lost only if all seven disks go too.
+- A pass does not outlive a restart. A stalled replica with a store of its own also keeps trying a new snapshot whose every read times out, since writing more could fill the store.
 - After two overlapping turns, the head may name the snapshot that the other turn replaced. A rebuild reads the other, and the next list mends the head.
 
 **Cost.** The names and the head have changed format. A rebuild reads the old names, and an old head counts as spoiled, so a snapshot follows. Each replica lists up to 2,000 names a minute, and once more for each snapshot.

@@ -42,6 +42,8 @@ struct Watched {
     loses_heads: Arc<AtomicBool>,
     /// Reads of this object fail.
     unreadable: Arc<OnceLock<String>>,
+    /// Whether every read fails, for now.
+    is_down: Arc<AtomicBool>,
 }
 
 impl Watched {
@@ -77,7 +79,7 @@ impl Watched {
 
 impl Store for Watched {
     fn get_range(&self, name: &str, range: Range<u64>) -> Reply<Option<Bytes>> {
-        if self.unreadable.get().is_some_and(|it| it == name) {
+        if self.is_down.load(Relaxed) || self.unreadable.get().is_some_and(|it| it == name) {
             return ready(Err(StoreFailure("it is damaged".to_owned()))).boxed();
         }
         let is_garbled = self.garbles
@@ -205,6 +207,67 @@ async fn a_snapshot_is_left_alone_until_it_cannot_be_read() {
     store.unreadable.set(before[0].clone()).unwrap();
     sleep(Duration::from_secs(100)).await;
     assert!(snapshots().len() == 1 && snapshots() != before, "{:?}", snapshots());
+}
+
+/// A garbled head has each replica plan another turn in between.
+#[tokio::test(start_paused = true)]
+async fn a_shipment_that_is_due_again_some_turns_later_is_not_written_over() {
+    let store = Watched::default();
+    let (mut shard, archive) = store.shard(0).await;
+    sleep(Duration::from_secs(10)).await;
+    store.loses_heads.store(true, Relaxed);
+    assert_eq!(shard.pay().await, Some(Committed));
+    shard.wires.tap(|_, _, _, _| false);
+    sleep(Duration::from_secs(15)).await;
+    let height = store.rebuilt(&archive).await;
+    store.spoils_writes.store(true, Relaxed);
+    for garbles in [true, false] {
+        store.garbles_all.store(garbles, Relaxed);
+        sleep(Duration::from_secs(15)).await;
+    }
+    assert_eq!(store.rebuilt(&archive).await, height);
+}
+
+/// The store is that replica's alone, so no other saves a snapshot for it.
+#[tokio::test(start_paused = true)]
+async fn a_replica_replaces_its_own_snapshot_that_cannot_be_read() {
+    let store = Watched::default();
+    let (mut shard, ..) = store.stalled_shard().await;
+    ALL.skip(1).for_each(|index| shard.kill(index));
+    store.inner.objects().clear();
+    sleep(Duration::from_secs(15)).await;
+    let snapshot = || store.inner.objects().keys().find(|it| it.contains("snapshot")).cloned();
+    let unreadable = snapshot().unwrap();
+    store.unreadable.set(unreadable.clone()).unwrap();
+    sleep(Duration::from_secs(120)).await;
+    assert!(snapshot().is_some_and(|it| it != unreadable), "{:?}", store.inner.objects().keys());
+}
+
+/// The store is down for a turn in each minute, and a pass takes longer than that.
+#[tokio::test(start_paused = true)]
+async fn a_scrub_goes_on_where_an_outage_stopped_it() {
+    let store = Watched::default();
+    let (mut shard, archive) = store.shard(0).await;
+    let shipments =
+        || Vec::from_iter(store.inner.objects().keys().filter(|it| it.contains("blocks")).cloned());
+    while shipments().len() < 100 {
+        assert_eq!(shard.pay().await, Some(Committed));
+        sleep(Duration::from_secs(1)).await;
+    }
+    shard.wires.tap(|_, _, _, _| false);
+    sleep(Duration::from_secs(15)).await;
+    let height = store.rebuilt(&archive).await;
+    for minute in 0..8 {
+        for (is_down, seconds) in [(true, 8), (false, 52)] {
+            store.is_down.store(is_down, Relaxed);
+            sleep(Duration::from_secs(seconds)).await;
+        }
+        if minute == 0 {
+            let spoiled = shipments().swap_remove(95);
+            store.inner.objects().insert(spoiled, vec![0; 9].into());
+        }
+    }
+    assert_eq!(store.rebuilt(&archive).await, height);
 }
 
 /// Its name and its length stay.

@@ -31,13 +31,14 @@ fn extend(checksum: u64, window: &[u8]) -> u64 {
 }
 
 /// What is left of a pass.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Scrub {
     /// The snapshot that the head rested on when the pass began.
     snapshot: Option<Object>,
     unread: VecDeque<Reading>,
 }
 
+#[derive(Clone)]
 struct Reading {
     object: Object,
     offset: u64,

@@ -18,7 +18,7 @@
 //! Nothing waits for a turn, and a replica has one turn at a time, so a slow store costs the memory
 //! of one snapshot and one stretch of log.
 
-use std::{collections::BTreeSet, mem, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
@@ -62,8 +62,8 @@ pub(crate) struct Shipper {
     scrub: Scrub,
     /// This replica's part of each [`Mark`].
     writer: Option<u32>,
-    /// From which height and to which the latest turn meant to take the backup.
-    last_span: Option<(u64, u64)>,
+    /// To which height the latest turn meant to take the backup. It never falls.
+    last_aim: Option<u64>,
 }
 
 /// A part of a turn that has ended.
@@ -93,7 +93,7 @@ impl Shipper {
             unsound: None,
             scrub: Scrub::default(),
             writer: None,
-            last_span: None,
+            last_aim: None,
         }
     }
 
@@ -111,7 +111,8 @@ impl Shipper {
         self.due.take_if(|due| *due <= now)?;
         self.turns += 1;
         let lists = self.turns.is_multiple_of(TURNS_PER_LIST);
-        let look = look(self.archive.clone(), lists, mem::take(&mut self.scrub));
+        // A look that fails leaves the scrub where it was.
+        let look = look(self.archive.clone(), lists, self.scrub.clone());
         Some(look.unwrap_or_else(Step::Failed).boxed())
     }
 
@@ -134,14 +135,15 @@ impl Shipper {
                 let is_sound = self.unsound.is_none();
                 let has_work = chain.tip().height >= self.reached + u64::from(is_sound);
                 if let Some(latest) = chain.certified().filter(|_| has_work) {
-                    let span = (self.reached, latest.header.height);
+                    let aim = latest.header.height;
                     let naming = Naming {
                         writer: *self.writer.get_or_insert_with(|| rng.next_u32()),
                         least_serial: self.turns as u32,
-                        is_repeat: self.last_span.replace(span) == Some(span),
+                        is_repeat: self.last_aim.replace(aim) == Some(aim),
+                        unsound: self.unsound,
                     };
                     let archive = self.archive.clone();
-                    let turn = Turn::plan(archive, head, is_sound, latest, naming, chain, log);
+                    let turn = Turn::plan(archive, head, latest, naming, chain, log);
                     return Some(turn.take().unwrap_or_else(Step::Failed).boxed());
                 }
                 self.is_failing = false;
@@ -180,6 +182,8 @@ struct Naming {
     least_serial: u32,
     /// Whether an earlier turn may have written this turn's shipment.
     is_repeat: bool,
+    /// A snapshot that is not tried again, since every read of it may fail.
+    unsound: Option<Object>,
 }
 
 /// What one turn writes.
@@ -199,7 +203,6 @@ impl Turn {
     fn plan(
         archive: Archive,
         head: Option<Head>,
-        is_sound: bool,
         latest: Certified,
         naming: Naming,
         chain: &Chain,
@@ -207,7 +210,7 @@ impl Turn {
     ) -> Self {
         let after = head.as_ref().and_then(|head| chain.logged_after(head.latest.header.height));
         let blocks = Vec::from_iter(after.into_iter().flatten().cloned());
-        let base = head.map(|head| head.base).filter(|_| is_sound);
+        let base = head.map(|head| head.base).filter(|_| naming.unsound.is_none());
         let is_due = blocks.is_empty() || base.is_none_or(Base::is_worn);
         let snapshot = is_due.then(|| save_snapshot(&latest, chain.ledger()));
         Self { archive, log: log.clone(), latest, blocks, base, snapshot, naming }
@@ -265,7 +268,8 @@ impl Turn {
         let serial = others.last().map_or(0, |last| last.serial.saturating_add(1));
         let mut mark = self.mark(serial.max(self.naming.least_serial), snapshot);
         // An earlier turn's copy will do, or turns that fail later on would fill the store.
-        match others.into_iter().rfind(|it| it.writer == mark.writer) {
+        let own = others.into_iter().rfind(|it| it.writer == mark.writer);
+        match own.filter(|&own| Some(base(own).snapshot()) != self.naming.unsound) {
             Some(own) if is_there(own).await? => mark = own,
             _ => {
                 base(mark).snapshot().put(archive, snapshot.clone()).await?;
