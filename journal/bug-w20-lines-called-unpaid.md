@@ -26,4 +26,7 @@ last month's commit, as any `--receipt` does. `payrolls::an_unknown_payment_is_n
 **The removal was not synced.** A declined line was paid by a later run, and a power cut then brought the receipt of its abort back. A run that clears such receipts away now syncs their folder, once, before it sends anything.
 `mounts::a_power_cut_does_not_bring_back_the_abort_of_a_line_that_has_paid` failed before. It needs root, and takes a copy of an ext4 image for the power cut.
 
+**What that missed.** An independent attempt at the last two fixes tried a run that is killed between the removal and the sync. The next run found nothing to clear, synced nothing, and paid, and a power cut brought the abort back.
+Every run that is not refused now syncs the folder. `mounts::nor_one_that_a_run_in_between_has_removed` failed before. The attempt also read the renaming for a way to lose an only copy, with refused runs and a second payroll in the folder, and found none.
+
 **The cost.** A run that stops early no longer shows why its declined lines were declined. The run that finishes does.

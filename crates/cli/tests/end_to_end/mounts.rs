@@ -288,9 +288,19 @@ fn a_gateway_whose_sync_once_failed_keeps_its_later_202s_through_a_power_cut() {
     }
 }
 
-/// A line is declined, and paid by a later run. A copy of the disk's image has what a power cut would leave.
 #[test]
 fn a_power_cut_does_not_bring_back_the_abort_of_a_line_that_has_paid() {
+    assert_abort_stays_away("true");
+}
+
+/// That run was killed before it had synced the folder.
+#[test]
+fn nor_one_that_a_run_in_between_has_removed() {
+    assert_abort_stays_away("rm proofs/2.receipt");
+}
+
+/// A line is declined, and paid by a later run. A copy of the disk's image has what a power cut would leave.
+fn assert_abort_stays_away(in_between: &str) {
     const MOUNT: &str = "truncate -s 16m image && mkfs.ext4 -q -F -E lazy_itable_init=0 image \
         && mount -o loop,commit=600 image proofs";
     let scratch = Scratch::new();
@@ -305,6 +315,7 @@ fn a_power_cut_does_not_bring_back_the_abort_of_a_line_that_has_paid() {
         MOUNT,
         &format!("{{ {pay} --timeout 600; [ $? = 1 ]; }}"),
         "cp proofs/2.receipt abort && sync -f proofs",
+        in_between,
         &format!("{MORTAL} account open 1:99 --timeout 600"),
         &format!("{pay} --retry-declined --timeout 600"),
         "cp image cut && mount -o loop cut left",

@@ -28,32 +28,29 @@ pub fn path_of(folder: &Path, line: &Line) -> PathBuf {
 /// A run that finishes writes again those that still stand.
 pub fn clear_aborts_in(folder: &Path, plan: &Plan) -> io::Result<()> {
     let own = BTreeSet::from_iter(plan.sheet.lines.iter().map(|line| path_of(folder, line)));
-    let (name, mut cleared) = (Name::of(&plan.name), None);
+    let (name, mut is_cleared) = (Name::of(&plan.name), false);
     for file in &own {
-        if clear_if(file, name, is_abort)? {
-            cleared = Some(file.clone());
-        }
+        is_cleared |= clear_if(file, name, is_abort)?;
     }
     for entry in fs::read_dir(folder)? {
         let file = entry?.path();
         let number = file.file_name().and_then(|it| it.to_str()?.strip_suffix(".receipt"));
-        if number.is_some_and(|it| it.parse::<u64>().is_ok())
-            && !own.contains(&file)
-            && clear_if(&file, name, |it| is_abort_of(name, it))?
-        {
-            cleared = Some(file);
+        if number.is_some_and(|it| it.parse::<u64>().is_ok()) && !own.contains(&file) {
+            is_cleared |= clear_if(&file, name, |it| is_abort_of(name, it))?;
         }
     }
-    // Or a power cut could bring back the abort of a line that has paid.
-    cleared.map_or(Ok(()), |file| durable::sync_folder_of(&file))
+    own.first().map_or(Ok(()), |file| sync_beside(file, is_cleared))
 }
 
 pub fn clear_abort(file: &Path, plan: &Plan) -> io::Result<()> {
-    if clear_if(file, Name::of(&plan.name), is_abort)? {
-        durable::sync_folder_of(file)
-    } else {
-        Ok(())
-    }
+    sync_beside(file, clear_if(file, Name::of(&plan.name), is_abort)?)
+}
+
+/// Keeps a power cut from bringing back the abort of a line that has paid. An earlier run may have
+/// been killed before this step, so every run takes it. A failure stops only one that has cleared a file.
+fn sync_beside(file: &Path, is_cleared: bool) -> io::Result<()> {
+    let synced = durable::sync_folder_of(file);
+    if is_cleared { synced } else { Ok(()) }
 }
 
 /// Clears the file of a transfer that has no outcome, unless it has that very transfer's commit.
