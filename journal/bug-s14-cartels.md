@@ -13,7 +13,11 @@ A shard that is silent or late is refused to everyone, as before.
 
 **Tests.** In the ledger's `attacks::cartels`, `several_cooperatives_cannot_get_a_neighbours_transfers_aborted` and `nor_one_that_debits_the_other_shard` failed before. Two more guard the bound.
 
-**Cost.** A stream can hold about a quarter more. No format changes, and nothing changes until a stream is full. Speed was not measured.
+**An independent attempt** looked for a bound that the reserves outgrow, and found none. Nothing asserts a stream's weight, and batches, slices and blocks are cut to limits of their own. A replica's own snapshot has no limit of memory, and a peer's gets more in each round.
+`ample_room` allows 1,024 bytes for each unit of weight, and four kinds of transfer, one to a block, took under 200 beyond the usual room. The sum behind the 10 s goes by allowances and windows, which the reserves leave alone.
+Only the figure of a quarter more was wrong: 101 aborted prepares, their aborts and 102 prepares that were not yet sent took three and a half times a reserve.
+
+**Cost.** A stream can hold about a quarter more, and seven sixteenths at worst. No format changes, and nothing changes until a stream is full. Speed was not measured.
 
 ## What is left
 

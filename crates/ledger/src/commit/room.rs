@@ -135,7 +135,7 @@ impl Execution<'_> {
         let share = self.share(submitter, shard).max(asked) + u64::from(credited);
         let eighth = u64::from(rules.stream_weight / 8);
         if is_full {
-            // A prepare takes its room twice, so the reserves add about a quarter to a stream.
+            // A prepare takes its room twice, beside aborted ones, so the reserves add under half to a stream.
             return share + u64::from(weight) <= eighth / self.books.entry_counts.len() as u64;
         }
         share < eighth.max(2 * MAX_LEGS as u64)
