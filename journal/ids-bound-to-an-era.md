@@ -38,6 +38,7 @@ since the clocks had to be set back to its very minute. An audit found the oppos
   new era had read the feed.
 - A run replaces an attempt on its record whose era has ended. Before, one from a wrong future held the payroll up until its date.
 - The count wraps at 4,096, so eras are compared only for equality. A run that reads an old era sends an attempt that is dead, which is harmless.
+  At a wrap the shard closes every date that it has had to bound ids, or an old attempt could [come alive](bug-w21-eras-wrap.md).
 
 ## A date that steps back during a payroll
 

@@ -5,9 +5,9 @@
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    Backdated, BookRoots, CooperativeId, Digest, Domain, Era, Holds, Network, Posting, REPLICAS,
-    Rules, Salt, ShardId, Side, StreamHead, Ticket, allowance::Grant, catalog::Catalog,
-    merkle::Tree,
+    Backdated, BookRoots, CooperativeId, Digest, Domain, Era, Holds, MAX_LIFETIME_MS, Network,
+    Posting, REPLICAS, Rules, Salt, ShardId, Side, StreamHead, Ticket, allowance::Grant,
+    catalog::Catalog, merkle::Tree,
 };
 
 use crate::{
@@ -50,6 +50,10 @@ pub(crate) struct Books {
     pub eras: Vec<u64>,
     /// How often block time has stepped back.
     pub era: Era,
+    /// The latest date from which block time has stepped back.
+    furthest_ms: u64,
+    /// A bound id that is dated before this may be from before the count of eras last started again.
+    pub ambiguous_until_ms: u64,
     /// What the transfers above hold for bound ids, by slot. It is noted once in each block, so that
     /// no cooperative can make another's proofs dear.
     pub holds: Vec<Option<Holds>>,
@@ -82,6 +86,8 @@ impl Books {
             entry_counts: vec![0; network.residents(shard).len()],
             eras: vec![0; network.residents(shard).len()],
             era: Era::default(),
+            furthest_ms: 0,
+            ambiguous_until_ms: 0,
             holds: vec![None; network.residents(shard).len()],
             backdated: vec![None; network.residents(shard).len()],
             extracts: Digest::ZERO,
@@ -97,10 +103,16 @@ impl Books {
         Ticket(self.tickets_issued)
     }
 
-    /// Notes that block time has stepped back, so that later entries are dated before earlier ones.
-    pub fn begin_era(&mut self) {
+    /// Notes that block time has stepped back from `parent_ms`, so that later entries are dated before earlier ones.
+    pub fn begin_era(&mut self, parent_ms: u64, rules: &Rules) {
         self.eras.clone_from(&self.entry_counts);
         self.era = self.era.next();
+        self.furthest_ms = self.furthest_ms.max(parent_ms);
+        if self.era == Era::default() {
+            // A payroll sends an id only once this shard has admitted a claim of the id's minute.
+            let lead_ms = u64::from(rules.id_lead_ms) + MAX_LIFETIME_MS;
+            self.ambiguous_until_ms = self.furthest_ms.saturating_add(lead_ms);
+        }
     }
 
     /// Every leg on this shard that has been voted for and is not decided.
@@ -192,7 +204,7 @@ impl Books {
             ids,
             timers,
             eras,
-            era,
+            (era, self.furthest_ms, self.ambiguous_until_ms),
         ))
     }
 }

@@ -80,7 +80,8 @@ impl Execution<'_> {
         let (id, slot, rules) = (claim.promise.key.id, claim.own_slot, self.network.rules());
         let admission =
             |id| self.ids.of(slot).admission(&self.books.ids[slot], id, self.now_ms, rules);
-        id.era().is_none() || admission(self.books.era.bind(id)) == Admission::Used
+        id.era().is_none()
+            || (!self.is_ambiguous(id) && admission(self.books.era.bind(id)) == Admission::Used)
     }
 
     pub(super) fn admission(&self, claim: &Claim<'_>, seen: Seen) -> Admission {

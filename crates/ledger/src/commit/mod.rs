@@ -58,7 +58,7 @@ mod standing;
 
 use tallyport_protocol::{
     Action, Decision, Delivery, Digest, Header, Inputs, Message, Network, Outcome, Posting, Reason,
-    Refusal, Request, RequestKey, ShardId, SignedRequest,
+    Refusal, Request, RequestId, RequestKey, ShardId, SignedRequest,
 };
 
 pub(crate) use self::{
@@ -121,7 +121,7 @@ impl Execution<'_> {
             self.begin_leases();
         }
         if self.now_ms < parent_ms {
-            self.books.begin_era();
+            self.books.begin_era(parent_ms, rules);
             self.abort_era_bound();
         }
 
@@ -222,7 +222,12 @@ impl Execution<'_> {
     }
 
     fn is_of_another_era(&self, key: RequestKey) -> bool {
-        key.id.era().is_some_and(|era| era != self.books.era)
+        key.id.era().is_some_and(|era| era != self.books.era || self.is_ambiguous(key.id))
+    }
+
+    /// Whether a bound id may be meant for an earlier era that had the same number as this one.
+    fn is_ambiguous(&self, id: RequestId) -> bool {
+        id.time_ms() < self.books.ambiguous_until_ms
     }
 
     /// Applies this shard's legs of a transfer, and makes an entry of each. The transfer's decision

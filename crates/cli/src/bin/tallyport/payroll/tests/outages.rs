@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
-use tallyport_known_issue::known_issue;
+use indicatif::ProgressBar;
 use tallyport_protocol::{AccountChange, Amount, ShardId};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use super::{Office, Payment, plan, world::World};
-use crate::payroll::KEY_MARGIN_MS;
+use super::{
+    Office, Payment, plan,
+    world::{Link, World},
+};
+use crate::payroll::{KEY_MARGIN_MS, paying::Payer};
 
 const HOME: ShardId = ShardId(0);
 const OTHER: ShardId = ShardId(1);
@@ -213,7 +216,32 @@ async fn an_attempt_that_was_kept_back_does_not_pay_after_4095_steps_back_of_the
 
 /// An id has 12 bits for its era.
 #[tokio::test(start_paused = true)]
-#[known_issue(W21)]
 async fn nor_after_4096() {
     assert_paid_once_after(4_096).await;
+}
+
+/// Its run must end, and a later one must pay.
+#[tokio::test(start_paused = true)]
+async fn once_eras_are_counted_anew_a_payroll_is_declined_until_the_furthest_date_has_come() {
+    let (world, wage) = (World::calm(), payment("0:1", "2:1"));
+    let (office, plan) = (Office::new(&world), plan("may", true, &[wage], false));
+    let story = async {
+        let hour_ms = HOUR.as_millis() as i64;
+        for step_ms in [hour_ms, -hour_ms].repeat(4_096) {
+            world.set_clocks(step_ms);
+            world.block(HOME);
+        }
+        assert!(!office.run(&plan, 0).await);
+
+        let (link, records) = (Link::new(&world, 0), office.folder.path());
+        let mut patient = Payer::begin(&link, &plan, records, None, HOUR).await.ok().unwrap();
+        assert!(patient.pay(false, &ProgressBar::hidden()).await.is_ok());
+        assert!(patient.record.payments[0].is_aborted());
+        assert_eq!(world.credits(wage.1), []);
+
+        sleep(HOUR).await;
+        assert!(office.run(&plan, 0).await);
+    };
+    timeout(2 * HOUR, world.during(story)).await.expect("a run did not end");
+    assert_eq!(world.credits(wage.1).len(), 1);
 }
