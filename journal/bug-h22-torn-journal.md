@@ -22,6 +22,14 @@ A gateway that was killed before it had counted a write also gave a repeat of th
 **What the third fix missed.** An independent attempt had the disk refuse the count while the journal took its write, and got a 202 that nothing counted. That is now a 503, and the store is opened again as after any failed write.
 `crashes::a_request_gets_no_202_while…` failed before. By reading, it found no way to keep an intact gateway from starting, and no sync for a payment that gets no 202.
 
+**What the fourth fix missed.** Another independent attempt found two gaps.
+
+- The count told only of a lost end. `fjall` keeps an older journal until its writes are in tables, and at damage in that one goes on silently with the next, which has the latest count. So the gateway started without
+  a request that had had a 202. Each write now also updates a checksum of all that is on file, and a store that does not match it is refused. `crashes::nor_if_the_damage_is_to_a_journal…` failed before.
+  It splits a journal by hand. A store that has lost only removals in this way is refused too.
+- A count whose sync had failed was read from the cache at the next opening, and taken for synced. An opening now writes the count again, to the other sector. `a_count_that_was_only_read…`, in `answered.rs`,
+  failed before. No sync really failed.
+
 **What is left.** A damaged request is not recovered, since there is one copy.
 
-**Cost.** Each 202 takes one more entry in the journal, and waits for a second sync, which those that come together share. That was not timed. A gateway with such damage stays down until its operator moves the store away.
+**Cost.** Each 202 takes one more entry in the journal, and waits for a second sync, which those that come together share. Each write also hashes its request, a removal reads it first, and a start syncs the count once. That was not timed. A gateway with such damage stays down until its operator moves the store away.

@@ -45,6 +45,13 @@ A gateway had the same gap between `fjall`'s reading of the journal and its own.
 
 The gateway's tests of crashes, full disks and a failed sync also passed once with a preloaded library that refused direct I/O. No power was really cut.
 
+**An independent attempt** took each part of that fix out: the padding, the cut, the uncompressed journal, the gateway's copy, the log's refusal to write in place, its removal of unused segments, and the copy of history.
+Each has a test that then fails, and so do the three that had been marked. Those tests also hold the padding to `fjall`'s format, whose version only `Cargo.lock` pins.
+
+It read `fjall` 3.1.13 for what happens at a new journal, in a preallocated one, after a short write and to large values, and the copies for a kill at each step. It found no durable sector that is written again, and no cut that takes
+an answered write unnoticed. It did find [two gaps in the count](bug-h22-torn-journal.md) that tells of damage. After their first was mended, a gateway gave 57,000 202s to two callers and was killed 17 times, through three full journals and an upgrade from unpadded writes.
+It started each time. Its store took at most 77 MB, since each start frees an older journal, and the process at most 88 MB of memory. That run was by hand.
+
 **What is assumed.** [A disk](../docs/runbook.md#what-a-disk-must-do) garbles only the 4 KiB sectors that are being written. A file system that accepts direct I/O and still reads from a cache
 would hide a failed sync from both the gateway and the log. None was tried.
 

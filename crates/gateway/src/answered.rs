@@ -35,7 +35,10 @@ pub struct Answered {
 
 struct Written {
     file: File,
-    counts: [u64; 2],
+    /// The latest that was synced since the opening. One that was only read may be one whose sync failed.
+    count: u64,
+    /// Which of the two sectors is written next.
+    older: usize,
 }
 
 impl Answered {
@@ -52,8 +55,8 @@ impl Answered {
             let [count, check] = words.map(u64::from_le_bytes);
             if check == !count { count } else { 0 }
         });
-        let written = Written { file, counts };
-        let count = written.count();
+        let written = Written { file, count: 0, older: usize::from(counts[1] < counts[0]) };
+        let count = counts[0].max(counts[1]);
         let (wanted, written) = (count.into(), Mutex::new(written).into());
         Ok((Self { wanted, written, has_failed: false.into() }, count))
     }
@@ -65,7 +68,7 @@ impl Answered {
     pub async fn raise(&self, to: u64) -> Result<(), Error> {
         self.wanted.fetch_max(to, SeqCst);
         let mut written = self.written.clone().lock_owned().await;
-        if written.count() >= to {
+        if written.count >= to {
             return Ok(());
         }
         let wanted = self.wanted.load(SeqCst);
@@ -79,15 +82,10 @@ impl Answered {
 }
 
 impl Written {
-    fn count(&self) -> u64 {
-        self.counts[0].max(self.counts[1])
-    }
-
     fn replace_older(&mut self, count: u64) -> io::Result<()> {
-        let older = usize::from(self.counts[1] < self.counts[0]);
         let words = [count, !count].map(u64::to_le_bytes);
-        self.file.write_all_at(words.as_flattened(), OFFSETS[older])?;
-        self.counts[older] = count;
+        self.file.write_all_at(words.as_flattened(), OFFSETS[self.older])?;
+        (self.count, self.older) = (count, 1 - self.older);
         Ok(())
     }
 }
@@ -115,5 +113,17 @@ mod tests {
         assert_eq!(count(), 3);
         answered.written.lock().await.file.write_all_at(&[0xa5; 4096], 0).unwrap();
         assert_eq!(count(), 2);
+    }
+
+    /// The zeros stand for a count that the cache showed after its sync had failed, and that the disk never had.
+    #[tokio::test]
+    async fn a_count_that_was_only_read_is_written_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Answered::open(folder.path()).unwrap();
+        open().0.raise(1).await.unwrap();
+        let (answered, _) = open();
+        answered.written.lock().await.file.write_all_at(&[0; 16], 0).unwrap();
+        answered.raise(1).await.unwrap();
+        assert_eq!(open().1, 1);
     }
 }

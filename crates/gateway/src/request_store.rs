@@ -18,7 +18,7 @@ use futures::{
     future::{BoxFuture, ready},
 };
 use prometheus_client::metrics::histogram::Histogram;
-use tallyport_protocol::{Digest, Network, Request, RequestId};
+use tallyport_protocol::{Digest, Network, Request, RequestId, encode};
 
 use crate::{
     Error,
@@ -32,6 +32,10 @@ use crate::{
 /// that it is written out only together with them.
 const KEPT: [u8; 1] = [0];
 
+/// The key of the checksum of all that is on file, which is beside the count. `fjall` silently ends a
+/// journal at damage, and goes on with the next. That one has the latest count, so only this shows the loss.
+const CHECKSUM: [u8; 2] = [0, 0];
+
 pub struct DiskRequestStore {
     pub path: PathBuf,
     owner: (Digest, u32),
@@ -43,6 +47,7 @@ struct Disk {
     store: Store,
     /// By id.
     open: Arc<Table<Filed>>,
+    /// The count and the checksum.
     kept: Arc<Table<u64>>,
     answered: Answered,
 }
@@ -52,6 +57,27 @@ struct Filed {
     key: String,
     request: Request,
     consents: Consents,
+}
+
+impl Filed {
+    /// Its part of the store's checksum, which is the XOR of all parts.
+    fn checksum(&self) -> u64 {
+        let mut bytes = [0; 8];
+        blake3::Hasher::new().update(&encode(self)).finalize_xof().fill(&mut bytes);
+        u64::from_le_bytes(bytes)
+    }
+}
+
+/// Adds requests to the store's checksum, or takes them out if they are in it.
+fn toggle<'a>(
+    kept: &Table<u64>,
+    transaction: &mut Transaction,
+    requests: impl IntoIterator<Item = &'a Filed>,
+) -> Result<(), Error> {
+    let before = kept.get(transaction, CHECKSUM)?.unwrap_or(0);
+    let after = requests.into_iter().fold(before, |sum, filed| sum ^ filed.checksum());
+    kept.put(transaction, CHECKSUM, &after);
+    Ok(())
 }
 
 impl DiskRequestStore {
@@ -122,14 +148,31 @@ impl Disk {
         }
         let (answered, least) = Answered::open(path).map_err(|cause| Error::file(path, cause))?;
         let kept = Arc::new(store.table("unsettled")?);
-        let table = kept.clone();
-        let count = store.read(move |view| table.get(view, KEPT)).await?.unwrap_or(0);
-        if count < least {
+        let open = Arc::new(store.table::<Filed>("unsettled")?);
+        let (table, requests) = (kept.clone(), open.clone());
+        let tally = store.read(move |view| {
+            let mut found = 0;
+            for filed in requests.range(view, [0; 16]..) {
+                found ^= filed?.checksum();
+            }
+            Ok((table.get(view, KEPT)?.unwrap_or(0), table.get(view, CHECKSUM)?, found))
+        });
+        let (count, noted, found) = tally.await?;
+        if count < least || noted.is_some_and(|noted| noted != found) {
             return Err(Error::Lost(path.to_owned()));
+        }
+        if noted.is_none() && found != 0 {
+            // It is from before stores had a checksum.
+            let table = kept.clone();
+            let note = move |transaction: &mut Transaction| {
+                table.put(transaction, CHECKSUM, &found);
+                Ok(())
+            };
+            store.write(note).await?;
         }
         // A repeat of any request that is on file gets its 202 with no write.
         answered.raise(count).await?;
-        Ok(Self { open: store.table("unsettled")?.into(), kept, answered, store })
+        Ok(Self { open, kept, answered, store })
     }
 
     async fn unsettled(&self, network: &Network) -> Result<Vec<Record>, Error> {
@@ -161,9 +204,12 @@ impl RequestStore for DiskRequestStore {
         let file = move |transaction: &mut Transaction| {
             let Record { key, request, mut consents, .. } = Arc::unwrap_or_clone(record);
             let id = request.key.id;
-            let earlier = open.get(transaction, id.0)?.filter(|filed| filed.request == request);
-            consents.extend(earlier.into_iter().flat_map(|filed| filed.consents));
-            open.put(transaction, id.0, &Filed { key: key.to_string(), request, consents });
+            let earlier = open.get(transaction, id.0)?;
+            let same = earlier.iter().filter(|filed| filed.request == request);
+            consents.extend(same.flat_map(|filed| &filed.consents));
+            let filed = Filed { key: key.to_string(), request, consents };
+            open.put(transaction, id.0, &filed);
+            toggle(&kept, transaction, earlier.iter().chain([&filed]))?;
             let count = kept.get(transaction, KEPT)?.unwrap_or(0) + 1;
             kept.put(transaction, KEPT, &count);
             Ok(count)
@@ -177,10 +223,11 @@ impl RequestStore for DiskRequestStore {
 
     fn remove(&self, id: RequestId) -> BoxFuture<'_, ()> {
         let Ok(disk) = self.disk.get() else { return ready(()).boxed() };
-        let open = disk.open.clone();
+        let (open, kept) = (disk.open.clone(), disk.kept.clone());
         let remove = move |transaction: &mut Transaction| {
+            let earlier = open.get(transaction, id.0)?;
             open.remove(transaction, id.0);
-            Ok(())
+            toggle(&kept, transaction, &earlier)
         };
         async move { _ = disk.store.write(remove).await }.boxed()
     }

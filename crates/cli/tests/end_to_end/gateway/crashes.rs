@@ -127,6 +127,28 @@ fn nor_if_the_202_was_for_a_repeat_after_a_restart() {
     assert_damage_is_noticed(&scratch, &journal, |journal| journal[512..].fill(0));
 }
 
+/// The journal is split before its last write, as if a new one had been begun there. So the count is whole.
+#[test]
+fn nor_if_the_damage_is_to_a_journal_that_another_has_followed() {
+    let scratch = Scratch::new();
+    let journal = scratch.create().path().join("gateways/1/data/requests/0.jnl");
+    let mut gateway = Process::start(&scratch, "--as 1");
+    let caller = Caller::spending(&scratch, 1);
+    let written = || {
+        let mut bytes = fs::read(&journal).unwrap();
+        bytes.truncate(bytes.iter().rposition(|&byte| byte != 0).unwrap() + 1);
+        bytes
+    };
+    let [older, both] = ["rent", "fees"].map(|key| {
+        caller.post("/v1/transfers?wait=0", key, &payment("1:1", "2:1", 100)).is(202);
+        written()
+    });
+    gateway.kill();
+    fs::write(&journal, &older).unwrap();
+    fs::write(journal.with_file_name("1.jnl"), &both[older.len()..]).unwrap();
+    assert_damage_is_noticed(&scratch, &journal, |journal| journal[512..].fill(0));
+}
+
 /// The journal still takes writes, as one does whose last block has room.
 #[test]
 fn a_request_gets_no_202_while_the_disk_refuses_its_count() {
