@@ -28,3 +28,28 @@ Those on real processes were run once each, with 130 to 250 threads waiting for 
 | `attack_18_block_time_stays_near_the_clock…` | Unchanged, and it passed. It reads the clock after the block, so a delay cannot put the block too far ahead |
 | The floods of `attacks`, `replicas_come_back_from_empty_old_and_corrupted_disks` and `every_workload_commits_with_no_violation` | They passed. They ask for the 10 s and for no refusal, which are promises, so they stay. They can fail while [T10](bug-t10-refusals-with-room.md) and [T1](bug-t1-the-slump.md) are open |
 | `a_new_gateway_has_the_whole_past_after_history_has_turned_over_ten_times` | Unchanged, and **still fragile**. It passed. In two more runs of its half with `amnesia`, the ten turnovers took 40 and 44 of their 48 s, and there were 20 and 70 violations. The 70 were late transfers, and the first 20 were not kept. The cause was not traced |
+
+## Two that failed a whole run of `./test.sh`
+
+A run on `205f152` failed on an idle machine, and its log does not say in which suite. The next run of that commit, on a busy machine, had these two failures. Either may have been the first.
+
+**The outside check's self-test** said that the judge had missed `a saved request is dropped`. It takes the quickest call that got a 202, and has its caller find nothing 11 s later.
+A calm run closes 22 to 25 s after its start, and its gateways then get empty disks. If the call came in the last seconds of the 15 s of load, its gateway had lost its disk within those 11 s, which is a true excuse.
+The self-test already removed the closing kills from the record, and now it removes the empty disks too. The judge is unchanged.
+With the call drawn at random from the failed record, the two cases failed 7 times in 80 before, and never in 200 afterwards. No other case failed in 40 such draws from that record, or in 8 from each of three others.
+
+**`attack_26_liars_send_the_longest_frames_of_the_shortest_items`** had a transfer refused. A local network's replicas have a priority ten steps below their owner's, so one busy thread leaves a replica a tenth of its core.
+The suites `shard` and `simulator` start a thread for each core, or several, and they ran beside the real networks. Replicas that are [starved](bug-t1-the-slump.md#starved-replicas) and have late blocks make their clients refuse,
+and in these tests two leaders in a row are dead, which makes blocks late.
+
+| The five tests of `attack_26`, on four cores | Failed |
+|---|--:|
+| Alone | 0 |
+| Beside 12 busy loops with the replicas' own priority | 0 |
+| Beside 12 busy loops with the usual priority | 4 |
+| Beside 40 of those | 4 |
+
+Each row is one run, with a client that printed why it refused. Every refusal came on the advice that home was starved, and one failure beside 40 loops was a `shard_unavailable`. So the replicas had no room, and these tests take for granted that they have.
+`./test.sh` now runs the suites of real networks after all the others. No test has changed, and a crowded shard that loses a leader still refuses a light load.
+
+That order also ends a smaller risk. Cargo replaces `target/debug/tallyport` for the first suite of that package, which used to be just as `attacks` was starting its first replicas.
