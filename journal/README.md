@@ -265,6 +265,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H21. A shard whose blocks were slower than its votes stopped for good](bug-h21-slow-blocks.md) | Fixed |
 | [H22. A power cut during a long write kept a gateway from ever starting again](bug-h22-torn-journal.md) | Fixed |
 | [H23. A replica died of a disk that had room again](bug-h23-room-again.md) | Fixed |
+| [H24. Slow clocks can hold a shard's date back after an outage](bug-h24-slow-clocks.md) | Open |
 | [S1. Whoever coordinated a deployment could take six of a shard's keys](bug-s1-coordinator-takes-a-shard.md) | Fixed |
 | [S2. `join` skipped the plan if the manifest was already in the folder](bug-s2-join-skips-the-plan.md) | Fixed |
 | [S3. Every user of the machine could read the ledger from `DIR/archive`](bug-s3-readable-archive.md) | Fixed |

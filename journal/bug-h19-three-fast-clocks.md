@@ -113,3 +113,14 @@ The last leader's block they make overdue on its way, by bearing out the other t
 
 Three rules for a leader's date were tried in turn, and left two, one and one of those 2,000 transfers late. The date that all would accept is the third highest that correct replicas tell, and a leader cannot know which two of seven words to leave out.
 That is no proof that no rule works. Shorter views after a restart would also do, and were not tried.
+
+## An independent attempt on the fourth fix
+
+It found nothing that the fix had made worse. A test that was not kept made 105 runs, with the fix and without it. They crossed seven sets of clocks, with up to three that were 30 s slow or two minutes fast,
+with two liars that told a slow or a fast time and voted or did not, or no liar, and with a stall, a restart of the whole shard, or neither. Each transfer had the same outcome both ways. With every clock right, all committed within 0.5 s.
+
+- Slow clocks can hold the date back after an outage, with the fix and without it. That is [H24](bug-h24-slow-clocks.md).
+- The three wrong clocks that move the date ahead need not agree: two slow ones and one fast one will do, with two liars. That too is older than the fix.
+- By reading, no restart, pause or partition can have a replica outrun while all clocks are right, since nobody tells a date beyond its own clock. A link that is replaced counts as closed, so no restart goes unnoticed.
+
+Starved machines and distant sites were not tried.

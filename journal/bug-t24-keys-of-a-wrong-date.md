@@ -37,3 +37,20 @@ In the ledger's `dates`, `a_request_of_a_wrong_date_can_be_withdrawn_at_once…`
 Each queue of ids has 12 more bytes of state, so old snapshots do not load. Each open request has one more timer. Speed was not measured.
 
 **Limits.** A gateway whose own clock is still ahead withdraws nothing. One that first gets the key after the step takes it for an early key: it holds it for up to 50 s, or refuses it, and finds any outcome that another gateway brings about.
+
+## What that fix missed
+
+An independent attempt found that **a cooperative could still fill `id_limit` at its leisure.** An id that is neither ahead nor 60 s old stops all forgetting behind it. Early ids that are dated a minute apart become so one after another,
+and 16,384 of them last for 11 days. That is 256 MiB in each home replica, where a pile had been at most 70 s of a flood.
+
+**The fix.** While a cooperative has early ids, and a queue of over a sixteenth of `id_limit`, a block moves young ids to the back as it does those that are ahead. Any other queue is treated as before.
+`dates::ids_that_were_withdrawn_early_cannot_take_turns_to_hold_up_the_rest` failed before. Such a cooperative can still keep 524,288 ids, which is 16 MiB. No format has changed.
+
+**What held, by reading.** An early id is forgotten only once its date is 60 s past, and then leaves a trace or a span like any other, so none is decided twice. The count of early ids is in the header's state and the snapshot.
+An early id widens only its own cooperative's spans in the catalog. A liar's pulse withdraws nothing unless the gateway's own clock also puts the key over 10 s ahead, and a withdrawal only ever gives a certified outcome.
+The new timer first fires after 1 s, when most requests have ended. Its cost was not measured.
+
+**A limit.** Early ids count until the latest of their dates. So after one that is years ahead, a cooperative has 16,384 for all those years, and further ones wait as they used to.
+
+**The tests.** The two in `dates` fail if home takes no early withdrawal. The two on real processes passed in 12 and 5 runs, most of them with four or eight networks to a core.
+With eight to a core, the wait that may take 10 s took at most 82 ms.

@@ -41,6 +41,11 @@ fn spare_ids(rules: &Rules) -> usize {
     rules.block_weight as usize / 8
 }
 
+/// A queue of more ids than this is long. By the usual rules, that is a minute of 8,700 a second.
+fn long_queue(rules: &Rules) -> u32 {
+    rules.id_limit / 16
+}
+
 /// How many queues a shard has. Each cooperative has one at its slot for its own ids, and one after
 /// all of those for the marks of requests that it has co-signed (`../commit/consent.rs`).
 pub(crate) fn slots(network: &Network, shard: ShardId) -> usize {
@@ -231,6 +236,8 @@ impl<'a, Turnovers: Iterator<Item = &'a Turnover> + Clone> Ids<'a, Turnovers> {
 
     /// The front of the queue, beyond the ids that the rules keep. It ends before any id so young
     /// that a request dated like it could still be valid.
+    ///
+    /// [`Early`] ids can be dated to be that young one after another, for days. So beside those, a long queue requeues its young ids.
     fn surplus(
         &self,
         tally: &Tally,
@@ -242,9 +249,10 @@ impl<'a, Turnovers: Iterator<Item = &'a Turnover> + Clone> Ids<'a, Turnovers> {
         let queue = self.settled.order.iter().chain(added).skip(removed).copied();
         let beyond = queue.take(tally.count.saturating_sub(rules.remembered_ids) as usize);
         let mut requeued = 0..MAX_REQUEUED;
+        let is_held_up = tally.early.as_of(now_ms).count > 0 && tally.count > long_queue(rules);
         let can_move = move |&id: &RequestId| {
-            id.time_ms() + MAX_LIFETIME_MS < now_ms
-                || (is_ahead(id, now_ms, rules) && requeued.next().is_some())
+            is_old(id, now_ms)
+                || ((is_held_up || is_ahead(id, now_ms, rules)) && requeued.next().is_some())
         };
         beyond.take_while(can_move)
     }
@@ -273,8 +281,8 @@ impl<'a> Workspace<'a> {
         tally.push(id);
     }
 
-    /// Forgets some of each queue's surplus, but for ids that were used while the date was wrong and
-    /// are still ahead of it. Those go to the back of the queue. A block does this last, if at all.
+    /// Forgets some of each queue's surplus, but for ids that are not yet old, such as those of a wrong
+    /// date. Those go to the back of the queue. A block does this last, if at all.
     pub fn forget(&mut self, tallies: &mut [Tally], now_ms: u64, rules: &Rules) {
         let is_due =
             |&slot: &usize| self.of(slot).surplus(&tallies[slot], now_ms, rules).next().is_some();
@@ -287,11 +295,11 @@ impl<'a> Workspace<'a> {
             let mut forgotten = Vec::with_capacity(surplus.len());
             for &id in &surplus {
                 (tally.count, tally.base) = (tally.count - 1, link(tally.base, id));
-                if is_ahead(id, now_ms, rules) {
+                if is_old(id, now_ms) {
+                    forgotten.push(id);
+                } else {
                     self.own[slot].requeued.push(id);
                     tally.push(id);
-                } else {
-                    forgotten.push(id);
                 }
             }
             tally.traces.add(&forgotten, &mut tally.forgotten, now_ms, rules);
@@ -303,6 +311,11 @@ impl<'a> Workspace<'a> {
     pub fn seal(self) -> Vec<Turnover> {
         self.own
     }
+}
+
+/// Whether no request that is dated like it can still be valid.
+fn is_old(id: RequestId, now_ms: u64) -> bool {
+    id.time_ms() + MAX_LIFETIME_MS < now_ms
 }
 
 fn is_ahead(id: RequestId, now_ms: u64, rules: &Rules) -> bool {
