@@ -128,7 +128,7 @@ impl Consensus {
         let time_ms = cx.pacemaker.block_date_ms(&*cx.host.clock, parent_ms);
         let throttle = Throttle::new(cx.storage.history().health());
         let nonces = cx.mempool.nonces().collect();
-        let stale_view = cx.pacemaker.stale_view(now);
+        let stale_view = cx.pacemaker.stale_view(view, now);
         let salt = Salt(cx.rng.random());
         let inputs =
             Inputs { nonces, stale_view, salt, fullness_percent: 100, ..Inputs::default() };

@@ -77,6 +77,7 @@ impl Node {
 
             Rejoin(nonce) => {
                 mempool.take_nonce(peer, nonce);
+                pacemaker.peer_is_rejoining(now);
                 if let Some(notarization) = chain.notarization() {
                     post.to_peers([peer], &Notarized(notarization.clone().into()));
                 }

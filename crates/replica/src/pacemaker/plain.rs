@@ -121,6 +121,11 @@ impl Plain {
         self.led[usize::from(leader)] + (REPLICAS as u64) < view
     }
 
+    /// Whether more than f leaders have had no final block in the rotation before `view`.
+    pub fn are_correct_turns_lost(&self, view: u64) -> bool {
+        self.leaders_within(ROTATION, view) < QUORUM
+    }
+
     /// Notes how many doublings of overtime a leader's view has needed.
     pub fn turn_needed(&mut self, leader: u8, doublings: u32) {
         self.needed[usize::from(leader)] = doublings;

@@ -32,8 +32,9 @@ const DIAL_ROUND_TRIPS: u32 = 4;
 const LOOK_PAUSE: Duration = Duration::from_millis(500);
 
 /// So many shards are asked in a tick, or all within so many ticks. Each question may need a new link.
+/// Those ticks fit in the time that a nonce is given, so they add nothing to the stall of a shard that needs this replica.
 const SHARDS_PER_TICK: usize = 5;
-const TICKS: usize = 8;
+const TICKS: usize = 4;
 
 pub(super) struct Witnesses {
     me: ShardId,

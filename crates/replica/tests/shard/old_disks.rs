@@ -153,7 +153,7 @@ async fn so_is_one_peer() {
 }
 
 /// From now on these replicas of the other shard say so when they are asked.
-fn testify(shard: &Shard, witnesses: Range<u8>, seen: Reach) {
+pub fn testify(shard: &Shard, witnesses: Range<u8>, seen: Reach) {
     let (wires, frame) = (shard.wires.clone(), encode(&PeerMessage::Seen(seen)));
     tokio::spawn(async move {
         loop {
@@ -613,4 +613,20 @@ async fn they_also_go_on_when_it_has_seen_a_later_block_than_its_counts_show() {
     testify(&shard, ALL, seen);
     start_five(&mut shard, Vec::new());
     assert_eq!(shard.pay_within(MS * 3_000).await, Some(Committed));
+}
+
+/// A shard that needs the replica stands still meanwhile.
+#[tokio::test(start_paused = true)]
+async fn forty_shards_are_all_asked_in_the_time_that_a_nonce_is_given() {
+    let mut shard = Shard::one_of(40).await;
+    [5, 6].into_iter().for_each(|index| shard.kill(index));
+    shard.restart(0).await;
+    let wires = shard.wires.clone();
+    wires.state().asked.clear();
+    while wires.state().asked.is_empty() {
+        sleep(MS).await;
+    }
+    sleep(MS * 2 * wires.network.timing().leader_timeout_ms).await;
+    let asked = wires.state().asked.len();
+    assert!(asked >= 39 * ALL.len(), "{asked}");
 }

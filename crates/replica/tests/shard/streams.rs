@@ -17,10 +17,11 @@ use tallyport_protocol::{
     Inputs, Leg, Message, Outcome, QUORUM, REPLICAS, Reason, Request, RequestId, ShardId,
     SignedRequest, Slice, Tagger, Transfer, Verified, VoteKind, encode, leaders, wire::ToReplica,
 };
-use tallyport_replica::messages::PeerMessage;
+use tallyport_replica::messages::{PeerMessage, Reach};
 use tokio::time::{Instant, sleep};
 
 use crate::{
+    old_disks::testify,
     shard::{ALL, Shard},
     wires::{SHARD, Wires, vote_in},
 };
@@ -407,5 +408,40 @@ async fn a_replica_that_starts_again_keeps_no_transfer_on_a_standing_vote_waitin
         waiting.retain(|(signed, _)| decisions.iter().all(|it| it.key != signed.request.key));
         let longest = waiting.first().map(|(_, sent)| sent.elapsed());
         assert!(longest < Some(Duration::from_secs(3)), "{longest:?}");
+    }
+}
+
+/// Liars vote only for each other's empty blocks, so the shard needs a replica that refuses every lease from before its return.
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_needs_a_restarted_replica_loses_no_views_to_its_leases() {
+    for restarted in 0..5 {
+        let mut shard = Shard::one_of_two().await;
+        let (wires, mut other) = (shard.wires.clone(), Participant::new(&shard.wires));
+        testify(&shard, ALL, Reach::default());
+        let (mut waiting, mut back) = (Vec::new(), None);
+        for view in 1.. {
+            if view == 40 {
+                wires.state().liars = vec![5, 6];
+                shard.restart(restarted).await;
+            }
+            waiting.push(transfer(&wires, (0, 1), 1, &mut other.rng));
+            shard.ask_all(&ToReplica::Submit(waiting.clone()));
+            sleep(Duration::from_millis(50)).await;
+            let slices = mem::take(&mut wires.state().slices);
+            let deliveries = Vec::from_iter(slices.into_iter().last().map(|(_, it)| it.delivery));
+            other.finalize(view, wires.true_date_ms(), &Inputs { deliveries, ..Inputs::default() });
+            other.send_slice(2, ALL);
+
+            let decisions = mem::take(&mut wires.state().decisions);
+            waiting.retain(|signed| decisions.iter().all(|it| it.key != signed.request.key));
+            if view >= 40 && shard.status(restarted).await.voting {
+                let waited = back.get_or_insert_with(Instant::now).elapsed();
+                assert!(waited < Duration::from_millis(400), "after the return of {restarted}");
+                if !decisions.is_empty() {
+                    break;
+                }
+            }
+        }
+        ALL.for_each(|index| shard.kill(index));
     }
 }
