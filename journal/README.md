@@ -304,7 +304,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T22. At 50,000 a second under liars, some runs refuse over 0.01%](bug-t22-refusals-under-liars.md) | Open |
 | [T23. A surge of payments to one merchant took over 4.72 s at a steady speed](bug-t23-one-merchants-tail.md) | Fixed |
 | [T24. Keys of a wrong date waited for that date](bug-t24-keys-of-a-wrong-date.md) | Fixed |
-| [T25. At 50,000 a second among colluders and restarts, some transfers take over 10 s](bug-t25-colluders-and-restarts.md) | Open |
+| [T25. At 50,000 a second among colluders and restarts, some transfers took over 10 s](bug-t25-colluders-and-restarts.md) | Fixed |
 | [T26. Links that take seconds break the 10 s, and liars can make that minutes](bug-t26-slow-links.md) | Open |
 
 ### Other systems

@@ -28,9 +28,9 @@ It now empties the store too, which gives the gateway the same stale shard as be
 
 **Failed attempt.** At first the witnesses were asked at the start. A replica without peers then asked other shards for ever, and one that was merely behind read objects that its peers were about to give it.
 
-**Cost.** A start makes four small requests to the store, one of them a listing of the backup, and sends a frame to each replica of the other shards, 35 every 100 ms at 40 shards.
+**Cost.** A start makes four small requests to the store, one of them a listing of the backup, and sends a frame to each replica of the other shards, 70 every 100 ms at 40 shards.
 That matters only if the shard needs the replica, since otherwise its nonce ends the wait. Then a store that hangs, or a shard of which fewer than five answer, lengthens the wait from about 0.6 s to 1.6 s, and four round trips.
-At 40 shards the questions alone take 0.8 s. These times are worked out, and were not measured at full size. Nothing changes for a replica that votes.
+At 40 shards the questions take 0.4 s. At first they took 0.8 s, which was part of [T25](bug-t25-colluders-and-restarts.md). The other times are worked out, and were not measured at full size. Nothing changes for a replica that votes.
 
 ## What no rule can tell
 

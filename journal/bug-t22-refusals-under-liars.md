@@ -3,6 +3,8 @@
 **Status.** Open. Three causes are fixed, and the runs now cannot be told from those of `b081d0c`. Neither keeps the bar. On a quiet host one of seven runs refused 0.09%, and two of `b081d0c`'s seven refused 0.02 and 0.04%.
 In [the latest series](runs/what-the-fixes-cost.md#again-with-the-fixes-for-t22-in-turn-with-b081d0c), on a busier host, four of six refused 0.04 to 3.5%, and five of `b081d0c`'s six refused 0.14 to 4.8%.
 
+Among colluders and restarts more is refused, and more than at `b081d0c`. [T25](bug-t25-colluders-and-restarts.md) has those runs. None under `liars` followed its fix.
+
 **How it showed.** After the fixes of T4, T8 and T10, seeds 9801 to 9803 had a p99 of 3,261, 2,036 and 1,746 ms, longest waits of 5.4, 5.1 and 4.0 s, and refused 0.47, 0.05 and 0.09%.
 
     scripts/measure liars --seed S --seconds 20 --within 90 --faults liars

@@ -32,3 +32,4 @@ replicas, each liar in turn, and stalls of 1.9 to 4 s. The liar gives an old dat
 
 **Cost.** A block's inputs are 8 bytes longer, and the state has a view in each lease, so old logs and snapshots do not load. A correct leader loses its view if it uses a lease that is about to lapse and its block takes over 375 ms to arrive.
 For up to 1.5 s after a restart a replica may not vote for blocks that use a lease. With two others down, transfers then waited for up to 2.3 s in `streams::a_replica_that_starts_again_keeps_no_transfer_on_a_standing_vote_waiting_for_long`.
+At full size that was the main cause of [T25](bug-t25-colluders-and-restarts.md), so leaders now leave such leases unused.

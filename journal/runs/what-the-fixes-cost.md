@@ -195,3 +195,4 @@ The code is that of the series above, with further fixes for T24 and L17, and wa
 
 Each run offered about a million transfers. The cause was not looked for, and no older commit ran beside these, so they do not show which change brought this, if any did.
 [At `d58d38e`](one-machine.md), one run of 30 s under `colluders-and-restarts` had no failure, and a longest wait of 4.1 s.
+[T25](../bug-t25-colluders-and-restarts.md) has the later runs that found the cause, and those after its fix.

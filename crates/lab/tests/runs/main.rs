@@ -119,7 +119,6 @@ fn a_full_load_among_liars_fails_under_one_transfer_in_ten_thousand() {
 
 #[test]
 #[ignore = "it needs a release build, and 32 idle cores"]
-#[known_issue(T25)]
 fn a_full_load_among_colluders_and_restarts_keeps_the_ten_seconds() {
     for seed in [9_871, 9_873] {
         let size = "--shards 40 --cooperatives 400 --accounts-per-cooperative 50000";
