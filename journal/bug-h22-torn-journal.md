@@ -30,6 +30,10 @@ A gateway that was killed before it had counted a write also gave a repeat of th
 - A count whose sync had failed was read from the cache at the next opening, and taken for synced. An opening now writes the count again, to the other sector. `a_count_that_was_only_read…`, in `answered.rs`,
   failed before. No sync really failed.
 
+**An independent attempt** to have the checksum refuse an intact store failed. By hand, 48 writers kept and removed the same and absent ids in one store, which was killed 44 times over 560,000 writes and 20 journals.
+A second store had its disk filled 30 times, and was killed 20 times. Each opened whenever there was room. `request_store::tests::a_store_that_is_intact_opens…` keeps the orders of writes. No power was cut, and no sync failed.
+By reading, a store is refused if a build from before the checksum has written to it since it got one.
+
 **What is left.** A damaged request is not recovered, since there is one copy.
 
 **Cost.** Each 202 takes one more entry in the journal, and waits for a second sync, which those that come together share. Each write also hashes its request, a removal reads it first, and a start syncs the count once. That was not timed. A gateway with such damage stays down until its operator moves the store away.

@@ -44,6 +44,8 @@ The copies of their indexes did have it. The scrub now compares each with its ca
 It also traced these through the code, without tests, and found no loss: a kill after each write and deletion, overlapping and late turns, stale lists, a replica on an old disk, void objects after a resume, and the objects and reads of an honest store at full size.
 Someone who can write to a store can delete its backup anyway.
 
+A further independent attempt read those three mends, and found nothing. It traced a head whose write fails after a snapshot was replaced, false alarms, refused deletions and stale lists, with no new test.
+
 **Limits.** These were found by reading.
 
 - The checksum catches accidents. Someone who can write to the store can forge it, and only `archive verify` proves the objects.

@@ -29,4 +29,8 @@ last month's commit, as any `--receipt` does. `payrolls::an_unknown_payment_is_n
 **What that missed.** An independent attempt at the last two fixes tried a run that is killed between the removal and the sync. The next run found nothing to clear, synced nothing, and paid, and a power cut brought the abort back.
 Every run that is not refused now syncs the folder. `mounts::nor_one_that_a_run_in_between_has_removed` failed before. The attempt also read the renaming for a way to lose an only copy, with refused runs and a second payroll in the folder, and found none.
 
+A further independent attempt tried a sync that fails. That stopped only the run that had removed the abort, and the next went on with no sync. It now stops every run, unless the file system syncs no folder at all.
+`mounts::a_payroll_that_stopped_at_a_failed_sync…` failed before. Its folder cannot be read, and no disk really failed.
+
 **The cost.** A run that stops early no longer shows why its declined lines were declined. The run that finishes does.
+A payroll whose `--receipt` is in a folder that it cannot read now sends nothing. Before, it paid, and warned that it could not write the receipt.

@@ -19,6 +19,8 @@ More bits for the era would have to come out of the hash of the name, and that w
 **Tests.** `payroll::tests::outages::nor_after_4096` failed before. So did `once_eras_are_counted_anew_a_payroll_is_declined_until_the_furthest_date_has_come` beside it, and the ledger's
 `dates::nor_does_it_pay_after_the_count_of_eras_has_started_again_twice` and `dates::a_permit_does_not_count_in_a_later_era_of_the_same_number`. All are in simulated time, and no real network was stepped back so often.
 
+**An independent attempt** found no second payment, by reading. It traced claims, permits, fences and closes across a wrap, a record from the earlier count, and the margin after the furthest date. The planted bugs `one-era` and `outlive-the-era`, which were reworded, were still caught.
+
 **Cost.** A snapshot has 16 more bytes, and the digest of the books changes, so earlier data cannot be read. No outcome changes before a shard's 4,096th step back.
 From then on no payroll can debit that shard until about two minutes after the furthest date that it has ever had, however wrong that date was. Transfers with ordinary ids go on.
 A run that is patient enough ends with its lines aborted, within about three minutes. One with a shorter timeout ends with no outcome, as it waits for the claim of its next minute. Either can be run again later.

@@ -232,3 +232,51 @@ impl RequestStore for DiskRequestStore {
         async move { _ = disk.store.write(remove).await }.boxed()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use tallyport_protocol::{AccountId, Action, Amount, CooperativeId, Leg, Transfer};
+
+    use super::*;
+    use crate::dispatcher::Stage;
+
+    async fn open(path: &Path) -> DiskRequestStore {
+        let store =
+            DiskRequestStore::new(path.to_owned(), (Digest::ZERO, 0), Histogram::new([1.0]));
+        let (path, owner, timer) = (store.path.clone(), store.owner, store.commit_seconds.clone());
+        store.disk.open(async move { Disk::open(&path, owner, timer).await }).await.unwrap();
+        store
+    }
+
+    fn record(id: RequestId, reference: String) -> Arc<Record> {
+        let cooperative = CooperativeId(0);
+        let [debits, credits] = [0, 1].map(|member| {
+            vec![Leg { account: AccountId { cooperative, member }, amount: Amount(1) }].into()
+        });
+        let transfer = Transfer { debits, credits, reference, full_vote: false };
+        let request = Request::new(cooperative, id, 0, Action::Transfer(transfer));
+        Record { key: id.into(), request, consents: Consents::new(), stage: Stage::Sending }.into()
+    }
+
+    /// Each round gives one id four writes at once: any order of two bodies and a removal.
+    #[tokio::test]
+    async fn a_store_that_is_intact_opens_after_any_order_of_writes_and_removals() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("data/requests");
+        for round in 0..2 {
+            let store = open(&path).await;
+            let write = async |id: u8, step| {
+                let choice = (id + round) / 3_u8.pow(step) % 3;
+                let id = RequestId([id; 16]);
+                match choice {
+                    0 => store.remove(id).await,
+                    body => store.keep(record(id, body.to_string())).await.unwrap(),
+                }
+            };
+            let steps = (0..81).flat_map(|id| (0..4).map(move |step| (id, step)));
+            join_all(steps.map(|(id, step)| write(id, step))).await;
+        }
+        assert!(open(&path).await.is_open());
+    }
+}

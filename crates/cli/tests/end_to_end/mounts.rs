@@ -299,6 +299,31 @@ fn nor_one_that_a_run_in_between_has_removed() {
     assert_abort_stays_away("rm proofs/2.receipt");
 }
 
+/// The folder can be written and not read, so it cannot be synced. The first of the two runs removes the abort.
+#[test]
+fn a_payroll_that_stopped_at_a_failed_sync_of_its_receipts_stops_there_again() {
+    const BOUND: &str = "setpriv --inh-caps -all --bounding-set -dac_override,-dac_read_search";
+    let scratch = Scratch::new();
+    fs::create_dir(scratch.path("proofs")).unwrap();
+    let binds = format!("mkdir -m 300 shut && {BOUND} \"$0\" --help && ! {BOUND} ls shut");
+    if !can_mount(&mut apart(&scratch, &binds), "a folder that is not synced") {
+        return;
+    }
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    fs::write(scratch.path("pay.csv"), "from,to,amount\n0:1,1:99,20\n").unwrap();
+    let pay = format!("{MORTAL} transfer --csv pay.csv --receipt proofs/pay --timeout 600");
+    let stops = format!("{BOUND} {pay} --retry-declined 2>&1 | grep 'cannot clear away'");
+    let steps = [
+        &format!("{{ {pay}; [ $? = 1 ]; }}"),
+        "chmod 300 proofs",
+        &format!("{MORTAL} account open 1:99 --timeout 600"),
+        &stops,
+        &stops,
+    ];
+    let ran = apart(&scratch, &steps.join(" && ")).output().unwrap();
+    assert!(ran.status.success(), "{ran:?}");
+}
+
 /// A line is declined, and paid by a later run. A copy of the disk's image has what a power cut would leave.
 fn assert_abort_stays_away(in_between: &str) {
     const MOUNT: &str = "truncate -s 16m image && mkfs.ext4 -q -F -E lazy_itable_init=0 image \

@@ -5,7 +5,8 @@
 
 use std::{
     collections::BTreeSet,
-    fs, io,
+    fs,
+    io::{self, ErrorKind},
     path::{Path, PathBuf},
 };
 
@@ -28,29 +29,33 @@ pub fn path_of(folder: &Path, line: &Line) -> PathBuf {
 /// A run that finishes writes again those that still stand.
 pub fn clear_aborts_in(folder: &Path, plan: &Plan) -> io::Result<()> {
     let own = BTreeSet::from_iter(plan.sheet.lines.iter().map(|line| path_of(folder, line)));
-    let (name, mut is_cleared) = (Name::of(&plan.name), false);
+    let name = Name::of(&plan.name);
     for file in &own {
-        is_cleared |= clear_if(file, name, is_abort)?;
+        clear_if(file, name, is_abort)?;
     }
     for entry in fs::read_dir(folder)? {
         let file = entry?.path();
         let number = file.file_name().and_then(|it| it.to_str()?.strip_suffix(".receipt"));
         if number.is_some_and(|it| it.parse::<u64>().is_ok()) && !own.contains(&file) {
-            is_cleared |= clear_if(&file, name, |it| is_abort_of(name, it))?;
+            clear_if(&file, name, |it| is_abort_of(name, it))?;
         }
     }
-    own.first().map_or(Ok(()), |file| sync_beside(file, is_cleared))
+    own.first().map_or(Ok(()), |file| sync_beside(file))
 }
 
 pub fn clear_abort(file: &Path, plan: &Plan) -> io::Result<()> {
-    sync_beside(file, clear_if(file, Name::of(&plan.name), is_abort)?)
+    clear_if(file, Name::of(&plan.name), is_abort)?;
+    sync_beside(file)
 }
 
 /// Keeps a power cut from bringing back the abort of a line that has paid. An earlier run may have
-/// been killed before this step, so every run takes it. A failure stops only one that has cleared a file.
-fn sync_beside(file: &Path, is_cleared: bool) -> io::Result<()> {
-    let synced = durable::sync_folder_of(file);
-    if is_cleared { synced } else { Ok(()) }
+/// been killed before this step, or have failed at it, so every run takes it.
+fn sync_beside(file: &Path) -> io::Result<()> {
+    match durable::sync_folder_of(file) {
+        // Some file systems sync no folder.
+        Err(it) if matches!(it.kind(), ErrorKind::InvalidInput | ErrorKind::Unsupported) => Ok(()),
+        synced => synced,
+    }
 }
 
 /// Clears the file of a transfer that has no outcome, unless it has that very transfer's commit.
@@ -61,22 +66,20 @@ pub fn clear(file: &Path, record: &Record, number: usize) -> io::Result<()> {
         let place = Place { name, transfer: number as u16, attempt };
         is_abort(receipt) || receipt.request != place.request(&record.payments[number].transfer)
     })
-    .map(drop)
 }
 
-/// Clears a file of the payroll with this name, if it has such a receipt. Returns whether it had.
-fn clear_if(file: &Path, name: Name, is_such: impl FnOnce(&Receipt) -> bool) -> io::Result<bool> {
+/// Clears a file of the payroll with this name, if it has such a receipt.
+fn clear_if(file: &Path, name: Name, is_such: impl FnOnce(&Receipt) -> bool) -> io::Result<()> {
     let bytes = file.is_file().then(|| fs::read(file).ok()).flatten();
     match bytes.and_then(|bytes| Receipt::from_file(&bytes).ok()).filter(is_such) {
-        Some(receipt) if is_abort_of(name, &receipt) => fs::remove_file(file)?,
+        Some(receipt) if is_abort_of(name, &receipt) => fs::remove_file(file),
         Some(receipt) => {
             let mut aside = file.as_os_str().to_owned();
             aside.push(format!(".{}.earlier", receipt.request.key.id));
-            fs::rename(file, aside)?;
+            fs::rename(file, aside)
         }
-        None => return Ok(false),
+        None => Ok(()),
     }
-    Ok(true)
 }
 
 fn is_abort(receipt: &Receipt) -> bool {
