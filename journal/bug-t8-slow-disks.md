@@ -54,7 +54,7 @@ Both apply only while a block's two syncs take over 250 ms, and the replica neit
 | 200 | 20 | 1 to 12 | 8.4 to 11.6 | 3 of 12 | 3 of 3,600 |
 | 250 | 20 | 1 and 2 | 12.1 and 13.5 | 2 of 2 | 58 of 600 |
 
-**Tests.** `slow_disks::so_they_are_among_such_liars_though_syncs_take_200_ms` passes, and is no longer marked. `slow_disks::and_though_they_take_250_ms` is marked.
+**Tests.** `slow_disks::so_they_are_among_such_liars_though_syncs_take_200_ms` passed, but [is marked again](#a-seed-that-passed-by-chance). `slow_disks::and_though_they_take_250_ms` is marked.
 
 **Failed attempts.** The first of the two alone left all of four seeds over 10 s. To bench a leader for one wasted turn on slow disks took about 0.7 s more off most seeds, but one of twelve still took 10.7 s.
 It would also bench a correct leader for minutes after one accident, so it was not kept.
@@ -67,3 +67,15 @@ That is about 2.5 s for each of four blocks. A cure needs fewer syncs in a view,
 **After an outage.** In seed 122095 of `--gateways --ground slow-disks`, one of 300 on that ground, four transfers missed the 10 s with syncs of 100 ms. A shard with two liars had started again as a whole, and
 its next blocks became final 4.6, 7.6, 7.9 and 9.7 s later. Views that were lost took over a second each, and a correct leader lost one too. No fix was tried, and the cause was never found.
 That seed passes now, after changes that were not aimed at it, so `simulator::liars_on_slow_disks_delay_no_transfer_past_ten_seconds_after_an_outage` is no longer marked. The other seeds were not run again for this, and another may still show it.
+
+## A seed that passed by chance
+
+The test with syncs of 200 ms began to fail at `5b0cefe`, with 10.4 s. That commit draws one more random number, for the names in a backup, and so deals other runs. These are seeds 1 to 24:
+
+| Code | Longest transfer of a seed, s | Seeds over 10 s |
+|---|---|---:|
+| `205f152`, and `ce50662` | 8.6 to 10.4 | 5 |
+| `5b0cefe` | 8.8 to 10.5 | 8 |
+| `5b0cefe` without that draw | Each the same as at `205f152` | 5 |
+
+So nothing became slower, and seed 2 had only been one of those that miss this bug. Moving the draw would have hidden it again. No further fix was tried: the test is unchanged, and marked.

@@ -57,6 +57,7 @@ fn so_they_are_though_two_liars_in_each_shard_waste_their_turns() {
 }
 
 #[test]
+#[known_issue(T8)]
 fn so_they_are_among_such_liars_though_syncs_take_200_ms() {
     let (faults, strategies) = (Some(Faults::Colluders), vec![Strategy::Swallow, Strategy::Stall]);
     assert_in_time_with_syncs_of(200_000, Trouble { faults, strategies, ..Trouble::default() }, 2);
