@@ -36,6 +36,22 @@ The other is `old_disks::forty_shards_are_all_asked_in_the_time_that_a_nonce_is_
 
 **Not built.** A replica that trusts its log could refuse only the leases from views that the log knows of. That needs no full votes, but with a rolled-back disk it would let liars stretch a lease again.
 
+## An independent attempt to break it
+
+It broke no promise. Its runs were in simulated time, with one real shard and a played one, and none was at full size.
+
+| Tried | Found |
+|---|---|
+| One or two liars ask to rejoin every 70 ms, with a new nonce each time. They are otherwise silent, or vote only for their own empty blocks, or withhold their blocks and their votes to finalize, or also give up views early. Pairs lead in a row or apart | Each run had the same full votes and the same longest wait as its twin without the asking, and no abort. Round trips were up to 200 ms |
+| Two silent liars ask, and a third leader's blocks reach nobody | The asking then sends transfers to the full vote, as the cost says. None aborted, and the longest waited about 1.1 s |
+| W17's bound, by reading | The fix can only raise a leader's `stale_view`, which any liar could already do. The voters' rule is the same. W17's tests pass |
+| L10's witnesses, by reading | Their deadline and the rule for having heard a shard are the same. A silent one is asked twice as often. Each answer may be up to 0.4 s older, but all still come after the start. L10's tests pass |
+| Limits on dials and files, by reading | A start at 40 shards still opens at most 273 such links, and a replica raises its limit on files. Even if all 273 outsiders dialled one replica at once, it has room for 1,024 strangers |
+
+With round trips of 200 ms and two faulty leaders, 12 to 60 of about 70 transfers took the full vote whether or not anybody asked to rejoin, and the longest took 2.0 s. Why was not traced.
+
+Two cases are kept in `streams`: `two_liars_that_ask_to_rejoin_for_ever_…`, which fails if leaders heed every asking, and `with_a_third_leader_unheard_…`.
+
 ## The runs after the fix
 
 All runs in this file had an idle 32-core machine, and release builds without LTO. Here the two took turns. No run had a violation, the host took at most 0.1 cores, and none is left out.

@@ -445,3 +445,47 @@ async fn a_shard_that_needs_a_restarted_replica_loses_no_views_to_its_leases() {
         ALL.for_each(|index| shard.kill(index));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn two_liars_that_ask_to_rejoin_for_ever_send_no_transfer_to_the_full_vote() {
+    assert!(!takes_a_full_vote_while_liars_ask(&[]).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_a_third_leader_unheard_they_do_but_every_transfer_commits_in_time() {
+    assert!(takes_a_full_vote_while_liars_ask(&[4]).await);
+}
+
+/// The liars say nothing else, so they lose their turns. So do the `unheard`, which still vote.
+async fn takes_a_full_vote_while_liars_ask(unheard: &'static [u8]) -> bool {
+    let mut shard = Shard::one_of_two().await;
+    let (wires, mut other) = (shard.wires.clone(), Participant::new(&shard.wires));
+    LIARS.into_iter().for_each(|liar| shard.kill(liar));
+    wires.tap(|_, from, _, message| {
+        !(unheard.contains(&from)
+            && matches!(message, PeerMessage::Plan(_) | PeerMessage::Proposal(_)))
+    });
+    let (mut waiting, mut has_prepared) = (Vec::new(), false);
+    for view in 1..=99 {
+        for (liar, to) in LIARS.into_iter().flat_map(|liar| ALL.map(move |to| (liar, to))) {
+            wires.say(liar, to, &PeerMessage::Rejoin([view as u8; 16]), Duration::ZERO);
+        }
+        waiting.push((transfer(&wires, (0, 1), 1, &mut other.rng), Instant::now()));
+        shard.ask_all(&ToReplica::Submit(waiting.iter().map(|it| it.0.clone()).collect()));
+        sleep(Duration::from_millis(70)).await;
+        let slices = mem::take(&mut wires.state().slices);
+        let deliveries = Vec::from_iter(slices.into_iter().last().map(|(_, it)| it.delivery));
+        let mut messages = deliveries.iter().flat_map(|it| &it.batches).flat_map(|it| &it.messages);
+        // The first transfers find no lease yet.
+        has_prepared |= view > 40 && messages.any(|it| matches!(it, Message::Prepare { .. }));
+        other.finalize(view, wires.true_date_ms(), &Inputs { deliveries, ..Inputs::default() });
+        other.send_slice(2, ALL);
+
+        let decisions = mem::take(&mut wires.state().decisions);
+        assert_eq!(decisions.iter().find(|it| matches!(it.outcome, Outcome::Aborted { .. })), None);
+        waiting.retain(|(signed, _)| decisions.iter().all(|it| it.key != signed.request.key));
+        let longest = waiting.first().map(|(_, sent)| sent.elapsed());
+        assert!(longest < Some(Duration::from_secs(3)), "{longest:?}");
+    }
+    has_prepared
+}
