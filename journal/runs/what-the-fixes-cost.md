@@ -196,3 +196,33 @@ The code is that of the series above, with further fixes for T24 and L17, and wa
 Each run offered about a million transfers. The cause was not looked for, and no older commit ran beside these, so they do not show which change brought this, if any did.
 [At `d58d38e`](one-machine.md), one run of 30 s under `colluders-and-restarts` had no failure, and a longest wait of 4.1 s.
 [T25](../bug-t25-colluders-and-restarts.md) has the later runs that found the cause, and those after its fix.
+
+## All the fixes, at `1f6e2cb8`, in turn with `a315713`
+
+**`1f6e2cb8` carries 50,000 transfers a second with no failure when healthy, and under `leader-churn`, `liars` and `amnesia`. Under `colluders-and-restarts` it failed 2.2%, where `a315713` failed 0.0015%.**
+No run had a violation, and none is left out. The size and the kind of machine were as above. Both were built without link-time optimization and with 16 codegen units, and each ran its own lab.
+
+    export CARGO_PROFILE_RELEASE_LTO=false CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16 CARGO_PROFILE_RELEASE_DEBUG=false
+    cargo build --release --locked
+    scripts/measure NAME --seed S --seconds 20 --within 110 --faults SCHEDULE    # no --faults when healthy
+
+| Faults | Seed | Commit | Committed/s | p50 | p99 | Longest | Failed | Replica µs | Stolen | Violations |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| None | 9901 | `a315713` | 49,446 | 91 | 273 | 697 | 0 | 388 | 0.6 | 0 |
+| | | `1f6e2cb8` | 49,446 | 78 | 215 | 530 | 0 | 396 | 0.0 | 0 |
+| `leader-churn` | 9901 | `a315713` | 49,446 | 69 | 215 | 517 | 0 | 384 | 0.0 | 0 |
+| | | `1f6e2cb8` | 49,446 | 83 | 386 | 877 | 0 | 394 | 0.0 | 0 |
+| `liars` | 9901 | `a315713` | 49,446 | 165 | 802 | 2,226 | 0 | 436 | 0.0 | 0 |
+| | | `1f6e2cb8` | 49,381 | 181 | 825 | 2,826 | 0 | 436 | 0.0 | 0 |
+| `colluders-and-restarts` | 9901 | `a315713` | 48,631 | 158 | 1,577 | 4,083 | 0.0015% | 468 | 0.0 | 0 |
+| | | `1f6e2cb8` | 46,151 | 455 | Never | 7,651 | **2.2071%** | 520 | 0.1 | 0 |
+| `amnesia` | 9901 | `a315713` | 49,251 | 150 | 903 | 1,887 | 0 | 414 | 0.0 | 0 |
+| | | `1f6e2cb8` | 48,460 | 213 | 1,268 | 2,541 | 0 | 439 | 0.1 | 0 |
+| `blackout` | 9901 | `a315713` | 46,935 | 500 | Never | 6,375 | **5.0796%** | 421 | 0.0 | 0 |
+| | | `1f6e2cb8` | 46,628 | 191 | Never | 7,231 | **5.6965%** | 428 | 0.0 | 0 |
+
+A share over 0.01% is in bold. A p99 of "never" means that over 1% failed. Every failure was a refusal as `overloaded`, but for aborts as `shard_unavailable`:
+40 of `1f6e2cb8`'s under `colluders-and-restarts`, and under `blackout` 204 of `a315713`'s and 127 of `1f6e2cb8`'s.
+
+- **The fixes cost most where replicas restart**: 11% more replica CPU under `colluders-and-restarts`, which is part of [T22](../bug-t22-refusals-under-liars.md), and 6% more under `amnesia`, with a p99 over 1 s. Elsewhere it was 0 to 3%.
+- The longest wait of all was 7.7 s, against the promise of 10 s. One run of each cannot tell a small change from noise.
