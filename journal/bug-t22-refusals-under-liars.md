@@ -1,9 +1,10 @@
 # T22: at 50,000 a second under liars, some runs refuse over 0.01%
 
 **Status.** Open. Three causes are fixed, and the runs now cannot be told from those of `b081d0c`. Neither keeps the bar. On a quiet host one of seven runs refused 0.09%, and two of `b081d0c`'s seven refused 0.02 and 0.04%.
-In [the latest series](runs/what-the-fixes-cost.md#again-with-the-fixes-for-t22-in-turn-with-b081d0c), on a busier host, four of six refused 0.04 to 3.5%, and five of `b081d0c`'s six refused 0.14 to 4.8%.
+In [a later series](runs/what-the-fixes-cost.md#again-with-the-fixes-for-t22-in-turn-with-b081d0c), on a busier host, four of six refused 0.04 to 3.5%, and five of `b081d0c`'s six refused 0.14 to 4.8%.
 
-Among colluders and restarts more is refused, and more than at `b081d0c`. [T25](bug-t25-colluders-and-restarts.md) has those runs. None under `liars` followed its fix.
+Among colluders and restarts more is refused, and more than at `b081d0c`. [T25](bug-t25-colluders-and-restarts.md) has those runs.
+[At `1f6e2cb8`](runs/what-the-fixes-cost.md#all-the-fixes-at-1f6e2cb8-in-turn-with-a315713), two such runs failed 2.2 and 0.87%, two under `liars` failed nothing, and one of two under `amnesia` refused 0.056%.
 
 **How it showed.** After the fixes of T4, T8 and T10, seeds 9801 to 9803 had a p99 of 3,261, 2,036 and 1,746 ms, longest waits of 5.4, 5.1 and 4.0 s, and refused 0.47, 0.05 and 0.09%.
 
@@ -100,7 +101,7 @@ A shard whose blocks are slow and at most half full may have up to 1.5 s of its 
 
 **What the ceiling's fix missed.** A surge fills blocks and so makes them slow, and the four blocks then lifted the ceiling just where it is needed.
 In `deferring::so_does_one_whose_blocks_were_slow_because_they_were_full` a client had 8 s of the floor outstanding, where the sum allows 3.5 s. The block time now counts only while home has room.
-The traced case had 84% to spare. Of the runs on 40 shards, only the latest series has this change. Each of the two tests above fails with its fix switched off.
+The traced case had 84% to spare. Of the runs on 40 shards, only the series in [what the fixes cost](runs/what-the-fixes-cost.md#again-with-the-fixes-for-t22-in-turn-with-b081d0c) and later runs have this change. Each of the two tests above fails with its fix switched off.
 
 **Runs at full size.** Each pair took turns on one idle 32-core machine, built without LTO. No run had a violation, the host took at most 0.2 cores, and none is left out.
 Each cell has p50, p99 and the longest wait in ms, and the number refused out of a million. Over 100 is in bold.

@@ -6,7 +6,9 @@ Three of its twelve runs refused a few transfers as `overloaded`, and none of `a
 
 **Status.** A record of runs. The causes of these costs were not looked for. Later fixes, some of them to the pacemaker and the ledger, have only
 shorter series, [at `36faa92`](#again-at-36faa92) and [at `3b048bb`](#again-at-3b048bb-in-turn-with-b081d0c), **which refuses more under `liars`**.
-[With the fixes for T22](#again-with-the-fixes-for-t22-in-turn-with-b081d0c) it refuses about as often as `b081d0c`, but **[under `colluders-and-restarts`](#the-later-code-alone-with-restarts) a few transfers took over 10 s**. Gateways, overload, and runs longer than 20 s are not measured here.
+[With the fixes for T22](#again-with-the-fixes-for-t22-in-turn-with-b081d0c) it refuses about as often as `b081d0c`, but **[under `colluders-and-restarts`](#the-later-code-alone-with-restarts) a few transfers took over 10 s**.
+**[The last series](#all-the-fixes-at-1f6e2cb8-in-turn-with-a315713) has all the fixes**: no transfer took over 10 s, but more fail than at `a315713` where replicas restart.
+Gateways, overload, and runs longer than 20 s are not measured here.
 
 **Key numbers.** Each figure is the median of three runs, with their range. A median above `a315713`'s range is in bold.
 
@@ -199,7 +201,8 @@ Each run offered about a million transfers. The cause was not looked for, and no
 
 ## All the fixes, at `1f6e2cb8`, in turn with `a315713`
 
-**`1f6e2cb8` carries 50,000 transfers a second with no failure when healthy, and under `leader-churn`, `liars` and `amnesia`. Under `colluders-and-restarts` it failed 2.2%, where `a315713` failed 0.0015%.**
+**`1f6e2cb8` carries 50,000 transfers a second with no failure when healthy, and under `leader-churn` and `liars`. Where replicas restart it fails more than `a315713`**:
+2.2 and 0.87% under `colluders-and-restarts`, against at most 0.003%, and 5.7 and 12.6% under `blackout`, against 5.1 and 7.1%.
 No run had a violation, and none is left out. The size and the kind of machine were as above. Both were built without link-time optimization and with 16 codegen units, and each ran its own lab.
 
     export CARGO_PROFILE_RELEASE_LTO=false CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16 CARGO_PROFILE_RELEASE_DEBUG=false
@@ -210,19 +213,36 @@ No run had a violation, and none is left out. The size and the kind of machine w
 |---|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
 | None | 9901 | `a315713` | 49,446 | 91 | 273 | 697 | 0 | 388 | 0.6 | 0 |
 | | | `1f6e2cb8` | 49,446 | 78 | 215 | 530 | 0 | 396 | 0.0 | 0 |
+| | 9902 | `a315713` | 49,533 | 112 | 409 | 921 | 0 | 376 | 1.3 | 0 |
+| | | `1f6e2cb8` | 49,533 | 98 | 286 | 715 | 0 | 399 | 0.3 | 0 |
 | `leader-churn` | 9901 | `a315713` | 49,446 | 69 | 215 | 517 | 0 | 384 | 0.0 | 0 |
 | | | `1f6e2cb8` | 49,446 | 83 | 386 | 877 | 0 | 394 | 0.0 | 0 |
+| | 9902 | `a315713` | 49,533 | 76 | 237 | 606 | 0 | 393 | 0.1 | 0 |
+| | | `1f6e2cb8` | 49,533 | 105 | 355 | 1,182 | 0 | 404 | 0.1 | 0 |
 | `liars` | 9901 | `a315713` | 49,446 | 165 | 802 | 2,226 | 0 | 436 | 0.0 | 0 |
 | | | `1f6e2cb8` | 49,381 | 181 | 825 | 2,826 | 0 | 436 | 0.0 | 0 |
+| | 9902 | `a315713` | 49,493 | 220 | 990 | 2,431 | 0 | 430 | 0.3 | 0 |
+| | | `1f6e2cb8` | 49,533 | 268 | 1,130 | 3,991 | 0 | 435 | 0.0 | 0 |
 | `colluders-and-restarts` | 9901 | `a315713` | 48,631 | 158 | 1,577 | 4,083 | 0.0015% | 468 | 0.0 | 0 |
 | | | `1f6e2cb8` | 46,151 | 455 | Never | 7,651 | **2.2071%** | 520 | 0.1 | 0 |
+| | 9902 | `a315713` | 49,359 | 191 | 2,149 | 5,456 | 0.0029% | 466 | 0.1 | 0 |
+| | | `1f6e2cb8` | 45,725 | 389 | 4,669 | 7,990 | **0.8740%** | 488 | 0.1 | 0 |
 | `amnesia` | 9901 | `a315713` | 49,251 | 150 | 903 | 1,887 | 0 | 414 | 0.0 | 0 |
 | | | `1f6e2cb8` | 48,460 | 213 | 1,268 | 2,541 | 0 | 439 | 0.1 | 0 |
+| | 9902 | `a315713` | 47,719 | 306 | 1,669 | 3,324 | 0.0070% | 452 | 0.9 | 0 |
+| | | `1f6e2cb8` | 48,078 | 379 | 1,751 | 3,504 | **0.0564%** | 441 | 0.6 | 0 |
 | `blackout` | 9901 | `a315713` | 46,935 | 500 | Never | 6,375 | **5.0796%** | 421 | 0.0 | 0 |
 | | | `1f6e2cb8` | 46,628 | 191 | Never | 7,231 | **5.6965%** | 428 | 0.0 | 0 |
+| | 9902 | `a315713` | 46,038 | 890 | Never | 6,795 | **7.0533%** | 439 | 0.1 | 0 |
+| | | `1f6e2cb8` | 41,932 | 1,451 | Never | 8,828 | **12.5512%** | 499 | 0.2 | 0 |
 
 A share over 0.01% is in bold. A p99 of "never" means that over 1% failed. Every failure was a refusal as `overloaded`, but for aborts as `shard_unavailable`:
-40 of `1f6e2cb8`'s under `colluders-and-restarts`, and under `blackout` 204 of `a315713`'s and 127 of `1f6e2cb8`'s.
+40 and 20 of `1f6e2cb8`'s under `colluders-and-restarts`, and under `blackout` 204 and 584 of `a315713`'s and 127 and 1,168 of `1f6e2cb8`'s.
 
-- **The fixes cost most where replicas restart**: 11% more replica CPU under `colluders-and-restarts`, which is part of [T22](../bug-t22-refusals-under-liars.md), and 6% more under `amnesia`, with a p99 over 1 s. Elsewhere it was 0 to 3%.
-- The longest wait of all was 7.7 s, against the promise of 10 s. One run of each cannot tell a small change from noise.
+- **Healthy, the fixes cost 2 and 6% more replica CPU.** The host took more from `a315713` in both turns, so the lower latencies of `1f6e2cb8` do not show a gain.
+- Under `leader-churn` they cost 3% more CPU, and p99 was 1.8 and 1.5 times that of `a315713`.
+- Under `liars` the CPU was within about 1%, but the longest wait was 1.3 and 1.6 times as long, and one p99 was over 1 s. Two runs with no failure do not close [T22](../bug-t22-refusals-under-liars.md).
+- **The fixes cost most under `colluders-and-restarts`**: the failures, which are part of T22, 11 and 5% more CPU, and longest waits of 7.7 and 8.0 s, against 4.1 and 5.5 s.
+- Under `amnesia` both of `1f6e2cb8`'s runs had a p99 over 1 s, and one of `a315713`'s. One refused 0.056%, against 0.007%. The cause was not looked for.
+- `blackout` kills every replica while the load goes on, so both commits refuse much. On seed 9902, `1f6e2cb8` failed 1.8 times as many and spent 14% more CPU. That was not traced either.
+- The longest wait of all was 8.8 s, against the promise of 10 s. Two runs of each cannot tell a small change from noise, and the colluders choose their strategies by the date, so a seed does not repeat their run.
