@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::{
     Amount, Batch, Cover, Credit, Delivery, Digest, Inputs, Manifest, Message, Opening, Posting,
     ShardId, Side, Verified,
@@ -117,6 +118,54 @@ fn the_answer_to_one_vote_does_not_pass_for_the_answer_to_the_next() {
     }));
     let decided = |number| captured(&world, Message::Heeded(number));
     assert_eq!(Vec::from_iter(numbers.into_iter().map(decided)), [0, 1]);
+}
+
+/// Shard 1 takes a transfer that shard 0 sends two seconds from now, and so acknowledges it.
+const ACKNOWLEDGED_LATER: &str = "
+    wait 2000
+    block 0
+    block 0
+    block 0
+    send later 0:1=1 -> 1:1=1
+    deliver 0>1
+";
+
+/// Gives shard 0 all that shard 1 has acknowledged, but only the batches before `end`.
+fn deliver_up_to(world: &mut World, end: u64) {
+    let whole = world.slice(ShardId(1), ShardId(0));
+    let first = whole.delivery.first;
+    let room = whole.delivery.batches[..(end - first) as usize].iter().map(|it| it.weight()).sum();
+    world.block(ShardId(0), &[], &[whole.trimmed(first, room).unwrap()]);
+}
+
+#[test]
+#[known_issue(W22)]
+fn an_acknowledgement_that_overtakes_a_withdrawal_renews_no_lease() {
+    for change in ["freeze", "close"] {
+        let mut world = introduced();
+        world.play("send empty 1:0=100 -> 1:1=100");
+        let end = world.ledgers[1].unacknowledged(ShardId(0)).end;
+        world.play(&format!("send f {change} 1:0")).play(ACKNOWLEDGED_LATER);
+        deliver_up_to(&mut world, end);
+        world.play("send a 0:0=5 -> 1:0=5 \n expect a undecided").aftermath();
+    }
+}
+
+#[test]
+#[known_issue(W22)]
+fn nor_is_one_renewed_past_a_withdrawal_that_waits_for_the_answer_to_another() {
+    for change in ["freeze 1:0", "close 1:0"] {
+        for earlier in ["1:5", "4:5"] {
+            introduced()
+                .play(&format!("send empty 1:0=100 -> 1:1=100 \n send e freeze {earlier}"))
+                .play(&format!("send f {change}"))
+                .play(ACKNOWLEDGED_LATER)
+                .play("restart 1 \n deliver 1>0")
+                .play("send a 0:0=5 -> 1:0=5 \n expect a undecided")
+                .play("send neighbour 0:2=5 -> 4:0=5 \n expect neighbour committed")
+                .aftermath();
+        }
+    }
 }
 
 #[test]
