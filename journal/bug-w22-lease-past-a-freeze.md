@@ -22,8 +22,9 @@ Each was reproduced. Which of them the run met is inferred from its heights. A c
 - A giver that takes a batch from home while a withdrawal waits sends an empty cover for that cooperative, once, under a number that ends no handshake. The next vote restores it.
   So the stream stays bounded, and only that cooperative's payees take the full vote, for about a round trip.
 
-Both tests passed with it. But the ledger's model checks with standing votes did not all end: one was stopped after ten minutes, at 2.9 GB.
-With the marks' new counts left out of a state's identity, `a_close_races_the_first_standing_vote` and `a_freeze_and_its_end_race_a_close_and_a_standing_vote` were still running after 30 s.
-The likely reason is the extra batches, since the model delivers every run of them with every acknowledgement. A change to the handshake that the model has not checked was not kept.
+Both tests passed with it, as did `shard`, `simulator`, `overload`, `slow_disks`, `stopwatch`, `crossings`, `formats` and `planted_bugs`. In `ledger` nothing failed, but the model checks
+`a_close_races_the_first_standing_vote` and `a_freeze_and_its_end_race_a_close_and_a_standing_vote` were not seen to pass. On a busy machine, one model check was stopped after ten minutes, at 2.9 GB.
+Each can take over a minute without the change, and they were not timed side by side. The change adds batches and state, and the model delivers every run of batches with every acknowledgement.
+A change to the handshake that the model has not checked was not kept.
 
-**Next.** Find what multiplies the states, and try each rule alone. The attempt's cost at full load was not measured, and the outside check was not run on it.
+**Next.** Let those two run to their end, count their states, and try each rule alone. The attempt's cost at full load was not measured, and the outside check was not run on it.
