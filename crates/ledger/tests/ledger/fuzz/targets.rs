@@ -70,7 +70,9 @@ fn canonical<T: BorshDeserializeBounded + BorshSerialize>(bytes: &[u8]) -> Optio
 fn is_signed(signed: &SignedRequest) -> bool {
     let mut batch = SignatureBatch::default();
     let verifies = signed.check(&WORLD.network, &mut batch).is_ok() && batch.verify(&mut rng());
-    assert!(!verifies || WORLD.named.values().any(|genuine| genuine == signed), "forged request");
+    // Anyone can attach tags. No signature covers them, and this check does not go by them.
+    let is_it = |genuine: &SignedRequest| genuine.without_tags() == signed.without_tags();
+    assert!(!verifies || WORLD.named.values().any(is_it), "forged request");
     verifies
 }
 
