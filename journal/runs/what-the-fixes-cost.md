@@ -246,3 +246,17 @@ A share over 0.01% is in bold. A p99 of "never" means that over 1% failed. Every
 - Under `amnesia` both of `1f6e2cb8`'s runs had a p99 over 1 s, and one of `a315713`'s. One refused 0.056%, against 0.007%. The cause was not looked for.
 - `blackout` kills every replica while the load goes on, so both commits refuse much. On seed 9902, `1f6e2cb8` failed 1.8 times as many and spent 14% more CPU. That was not traced either.
 - The longest wait of all was 8.8 s, against the promise of 10 s. Two runs of each cannot tell a small change from noise, and the colluders choose their strategies by the date, so a seed does not repeat their run.
+
+### Held to 20 cores
+
+**With too little CPU, `1f6e2cb8` refused 2.2 and 4.5 times as many under `liars` as `a315713`**, and its replicas spent 5 and 9% more CPU. Its one healthy run was the better of the two.
+The builds and commands were the same, with `--cores 20`. Every failure was a refusal as `overloaded`, no run kept p99 under 1 s, and none is left out.
+
+| Faults | Seed | Commit | Committed/s | p50 | p99 | Longest | Failed | Replica µs | Stolen | Violations |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| None | 9901 | `a315713` | 47,881 | 688 | 2,063 | 3,577 | 0.0017% | 323 | 0.0 | 0 |
+| | | `1f6e2cb8` | 49,033 | 316 | 1,089 | 2,199 | 0 | 310 | 0.0 | 0 |
+| `liars` | 9901 | `a315713` | 47,846 | 598 | 2,060 | 3,912 | **0.1913%** | 325 | 0.0 | 0 |
+| | | `1f6e2cb8` | 46,456 | 1,040 | 3,088 | 6,788 | **0.4285%** | 342 | 0.0 | 0 |
+| | 9902 | `a315713` | 48,324 | 661 | 2,242 | 4,396 | **0.2553%** | 320 | 0.0 | 0 |
+| | | `1f6e2cb8` | 46,117 | 1,137 | Never | 5,891 | **1.1452%** | 349 | 0.0 | 0 |
