@@ -121,6 +121,11 @@ impl Stream {
         fresh
     }
 
+    /// How many batches have been taken from the other shard.
+    pub fn received(&self) -> u64 {
+        self.counts.received
+    }
+
     /// The view of the other shard's latest block that this one has acted on.
     pub fn seen_view(&self) -> u64 {
         self.counts.seen_view

@@ -157,7 +157,6 @@ impl Execution<'_> {
         let source = delivery.source;
         let stream = &mut self.books.streams[source.index()];
         let batches = stream.receive(delivery, light_load(self.network), &self.books.timers);
-        self.renew_lease(source);
         for message in batches.iter().flat_map(|batch| &batch.messages) {
             if matches!(
                 message,
@@ -182,6 +181,10 @@ impl Execution<'_> {
                 Message::Credit(ref credit) => self.obey_credit(source, credit),
                 Message::Heartbeat => {}
             }
+        }
+        self.renew_lease(source, delivery.sent);
+        if !batches.is_empty() {
+            self.suspend_outdated_votes(source);
         }
     }
 

@@ -48,7 +48,7 @@ impl Covers {
         *self.0.digest.get_or_init(|| COVERS.hash(&self.0.list))
     }
 
-    fn of(&self, cooperative: CooperativeId) -> Option<&Arc<Cover>> {
+    pub fn of(&self, cooperative: CooperativeId) -> Option<&Arc<Cover>> {
         Some(&self.0.list[self.place(cooperative).ok()?])
     }
 

@@ -5,10 +5,17 @@
 //!
 //! A home is told nothing new until it has answered. So however many accounts change while it is
 //! away, the giver keeps two sets of accounts for it, and their stream does not grow.
+//!
+//! But an acknowledgement renews home's lease, so none may leave ahead of a withdrawal. If home sends
+//! something else before its answer, the vote on each cooperative that has lost an account meanwhile is
+//! **suspended**: home is told, once, that it covers nothing. The next vote ends that.
+
+use std::{collections::BTreeSet, mem};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    AccountId, Credit, Decision, Message, Network, Outcome, Posting, ShardId, Side, StandingVote,
+    AccountId, CooperativeId, Cover, Credit, Decision, Message, Network, Outcome, Posting, ShardId,
+    Side, StandingVote,
 };
 
 use super::{Covers, Standing};
@@ -17,6 +24,9 @@ use crate::commit::Execution;
 /// The windows that a shard gives add up to as many legs as this many blocks have weight. A shard applies
 /// them within the promised 10 s only if it is well above the floor of speed, which is known issue T2.
 const WINDOW_BLOCKS: u32 = 4;
+
+/// The number of a vote that only suspends another. No handshake has it, so its answer ends none.
+const SUSPENSION: u64 = 0;
 
 /// What this shard has told one home.
 #[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
@@ -29,6 +39,10 @@ pub(super) struct Given {
     unheeded: Option<Covers>,
     /// Whether home is to be told of any change in the offer.
     is_due: bool,
+    /// The cooperatives of which the unanswered votes cover an account that has since been withdrawn.
+    outdated: BTreeSet<CooperativeId>,
+    /// Those of them whose votes have been suspended.
+    suspended: BTreeSet<CooperativeId>,
 }
 
 impl Given {
@@ -42,7 +56,8 @@ impl Given {
     }
 
     pub fn summary(&self) -> impl BorshSerialize {
-        (self.number, self.heeded.digest(), self.unheeded.as_ref().map(Covers::digest), self.is_due)
+        let covers = (self.heeded.digest(), self.unheeded.as_ref().map(Covers::digest));
+        (self.number, covers, self.is_due, self.outdated.clone(), self.suspended.clone())
     }
 }
 
@@ -56,6 +71,11 @@ impl Standing {
     pub fn withdraw(&mut self, id: AccountId) {
         self.offer.edit(id.cooperative).remove(id.member);
         self.given.iter_mut().for_each(|given| given.is_due |= given.latest().contains(id));
+        for given in &mut self.given {
+            if given.unheeded.as_ref().is_some_and(|it| it.contains(id)) {
+                given.outdated.insert(id.cooperative);
+            }
+        }
     }
 
     /// The first home, from `first` on, whose credit to this account may yet come.
@@ -74,6 +94,7 @@ impl Standing {
         let given = &mut self.given[home.index()];
         if let Some(covers) = given.unheeded.take_if(|_| number == given.number) {
             given.heeded = covers;
+            given.outdated.clear();
         }
     }
 }
@@ -87,11 +108,26 @@ impl Execution<'_> {
                 continue;
             }
             given.is_due = false;
-            for cover in offer.beyond(&given.heeded).cloned() {
+            let suspended = mem::take(&mut given.suspended);
+            let changed = offer.beyond(&given.heeded);
+            let changed = changed.filter(|cover| !suspended.contains(&cover.cooperative()));
+            for cover in changed.chain(suspended.iter().filter_map(|&it| offer.of(it))).cloned() {
                 given.number += 1;
                 given.unheeded = Some(offer.clone());
                 let (number, window) = (given.number, window(self.network));
                 stream.send(Message::Standing(StandingVote { number, window, cover }), 0);
+            }
+        }
+    }
+
+    /// Keeps this block's acknowledgement from renewing a vote whose withdrawal has to wait.
+    pub(in crate::commit) fn suspend_outdated_votes(&mut self, home: ShardId) {
+        let given = &mut self.books.standing.given[home.index()];
+        for &cooperative in &given.outdated {
+            if given.suspended.insert(cooperative) {
+                let (window, cover) = (window(self.network), Cover::new(cooperative, []).into());
+                let vote = StandingVote { number: SUSPENSION, window, cover };
+                self.books.streams[home.index()].send(Message::Standing(vote), 0);
             }
         }
     }

@@ -5,6 +5,9 @@
 //! No two shards' clocks are compared, and a certificate that a liar kept back renews nothing.
 //! A lapse only sends transfers to the full vote. It never frees the giver.
 //!
+//! An acknowledgement counts only once home has taken all that the giver had sent with it. A delivery
+//! may be cut short, and a withdrawal may be among the rest.
+//!
 //! Nor can home's leaders stretch a lease by their dates. A sending is dated at most a quarter of a
 //! lease after a time that a correct leader has seen, and a transfer is judged no earlier than the latest
 //! such time, or than its id's. After a stall of home both are old, and the ledger cannot tell. So a
@@ -33,6 +36,8 @@ pub(super) struct Lease {
     ends_ms: u64,
     /// The view of the sending that it counts from.
     view: u64,
+    /// When it would end if every acknowledgement counted at once.
+    answered_until_ms: u64,
     /// What an acknowledgement could yet renew it by, oldest first.
     marks: VecDeque<Mark>,
     /// How many have been sent, and when the last was.
@@ -46,11 +51,18 @@ struct Mark {
     sent: u64,
     at_ms: u64,
     view: u64,
+    /// How many batches the giver had sent when it acknowledged these, if it has.
+    told: Option<u64>,
 }
 
 impl Lease {
     pub fn is_fresh(&self, now_ms: u64) -> bool {
         now_ms < self.ends_ms
+    }
+
+    /// Whether the giver is known to be up, though home may be behind with what it has said.
+    pub fn is_answering(&self, now_ms: u64) -> bool {
+        now_ms < self.answered_until_ms
     }
 
     pub fn ends_ms(&self) -> u64 {
@@ -62,13 +74,14 @@ impl Lease {
     }
 
     pub fn begin(&mut self, ends_ms: u64, view: u64) {
-        (self.ends_ms, self.view) = (ends_ms, view);
+        (self.ends_ms, self.answered_until_ms, self.view) = (ends_ms, ends_ms, view);
     }
 
     /// All of it but its views.
     pub fn times(&self) -> impl BorshSerialize {
-        let marks = Vec::from_iter(self.marks.iter().map(|mark| (mark.sent, mark.at_ms)));
-        (self.ends_ms, marks, self.sent, self.warm_until_ms)
+        let marks =
+            Vec::from_iter(self.marks.iter().map(|mark| (mark.sent, mark.at_ms, mark.told)));
+        (self.ends_ms, self.answered_until_ms, marks, self.sent, self.warm_until_ms)
     }
 
     /// Notes a transfer to the giver.
@@ -77,10 +90,18 @@ impl Lease {
         self.warm_until_ms = until_ms.min(now_ms + WARM_LEASES * lease_ms);
     }
 
-    /// Takes the giver's acknowledgement of so many batches.
-    pub fn renew(&mut self, acknowledged: u64, lease_ms: u64) {
-        while let Some(&Mark { sent, at_ms, view }) = self.marks.front()
-            && sent <= acknowledged
+    /// Takes the giver's acknowledgement of so many batches, by when it had sent `told` of its own.
+    pub fn acknowledge(&mut self, acknowledged: u64, told: u64, lease_ms: u64) {
+        for mark in self.marks.iter_mut().take_while(|mark| mark.sent <= acknowledged) {
+            mark.told.get_or_insert(told);
+            self.answered_until_ms = self.answered_until_ms.max(mark.at_ms + lease_ms);
+        }
+    }
+
+    /// Counts the acknowledgements that came with no more batches than home has now taken.
+    pub fn renew(&mut self, received: u64, lease_ms: u64) {
+        while let Some(&Mark { at_ms, view, told: Some(told), .. }) = self.marks.front()
+            && told <= received
         {
             (self.ends_ms, self.view) = (self.ends_ms.max(at_ms + lease_ms), view);
             self.marks.pop_front();
@@ -103,7 +124,7 @@ impl Lease {
             let now_ms = timers.elapsed_ms().min(timers.witnessed_ms() + lease_ms / 4);
             self.marks.retain(|mark| now_ms < mark.at_ms + lease_ms);
             if self.marks.back().is_none_or(|mark| mark.at_ms < now_ms) {
-                self.marks.push_back(Mark { sent, at_ms: now_ms, view });
+                self.marks.push_back(Mark { sent, at_ms: now_ms, view, told: None });
             }
         }
     }

@@ -89,7 +89,7 @@ impl Books {
     pub fn awaits_window(&self, request: &Request, shard: ShardId, own_ms: u64) -> bool {
         let now_ms = self.timers.witnessed_ms().max(self.made_ms(request.key, own_ms));
         !self.has_window(request.key.submitter, request.weight() as usize, shard)
-            && self.standing.held[shard.index()].lease.is_fresh(now_ms)
+            && self.standing.held[shard.index()].lease.is_answering(now_ms)
     }
 
     /// Whether a shard's lease was fresh as of these books.
@@ -160,11 +160,14 @@ impl Execution<'_> {
         self.books.standing.held.iter_mut().for_each(|it| it.lease.begin(now_ms + lease_ms, view));
     }
 
-    /// Renews a giver's lease by what it has just acknowledged.
-    pub(in crate::commit) fn renew_lease(&mut self, giver: ShardId) {
-        let acknowledged = self.books.streams[giver.index()].unacknowledged().start;
+    /// Renews a giver's lease by what it has just acknowledged, when it had sent so many batches.
+    pub(in crate::commit) fn renew_lease(&mut self, giver: ShardId, sent: u64) {
+        let stream = &self.books.streams[giver.index()];
+        let (acknowledged, received) = (stream.unacknowledged().start, stream.received());
         let (_, lease_ms) = self.lease_times();
-        self.books.standing.held[giver.index()].lease.renew(acknowledged, lease_ms);
+        let lease = &mut self.books.standing.held[giver.index()].lease;
+        lease.acknowledge(acknowledged, sent, lease_ms);
+        lease.renew(received, lease_ms);
     }
 
     /// Sends the heartbeats that are due. It comes after all else that a block sends.

@@ -3,7 +3,6 @@
 
 use std::sync::Arc;
 
-use tallyport_known_issue::known_issue;
 use tallyport_protocol::{
     Amount, Batch, Cover, Credit, Delivery, Digest, Inputs, Manifest, Message, Opening, Posting,
     ShardId, Side, Verified,
@@ -139,7 +138,6 @@ fn deliver_up_to(world: &mut World, end: u64) {
 }
 
 #[test]
-#[known_issue(W22)]
 fn an_acknowledgement_that_overtakes_a_withdrawal_renews_no_lease() {
     for change in ["freeze", "close"] {
         let mut world = introduced();
@@ -152,7 +150,6 @@ fn an_acknowledgement_that_overtakes_a_withdrawal_renews_no_lease() {
 }
 
 #[test]
-#[known_issue(W22)]
 fn nor_is_one_renewed_past_a_withdrawal_that_waits_for_the_answer_to_another() {
     for change in ["freeze 1:0", "close 1:0"] {
         for earlier in ["1:5", "4:5"] {
@@ -166,6 +163,39 @@ fn nor_is_one_renewed_past_a_withdrawal_that_waits_for_the_answer_to_another() {
                 .aftermath();
         }
     }
+}
+
+#[test]
+fn a_suspended_vote_comes_back_even_if_the_freeze_was_undone_meanwhile() {
+    introduced()
+        .play("send e freeze 4:5 \n send f freeze 1:0")
+        .play("send - 0:1=1 -> 1:1=1 \n deliver 0>1 \n send u unfreeze 1:0 \n settle")
+        .play("send a 0:0=5 -> 1:0=5 \n expect a committed")
+        .aftermath();
+}
+
+#[test]
+fn a_home_that_sends_and_never_answers_is_told_twice_however_many_accounts_are_frozen() {
+    let mut world = introduced();
+    for member in 0..9 {
+        world.play(&format!("send f freeze 1:{member} \n send - 0:0=1 -> 4:0=1 \n deliver 0>1"));
+    }
+    let votes = world.said(1, 0).into_iter().filter(|it| matches!(it, Message::Standing(_)));
+    assert_eq!(votes.count(), 2);
+    world.aftermath();
+}
+
+#[test]
+fn a_home_that_is_always_a_batch_behind_a_shard_with_many_freezes_keeps_its_lease() {
+    let mut world = introduced();
+    for round in 0..20 {
+        let end = world.ledgers[1].unacknowledged(ShardId(0)).end;
+        world.play("wait 200 \n send a 0:0=1 -> 4:0=1 \n expect a committed \n deliver 0>1");
+        let change = ["freeze", "unfreeze"][round % 2];
+        world.play(&format!("send f {change} 1:0 \n send - 1:1=1 -> 0:1=1"));
+        deliver_up_to(&mut world, end);
+    }
+    world.aftermath();
 }
 
 #[test]
