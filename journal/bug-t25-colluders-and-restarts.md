@@ -2,6 +2,7 @@
 
 **Status.** Fixed. Earlier fixes had caused it. In the five runs since, the longest wait was 7.5 s, against 7.6 s at `b081d0c`.
 They still fail more than `b081d0c` does, 0.26 to 1.04% against 0.01 to 0.93%, and two earlier runs of the same fix failed 1.6 and 3.7%. That is part of [T22](bug-t22-refusals-under-liars.md).
+There is little slack: [a later run](bug-w22-lease-past-a-freeze.md) had no violation, but a wait of 10.2 s when time without a quorum is counted too.
 
 **How it showed.** Both of [two runs at full size](runs/what-the-fixes-cost.md) broke the 10 s, for six and five of about a million transfers, with waits of 11.1 and 10.6 s. They failed 10.9 and 4.5%, most as `overloaded`.
 There was no other violation.

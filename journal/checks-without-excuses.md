@@ -76,3 +76,20 @@ A still longer history on such disks could raise the same alarm.
 | `--ground distant` | 1,000 from 6100000 | None | 9.6 s |
 | `--ground slow-disks` | 1,000 from 6200000 | 6200166 aborted a healthy transfer as `shard_unavailable` (T10). 6200439 was the false alarm above. | 9.2 s |
 | `--campaign 600` | 200 from 5100000 | None | 7.9 s |
+
+## New seeds on `1f6e2cb`
+
+| Flags of `sim` | Seeds | Failed | Longest wait with quorums |
+|---|---|---|--:|
+| None | 3,000 from 7100000 | None | 6.6 s |
+| `--in-turn` | 1,250 from 7200000 | None | 5.1 s |
+| `--ground distant` | 250 from 7300000 | None | 9.2 s |
+| `--ground slow-disks` | 250 from 7400000 | None | 8.5 s |
+| `--gateways` | 125 from 7500000 | None | 5.3 s |
+| `--campaign 600` | 50 from 7600000 | None | 8.5 s |
+
+## A false alarm in the fuzzer
+
+libFuzzer ran that commit for ten minutes, through 6.7 million inputs, with no crash. A longer run of the mutating targets then reported a forged request, in round 2,000,390 of `to_replica`.
+It was a genuine request with tags of junk attached. No signature covers tags, and a replica that cannot verify them checks the signature, so the target now compares bodies and signatures alone.
+After that, each of the twelve ran for 100 s and found nothing.

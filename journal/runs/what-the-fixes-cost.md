@@ -7,7 +7,7 @@ Three of its twelve runs refused a few transfers as `overloaded`, and none of `a
 **Status.** A record of runs. The causes of these costs were not looked for. Later fixes, some of them to the pacemaker and the ledger, have only
 shorter series, [at `36faa92`](#again-at-36faa92) and [at `3b048bb`](#again-at-3b048bb-in-turn-with-b081d0c), **which refuses more under `liars`**.
 [With the fixes for T22](#again-with-the-fixes-for-t22-in-turn-with-b081d0c) it refuses about as often as `b081d0c`, but **[under `colluders-and-restarts`](#the-later-code-alone-with-restarts) a few transfers took over 10 s**.
-**[The last series](#all-the-fixes-at-1f6e2cb8-in-turn-with-a315713) has all the fixes**: no transfer took over 10 s, but more fail than at `a315713` where replicas restart.
+**[The last series](#all-the-fixes-at-1f6e2cb8-in-turn-with-a315713) has all the fixes but [W22's](../bug-w22-lease-past-a-freeze.md)**: no transfer took over 10 s, but more fail than at `a315713` where replicas restart.
 Gateways, overload, and runs longer than 20 s are not measured here.
 
 **Key numbers.** Each figure is the median of three runs, with their range. A median above `a315713`'s range is in bold.
