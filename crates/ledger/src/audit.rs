@@ -123,7 +123,7 @@ pub fn reconcile(network: &Network, positions: &[Position]) -> Result<Totals, Au
     }
     let sum = |part: fn(&Position) -> i128| positions.iter().map(part).sum::<i128>();
     let (balances, held, in_flight) = (sum(|p| p.balances), sum(|p| p.held), sum(|p| p.outflow));
-    let total = network.total();
+    let total = network.genesis().total;
     if balances + in_flight != i128::from(total.0) {
         return Err(AuditError::Unbalanced { found: balances + in_flight, expected: total.0 });
     }

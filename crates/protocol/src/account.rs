@@ -111,8 +111,9 @@ impl BalanceProof {
     /// The state that this proves of `account`, once the caller has also verified `certified`.
     pub fn check(&self, network: &Network, account: AccountId) -> Result<Account, ProofError> {
         let header = &self.certified.header;
-        let slot = network.slot(header.shard, account.cooperative).ok_or(ProofError::Shard)?;
-        let limit = network.rules().member_limit;
+        let then = network.at(header.epoch)?;
+        let slot = then.slot(header.shard, account.cooperative).ok_or(ProofError::Shard)?;
+        let limit = then.rules().member_limit;
         let place = Tree::blinded_position(slot) * u64::from(limit) + u64::from(account.member);
         let root = self.path.root(self.page.leaf(), place / PAGE_ACCOUNTS as u64);
         if account.member >= limit || root != Some(header.accounts) {

@@ -153,7 +153,8 @@ impl BlockDecisions {
         batch: &mut SignatureBatch,
     ) -> Result<(), ProofError> {
         let Self { finality, decisions, requests, entries } = self;
-        let is_own = |decision: &&Decision| network.shard_of(decision.key.submitter) == Some(shard);
+        let then = network.at(finality.header().epoch)?;
+        let is_own = |decision: &&Decision| then.shard_of(decision.key.submitter) == Some(shard);
         let digests = Request::digests(network, requests.iter().map(|signed| &signed.request));
         let leads = self.tree().root() == finality.header().decisions
             && decisions.iter().filter(is_own).map(|decision| decision.request).eq(digests)

@@ -137,7 +137,8 @@ impl CountProof {
     /// Checks that the count is this cooperative's. The caller must also verify `certified`.
     pub fn check(&self, network: &Network, cooperative: CooperativeId) -> Result<(), ProofError> {
         let header = &self.certified.header;
-        let slot = network.slot(header.shard, cooperative).ok_or(ProofError::Shard)?;
+        let then = network.at(header.epoch)?;
+        let slot = then.slot(header.shard, cooperative).ok_or(ProofError::Shard)?;
         let leaf = COUNT.hash(&(self.count, self.era, self.holds, self.backdated));
         let root = self.path.root(leaf, Tree::blinded_position(slot));
         let leads = root == Some(self.roots.counts) && self.roots.digest() == header.books;

@@ -16,10 +16,11 @@ pub struct SignedVote {
 }
 
 impl SignedVote {
-    /// Whether this replica signed it, as a member of the shard that it names.
+    /// Whether this replica signed it, as a member of the shard and epoch that it names.
     #[must_use]
     pub fn is_by(&self, network: &Network, replica: ReplicaId) -> bool {
-        let entry = network.replica(replica).filter(|_| replica.shard == self.vote.shard);
+        let then = network.at(self.vote.epoch).ok().filter(|_| replica.shard == self.vote.shard);
+        let entry = then.and_then(|then| then.replica(replica));
         entry.is_some_and(|entry| entry.key.signed(&self.vote.digest(network), &self.signature))
     }
 }

@@ -4,7 +4,8 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
 
 use crate::{
-    Digest, Domain, Network, QUORUM, ShardId, Signature, SignatureBatch, allowance::Grant,
+    Digest, Directory, Domain, Network, QUORUM, ShardId, Signature, SignatureBatch,
+    allowance::Grant,
 };
 
 const HEADER: Domain = Domain::new("tallyport header");
@@ -16,7 +17,7 @@ const VOTE: Domain = Domain::new("tallyport vote");
 pub struct Header {
     /// Whose block this is.
     pub shard: ShardId,
-    /// Which membership of the shard signs it. The manifest lists that of epoch 0.
+    /// The epoch whose [`Directory`] lists its signers, and the cooperatives that it speaks of.
     pub epoch: u32,
     /// Blocks since genesis.
     pub height: u64,
@@ -188,16 +189,13 @@ impl Certificate {
         digest: Digest,
         batch: &mut SignatureBatch,
     ) -> Result<(), ProofError> {
-        if vote.epoch != 0 {
-            return Err(ProofError::Epoch);
-        }
-        self.check_signers(network, vote.shard, digest, batch)
+        self.check_signers(network.at(vote.epoch)?, vote.shard, digest, batch)
     }
 
     /// Checks that the signers are a quorum of `shard`, and leaves their signatures on `digest` to `batch`.
     pub(crate) fn check_signers(
         &self,
-        network: &Network,
+        directory: &Directory,
         shard: ShardId,
         digest: Digest,
         batch: &mut SignatureBatch,
@@ -206,7 +204,7 @@ impl Certificate {
             return Err(ProofError::Signers);
         }
         for (index, signature) in self.signed() {
-            let replica = network.replica(shard.replica(index)).ok_or(ProofError::Signers)?;
+            let replica = directory.replica(shard.replica(index)).ok_or(ProofError::Signers)?;
             batch.push(&replica.key, digest, signature);
         }
         Ok(())
@@ -247,8 +245,9 @@ impl Certified {
         let (shard, mut own) = (known.header.shard, SignatureBatch::default());
         self.check(network, shard, &mut own)?;
         let digest = known.header.finalize_vote().digest(network);
+        let then = network.at(known.header.epoch)?;
         for (index, signature) in known.certificate.signed() {
-            let signer = network.replica(shard.replica(index)).ok_or(ProofError::Signers)?;
+            let signer = then.replica(shard.replica(index)).ok_or(ProofError::Signers)?;
             own.concede(&signer.key, digest, signature);
         }
         batch.append(own);
@@ -291,7 +290,9 @@ impl Finality {
     /// Checks that the headers lead to `certified`, which the caller must also verify.
     pub fn check_chain(&self) -> Result<(), ProofError> {
         let children = self.ancestors.iter().skip(1).chain([&self.certified.header]);
-        let linked = self.ancestors.iter().zip(children).all(|(a, b)| a.digest() == b.parent);
+        // Retired keys must not vouch for a block of a later epoch.
+        let leads = |(a, b): (&Header, &Header)| a.digest() == b.parent && a.epoch <= b.epoch;
+        let linked = self.ancestors.iter().zip(children).all(leads);
         if linked { Ok(()) } else { Err(ProofError::Chain) }
     }
 }

@@ -15,10 +15,12 @@ mod block;
 pub mod catalog;
 mod csv_file;
 mod decision;
+mod directory;
 mod encoding;
 mod entry;
 mod equivocation;
 mod few;
+mod genesis;
 mod hash;
 mod header;
 mod ids;
@@ -45,6 +47,7 @@ pub use account::{Account, AccountStatus, BalanceProof, EntryLink, PAGE_ACCOUNTS
 pub use block::{Block, Inputs, InvalidInputs, Nonce, Verified};
 pub use csv_file::{BadQuote, read_csv};
 pub use decision::{BlockDecisions, Decision, DecisionProof, Outcome, Reason};
+pub use directory::Directory;
 pub use encoding::{
     DecodeError, decode, decode_first, decode_within, encode, encode_large, usual_room,
     with_encoding,
@@ -55,6 +58,7 @@ pub use entry::{
 };
 pub use equivocation::{Equivocation, EquivocationError, SignedVote};
 pub use few::Few;
+pub use genesis::Genesis;
 pub use hash::{Digest, Domain};
 pub use header::{Certificate, Certified, Finality, Header, ProofError, Vote, VoteKind};
 pub use ids::{

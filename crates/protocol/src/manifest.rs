@@ -7,12 +7,12 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, Digest, Header, MAX_LEGS, Opening, PAGE_ACCOUNTS, PublicKey, REPLICAS, ReplicaId,
-    Resume, SecretKey, ShardId, VERSION,
+    Digest, Header, MAX_LEGS, Opening, PAGE_ACCOUNTS, PublicKey, REPLICAS, ReplicaId, Resume,
+    SecretKey, ShardId, VERSION,
     allowance::{BLOCKS, GROWTH_ABROAD, HORIZON, PATIENCE, PROMISE},
 };
 
-/// A manifest as written. A [`Network`](crate::Network) is one that has been checked.
+/// A manifest as written. A [`Directory`](crate::Directory) is one that has been checked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Manifest {
@@ -342,16 +342,6 @@ impl Manifest {
         (manifest, keyring)
     }
 
-    pub(crate) fn total(&self) -> Option<Amount> {
-        match self.opening {
-            Opening::Imported { total, .. } => Some(total),
-            Opening::Generated { accounts_per_cooperative, balance } => {
-                let accounts = self.cooperatives.len() as u64 * u64::from(accounts_per_cooperative);
-                accounts.checked_mul(balance.0).map(Amount)
-            }
-        }
-    }
-
     pub(crate) fn check(&self) -> Result<(), String> {
         let require = |holds: bool, problem: &str| holds.then_some(()).ok_or(problem.to_owned());
         let Self { rules, timing, replicas, cooperatives, .. } = self;
@@ -374,8 +364,6 @@ impl Manifest {
         require(!keys.iter().any(PublicKey::is_weak), "a key is one that anyone can sign with")?;
         require(keys.len() == replicas.len() + cooperatives.len() + 1, "a key is listed twice")?;
 
-        let money_fits = self.total().is_some_and(|total| total <= Amount::MAX);
-        require(money_fits, "its opening balances add up to more than 2^53 - 1")?;
         let limit = rules.member_limit;
         let pages_fit = limit.is_power_of_two() && limit as usize >= PAGE_ACCOUNTS;
         require(pages_fit, "member_limit must be a power of two, at least 8")?;

@@ -1,19 +1,14 @@
-//! A manifest that has been checked, and its id.
+//! A network as of one epoch: its [`Genesis`], and the [`Directory`] of that epoch and each earlier one.
 //!
-//! The manifest's genesis part (everything but addresses, sites, timing and resumes) hashes to the network
-//! id, which is in everything signed. Addresses and sites may change, but the first ones are in the
-//! plan, whose digest is part of the genesis.
+//! Whoever acts goes by the last directory that it has, to which a [`Network`] dereferences. Whoever
+//! checks a proof goes by the epoch in the proof's header, with [`Network::at`], and so takes no
+//! proof from a later epoch than its own.
 
-use std::collections::HashMap;
+use std::{iter::successors, ops::Deref, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Amount, Cooperative, CooperativeId, Digest, Domain, Manifest, PublicKey, REPLICAS, Replica,
-    ReplicaId, Rules, ShardId, Timing, VERSION,
-};
-
-const GENESIS: Domain = Domain::new("tallyport genesis");
+use crate::{Digest, Directory, Genesis, Manifest, ProofError, VERSION};
 
 /// Why a manifest cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -32,14 +27,20 @@ pub enum ManifestError {
     Altered,
 }
 
-/// A manifest that has been checked.
+/// A network as of one epoch.
 #[derive(Clone, Debug)]
 pub struct Network {
-    id: Digest,
-    manifest: Manifest,
-    /// Each shard's cooperatives, ascending.
-    residents: Vec<Vec<CooperativeId>>,
-    replica_keys: HashMap<PublicKey, ReplicaId>,
+    genesis: Arc<Genesis>,
+    directory: Directory,
+    previous: Option<Arc<Self>>,
+}
+
+impl Deref for Network {
+    type Target = Directory;
+
+    fn deref(&self) -> &Directory {
+        &self.directory
+    }
 }
 
 /// The file repeats the id, so that people can compare it and an edit is noticed.
@@ -62,24 +63,36 @@ fn check_version(version: u8) -> Result<(), ManifestError> {
 }
 
 impl Network {
-    /// Checks a manifest.
+    /// Checks a manifest, as that of epoch 0.
     pub fn new(manifest: Manifest) -> Result<Self, ManifestError> {
         check_version(manifest.version)?;
-        manifest.check().map_err(ManifestError::Invalid)?;
-        let Manifest { version, auditor, opening, rules, cooperatives, replicas, .. } = &manifest;
-        let keys = Vec::from_iter(replicas.iter().map(|replica| replica.key));
-        let genesis = (version, auditor, opening, rules, cooperatives, keys);
-        let id = match manifest.plan {
-            None => GENESIS.hash(&genesis),
-            // The tag of `Some` is not zero, so no plan can pass for the hash's padding.
-            plan @ Some(_) => GENESIS.hash(&(genesis, plan)),
-        };
-        let mut residents = vec![Vec::new(); replicas.len() / REPLICAS];
-        for (number, cooperative) in (0..).zip(cooperatives) {
-            residents[cooperative.shard.index()].push(CooperativeId(number));
+        let directory = Directory::new(0, manifest)?;
+        let genesis = Arc::new(Genesis::new(directory.manifest())?);
+        Ok(Self { genesis, directory, previous: None })
+    }
+
+    /// The network in its next epoch, in which `manifest` stands. Whether that was authorized is for
+    /// the caller to check.
+    pub fn followed_by(self: &Arc<Self>, manifest: Manifest) -> Result<Self, ManifestError> {
+        let before = self.manifest();
+        if (manifest.plan, &manifest.opening) != (before.plan, &before.opening) {
+            return Err(ManifestError::Altered);
         }
-        let replica_keys = replicas.iter().map(|replica| (replica.key, replica.id)).collect();
-        Ok(Self { id, manifest, residents, replica_keys })
+        // Ids are places in these lists, and old proofs name them.
+        if manifest.cooperatives.len() < before.cooperatives.len()
+            || manifest.replicas.len() < before.replicas.len()
+        {
+            return Err(ManifestError::Invalid("it drops a cooperative or a shard".to_owned()));
+        }
+        let directory = Directory::new(self.epoch() + 1, manifest)?;
+        Ok(Self { genesis: self.genesis.clone(), directory, previous: Some(self.clone()) })
+    }
+
+    /// The network as it was in `epoch`, unless that is a later one.
+    pub fn at(&self, epoch: impl Into<u64>) -> Result<&Self, ProofError> {
+        let epoch = epoch.into();
+        let mut epochs = successors(Some(self), |network| network.previous.as_deref());
+        epochs.find(|network| u64::from(network.epoch()) == epoch).ok_or(ProofError::Epoch)
     }
 
     /// Parses and checks the text of `network.toml`.
@@ -90,81 +103,23 @@ impl Network {
             Err(ManifestError::Syntax(error))
         })?;
         let network = Self::new(file.manifest)?;
-        if network.id == file.id { Ok(network) } else { Err(ManifestError::Altered) }
+        if network.id() == file.id { Ok(network) } else { Err(ManifestError::Altered) }
     }
 
-    /// The text of `network.toml`.
+    /// The text of `network.toml`, which has the manifest of epoch 0.
     pub fn to_toml(&self) -> String {
-        let file = File { id: self.id, manifest: self.manifest.clone() };
+        let first = self.at(0_u32).expect("every network has a genesis");
+        let file = File { id: self.id(), manifest: first.manifest().clone() };
         toml::to_string(&file).expect("a manifest has only what TOML can carry")
     }
 
     /// The network id.
     pub fn id(&self) -> Digest {
-        self.id
+        self.genesis.id
     }
 
-    /// The manifest as written.
-    pub fn manifest(&self) -> &Manifest {
-        &self.manifest
-    }
-
-    /// The limits of the state machine.
-    pub fn rules(&self) -> &Rules {
-        &self.manifest.rules
-    }
-
-    /// Pacing and timeouts.
-    pub fn timing(&self) -> &Timing {
-        &self.manifest.timing
-    }
-
-    /// All the money there is.
-    pub fn total(&self) -> Amount {
-        self.manifest.total().expect("checked when the network was made")
-    }
-
-    /// Every shard.
-    pub fn shards(&self) -> impl ExactSizeIterator<Item = ShardId> + Clone + use<> {
-        (0..self.residents.len() as u16).map(ShardId)
-    }
-
-    /// A replica's entry, if there is such a replica.
-    pub fn replica(&self, id: ReplicaId) -> Option<&Replica> {
-        let entry = self.manifest.replicas.get(id.shard.index() * REPLICAS + usize::from(id.index));
-        entry.filter(|entry| entry.id == id)
-    }
-
-    /// How long a message takes between two replicas. Sites count only if the sender's shard has several.
-    pub fn way_ms(&self, from: ReplicaId, to: ReplicaId) -> u64 {
-        let is_beside =
-            |other| self.replica(from).map(|it| &it.site) == self.replica(other).map(|it| &it.site);
-        let is_near = from == to || (is_beside(to) && !from.shard.replicas().all(is_beside));
-        if is_near { 0 } else { self.timing().crossing_ms() }
-    }
-
-    /// The replica that has this key.
-    pub fn replica_with_key(&self, key: &PublicKey) -> Option<ReplicaId> {
-        self.replica_keys.get(key).copied()
-    }
-
-    /// A cooperative's entry, if there is such a cooperative.
-    pub fn cooperative(&self, id: CooperativeId) -> Option<&Cooperative> {
-        self.manifest.cooperatives.get(id.0 as usize)
-    }
-
-    /// Where a cooperative's accounts are, if there is such a cooperative.
-    pub fn shard_of(&self, id: CooperativeId) -> Option<ShardId> {
-        self.cooperative(id).map(|cooperative| cooperative.shard)
-    }
-
-    /// A shard's cooperatives, ascending.
-    pub fn residents(&self, shard: ShardId) -> &[CooperativeId] {
-        self.residents.get(shard.index()).map_or(&[], Vec::as_slice)
-    }
-
-    /// A cooperative's place among the [residents](Self::residents) of `shard`, if it is one.
-    pub fn slot(&self, shard: ShardId, id: CooperativeId) -> Option<usize> {
-        self.residents(shard).binary_search(&id).ok()
+    /// What never changes.
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
     }
 }

@@ -68,10 +68,13 @@ impl Receipt {
         network: &Network,
         rng: &mut impl CryptoRng,
     ) -> Result<Outcome, ReceiptError> {
-        let home = self.request.check(network)?;
+        // No shard hears of a decision in an earlier epoch than home took it in.
+        let epochs = self.proofs.iter().map(|proof| proof.finality.header().epoch);
+        let then = network.at(epochs.min().unwrap_or(network.epoch()))?;
+        let home = self.request.check(then)?;
         let outcome = self.claimed_outcome().ok_or(ReceiptError::Shards)?;
         let shards = match outcome {
-            Outcome::Committed => self.request.shards(network),
+            Outcome::Committed => self.request.shards(then),
             Outcome::Aborted { .. } => vec![home],
         };
         if shards.len() != self.proofs.len() {

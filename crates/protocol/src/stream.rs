@@ -216,7 +216,7 @@ impl SliceProof {
         let is_true = |(index, tags): &&(u8, Tags)| {
             keys.is_by_replica(vote.shard.replica(*index), digest, tags)
         };
-        vote.epoch == 0 && self.tags.iter().filter(is_true).count() >= QUORUM
+        keys.are_of_epoch(vote.epoch) && self.tags.iter().filter(is_true).count() >= QUORUM
     }
 }
 

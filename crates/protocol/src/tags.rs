@@ -99,6 +99,11 @@ impl TagKeys {
         }
     }
 
+    /// Whether these were agreed with the keys of that epoch.
+    pub(crate) fn are_of_epoch(&self, epoch: u64) -> bool {
+        u64::from(self.network.epoch()) == epoch
+    }
+
     /// Agrees the keys for a shard ahead of need.
     pub fn prepare(&self, shard: ShardId) {
         self.of(shard);

@@ -134,8 +134,8 @@ impl Gathering {
         if decisions.len() as u64 == self.count && !piece.decisions.is_empty() {
             let tree = Decision::salted_tree(decisions, entries.salt);
             (tree.root() == finality.header().decisions).then_some(())?;
-            let own =
-                decisions.iter().filter(|it| network.shard_of(it.key.submitter) == Some(shard));
+            let then = network.at(finality.header().epoch).ok()?;
+            let own = decisions.iter().filter(|it| then.shard_of(it.key.submitter) == Some(shard));
             self.awaited = own.rev().map(|decision| decision.request).collect();
         }
 

@@ -80,7 +80,7 @@ impl Table {
             page.0[member as usize % PAGE_ACCOUNTS] =
                 Account { balance, status: AccountStatus::Open, ..Account::default() };
         };
-        match (&network.manifest().opening, imported) {
+        match (&network.genesis().opening, imported) {
             (&Opening::Generated { accounts_per_cooperative, balance }, _) => {
                 for slot in 0..network.residents(shard).len() {
                     (0..accounts_per_cooperative).for_each(|member| open(slot, member, balance));

@@ -4,6 +4,7 @@
 //! be perfect but for one flaw, and a verifier that lacks the check for it accepts it. Each states
 //! its verdict; none is computed by the verifier under test.
 
+mod epochs;
 mod forged;
 mod genuine;
 mod manifests;

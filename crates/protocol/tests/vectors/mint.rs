@@ -1,5 +1,7 @@
 //! Certifies whatever it is asked to, true or not.
 
+use std::sync::Arc;
+
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tallyport_protocol::{
@@ -58,6 +60,18 @@ impl Mint {
         Self { network: Network::new(manifest).unwrap(), keyring: self.keyring.clone() }
     }
 
+    /// The same network in its next epoch, which has fresh keys for every replica, and these edits.
+    pub fn next_epoch(&self, edit: impl FnOnce(&mut Manifest)) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(u64::from(self.network.epoch()) + 1_000);
+        let (mut manifest, mut keyring) = (self.network.manifest().clone(), self.keyring.clone());
+        for (replica, key) in manifest.replicas.iter_mut().zip(&mut keyring.replicas) {
+            *key = SecretKey::generate(rng);
+            replica.key = key.public();
+        }
+        edit(&mut manifest);
+        Self { network: Arc::new(self.network.clone()).followed_by(manifest).unwrap(), keyring }
+    }
+
     pub fn key(&self, shard: ShardId, index: usize) -> &SecretKey {
         &self.keyring.replicas[shard.index() * REPLICAS + index]
     }
@@ -80,7 +94,8 @@ impl Mint {
         let mut block = Vec::from_iter((0..count).map(|n| Decision { request: filler(n), ..of }));
         block[position] = of;
         let tree = Tree::new(block.iter().map(Decision::leaf));
-        let certified = self.certify(header(shard, tree.root()));
+        let certified =
+            self.certify(Header { epoch: self.network.epoch(), ..header(shard, tree.root()) });
         let finality = Finality { ancestors: Vec::new(), certified };
         ShardProof { finality, decision: DecisionProof::new(&block, &tree, position) }
     }

@@ -124,7 +124,7 @@ impl Folder {
             bad_file(&path.join("key"), "this is not the key of any replica in the manifest")
         })?;
         let parse_opening = |text: &str| OpeningBalances::from_csv(text.as_bytes());
-        let opening = match network.manifest().opening {
+        let opening = match network.genesis().opening {
             Opening::Imported { .. } => Some(load(&path.join(settings.opening), parse_opening)?),
             Opening::Generated { .. } => None,
         };

@@ -131,7 +131,7 @@ fn reopen(args: &Args, matches: &ArgMatches) -> Result<NetworkFolder> {
     }
     if let Some(csv) = &args.network.opening_csv {
         ensure!(
-            read_opening(csv)?.1.opening() == network.manifest().opening,
+            read_opening(csv)?.1.opening() == network.genesis().opening,
             "the network in {dir} did not open with the balances in {}: {remedy}",
             csv.display()
         );
@@ -236,7 +236,7 @@ fn describe(folder: &NetworkFolder) -> String {
                 Amount(size.opening_balance)
             )
         }
-        None => format!("imported accounts that hold {} in all", network.total()),
+        None => format!("imported accounts that hold {} in all", network.genesis().total),
     };
     let (shards, cooperatives) =
         (count(network.shards().len(), "shard"), count(cooperatives, "cooperative"));

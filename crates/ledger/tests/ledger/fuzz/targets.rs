@@ -181,7 +181,7 @@ pub fn opening(bytes: &[u8]) -> bool {
     let Ok(ledger) = Ledger::genesis(network.clone(), VICTIM, Some(&balances)) else {
         return false;
     };
-    assert_eq!(ledger.position().unwrap().balances, network.total().0.into());
+    assert_eq!(ledger.position().unwrap().balances, network.genesis().total.0.into());
     true
 }
 

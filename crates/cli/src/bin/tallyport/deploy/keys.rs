@@ -138,7 +138,7 @@ pub fn join(args: &JoinArgs) -> Result<Answer> {
             "It opens with {} in all, and keeps history for {}.\n\
              Its timing is for round trips of up to {} ms.\n\
              The keys here are those of {holders}.",
-            network.total(),
+            network.genesis().total,
             count(retention_days as usize, "day"),
             network.timing().round_trip_ms
         ))

@@ -1,0 +1,95 @@
+//! Who is in a network during one epoch, where they are, and the rules that they keep.
+
+use std::collections::HashMap;
+
+use crate::{
+    Cooperative, CooperativeId, Manifest, ManifestError, PublicKey, REPLICAS, Replica, ReplicaId,
+    Rules, ShardId, Timing,
+};
+
+/// One epoch's manifest, checked and indexed.
+#[derive(Clone, Debug)]
+pub struct Directory {
+    epoch: u32,
+    manifest: Manifest,
+    /// Each shard's cooperatives, ascending.
+    residents: Vec<Vec<CooperativeId>>,
+    replica_keys: HashMap<PublicKey, ReplicaId>,
+}
+
+impl Directory {
+    pub(crate) fn new(epoch: u32, manifest: Manifest) -> Result<Self, ManifestError> {
+        manifest.check().map_err(ManifestError::Invalid)?;
+        let Manifest { cooperatives, replicas, .. } = &manifest;
+        let mut residents = vec![Vec::new(); replicas.len() / REPLICAS];
+        for (number, cooperative) in (0..).zip(cooperatives) {
+            residents[cooperative.shard.index()].push(CooperativeId(number));
+        }
+        let replica_keys = replicas.iter().map(|replica| (replica.key, replica.id)).collect();
+        Ok(Self { epoch, manifest, residents, replica_keys })
+    }
+
+    /// Its number. Genesis is epoch 0.
+    pub fn epoch(&self) -> u32 {
+        self.epoch
+    }
+
+    /// The manifest as it stands in this epoch.
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// The limits of the state machine.
+    pub fn rules(&self) -> &Rules {
+        &self.manifest.rules
+    }
+
+    /// Pacing and timeouts.
+    pub fn timing(&self) -> &Timing {
+        &self.manifest.timing
+    }
+
+    /// Every shard.
+    pub fn shards(&self) -> impl ExactSizeIterator<Item = ShardId> + Clone + use<> {
+        (0..self.residents.len() as u16).map(ShardId)
+    }
+
+    /// A replica's entry, if there is such a replica.
+    pub fn replica(&self, id: ReplicaId) -> Option<&Replica> {
+        let entry = self.manifest.replicas.get(id.shard.index() * REPLICAS + usize::from(id.index));
+        entry.filter(|entry| entry.id == id)
+    }
+
+    /// How long a message takes between two replicas. Sites count only if the sender's shard has several.
+    pub fn way_ms(&self, from: ReplicaId, to: ReplicaId) -> u64 {
+        let is_beside =
+            |other| self.replica(from).map(|it| &it.site) == self.replica(other).map(|it| &it.site);
+        let is_near = from == to || (is_beside(to) && !from.shard.replicas().all(is_beside));
+        if is_near { 0 } else { self.timing().crossing_ms() }
+    }
+
+    /// The replica that has this key.
+    pub fn replica_with_key(&self, key: &PublicKey) -> Option<ReplicaId> {
+        self.replica_keys.get(key).copied()
+    }
+
+    /// A cooperative's entry, if there is such a cooperative.
+    pub fn cooperative(&self, id: CooperativeId) -> Option<&Cooperative> {
+        self.manifest.cooperatives.get(id.0 as usize)
+    }
+
+    /// Where a cooperative's accounts are, if there is such a cooperative.
+    pub fn shard_of(&self, id: CooperativeId) -> Option<ShardId> {
+        self.cooperative(id).map(|cooperative| cooperative.shard)
+    }
+
+    /// A shard's cooperatives, ascending.
+    pub fn residents(&self, shard: ShardId) -> &[CooperativeId] {
+        self.residents.get(shard.index()).map_or(&[], Vec::as_slice)
+    }
+
+    /// A cooperative's place among the [residents](Self::residents) of `shard`, if it is one.
+    pub fn slot(&self, shard: ShardId, id: CooperativeId) -> Option<usize> {
+        self.residents(shard).binary_search(&id).ok()
+    }
+}
