@@ -35,7 +35,7 @@ class Patience:
 
     def wait_s(self) -> int:
         """How long the gateway may keep one attempt waiting."""
-        return max(0, min(_LONGEST_WAIT_S, int(self._deadline - time.monotonic())))
+        return int(max(0, min(_LONGEST_WAIT_S, self._deadline - time.monotonic())))
 
     def pause(self, trouble: str, at_least: float = 0) -> None:
         """Sleeps before another attempt, or raises `Unavailable` if there is no time for one."""

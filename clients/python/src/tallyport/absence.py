@@ -4,10 +4,11 @@ import struct
 from dataclasses import dataclass, field
 from uuid import UUID
 
+from . import _arguments
 from ._format import QUORUM
 from ._primitives import keyed_hash, signature_is_valid
 from .errors import InvalidReceipt
-from .network import REPLICAS_PER_SHARD, Network
+from .network import REPLICAS_PER_SHARD, Network, checked_network
 from .receipt import MESSAGE_PREFIX
 
 _MAGIC = b"tallyport absence 1\n"
@@ -26,6 +27,7 @@ class Absence:
 
 def verify_absence(file: bytes, network: Network) -> Absence:
     """What `file` proves. Raises `InvalidReceipt` if it proves nothing."""
+    file, network = _arguments.file(file), checked_network(network)
     if not file.startswith(_MAGIC):
         raise InvalidReceipt("not_a_receipt", "it is not a certificate of absence")
     if len(file) != len(_MAGIC) + _LAYOUT.size:

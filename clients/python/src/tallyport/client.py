@@ -1,8 +1,7 @@
 """One cooperative's gateway, as `docs/gateway.md` describes it."""
 
-import re
 import ssl
-from collections.abc import Generator, Iterator, Mapping
+from collections.abc import Generator, Iterator
 from contextlib import closing
 from dataclasses import asdict
 from datetime import date
@@ -12,13 +11,14 @@ from uuid import UUID
 import httpx
 from pydantic import TypeAdapter, ValidationError
 
-from . import _feed, _wire
+from . import _arguments, _feed, _wire
+from ._arguments import Legs, must_be, natural, of_type
 from ._http import Patience, Seen, call
 from ._submission import Submission, fetch_receipt
 from .books import Account, Entry, Progress
 from .errors import Refused, Unavailable
 from .keys import may_be_dated, request_id
-from .network import Network
+from .network import Network, checked_network
 from .outcomes import AwaitingSignatures, Consent, Outcome, Proposal
 from .receipt import Receipt
 from .requests import AccountChange, Action, Change, Transfer, flaw
@@ -44,18 +44,30 @@ class Client:
         *,
         timeout: float = 30.0,
         tls: ssl.SSLContext | None = None,
+        proxy: str | None = None,
         seen: int = 0,
     ) -> None:
         """Receipts are held against `network`. `tls` replaces the usual trust in certificates.
 
+        A proxy can read the token of an http:// call, so such a call uses none but `proxy`. An
+        https:// call is tunnelled through that, or else through the environment's.
+
         To read your own writes after moving to another gateway, pass the last client's `seen`.
         """
-        if httpx.URL(url).scheme not in ("http", "https"):
-            raise ValueError(f"{url!r} is not an address such as 'http://127.0.0.1:8401'")
-        self.network = network
-        self.timeout = timeout
-        headers = {"Authorization": f"Bearer {_visible('a token', token)}"}
-        self._http = httpx.Client(base_url=url, headers=headers, verify=tls or True)
+        if (address := _arguments.address("url", url)).userinfo:
+            raise ValueError("`url` must be without a password, which would replace the token")
+        self.network = checked_network(network)
+        self.timeout = _arguments.seconds("timeout", timeout)
+        token = _arguments.visible("token", of_type("token", token, str, "text").strip())
+        seen = natural("seen", seen)
+        self._http = httpx.Client(
+            base_url=address,
+            headers={"Authorization": f"Bearer {token}"},
+            verify=tls is None or of_type("tls", tls, ssl.SSLContext, "an ssl.SSLContext"),
+            proxy=None if proxy is None else _arguments.address("proxy", proxy),
+            trust_env=address.scheme == "https",
+            follow_redirects=False,
+        )
         self._seen = Seen(self._http, seen)
 
     @property
@@ -74,11 +86,11 @@ class Client:
 
     def transfer(
         self,
-        debits: Mapping[str, int],
-        credits: Mapping[str, int],
+        debits: Legs,
+        credits: Legs,
         *,
-        idempotency_key: str,
-        reference: str = "",
+        idempotency_key: str | UUID,
+        reference: str | None = "",
         full_vote: bool = False,
     ) -> Outcome:
         """Moves money, and waits for the outcome. The first debit is the cooperative's own.
@@ -90,25 +102,29 @@ class Client:
         With `full_vote` every shard is asked first, even one that has said yes in advance. That is
         slower, and less likely to be left in flight by a shard's outage.
         """
-        transfer = Transfer(dict(debits), dict(credits), reference, full_vote)
+        transfer = _arguments.transfer(debits, credits, reference, full_vote)
         body = _wire.transfer(transfer)
         return self._submission(transfer, idempotency_key).post("/v1/transfers", body)
 
-    def change_account(self, account: str, change: Change, *, idempotency_key: str) -> Outcome:
+    def change_account(
+        self, account: str, change: Change, *, idempotency_key: str | UUID
+    ) -> Outcome:
         """Opens, freezes, unfreezes or closes an account, in the manner of `transfer`."""
         if change not in get_args(Change):
-            raise ValueError(f"{change!r} is not one of {get_args(Change)}")
-        path = f"/v1/accounts/{_wire.account(account)}/{change}"
+            raise ValueError(must_be("change", f"one of {get_args(Change)}", repr(change)))
+        path = f"/v1/accounts/{_arguments.account(account)}/{change}"
         return self._submission(AccountChange(account, change), idempotency_key).post(path, None)
 
     def sign(self, proposal: Proposal) -> Consent:
         """Consents, as a co-payer, to this cooperative's debits in another's transfer."""
+        proposal = _checked_proposal(proposal)
         terms = {"id": str(proposal.id), "expires_ms": proposal.expires_ms}
         body = terms | _wire.transfer(proposal.transfer)
         return self._ask(_CONSENT, "POST", "/v1/signatures", json=body)
 
     def add_signature(self, proposal: Proposal, consent: Consent) -> Outcome:
         """Hands in a co-payer's consent to an own transfer. The last one sends it."""
+        proposal, consent = _checked_proposal(proposal), _checked_consent(consent)
         # This gateway may never have heard of the transfer. Its id is a key for it.
         submission = self._submission(proposal.transfer, str(proposal.id))
         outcome = submission.post("/v1/transfers", _wire.transfer(proposal.transfer))
@@ -116,33 +132,41 @@ class Client:
             return outcome
         return submission.post(f"/v1/transfers/{proposal.id}/signatures", asdict(consent))
 
-    def receipt(self, id: UUID) -> Receipt:
+    def receipt(self, id: UUID | str) -> Receipt:
         """Downloads and verifies the receipt of a request that has been decided.
 
         For one that came too late this raises `InvalidReceipt`. Its `Aborted` has an `absence`.
         """
+        id = _arguments.uuid("id", id)
         return fetch_receipt(self._http, self.network, Patience(self.timeout), id)
 
     def account(self, account: str) -> Account:
         """Its balance and status, which reflect every outcome that this client has been shown."""
-        return self._ask(_ACCOUNT, "GET", f"/v1/accounts/{_wire.account(account)}")
+        return self._ask(_ACCOUNT, "GET", f"/v1/accounts/{_arguments.account(account)}")
 
     def statement(
         self,
         account: str | None = None,
         *,
-        since: date | None = None,
-        before: date | None = None,
+        since: date | str | None = None,
+        before: date | str | None = None,
         after: int | None = None,
         page_size: int = 100,
     ) -> Iterator[Entry]:
         """An account's entries, or else the cooperative's, fetched page by page.
 
-        `since` and `before` are days in UTC, or datetimes that have a zone. `after` is a cursor.
-        The statement is whole if the iterator ends. If it cannot be, the iterator raises.
+        `since` and `before` are days in UTC, or datetimes that have a zone, or their ISO text.
+        `after` is a cursor. The statement is whole if the iterator ends. Otherwise it raises.
         """
-        owner = "/v1" if account is None else f"/v1/accounts/{_wire.account(account)}"
-        path, query = f"{owner}/statement", _wire.period(since, before) | {"limit": page_size}
+        owner = "/v1" if account is None else f"/v1/accounts/{_arguments.account(account)}"
+        query = {"limit": natural("page_size", page_size)}
+        if since is not None:
+            query["from_ms"] = _wire.first_ms(_arguments.day_or_moment("since", since))
+        if before is not None:
+            query["before_ms"] = _wire.first_ms(_arguments.day_or_moment("before", before))
+        return self._pages(f"{owner}/statement", query, _cursor(after))
+
+    def _pages(self, path: str, query: dict[str, int], after: int | None) -> Iterator[Entry]:
         while True:
             page = self._ask(_PAGE, "GET", path, params=_wire.start(after) | query)
             yield from page.data
@@ -157,6 +181,9 @@ class Client:
         Store each entry's `cursor` together with its effect, and pass the last one to resume.
         To begin from now, pass `progress().latest`.
         """
+        return self._follow(_cursor(after))
+
+    def _follow(self, after: int | None) -> Generator[Entry, None, None]:
         with closing(_feed.follow(self._http, after, self.timeout)) as entries:
             for entry in entries:
                 self._seen.note(entry.height)
@@ -166,8 +193,9 @@ class Client:
         """The latest cursor, and how far the gateway has got with its copy of the entries."""
         return self._ask(_PROGRESS, "GET", "/v1/entries/progress")
 
-    def _submission(self, action: Action, key: str) -> Submission:
-        headers = {"Idempotency-Key": _visible("an idempotency key", key)}
+    def _submission(self, action: Action, key: str | UUID) -> Submission:
+        key = _arguments.visible("idempotency_key", str(key) if isinstance(key, UUID) else key)
+        headers = {"Idempotency-Key": key}
         if (id := request_id(key)) is None and not may_be_dated(key):
             detail = "a key is a UUIDv7, or TIME/NAME with a TIME in RFC 3339 or Unix milliseconds"
             advice = "Make keys with new_key() or dated_key()."
@@ -186,7 +214,22 @@ class Client:
             raise Unavailable(f"the answer to {path} cannot be read") from error
 
 
-def _visible(what: str, text: str) -> str:
-    if re.fullmatch("[!-~]{1,255}", text) is None:
-        raise ValueError(f"{what} is 1 to 255 visible ASCII characters")
-    return text
+def _cursor(after: object) -> int | None:
+    return None if after is None else natural("after", after)
+
+
+def _checked_proposal(value: object) -> Proposal:
+    """It has been carried between cooperatives, and may have been put together again."""
+    proposal = of_type("proposal", value, Proposal, "the `proposal` of an AwaitingSignatures")
+    transfer = of_type("transfer", proposal.transfer, Transfer, "a Transfer")
+    return Proposal(
+        _arguments.uuid("id", proposal.id),
+        natural("expires_ms", proposal.expires_ms),
+        _arguments.transfer(**vars(transfer)),
+    )
+
+
+def _checked_consent(value: object) -> Consent:
+    consent = of_type("consent", value, Consent, "a Consent, as from a co-payer's sign()")
+    signature = of_type("signature", consent.signature, str, "text")
+    return Consent(natural("cooperative", consent.cooperative), signature)

@@ -9,6 +9,7 @@ import time
 from datetime import UTC, datetime, timedelta
 from uuid import UUID
 
+from . import _arguments
 from ._primitives import keyed_hash
 
 _VERSION_7 = 0x7 << 76
@@ -30,15 +31,15 @@ def new_key() -> str:
     return str(UUID(int=time.time_ns() // 1_000_000 << 80 | _VERSION_7 | _RFC_VARIANT | random))
 
 
-def dated_key(name: str, created: datetime) -> str:
+def dated_key(name: str | int | UUID, created: datetime | str) -> str:
     """The key of a payment that already has a name and a time of creation in your own books.
 
     The same two always give the same key, so nothing more need be stored. Never pass the present
     time to a repeat: that is another key, and it pays again.
     """
-    if created.utcoffset() is None:
-        raise ValueError("the time of creation needs a time zone")
-    return f"{created.astimezone(UTC):%Y-%m-%dT%H:%M:%S.%f}Z/{name}"
+    if not isinstance(name, str | UUID):
+        name = _arguments.integer("name", name, "text, a whole number or a UUID")
+    return f"{_arguments.moment('created', created).astimezone(UTC):%Y-%m-%dT%H:%M:%S.%f}Z/{name}"
 
 
 def request_id(key: str) -> UUID | None:

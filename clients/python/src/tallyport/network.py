@@ -12,6 +12,7 @@ from typing import Annotated, Literal, Self
 
 from pydantic import BaseModel, ConfigDict, Field, ValidationError
 
+from . import _arguments
 from ._primitives import has_small_order, keyed_hash
 from .errors import InvalidManifest
 
@@ -35,6 +36,8 @@ class Network:
     @classmethod
     def load(cls, path: str | PathLike[str]) -> Self:
         """Reads and checks a `network.toml`."""
+        if not isinstance(path, PathLike):
+            path = _arguments.of_type("path", path, str, "the path of a network.toml")
         try:
             text = Path(path).read_bytes().decode()
         except UnicodeDecodeError as error:
@@ -44,7 +47,7 @@ class Network:
     @classmethod
     def from_toml(cls, text: str) -> Self:
         """Checks the text of one, or raises `InvalidManifest`."""
-        manifest = _parse(text)
+        manifest = _parse(_arguments.of_type("text", text, str, "the text of a network.toml"))
         _check_shards(manifest)
         _check_keys(manifest)
         _check_money(manifest)
@@ -68,8 +71,15 @@ class Network:
 
     def shard_of(self, cooperative: int) -> int | None:
         """Where a cooperative's accounts are, if there is such a cooperative."""
-        shards = self.cooperative_shards
+        shards, cooperative = (
+            self.cooperative_shards,
+            _arguments.integer("cooperative", cooperative),
+        )
         return shards[cooperative] if 0 <= cooperative < len(shards) else None
+
+
+def checked_network(value: object) -> Network:
+    return _arguments.of_type("network", value, Network, "a Network, as from Network.load(path)")
 
 
 _U16 = Annotated[int, Field(ge=0, lt=2**16)]

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 from uuid import UUID
 
+from . import _arguments
 from ._format import (
     QUORUM,
     AccountAction,
@@ -18,7 +19,7 @@ from ._format import (
 )
 from ._primitives import keyed_hash, signature_is_valid
 from .errors import InvalidReceipt
-from .network import REPLICAS_PER_SHARD, Network
+from .network import REPLICAS_PER_SHARD, Network, checked_network
 from .requests import AccountChange, Action, Reason, Transfer, flaw
 
 _MAX_LIFETIME_MS = 60_000
@@ -54,6 +55,7 @@ class Receipt:
 
 def verify_receipt(file: bytes, network: Network) -> Receipt:
     """What `file` proves, which may be an abort. Raises `InvalidReceipt` if it proves nothing."""
+    file, network = _arguments.file(file), checked_network(network)
     request, proofs = parse(file)
     _check_request(request, network)
     outcome, by_shard = _pair_with_shards(request, proofs, network)
