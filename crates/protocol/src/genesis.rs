@@ -28,14 +28,7 @@ impl Genesis {
             // The tag of `Some` is not zero, so no plan can pass for the hash's padding.
             plan @ Some(_) => GENESIS.hash(&(genesis, plan)),
         };
-        let total = match *opening {
-            Opening::Imported { total, .. } => Some(total),
-            Opening::Generated { accounts_per_cooperative, balance } => {
-                let accounts = cooperatives.len() as u64 * u64::from(accounts_per_cooperative);
-                accounts.checked_mul(balance.0).map(Amount)
-            }
-        };
-        let total = total.filter(|&total| total <= Amount::MAX).ok_or_else(|| {
+        let total = opening.total(cooperatives.len()).ok_or_else(|| {
             ManifestError::Invalid("its opening balances add up to more than 2^53 - 1".to_owned())
         })?;
         Ok(Self { id, opening: opening.clone(), total })

@@ -29,6 +29,20 @@ pub enum Opening {
     },
 }
 
+impl Opening {
+    /// All the money of a network of so many cooperatives, unless that is more than one can hold.
+    pub fn total(&self, cooperatives: usize) -> Option<Amount> {
+        let total = match *self {
+            Self::Imported { total, .. } => Some(total),
+            Self::Generated { accounts_per_cooperative, balance } => {
+                let accounts = cooperatives as u64 * u64::from(accounts_per_cooperative);
+                accounts.checked_mul(balance.0).map(Amount)
+            }
+        };
+        total.filter(|&total| total <= Amount::MAX)
+    }
+}
+
 /// What is wrong with a file of opening balances.
 #[derive(Debug, thiserror::Error)]
 pub enum OpeningError {

@@ -18,7 +18,9 @@ pub mod party;
 mod placement;
 mod plan;
 mod rules;
+mod spread;
 mod supervisor;
+mod survival;
 mod timing;
 
 use std::{fs, path::Path};
@@ -32,6 +34,7 @@ pub use self::{
     placement::{Machine, Seat},
     plan::Plan,
     supervisor::{Setback, Supervisor},
+    survival::Survival,
     timing::MAX_ROUND_TRIP_MS,
 };
 

@@ -1,7 +1,7 @@
 //! Which machine runs which replica.
 //!
 //! No machine holds two replicas of a shard and no site more than f, so a shard outlives any two
-//! machines or any one site. Within those rules, machines get replicas in proportion to their cores.
+//! machines or any one site. A new plan also has the widest [spread](super::spread).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,7 +14,9 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
-use tallyport_protocol::{FAULTS, REPLICAS, ReplicaId, ShardId, read_csv};
+use tallyport_protocol::{FAULTS, ReplicaId, ShardId, read_csv};
+
+use super::spread::Map;
 
 /// A line of the list of machines.
 #[derive(Clone, Debug, Deserialize)]
@@ -24,12 +26,14 @@ pub struct Machine {
     pub host: String,
     /// What it shares its fate with.
     pub site: String,
+    /// What its site shares its fate with. Either every machine has one, or none.
+    pub region: Option<String>,
     /// Its cores, or any measure of its strength. Without it, it counts as 1.
     pub cores: Option<NonZero<u16>>,
 }
 
 impl Machine {
-    /// Reads CSV with the columns `host,site`, and optionally `cores`.
+    /// Reads CSV with the columns `host,site`, and optionally `region` and `cores`.
     pub fn read_all(path: &Path) -> Result<Vec<Self>> {
         let read = || -> Result<_> {
             Ok(read_csv(&fs::read(path)?)?.deserialize().collect::<Result<_, _>>()?)
@@ -59,16 +63,16 @@ impl Seat {
 
 /// Seats every replica, in order. Each machine's listen on consecutive ports from `first_port`.
 pub fn place(machines: &[Machine], shards: u16, first_port: u16) -> Result<Vec<Seat>> {
-    check_room(machines)?;
+    let map = Map::of(machines)?;
     let (mut loads, mut seats) = (vec![0; machines.len()], Vec::new());
-    for shard in (0..shards).map(ShardId) {
-        for (id, place) in shard.replicas().zip(choose(machines, &loads)) {
-            let Machine { host, site, .. } = &machines[place];
+    for (shard, hand) in (0..shards).map(ShardId).zip(map.deal(shards.into())) {
+        for (id, place) in shard.replicas().zip(hand) {
+            let (host, site) = (&machines[place].host, map.site_of(place).to_owned());
             let port = first_port.checked_add(loads[place]).filter(|_| first_port > 0);
             let port =
                 port.with_context(|| format!("{host} has no room from port {first_port}"))?;
             loads[place] += 1;
-            seats.push(Seat { id, address: format!("{host}:{port}"), site: site.clone() });
+            seats.push(Seat { id, address: format!("{host}:{port}"), site });
         }
     }
     Ok(seats)
@@ -117,54 +121,4 @@ fn is_canonical(host: &str) -> bool {
     } else {
         host.split('.').all(is_label)
     }
-}
-
-/// Shards do not compete for machines, so if there is room for one there is room for all.
-fn check_room(machines: &[Machine]) -> Result<()> {
-    let (mut hosts, mut sites) = (BTreeSet::new(), BTreeMap::<_, usize>::new());
-    for Machine { host, site, .. } in machines {
-        ensure!(!host.is_empty() && !site.is_empty(), "each machine needs a host and a site");
-        ensure!(hosts.insert(host), "{host} is listed twice");
-        *sites.entry(site).or_default() += 1;
-    }
-    let room: usize = sites.values().map(|&machines| machines.min(FAULTS)).sum();
-    ensure!(
-        room >= REPLICAS,
-        "no placement is possible: a shard needs {REPLICAS} machines, at most {FAULTS} of them in \
-         any one site, and these {} machines in {} sites give it only {room}",
-        machines.len(),
-        sites.len()
-    );
-    Ok(())
-}
-
-/// The least loaded machines that may share a shard, in the order in which they will lead it.
-fn choose(machines: &[Machine], loads: &[u16]) -> impl Iterator<Item = usize> + use<> {
-    let cores = |place: usize| u64::from(machines[place].cores.map_or(1, NonZero::get));
-    let burden = |load: u64, cores: u64| ((load + 1) << 32) / cores;
-    let mut totals = BTreeMap::<_, (u64, u64)>::new();
-    for (place, machine) in machines.iter().enumerate() {
-        let (load, strength) = totals.entry(&machine.site).or_default();
-        (*load, *strength) = (*load + u64::from(loads[place]), *strength + cores(place));
-    }
-    // Among equals the idler site goes first. It can take only f of each shard, so it could not catch up later.
-    let mut idlest_first = Vec::from_iter(0..machines.len());
-    idlest_first.sort_by_cached_key(|&place| {
-        let (load, strength) = totals[&machines[place].site];
-        (burden(loads[place].into(), cores(place)), burden(load, strength))
-    });
-    let mut sites = BTreeMap::<_, Vec<usize>>::new();
-    let mut takes = |place: usize| {
-        let site = sites.entry(&machines[place].site).or_default();
-        let has_room = site.len() < FAULTS;
-        site.extend(has_room.then_some(place));
-        has_room
-    };
-    idlest_first.into_iter().filter(|&place| takes(place)).take(REPLICAS).for_each(drop);
-
-    // A site's two never lead one after the other, or losing it would cost two waits in a row.
-    let mut sites = Vec::from_iter(sites.into_values());
-    sites.sort_by_key(|site| site.len() < FAULTS);
-    let rounds = (0..FAULTS).flat_map(|round| sites.iter().filter_map(move |site| site.get(round)));
-    Vec::from_iter(rounds.copied()).into_iter()
 }

@@ -5,7 +5,9 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
-use tallyport_protocol::{Digest, Domain, Manifest, Opening, REPLICAS, Rules, ShardId, VERSION};
+use tallyport_protocol::{
+    Amount, Digest, Domain, Manifest, Opening, REPLICAS, Rules, ShardId, VERSION,
+};
 
 use super::{Machine, Seat, placement, read_toml, rules};
 use crate::terms::Terms;
@@ -70,6 +72,12 @@ impl Plan {
         ensure!(is_whole, "each shard needs {REPLICAS} replicas, in order");
         rules::check(self)?;
         placement::check(&self.replicas)
+    }
+
+    /// All the money that it opens with, unless that is more than a network can hold.
+    pub fn total(&self) -> Result<Amount> {
+        let total = self.opening.total(self.cooperatives.len());
+        total.context("the opening balances add up to more than 2^53 - 1 minor units")
     }
 
     /// The text of its file.

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 use tallyport::{
     deploy::{
-        Change, Holder, Plan, fingerprint,
+        Change, Holder, Plan, Survival, fingerprint,
         party::{self, Joined},
     },
     folder::read_manifest,
@@ -124,11 +124,13 @@ pub fn join(args: &JoinArgs) -> Result<Answer> {
         party::join(&args.dir, &network, args.opening_csv.as_deref(), &consent)?;
     let (plan, fingerprint) = (Plan::of(network.manifest()), fingerprint(&network));
     let (edits, retention_days) = (Change::by_hand(&network), plan.rules.retention_days);
+    let survival = Survival::of(&plan.replicas, &[]);
     let headline = format!("{}  network {}.", keyword(Verdict::Success, "Joined"), network.id());
     let json = json!({
         "network": network.id(), "fingerprint": fingerprint, "holders": holders,
         "timing": network.timing(), "changes": changes, "edits": edits,
         "retention_days": retention_days, "has_unchecked_balances": has_unchecked_balances,
+        "survives": survival,
     });
     let unchecked = "The opening balances were not checked, and the total does not show who has it. \
                      Find your own accounts in the plan's file, and give that with --opening-csv.";
@@ -137,6 +139,7 @@ pub fn join(args: &JoinArgs) -> Result<Answer> {
         .paragraph(format!(
             "It opens with {} in all, and keeps history for {}.\n\
              Its timing is for round trips of up to {} ms.\n\
+             {survival}\n\
              The keys here are those of {holders}.",
             network.genesis().total,
             count(retention_days as usize, "day"),

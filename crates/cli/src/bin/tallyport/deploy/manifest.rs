@@ -9,8 +9,8 @@ use std::{
 use anyhow::{Context, Result};
 use clap::ArgMatches;
 use serde_json::json;
-use tallyport::deploy::{self, MAX_ROUND_TRIP_MS, Machine, Plan};
-use tallyport_protocol::{Opening, Timing};
+use tallyport::deploy::{self, MAX_ROUND_TRIP_MS, Machine, Plan, Survival};
+use tallyport_protocol::{Amount, Opening, Timing};
 
 use crate::{
     answer::{Answer, Verdict, keyword},
@@ -19,8 +19,9 @@ use crate::{
 };
 
 #[derive(clap::Args)]
+#[command(mut_arg("opening_balance", |it| it.default_value("0")))]
 pub struct PlanArgs {
-    /// CSV with the columns `host,site`, and optionally `cores`
+    /// CSV with the columns `host,site`, and optionally `region` and `cores`
     #[arg(long, value_name = "FILE")]
     machines: PathBuf,
     /// The first of each machine's consecutive ports
@@ -53,7 +54,9 @@ pub fn plan(args: &PlanArgs, matches: &ArgMatches) -> Result<Answer> {
     let PlanArgs { machines, port, network, out } = args;
     let terms = network.terms(matches)?;
     let listed = terms.listed;
-    let plan = Plan::new(terms, &Machine::read_all(machines)?, *port)?;
+    let machines = Machine::read_all(machines)?;
+    let plan = Plan::new(terms, &machines, *port)?;
+    let (total, survival) = (plan.total()?, Survival::of(&plan.replicas, &machines));
     write(out, &plan.to_toml())?;
 
     let hosts = seating(&plan);
@@ -64,14 +67,26 @@ pub fn plan(args: &PlanArgs, matches: &ArgMatches) -> Result<Answer> {
         count(hosts.len(), "machine"),
         out.display()
     );
-    let json = json!({ "plan": plan.digest(), "replicas": plan.replicas });
-    let answer = Answer::new(Verdict::Success, headline, json).paragraph(table("lll", &hosts));
-    // Nothing else can show that the file was cut short.
-    let Opening::Imported { total, .. } = plan.opening else { return Ok(answer) };
-    let accounts = count(listed, "account");
-    let text =
-        format!("The file lists {accounts}, with {total} in all. Compare that with your books.");
-    Ok(answer.paragraph(text).field("accounts", listed).field("total", total.0))
+    let (accounts, advice) = match plan.opening {
+        // Nothing else can show that the file was cut short.
+        Opening::Imported { .. } => (listed, " Compare that with your books."),
+        Opening::Generated { accounts_per_cooperative, balance } => (
+            plan.cooperatives.len() * accounts_per_cooperative as usize,
+            if balance == Amount::ZERO {
+                " To open it with money, give --opening-csv or --opening-balance."
+            } else {
+                ""
+            },
+        ),
+    };
+    let money = format!("It opens {}, with {total} in all.{advice}", count(accounts, "account"));
+    let json = json!({
+        "plan": plan.digest(), "replicas": plan.replicas, "survives": survival,
+        "accounts": accounts, "total": total,
+    });
+    Ok(Answer::new(Verdict::Success, headline, json)
+        .paragraph(format!("{money}\n{survival}"))
+        .paragraph(table("lll", &hosts)))
 }
 
 /// A row for each machine: its site, its host and its replicas.

@@ -16,7 +16,7 @@ use crate::{
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Place replicas on machines, so that a shard outlives any two machines or any one site
+    /// Place replicas on machines, as widely as they allow, and say what the network survives
     Plan(manifest::PlanArgs),
     /// Make new keys for a machine, a cooperative or the auditor, and the part to publish
     Keygen(keys::KeygenArgs),
