@@ -25,6 +25,11 @@ pub struct Terms {
 }
 
 impl Terms {
+    /// The opening of a network that is made now. Money that is made up has no past, and so no such date.
+    pub fn opened_ms(&self) -> Option<u64> {
+        matches!(self.opening, Opening::Imported { .. }).then(tallyport_client::unix_ms)
+    }
+
     /// Every account starts alike.
     pub fn generate(size: &Size) -> Result<Self> {
         let Size { shards, cooperatives, accounts_per_cooperative, opening_balance } = *size;

@@ -14,6 +14,7 @@ impl Client {
     /// Has a quorum of its home sign that an id was never decided, and never will be. For any other id
     /// this is [`Error::Unavailable`] at the deadline.
     pub async fn absence(&self, key: RequestKey) -> Result<Absence, Error> {
+        self.check_opened(key)?;
         let (home, clock) = (self.readable(key.submitter)?, &self.shared.clock);
         let digest = Absence::digest(&self.network, key);
         let deadline = clock.elapsed().saturating_add(self.deadline);

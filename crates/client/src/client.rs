@@ -259,6 +259,7 @@ impl Client {
             if !self.credentials.cooperatives.contains_key(&key.submitter) {
                 return Err(Error::NoKey(key.submitter));
             }
+            self.check_opened(key)?;
             let now_ms = self.shared.clock.unix_ms();
             // A request that joins others in the next frame needs no turn of its own.
             let (answer, is_due) =
@@ -316,7 +317,7 @@ impl Client {
         key: RequestKey,
         patience: Duration,
     ) -> impl Future<Output = Result<Found, Error>> + Send + 'static + use<> {
-        let home = self.readable(key.submitter);
+        let home = self.check_opened(key).and(self.readable(key.submitter));
         let now_ms = self.shared.clock.unix_ms();
         let started = home
             .and_then(|home| self.start(|core, now| core.lookup(now, now_ms, home, key, patience)));
@@ -354,6 +355,14 @@ impl Client {
     ) -> impl Future<Output = Result<Status, Error>> + Send + 'static + use<> {
         let exists = self.network.replica(replica).ok_or(Error::NoSuchReplica);
         answered(exists.map(|_| (replica.shard, self.start(|core, now| core.status(now, replica)))))
+    }
+
+    /// An id from before the opening is neither sent, which could pay it again, nor called unused.
+    pub(crate) fn check_opened(&self, key: RequestKey) -> Result<(), Error> {
+        if self.network.predates(key.id) {
+            return Err(Error::Unknown { key, too_old: true });
+        }
+        Ok(())
     }
 
     /// Gives the core work, and wakes the driver to send it.

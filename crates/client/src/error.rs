@@ -15,7 +15,8 @@ pub enum Error {
     Unknown {
         /// Which request.
         key: RequestKey,
-        /// Whether more than f replicas said that the id is beyond the retention, and pruned.
+        /// Whether the id is from before the network's opening, or more than f replicas said that it is
+        /// beyond the retention, and pruned.
         too_old: bool,
     },
     /// Home has certified that the transfer commits, so it will apply everywhere and can never be
@@ -98,5 +99,9 @@ fn not_certified_by(shards: &[ShardId]) -> String {
 }
 
 fn why_unknown(too_old: bool) -> &'static str {
-    if too_old { "it is older than the history kept" } else { "no certificate arrived in time" }
+    if too_old {
+        "it is older than the network, or than the history kept"
+    } else {
+        "no certificate arrived in time"
+    }
 }

@@ -22,6 +22,10 @@ pub struct Manifest {
     /// which machine holds each seat, so equal network ids mean that all agree on that too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub plan: Option<Digest>,
+    /// When its opening balances were taken over, if they come from earlier books. Those may be
+    /// another network's, so this one [knows nothing](crate::Network::predates) of earlier ids.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub opened_ms: Option<u64>,
     /// The key that may read every account.
     pub auditor: PublicKey,
     /// The opening balances.
@@ -322,6 +326,7 @@ impl Manifest {
         let manifest = Self {
             version: VERSION,
             plan: None,
+            opened_ms: None,
             auditor: keyring.auditor.public(),
             opening,
             rules,

@@ -8,7 +8,9 @@ use std::{iter::successors, ops::Deref, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Directory, Genesis, Manifest, ProofError, VERSION};
+use crate::{
+    Digest, Directory, Genesis, MAX_LIFETIME_MS, Manifest, ProofError, RequestId, VERSION,
+};
 
 /// Why a manifest cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -75,7 +77,9 @@ impl Network {
     /// the caller to check.
     pub fn followed_by(self: &Arc<Self>, manifest: Manifest) -> Result<Self, ManifestError> {
         let before = self.manifest();
-        if (manifest.plan, &manifest.opening) != (before.plan, &before.opening) {
+        if (manifest.plan, manifest.opened_ms, &manifest.opening)
+            != (before.plan, before.opened_ms, &before.opening)
+        {
             return Err(ManifestError::Altered);
         }
         // Ids are places in these lists, and old proofs name them.
@@ -116,6 +120,15 @@ impl Network {
     /// The network id.
     pub fn id(&self) -> Digest {
         self.genesis.id
+    }
+
+    /// Whether an id is from before the opening. It may have paid on an earlier network, so nothing
+    /// that this one could say of it is its outcome.
+    ///
+    /// An id that is bound to an era is dated by its minute, up to two before it is made.
+    pub fn predates(&self, id: RequestId) -> bool {
+        let backdated_ms = if id.era().is_some() { 2 * MAX_LIFETIME_MS } else { 0 };
+        Some(id.time_ms() + backdated_ms) < self.manifest().opened_ms
     }
 
     /// What never changes.

@@ -46,6 +46,12 @@ class Submission:
                 "this call sent nothing, since the key's time is not in RFC 3339. Repeat it with "
                 "the same instant and name, as dated_key() spells them: that is the same key",
             )
+        if int.from_bytes(self.id.bytes[:6]) < (self.network.opened_ms or 0):
+            return Unknown(
+                self.id,
+                "the key is from before this network opened, so this call sent nothing. It may "
+                "have committed on an earlier network, whose records alone can tell",
+            )
         try:
             ended = self._pursue(self.id, path, body)
         except Refused as refusal:

@@ -32,6 +32,8 @@ class Network:
     """Replica `i` of shard `s` is number `7s + i`."""
     resumes: tuple[tuple[int, int, bytes], ...] = field(default=(), repr=False)
     """The shard, the view and the encoding of each, oldest first."""
+    opened_ms: int | None = None
+    """When it took its balances over from earlier books, if it did. It knows no earlier key."""
 
     @classmethod
     def load(cls, path: str | PathLike[str]) -> Self:
@@ -59,6 +61,7 @@ class Network:
             cooperative_shards=tuple(cooperative.shard for cooperative in manifest.cooperatives),
             replica_keys=tuple(bytes.fromhex(replica.key) for replica in manifest.replicas),
             resumes=tuple((it.shard, it.view, it.encode()) for it in manifest.resumes),
+            opened_ms=manifest.opened_ms,
         )
 
     def signing_id(self, shard: int, view: int) -> bytes:
@@ -161,6 +164,7 @@ class _Manifest(_Table):
     id: _Hex
     version: int = Field(ge=1, le=1)
     plan: _Hex | None = None
+    opened_ms: _U64 | None = None
     auditor: _Hex
     opening: _Generated | _Imported = Field(discriminator="kind")
     rules: _Rules
@@ -169,6 +173,9 @@ class _Manifest(_Table):
     resumes: list[_Resume] = []
 
     def genesis(self) -> bytes:
+        plan = b"" if self.plan is None else _uint(8, 1) + bytes.fromhex(self.plan)
+        if self.opened_ms is not None:
+            plan = (plan or _uint(8, 0)) + _uint(8, 1) + _uint(64, self.opened_ms)
         return (
             _uint(8, self.version)
             + bytes.fromhex(self.auditor)
@@ -176,7 +183,7 @@ class _Manifest(_Table):
             + self.rules.encode()
             + _list([cooperative.encode() for cooperative in self.cooperatives])
             + _list([bytes.fromhex(replica.key) for replica in self.replicas])
-            + (b"" if self.plan is None else _uint(8, 1) + bytes.fromhex(self.plan))
+            + plan
         )
 
 

@@ -130,6 +130,7 @@ pub fn assemble(plan: &Plan, parts: &[impl AsRef<Path>], timing: Timing) -> Resu
     Ok(Network::new(Manifest {
         version: plan.version,
         plan: Some(plan.digest()),
+        opened_ms: plan.opened_ms,
         auditor: keys[&Holder::Auditor],
         opening: plan.opening.clone(),
         rules: plan.rules.clone(),

@@ -5,8 +5,9 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
+use tallyport_client::unix_ms;
 use tallyport_protocol::{
-    Amount, Digest, Domain, Manifest, Opening, REPLICAS, Rules, ShardId, VERSION,
+    Amount, Digest, Domain, MAX_LIFETIME_MS, Manifest, Opening, REPLICAS, Rules, ShardId, VERSION,
 };
 
 use super::{Machine, Seat, placement, read_toml, rules};
@@ -20,6 +21,10 @@ const PLAN: Domain = Domain::new("tallyport plan");
 pub struct Plan {
     /// The version of the formats.
     pub version: u8,
+    /// When the opening balances were taken over, if they come from a file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(skip)]
+    pub opened_ms: Option<u64>,
     /// Each cooperative's shard, in order from 0.
     pub cooperatives: Vec<ShardId>,
     /// The opening balances.
@@ -33,11 +38,12 @@ pub struct Plan {
 impl Plan {
     /// Places a network on these machines, or says why that cannot be done.
     pub fn new(terms: Terms, machines: &[Machine], first_port: u16) -> Result<Self> {
+        let opened_ms = terms.opened_ms();
         let Terms { shards, cooperatives, opening, rules, .. } = terms;
         let replicas = placement::place(machines, shards, first_port)?;
         let cooperatives = (0..shards).cycle().take(cooperatives as usize).map(ShardId).collect();
         placement::check(&replicas)?;
-        Ok(Self { version: VERSION, cooperatives, opening, rules, replicas })
+        Ok(Self { version: VERSION, opened_ms, cooperatives, opening, rules, replicas })
     }
 
     /// The plan that a manifest would follow, were it a network's first.
@@ -49,6 +55,7 @@ impl Plan {
         };
         Self {
             version: manifest.version,
+            opened_ms: manifest.opened_ms,
             cooperatives: manifest.cooperatives.iter().map(|entry| entry.shard).collect(),
             opening: manifest.opening.clone(),
             rules: manifest.rules.clone(),
@@ -70,6 +77,11 @@ impl Plan {
         let ids = (0..self.shards()).flat_map(|shard| ShardId(shard).replicas());
         let is_whole = ids.eq(self.replicas.iter().map(|seat| seat.id));
         ensure!(is_whole, "each shard needs {REPLICAS} replicas, in order");
+        // Until that time the network would take no request.
+        ensure!(
+            self.opened_ms <= Some(unix_ms() + MAX_LIFETIME_MS),
+            "its opened_ms is still to come, so this machine's clock or the planner's is wrong"
+        );
         rules::check(self)?;
         placement::check(&self.replicas)
     }
@@ -87,7 +99,8 @@ impl Plan {
 
     /// What parts name it by.
     pub fn digest(&self) -> Digest {
-        PLAN.hash(self)
+        self.opened_ms
+            .map_or_else(|| PLAN.hash(self), |opened_ms| PLAN.hash(&(self, Some(opened_ms))))
     }
 
     /// How many shards it has.

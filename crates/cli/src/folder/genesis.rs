@@ -24,6 +24,7 @@ pub struct Genesis {
 impl Genesis {
     /// Makes the keys, and gives the replicas consecutive ports on the loopback.
     pub fn new(terms: Terms, first_port: u16) -> Result<Self> {
+        let opened_ms = terms.opened_ms();
         let Terms { shards, cooperatives, opening, rules, csv, .. } = terms;
         let ports = usize::from(shards) * REPLICAS;
         ensure!(
@@ -32,7 +33,8 @@ impl Genesis {
         );
         let (manifest, keyring) =
             Manifest::generate(shards, cooperatives, opening, rules, first_port, &mut rand::rng());
-        let network = Network::new(manifest).context("there can be no such network")?;
+        let network = Network::new(Manifest { opened_ms, ..manifest })
+            .context("there can be no such network")?;
         Ok(Self { network, keyring, csv })
     }
 

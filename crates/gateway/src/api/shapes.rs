@@ -88,7 +88,8 @@ pub enum Change {
 }
 
 /// Only `aborted` is a failure. `pending` may still commit, and so may `awaiting_signatures`, through
-/// this gateway or another. `unknown` may have committed: it is older than the network's retention.
+/// this gateway or another. `unknown` may have committed: it is older than the network's opening
+/// or its retention.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Status {
@@ -155,6 +156,11 @@ pub struct Request {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub in_flight_to: Option<Vec<u16>>,
+    /// Present if it is `unknown` because its key is from before this time, when the network opened.
+    /// It was not sent. It may have committed on an earlier network, whose records alone can tell.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    network_opened_ms: Option<u64>,
     /// The block that decided it, on each shard that certified that.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<BTreeMap<String, u64>>, nullable = false)]
@@ -186,7 +192,14 @@ impl Request {
                 ..pending
             },
             Stage::Sending => pending,
-            Stage::Forgotten => Self { status: Status::Unknown, ..pending },
+            Stage::Forgotten => Self {
+                status: Status::Unknown,
+                network_opened_ms: network
+                    .manifest()
+                    .opened_ms
+                    .filter(|_| network.predates(record.id())),
+                ..pending
+            },
             Stage::TooLate => Self {
                 status: Status::Aborted,
                 reason: Some(AbortReason::TooLate),
@@ -232,6 +245,7 @@ impl Request {
             account_at_fault: None,
             unavailable_shard: None,
             in_flight_to: None,
+            network_opened_ms: None,
             heights: None,
             receipt: None,
             missing_signatures: None,

@@ -41,7 +41,7 @@ pub enum Stage {
     Decided(Box<Decided>),
     /// A quorum of home says that the id was never decided, and never will be.
     TooLate,
-    /// The id is older than the network's retention.
+    /// The id is older than the network's opening, or than its retention.
     Forgotten,
 }
 

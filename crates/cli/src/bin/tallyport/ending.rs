@@ -147,6 +147,9 @@ impl Ending {
 
     /// Says that there is no receipt yet, and how to ask again.
     pub fn unknown(&self, question: Question, doubt: Doubt, on_file: bool) -> Answer {
+        if self.session.network().predates(question.key.id) {
+            return outcome::before_opening(self.session.network(), question.key);
+        }
         let (name, why) = doubt.describe(self.session.timeout);
         let (lookup, retry) = (self.again("lookup", question), self.again("retry", question));
         let RequestKey { submitter, id } = question.key;

@@ -4,6 +4,7 @@ use std::{borrow::Cow, env, path::Path};
 
 use console::{Alignment, measure_text_width, pad_str};
 use indicatif::HumanCount;
+use jiff::Timestamp;
 
 /// Indented rows in columns. `alignments` has an `l` or an `r` for each column.
 pub fn table<const COLUMNS: usize>(alignments: &str, rows: &[[String; COLUMNS]]) -> String {
@@ -22,6 +23,12 @@ pub fn table<const COLUMNS: usize>(alignments: &str, rows: &[[String; COLUMNS]])
 /// `1 shard`, `40,000 accounts`.
 pub fn count(number: usize, noun: &str) -> String {
     format!("{} {noun}{}", HumanCount(number as u64), if number == 1 { "" } else { "s" })
+}
+
+/// `2027-05-31T09:00:00Z`.
+pub fn date(unix_ms: u64) -> String {
+    let moment = Timestamp::from_second((unix_ms / 1_000) as i64);
+    moment.map_or_else(|_| format!("{unix_ms} ms"), |it| it.to_string())
 }
 
 /// This program as its user would type it, so that a suggested command can be pasted.

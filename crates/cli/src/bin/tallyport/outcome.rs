@@ -10,7 +10,7 @@ use tallyport_protocol::{
 
 use crate::{
     answer::{Answer, Verdict, keyword},
-    layout::{count, table},
+    layout::{count, date, table},
 };
 
 /// A longer transfer is shown by its first legs and the one at fault. The JSON has them all.
@@ -148,5 +148,21 @@ pub fn too_late(RequestKey { submitter, id }: RequestKey) -> Answer {
     let headline = format!("{}  {id}", keyword(Verdict::Negative, "Aborted"));
     Answer::new(Verdict::Negative, headline, json).paragraph(format!(
         "  too_late: cooperative {submitter}'s request never applied, and never will. Make a new one."
+    ))
+}
+
+/// Describes an id that [predates](Network::predates) the network.
+pub fn before_opening(network: &Network, RequestKey { submitter, id }: RequestKey) -> Answer {
+    let opened_ms = network.manifest().opened_ms.unwrap_or_default();
+    let json = json!({
+        "outcome": "unknown", "id": id, "submitter": submitter, "doubt": "before_opening",
+        "network_opened_ms": opened_ms,
+    });
+    let headline = format!("{}  {id}", keyword(Verdict::Unknown, "Unknown"));
+    Answer::new(Verdict::Unknown, headline, json).paragraph(format!(
+        "  The id is from before this network opened, at {}, so nothing was sent.\n  It may have \
+         applied on an earlier network. Make no new request unless that one's records show that it \
+         did not.",
+        date(opened_ms)
     ))
 }
