@@ -168,6 +168,7 @@ measurements or bugs, and decides nothing.
 | [A payroll has a name and a record on disk, so that it can be run again](payroll-from-a-file.md) | Partly superseded |
 | [A payroll finds its earlier runs in the ledger](a-payroll-without-a-record.md) | In force |
 | [A payroll's ids are valid only until block time next steps back](ids-bound-to-an-era.md) | In force |
+| [One reader takes files as spreadsheets save them, and refuses what has two readings (W25, W26, U1)](files-that-people-bring.md) | In force |
 | [A network is deployed with no trusted dealer of keys](deploying-without-a-dealer.md) | In force |
 | [A shard is up if three leaders make new final blocks](a-shards-pulse.md) | In force |
 | [The console believes no replica](the-console.md) | In force |

@@ -6,7 +6,7 @@ opening balances with such a name in its first line opened a network of one acco
 **Cause.** The `csv` crate takes everything up to the next quote, or to the end of the file, for one cell, and reports no error.
 
 **Fix.** All three readers of files that people write (payrolls, opening balances and lists of machines) go through
-[`read_csv`](../crates/protocol/src/csv_file.rs). It goes over the whole file first, and refuses it with the line's number unless each
+`read_csv`, since [replaced](files-that-people-bring.md). It goes over the whole file first, and refuses it with the line's number unless each
 quoted cell ends, with its quote, on its own line. That also refuses two stray quotes that would swallow the lines between them, and `"1"00`.
 An opening file may no longer have further columns, since a `status` of `frozen` was ignored in silence, nor a hexadecimal balance.
 

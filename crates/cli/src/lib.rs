@@ -1,12 +1,14 @@
 //! What the `tallyport` command shares with tests and the lab: a network's [`folder`], the
 //! [`ports`] that it listens on, its replicas as [`local`] processes; and how several
-//! operators [`deploy`] one on the [`terms`] that they agree.
+//! operators [`deploy`] one on the [`terms`] that they agree; and how a [`spreadsheet`] is read.
 
 pub mod archive;
 pub mod deploy;
 pub mod durable;
 pub mod folder;
 pub mod local;
+pub mod opening;
 pub mod ports;
 pub mod private;
+pub mod spreadsheet;
 pub mod terms;

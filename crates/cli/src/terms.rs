@@ -1,11 +1,9 @@
 //! What a new network is, before anyone has a key or an address in it.
 
-use std::path::Path;
-
 use anyhow::{Context, Result, ensure};
-use tallyport_protocol::{Amount, Opening, Rules};
+use tallyport_protocol::{Amount, Opening, OpeningBalances, Rules};
 
-use crate::folder::{Size, read_opening};
+use crate::folder::Size;
 
 const MAX_SHARDS: u16 = 4_096;
 const MAX_COOPERATIVES: u32 = 65_536;
@@ -18,7 +16,7 @@ pub struct Terms {
     pub(crate) cooperatives: u32,
     pub(crate) opening: Opening,
     pub(crate) rules: Rules,
-    /// The file that the opening balances came from, if one did.
+    /// The opening balances as a folder keeps them, if they were imported.
     pub(crate) csv: Option<Vec<u8>>,
     /// How many accounts that file lists.
     pub listed: usize,
@@ -38,21 +36,23 @@ impl Terms {
         Self::new(shards, cooperatives, accounts_per_cooperative, opening)
     }
 
-    /// The accounts are those of a file with the columns `account,balance`. Unless told otherwise,
+    /// The accounts are those of a file. Unless told otherwise,
     /// there are just enough cooperatives for them.
-    pub fn import(path: &Path, shards: u16, cooperatives: Option<u32>) -> Result<Self> {
-        let (csv, balances) = read_opening(path)?;
+    pub fn import(
+        balances: &OpeningBalances,
+        shards: u16,
+        cooperatives: Option<u32>,
+    ) -> Result<Self> {
         let accounts = balances.balances().iter().map(|&(account, _)| account);
         let members = accounts.clone().map(|account| account.member.saturating_add(1)).max();
         let last = accounts.max().context("no account is listed")?;
         let cooperatives = cooperatives.unwrap_or(last.cooperative.0.saturating_add(1));
         ensure!(
             last.cooperative.0 < cooperatives,
-            "{} lists account {last}, but there are only {cooperatives} cooperatives",
-            path.display()
+            "the opening balances list account {last}, but there are only {cooperatives} cooperatives"
         );
         let terms = Self::new(shards, cooperatives, members.unwrap_or(0), balances.opening())?;
-        Ok(Self { csv: Some(csv), listed: balances.balances().len(), ..terms })
+        Ok(Self { csv: Some(balances.to_csv()), listed: balances.balances().len(), ..terms })
     }
 
     /// The same terms, with history kept for this long.

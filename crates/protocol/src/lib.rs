@@ -13,7 +13,6 @@ mod account;
 pub mod allowance;
 mod block;
 pub mod catalog;
-mod csv_file;
 mod decision;
 mod directory;
 mod encoding;
@@ -45,7 +44,6 @@ mod work;
 pub use absence::Absence;
 pub use account::{Account, AccountStatus, BalanceProof, EntryLink, PAGE_ACCOUNTS, Page};
 pub use block::{Block, Inputs, InvalidInputs, Nonce, Verified};
-pub use csv_file::{BadQuote, read_csv};
 pub use decision::{BlockDecisions, Decision, DecisionProof, Outcome, Reason};
 pub use directory::Directory;
 pub use encoding::{

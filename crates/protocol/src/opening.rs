@@ -1,10 +1,11 @@
 //! The accounts that exist at genesis, and with them all the money there will ever be.
 
+use std::fmt::Write;
+
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use serde_with::{As, DisplayFromStr};
 
-use crate::{AccountId, Amount, BadQuote, Digest, Domain, read_csv};
+use crate::{AccountId, Amount, Digest, Domain};
 
 const BALANCES: Domain = Domain::new("tallyport opening balances");
 
@@ -46,15 +47,9 @@ impl Opening {
 /// What is wrong with a file of opening balances.
 #[derive(Debug, thiserror::Error)]
 pub enum OpeningError {
-    /// A line is not `COOP:MEMBER,MINOR_UNITS`, or the heading is not `account,balance`.
-    #[error("expected the columns `account,balance`, with balances in whole minor units: {0}")]
-    Syntax(#[from] csv::Error),
-    /// The heading has a column that would be ignored.
-    #[error("line 1: expected the columns `account,balance`, and no others")]
-    Columns,
-    /// A quote would swallow what follows it.
-    #[error(transparent)]
-    Quote(#[from] BadQuote),
+    /// The heading is not `account,balance`, or a line is not `COOP:MEMBER,MINOR_UNITS`.
+    #[error("line {0}: expected the columns `account,balance`, with balances in whole minor units")]
+    Syntax(usize),
     /// An account has two lines.
     #[error("account {0} is listed twice")]
     Repeated(AccountId),
@@ -74,22 +69,37 @@ pub struct OpeningBalances {
 }
 
 impl OpeningBalances {
-    /// Parses CSV with the columns `account,balance`.
+    /// Parses the file that a network's folder keeps: the columns `account,balance`, in either order.
+    /// The manifest's digest shows whether it was read rightly, so quotes and blanks are just dropped.
     pub fn from_csv(text: &[u8]) -> Result<Self, OpeningError> {
-        #[derive(Deserialize)]
-        struct Line {
-            account: AccountId,
-            // The reader's own numbers may be hexadecimal.
-            #[serde(with = "As::<DisplayFromStr>")]
-            balance: u64,
+        fn cells(line: &str) -> Option<[&str; 2]> {
+            let is_padding = |it: char| it.is_whitespace() || matches!(it, '"' | '\u{feff}');
+            Some(<[_; 2]>::from(line.split_once(',')?).map(|cell| cell.trim_matches(is_padding)))
         }
-        let mut reader = read_csv(text)?;
-        if reader.headers()?.len() > 2 {
-            return Err(OpeningError::Columns);
+        let text = String::from_utf8_lossy(text);
+        let lines = (1..).zip(text.trim_start_matches('\u{feff}').split('\n'));
+        let lines = lines.flat_map(|(number, line)| line.split('\r').map(move |it| (number, it)));
+        let mut lines = lines.filter(|(_, line)| !line.is_empty());
+        let (number, heading) = lines.next().ok_or(OpeningError::Empty)?;
+        let (account, balance) = match cells(heading) {
+            Some(["account", "balance"]) => (0, 1),
+            Some(["balance", "account"]) => (1, 0),
+            _ => return Err(OpeningError::Syntax(number)),
+        };
+        let parse =
+            |it: [&str; 2]| Some((it[account].parse().ok()?, Amount(it[balance].parse().ok()?)));
+        let balances = lines
+            .map(|(number, line)| cells(line).and_then(parse).ok_or(OpeningError::Syntax(number)));
+        Self::new(balances.collect::<Result<_, _>>()?)
+    }
+
+    /// The file for a network's folder.
+    pub fn to_csv(&self) -> Vec<u8> {
+        let mut text = "account,balance\n".to_owned();
+        for (account, Amount(balance)) in &self.balances {
+            writeln!(text, "{account},{balance}").expect("a string takes any text");
         }
-        let entry = |line: Line| (line.account, Amount(line.balance));
-        let lines = reader.deserialize().map(|line| line.map(entry));
-        Self::new(lines.collect::<Result<_, _>>()?)
+        text.into_bytes()
     }
 
     /// Checks and sorts a list of balances.

@@ -12,6 +12,7 @@
 //! key that the seat's own machine made, provided that every machine of the plan has joined.
 
 mod comparing;
+mod machines;
 pub mod original;
 mod part;
 pub mod party;
@@ -30,8 +31,9 @@ use serde::de::DeserializeOwned;
 
 pub use self::{
     comparing::{Change, fingerprint},
+    machines::Machine,
     part::{Holder, Part, assemble},
-    placement::{Machine, Seat},
+    placement::Seat,
     plan::Plan,
     supervisor::{Setback, Supervisor},
     survival::Survival,

@@ -17,7 +17,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use tallyport_protocol::{Network, Opening, SecretKey, ShardId};
+use tallyport_protocol::{Network, Opening, OpeningBalances, SecretKey, ShardId};
 
 use super::{
     Change, Holder, Part, Plan, Seat,
@@ -116,7 +116,7 @@ impl ResumeConsent<'_> {
 pub fn join(
     dir: &Path,
     network: &Network,
-    opening_csv: Option<&Path>,
+    balances: Option<&OpeningBalances>,
     consent: &ResumeConsent,
 ) -> Result<Joined> {
     let part = Part::read(&dir.join(PART))?;
@@ -147,13 +147,17 @@ pub fn join(
     let is_imported = matches!(followed.opening, Opening::Imported { .. });
     let needs_balances = has_replicas && is_imported;
     let installed = dir.join(OPENING);
-    if let Some(path) = opening_csv.or(needs_balances.then_some(&installed)) {
-        let (csv, balances) =
-            read_opening(path).context("give the opening balances with --opening-csv")?;
+    let check = |balances: &OpeningBalances| {
         ensure!(balances.opening() == followed.opening, "those are not the plan's balances");
+        Ok(())
+    };
+    if let Some(balances) = balances {
+        check(balances)?;
         if needs_balances {
-            durable::replace(&installed, &csv)?;
+            durable::replace(&installed, &balances.to_csv())?;
         }
+    } else if needs_balances {
+        check(&read_opening(&installed).context("give the opening balances with --opening-csv")?)?;
     }
     // The record comes last, so that a join which is cut short shows its changes again.
     let text = network.to_toml();
@@ -161,7 +165,7 @@ pub fn join(
         .iter()
         .try_for_each(|it| durable::replace(&dir.join(it), text.as_bytes()))?;
     let changes = last.map(|last| Change::all(&last, network)).unwrap_or_default();
-    let has_unchecked_balances = is_imported && !has_replicas && opening_csv.is_none();
+    let has_unchecked_balances = is_imported && !has_replicas && balances.is_none();
     Ok(Joined { holders, changes, has_unchecked_balances })
 }
 

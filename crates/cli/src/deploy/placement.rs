@@ -5,42 +5,15 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs,
     net::{Ipv4Addr, Ipv6Addr},
-    num::NonZero,
-    path::Path,
 };
 
 use anyhow::{Context, Result, ensure};
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
-use tallyport_protocol::{FAULTS, ReplicaId, ShardId, read_csv};
+use tallyport_protocol::{FAULTS, ReplicaId, ShardId};
 
-use super::spread::Map;
-
-/// A line of the list of machines.
-#[derive(Clone, Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Machine {
-    /// The name or address that it listens on, and that everyone else reaches it by.
-    pub host: String,
-    /// What it shares its fate with.
-    pub site: String,
-    /// What its site shares its fate with. Either every machine has one, or none.
-    pub region: Option<String>,
-    /// Its cores, or any measure of its strength. Without it, it counts as 1.
-    pub cores: Option<NonZero<u16>>,
-}
-
-impl Machine {
-    /// Reads CSV with the columns `host,site`, and optionally `region` and `cores`.
-    pub fn read_all(path: &Path) -> Result<Vec<Self>> {
-        let read = || -> Result<_> {
-            Ok(read_csv(&fs::read(path)?)?.deserialize().collect::<Result<_, _>>()?)
-        };
-        read().with_context(|| format!("cannot read `host,site,cores` from {}", path.display()))
-    }
-}
+use super::{Machine, spread::Map};
 
 /// A replica's place.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
@@ -104,7 +77,7 @@ pub fn check(seats: &[Seat]) -> Result<()> {
 
 /// Whether this is the one way to write a host. A machine makes keys only for the seats that have
 /// exactly its name, so a seat under another spelling would look like its own, and be anybody's.
-fn is_canonical(host: &str) -> bool {
+pub(super) fn is_canonical(host: &str) -> bool {
     if let Some(inner) = host.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')) {
         return inner
             .parse::<Ipv6Addr>()

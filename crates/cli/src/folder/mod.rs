@@ -225,11 +225,10 @@ pub(crate) fn read_joined(folder: &Path) -> Result<Option<Network>> {
     path.try_exists()?.then(|| read_manifest(&path)).transpose()
 }
 
-/// Reads and checks a file of opening balances. Returns its bytes too.
-pub fn read_opening(path: &Path) -> Result<(Vec<u8>, OpeningBalances)> {
+/// The opening balances that a folder keeps.
+pub(crate) fn read_opening(path: &Path) -> Result<OpeningBalances> {
     let csv = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let balances = OpeningBalances::from_csv(&csv);
-    Ok((csv, balances.map_err(|error| anyhow!("{}: {error}", path.display()))?))
+    OpeningBalances::from_csv(&csv).map_err(|error| anyhow!("{}: {error}", path.display()))
 }
 
 fn read_key(path: &Path, public: PublicKey, owner: &str) -> Result<SecretKey> {

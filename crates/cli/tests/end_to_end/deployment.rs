@@ -38,7 +38,7 @@ impl Deployment {
             hosts.push(format!("127.0.1.{number}"));
             machines += &format!("\n127.0.1.{number},{}", line.split_once(',').unwrap().1);
         }
-        fs::write(scratch.path("machines.csv"), machines).unwrap();
+        fs::write(scratch.path("machines.csv"), machines + "\n").unwrap();
         let mut deployment = Self { scratch, hosts, supervisors: BTreeMap::new(), turn: None };
         deployment.follow(GUIDE.split_once(heading).unwrap().0);
         deployment

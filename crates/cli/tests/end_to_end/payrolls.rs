@@ -533,7 +533,7 @@ fn one_bad_line_refuses_the_whole_file() {
         ("0:1,1:1,0\n", BY_LINE, "is zero"),
         ("0:1,0:1,5\n", BY_LINE, "named twice"),
         ("0:1,Ada,5\n", BY_LINE, "not an account"),
-        ("0:1,1:1\n", BY_LINE, "2 fields"),
+        ("0:1,1:1\n", BY_LINE, "line 2: it has nothing under `amount`"),
         ("0:1,1:1,5\n40:1,1:1,5\n", BY_LINE, "there is no cooperative 40"),
         ("0:1,1:1,5\n", &format!("{BY_LINE} --as 1"), "belongs to cooperative 0"),
         (&"0:1,1:1,5\n".repeat(50_001), BY_LINE, "more than 50000"),
@@ -547,7 +547,7 @@ fn one_bad_line_refuses_the_whole_file() {
         assert_refused(&scratch, &[(arguments, words)]);
     }
     fs::write(scratch.path("pay.csv"), "0:1,1:1,5\n").unwrap();
-    assert_refused(&scratch, &[(AS_ONE, "its first line must be")]);
+    assert_refused(&scratch, &[(AS_ONE, "it has no heading")]);
 }
 
 /// Begins a payroll with every clock wrong by `error`, and stops the network before it has decided.

@@ -1,7 +1,7 @@
 //! What people type: amounts, names and files of opening balances.
 
 use proptest::prelude::*;
-use tallyport_protocol::{AccountId, Amount, OpeningBalances, ReplicaId, RequestId, read_csv};
+use tallyport_protocol::{AccountId, Amount, OpeningBalances, ReplicaId, RequestId};
 
 use crate::rng;
 
@@ -28,6 +28,9 @@ fn opening_balances_have_one_digest_in_any_order_and_spacing() {
     let read = |text: &str| OpeningBalances::from_csv(text.as_bytes()).unwrap().opening();
     let plain = read("account,balance\n0:1,5\n2:0,7\n");
     assert_eq!(read("\u{feff}balance, account\r\n7 , 2:0\r\n5,\"0:1\""), plain);
+    assert_eq!(read("\n\"account\",balance\r\r\" 00:01\" ,+5\r2:0,\u{a0}007"), plain);
+    let balances = OpeningBalances::from_csv(b"balance,account\n7,2:0\n5,0:1").unwrap();
+    assert_eq!(balances.to_csv(), b"account,balance\n0:1,5\n2:0,7\n");
     assert_ne!(read("account,balance\n0:1,7\n2:0,5\n"), plain);
 }
 
@@ -40,8 +43,8 @@ fn bad_opening_balances_are_refused_with_what_is_wrong() {
         ("account,balance\n0:0,-1", "whole minor units"),
         ("account,balance\n0:0,1,000", "whole minor units"),
         ("account,balance\n0:0,0x10", "whole minor units"),
-        ("account,balance,status\n0:0,1,frozen", "and no others"),
-        ("account,balance,name\n0:0,1,\"Ann\n0:1,1,Bob\n", "line 2: a cell that begins"),
+        ("account,balance,status\n0:0,1,frozen", "line 1: expected the columns"),
+        ("account,balance,name\n0:0,1,\"Ann\n0:1,1,Bob\n", "line 1: expected the columns"),
         ("account,balance\n0:0,1\n0:0,1", "0:0 is listed twice"),
         ("account,balance\n0:0,18446744073709551615\n0:1,1", "add up to more"),
     ];
@@ -51,32 +54,7 @@ fn bad_opening_balances_are_refused_with_what_is_wrong() {
     }
 }
 
-#[test]
-fn a_quoted_cell_ends_with_a_quote_on_its_own_line() {
-    let cases = [
-        ("a,b\n1,\"x\n2,y\n", 2),
-        ("a,b\n1,\"x\n2,y\"\n", 2),
-        ("a,b\r\n\r\n1,x\r\n2,\"y", 4),
-        ("a,b\r1,x\r2,\"y\"\"\r3,z", 3),
-        ("a,b\n1,\"1\"00\n", 2),
-        ("\u{feff}\"a,b\n1,x\n", 1),
-    ];
-    for (text, line) in cases {
-        assert_eq!(read_csv(text.as_bytes()).unwrap_err().line, line, "{text:?}");
-    }
-    let mut reader = read_csv(b"a,b,c\n\"x, \"\"y\"\"\" ,5\" nails,\"\"").unwrap();
-    assert_eq!(reader.records().next().unwrap().unwrap(), vec!["x, \"y\"", "5\" nails", ""]);
-}
-
 proptest! {
-    #[test]
-    fn a_file_that_is_read_has_a_record_for_each_line(text in "\u{feff}?x\n[x\" \r\n]{0,12}") {
-        if let Ok(reader) = read_csv(text.as_bytes()) {
-            let lines = text.split(['\r', '\n']).filter(|line| !line.is_empty()).count();
-            prop_assert_eq!(1 + reader.into_records().count(), lines);
-        }
-    }
-
     #[test]
     fn what_is_printed_reads_back(units: u64, cooperative: u32, member: u32, id: [u8; 16]) {
         let account = AccountId::new(cooperative, member);

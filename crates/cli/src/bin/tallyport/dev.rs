@@ -17,7 +17,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
 use tallyport::{
     archive,
-    folder::{Genesis, NetworkFolder, Size, read_opening},
+    folder::{Genesis, NetworkFolder, Size},
     local::{Exit, LocalNetwork},
     ports,
 };
@@ -59,6 +59,9 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, matches: &ArgMatches, format: Format) -> Result<Answer> {
+    if args.network.dry_run {
+        return dry_run(&args, matches);
+    }
     let began = Instant::now();
     let mut interrupt = Interrupt::catch()?;
     let (folder, event, word) = if NetworkFolder::exists(&args.dir) {
@@ -81,6 +84,26 @@ pub async fn run(args: Args, matches: &ArgMatches, format: Format) -> Result<Ans
             Answer::new(Verdict::Success, text, json!({ "event": "stopped" }))
         }
     })
+}
+
+fn dry_run(args: &Args, matches: &ArgMatches) -> Result<Answer> {
+    let word = keyword(Verdict::Success, "Dry run");
+    let answer = |text| Answer::new(Verdict::Success, text, json!({ "dry_run": true }));
+    if NetworkFolder::exists(&args.dir) {
+        let network = describe(&reopen(args, matches)?);
+        return Ok(answer(format!("{word}  This would reopen a network of {network}.")));
+    }
+    let terms = args.network.terms(matches)?;
+    let size = &args.network.size;
+    let accounts = match args.network.opening.opening_csv {
+        Some(_) => terms.listed,
+        None => size.cooperatives as usize * size.accounts_per_cooperative as usize,
+    };
+    let total = Genesis::new(terms, args.port)?.network().genesis().total;
+    let opens = count(accounts, "account");
+    let text =
+        format!("{word}  This would open {opens}, with {total} in all. Nothing was written.");
+    Ok(answer(text).field("accounts", accounts).field("total", total.0))
 }
 
 async fn create(args: &Args, matches: &ArgMatches) -> Result<NetworkFolder> {
@@ -129,11 +152,11 @@ fn reopen(args: &Args, matches: &ArgMatches) -> Result<NetworkFolder> {
             "the network in {dir} does not keep its history in {location}: {remedy}"
         );
     }
-    if let Some(csv) = &args.network.opening_csv {
+    let opening = &network.genesis().opening;
+    if let Some(balances) = args.network.opening.read(Some(opening))? {
         ensure!(
-            read_opening(csv)?.1.opening() == network.genesis().opening,
-            "the network in {dir} did not open with the balances in {}: {remedy}",
-            csv.display()
+            balances.opening() == *opening,
+            "the network in {dir} did not open with the balances in that file: {remedy}"
         );
     }
     Ok(folder)

@@ -18,6 +18,7 @@ mod logging;
 mod lookup;
 mod memory;
 mod new_network;
+mod opening_file;
 mod outcome;
 mod payroll;
 mod question;

@@ -1,19 +1,21 @@
 //! The flags that say what a new network is, for `dev` and `deploy plan` alike.
 
-use std::path::PathBuf;
-
 use anyhow::Result;
 use clap::{ArgMatches, parser::ValueSource};
 use tallyport::{folder::Size, terms::Terms};
 
+use crate::opening_file::OpeningFile;
+
 #[derive(clap::Args)]
+#[command(mut_arg("opening_csv", |it| it.conflicts_with_all(["accounts_per_cooperative", "opening_balance"])))]
 pub struct NewNetwork {
     #[command(flatten)]
     pub size: Size,
-    /// Import the accounts from CSV with the columns `account,balance`, in minor units
-    #[arg(long, value_name = "FILE")]
-    #[arg(conflicts_with_all = ["accounts_per_cooperative", "opening_balance"])]
-    pub opening_csv: Option<PathBuf>,
+    #[command(flatten)]
+    pub opening: OpeningFile,
+    /// Check the files and flags and say what they come to, but write and start nothing
+    #[arg(long)]
+    pub dry_run: bool,
     /// Keep all history for at least this long [default: ten years]
     #[arg(long, value_name = "DAYS", value_parser = clap::value_parser!(u32).range(1..))]
     pub retention_days: Option<u32>,
@@ -23,8 +25,8 @@ impl NewNetwork {
     /// `matches` are those that these flags were parsed from.
     pub fn terms(&self, matches: &ArgMatches) -> Result<Terms> {
         let cooperatives = is_given(matches, "cooperatives").then_some(self.size.cooperatives);
-        let terms = match &self.opening_csv {
-            Some(csv) => Terms::import(csv, self.size.shards, cooperatives)?,
+        let terms = match self.opening.read(None)? {
+            Some(balances) => Terms::import(&balances, self.size.shards, cooperatives)?,
             None => Terms::generate(&self.size)?,
         };
         Ok(self.retention_days.into_iter().fold(terms, Terms::with_retention))

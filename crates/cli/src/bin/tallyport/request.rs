@@ -46,6 +46,8 @@ pub struct TransferArgs {
     #[command(flatten)]
     payroll: Option<payroll::Args>,
     #[command(flatten)]
+    file: payroll::FileArgs,
+    #[command(flatten)]
     ending: ending::Args,
 }
 
@@ -121,7 +123,7 @@ pub fn is_named(command: &clap::Command, arguments: &[String], error: &clap::Err
 pub async fn transfer(args: TransferArgs) -> Result<Answer> {
     let reference = args.reference.unwrap_or_default();
     if let Some(payroll) = args.payroll {
-        return payroll::run(payroll, args.key, &reference, args.ending).await;
+        return payroll::run(payroll, &args.file, args.key, &reference, args.ending).await;
     }
     let transfer = Transfer {
         debits: args.from.into(),

@@ -17,6 +17,7 @@ use super::manifest::seating;
 use crate::{
     answer::{Answer, Verdict, keyword},
     layout::{count, table},
+    opening_file::OpeningFile,
 };
 
 #[derive(clap::Args)]
@@ -53,9 +54,8 @@ pub struct JoinArgs {
     /// The manifest
     #[arg(long, value_name = "FILE", default_value = "network.toml")]
     network: PathBuf,
-    /// The opening balances, if the plan imported them. Replicas need them, and anyone may check them
-    #[arg(long, value_name = "FILE")]
-    opening_csv: Option<PathBuf>,
+    #[command(flatten)]
+    opening: OpeningFile,
     /// Accept that these shards go on from an earlier block, after losing all their disks
     #[arg(long, value_name = "SHARD", value_delimiter = ',')]
     accept_resumes: Vec<u16>,
@@ -120,8 +120,9 @@ pub fn join(args: &JoinArgs) -> Result<Answer> {
     let network = read_manifest(&args.network)?;
     let consent =
         party::ResumeConsent { accepted: &args.accept_resumes, withdrawn: &args.withdraw_resume };
+    let balances = args.opening.read(Some(&network.genesis().opening))?;
     let Joined { holders, changes, has_unchecked_balances } =
-        party::join(&args.dir, &network, args.opening_csv.as_deref(), &consent)?;
+        party::join(&args.dir, &network, balances.as_ref(), &consent)?;
     let (plan, fingerprint) = (Plan::of(network.manifest()), fingerprint(&network));
     let (edits, retention_days) = (Change::by_hand(&network), plan.rules.retention_days);
     let survival = Survival::of(&plan.replicas, &[]);

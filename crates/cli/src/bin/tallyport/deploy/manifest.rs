@@ -13,7 +13,7 @@ use tallyport::deploy::{self, MAX_ROUND_TRIP_MS, Machine, Plan, Survival};
 use tallyport_protocol::{Amount, Opening, Timing};
 
 use crate::{
-    answer::{Answer, Verdict, keyword},
+    answer::{Answer, Verdict, keyword, warn},
     layout::{count, table},
     new_network::NewNetwork,
 };
@@ -54,21 +54,25 @@ pub fn plan(args: &PlanArgs, matches: &ArgMatches) -> Result<Answer> {
     let PlanArgs { machines, port, network, out } = args;
     let terms = network.terms(matches)?;
     let listed = terms.listed;
-    let machines = Machine::read_all(machines)?;
-    let plan = Plan::new(terms, &machines, *port)?;
-    let (total, survival) = (plan.total()?, Survival::of(&plan.replicas, &machines));
-    write(out, &plan.to_toml())?;
+    let (list, warnings) = Machine::read_all(machines)?;
+    warnings.iter().for_each(|it| warn(format_args!("{}: {it}", machines.display())));
+    let plan = Plan::new(terms, &list, *port)?;
+    let (total, survival) = (plan.total()?, Survival::of(&plan.replicas, &list));
+    let (word, place) = if network.dry_run {
+        ("Dry run", "but nothing was written".to_owned())
+    } else {
+        write(out, &plan.to_toml())?;
+        ("Planned", format!("in {}", out.display()))
+    };
 
     let hosts = seating(&plan);
     let headline = format!(
-        "{}  {} on {}, in {}.",
-        keyword(Verdict::Success, "Planned"),
+        "{}  {} on {}, {place}.",
+        keyword(Verdict::Success, word),
         count(plan.shards().into(), "shard"),
         count(hosts.len(), "machine"),
-        out.display()
     );
     let (accounts, advice) = match plan.opening {
-        // Nothing else can show that the file was cut short.
         Opening::Imported { .. } => (listed, " Compare that with your books."),
         Opening::Generated { accounts_per_cooperative, balance } => (
             plan.cooperatives.len() * accounts_per_cooperative as usize,
@@ -82,7 +86,7 @@ pub fn plan(args: &PlanArgs, matches: &ArgMatches) -> Result<Answer> {
     let money = format!("It opens {}, with {total} in all.{advice}", count(accounts, "account"));
     let json = json!({
         "plan": plan.digest(), "replicas": plan.replicas, "survives": survival,
-        "accounts": accounts, "total": total,
+        "accounts": accounts, "total": total, "dry_run": network.dry_run,
     });
     Ok(Answer::new(Verdict::Success, headline, json)
         .paragraph(format!("{money}\n{survival}"))

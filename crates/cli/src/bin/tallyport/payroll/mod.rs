@@ -9,6 +9,7 @@
 mod attempts;
 mod claims;
 mod copies;
+mod dry_run;
 mod paying;
 mod plan;
 mod receipts;
@@ -28,6 +29,7 @@ use clap::ValueHint;
 use indicatif::{ProgressBar, ProgressStyle};
 use tallyport_client::{self as client, IdempotencyKey, unix_ms};
 
+pub use self::sheet::FileArgs;
 use self::{
     paying::Payer,
     plan::Plan,
@@ -47,8 +49,8 @@ const KEY_MARGIN_MS: u64 = 600_000;
 #[derive(clap::Args)]
 #[group(id = "payroll", requires = "csv")]
 pub struct Args {
-    /// Make the payments in this file, all or none. Its columns are from,to,amount and perhaps
-    /// reference, with amounts in minor units. Running it again pays nobody twice
+    /// Make the payments in this file, or in standard input for -, all or none. Its columns are
+    /// from,to,amount and perhaps reference. Running it again pays nobody twice
     #[arg(long, value_name = "FILE", required = false, value_hint = ValueHint::FilePath)]
     csv: PathBuf,
     /// Make each line a transfer of its own, with its own result
@@ -67,20 +69,29 @@ pub struct Args {
 
 pub async fn run(
     args: Args,
+    reading: &FileArgs,
     key: Option<IdempotencyKey>,
     reference: &str,
     ending: ending::Args,
 ) -> Result<Answer> {
     let file = args.csv.display();
-    let sheet = Sheet::read(&args.csv, reference).with_context(|| format!("cannot use {file}"))?;
+    let sheet = Sheet::read(&args.csv, &reading.flags, reference)
+        .with_context(|| format!("cannot use {file}"))?;
     let made_ms = key.as_ref().map(|key| key.id().time_ms());
     let chosen = key.map(|key| key.id().to_string().into()).or(args.name.clone());
+    ensure!(
+        chosen.is_some() || args.csv.as_os_str() != "-" || reading.dry_run,
+        "a payroll on standard input has no name to be remembered by: give --name or --key"
+    );
     let name = chosen.as_deref().or(args.csv.file_name()).unwrap_or_default();
     ensure!(PathBuf::from(name).file_name() == Some(name), "a payroll's name is like a file's");
     let plan = Plan::new(name.to_owned(), chosen.is_some(), sheet, args.line_by_line)
         .with_context(|| {
             format!("{file} cannot be one transfer, though --line-by-line would do")
         })?;
+    if reading.dry_run {
+        return Ok(dry_run::answer(&plan));
+    }
 
     // Whoever took a failure for a final no would pay again under a new name.
     let advice = "This is not an outcome: another run of this payroll may have paid, or may yet.\n\

@@ -1,18 +1,54 @@
-//! A payroll's file: CSV with the columns `from,to,amount`, and perhaps `reference`, in any order.
-//! Amounts are whole minor units, as in every file. One bad line refuses the whole file.
+//! A payroll's file: a [spreadsheet] with the columns `from,to,amount`, and perhaps `reference`.
 
-use std::{collections::BTreeSet, fs::File, io::Read, path::Path};
+use std::path::Path;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use csv::StringRecord;
-use serde::Deserialize;
-use tallyport_protocol::{AccountId, Amount, Few, Leg, MAX_LEGS, Malformed, Transfer, read_csv};
+use anyhow::{Result, ensure};
+use tallyport::spreadsheet::{self, Checked, Fault, Flags, Layout, Reading, Row};
+use tallyport_protocol::{AccountId, Amount, Few, Leg, MAX_LEGS, Malformed, Transfer};
+
+use crate::answer::warn;
 
 /// Every line's request and receipt are held in memory, a few kilobytes each.
 const MAX_LINES: usize = 50_000;
 
-/// Room for that many lines with the longest references.
-const MAX_BYTES: u64 = 16 << 20;
+/// Room for that many lines in UTF-16, with the longest references and further columns.
+const MAX_BYTES: u64 = 64 << 20;
+
+const ALL_PAID: &str =
+    "Every line of a payroll is paid. Remove the lines that should not be, and then the column.";
+
+const LAYOUT: Layout = Layout {
+    rows: "payments",
+    max_rows: MAX_LINES,
+    required: &["from", "to", "amount"],
+    optional: &["reference"],
+    amount: Some("amount"),
+    keys: &["from", "to"],
+    is_key: spreadsheet::is_account,
+    checked: &[
+        Checked {
+            names: &["status", "payment status", "outcome"],
+            harmless: &["due", "approved", "active"],
+            way_on: ALL_PAID,
+        },
+        Checked {
+            names: &["paid", "cancelled"],
+            harmless: &["no", "false", "0"],
+            way_on: ALL_PAID,
+        },
+    ],
+};
+
+/// The flags about the file itself.
+#[derive(clap::Args)]
+#[command(mut_group("spreadsheet", |it| it.conflicts_with_all(["from", "to"])))]
+pub struct FileArgs {
+    #[command(flatten)]
+    pub flags: Flags,
+    /// Show the file's payments as they are read, and send nothing
+    #[arg(long, conflicts_with_all = ["from", "to"])]
+    pub dry_run: bool,
+}
 
 /// A file that has been read and checked.
 pub struct Sheet {
@@ -23,7 +59,7 @@ pub struct Sheet {
 
 /// One payment.
 pub struct Line {
-    /// As an editor counts: the heading is line 1.
+    /// As an editor counts, from 1.
     pub number: u64,
     pub from: AccountId,
     pub to: AccountId,
@@ -33,29 +69,19 @@ pub struct Line {
 
 impl Sheet {
     /// Reads a file. Lines that have no reference get `reference`.
-    pub fn read(path: &Path, reference: &str) -> Result<Self> {
-        let mut bytes = Vec::new();
-        File::open(path)?.take(MAX_BYTES + 1).read_to_end(&mut bytes)?;
-        ensure!(bytes.len() as u64 <= MAX_BYTES, "it is larger than {} MiB", MAX_BYTES >> 20);
-        // The reader counts only line feeds, and a line that ends in both as the one before.
-        let text = str::from_utf8(&bytes).context("it is not UTF-8")?;
-        let text = text.replace("\r\n", "\n").replace('\r', "\n");
-        let mut reader = read_csv(text.as_bytes())?;
-        let heading = reader.headers()?.clone();
-        let columns = BTreeSet::from_iter(heading.iter().filter(|&name| name != "reference"));
-        ensure!(
-            columns == ["from", "to", "amount"].into(),
-            "its first line must be `from,to,amount` or `from,to,amount,reference`"
-        );
-        let mut lines = Vec::new();
-        for cells in reader.records() {
-            ensure!(lines.len() < MAX_LINES, "it has more than {MAX_LINES} payments");
-            let cells = cells?;
-            let number = line_number(&text, &cells);
-            let line = Line::parse(number, &heading, &cells, reference);
-            lines.push(line.with_context(|| format!("line {number}"))?);
+    pub fn read(path: &Path, flags: &Flags, reference: &str) -> Result<Self> {
+        let bytes = spreadsheet::load(path, MAX_BYTES)?;
+        let (mut lines, mut last) = (Vec::new(), (0, String::new()));
+        let mut reading = Reading::new(&bytes, &LAYOUT, flags, |row| {
+            last = (row.number, row.free_text("reference").to_owned());
+            lines.extend(Line::parse(row, reference));
+        })?;
+        if reading.stops_in_text
+            && let Some((line, others)) = lines.split_last().filter(|it| it.0.number == last.0)
+        {
+            line.check_unended_reference(&last.1, others, &mut reading);
         }
-        ensure!(!lines.is_empty(), "it has no payments");
+        reading.finish()?.iter().for_each(|it| warn(format_args!("{}: {it}", path.display())));
         Ok(Self { bytes, lines })
     }
 
@@ -82,21 +108,37 @@ impl Sheet {
 }
 
 impl Line {
-    fn parse(number: u64, heading: &StringRecord, cells: &StringRecord, all: &str) -> Result<Self> {
-        #[derive(Deserialize)]
-        struct Cells<'a> {
-            from: &'a str,
-            to: &'a str,
-            amount: &'a str,
-            reference: Option<&'a str>,
-        }
-        let Cells { from, to, amount, reference } = cells.deserialize(Some(heading))?;
-        let not_whole = |_| anyhow!("{amount:?} is not whole minor units, such as 1250 for 12.50");
-        let amount = Amount(amount.parse().map_err(not_whole)?);
+    fn parse(row: &mut Row, all: &str) -> Option<Self> {
+        let (from, to) = (row.account("from"), row.account("to"));
+        let reference = Some(row.free_text("reference")).filter(|it| !it.is_empty());
         let reference = reference.unwrap_or(all).to_owned();
-        let line = Self { number, from: from.parse()?, to: to.parse()?, amount, reference };
-        line.transfer().check()?;
-        Ok(line)
+        let line =
+            Self { number: row.number, from: from?, to: to?, amount: row.amount?, reference };
+        let way_on = "Put the line right, or remove it.";
+        line.transfer().check().map_err(|why| row.refuse(Fault::new(why, way_on))).ok()?;
+        Some(line)
+    }
+
+    /// The file stops in this line's reference, at `cell`. No total can bear that out, but the other
+    /// lines may bear it out or speak against it.
+    fn check_unended_reference(&self, cell: &str, others: &[Self], reading: &mut Reading) {
+        if others.iter().any(|other| other.reference == self.reference) {
+            return;
+        }
+        if let Some(other) = others.iter().find(|other| other.reference.starts_with(cell)) {
+            let cause = format!(
+                "has no line end, and could be line {}'s reference cut short",
+                other.number
+            );
+            let way_on = "If the file is whole, add a newline at its end. --expect-total cannot bear \
+                          a reference out.";
+            reading.refuse(self.number, Fault::of(cell, &cause, way_on));
+        } else {
+            let number = self.number;
+            let text =
+                format!("line {number} has no line end, and its reference is read as {cell:?}");
+            reading.warnings.push(text);
+        }
     }
 
     /// This line by itself.
@@ -110,13 +152,6 @@ impl Line {
             full_vote: false,
         }
     }
-}
-
-/// The reader places a record where the last one ended, before any empty lines.
-fn line_number(text: &str, cells: &StringRecord) -> u64 {
-    let position = cells.position().expect("a record that was read has a position");
-    let after = text.as_bytes().iter().skip(position.byte() as usize);
-    position.line() + after.take_while(|&&byte| byte == b'\n').count() as u64
 }
 
 fn add(legs: &mut Few<Leg>, account: AccountId, amount: Amount) -> Result<(), Malformed> {

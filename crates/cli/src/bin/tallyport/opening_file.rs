@@ -1,0 +1,32 @@
+//! The flags that name a file of opening balances, and say how to read it.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use tallyport::{opening, spreadsheet::Flags};
+use tallyport_protocol::{Opening, OpeningBalances};
+
+use crate::answer::warn;
+
+#[derive(clap::Args)]
+pub struct OpeningFile {
+    /// The accounts that the network opens with: CSV with the columns `account,balance`
+    #[arg(long, value_name = "FILE")]
+    pub opening_csv: Option<PathBuf>,
+    #[command(flatten)]
+    flags: Flags,
+}
+
+impl OpeningFile {
+    /// The balances, if a file was given. `known` are those that they are about to be compared with.
+    pub fn read(&self, known: Option<&Opening>) -> Result<Option<OpeningBalances>> {
+        let Some(path) = &self.opening_csv else {
+            let is_bare = self.flags == Flags::default();
+            ensure!(is_bare, "--units, --expect-total and --expect-count go with --opening-csv");
+            return Ok(None);
+        };
+        let (balances, warnings) = opening::read(path, &self.flags, known)?;
+        warnings.iter().for_each(|it| warn(format_args!("{}: {it}", path.display())));
+        Ok(Some(balances))
+    }
+}

@@ -1,0 +1,77 @@
+//! The opening balances, as people bring them: a [spreadsheet] with the columns `account,balance`.
+//!
+//! A network's folder keeps them in [one plain form](OpeningBalances::to_csv), so a replica needs
+//! neither this reader nor its flags.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use tallyport_protocol::{Opening, OpeningBalances};
+
+use crate::spreadsheet::{self, Checked, Fault, Flags, Layout, Reading};
+
+const MAX_BYTES: u64 = 4 << 30;
+
+const ALL_OPEN: &str = "Every account of a new network is open. Remove the lines of closed accounts, \
+                        and then the column. Once the network runs, and before anyone can pay, \
+                        freeze the frozen ones with `tallyport account freeze`.";
+
+const LAYOUT: Layout = Layout {
+    rows: "accounts",
+    max_rows: usize::MAX,
+    required: &["account", "balance"],
+    optional: &[],
+    amount: Some("balance"),
+    keys: &["account"],
+    is_key: spreadsheet::is_account,
+    checked: &[
+        Checked {
+            names: &["status", "account status"],
+            harmless: &["open", "active"],
+            way_on: ALL_OPEN,
+        },
+        Checked { names: &["frozen", "closed"], harmless: &["no", "false", "0"], way_on: ALL_OPEN },
+        Checked {
+            names: &["held"],
+            harmless: &["0", "0.00", "0,00"],
+            way_on: "Held money belongs to a transfer that is not decided, and a new network has \
+                     none. Put it in the balance of whoever is to have it, and remove the column.",
+        },
+    ],
+};
+
+/// The balances in a file, and warnings about it. If they are just those that a plan or a network
+/// is `known` to have, no line of it is in doubt.
+pub fn read(
+    path: &Path,
+    flags: &Flags,
+    known: Option<&Opening>,
+) -> Result<(OpeningBalances, Vec<String>)> {
+    let read = || parse(&spreadsheet::load(path, MAX_BYTES)?, flags, known);
+    read().with_context(|| format!("cannot use {}", path.display()))
+}
+
+pub(crate) fn parse(
+    bytes: &[u8],
+    flags: &Flags,
+    known: Option<&Opening>,
+) -> Result<(OpeningBalances, Vec<String>)> {
+    let mut rows = Vec::new();
+    let mut reading = Reading::new(bytes, &LAYOUT, flags, |row| {
+        let (line, balance) = (row.number, row.amount.unwrap_or_default());
+        rows.extend(row.account("account").map(|account| (account, line, balance)));
+    })?;
+    rows.sort_unstable();
+    for same in rows.chunk_by(|one, other| one.0 == other.0) {
+        for (account, line, _) in &same[1..] {
+            let cause = format!("account {account} is listed twice, first on line {}", same[0].1);
+            reading.refuse(*line, Fault::new(cause, "Give each account one line."));
+        }
+    }
+    let balances = OpeningBalances::new(rows.into_iter().map(|row| (row.0, row.2)).collect());
+    if known.is_some_and(|known| balances.as_ref().is_ok_and(|it| it.opening() == *known)) {
+        reading.confirm();
+    }
+    let warnings = reading.finish()?;
+    Ok((balances?, warnings))
+}

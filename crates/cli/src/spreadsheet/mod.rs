@@ -1,0 +1,208 @@
+//! Reading the files that people bring: payrolls, opening balances and lists of machines.
+//!
+//! **How a spreadsheet saved a file makes no difference.** It may be UTF-8 or UTF-16, with commas,
+//! semicolons or tabs. The heading may be in any case and order, below a title. Blank rows and
+//! further columns are passed over. A [`Layout`] says what one kind of file has.
+//!
+//! **What has two readings refuses the whole file**, with every bad line. Nothing is guessed from the
+//! values. Some faults are only doubts about an amount, such as a comma that may have split it, or a
+//! last line that may be cut. The expected total of the [`Flags`] settles those.
+
+mod cells;
+mod faults;
+mod heading;
+mod rows;
+#[cfg(test)]
+mod tests;
+mod values;
+
+use std::{
+    fs::File,
+    io::{self, Read},
+    path::Path,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use tallyport_protocol::Amount;
+
+pub use self::{
+    faults::Fault,
+    rows::Row,
+    values::{Units, is_account},
+};
+use self::{faults::Faults, heading::Heading};
+
+const SAVE_AS_CSV: &str = "save it from the spreadsheet as \"CSV UTF-8\"";
+
+/// What one kind of file has. Names are in lower case.
+pub struct Layout {
+    /// What the rows are, such as `payments`.
+    pub rows: &'static str,
+    /// The most rows.
+    pub max_rows: usize,
+    /// The columns in which every row has something.
+    pub required: &'static [&'static str],
+    /// The other columns that are read.
+    pub optional: &'static [&'static str],
+    /// The required column that has money.
+    pub amount: Option<&'static str>,
+    /// The required columns that tell a row from a title, a total or a cell's second line.
+    pub keys: &'static [&'static str],
+    /// Whether text has the form of a cell in those.
+    pub is_key: fn(&str) -> bool,
+    /// Further columns that can change what a row means.
+    pub checked: &'static [Checked],
+}
+
+/// A further column that can be ignored only while it is empty, or says something harmless.
+pub struct Checked {
+    /// What it may be called.
+    pub names: &'static [&'static str],
+    /// What it may say, in any case.
+    pub harmless: &'static [&'static str],
+    /// What to do if it says anything else.
+    pub way_on: &'static str,
+}
+
+impl Checked {
+    fn allows(&self, text: &str) -> bool {
+        text.is_empty() || self.harmless.iter().any(|it| text.eq_ignore_ascii_case(it))
+    }
+}
+
+/// What its owner says of a file with money in it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args)]
+#[group(id = "spreadsheet")]
+pub struct Flags {
+    /// What the file's amounts are in [default: minor]
+    #[arg(long, value_enum)]
+    pub units: Option<Units>,
+    /// Refuse the file unless its amounts add up to this, such as 2230.50, whatever its units
+    #[arg(long, value_name = "AMOUNT")]
+    pub expect_total: Option<Amount>,
+    /// Refuse the file unless it has this many payments or accounts
+    #[arg(long, value_name = "N")]
+    pub expect_count: Option<usize>,
+}
+
+/// The bytes of a file, or of standard input if the path is `-`.
+pub fn load(path: &Path, max_bytes: u64) -> Result<Vec<u8>> {
+    let source: Box<dyn Read> =
+        if path == Path::new("-") { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
+    let mut bytes = Vec::new();
+    source.take(max_bytes + 1).read_to_end(&mut bytes)?;
+    ensure!(bytes.len() as u64 <= max_bytes, "it is larger than {} MiB", max_bytes >> 20);
+    Ok(bytes)
+}
+
+/// A file whose rows have been read, and which has yet to be [accepted](Self::finish).
+#[must_use]
+pub struct Reading<'a> {
+    layout: &'a Layout,
+    flags: &'a Flags,
+    faults: Faults,
+    /// Faults that the expected total settles.
+    doubts: Faults,
+    /// Faults that only a digest of the rows settles.
+    suspicions: Faults,
+    count: usize,
+    total: u128,
+    /// Whether the file stops in an optional column, without a line end.
+    pub stops_in_text: bool,
+    /// What the file's owner should know, though it is no fault.
+    pub warnings: Vec<String>,
+}
+
+impl<'a> Reading<'a> {
+    /// Gives each row to `take`, which refuses what it cannot use.
+    pub fn new(
+        bytes: &[u8],
+        layout: &'a Layout,
+        flags: &'a Flags,
+        take: impl FnMut(&mut Row),
+    ) -> Result<Self> {
+        let (text, _, is_malformed) = encoding_rs::UTF_8.decode(bytes);
+        if is_malformed {
+            let line = cells::lines(&text).find(|it| it.text.contains(char::REPLACEMENT_CHARACTER));
+            bail!(
+                "line {} is not text in UTF-8 or UTF-16. A workbook (.xlsx, .ods) is not, nor is CSV \
+                 in a Windows or Mac encoding: {SAVE_AS_CSV}",
+                line.map_or(1, |line| line.number)
+            );
+        }
+        let heading = Heading::find(&text, layout)?;
+        let mut reading = Self {
+            layout,
+            flags,
+            faults: Faults::default(),
+            doubts: Faults::default(),
+            suspicions: Faults::default(),
+            count: 0,
+            total: 0,
+            stops_in_text: false,
+            warnings: Vec::new(),
+        };
+        heading.check(layout, &mut reading.faults);
+        let ignored = heading.ignored();
+        if !ignored.is_empty() {
+            reading.warnings.push(format!("these columns are not read: {}", ignored.join(", ")));
+        }
+        rows::read(&text, &heading, &mut reading, take)?;
+        Ok(reading)
+    }
+
+    /// Adds a fault that only all the rows together show.
+    pub fn refuse(&mut self, line: u64, fault: Fault) {
+        self.faults.add(line, fault);
+    }
+
+    /// Drops every doubt, since the rows are known to be the right ones.
+    pub fn confirm(&mut self) {
+        (self.doubts, self.suspicions) = Default::default();
+    }
+
+    /// Refuses the file, or returns the warnings.
+    pub fn finish(self) -> Result<Vec<String>> {
+        let Self { layout, flags, mut faults, count, total, .. } = self;
+        let total = u64::try_from(total).ok().map(Amount).filter(|&total| total <= Amount::MAX);
+        // Sums say nothing while some line cannot be read.
+        let mut surprises = String::new();
+        if faults.is_empty() {
+            ensure!(count > 0, "it has no {}", layout.rows);
+            let total = total.context("its amounts add up to more than 2^53 - 1 minor units")?;
+            surprises = flags.surprises(layout, count, total);
+        }
+        faults.append(self.suspicions);
+        if flags.expect_total.is_none_or(|it| !surprises.is_empty() && Some(it) != total) {
+            faults.append(self.doubts);
+        }
+        ensure!(
+            faults.is_empty() && surprises.is_empty(),
+            "it is refused whole{surprises}{faults}"
+        );
+        Ok(self.warnings)
+    }
+}
+
+impl Flags {
+    /// How a file departs from what was expected, as further lines of a message.
+    fn surprises(&self, layout: &Layout, count: usize, total: Amount) -> String {
+        let mut text = String::new();
+        if let Some(expected) = self.expect_count.filter(|&it| it != count) {
+            let rows = layout.rows;
+            text +=
+                &format!("\n  its count of {rows} is {count}, but --expect-count is {expected}");
+        }
+        let expected = self.expect_total.filter(|&it| it != total);
+        if let Some(expected) = expected {
+            text += &format!("\n  its total is {total}, but --expect-total is {expected}");
+        }
+        if expected.is_some_and(|it| it.0 == total.0 * 100 || it.0 == total.0 / 100) {
+            text += "\n    One is a hundred times the other. --expect-total is always such as 12.50, \
+                     and the file is in minor units unless you give --units major.";
+        } else if !text.is_empty() {
+            text += "\n    Compare the file with your books: it may be cut short, or another one.";
+        }
+        text
+    }
+}

@@ -1,0 +1,228 @@
+//! The reader, through the two kinds of file that this library knows. Payrolls are tested end to end.
+
+use proptest::prelude::*;
+use tallyport_protocol::{Amount, OpeningBalances};
+
+use super::{Flags, Units, cells, values};
+use crate::{deploy::Machine, opening};
+
+const CLEAN: &str = "account,balance\n0:3,125000\n1:17,50\n";
+
+fn open(text: impl AsRef<[u8]>, flags: &Flags) -> Result<OpeningBalances, String> {
+    opening::parse(text.as_ref(), flags, None).map(|it| it.0).map_err(|it| it.to_string())
+}
+
+fn clean() -> OpeningBalances {
+    OpeningBalances::from_csv(CLEAN.as_bytes()).unwrap()
+}
+
+fn expecting(total: u64) -> Flags {
+    Flags { expect_total: Some(Amount(total)), ..Flags::default() }
+}
+
+#[test]
+fn how_a_file_was_saved_makes_no_difference() {
+    let marked = format!("\u{feff}{}", CLEAN.replace(',', "\t"));
+    let [little, big] = [u16::to_le_bytes, u16::to_be_bytes]
+        .map(|order| Vec::from_iter(marked.encode_utf16().flat_map(order)));
+    let texts = [
+        "\u{feff}account;balance\r\n0:3;125000\r\n1:17;50\r\n",
+        "sep=|\naccount|balance\n0:3|125000\n1:17|50\n",
+        "sep=;\r\"Account\"; BALANCE \r 0:3 ; \"125 000\"\r1:17;50\r",
+        "\"Balances, 2027\",\nExported,12:30\n\"Draft\n,\naccount,balance\n0:3,125000\n1:17,50\n",
+        "account,balance,\n\n0:3,125000,\n,,\n \n1:17,50\n,,,,\n,",
+        ",Name,balance,account\n0,\"Bo; \"\"B\"\", Ltd\",125000,0:3\n1,Total Oil,50,1:17\n",
+        "account,balance,\"Postal\naddress\"\n0:3,125000,\"1 High St,\r\nLeeds\"\n1:17,50,\n",
+        "account,balance,held,status,Currency\n0:3,125000,0,open,EUR\n1:17,50,0,Open,eur\n",
+        "account,balance,branch\n0:3,\"125000\",12\n1:17,50,\"250\"",
+    ];
+    for bytes in texts.map(str::as_bytes).into_iter().chain([&little[..], &big[..]]) {
+        assert_eq!(open(bytes, &Flags::default()), Ok(clean()), "{}", bytes.escape_ascii());
+    }
+}
+
+#[test]
+fn an_amount_has_one_reading_or_is_refused() {
+    let read = |text, units| values::amount(text, units).ok().map(|it| it.0.0);
+    for (text, minor, major) in [
+        ("1250", Some(1_250), Some(125_000)),
+        ("+007", Some(7), Some(700)),
+        ("12.5", None, Some(1_250)),
+        ("12,50", None, Some(1_250)),
+        ("1250.00", None, Some(125_000)),
+        ("1250.5000", None, Some(125_050)),
+        ("0,250", None, Some(25)),
+        (".07", None, Some(7)),
+        ("1,234.50", None, Some(123_450)),
+        ("1.234,50", None, Some(123_450)),
+        ("1\u{202f}234,50 €", None, Some(123_450)),
+        ("CHF 1'234.50", None, Some(123_450)),
+        ("1,25,000.00", None, Some(12_500_000)),
+        ("1.250.000", Some(1_250_000), Some(125_000_000)),
+        ("$1250", None, Some(125_000)),
+        ("1.25000E+03", Some(1_250), Some(125_000)),
+        ("1.25000E+05", Some(125_000), None),
+        ("1.25E+00", None, Some(125)),
+    ] {
+        assert_eq!((read(text, Units::Minor), read(text, Units::Major)), (minor, major), "{text}");
+    }
+    let never = "1,250|125.000|12.345|1234.567|1,2,3|1,250.000,5|12 50|1.25E+11|-5|(5)|5.|.|$|5k|0x10|\
+                 NaN|１２|1,000 000|99999999999999999999|1E-32768";
+    for text in never.split('|') {
+        assert_eq!((read(text, Units::Minor), read(text, Units::Major)), (None, None), "{text}");
+    }
+}
+
+#[test]
+fn every_bad_line_is_named_with_its_cause_and_the_way_on() {
+    let cases = [
+        ("0:1,12.50", "\"12.50\" has decimals", "--units major"),
+        ("0:2,\"1,250\"", "\"1,250\" is ambiguous", "no separator between thousands"),
+        ("0:3,1,250", "\"1,250\" is ambiguous: it could be one amount", "--expect-total"),
+        ("0:4,1,250,Ann,open", "it has 5 cells, and the heading 4", "Put quotes around"),
+        ("02:10,5", "\"02:10\" looks like a time", "Format the column as text"),
+        ("1:07:00 AM,5", "\"1:07:00 AM\" looks like a time", "Format the column as text"),
+        ("0.0465,5", "\"0.0465\" is not an account", "formatted as text"),
+        ("0:5,", "it has nothing under `balance`", "Fill in the cell"),
+        ("0:1,5", "account 0:1 is listed twice, first on line 3", "one line"),
+        ("0:6,5,Bo,frozen", "\"frozen\" under \"Status\" cannot be ignored", "account freeze"),
+        ("0:7;5", "\"0:7;5\" is one cell", "separators"),
+        ("0:8,5,\"Cy", "a cell that begins with a quote", "Close the quote"),
+        ("0:9,x,Di\"", "\"x\" is not an amount", "in digits"),
+        ("Account,Balance", "it repeats the heading", "one heading"),
+        ("Total:,25", "it looks like a total row", "Remove the row"),
+        (",25", "it looks like a total row", "Remove the row"),
+    ];
+    let rows = String::from_iter(cases.map(|case| format!("{}\n", case.0)));
+    let text = format!("9:9,5\naccount,balance,name,Status\n{rows}");
+    let message = open(text, &Flags::default()).unwrap_err();
+    assert!(message.contains("line 1: it looks like one of the accounts"), "{message}");
+    for (line, (_, cause, way_on)) in (3..).zip(cases) {
+        let (_, rest) = message.split_once(&format!("line {line}: {cause}")).expect(&message);
+        let next = rest.lines().find(|it| it.starts_with("    ")).unwrap();
+        assert!(next.contains(way_on), "line {line}: {message}");
+    }
+}
+
+#[test]
+fn many_bad_lines_are_all_numbered() {
+    let row = |line| format!("0:{line},{}\n", if line == 500 { "5" } else { "0.5" });
+    let text = format!("account,balance\n{}", String::from_iter((2..=9_000).map(row)));
+    let message = open(text, &Flags::default()).unwrap_err();
+    assert!(
+        message.contains("line 21: ") && message.contains("lines 22-499, 501-9000"),
+        "{message}"
+    );
+}
+
+#[test]
+fn a_column_that_changes_the_meaning_is_not_ignored() {
+    for (text, words) in [
+        ("account,balance,Balance\n0:1,5,6\n", "\"Balance\" could be meant"),
+        ("account,balance,new_balance\n0:1,5,6\n", "\"new_balance\" could be meant"),
+        ("account,balance,held\n0:1,5,1\n", "\"1\" under \"held\""),
+        ("account,balance,currency\n0:1,5,EUR\n0:2,5,USD\n", "line 3: \"USD\" under"),
+        ("account,balance,Dr/Cr\n0:1,5,Cr\n0:2,5,Dr\n", "line 3: \"Dr\" under"),
+        ("account,balance\n0:1,€5\n0:2,$5\n", "line 3: \"$\" under"),
+    ] {
+        let message = open(text, &Flags { units: Some(Units::Major), ..Flags::default() });
+        assert!(message.as_ref().unwrap_err().contains(words), "{message:?}");
+    }
+}
+
+#[test]
+fn what_is_not_csv_is_refused_with_the_way_on() {
+    let unmarked = Vec::from_iter(CLEAN.encode_utf16().flat_map(u16::to_le_bytes));
+    let latin = b"account,balance,name\n0:1,5,Zo\xeb\n";
+    for bytes in [&b"PK\x03\x04\x14\0\x06\0\x08\0\0\0!\0\xb5U0#\xf4"[..], latin, &unmarked] {
+        assert!(open(bytes, &Flags::default()).unwrap_err().contains("as \"CSV UTF-8\""));
+    }
+    assert!(open(latin, &Flags::default()).unwrap_err().starts_with("line 2 is not text"));
+}
+
+#[test]
+fn no_cut_gives_other_balances_under_an_expected_total_or_inside_a_line() {
+    let frozen = "account,balance,status\n0:3,125000,open\n1:17,50,frozen\n";
+    for whole in [CLEAN, "balance,account\r\n125000,0:3\r\n50,1:17\r\n", frozen] {
+        let right = open(whole, &Flags::default()).ok();
+        for cut in (0..whole.len()).map(|length| &whole[..length]) {
+            let read = open(cut, &expecting(125_050)).ok();
+            assert!(read.is_none() || read == right, "{cut:?}");
+            assert!(
+                cut.ends_with(['\r', '\n']) || open(cut, &Flags::default()).is_err(),
+                "{cut:?}"
+            );
+        }
+    }
+    assert_eq!(open(CLEAN.trim_end(), &expecting(125_050)), Ok(clean()));
+    assert!(open(CLEAN.trim_end(), &Flags::default()).unwrap_err().contains("--expect-total"));
+}
+
+#[test]
+fn balances_that_are_known_leave_no_doubt() {
+    let (text, known) = (b"balance,account\n125000,00:03\n50,1:17", clean().opening());
+    assert!(open(text, &expecting(125_050)).is_err());
+    assert_eq!(opening::parse(text, &Flags::default(), Some(&known)).unwrap().0, clean());
+}
+
+#[test]
+fn a_list_of_machines_is_read_in_the_same_way() {
+    let read = |text: &str| Machine::parse_all(text.as_bytes()).map_err(|it| it.to_string());
+    let (clean, _) = read("host,site,cores\na1,cork,16\nb1,delft,\n").unwrap();
+    let saved = read("Machines;;\nSite;Host;Cores;Owner\ncork;a1;16.0;Ann\n;;;\ndelft;b1\n");
+    assert_eq!(saved, Ok((clean, vec!["these columns are not read: \"Owner\"".to_owned()])));
+    for (text, words) in [
+        ("host,site\na1,cork\nb1,del", "line 3: it has no line end"),
+        ("host,site,cores\na1,cork,2\nTotal,,2\n", "line 3: it looks like a total row"),
+        ("host,site\na1,cork\nhost,site\n", "line 3: it repeats the heading"),
+        ("a1,cork\nhost,site\nb1,delft\n", "line 1: it looks like one of the machines"),
+        ("host,site\na1,Cork, Ireland\n", "line 2: it has 3 cells"),
+        ("host,site,cores\na1,cork,0\nb1,cork,1.5\n", "line 3: \"1.5\" is not a number"),
+        ("host,site,status\na1,cork,retired\n", "line 2: \"retired\""),
+    ] {
+        assert!(read(text).unwrap_err().contains(words), "{text:?}: {:?}", read(text));
+    }
+}
+
+#[test]
+fn a_quote_hides_no_row() {
+    for (text, line) in [
+        ("account,balance,name\n0:1,1,\"x\n0:2,2,y\n", 2),
+        ("account,balance,name\n0:1,1,\"x\n0:2,2,y\"\n", 2),
+        ("account,balance,name\r\n\r\n0:1,1,x\r\n0:2,2,\"y", 4),
+        ("account,balance,name\r0:1,1,x\r0:2,2,\"y\"\"\r0:3,3,z", 3),
+        ("account,balance,name\n0:1,1,\"\n0:2,2,\"\n", 2),
+        ("name,account,balance\n\"x,0:1,1\ny\",0:2,2\n", 2),
+        ("account,balance\n0:1,\"1\"00\n", 2),
+    ] {
+        let message = open(text, &Flags::default()).unwrap_err();
+        assert!(message.contains(&format!("line {line}: a cell that begins")), "{message}");
+    }
+}
+
+proptest! {
+    #[test]
+    fn cells_are_what_a_csv_writer_was_given(given in prop::collection::vec("[aé\",; \t\n]{0,5}", 1..5)) {
+        let mut writer = csv::Writer::from_writer(Vec::new());
+        writer.write_record(&given).unwrap();
+        let text = String::from_utf8(writer.into_inner().unwrap()).unwrap();
+        let cells = cells::split(text.strip_suffix('\n').unwrap(), ',').unwrap();
+        prop_assert!(cells.iter().map(|it| &*it.text).eq(given.iter().map(|it| it.trim())));
+    }
+
+    #[test]
+    fn a_file_that_is_read_has_an_account_for_each_row(names in prop::collection::vec("[x\", \r\n]{0,4}", 1..5)) {
+        let rows = names.iter().enumerate().map(|(member, name)| format!("0:{member},1,{name}\n"));
+        let text = format!("account,balance,name\n{}", String::from_iter(rows));
+        if let Ok(read) = open(text, &Flags::default()) {
+            prop_assert_eq!(read.balances().len(), names.len());
+        }
+    }
+
+    #[test]
+    fn no_text_makes_the_reader_panic(rows in "[0-9:.,;\"E€é +\r\n-]{0,40}", is_major: bool) {
+        let flags = Flags { units: is_major.then_some(Units::Major), ..Flags::default() };
+        _ = open(format!("account,balance,name\n{rows}"), &flags);
+        _ = open(format!("account,balance\n0:1,{rows}"), &flags);
+    }
+}
