@@ -1,4 +1,7 @@
 # Alert rules for Prometheus. docs/runbook.md says what to scrape, and what to do about each alert.
+#
+# Each rule has its cases in crates/console/tests/test_alerts.py. A range is at least three minutes
+# long, since Prometheus by default scrapes once a minute, and a rate needs two samples.
 
 groups:
   # From a console, which checks every proof. No replica can quiet these, or raise them against another.
@@ -11,10 +14,12 @@ groups:
           summary: The shards' certified states do not add up.
           runbook: docs/runbook.md#a-failed-audit
       - alert: AuditOverdue
+        # A console that has just started says 0, and has this long for its first audit.
         expr: time() - tallyport_audit_timestamp_seconds > 2 * 86400
+        for: 20m
         labels: { severity: ticket }
         annotations:
-          summary: No audit has finished for two days.
+          summary: No audit has finished for two days, or since the console started.
           runbook: docs/runbook.md#a-failed-audit
       - alert: ShardStalled
         expr: tallyport_shard_serving == 0
@@ -91,23 +96,26 @@ groups:
           summary: The clock of replica {{ $labels.replica }} is {{ $value | humanizeDuration }} from Prometheus's.
           runbook: docs/runbook.md#a-wrong-clock
       - alert: ReplicaDiskSlow
-        expr: tallyport_replica_log_backlog_bytes > 16 * 1024 * 1024
-        for: 1m
+        # A sync takes over 0.1 s on average, or the log is 16 MiB ahead of the disk.
+        expr: |
+          rate(tallyport_replica_log_sync_seconds_total[3m]) > 0.1 * rate(tallyport_replica_log_syncs_total[3m])
+            or tallyport_replica_log_backlog_bytes > 16 * 1024 * 1024
+        for: 3m
         labels: { severity: ticket }
         annotations:
-          summary: The disk of replica {{ $labels.replica }} does not keep up with its log.
-          runbook: docs/runbook.md#a-dead-disk
+          summary: The disk of replica {{ $labels.replica }} is slow to sync, or does not keep up with its log.
+          runbook: docs/runbook.md#a-slow-disk
       - alert: ReplicaShortOfCpu
         # It waits for a core a quarter of the time, and gets under a tenth of one when it has work.
         expr: |
-          rate(tallyport_replica_loop_seconds_total{state="waiting"}[1m]) > 0.25
-            > ignoring (state) 9 * rate(tallyport_replica_loop_seconds_total{state="running"}[1m])
+          rate(tallyport_replica_loop_seconds_total{state="waiting"}[3m]) > 0.25
+            > ignoring (state) 9 * rate(tallyport_replica_loop_seconds_total{state="running"}[3m])
         labels: { severity: page }
         annotations:
           summary: Replica {{ $labels.replica }} gets under a tenth of a core, and with less its shard will refuse most transfers.
           runbook: docs/runbook.md#a-replica-that-is-short-of-cpu
       - alert: ArchiveFailing
-        expr: increase(tallyport_replica_archive_failures_total[2m]) > 0
+        expr: increase(tallyport_replica_archive_failures_total[3m]) > 0
         for: 5m
         labels: { severity: ticket }
         annotations:
@@ -157,7 +165,7 @@ groups:
           summary: On shard {{ $labels.shard }}, p99 is {{ $value | humanizeDuration }}.
           runbook: docs/runbook.md#a-stalled-shard
       - alert: GatewayShortOfCpu
-        expr: increase(tallyport_gateway_refused_for_cpu_total[1m]) > 0
+        expr: increase(tallyport_gateway_refused_for_cpu_total[3m]) > 0
         labels: { severity: page }
         annotations:
           summary: The gateway at {{ $labels.instance }} refuses calls for want of CPU, and with less will refuse them late.

@@ -2,10 +2,20 @@
 
 mod support;
 
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
 use bytes::Bytes;
 use futures::FutureExt;
 use support::{Driver, complete, poll, rng, stepped_disk};
-use tallyport_store::{Disk, Log, LogConfig, MemoryDisk, Position, SECTOR_BYTES, StoreError};
+use tallyport_store::{
+    Disk, Log, LogConfig, MemoryDisk, Position, SECTOR_BYTES, StoreError, Syncs,
+};
 
 const SECTOR: u64 = SECTOR_BYTES as u64;
 const CONFIG: LogConfig =
@@ -291,4 +301,22 @@ fn many_records_are_read_together_whatever_their_size_order_or_durability() {
     store.commit(&[]);
     store.driver.step(200);
     assert_eq!(complete(log.read_all(&positions)).unwrap(), None);
+}
+
+#[test]
+fn a_sync_is_timed_while_it_lasts_and_a_pause_is_not() {
+    let (log, writer) = complete(Log::create(stepped_disk(), CONFIG)).unwrap();
+    let (seconds, clock) = (Duration::from_secs, Arc::new(AtomicU64::new(10)));
+    let shown = clock.clone();
+    let mut driver = Driver(writer.timed_by(move || seconds(shown.load(Relaxed))).run().boxed());
+    driver.step(20);
+    assert_eq!(log.syncs(seconds(10)), Syncs::default());
+
+    log.append(b"vote");
+    let synced = log.sync();
+    driver.step(1);
+    assert_eq!(log.syncs(seconds(12)), Syncs { count: 0, time: seconds(2) });
+    clock.store(13, Relaxed);
+    driver.until(synced);
+    assert_eq!(log.syncs(seconds(60)), Syncs { count: 1, time: seconds(3) });
 }

@@ -29,7 +29,9 @@ use hyper::{Response, StatusCode, header, server::conn::http1, service::service_
 use hyper_util::rt::TokioIo;
 use prometheus_client::{
     collector::Collector,
-    encoding::{DescriptorEncoder, EncodeGaugeValue, NoLabelSet, prometheus_text},
+    encoding::{
+        DescriptorEncoder, EncodeCounterValue, EncodeGaugeValue, NoLabelSet, prometheus_text,
+    },
     metrics::MetricType,
     registry::Registry,
 };
@@ -174,6 +176,9 @@ impl Collector for Vitals {
         out.gauge("absent_leaders", "Replicas that missed their turn", tip.absent.count_ones())?;
         out.gauge("undecided", "Transfers voted for and not decided", self.undecided as u64)?;
         out.gauge("log_backlog_bytes", "Log that is not on disk yet", self.log_backlog_bytes)?;
+        out.counter("log_syncs", "Durable writes of its log", self.log_syncs.count)?;
+        let sync_time = self.log_syncs.time.as_secs_f64();
+        out.counter("log_sync_seconds", "Their time, with the one in flight", sync_time)?;
         out.gauge("backup_height", "The last block in its store's backup", self.backup_height)?;
         let CoreTimes { ran, waited } = self.core_times;
         let times = [("running", ran), ("waiting", waited)];
@@ -253,7 +258,7 @@ impl Exposition<'_> {
         })
     }
 
-    fn counter(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
+    fn counter(&mut self, name: &str, help: &str, value: impl EncodeCounterValue) -> fmt::Result {
         let mut counter = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
         counter.encode_counter::<NoLabelSet, _, u64>(&value, None)
     }

@@ -41,6 +41,7 @@ impl Node {
                 .collect(),
             backup_height: self.storage.backup_height(),
             log_backlog_bytes: self.storage.log().backlog_bytes(),
+            log_syncs: self.storage.log().syncs(now),
             core_times: self.host.clock.core_times().unwrap_or_default(),
             clients: self.service.client_count(),
             setbacks: self.host.setbacks.counts(),

@@ -19,7 +19,7 @@ mod replay;
 mod sector;
 mod writer;
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use layout::Layout;
@@ -86,6 +86,15 @@ impl Position {
     }
 }
 
+/// The durable writes of a [`Log`], since it was opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Syncs {
+    /// How many have finished.
+    pub count: u64,
+    /// How long they have taken, and the one in flight so far.
+    pub time: Duration,
+}
+
 /// A handle to the log. Nothing reaches the disk unless its [`Writer`] runs.
 #[derive(Clone)]
 pub struct Log(Arc<Shared>);
@@ -111,6 +120,9 @@ struct State {
     unwanted: u64,
     /// What `unwanted` was when the last finished write began: these sectors may now go.
     prunable: u64,
+    /// Those that have finished.
+    syncs: Syncs,
+    writing_since: Option<Duration>,
 }
 
 impl State {
@@ -120,6 +132,10 @@ impl State {
 
     fn end(&self) -> Position {
         Position::new(self.buffer_start(), self.buffer.len())
+    }
+
+    fn time_writing(&self, now: Duration) -> Duration {
+        self.syncs.time + now.saturating_sub(self.writing_since.unwrap_or(now))
     }
 
     fn write_is_due(&self, config: &LogConfig) -> bool {
@@ -163,6 +179,8 @@ impl Log {
             buffer_waiters: Waiters::default(),
             unwanted: start,
             prunable: start,
+            syncs: Syncs::default(),
+            writing_since: None,
         });
         let log = Self(Arc::new(Shared { disk, config, state, write_due: Notify::new() }));
         (log.clone(), Writer::new(log))
@@ -248,6 +266,12 @@ impl Log {
     pub fn backlog_bytes(&self) -> u64 {
         let state = self.state();
         (state.writing.len() + state.buffer.len()) as u64
+    }
+
+    /// How slow the disk is. `now` is by the clock that the writer is [timed by](Writer::timed_by).
+    pub fn syncs(&self, now: Duration) -> Syncs {
+        let state = self.state();
+        Syncs { time: state.time_writing(now), ..state.syncs }
     }
 
     /// Frees the segments that lie wholly before `before`, in the background, and only once all

@@ -1,14 +1,14 @@
 //! The two loops that change the log's files. One writes sectors. The other keeps a segment ready
 //! ahead of it and prunes behind it, so that a sync waits for neither.
 
-use std::{convert::Infallible, iter, mem};
+use std::{convert::Infallible, iter, mem, time::Duration};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tokio::sync::Notify;
 
 use super::{
-    Log, SECTOR, State,
+    Log, SECTOR, State, Syncs,
     layout::{Extent, Layout},
     sector::Stamp,
 };
@@ -21,11 +21,18 @@ pub struct Writer {
     /// Signals that [`State::upkeep_is_due`].
     upkeep_due: Notify,
     layout_changed: Notify,
+    clock: Box<dyn Fn() -> Duration + Send + Sync>,
 }
 
 impl Writer {
     pub(super) fn new(log: Log) -> Self {
-        Self { log, upkeep_due: Notify::new(), layout_changed: Notify::new() }
+        let clock = Box::new(Duration::default);
+        Self { log, upkeep_due: Notify::new(), layout_changed: Notify::new(), clock }
+    }
+
+    /// Without a clock, [`Log::syncs`] take no time.
+    pub fn timed_by(self, clock: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
+        Self { clock: Box::new(clock), ..self }
     }
 
     /// Runs until the disk fails. After that no sync resolves: what a failed write left on the
@@ -45,11 +52,11 @@ impl Writer {
             }
             let (first, batch, unwanted) = {
                 let mut state = self.log.state();
-                (state.durable, state.begin_write(), state.unwanted)
+                (state.durable, state.begin_write((self.clock)()), state.unwanted)
             };
             self.write(first, batch).await?;
             let mut state = self.log.state();
-            state.finish_write(unwanted);
+            state.finish_write(unwanted, (self.clock)());
             if state.upkeep_is_due() {
                 self.upkeep_due.notify_one();
             }
@@ -109,7 +116,8 @@ impl State {
     }
 
     /// Pads and stamps the buffer, which becomes the batch being written.
-    fn begin_write(&mut self) -> Bytes {
+    fn begin_write(&mut self, now: Duration) -> Bytes {
+        self.writing_since = Some(now);
         let mut batch = mem::take(&mut self.buffer);
         batch.resize(batch.len().next_multiple_of(SECTOR_BYTES), 0);
         for (number, sector) in (self.durable..).zip(batch.chunks_mut(SECTOR_BYTES)) {
@@ -122,7 +130,9 @@ impl State {
         self.writing.clone()
     }
 
-    fn finish_write(&mut self, prunable: u64) {
+    fn finish_write(&mut self, prunable: u64, now: Duration) {
+        self.syncs = Syncs { count: self.syncs.count + 1, time: self.time_writing(now) };
+        self.writing_since = None;
         self.durable = self.buffer_start();
         self.writing = Bytes::new();
         self.prunable = prunable;
