@@ -9,7 +9,7 @@ const TIMEOUT_MS = 20_000;
 export const token = {
   get: () => sessionStorage.getItem("token"),
   set: (value) => sessionStorage.setItem("token", value.replace(/[^!-~]/g, "")),
-  forget: () => sessionStorage.removeItem("token"),
+  forget: () => sessionStorage.clear(),
 };
 
 export function takeTokenFromLink() {

@@ -27,10 +27,36 @@ export function fill(element, ...children) {
   return element;
 }
 
-export function table(headings, rows) {
+/**
+ * Like `fill`, but changes only what differs, so that the focus, the scrolling and a selection
+ * outlive a refresh, and a screen reader hears only news. An element that stays keeps its listeners.
+ */
+export const redraw = (element, ...children) => match(element, html("div", children));
+
+function match(shown, wanted) {
+  const nodes = [...wanted.childNodes];
+  while (shown.childNodes.length > nodes.length) shown.lastChild.remove();
+  nodes.forEach((node, index) => {
+    const old = shown.childNodes[index];
+    if (!old) shown.append(node);
+    else if (old.nodeName !== node.nodeName) old.replaceWith(node);
+    else if (old.isEqualNode(node)) return;
+    else if (old instanceof Text) old.data = node.data;
+    else {
+      for (const name of old.getAttributeNames()) if (!node.hasAttribute(name)) old.removeAttribute(name);
+      for (const { name, value } of node.attributes) old.setAttribute(name, value);
+      match(old, node);
+    }
+  });
+}
+
+/** What the keyboard must reach in order to scroll it. */
+export const scrolling = (label, content) => html("div.scroll", { tabindex: 0, role: "group", "aria-label": label }, content);
+
+export function table(label, headings, rows) {
   const row = (tag, cells) => html("tr", cells.map((cell) => html(tag, cell)));
   const body = html("tbody", rows.map((cells) => row("td", cells)));
-  return html("div.scroll", html("table", html("thead", row("th", headings)), body));
+  return scrolling(label, html("table", html("thead", row("th", headings)), body));
 }
 
 export const number = (value) => (value == null ? "–" : Math.round(value).toLocaleString("en"));

@@ -1,6 +1,6 @@
 // The three figures at the top: the rate, the latency and the audit.
 
-import { byId, count, duration, fill, html, money, number, svg } from "./dom.js";
+import { byId, count, duration, html, money, number, redraw, svg } from "./dom.js";
 
 /** A trend shows at least the first of these spans. It is broken where nobody looked for the second. */
 const LEAST_SPAN_MS = 30_000;
@@ -9,10 +9,10 @@ const GAP_MS = 6_000;
 export function drawRates({ trend, time_ms }) {
   const now = trend.at(-1)?.time_ms === time_ms ? trend.at(-1) : {};
   const rate = now.per_s > 0 && now.per_s < 10 ? now.per_s.toFixed(1) : number(now.per_s);
-  fill(byId("rate"), rate);
-  fill(byId("latency"), duration(now.p50_ms), html("small", "p50"), duration(now.p99_ms), html("small", "p99"));
-  fill(byId("rate-trend"), chart(trend, time_ms, ["per_s"], number));
-  fill(byId("latency-trend"), chart(trend, time_ms, ["p99_ms", "p50_ms"], duration));
+  redraw(byId("rate"), rate);
+  redraw(byId("latency"), duration(now.p50_ms), html("small", "p50"), duration(now.p99_ms), html("small", "p99"));
+  redraw(byId("rate-trend"), chart(trend, time_ms, ["per_s"], number));
+  redraw(byId("latency-trend"), chart(trend, time_ms, ["p99_ms", "p50_ms"], duration));
 }
 
 /** Lines from zero up, with time running to the right. */
@@ -35,16 +35,17 @@ function chart(trend, nowMs, series, word) {
 }
 
 export function drawAudit({ checking, latest, obstacle }, { shards, time_ms }) {
-  byId("run-audit").disabled = checking != null;
+  // A button that is truly disabled loses the focus. The console ignores a second click.
+  byId("run-audit").ariaDisabled = checking != null;
   const age = latest && `${duration(Math.max(1_000, time_ms - latest.time_ms))} ago`;
-  const verdict = latest?.balanced ? html("span.good", "Balanced") : html("span.bad", "Violation");
+  const verdict = latest?.balanced ? html("span.good.certified", "Balanced") : html("span.bad", "Violation");
   const note =
     checking != null ? `Checked ${checking} of ${count(shards.length, "shard")}…`
     : obstacle ? html("span.bad", `The latest try failed: ${obstacle}.`)
     : latest ? latest.details && findings(latest.details)
     : "It downloads every account, and adds them up against the opening total.";
-  const headline = latest ? [verdict, html("small", age)] : html("span.quiet", "Not run yet");
-  fill(byId("audit"), html("p.figure", headline), html("p.note", note));
+  const headline = latest ? [verdict, html("small", age)] : html("span.quiet", checking != null ? "Running" : obstacle ? "Not finished" : "Not run yet");
+  redraw(byId("audit"), html("p.figure", headline), html("p.note", note));
 }
 
 function findings({ violation, total, accounts, held, in_flight }) {

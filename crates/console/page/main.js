@@ -1,7 +1,7 @@
 // Asks for the network's picture about once a second, while the page is visible, and draws it.
 
 import { call, takeTokenFromLink, token } from "./api.js";
-import { byId, count, fill, html } from "./dom.js";
+import { byId, count, html, redraw } from "./dom.js";
 import { drawAudit, drawRates } from "./figures.js";
 import { startForms } from "./money.js";
 import { drawBacklogs, drawHeldBack, drawShards, drawVerdict } from "./shards.js";
@@ -11,11 +11,13 @@ const PAUSE_MS = 900;
 /** The console waits two seconds for a replica, and may be in the middle of another's turn. */
 const PATIENCE_MS = 6_000;
 
+let hasForms = false;
+
 async function refresh() {
   try {
     const { picture, audit, access, held_back } = await call("network", null, PATIENCE_MS);
     document.body.classList.remove("stale");
-    fill(byId("network"), `network ${picture.network.slice(0, 8)}`);
+    redraw(byId("network"), `network ${picture.network.slice(0, 8)}`);
     drawVerdict(picture, audit, held_back);
     drawHeldBack(held_back);
     drawRates(picture);
@@ -23,17 +25,21 @@ async function refresh() {
     drawShards(picture);
     drawBacklogs(picture);
     drawAccess(access);
+    if (access && !hasForms) {
+      hasForms = true;
+      startForms(picture.network);
+    }
   } catch (error) {
     // An old picture must never pass for a healthy network.
     document.body.classList.add("stale");
     document.title = "No news · Tallyport";
     byId("verdict").className = "unknown";
-    fill(byId("verdict"), html("strong", `No news: ${error.message}.`), "What is below is old.");
+    redraw(byId("verdict"), html("strong", `No news: ${error.message}.`), "What is below is old.");
   }
 }
 
 function drawAccess(access) {
-  fill(byId("access"), describe(access));
+  redraw(byId("access"), describe(access));
   byId("forget").hidden = !token.get();
   byId("locked").hidden = Boolean(access);
   byId("unlocked").hidden = !access;
@@ -59,11 +65,10 @@ byId("forget").addEventListener("click", () => {
   token.forget();
   location.reload();
 });
-byId("run-audit").addEventListener("click", () => call("audit", {}).finally(refresh));
+byId("run-audit").addEventListener("click", () => call("audit", {}).then(refresh, refresh));
 addEventListener("hashchange", takeTokenFromLink);
 
 takeTokenFromLink();
-startForms();
 for (;;) {
   if (!document.hidden) await refresh();
   await new Promise((resume) => setTimeout(resume, PAUSE_MS));

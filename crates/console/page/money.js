@@ -1,127 +1,178 @@
 // The forms that send a transfer, follow one, and read a balance.
 //
-// A signed transfer is kept in the tab until its outcome is certified, even across a reload. Until
-// then the form is shut, and only that same transfer can be sent again. It applies at most once.
-// A form that has paid, or may have, is emptied before it opens, so a second click finds nothing to send.
+// While a transfer is unsettled the form is shut, unless the user puts that transfer off. It stays
+// in sight either way, and can be sent again, which applies it at most once. A form that has paid,
+// or may have, is emptied before it opens, so a second click finds nothing to send.
 //
-// A panel shows only the answer to its latest question, in whatever order the answers come.
+// A panel shows only the answer to its latest question, in whatever order the answers come, and
+// only until its form is edited. No path or balance that is shown is older than the latest sending.
 
 import { call } from "./api.js";
 import { byId, fill, html, money, number } from "./dom.js";
-import { outcome, showPath } from "./path.js";
+import { describe, outcome, showPath } from "./path.js";
+import { followed, openRecords, unsettled } from "./records.js";
 
-const unsettled = {
-  get: () => JSON.parse(sessionStorage.getItem("unsettled")),
-  set: (signed) => sessionStorage.setItem("unsettled", JSON.stringify(signed)),
-  forget: () => sessionStorage.removeItem("unsettled"),
-};
+/** The latest answer about each unsettled transfer that this tab has sent, by its id. */
+const news = new Map();
 
-export function startForms() {
-  byId("add-payer").addEventListener("click", () => addLeg("debits", "From"));
-  byId("add-payee").addEventListener("click", () => addLeg("credits", "To"));
-  addLeg("debits", "From");
-  addLeg("credits", "To");
-  onSubmit("send", (fields) => signAndSend(fields).catch((error) => fill(byId("sent"), trouble(error))));
-  onSubmit("follow", ({ submitter, request }) => follow(submitter.value, request.value));
-  onSubmit("read", ({ account }) => answerIn("balance", "Reading…", readBalance(account.value)));
-  if (unsettled.get()) showUnknown("the page was reloaded");
+let isSending = false;
+
+export function startForms(network) {
+  openRecords(network);
+  for (const [button, side, word] of [["add-payer", "debits", "From"], ["add-payee", "credits", "To"]]) {
+    addLeg(side, word);
+    byId(button).addEventListener("click", () => addLeg(side, word).querySelector("input").focus());
+  }
+  connect("send", "outcome", signAndSend);
+  connect("follow", "path", ({ submitter, request }) => followAnother({ submitter: submitter.value.trim(), id: request.value.trim() }));
+  connect("read", "balance", readBalance);
+  addEventListener("storage", drawUnsettled);
+  drawUnsettled();
+  const latest = followed.get();
+  if (latest) (unsettled.has(latest) ? pointAt : follow)(latest);
 }
 
-function onSubmit(form, act) {
+function connect(form, panel, act) {
+  byId(form).addEventListener("input", () => fill(byId(panel)));
   byId(form).addEventListener("submit", (event) => {
     event.preventDefault();
     act(event.target.elements);
   });
 }
 
-const trouble = (error) => html("p.bad", `${error.message}.`.replace(/^./, (c) => c.toUpperCase()));
+const trouble = (problem) => html("p.bad", `${problem}.`.replace(/^./, (c) => c.toUpperCase()));
 
 async function answerIn(panel, meanwhile, answer) {
   const waiting = html("p.quiet", meanwhile);
   fill(byId(panel), waiting);
-  const drawn = await answer.catch(trouble);
-  // A later question has replaced this one's notice with its own.
+  const drawn = await answer.then((parts) => html("div.certified", parts), (error) => trouble(error.message));
+  // A later question, or an edit, has removed this one's notice.
   if (waiting.isConnected) fill(byId(panel), drawn);
 }
 
 function addLeg(side, word) {
   const input = (what, placeholder) => html("input", { "aria-label": `${word} ${what}`, placeholder });
-  byId(side).append(html("div.leg", html("span", word), input("account", "COOP:MEMBER"), input("amount", "0.00")));
+  return byId(side).appendChild(html("div.leg", html("span", word), input("account", "COOP:MEMBER"), input("amount", "0.00")));
 }
 
 /** Rows that are left empty do not count. */
 function legs(side) {
-  const typed = [...byId(side).children].map((row) => [...row.querySelectorAll("input")].map((i) => i.value));
+  const typed = [...byId(side).children].map((row) => [...row.querySelectorAll("input")].map((i) => i.value.trim()));
   return typed.filter(([account, amount]) => account || amount);
 }
 
-const shut = (isShut) => (byId("send").firstElementChild.disabled = isShut);
-
-async function signAndSend({ reference }) {
-  const [debits, credits] = [legs("debits"), legs("credits")];
-  if (debits.length + credits.length === 0) return byId("debits").querySelector("input").focus();
-  shut(true);
-  try {
-    unsettled.set(await call("sign", { debits, credits, reference: reference.value }));
-  } catch (error) {
-    shut(false);
-    throw new Error(`nothing was sent: ${error.message}`);
-  }
-  await send();
+function signAndSend({ reference }) {
+  const form = { debits: legs("debits"), credits: legs("credits"), reference: reference.value };
+  if (form.debits.length + form.credits.length === 0) return byId("debits").querySelector("input").focus();
+  return whileSending(async () => {
+    let transfer;
+    try {
+      transfer = { ...(await call("sign", form)), form };
+      unsettled.keep(transfer);
+    } catch (error) {
+      return fill(byId("outcome"), trouble(`nothing was sent: ${error.message}`));
+    }
+    if ((await send(transfer)) !== "aborted") byId("send").reset();
+  });
 }
 
-async function send() {
-  const signed = unsettled.get();
-  fill(byId("sent"), html("p.quiet", "Waiting for certificates…"));
+async function whileSending(work) {
+  const hadBalance = byId("balance").hasChildNodes();
+  isSending = true;
+  // The control that has the focus is about to be disabled.
+  byId("sent").focus();
+  byId("follow").reset();
+  followed.set(null);
+  fill(byId("path"));
+  fill(byId("balance"));
+  fill(byId("outcome"), html("p.quiet", "Waiting for certificates…"));
+  drawUnsettled();
+  await work();
+  isSending = false;
+  drawUnsettled();
+  if (hadBalance || byId("balance").hasChildNodes()) readBalance();
+}
+
+/** Shows how it ended, if it did, and returns that outcome's name. */
+async function send(transfer) {
   const began = performance.now();
-  const verdict = await call("send", signed).catch((error) => ({ outcome: "unknown", why: error.message }));
-  if (verdict.outcome === "unknown") return showUnknown(verdict.why ?? "no certificate arrived in time");
-  if (verdict.outcome === "in_flight") return showInFlight(verdict.shards);
-  if (verdict.outcome === "committed") byId("send").reset();
-  unsettled.forget();
-  shut(false);
-  fill(byId("sent"), html("p", outcome(verdict), html("span.quiet", ` after ${number(performance.now() - began)} ms`)));
-  const { submitter, request } = byId("follow").elements;
-  [submitter.value, request.value] = [signed.submitter, signed.id];
-  await follow(submitter.value, request.value);
+  pointAt(transfer);
+  const verdict = await call("send", transfer).catch((error) => ({ outcome: "unknown", why: error.message }));
+  if (["unknown", "in_flight"].includes(verdict.outcome)) {
+    news.set(transfer.id, { why: "no certificate arrived in time", ...verdict });
+    fill(byId("outcome"));
+  } else {
+    unsettled.forget(transfer);
+    const took = html("span.quiet", ` after ${number(performance.now() - began)} ms`);
+    fill(byId("outcome"), html("p", outcome(verdict), took), html("p.note", "Transfer ", html("code", transfer.id)));
+    if (verdict.outcome !== "never_decided") follow(transfer);
+  }
+  return verdict.outcome;
 }
 
-function showUnknown(why) {
-  showUnsettled("Outcome unknown", why, "may have applied, or may yet");
+function drawUnsettled() {
+  const transfers = unsettled.all();
+  byId("send").firstElementChild.disabled = isSending || transfers.some(({ isPutOff }) => !isPutOff);
+  fill(byId("unsettled"), !isSending && transfers.map(notice));
 }
 
-function showInFlight(shards) {
-  const names = shards.map((shard) => `shard ${shard}`).join(" or ");
-  showUnsettled("In flight", `no certificate has come from ${names}`, "is decided at home, and will apply everywhere");
-}
-
-function showUnsettled(headline, why, fate) {
-  shut(true);
-  const giveUp = () => {
-    byId("send").reset();
-    unsettled.forget();
-    shut(false);
-    byId("sent").lastElementChild.remove();
+function notice(transfer) {
+  const { submitter, id, form, isPutOff } = transfer;
+  const { shards, why = "no answer has been seen" } = news.get(id) ?? {};
+  const [headline, cause, fate] = shards
+    ? ["In flight", `no certificate has come from shard ${shards.join(" or ")}`, "is decided at home, and will apply everywhere"]
+    : ["Outcome unknown", why, "may have applied, or may yet"];
+  const putOff = () => {
+    unsettled.keep({ ...transfer, isPutOff: true });
+    pointAt(transfer);
+    drawUnsettled();
+    byId("sent").focus();
   };
-  const { submitter, id } = unsettled.get();
-  fill(
-    byId("sent"),
-    html("p", html("b.warn", headline), `: ${why}. Transfer `, html("code", id),
-      ` of cooperative ${submitter} ${fate}. Sending it again cannot pay twice.`),
-    html("div.row", html("button.primary", { onclick: send }, "Send it again"), html("button", { onclick: giveUp }, "Follow it later")),
+  return html(
+    "div",
+    html("p", html("b.warn", headline), `: ${cause}. Transfer `, html("code", id), ` of cooperative ${submitter}, `, describe(form),
+      `, ${fate}. Sending it again cannot pay twice, but a new transfer can.`),
+    html("div.row",
+      html("button.primary", { onclick: () => whileSending(() => send(transfer)) }, "Send it again"),
+      isPutOff ? html("button", { onclick: () => followAnother(transfer) }, "Look it up") : html("button", { onclick: putOff }, "Follow it later")),
   );
 }
 
-function follow(submitter, id) {
-  const [cooperative, request] = [submitter, id].map((part) => encodeURIComponent(part.trim()));
-  const drawn = call(`transfers/${cooperative}/${request}`).then((path) => showPath(path, cooperative, request));
-  return answerIn("path", "Reading the blocks…", drawn);
+/** Puts a transfer's id in the form that follows one, where a reload puts it again. */
+function pointAt({ submitter, id }) {
+  const fields = byId("follow").elements;
+  [fields.submitter.value, fields.request.value] = [submitter, id];
+  followed.set({ submitter, id });
+  fill(byId("path"));
 }
 
-async function readBalance(account) {
-  const { balance, held, status, shard, height } = await call(`accounts/${encodeURIComponent(account)}`);
-  const asOf = `as of block ${number(height)} of shard ${shard}`;
-  return status === "unknown"
-    ? html("p", `There is no account ${account}, ${asOf}.`)
-    : [html("p.figure", money(balance)), html("p.note", `Account ${account} is ${status}, with ${money(held)} held, ${asOf}.`)];
+function followAnother(transfer) {
+  if (!isSending) fill(byId("outcome"));
+  follow(transfer);
+}
+
+function follow(transfer) {
+  const { submitter, id } = transfer;
+  pointAt(transfer);
+  const drawn = call(`transfers/${encodeURIComponent(submitter)}/${encodeURIComponent(id)}`).then((path) => {
+    if (unsettled.has(transfer)) {
+      unsettled.forget(transfer);
+      drawUnsettled();
+      if (byId("balance").hasChildNodes()) readBalance();
+    }
+    return showPath(path, submitter, id);
+  });
+  answerIn("path", "Reading the blocks…", drawn);
+}
+
+function readBalance() {
+  const account = byId("read").elements.account.value.trim();
+  if (!account) return;
+  const drawn = call(`accounts/${encodeURIComponent(account)}`).then(({ balance, held, status, shard, height }) => {
+    const asOf = `as of block ${number(height)} of shard ${shard}`;
+    return status === "unknown"
+      ? html("p", `There is no account ${account}, ${asOf}.`)
+      : [html("p.figure", money(balance)), html("p.note", `Account ${account} is ${status}, with ${money(held)} held, ${asOf}.`)];
+  });
+  answerIn("balance", "Reading…", drawn);
 }

@@ -1,14 +1,16 @@
 // One transfer's path: a lane for each shard, a dot for each block, and the evidence in a table.
 
-import { duration, html, list, money, number, svg, table } from "./dom.js";
+import { duration, html, list, money, number, scrolling, svg, table } from "./dom.js";
 
 /** The most legs that are spelled out on each side. */
 const NAMED_LEGS = 6;
 
 const [WIDTH, LEFT, RIGHT, LANE, RADIUS] = [880, 120, 40, 62, 11];
 
-export function outcome({ outcome, reason }) {
-  return outcome === "committed" ? html("b.good", "Committed") : html("b.bad", `Aborted: ${reason.replaceAll("_", " ")}`);
+export function outcome({ outcome, reason, account }) {
+  if (outcome === "committed") return html("b.good", "Committed");
+  if (outcome === "never_decided") return html("b.bad", "Too late: it never applied, and never will");
+  return html("b.bad", `Aborted: ${reason.replaceAll("_", " ")}`, account && ` (${account})`);
 }
 
 export function showPath(path, submitter, id) {
@@ -23,21 +25,21 @@ export function showPath(path, submitter, id) {
       : html("span.quiet", `linked by hash to ${1 + steps.findIndex((s) => s.shard === step.shard && s.signers)}`),
   ];
   return [
-    html("div.row.summary", html("p", outcome(path), body && describe(body)), body && download(body.receipt, id)),
+    html("div.row.summary", html("p", outcome(path), " · ", describe(body)), download(body.receipt, id)),
     html("p.note", "Transfer ", html("code", id), ` of cooperative ${submitter}.`),
     diagram(path),
-    table(["", "Block time", "Shard / block", "What the block holds", "Why it is final"], steps.map(row)),
+    table("The blocks", ["", "Block time", "Shard / block", "What the block holds", "Why it is final"], steps.map(row)),
     !is_whole && html("p.note", "Earlier blocks are not shown: they need the auditor's key, and replicas keep them only for a while."),
   ];
 }
 
-function describe({ debits, credits, reference }) {
+export function describe({ debits, credits, reference }) {
   const side = (legs) => {
     const named = legs.slice(0, NAMED_LEGS).map(([account, amount]) => `${account} (${money(amount)})`);
     return list(legs.length > NAMED_LEGS ? [...named, `${legs.length - NAMED_LEGS} more`] : named);
   };
-  if (debits.length === 0) return " · a change to an account";
-  return [` · from ${side(debits)} to ${side(credits)}`, reference && [" · ", html("q", html("bdi", reference))]];
+  if (debits.length === 0) return "a change to an account";
+  return [`from ${side(debits)} to ${side(credits)}`, reference && [" · ", html("q", html("bdi", reference))]];
 }
 
 function download(hex, id) {
@@ -95,7 +97,8 @@ function diagram(path) {
   const key = (kind) => html(`span.key.${kind}`, kind);
   return html(
     "figure",
-    svg("svg", { viewBox: `0 0 ${WIDTH} ${LANE * (lanes.length - 1 / 3)}`, role: "img" }, lanes.map(lane), arrows, steps.map(dot)),
+    scrolling("A diagram of the blocks",
+      svg("svg", { viewBox: `0 0 ${WIDTH} ${LANE * (lanes.length - 1 / 3)}`, role: "img" }, lanes.map(lane), arrows, steps.map(dot))),
     html("figcaption.legend", kinds.map(key),
       html("span.push", `${duration(spanMs)} of block time, from the signing`)),
   );

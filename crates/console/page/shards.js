@@ -2,9 +2,9 @@
 //
 // What is well is drawn quietly, so that colour on the page always means trouble.
 
-import { byId, count, duration, fill, html, list, number, svg, table } from "./dom.js";
+import { byId, count, duration, fill, html, list, number, redraw, svg, table } from "./dom.js";
 
-const WORST_FIRST = ["stalled", "fragile", "degraded", "healthy"];
+const WORST_FIRST = ["stalled", "doubtful", "fragile", "degraded", "healthy"];
 
 /** Beyond this many shards, tiles are small. */
 const ROOMY_SHARDS = 8;
@@ -41,6 +41,8 @@ export function drawVerdict({ shards }, audit, heldBack) {
   const isViolated = audit.latest?.balanced === false;
   const isSilent = replicas.every(({ state }) => state === "down");
   const stalled = isSilent ? "No replica answers this console." : ofShards("stalled", "is stalled", "are stalled");
+  const doubtful = ofShards("doubtful", "may be stalled: too few of its replicas vote", "may be stalled: too few of their replicas vote");
+  const unserved = [stalled, !isSilent && doubtful].filter(Boolean).join(" ");
   const serving = shards.length === 1 ? "The shard is serving." : `All ${shards.length} shards are serving.`;
   const troubles = [
     ofShards("fragile", "cannot lose another replica", "cannot lose another replica"),
@@ -52,15 +54,14 @@ export function drawVerdict({ shards }, audit, heldBack) {
     sentence("Shard", shards.filter(isMistimed).map((s) => s.shard), `dates its blocks ${BY_ANOTHER_CLOCK}`, `date their blocks ${BY_ANOTHER_CLOCK}`),
     sentence("Replica", replicas.filter(isMistimed).map((r) => r.id), `goes ${BY_ANOTHER_CLOCK}`, `go ${BY_ANOTHER_CLOCK}`),
   ].filter(Boolean);
-  const headline = [isViolated && "The audit found a violation.", stalled || serving].filter(Boolean).join(" ");
+  const headline = [isViolated && "The audit found a violation.", unserved || serving].filter(Boolean).join(" ");
   const detail = troubles.join(" ") || `All ${replicas.length} replicas are voting.`;
 
   const verdict = byId("verdict");
   const condition = isViolated ? "stalled" : sickest(shards).condition;
-  // A screen reader reads out every change.
-  if (verdict.textContent !== headline + detail) fill(verdict, html("strong", headline), detail);
+  redraw(verdict, html("strong", headline), detail);
   verdict.className = condition;
-  document.title = condition === "healthy" ? "Tallyport" : `${stalled || troubles[0] || headline} · Tallyport`;
+  document.title = condition === "healthy" ? "Tallyport" : `${unserved || troubles[0] || headline} · Tallyport`;
 }
 
 function sentence(noun, names, is, are) {
@@ -73,14 +74,13 @@ function sentence(noun, names, is, are) {
 export function drawHeldBack(heldBack) {
   const rows = heldBack.map(({ cooperative, shard, why }) => [html("b.warn", cooperative), shard, HINDRANCES[why]]);
   byId("held").hidden = rows.length === 0;
-  fill(byId("held-back"), table(["Cooperative", "Shard", "Why"], rows));
+  redraw(byId("held-back"), table("Who is being held back", ["Cooperative", "Shard", "Why"], rows));
 }
 
 export function drawShards(picture) {
   shown = picture;
   const { shards } = picture;
   const grid = byId("shards");
-  // The buttons stay, so that a click or the focus outlives a refresh.
   if (grid.children.length !== shards.length) {
     const choose = (shard) => {
       chosen = chosen === shard ? null : shard;
@@ -91,7 +91,7 @@ export function drawShards(picture) {
   }
   const open = shards[chosen] ?? sickest(shards);
   shards.forEach((shard, index) => drawTile(grid.children[index], shard, shard === open));
-  fill(byId("shard"), details(open));
+  redraw(byId("shard"), details(open));
 }
 
 function drawTile(tile, { shard, condition, block, rates, replicas }, isOpen) {
@@ -100,7 +100,7 @@ function drawTile(tile, { shard, condition, block, rates, replicas }, isOpen) {
   tile.setAttribute("aria-label", `Shard ${shard}, ${condition}`);
   const marks = replicas.map((replica, index) => mark(replica, index === block?.leader));
   const note = condition === "healthy" ? `${number(rates?.per_s)}/s` : condition;
-  fill(
+  redraw(
     tile,
     html("span.line", html("b", html("span.roomy", "Shard "), shard), html("span.rate", note)),
     html("span.line", marks),
@@ -129,8 +129,8 @@ function details({ shard, condition, block, rates, replicas }) {
   const room = block && ` It has ${block.spare_percent}% spare.`;
   const slowed = block?.behind.length > 0 && ` It holds back transfers to ${block.behind.length === 1 ? "shard" : "shards"} ${list(block.behind)}.`;
   return [
-    html("h3", `Shard ${shard} is ${condition}. `, html("span.quiet", facts, speed, room, slowed)),
-    table(["Replica", "State", "Block", "Lag", "View", "Where", ""], replicas.map(row)),
+    html("h3", `Shard ${shard} ${condition === "doubtful" ? "may be stalled" : `is ${condition}`}. `, html("span.quiet", facts, speed, room, slowed)),
+    table(`The replicas of shard ${shard}`, ["Replica", "State", "Block", "Lag", "View", "Where", ""], replicas.map(row)),
   ];
 }
 
@@ -159,12 +159,12 @@ export function drawBacklogs({ shards, backlogs }) {
     shards.map(({ shard }) => box("own", shard, shard)), filled, labels,
   );
   const legend = "Batches that a row's shard has sent, and a column's has yet to take. Red ones have waited two seconds.";
-  fill(byId("backlogs"), square, html("p", summary(backlogs, shards)), html("p.note", legend));
+  redraw(byId("backlogs"), square, html("p", summary(backlogs, shards)), html("p.note", legend));
 }
 
 /** A shard that shows no new block may have sent or been sent more than the console has seen. */
 function summary(backlogs, shards) {
-  const unseen = shards.filter(({ block, condition }) => !block || condition === "stalled").map(({ shard }) => shard);
+  const unseen = shards.filter(({ block, condition }) => !block || ["stalled", "doubtful"].includes(condition)).map(({ shard }) => shard);
   const doubt = unseen.length > 0 && html("b.warn", sentence("Shard", unseen, `shows ${UNSEEN}`, `show ${UNSEEN}`));
   const late = [...new Set(backlogs.filter(({ overdue }) => overdue).map(({ to }) => to))];
   const words = "left batches waiting";

@@ -1,6 +1,6 @@
 //! The routes. They serve the page alone, so amounts are as people see them; programs have the gateway.
 
-use std::sync::Arc;
+use std::{convert::Infallible, sync::Arc};
 
 use axum::{
     Json, Router,
@@ -11,10 +11,11 @@ use axum::{
 };
 use serde_json::{Value, json};
 use tallyport_client::Error;
-use tallyport_gateway::Scope;
+use tallyport_gateway::{Scope, Tls};
+use tokio::net::TcpListener;
 
 use crate::{
-    Console,
+    console::{Console, Shared},
     guard::{self, Caller, Refusal},
     metrics, money, page,
 };
@@ -22,9 +23,27 @@ use crate::{
 /// Room for a transfer with all the legs that one can have.
 const BODY_BYTES: usize = 256 << 10;
 
-pub type Shared = Arc<Console>;
+impl Console {
+    /// Serves for ever.
+    pub async fn serve(self, listener: TcpListener, tls: Option<Tls>) -> Infallible {
+        if let Some(pause) = self.audit_every {
+            tokio::spawn(self.auditor.clone().repeat(pause));
+        }
+        let (tokens, router) = (self.tokens.clone(), router(Arc::new(self)));
+        tallyport_gateway::serve(
+            listener,
+            tls,
+            router,
+            tokens,
+            Default::default(),
+            || Some(()),
+            |_| None,
+        )
+        .await
+    }
+}
 
-pub fn router(console: Shared) -> Router {
+fn router(console: Shared) -> Router {
     page::router()
         .route("/metrics", get(metrics::scrape))
         .route("/api/network", get(network))

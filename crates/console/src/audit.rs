@@ -6,6 +6,12 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tallyport_client::{Client, Error, unix_ms};
 use tallyport_ledger::audit::money;
+use tokio::time::sleep;
+
+/// The pause after an audit that could not finish doubles from the first to the second, since
+/// each try downloads the shards that do answer.
+const FIRST_RETRY: Duration = Duration::from_secs(2);
+const LONGEST_RETRY: Duration = Duration::from_secs(300);
 
 #[derive(Clone)]
 pub struct Auditor {
@@ -19,7 +25,7 @@ pub struct Report {
     checking: Option<usize>,
     pub latest: Option<Finding>,
     /// Why the audit after that one could not be finished. That never hides a violation.
-    obstacle: Option<String>,
+    pub obstacle: Option<String>,
 }
 
 #[derive(Clone, Serialize)]
@@ -52,15 +58,19 @@ impl Auditor {
 
     pub async fn repeat(self, pause: Duration) {
         loop {
-            self.clone().run().await;
-            tokio::time::sleep(pause).await;
+            let mut retry = FIRST_RETRY;
+            while !self.clone().run().await {
+                sleep(retry.min(pause)).await;
+                retry = LONGEST_RETRY.min(2 * retry);
+            }
+            sleep(pause).await;
         }
     }
 
-    /// Audits, unless an audit is running.
-    pub async fn run(self) {
+    /// Audits, unless an audit is running. Returns whether this one came to a finding.
+    pub async fn run(self) -> bool {
         match &mut self.report.lock().checking {
-            Some(_) => return,
+            Some(_) => return false,
             idle => *idle = Some(0),
         }
         let count =
@@ -83,5 +93,6 @@ impl Auditor {
             let time_ms = unix_ms();
             report.latest = Some(Finding { time_ms, balanced, details: Some(details) });
         }
+        report.obstacle.is_none()
     }
 }

@@ -23,7 +23,7 @@ use tallyport_client::Error;
 use tallyport_gateway::Scope;
 use tokio::time::timeout;
 
-use crate::api::Shared;
+use crate::console::Shared;
 
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \

@@ -1,6 +1,8 @@
 //! The whole network for Prometheus. Unlike a replica's own metrics, these are checked, so a liar
 //! can neither raise an alarm about others nor quiet one about its shard.
 
+use std::iter;
+
 use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
 use prometheus_client::{
     encoding::prometheus_text,
@@ -9,8 +11,8 @@ use prometheus_client::{
 };
 
 use crate::{
-    api::Shared,
     audit::Report,
+    console::Shared,
     picture::{self, Condition, Picture, Replica, Shard},
 };
 
@@ -22,7 +24,9 @@ pub async fn scrape(State(console): State<Shared>) -> impl IntoResponse {
     gauges.of_shards(&picture);
     gauges.of_replicas(&picture);
     gauges.of_clocks(&picture);
-    gauges.of_audit(&console.auditor.report(false));
+    if console.is_auditor {
+        gauges.of_audit(&console.auditor.report(false));
+    }
     let mut body = String::new();
     prometheus_text::encode(&mut body, &gauges.0).expect("a string takes anything");
     ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], body)
@@ -90,11 +94,13 @@ impl Gauges {
         );
     }
 
-    fn of_audit(&mut self, Report { latest, .. }: &Report) {
+    fn of_audit(&mut self, Report { latest, obstacle, .. }: &Report) {
         let balanced = latest.iter().map(|finding| (vec![], finding.balanced.into()));
         self.add("audit_balanced", "Whether the latest audit found all the money", balanced);
-        let time = latest.iter().map(|finding| (vec![], finding.time_ms as i64 / 1_000));
-        self.add("audit_timestamp_seconds", "When it ended", time);
+        let mut add = |name, help, value| self.add(name, help, iter::once((vec![], value)));
+        let ended = latest.as_ref().map_or(0, |finding| finding.time_ms as i64 / 1_000);
+        add("audit_timestamp_seconds", "When it ended, or 0 before the first", ended);
+        add("audit_unfinished", "Whether the latest try failed", obstacle.is_some().into());
     }
 
     fn add(&mut self, name: &str, help: &str, values: impl Iterator<Item = (Labels, i64)>) {

@@ -18,7 +18,7 @@ use tallyport_protocol::{
 };
 
 use crate::{
-    api::Shared,
+    console::Shared,
     guard::{Caller, Refusal, Spending},
     path::{self, Verdict},
 };
@@ -76,8 +76,9 @@ pub async fn send(
     Spending(signed): Spending<Signed>,
 ) -> Answer<Verdict> {
     let signed: SignedRequest = decode(&signed.request).map_err(Refusal::bad_input)?;
-    match console.client.submit(signed).await {
-        Ok(decided) => Ok(Json(decided.outcome().into())),
+    match console.client.submit(signed.clone()).await {
+        Ok(decided) => Ok(Json(Verdict::new(decided.outcome(), &signed.request))),
+        Err(Error::NeverDecided(_)) => Ok(Json(Verdict::NeverDecided)),
         // An earlier console may have sent what this one refuses.
         Err(Error::Unknown { .. } | Error::Refused) => Ok(Json(Verdict::Unknown)),
         Err(Error::InFlight { shards, .. }) => Ok(Json(Verdict::InFlight { shards })),

@@ -2,23 +2,17 @@
 
 use std::{
     collections::VecDeque,
-    iter::zip,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use futures::future::{join, join_all};
-use tallyport_client::{
-    Client, Pulse, PulseWatch,
-    health::{ShardHealth, survey},
-    unix_ms,
-};
-use tallyport_protocol::{Header, ShardId, StreamHead};
+use tallyport_client::{Client, PulseWatch};
 use tokio::sync::Mutex;
 
 use crate::{
     picture::{Picture, TrendPoint},
     rates::Rates,
+    sample::Sample,
 };
 
 /// For how long a picture is shown to everyone who asks.
@@ -29,29 +23,6 @@ const WINDOW: Duration = Duration::from_secs(6);
 
 /// For how long rates are remembered.
 const TREND_MS: u64 = 120_000;
-
-/// One round of answers.
-pub struct Sample {
-    pub taken: Instant,
-    pub time_ms: u64,
-    pub shards: Vec<ShardHealth>,
-    /// Each shard's, unless it is stalled.
-    pub pulses: Vec<Option<Pulse>>,
-    /// Each shard's highest tip in this round or any before it.
-    pub tips: Vec<Option<Arc<Tip>>>,
-}
-
-impl Sample {
-    pub fn tip(&self, shard: ShardId) -> Option<&Header> {
-        self.tips[shard.index()].as_ref().map(|tip| &tip.header)
-    }
-}
-
-/// A certified header, and the stream heads that it proves.
-pub struct Tip {
-    pub header: Header,
-    pub streams: Vec<StreamHead>,
-}
 
 pub struct Observer {
     client: Client,
@@ -80,7 +51,7 @@ impl Observer {
             return fresh.clone();
         }
         let Memory { samples, watches, trend, picture } = &mut *memory;
-        let now = self.sample(samples.back(), watches).await;
+        let now = Sample::take(&self.client, samples.back(), watches).await;
         let then = samples.iter().find(|sample| now.taken - sample.taken <= WINDOW);
         let rates = then.map(|then| Rates::of_each_shard(then, &now));
         trend.retain(|point| now.time_ms.saturating_sub(point.time_ms) <= TREND_MS);
@@ -90,22 +61,5 @@ impl Observer {
         samples.retain(|sample| now.taken - sample.taken <= WINDOW);
         samples.push_back(now);
         picture.insert((Instant::now(), Arc::new(drawn))).1.clone()
-    }
-
-    async fn sample(&self, last: Option<&Sample>, watches: &mut [PulseWatch]) -> Sample {
-        let (taken, time_ms) = (Instant::now(), unix_ms());
-        let watches = zip(watches, self.client.network().shards());
-        let pulses = watches.map(|(watch, shard)| watch.read(&self.client, shard));
-        let (shards, pulses) = join(survey(&self.client), join_all(pulses)).await;
-        let highest = |shard: &ShardHealth| {
-            let whole = shard.statuses().filter(|status| !status.streams.is_empty());
-            let told = whole.filter_map(|status| Some((&status.tip.as_ref()?.header, status)));
-            let told = told.max_by_key(|(header, _)| header.height).map(|(header, status)| {
-                Arc::new(Tip { header: header.clone(), streams: status.streams.clone() })
-            });
-            let known = last.and_then(|last| last.tips[shard.shard.index()].clone());
-            told.into_iter().chain(known).max_by_key(|tip| tip.header.height)
-        };
-        Sample { taken, time_ms, tips: shards.iter().map(highest).collect(), shards, pulses }
     }
 }

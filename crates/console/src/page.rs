@@ -4,7 +4,7 @@ use axum::{Router, http::header::CONTENT_TYPE, routing::get};
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 10] = [
+const FILES: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/console.css", "text/css; charset=utf-8", include_str!("../page/console.css")),
     ("/icon.svg", "image/svg+xml", include_str!("../page/icon.svg")),
@@ -14,6 +14,7 @@ const FILES: [(&str, &str, &str); 10] = [
     ("/main.js", SCRIPT, include_str!("../page/main.js")),
     ("/money.js", SCRIPT, include_str!("../page/money.js")),
     ("/path.js", SCRIPT, include_str!("../page/path.js")),
+    ("/records.js", SCRIPT, include_str!("../page/records.js")),
     ("/shards.js", SCRIPT, include_str!("../page/shards.js")),
 ];
 

@@ -38,8 +38,16 @@ pub struct Path {
 #[serde(tag = "outcome", rename_all = "snake_case")]
 pub enum Verdict {
     Committed,
-    Aborted { reason: Reason, leg: u16 },
-    InFlight { shards: Vec<ShardId> },
+    /// With the account at fault, unless none is.
+    Aborted {
+        reason: Reason,
+        account: Option<AccountId>,
+    },
+    /// It came too late for any block, and a quorum of its home says so.
+    NeverDecided,
+    InFlight {
+        shards: Vec<ShardId>,
+    },
     Unknown,
 }
 
@@ -116,8 +124,9 @@ pub async fn trace(client: &Client, key: RequestKey) -> Result<Path, Error> {
     let is_whole = walks.iter().all(|walk| walk.blocks_left > 0);
     let mut steps = Vec::from_iter(walks.into_iter().flat_map(|walk| walk.steps.into_values()));
     steps.sort_by_key(|step| step.time_ms);
-    let body = Body::new(&found.receipt());
-    let verdict = found.decision().outcome.into();
+    let receipt = found.receipt();
+    let verdict = Verdict::new(found.decision().outcome, &receipt.request);
+    let body = Body::new(&receipt);
     Ok(Path { verdict, home, made_ms: key.id.time_ms(), body, steps, is_whole })
 }
 
@@ -258,11 +267,10 @@ impl Body {
     }
 }
 
-impl From<Outcome> for Verdict {
-    fn from(outcome: Outcome) -> Self {
-        match outcome {
-            Outcome::Committed => Self::Committed,
-            Outcome::Aborted { reason, leg } => Self::Aborted { reason, leg },
-        }
+impl Verdict {
+    pub fn new(outcome: Outcome, request: &Request) -> Self {
+        let Outcome::Aborted { reason, leg } = outcome else { return Self::Committed };
+        let account = request.account_of(leg).filter(|_| reason != Reason::Expired);
+        Self::Aborted { reason, account }
     }
 }

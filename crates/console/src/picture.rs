@@ -17,8 +17,8 @@ use tallyport_protocol::{
 };
 
 use crate::{
-    observer::Sample,
     rates::{Figures, Rates},
+    sample::Sample,
 };
 
 /// A batch that has waited this long for its receiver is overdue, and so is a block that a replica lacks.
@@ -67,6 +67,8 @@ pub enum Condition {
     Degraded,
     /// It serves, and cannot.
     Fragile,
+    /// It had a pulse seconds ago, but too few of its replicas now say that they vote.
+    Doubtful,
     /// It has no pulse, so it would decide nothing.
     Stalled,
 }
@@ -184,8 +186,10 @@ impl Shard {
         let clock = pulse.map(|pulse| pulse.ahead_ms);
         let clock =
             clock.map(|ms| ClockError { ahead_ms: ms, is_wrong: is_date_wrong(network, ms) });
+        let voting = replicas.iter().filter(|replica| replica.state == State::Voting).count();
         let condition = match replicas.iter().filter(|replica| replica.is_sound()).count() {
             _ if pulse.is_none() => Condition::Stalled,
+            _ if voting < QUORUM => Condition::Doubtful,
             REPLICAS => Condition::Healthy,
             ..=QUORUM => Condition::Fragile,
             _ => Condition::Degraded,

@@ -9,7 +9,7 @@ use serde::Serialize;
 use tallyport_client::health::ShardHealth;
 use tallyport_protocol::{Work, wire::Status};
 
-use crate::observer::Sample;
+use crate::sample::Sample;
 
 const CLASSES: usize = Work::WAIT_BOUNDS_MS.len() + 1;
 

@@ -20,6 +20,8 @@ from playwright.sync_api import Browser, Page, expect, sync_playwright
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", Path(__file__).parents[3] / "target"))
 BINARY = TARGET / "debug/tallyport"
 
+OPENING = 1_000_000
+
 # Only a hang takes this long.
 PATIENCE_MS = 120_000
 
@@ -48,6 +50,22 @@ def ask(url: str, path: str, body: object = None, **headers: str) -> tuple[int, 
     connection.request(method, path, sent, {"Content-Type": "application/json", **headers})
     answer = connection.getresponse()
     return answer.status, answer.read().decode()
+
+
+def bearer(token: str) -> dict[str, str]:
+    return {"Authorization": f"Bearer {token}"}
+
+
+def form(payer: str, payee: str) -> Any:
+    return {"debits": [[payer, "1.00"]], "credits": [[payee, "1.00"]], "reference": ""}
+
+
+def send(page: Page, payer: str, payee: str, amount: str, reference: str = "") -> None:
+    for side, account in (("From", payer), ("To", payee)):
+        page.get_by_label(f"{side} account").fill(account)
+        page.get_by_label(f"{side} amount").fill(amount)
+    page.get_by_placeholder("Reference").fill(reference)
+    page.get_by_role("button", name="Send", exact=True).click()
 
 
 @dataclass
@@ -108,10 +126,10 @@ def browser() -> Iterator[Browser]:
 def page(browser: Browser) -> Iterator[Page]:
     """A tab whose uncaught errors, and breaches of the security policy, fail the test."""
     errors: list[str] = []
-    page = browser.new_page()
+    page = browser.new_context().new_page()
     page.set_default_timeout(PATIENCE_MS)
     page.on("pageerror", lambda error: errors.append(error.message))
     page.on("console", lambda said: errors.append(said.text) if "violates" in said.text else None)
     yield page
-    page.close()
+    page.context.close()
     assert errors == []

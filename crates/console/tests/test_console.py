@@ -7,26 +7,19 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import BINARY, PATIENCE_MS, Network, announcement, ask, running
+from conftest import (
+    BINARY,
+    OPENING,
+    PATIENCE_MS,
+    Network,
+    announcement,
+    ask,
+    bearer,
+    form,
+    running,
+    send,
+)
 from playwright.sync_api import Locator, Page, Route, expect
-
-OPENING = 1_000_000
-
-
-def bearer(token: str) -> dict[str, str]:
-    return {"Authorization": f"Bearer {token}"}
-
-
-def form(payer: str, payee: str) -> Any:
-    return {"debits": [[payer, "1.00"]], "credits": [[payee, "1.00"]], "reference": ""}
-
-
-def send(page: Page, payer: str, payee: str, amount: str, reference: str = "") -> None:
-    for side, account in (("From", payer), ("To", payee)):
-        page.get_by_label(f"{side} account").fill(account)
-        page.get_by_label(f"{side} amount").fill(amount)
-    page.get_by_placeholder("Reference").fill(reference)
-    page.get_by_role("button", name="Send", exact=True).click()
 
 
 def test_a_transfer_is_sent_and_its_path_is_that_of_its_receipt(
@@ -65,7 +58,8 @@ def test_a_transfer_is_sent_and_its_path_is_that_of_its_receipt(
 def test_an_abort_shows_the_vote_that_caused_it(network: Network, page: Page) -> None:
     page.goto(f"{network.url}/#token={network.token('spend')}")
     send(page, "1:8", "2:4000", "1.00")
-    expect(page.locator("#sent")).to_contain_text("Aborted: unknown account")
+    expect(page.locator("#sent")).to_contain_text("Aborted: unknown account (2:4000)")
+    expect(page.locator("#path")).to_contain_text("Aborted: unknown account (2:4000)")
     expect(page.locator("#path")).to_contain_text("Shard 2's no. The decision: abort.")
 
 
@@ -225,6 +219,8 @@ def test_the_alert_rules_name_only_metrics_that_exist(network: Network) -> None:
     served = "".join(ask(url, "/metrics")[1] for url in (network.url, monitor, gateway))
     named = set(re.findall(r"tallyport_\w+", rules))
     assert named and named <= set(re.findall(r"tallyport_\w+", served))
+    syncs = re.findall(r"(?m)^tallyport_replica_log_sync\S+ (\S+)", served)
+    assert len(syncs) == 2 and all(float(value) > 0 for value in syncs)
 
 
 def test_a_killed_replica_shows_and_so_does_a_stalled_shard(network: Network, page: Page) -> None:
@@ -239,9 +235,11 @@ def test_a_killed_replica_shows_and_so_does_a_stalled_shard(network: Network, pa
     network.kill("2-4")
     expect(verdict).to_contain_text("Shard 2 cannot lose another replica")
     network.kill("2-5")
+    three_down = "() => /2-5 are down/.test(verdict.textContent) && verdict.textContent"
+    assert "serving" not in page.wait_for_function(three_down).json_value()
     expect(page).to_have_title("Shard 2 is stalled. · Tallyport")
     send(page, "0:9", "2:9", "1.00")
-    expect(page.locator("#sent")).to_contain_text("Aborted: shard unavailable")
+    expect(page.locator("#sent")).to_contain_text("Aborted: shard unavailable (2:9)")
     expect(page.locator("#backlogs")).to_contain_text("Shard 2 has left batches waiting")
     metrics = ask(network.url, "/metrics")[1]
     assert 'tallyport_shard_serving{shard="2"} 0' in metrics

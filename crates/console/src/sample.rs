@@ -1,0 +1,51 @@
+//! What every replica says at one moment, and each shard's pulse.
+
+use std::{iter::zip, sync::Arc, time::Instant};
+
+use futures::future::{join, join_all};
+use tallyport_client::{
+    Client, Pulse, PulseWatch,
+    health::{ShardHealth, survey},
+    unix_ms,
+};
+use tallyport_protocol::{Header, ShardId, StreamHead};
+
+/// One round of answers.
+pub struct Sample {
+    pub taken: Instant,
+    pub time_ms: u64,
+    pub shards: Vec<ShardHealth>,
+    /// Each shard's, unless it is stalled.
+    pub pulses: Vec<Option<Pulse>>,
+    /// Each shard's highest tip in this round or any before it.
+    pub tips: Vec<Option<Arc<Tip>>>,
+}
+
+impl Sample {
+    pub async fn take(client: &Client, last: Option<&Self>, watches: &mut [PulseWatch]) -> Self {
+        let (taken, time_ms) = (Instant::now(), unix_ms());
+        let watches = zip(watches, client.network().shards());
+        let pulses = watches.map(|(watch, shard)| watch.read(client, shard));
+        let (shards, pulses) = join(survey(client), join_all(pulses)).await;
+        let highest = |shard: &ShardHealth| {
+            let whole = shard.statuses().filter(|status| !status.streams.is_empty());
+            let told = whole.filter_map(|status| Some((&status.tip.as_ref()?.header, status)));
+            let told = told.max_by_key(|(header, _)| header.height).map(|(header, status)| {
+                Arc::new(Tip { header: header.clone(), streams: status.streams.clone() })
+            });
+            let known = last.and_then(|last| last.tips[shard.shard.index()].clone());
+            told.into_iter().chain(known).max_by_key(|tip| tip.header.height)
+        };
+        Self { taken, time_ms, tips: shards.iter().map(highest).collect(), shards, pulses }
+    }
+
+    pub fn tip(&self, shard: ShardId) -> Option<&Header> {
+        self.tips[shard.index()].as_ref().map(|tip| &tip.header)
+    }
+}
+
+/// A certified header, and the stream heads that it proves.
+pub struct Tip {
+    pub header: Header,
+    pub streams: Vec<StreamHead>,
+}
