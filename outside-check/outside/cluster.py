@@ -418,7 +418,8 @@ class Cluster:
             .rpartition("\n")[2][:400]
         )
 
-    def kill(self, *nodes, power_cut=False):
+    def kill(self, *nodes, power_cut=False, reboot=False):
+        """A reboot or a power cut loses a replica's marker, as removing its `pid` file does."""
         processes = []
         for node in nodes:
             node.lock.acquire()
@@ -431,6 +432,9 @@ class Cluster:
             node.ready.clear()
         for process in processes:
             process.wait()
+        for node in nodes if reboot or power_cut else ():
+            if node in self.replicas:
+                (node.folder / "pid").unlink(missing_ok=True)
         for step in (Disk.cut_power, Disk.restore_power) if power_cut else ():
             for node in nodes:
                 step(node.disk)

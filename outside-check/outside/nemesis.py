@@ -297,7 +297,7 @@ def blackouts(nemesis):
     cluster = nemesis.cluster
     while nemesis.wait(8, 16):
         nodes = nemesis.random.choice((cluster.nodes, cluster.nodes, cluster.replicas))
-        cluster.kill(*nodes, power_cut="disks" in cluster.scenario.needs)
+        cluster.kill(*nodes, power_cut="disks" in cluster.scenario.needs, reboot=True)
         nemesis.wait(0.1, 3)
         for node in nemesis.random.sample(nodes, len(nodes)):
             cluster.start(node)

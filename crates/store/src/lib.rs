@@ -17,4 +17,4 @@ mod waiters;
 pub use disk::MemoryDisk;
 pub use disk::{Disk, FileDisk, Io, SECTOR_BYTES};
 pub use error::StoreError;
-pub use log::{Log, LogConfig, MAX_RECORD_BYTES, Position, Replay, Syncs, Writer};
+pub use log::{Fingerprint, Log, LogConfig, MAX_RECORD_BYTES, Position, Replay, Syncs, Writer};

@@ -38,7 +38,7 @@ pub enum Faults {
     Liars,
     /// Three replicas of one shard are paused for 20 s, a third of the way in.
     ShardOutage,
-    /// Every replica is killed a third of the way in, and started again a second later.
+    /// Every replica is killed a third of the way in, and started again a second later, as after a reboot.
     Blackout,
     /// One replica per shard at a time comes back with an empty, an old or a corrupted disk.
     Amnesia,
@@ -83,6 +83,8 @@ pub struct Strike {
     pub back_after_us: Option<u64>,
     /// The most replicas of the shard that may be out once it is done. Otherwise it is left undone.
     pub most_out: usize,
+    /// Whether a replica that is killed also loses its marker, as it does when its machine reboots.
+    pub reboots: bool,
 }
 
 impl Faults {
@@ -132,6 +134,7 @@ impl Draw {
             harm: if self.rng.random_ratio(1, 4) { Harm::Kill } else { Harm::Pause },
             back_after_us: Some(CHURN_ABSENCE_US),
             most_out: TOLERATED,
+            reboots: false,
         };
         self.strikes.push(strike);
     }
@@ -143,7 +146,7 @@ impl Draw {
         let most_out = if count <= TOLERATED { TOLERATED } else { REPLICAS.into() };
         self.strikes.extend(indexes.into_iter().take(count).map(|index| {
             let target = Target::Replica(index);
-            Strike { at_us, shard, target, harm, back_after_us: back_us, most_out }
+            Strike { at_us, shard, target, harm, back_after_us: back_us, most_out, reboots: false }
         }));
     }
 
@@ -153,9 +156,11 @@ impl Draw {
     }
 
     fn blackout(&mut self, at_us: u64) {
+        let first = self.strikes.len();
         for shard in 0..self.shards {
             self.group(at_us, shard, REPLICAS.into(), Harm::Kill, Some(REPAIR_US));
         }
+        self.strikes[first..].iter_mut().for_each(|strike| strike.reboots = true);
     }
 
     /// Goes round the kinds of damage, so that a short run has them all.
@@ -166,7 +171,15 @@ impl Draw {
         {
             let target = Target::Replica(self.rng.random_range(0..REPLICAS));
             let back_after_us = Some(REPAIR_US);
-            self.strikes.push(Strike { at_us, shard, target, harm, back_after_us, most_out: 1 });
+            self.strikes.push(Strike {
+                at_us,
+                shard,
+                target,
+                harm,
+                back_after_us,
+                most_out: 1,
+                reboots: false,
+            });
         }
     }
 
@@ -182,6 +195,7 @@ impl Draw {
                 harm: Harm::Restart,
                 back_after_us: Some(0),
                 most_out: TOLERATED + 1,
+                reboots: false,
             });
         }
     }

@@ -50,6 +50,11 @@ pub fn inflict(harm: Harm, replica: &Path) -> io::Result<()> {
     }
 }
 
+/// Does to the replica's marker what a reboot would. A marker is good only beside the `pid` file of its writer.
+pub fn void_marker(replica: &Path) -> io::Result<()> {
+    fs::remove_file(replica.join("pid"))
+}
+
 /// A file that does not exist yet is created, with nothing but garbage.
 fn garble(path: &Path) -> io::Result<()> {
     let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;

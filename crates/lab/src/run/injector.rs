@@ -115,6 +115,9 @@ impl<'a> Injector<'a> {
         let from_us = clock.now_us();
         // If that fails the replica is gone already, and stays counted as out.
         self.harm(victim, harm).await?;
+        if strike.reboots {
+            self.on_folder(victim, damage::void_marker).await?;
+        }
         let (mut started_us, mut until_us) = (None, None);
         if let Some(back_after_us) = back_after_us {
             sleep_until(clock.instant(from_us + back_after_us)).await;

@@ -128,6 +128,7 @@ impl Consensus {
         cx: &mut Context<'_>,
         overheard: impl Iterator<Item = (u8, Vec<u8>)>,
     ) -> BoxFuture<'static, ()> {
+        cx.storage.marker().begin(cx.chain.tip().view);
         let setup = engine::Setup {
             network: cx.host.network.clone(),
             me: cx.host.me,

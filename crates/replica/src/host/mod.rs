@@ -4,12 +4,14 @@
 //! |---|---|
 //! | `parts` | What a replica is given: links, a disk, a clock, randomness and keys |
 //! | `process` | The real ones, for a replica that runs as a process |
+//! | `marker_file` | Where a process keeps its marker |
 //! | `chores` | Work that goes on beside the loop |
 //! | `messages` | What replicas say to each other |
 //! | `inspection`, `monitor` | What a replica says about itself, and the HTTP port on which it does |
 
 pub(crate) mod chores;
 pub(crate) mod inspection;
+mod marker_file;
 pub mod messages;
 #[expect(clippy::disallowed_methods, reason = "only a real process has a monitor")]
 mod monitor;

@@ -3,6 +3,7 @@
 use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyport_archive::Store;
 use tallyport_ledger::GenesisError;
@@ -40,6 +41,8 @@ pub struct Parts<L> {
     pub probes: Probes,
     /// Its disk.
     pub disk: Arc<dyn Disk>,
+    /// Where its machine keeps its marker. Without this, it takes every start for a reboot.
+    pub marker: Option<Arc<dyn MarkerStore>>,
     /// The object store that has its archive.
     pub store: Arc<dyn Store>,
     /// Where it keeps and reads its history. Without this, that too is part of its one future.
@@ -65,6 +68,7 @@ impl<L> Parts<L> {
             events,
             probes,
             disk,
+            marker,
             store,
             background,
             clock,
@@ -83,11 +87,53 @@ impl<L> Parts<L> {
             events,
             probes,
             disk,
+            marker,
             store,
             background,
             clock,
             seed,
         }
+    }
+}
+
+/// A few bytes of a machine's memory, which outlast a process and not a boot. They are for one replica's key, and
+/// nothing that puts back an old disk may put them back.
+pub trait MarkerStore: Send + Sync + 'static {
+    /// The time since the machine started.
+    fn uptime(&self) -> Duration;
+
+    /// What was last written, whole, unless that is lost.
+    fn read(&self) -> Option<Vec<u8>>;
+
+    /// Replaces that with at most 4,000 bytes, or else loses it. Fails only if it could do neither.
+    fn write(&self, bytes: &[u8]) -> io::Result<()>;
+}
+
+/// The [`MarkerStore`] of a simulated machine. A reboot makes a new one.
+pub struct MemoryMarker {
+    clock: Box<dyn Clock>,
+    bytes: Mutex<Option<Vec<u8>>>,
+}
+
+impl MemoryMarker {
+    /// An empty one, whose uptime is by this clock.
+    pub fn new(clock: impl Clock) -> Arc<Self> {
+        Arc::new(Self { clock: Box::new(clock), bytes: Mutex::default() })
+    }
+}
+
+impl MarkerStore for MemoryMarker {
+    fn uptime(&self) -> Duration {
+        self.clock.elapsed()
+    }
+
+    fn read(&self) -> Option<Vec<u8>> {
+        self.bytes.lock().clone()
+    }
+
+    fn write(&self, bytes: &[u8]) -> io::Result<()> {
+        *self.bytes.lock() = Some(bytes.to_vec());
+        Ok(())
     }
 }
 

@@ -25,7 +25,7 @@ use crate::{
     Error, Honest, Limits, Parts, Probes,
     backup::{Installer, Purpose},
     format,
-    host::monitor::Monitor,
+    host::{marker_file::MarkerFile, monitor::Monitor},
     serve,
 };
 
@@ -171,7 +171,8 @@ impl Folder {
                 let mut interrupt = signal(SignalKind::interrupt())?;
                 let mut terminate = signal(SignalKind::terminate())?;
                 let (links, events) = tcp::listen(network.clone(), key.clone()).await?;
-                fs::write(path.join("pid"), format!("{}\n", std::process::id()))?;
+                let announce = || fs::write(path.join("pid"), format!("{}\n", std::process::id()));
+                let marker = MarkerFile::open(&path, &network, &key.public(), announce)?;
                 _ = coalescer.set(links.coalescer());
                 let tag_keys = TagKeys::new(network.clone(), id, key.clone());
                 tokio::spawn(end_huge_pages());
@@ -191,6 +192,7 @@ impl Folder {
                     events,
                     probes,
                     disk,
+                    marker: marker.map(|it| Arc::new(it) as _),
                     store,
                     background: Some(background.handle().clone()),
                     clock: Arc::new(TokioClock::default()),

@@ -1,6 +1,6 @@
 //! What is done after every event, on every tick, and for every final block.
 
-use std::time::Duration;
+use std::{iter, time::Duration};
 
 use futures::{FutureExt, TryFutureExt};
 use tallyport_ledger::Branch;
@@ -95,11 +95,21 @@ impl Node {
         let (amnesia, now) = (self.storage.has_amnesia(), self.host.clock.elapsed());
         if let Some(overheard) = self.sync.rejoin_if_ready(self.host.me, &self.chain, amnesia, now)
         {
-            // The blocks that it has caught up with may be in nothing but the log's buffer.
-            self.storage.history().owe_sync();
-            let engine = self.with_consensus(|consensus, cx| consensus.start(cx, overheard));
-            self.chores.start(engine.map(|()| Err(Error::Stopped("consensus engine"))));
+            self.start_engine(overheard);
         }
+    }
+
+    /// Starts it at once, since the marker shows that no vote has been lost.
+    pub(super) fn carry_on(&mut self) {
+        self.post.deliver(self.sync.carry_on(&self.chain));
+        self.start_engine(iter::empty());
+    }
+
+    fn start_engine(&mut self, overheard: impl Iterator<Item = (u8, Vec<u8>)>) {
+        // The blocks that it has caught up with may be in nothing but the log's buffer.
+        self.storage.history().owe_sync();
+        let engine = self.with_consensus(|consensus, cx| consensus.start(cx, overheard));
+        self.chores.start(engine.map(|()| Err(Error::Stopped("consensus engine"))));
     }
 
     fn tick(&mut self, now: Duration) {
@@ -116,6 +126,8 @@ impl Node {
             }
         }
         if self.consensus.is_voting() {
+            // A shard that is stalled needs no new vote, and the marker must not expire for that.
+            self.storage.marker().renew();
             let interval = self.pacemaker.pace().interval() + self.pacemaker.pace().leeway();
             self.post.deliver(self.relay.due_copies(&self.host, &self.chain, interval));
         } else {

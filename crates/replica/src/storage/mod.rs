@@ -6,10 +6,12 @@
 //! |---|---|
 //! | `recovery` | The write-ahead log and the other files, and how a replica starts from them |
 //! | `checkpoint` | Snapshots, which let the log be pruned |
+//! | `marker` | What the machine's memory keeps, to show that the log has lost no vote |
 //! | `backup` | The copy of the state in the archive |
 
 pub mod backup;
 mod checkpoint;
+pub(crate) mod marker;
 pub(crate) mod recovery;
 
 use std::{sync::Arc, time::Duration};
@@ -29,10 +31,11 @@ pub(crate) use self::checkpoint::Saved;
 use self::{
     backup::{Found, Look, Shipper, Step},
     checkpoint::Checkpoints,
+    marker::{Mark, Marker},
     recovery::{AMNESIA, Identity, Record, Recovered},
 };
 use crate::{
-    Error,
+    Error, MarkerStore,
     chain::{Chain, Finalized},
     consensus::engine::Journal,
     host::Host,
@@ -43,6 +46,7 @@ pub(crate) struct Storage {
     disk: Arc<dyn Disk>,
     log: Log,
     journal: Journal,
+    marker: Marker,
     history: History,
     checkpoints: Checkpoints,
     shipper: Shipper,
@@ -62,6 +66,8 @@ pub(crate) struct Opened {
     pub wants: Wants,
     /// Whether the disk failed to read the snapshot, which is then [tried again](Storage::reread_snapshot).
     pub is_snapshot_unread: bool,
+    /// The last process's marker, if that shows that no vote has been lost.
+    pub mark: Option<Mark>,
 }
 
 impl Storage {
@@ -69,23 +75,29 @@ impl Storage {
     pub async fn open(
         Host { network, me, limits, clock, .. }: &Host,
         disk: Arc<dyn Disk>,
+        marker: Option<Arc<dyn MarkerStore>>,
         store: Arc<dyn Store>,
         opening: Option<OpeningBalances>,
         rng: &mut impl CryptoRng,
     ) -> Result<Opened, Error> {
-        let began = clock.elapsed();
+        let (began, mark) = (clock.elapsed(), marker.as_deref().and_then(Mark::read));
         let identity = Identity::of(network, *me);
         let is_named = identity.check(&disk, &**clock).await?;
         let archive = Archive::new(store, network.clone(), me.shard);
         let (history, wants) =
             recovery::open_history(&archive, *me, limits, &disk, clock, rng).await?;
+        let sought = mark.as_ref().map(|mark| mark.log.clone());
         let replayed =
-            recovery::replay(network, *me, opening, limits, &disk, &history, rng).await?;
+            recovery::replay(network, *me, opening, limits, (&disk, sought), &history, rng).await?;
+        let mark = mark.filter(|_| replayed.has_found());
         if !is_named {
             identity.claim(&disk, &history).await?;
         }
-        let Recovered { chain, log, writer, journal, checkpoint, amnesia, is_snapshot_unread } =
+        let Recovered { chain, log, writer, sections, checkpoint, amnesia, is_snapshot_unread } =
             recovery::recover(replayed, network, limits, &disk, &history).await?;
+        let mark = mark.filter(|mark| !amnesia && mark.is_reached_by(&chain));
+        let marker = Marker::new(marker, log.clone());
+        let journal = Journal::new(log.clone(), marker.clone(), sections);
         Record::Owner(identity).append_to(&log);
         let replayed_bytes = checkpoint.map(|start| log.end().bytes_since(start));
         let took_ms = (clock.elapsed() - began).as_millis() as u64;
@@ -99,13 +111,14 @@ impl Storage {
             disk,
             log,
             journal,
+            marker,
             history,
             checkpoints,
             shipper,
             amnesia,
             is_marking: false,
         };
-        Ok(Opened { storage, chain, writer, wants, is_snapshot_unread })
+        Ok(Opened { storage, chain, writer, wants, is_snapshot_unread, mark })
     }
 
     pub fn log(&self) -> &Log {
@@ -115,6 +128,10 @@ impl Storage {
     /// The part of the log that is the engine's.
     pub fn journal(&self) -> &Journal {
         &self.journal
+    }
+
+    pub fn marker(&self) -> &Marker {
+        &self.marker
     }
 
     pub fn history(&self) -> &History {

@@ -23,7 +23,7 @@ use tallyport_protocol::{
     Block, Certificate, Certified, Digest, Domain, Network, OpeningBalances, ReplicaId, ShardId,
     decode, decode_first, decode_within, encode, with_encoding,
 };
-use tallyport_store::{Disk, Log, LogConfig, Position, Replay, StoreError, Writer};
+use tallyport_store::{Disk, Fingerprint, Log, LogConfig, Position, Replay, StoreError, Writer};
 
 use crate::{
     Error, Limits,
@@ -70,7 +70,8 @@ pub(crate) struct Recovered {
     pub chain: Chain,
     pub log: Log,
     pub writer: Writer,
-    pub journal: Journal,
+    /// The engine's journal.
+    pub sections: Sections,
     /// Where the log goes on from the snapshot; `None` if it is new, and a snapshot is owed.
     pub checkpoint: Option<Position>,
     /// Whether it knows that it may have forgotten votes.
@@ -173,8 +174,7 @@ pub(crate) async fn recover(
             Log::create(disk.clone(), log_config(limits)).await?
         }
     };
-    let journal = Journal::new(log.clone(), sections);
-    Ok(Recovered { chain, log, writer, journal, checkpoint, amnesia, is_snapshot_unread })
+    Ok(Recovered { chain, log, writer, sections, checkpoint, amnesia, is_snapshot_unread })
 }
 
 /// What a disk's snapshot and log lead to.
@@ -195,6 +195,11 @@ impl Replayed {
         (self.rest.is_some() && view > 0).then_some(view)
     }
 
+    /// Whether the log has the contents that were sought.
+    pub fn has_found(&self) -> bool {
+        self.rest.as_ref().is_some_and(Replay::has_found)
+    }
+
     /// Lets go of the log.
     pub fn into_chain(self) -> Chain {
         self.chain
@@ -208,7 +213,7 @@ pub(crate) async fn replay(
     me: ReplicaId,
     opening: Option<OpeningBalances>,
     limits: &Limits,
-    disk: &Arc<dyn Disk>,
+    (disk, sought): (&Arc<dyn Disk>, Option<Fingerprint>),
     history: &History,
     rng: &mut impl CryptoRng,
 ) -> Result<Replayed, Error> {
@@ -229,6 +234,7 @@ pub(crate) async fn replay(
     let (mut sections, mut checkpoint) = (Sections::new(), None);
     let mut rest = Log::open(disk.clone(), log_config(limits)).await?;
     if let Some(replay) = &mut rest {
+        sought.into_iter().for_each(|it| replay.look_for(it));
         let saved_height = chain.tip().height;
         while let Some((position, bytes)) = replay.next().await? {
             match decode_within(&bytes, OWN_ROOM_BYTES).map_err(|_| Error::ForeignData)? {

@@ -1,7 +1,7 @@
 //! When a replica that has started may vote.
 //!
-//! A disk that was rolled back looks like a good one, so on every start a replica assumes that it
-//! may have forgotten votes. It follows the shard without voting, until one of two things happens.
+//! A disk that was rolled back looks like a good one, so unless its [marker](crate::storage::marker) shows otherwise,
+//! a replica assumes that it may have forgotten votes. It follows the shard without voting, until one of two things happens.
 //!
 //! **Its nonce is final.** It draws a nonce, and asks its peers to put it in a block. The engine
 //! starts above that block's view. That is safe whatever became of the disk. The block was proposed
@@ -252,6 +252,12 @@ impl Synchronizer {
     /// The view of a verified certificate, if that has a vote of ours which the log has lost, and that still matters.
     pub fn lost_vote(&self, me: ReplicaId, view: u64, certificate: &Certificate) -> Option<u64> {
         self.rejoin.as_ref()?.has_lost(me, view, certificate).then_some(view)
+    }
+
+    /// Ends the wait before it has begun, for a replica that has lost no vote. Returns what tells its peers of the start.
+    pub fn carry_on(&mut self, chain: &Chain) -> Option<Envelope> {
+        tracing::info!(height = chain.tip().height, by_the_marker = true, "voting");
+        Some(Envelope::Shard(PeerMessage::Rejoin(self.rejoin.take()?.nonce)))
     }
 
     /// Ends the wait, once voting is safe or necessary. Returns the notarizations that count, and

@@ -171,6 +171,7 @@ impl Stage {
             events: received,
             probes: Default::default(),
             disk: disk.clone(),
+            marker: None,
             store: Arc::new(store.clone()),
             background: None,
             clock: Arc::new(clock),

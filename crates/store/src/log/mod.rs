@@ -14,6 +14,7 @@
 //!   the very last write, so harm to that alone reads as a tear: like a disk that was rolled back,
 //!   it cannot be seen from inside.
 
+mod fingerprint;
 mod layout;
 mod replay;
 mod sector;
@@ -22,6 +23,7 @@ mod writer;
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+pub use fingerprint::Fingerprint;
 use layout::Layout;
 use parking_lot::{Mutex, MutexGuard};
 pub use replay::Replay;
@@ -112,6 +114,8 @@ struct State {
     layout: Layout,
     /// Every sector below this number is durable.
     durable: u64,
+    /// Names those sectors.
+    fingerprint: Fingerprint,
     writing: Bytes,
     writing_waiters: Waiters,
     buffer: Vec<u8>,
@@ -160,7 +164,7 @@ impl Log {
         let layout = Layout::empty(config);
         layout.save(&disk).await?;
         layout.remove_litter(&disk).await?;
-        Ok(Self::resume(Box::new(disk), config, layout, 0))
+        Ok(Self::resume(Box::new(disk), config, layout, 0, Fingerprint::default()))
     }
 
     /// Starts to replay the log, if there is one.
@@ -168,11 +172,18 @@ impl Log {
         Replay::start(Box::new(disk), config).await
     }
 
-    fn resume(disk: Box<dyn Disk>, config: LogConfig, layout: Layout, end: u64) -> (Self, Writer) {
+    fn resume(
+        disk: Box<dyn Disk>,
+        config: LogConfig,
+        layout: Layout,
+        end: u64,
+        fingerprint: Fingerprint,
+    ) -> (Self, Writer) {
         let start = layout.sectors().start;
         let state = Mutex::new(State {
             layout,
             durable: end,
+            fingerprint,
             writing: Bytes::new(),
             writing_waiters: Waiters::default(),
             buffer: Vec::new(),
@@ -260,6 +271,11 @@ impl Log {
     /// A position after every record so far, and not after any to come.
     pub fn end(&self) -> Position {
         self.state().end()
+    }
+
+    /// Names all that is durable, for a later replay to [look for](Replay::look_for).
+    pub fn fingerprint(&self) -> Fingerprint {
+        self.state().fingerprint.clone()
     }
 
     /// How much is held in memory because it is not yet durable.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tracing::warn;
 
 use super::{
-    Log, LogConfig, Position, Writer,
+    Fingerprint, Log, LogConfig, Position, Writer,
     layout::{self, LAYOUT_FILE, Layout},
     sector::{self, Stamp},
 };
@@ -28,6 +28,10 @@ pub struct Replay {
     partial: Option<(Position, Vec<u8>)>,
     /// Records that ended in the last sector read.
     ready: VecDeque<(Position, Bytes)>,
+    /// Names the sectors that have been read.
+    fingerprint: Fingerprint,
+    sought: Option<Fingerprint>,
+    has_found: bool,
 }
 
 impl Replay {
@@ -52,7 +56,20 @@ impl Replay {
             last_write: Vec::new(),
             partial: None,
             ready: VecDeque::new(),
+            fingerprint: Fingerprint::default(),
+            sought: None,
+            has_found: false,
         }))
+    }
+
+    /// Has the replay watch for what a log once held. It must not have begun.
+    pub fn look_for(&mut self, fingerprint: Fingerprint) {
+        self.sought = Some(fingerprint);
+    }
+
+    /// Whether it has read all that was looked for, but for segments that have been pruned. More may have followed.
+    pub fn has_found(&self) -> bool {
+        self.has_found
     }
 
     /// The next record, until the log ends or is damaged.
@@ -69,6 +86,8 @@ impl Replay {
             }
             let sector = self.unread.split_to(SECTOR_BYTES);
             self.assemble(&sector);
+            self.fingerprint.extend(&self.layout, self.sector, &sector);
+            self.has_found |= self.sought.as_ref().is_some_and(|it| it.matches(&self.fingerprint));
             self.last_write.push(sector);
             self.sector += 1;
         }
@@ -87,7 +106,7 @@ impl Replay {
         // First, since it may have the room that a copy needs.
         self.layout.remove_litter(&*self.disk).await?;
         self.settle_last_write().await?;
-        Ok(Some(Log::resume(self.disk, self.config, self.layout, self.sector)))
+        Ok(Some(Log::resume(self.disk, self.config, self.layout, self.sector, self.fingerprint)))
     }
 
     /// A record that lost its start to pruning, or its end to a crash, is passed over.

@@ -133,6 +133,7 @@ impl State {
     fn finish_write(&mut self, prunable: u64, now: Duration) {
         self.syncs = Syncs { count: self.syncs.count + 1, time: self.time_writing(now) };
         self.writing_since = None;
+        self.fingerprint.extend(&self.layout, self.durable, &self.writing);
         self.durable = self.buffer_start();
         self.writing = Bytes::new();
         self.prunable = prunable;

@@ -82,6 +82,7 @@ impl Scene {
                 events,
                 probes: Default::default(),
                 disk,
+                marker: None,
                 store: Arc::new(tallyport_archive::MemoryStore::default()),
                 background: None,
                 clock: Arc::new(processor.clone()),

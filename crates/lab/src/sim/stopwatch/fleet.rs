@@ -13,7 +13,7 @@ use tallyport_net::Peer;
 use tallyport_protocol::{
     Keyring, Network, REPLICAS, ReplicaId, ShardId, TagKeys, leaders, signatures_checked,
 };
-use tallyport_replica::{Error, Honest, Limits, Parts, format, serve};
+use tallyport_replica::{Error, Honest, Limits, MemoryMarker, Parts, format, serve};
 use tallyport_store::MemoryDisk;
 use tokio::sync::mpsc;
 
@@ -37,6 +37,7 @@ pub struct Fleet<'a> {
 
 struct Machine {
     disk: MemoryDisk,
+    marker: Arc<MemoryMarker>,
     store: Arc<MemoryStore>,
     rng: ChaCha8Rng,
     /// Takes the time until which the process stands still. Dropping it kills the process.
@@ -64,8 +65,9 @@ impl<'a> Fleet<'a> {
                 disk.set_delay(move || time.sleep(fsync / 2));
                 let (rng, is_out) =
                     (ChaCha8Rng::from_rng(rng), fleet.liars.contains_key(&(shard.0, id.index)));
+                let marker = MemoryMarker::new(fleet.sites.clock(Peer::Replica(id)));
                 let mut machine =
-                    Machine { disk, store: Arc::default(), rng, pauses: None, is_out };
+                    Machine { disk, marker, store: Arc::default(), rng, pauses: None, is_out };
                 fleet.boot(id, &mut machine, start);
                 fleet.machines.borrow_mut().insert(id, machine);
             }
@@ -87,12 +89,15 @@ impl<'a> Fleet<'a> {
         let end = time.now() + Duration::from_micros(back_after_us.unwrap_or(1 << 40));
         tracing::info!(%id, ?health, ?end);
         self.sites.set_health(id, health);
-        self.on_machine(id, |Machine { disk, rng, pauses, is_out, .. }| {
+        self.on_machine(id, |Machine { disk, marker, rng, pauses, is_out, .. }| {
             *is_out = true;
             match health {
                 Health::Paused => pauses.iter().for_each(|pauses| _ = pauses.send(end)),
                 Health::Killed => (*pauses, *disk) = (None, disk.crash()),
-                Health::Unpowered => (*pauses, *disk) = (None, disk.lose_power(rng)),
+                Health::Unpowered => {
+                    (*pauses, *disk) = (None, disk.lose_power(rng));
+                    *marker = MemoryMarker::new(self.sites.clock(Peer::Replica(id)));
+                }
                 Health::CutOff | Health::Sound => {}
             }
         });
@@ -168,6 +173,7 @@ impl<'a> Fleet<'a> {
             events,
             probes: Default::default(),
             disk: Arc::new(machine.disk.clone()),
+            marker: Some(machine.marker.clone()),
             store: machine.store.clone(),
             background: None,
             clock: Arc::new(self.sites.clock(Peer::Replica(id))),

@@ -4,7 +4,7 @@
 //! syncs protect anything: the ones before a vote of its own leaves. The other two would save
 //! certificates, which it can get again. So a sync is real only while a vote is signed and not yet
 //! sent, and then it writes every changed file as one record. The block that the vote is for
-//! went into the log earlier, so the same fsync makes it durable too.
+//! went into the log earlier, so the same fsync makes it durable too. The [marker](crate::storage::marker) is renewed before that sync ends.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,7 +16,7 @@ use commonware_runtime::{Blob, Error, Handle, IoBufs, IoBufsMut, ReadOptions, Wr
 use commonware_utils::sync::Mutex;
 use tallyport_store::Log;
 
-use crate::storage::recovery::Record;
+use crate::storage::{marker::Marker, recovery::Record};
 
 /// The journal's files, by name. A name is a view, big-endian.
 pub(crate) type Sections = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -24,6 +24,7 @@ pub(crate) type Sections = BTreeMap<Vec<u8>, Vec<u8>>;
 #[derive(Clone)]
 pub(crate) struct Journal {
     log: Log,
+    marker: Marker,
     state: Arc<Mutex<State>>,
 }
 
@@ -37,8 +38,8 @@ struct State {
 }
 
 impl Journal {
-    pub fn new(log: Log, sections: Sections) -> Self {
-        Self { log, state: Arc::new(Mutex::new(State { sections, ..State::default() })) }
+    pub fn new(log: Log, marker: Marker, sections: Sections) -> Self {
+        Self { log, marker, state: Arc::new(Mutex::new(State { sections, ..State::default() })) }
     }
 
     /// Drops what is below a final view. The engine would skip it, and removals are not logged.
@@ -103,11 +104,12 @@ impl Journal {
             let present =
                 changed.filter_map(|name| Some((name.clone(), state.sections.get(&name)?.clone())));
             Record::Journal(present.collect()).append_to(&self.log);
-            self.log.sync()
+            (self.log.sync(), self.marker.clone())
         });
         async move {
-            if let Some(durable) = durable {
+            if let Some((durable, marker)) = durable {
                 durable.await;
+                marker.renew();
             }
             Ok(())
         }

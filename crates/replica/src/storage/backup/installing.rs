@@ -75,7 +75,8 @@ impl Installer {
         let identity = Identity::of(network, me);
         let is_named = identity.check(disk, &**clock).await?;
         let (history, _) = recovery::open_history(archive, me, limits, disk, clock, rng).await?;
-        let replayed = recovery::replay(network, me, opening, limits, disk, &history, rng).await?;
+        let replayed =
+            recovery::replay(network, me, opening, limits, (disk, None), &history, rng).await?;
         if !is_named {
             identity.claim(disk, &history).await?;
         }
