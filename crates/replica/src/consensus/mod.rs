@@ -46,7 +46,7 @@ use crate::{
     host::Host,
     mempool::Mempool,
     messages::{Channel, PeerMessage, Post},
-    pacemaker::{Pacemaker, Progress, Schedule, Verdict},
+    pacemaker::{Pacemaker, Progress, Schedule, Verdict, ViewNotes},
     relay::Relay,
     storage::Storage,
 };
@@ -327,7 +327,7 @@ impl Consensus {
                 Ok(_) => {
                     // One that is no candidate is final already, and needs no vote of ours.
                     if let Some(view) = cx.chain.candidate(&block).map(|it| it.header.view) {
-                        cx.pacemaker.view_ended(view, cx.host.clock.elapsed());
+                        cx.note_end_of(view);
                     }
                     reply.send(true);
                 }
@@ -394,6 +394,22 @@ impl Consensus {
 }
 
 impl Context<'_> {
+    /// Notes, for this process and the next, that a view's block is notarized.
+    fn note_end_of(&mut self, view: u64) {
+        let now = self.host.clock.elapsed();
+        self.pacemaker.view_ended(view, now);
+        self.storage.marker().carry(self.pacemaker.view_notes(now));
+    }
+
+    /// Goes on from the last process's notes. It may have died before its marker had the last, and the engine repeats its vote.
+    pub fn inherit(&mut self, notes: ViewNotes) {
+        self.pacemaker.inherit(notes.clone());
+        self.storage.marker().carry(notes);
+        if let Some(view) = self.chain.notarization().map(|it| it.view) {
+            self.note_end_of(view);
+        }
+    }
+
     /// A block whose date is not acceptable may yet become so, so it is not refused. One that
     /// is too deep, or would overfill its leader's pile, waits likewise, and so does one that is overdue.
     /// Only our vote to notarize depends on this. What a quorum has vouched for is just executed.

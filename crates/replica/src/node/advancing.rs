@@ -7,7 +7,7 @@ use tallyport_ledger::Branch;
 use tallyport_protocol::{Digest, ShardId};
 
 use super::{Done, Node};
-use crate::{Error, chain::Finalized};
+use crate::{Error, chain::Finalized, storage::marker::Mark};
 
 /// How often the slow timers are looked at.
 const TICK: Duration = Duration::from_millis(100);
@@ -100,8 +100,9 @@ impl Node {
     }
 
     /// Starts it at once, since the marker shows that no vote has been lost.
-    pub(super) fn carry_on(&mut self) {
-        self.post.deliver(self.sync.carry_on(&self.chain));
+    pub(super) fn carry_on(&mut self, mark: Mark) {
+        self.sync.carry_on(&self.chain);
+        self.with_consensus(|_, cx| cx.inherit(mark.notes));
         self.start_engine(iter::empty());
     }
 

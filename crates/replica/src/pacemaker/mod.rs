@@ -44,6 +44,7 @@ pub(crate) use self::{
     pace::Pace,
     schedule::{Progress, Schedule},
     timeouts::Verdict,
+    view_ages::ViewNotes,
 };
 use crate::chain::Chain;
 

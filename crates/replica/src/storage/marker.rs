@@ -9,15 +9,18 @@
 //!   its journal. So a log that goes on beyond the marker has only votes there that never left, and a torn tail is harmless.
 //! - **It names the tip at which voting began.** The replica may have cast votes up to there that no log has.
 //! - **It expires**, since it knows nothing of what the key has done on another machine.
+//!
+//! It also carries the [times at which views ended](ViewNotes), without which the next process would refuse every lease.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use parking_lot::Mutex;
+use tallyport_net::Clock;
 use tallyport_protocol::{decode, with_encoding};
 use tallyport_store::{Fingerprint, Log};
 
-use crate::{MarkerStore, chain::Chain};
+use crate::{MarkerStore, chain::Chain, pacemaker::ViewNotes};
 
 /// A replica that has been away for longer gains little by a quick start.
 pub(crate) const LIFETIME: Duration = Duration::from_secs(30);
@@ -27,17 +30,24 @@ pub(crate) const LIFETIME: Duration = Duration::from_secs(30);
 pub(crate) struct Mark {
     /// The machine's [uptime](MarkerStore::uptime) when it was written.
     uptime_us: u64,
+    /// Its writer's clock, just after that.
+    elapsed_us: u64,
     /// The view above which its writer began to vote.
     floor: u64,
     pub log: Fingerprint,
+    /// By that clock, or once it has been read by the reader's.
+    pub notes: ViewNotes,
 }
 
 impl Mark {
     /// What the last process to vote has left, unless that has expired.
-    pub fn read(store: &dyn MarkerStore) -> Option<Self> {
-        let mark: Self = decode(&store.read()?).ok()?;
+    ///
+    /// Here and in the writer, the two clocks are read in the order in which a pause makes the notes older.
+    pub fn read(store: &dyn MarkerStore, clock: &dyn Clock) -> Option<Self> {
+        let (mark, now): (Self, _) = (decode(&store.read()?).ok()?, clock.elapsed());
         let age = store.uptime().checked_sub(Duration::from_micros(mark.uptime_us))?;
-        (age <= LIFETIME).then_some(mark)
+        let notes = mark.notes.retimed(Duration::from_micros(mark.elapsed_us) + age, now);
+        (age <= LIFETIME).then_some(Self { notes, ..mark })
     }
 
     /// Whether a replay of the log has led to all that its writer knew to be final. Without the snapshot it does not.
@@ -50,28 +60,90 @@ impl Mark {
 #[derive(Clone)]
 pub(crate) struct Marker {
     store: Option<Arc<dyn MarkerStore>>,
+    clock: Arc<dyn Clock>,
     log: Log,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
     /// `None` until this replica may vote.
-    floor: Arc<Mutex<Option<u64>>>,
+    floor: Option<u64>,
+    notes: ViewNotes,
 }
 
 impl Marker {
-    pub fn new(store: Option<Arc<dyn MarkerStore>>, log: Log) -> Self {
-        Self { store, log, floor: Arc::default() }
+    pub fn new(store: Option<Arc<dyn MarkerStore>>, clock: Arc<dyn Clock>, log: Log) -> Self {
+        Self { store, clock, log, state: Arc::default() }
+    }
+
+    /// Takes the notes that go into it from now on.
+    pub fn carry(&self, notes: ViewNotes) {
+        self.state.lock().notes = notes;
     }
 
     /// Notes that this replica may vote above this view, and writes the marker.
     pub fn begin(&self, floor: u64) {
-        *self.floor.lock() = Some(floor);
+        self.state.lock().floor = Some(floor);
         self.renew();
     }
 
     /// Has the marker name all of the log that is durable.
     pub fn renew(&self) {
-        let (Some(store), Some(floor)) = (&self.store, *self.floor.lock()) else { return };
+        let State { floor, notes } = &*self.state.lock();
+        let (Some(store), &Some(floor)) = (&self.store, floor) else { return };
         let uptime_us = store.uptime().as_micros() as u64;
-        let mark = Mark { uptime_us, floor, log: self.log.fingerprint() };
-        let written: io::Result<()> = with_encoding(&mark, |bytes| store.write(bytes));
+        let (elapsed_us, log) = (self.clock.elapsed().as_micros() as u64, self.log.fingerprint());
+        let mark = Mark { uptime_us, elapsed_us, floor, log, notes: notes.clone() };
+        let written = with_encoding(&mark, |bytes| store.write(bytes));
         written.expect("no vote may leave while an older marker stands");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng, rngs::StdRng};
+    use tallyport_net::TokioClock;
+    use tallyport_protocol::{Amount, Manifest, Network, Opening, Rules, ShardId};
+    use tallyport_store::{LogConfig, MemoryDisk};
+    use tokio::time::advance;
+
+    use super::*;
+    use crate::{MemoryMarker, pacemaker::Pacemaker};
+
+    /// A view ends every 100 ms. Each process has a clock of its own, which starts at zero.
+    #[tokio::test(start_paused = true)]
+    async fn a_process_takes_its_predecessors_notes_to_be_as_old_as_they_are() {
+        let opening = Opening::Generated { accounts_per_cooperative: 1, balance: Amount(1) };
+        let rng = &mut StdRng::seed_from_u64(0);
+        let (manifest, _) = Manifest::generate(1, 1, opening, Rules::new(1, 1), 20_000, rng);
+        let network = Arc::new(Network::new(manifest).unwrap());
+        let new_pacemaker = || Pacemaker::new(network.clone(), ShardId(0).replica(0), 10_000);
+        let (log, _) = Log::create(MemoryDisk::new(), LogConfig::default()).await.unwrap();
+        let (store, first_clock) =
+            (MemoryMarker::new(TokioClock::default()), TokioClock::default());
+        let write = |pacemaker: &Pacemaker, clock: TokioClock| {
+            let marker = Marker::new(Some(store.clone()), Arc::new(clock), log.clone());
+            marker.carry(pacemaker.view_notes(clock.elapsed()));
+            marker.begin(0);
+        };
+        let mut first = new_pacemaker();
+        first.takes_part(1);
+        for view in 1..=50 {
+            advance(Duration::from_millis(100)).await;
+            first.view_ended(view, first_clock.elapsed());
+        }
+        write(&first, first_clock);
+
+        for _ in 0..6 {
+            advance(Duration::from_millis(250)).await;
+            let (mut next, clock) = (new_pacemaker(), TokioClock::default());
+            advance(Duration::from_millis(70)).await;
+            next.inherit(Mark::read(&*store, &clock).unwrap().notes);
+            let stale_view = first.stale_view(51, first_clock.elapsed());
+            assert_eq!(next.stale_view(51, clock.elapsed()), stale_view);
+            write(&next, clock);
+        }
+        assert_eq!(first.stale_view(51, first_clock.elapsed()), 50);
     }
 }

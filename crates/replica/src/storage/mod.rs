@@ -80,7 +80,8 @@ impl Storage {
         opening: Option<OpeningBalances>,
         rng: &mut impl CryptoRng,
     ) -> Result<Opened, Error> {
-        let (began, mark) = (clock.elapsed(), marker.as_deref().and_then(Mark::read));
+        let began = clock.elapsed();
+        let mark = marker.as_deref().and_then(|marker| Mark::read(marker, &**clock));
         let identity = Identity::of(network, *me);
         let is_named = identity.check(&disk, &**clock).await?;
         let archive = Archive::new(store, network.clone(), me.shard);
@@ -96,7 +97,7 @@ impl Storage {
         let Recovered { chain, log, writer, sections, checkpoint, amnesia, is_snapshot_unread } =
             recovery::recover(replayed, network, limits, &disk, &history).await?;
         let mark = mark.filter(|mark| !amnesia && mark.is_reached_by(&chain));
-        let marker = Marker::new(marker, log.clone());
+        let marker = Marker::new(marker, clock.clone(), log.clone());
         let journal = Journal::new(log.clone(), marker.clone(), sections);
         Record::Owner(identity).append_to(&log);
         let replayed_bytes = checkpoint.map(|start| log.end().bytes_since(start));

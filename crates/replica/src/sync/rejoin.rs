@@ -254,10 +254,10 @@ impl Synchronizer {
         self.rejoin.as_ref()?.has_lost(me, view, certificate).then_some(view)
     }
 
-    /// Ends the wait before it has begun, for a replica that has lost no vote. Returns what tells its peers of the start.
-    pub fn carry_on(&mut self, chain: &Chain) -> Option<Envelope> {
+    /// Ends the wait before it has begun, for a replica that has lost no vote.
+    pub fn carry_on(&mut self, chain: &Chain) {
         tracing::info!(height = chain.tip().height, by_the_marker = true, "voting");
-        Some(Envelope::Shard(PeerMessage::Rejoin(self.rejoin.take()?.nonce)))
+        self.rejoin = None;
     }
 
     /// Ends the wait, once voting is safe or necessary. Returns the notarizations that count, and

@@ -346,11 +346,22 @@ async fn a_lying_leader_cannot_commit_an_old_key_just_after_a_short_stall_of_hom
 
 #[tokio::test(start_paused = true)]
 async fn nor_can_it_if_every_clock_has_lost_the_time_of_the_stall() {
-    misdate_after_a_stall(Duration::from_secs(3), |wires| wires.state().skews_ms.fill(-3_000))
+    misdate_after_a_stall(Duration::from_secs(3), |it| it.wires.state().skews_ms.fill(-3_000))
         .await;
 }
 
-async fn misdate_after_a_stall(stall: Duration, at_its_end: fn(&Wires)) {
+#[tokio::test(start_paused = true)]
+async fn nor_can_it_if_every_process_restarts_at_the_end_of_the_stall() {
+    for stall_ms in [1_900, 3_000] {
+        misdate_after_a_stall(Duration::from_millis(stall_ms), |shard| {
+            ALL.for_each(|index| shard.kill_process(index));
+            ALL.for_each(|index| shard.start(index));
+        })
+        .await;
+    }
+}
+
+async fn misdate_after_a_stall(stall: Duration, at_its_end: fn(&mut Shard)) {
     for liar in ALL {
         let mut shard = Shard::one_of_two().await;
         let (wires, mut other) = (shard.wires.clone(), Participant::new(&shard.wires));
@@ -367,7 +378,7 @@ async fn misdate_after_a_stall(stall: Duration, at_its_end: fn(&Wires)) {
         wires.state().cut_off = ALL.collect();
         sleep(stall).await;
 
-        at_its_end(&wires);
+        at_its_end(&mut shard);
         wires.state().misdating = (vec![liar], -(stall.as_millis() as i64));
         shard.ask_all(&ToReplica::Submit(vec![payment]));
         wires.state().cut_off.clear();
@@ -443,6 +454,37 @@ async fn a_shard_that_needs_a_restarted_replica_loses_no_views_to_its_leases() {
             }
         }
         ALL.for_each(|index| shard.kill(index));
+    }
+}
+
+/// Two replicas are down, so every block needs the one that restarts, twice in a row.
+#[tokio::test(start_paused = true)]
+async fn a_restart_that_keeps_the_marker_sends_no_transfer_to_the_full_vote() {
+    let mut shard = Shard::one_of_two().await;
+    let (wires, mut other) = (shard.wires.clone(), Participant::new(&shard.wires));
+    [5, 6].into_iter().for_each(|index| shard.kill(index));
+    let mut waiting = Vec::new();
+    for view in 1..=140 {
+        if view >= 40 && view % 20 < 2 {
+            let index = (view / 20 % 5) as u8;
+            shard.kill_process(index);
+            shard.start(index);
+        }
+        waiting.push((transfer(&wires, (0, 1), 1, &mut other.rng), Instant::now()));
+        shard.ask_all(&ToReplica::Submit(waiting.iter().map(|it| it.0.clone()).collect()));
+        sleep(Duration::from_millis(70)).await;
+        let slices = mem::take(&mut wires.state().slices);
+        let deliveries = Vec::from_iter(slices.into_iter().last().map(|(_, it)| it.delivery));
+        let mut messages = deliveries.iter().flat_map(|it| &it.batches).flat_map(|it| &it.messages);
+        // The first transfers find no lease yet.
+        assert!(view < 40 || !messages.any(|it| matches!(it, Message::Prepare { .. })), "{view}");
+        other.finalize(view, wires.true_date_ms(), &Inputs { deliveries, ..Inputs::default() });
+        other.send_slice(2, ALL);
+
+        let decisions = mem::take(&mut wires.state().decisions);
+        waiting.retain(|(signed, _)| decisions.iter().all(|it| it.key != signed.request.key));
+        let longest = waiting.first().map(|(_, sent)| sent.elapsed());
+        assert!(longest < Some(Duration::from_secs(1)), "{longest:?} at {view}");
     }
 }
 
