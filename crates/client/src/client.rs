@@ -9,8 +9,8 @@ use std::{
 use rand::{CryptoRng, SeedableRng, rngs::StdRng};
 use tallyport_net::{Credentials, Events, Links, Setbacks, tcp};
 use tallyport_protocol::{
-    AccountId, Action, CooperativeId, Few, Malformed, Network, Receipt, ReplicaId, Request,
-    RequestKey, SecretKey, ShardId, Signature, SignedRequest, Tagger, wire::Status,
+    AccountId, Action, Certified, CooperativeId, Few, Malformed, Network, Receipt, ReplicaId,
+    Request, RequestKey, SecretKey, ShardId, Signature, SignedRequest, Tagger, wire::Status,
 };
 use tokio::{runtime::Handle, sync::mpsc};
 
@@ -153,6 +153,11 @@ impl Client {
     /// The highest height that this client has seen of one shard.
     pub fn height(&self, shard: ShardId) -> u64 {
         self.shared.with_core(|core, _| core.heights().get(shard))
+    }
+
+    /// The highest certified header that this client has of one shard. See [`Config::headers`].
+    pub fn latest(&self, shard: ShardId) -> Option<Certified> {
+        self.shared.with_core(|core, _| core.latest(shard).cloned())
     }
 
     /// Dials and follows the shards that it talks to, so that no request waits for a handshake. If its

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tallyport_protocol::Certified;
+
 use crate::Heights;
 
 /// A client's settings.
@@ -18,6 +20,11 @@ pub struct Config {
     pub window: usize,
     /// What an earlier client had seen: its [`Client::heights`](crate::Client::heights).
     pub heights: Heights,
+    /// The [latest headers](crate::Client::latest) that an earlier client had. Those that do not verify are ignored.
+    pub headers: Vec<Certified>,
+    /// Whether a client whose cooperatives share a home keeps a link to each replica there, so that one
+    /// which starts is shown the latest header before it votes. Any client shows that when it connects.
+    pub stands_witness: bool,
     /// Whether [`Client::coalesce_wakeups`](crate::Client::coalesce_wakeups) has any effect. It takes a second file for each link.
     pub coalesces_wakeups: bool,
 }
@@ -30,6 +37,8 @@ impl Default for Config {
             // Room for 10,000 requests a second that take over a second each.
             window: 12_000,
             heights: Heights::default(),
+            headers: Vec::new(),
+            stands_witness: false,
             coalesces_wakeups: false,
         }
     }

@@ -71,8 +71,11 @@ impl<L: Links> Driver<L> {
     /// Runs until the links end, or the handles are gone and nothing is outstanding.
     pub async fn run(mut self) {
         let mut has_handles = true;
-        let mut alarm_at = None;
-        let mut alarm = future::pending().boxed();
+        let mut alarm_at = self.shared.with_core(|core, _| core.next_idle());
+        let mut alarm = match alarm_at {
+            Some(due) => self.shared.clock.sleep_until(due),
+            None => future::pending().boxed(),
+        };
         loop {
             let first = tokio::select! {
                 biased;

@@ -1,13 +1,13 @@
 //! How a network is doing, from asking every replica.
 //!
-//! Heights are certified, and equivocations proved. Whether a replica votes, and what its clock
+//! Heights are certified, and equivocations and forks proved. Whether a replica votes, and what its clock
 //! shows, are its own word, which is good enough to wait for or to show. None of it says whether a
 //! shard decides: only its [pulse](Client::pulse) does.
 
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
-use tallyport_protocol::{Equivocation, Network, ReplicaId, ShardId, wire::Status};
+use tallyport_protocol::{Equivocation, Fork, Network, ReplicaId, ShardId, wire::Status};
 
 use crate::Client;
 
@@ -37,6 +37,11 @@ impl ShardHealth {
     pub fn equivocations(&self) -> impl Iterator<Item = &Equivocation> {
         let proofs = self.statuses().flat_map(|status| &status.equivocations);
         BTreeMap::from_iter(proofs.map(|proof| (proof.replica, proof))).into_values()
+    }
+
+    /// A proof that the shard has forked, if any of them has one.
+    pub fn fork(&self) -> Option<&Fork> {
+        self.statuses().find_map(|status| status.fork.as_deref())
     }
 
     /// The statuses of those that answered.

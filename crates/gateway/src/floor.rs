@@ -1,17 +1,24 @@
 //! The highest block that the gateway has shown, in a file that is written and never synced.
 //!
-//! No promise rests on it: after any start, the shard's pulse keeps reads fresh. But a pulse cannot
-//! show that a whole shard has been put back to an old backup, and this usually can.
+//! After any start, the shard's pulse keeps reads fresh. But a pulse cannot show that a whole shard
+//! has been put back to an old backup. With this block's height the gateway refuses older reads, and
+//! with its certified header it [stands witness](tallyport_client::Config::stands_witness). The file
+//! outlives the process, and a power cut may take it back by as much as the kernel had not written.
 
 use std::{
     fs::{File, OpenOptions},
+    io::Read,
     os::unix::fs::FileExt,
     path::Path,
 };
 
 use parking_lot::Mutex;
+use tallyport_protocol::{Certified, decode_first, encode};
 
 use crate::Error;
+
+/// More than a certified header takes.
+const HEADER_BYTES: u64 = 4 << 10;
 
 pub struct Floor {
     file: File,
@@ -19,28 +26,35 @@ pub struct Floor {
 }
 
 impl Floor {
-    /// The file has the height and its complement. Anything else counts as 0.
-    pub fn open(path: &Path) -> Result<Self, Error> {
+    /// The file has the height and its complement. Anything else counts as 0. The header follows,
+    /// and is returned unchecked.
+    pub fn open(path: &Path) -> Result<(Self, Option<Certified>), Error> {
         let file =
             OpenOptions::new().read(true).write(true).create(true).truncate(false).open(path);
-        let file = file.map_err(|cause| Error::file(path, cause))?;
+        let mut file = file.map_err(|cause| Error::file(path, cause))?;
         let mut words = [[0; 8]; 2];
-        let read = file.read_exact_at(words.as_flattened_mut(), 0);
+        let read = file.read_exact(words.as_flattened_mut());
         let [height, complement] = words.map(u64::from_le_bytes);
         let height = if read.is_ok() && height == !complement { height } else { 0 };
-        Ok(Self { file, height: Mutex::new(height) })
+        let mut rest = Vec::new();
+        let read = (&file).take(HEADER_BYTES).read_to_end(&mut rest);
+        let header = read.ok().and_then(|_| decode_first(&mut &rest[..]).ok());
+        Ok((Self { file, height: Mutex::new(height) }, header))
     }
 
     pub fn height(&self) -> u64 {
         *self.height.lock()
     }
 
-    pub fn raise(&self, to: u64) {
+    /// Costs one write for each block, however many answers rest on it.
+    pub fn raise(&self, to: u64, header: impl FnOnce() -> Option<Certified>) {
         let mut height = self.height.lock();
         if *height < to {
             *height = to;
             let words = [to, !to].map(u64::to_le_bytes);
-            if let Err(error) = self.file.write_all_at(words.as_flattened(), 0) {
+            let header = header().as_ref().map(encode).unwrap_or_default();
+            if let Err(error) = self.file.write_all_at(&[words.as_flattened(), &header].concat(), 0)
+            {
                 tracing::debug!(%error, "cannot write the latest height");
             }
         }

@@ -95,13 +95,19 @@ impl Gateway {
             }
             unsettled => unsettled?,
         };
-        let floor = Floor::open(&folder.join("data/height"))?;
+        let (floor, header) = Floor::open(&folder.join("data/height"))?;
         let tokens = Tokens::open(&folder)?;
 
         let heights = [(shard, floor.height())].into_iter().collect();
         let cooperatives = [(cooperative, key.clone())].into();
         let credentials = Credentials { cooperatives, auditor: None };
-        let config = Config { heights, coalesces_wakeups: true, ..Config::default() };
+        let config = Config {
+            heights,
+            headers: Vec::from_iter(header),
+            stands_witness: true,
+            coalesces_wakeups: true,
+            ..Config::default()
+        };
         let (dispatcher, work) = Dispatcher::open(Parts {
             cooperative,
             unsettled,

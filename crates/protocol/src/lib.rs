@@ -19,6 +19,7 @@ mod encoding;
 mod entry;
 mod equivocation;
 mod few;
+mod fork;
 mod genesis;
 mod hash;
 mod header;
@@ -56,6 +57,7 @@ pub use entry::{
 };
 pub use equivocation::{Equivocation, EquivocationError, SignedVote};
 pub use few::Few;
+pub use fork::{Fork, ForkError};
 pub use genesis::Genesis;
 pub use hash::{Digest, Domain};
 pub use header::{Certificate, Certified, Finality, Header, ProofError, Vote, VoteKind};
@@ -85,7 +87,7 @@ pub const VERSION: u8 = 1;
 
 /// The version of all that is said on links. Programs that differ in it refuse each other, and
 /// those that do not may run side by side. Unlike [`VERSION`], it is no part of the network id.
-pub const WIRE_VERSION: u8 = 5;
+pub const WIRE_VERSION: u8 = 6;
 
 /// Replicas in a shard: 3f + 1.
 pub const REPLICAS: usize = 7;

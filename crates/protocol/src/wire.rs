@@ -8,8 +8,9 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
     AccountId, BalanceProof, Block, Certified, CooperativeId, CountProof, DecisionProof,
-    DecodeError, Digest, Equivocation, ExtractProof, Finality, Network, ProofError, RequestKey,
-    Signature, SignedRequest, StreamHead, Work, allowance::Advice, decode_within, merkle::Tree,
+    DecodeError, Digest, Equivocation, ExtractProof, Finality, Fork, Network, ProofError,
+    RequestKey, Signature, SignedRequest, StreamHead, Work, allowance::Advice, decode_within,
+    merkle::Tree,
 };
 
 /// The most requests or keys in one message.
@@ -91,6 +92,8 @@ pub enum ToReplica {
     },
     /// Gives a turn back, or stops waiting for it.
     EndTurn(RequestKey),
+    /// Shows a block of this shard that the client knows to be final. A replica that lacks it does not vote.
+    Witness(Box<Certified>),
 }
 
 impl ToReplica {
@@ -147,6 +150,8 @@ pub enum ToClient {
     Advice(Advice),
     /// This request may [overdraw](Advice::needs_turn) its allowance.
     Turn(RequestKey),
+    /// This replica has been [shown a block](ToReplica::Witness), and votes. One that does not vote says nothing.
+    Witnessed,
 }
 
 /// Which entries are wanted.
@@ -211,6 +216,8 @@ pub struct Status {
     pub held_back: Vec<(CooperativeId, Hindrance)>,
     /// Its manifest's [`crate::Network::resumes_digest`].
     pub resumes: Digest,
+    /// The proof, if it has found that its shard has forked.
+    pub fork: Option<Box<Fork>>,
 }
 
 /// Why a replica holds a cooperative back, mildest first.

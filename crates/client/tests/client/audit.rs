@@ -107,7 +107,8 @@ async fn a_download_moves_on_from_every_kind_of_bad_snapshot() {
         assert_eq!(ledger.header().height, HEIGHT, "{name}");
         let heard = stage.heard_after(0).await;
         assert_eq!(heard.by(is_start).len(), 3, "{name}");
-        assert!(heard.0.len() <= 6, "{name} went on for {} chunks", heard.0.len());
+        let chunks = heard.by(|message| !matches!(message, ToReplica::Witness(_))).len();
+        assert!(chunks <= 6, "{name} went on for {chunks} chunks");
     }
 }
 

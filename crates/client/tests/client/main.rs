@@ -22,3 +22,4 @@ mod statements;
 mod tcp;
 mod unused;
 mod visits;
+mod witness;

@@ -64,6 +64,7 @@ impl Liar {
             | ToReplica::IsUnused(..)
             | ToReplica::Status(_)
             | ToReplica::Lead(_)
+            | ToReplica::Witness(_)
             | ToReplica::Block(..) => true,
         }
     }

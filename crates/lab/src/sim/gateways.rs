@@ -326,7 +326,8 @@ impl<'a> Gateway<'a> {
         let credentials = Credentials { cooperatives: [(COOPERATIVE, key)].into(), auditor: None };
         let (links, events) = wire.plug(host, Identity::Client(credentials.rights()));
         let (network, clock) = (scenario.network.clone(), || time.clock(host, 100));
-        let (config, rng) = (Config::default(), self.world.rng());
+        let (config, rng) =
+            (Config { stands_witness: true, ..Config::default() }, self.world.rng());
         let (client, driver) =
             Client::over(network, credentials, config, links, events, clock(), rng);
         let disk = self.disk.borrow().clone();

@@ -67,7 +67,10 @@ impl Identity {
     /// Opens a connection, all the way to the confirmation. The caller sets the deadline.
     pub async fn dial(&self, to: ReplicaId) -> io::Result<Box<Connection>> {
         let entry = self.network.replica(to).ok_or_else(|| refused("no such replica"))?;
-        let mut stream = socket::dial(&self.network, to).await?;
+        let mut stream = match self.replica() {
+            Some(_) => socket::dial(&self.network, to).await?,
+            None => socket::dial_eagerly(&self.network, to).await?,
+        };
 
         let (state, syn) = sake::dial_start(rand::rng(), self.context(&entry.key));
         let hello = hello::ours(&self.network);

@@ -36,6 +36,9 @@ use crate::{Event, Peer};
 const SHORTEST_REST: Duration = Duration::from_millis(50);
 const LONGEST_REST: Duration = Duration::from_millis(500);
 
+/// A client's longest. No replica dials a client, and one that starts waits only briefly to hear from it.
+const LONGEST_CLIENT_REST: Duration = Duration::from_millis(100);
+
 /// How long the lower replica keeps an incoming dial waiting for its own, which may be stuck.
 const PRECEDENCE: Duration = Duration::from_secs(1);
 
@@ -111,6 +114,7 @@ impl Link {
     /// Waits for a connection, dialling whenever one is wanted.
     async fn open(&self, arrivals: &mut Arrivals) -> Box<Connection> {
         let mut rest = SHORTEST_REST;
+        let longest = self.identity.replica().map_or(LONGEST_CLIENT_REST, |_| LONGEST_REST);
         loop {
             let attempt = tokio::select! {
                 biased;
@@ -126,7 +130,7 @@ impl Link {
                     self.outbox.clear();
                     self.report_left().await;
                     let arrival = self.rest(rest, arrivals).await;
-                    rest = LONGEST_REST.min(rest * 2);
+                    rest = longest.min(rest * 2);
                     arrival
                 }
             };

@@ -5,12 +5,18 @@ use std::{io, net::SocketAddr, os::fd::BorrowedFd, time::Duration};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tallyport_protocol::{Network, ReplicaId};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::{
+    net::{TcpListener, TcpSocket, TcpStream, lookup_host},
+    time::{sleep, timeout},
+};
 
 use super::refused;
 
 /// Room for every replica of a large network to dial at once.
 const BACKLOG: u32 = 4096;
+
+/// How often a client tries afresh, beside a connection that gets no answer. A round trip is on top.
+const FRESH_TRY: Duration = Duration::from_millis(150);
 
 /// An idle connection is probed after this long, and then every second until `DEAD_AFTER`.
 const PROBE_AFTER: Duration = Duration::from_secs(3);
@@ -47,6 +53,29 @@ fn bind_to(address: SocketAddr) -> io::Result<TcpListener> {
 pub async fn dial(network: &Network, to: ReplicaId) -> io::Result<TcpStream> {
     let entry = network.replica(to).ok_or_else(|| refused("no such replica"))?;
     let stream = TcpStream::connect(&entry.address).await?;
+    tune(&stream).map(|()| stream)
+}
+
+/// The same, for a client. TCP repeats its first packet only after a second or two, and a replica whose
+/// machine has just come back does not wait so long to hear from its gateways.
+pub async fn dial_eagerly(network: &Network, to: ReplicaId) -> io::Result<TcpStream> {
+    let entry = network.replica(to).ok_or_else(|| refused("no such replica"))?;
+    let addresses = Vec::from_iter(lookup_host(&entry.address).await?);
+    let period = FRESH_TRY + Duration::from_millis(network.timing().round_trip_ms.into());
+    let connect = || TcpStream::connect(&addresses[..]);
+    let afresh = async {
+        sleep(period).await;
+        loop {
+            if let Ok(connected) = timeout(period, connect()).await {
+                break connected;
+            }
+        }
+    };
+    let stream = tokio::select! {
+        biased;
+        connected = connect() => connected,
+        connected = afresh => connected,
+    }?;
     tune(&stream).map(|()| stream)
 }
 

@@ -8,5 +8,6 @@ mod floods;
 mod grants;
 mod hello;
 mod impostor;
+mod redialling;
 mod replicas;
 mod silence;

@@ -28,6 +28,7 @@ pub(crate) struct Finalized {
 /// A final block that peers can fetch.
 #[derive(Clone)]
 pub(crate) struct Logged {
+    pub digest: Digest,
     pub position: Position,
     pub bytes: usize,
     pub certificate: Option<Certificate>,
@@ -79,6 +80,7 @@ impl Chain {
             self.sighting = candidate.sighting();
             let Candidate { block, bytes, draft, logged, .. } = candidate;
             self.logged.push_back(Logged {
+                digest: lineage[index],
                 position: logged.expect("it was executed"),
                 bytes,
                 certificate: (index == ancestors.len()).then(|| certificate.clone()),

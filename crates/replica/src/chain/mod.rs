@@ -8,11 +8,13 @@
 //! | [`execution`] | Is executed on top of its unfinalized ancestors, and logged |
 //! | [`piles`] | Stays in the log until some block is final, within its leader's share |
 //! | [`finality`] | Gets its certificate, and becomes part of the final state |
+//! | [`forks`] | Is held against the final chain, if another says that it is final |
 //! | [`reach`] | Is notarized, and accounts for what other shards have seen of this one |
 
 mod candidates;
 mod execution;
 mod finality;
+mod forks;
 pub(crate) mod pending;
 mod piles;
 mod reach;

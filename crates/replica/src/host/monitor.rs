@@ -142,7 +142,9 @@ fn unavailable(why: &'static str) -> Refusal {
 
 impl Vitals {
     fn check_ready(&self) -> Result<(), Refusal> {
-        if !self.voting {
+        if self.is_forked {
+            Err(unavailable("not voting: its shard has forked"))
+        } else if !self.voting {
             Err(unavailable("not voting: it is catching up, or waiting for its shard"))
         } else if self.pulse_age.is_none_or(|age| age > READY_AGE) {
             Err(unavailable(
@@ -160,6 +162,9 @@ impl Collector for Vitals {
         out.gauge("ready", "Whether /readyz says so", u32::from(self.check_ready().is_ok()))?;
         out.gauge("voting", "Whether it takes part in consensus", u32::from(self.voting))?;
         out.gauge("amnesia", "Whether it may have forgotten votes", u32::from(self.amnesia))?;
+        out.gauge("forked", "Whether it has proof of a fork", u32::from(self.is_forked))?;
+        let lacks = u32::from(self.lacks_shown_block);
+        out.gauge("lacks_shown_block", "Whether it cannot get a client's final block", lacks)?;
         out.gauge("height", "Its latest final block", tip.height)?;
         let block_age = seconds(self.clock_ms) - seconds(tip.time_ms);
         out.gauge("block_age_seconds", "That block's age, by its clock", block_age)?;

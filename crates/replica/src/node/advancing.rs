@@ -25,14 +25,26 @@ impl Node {
             self.next_tick = now + TICK;
             self.tick(now);
         }
-        if self.storage.log().backlog_bytes() > MAX_LOG_BACKLOG_BYTES || self.storage.is_marking() {
+        if self.storage.log().backlog_bytes() > MAX_LOG_BACKLOG_BYTES
+            || self.storage.is_marking()
+            || self.halt.fork.is_some()
+        {
             return self.next_tick;
         }
         let mut missing = Vec::from_iter(self.apply_final_blocks());
+        self.seek_shown(&mut missing, now);
+        if missing.is_empty() && self.chain.is_behind() {
+            missing.extend(self.apply_final_blocks());
+        }
         self.sync.follow_leads(&mut self.chain, self.storage.log(), &mut missing);
         self.rejoin_if_ready();
         let wakes = [
-            self.with_consensus(|consensus, cx| consensus.answer_engine(cx, &mut missing)),
+            // Without answers the engine neither proposes a block nor votes for one.
+            if self.halt.is_on() {
+                None
+            } else {
+                self.with_consensus(|consensus, cx| consensus.answer_engine(cx, &mut missing))
+            },
             self.fetch(missing),
             self.with_consensus(|consensus, cx| consensus.chase_certificates(cx, now)),
             self.with_consensus(|consensus, cx| consensus.watch_view(cx, now)),
@@ -88,7 +100,7 @@ impl Node {
 
     /// Starts the engine once that is safe, or necessary.
     fn rejoin_if_ready(&mut self) {
-        if self.consensus.is_voting() {
+        if self.consensus.is_voting() || self.halt.is_on() || self.sync.awaits_shown(&self.chain) {
             return;
         }
         self.check_tip_for_lost_vote();
@@ -168,6 +180,10 @@ impl Node {
     fn apply_final_blocks(&mut self) -> Option<Digest> {
         let height = self.chain.tip().height;
         let missing = loop {
+            if let Some(fork) = self.chain.forked() {
+                self.on_fork(Some(fork.into()));
+                break None;
+            }
             match self.chain.finalize(Some(self.storage.log())) {
                 Ok(blocks) if blocks.is_empty() => break None,
                 Ok(blocks) => {

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use tallyport_archive::history::{Custody, Offer, Want, Wants};
 use tallyport_net::ClientId;
+use tallyport_protocol::Fork;
 
 use super::Node;
 use crate::{
@@ -21,6 +22,8 @@ pub(super) enum Done {
     Checkpoint(Saved),
     Reread(Bytes),
     Amnesia,
+    Forked(Option<Box<Fork>>),
+    ForkKept,
     Backup(Step),
     Looked(Look, Box<Found>),
     BlockSent(ClientId),
@@ -47,6 +50,8 @@ impl Node {
                 self.storage.snapshot_reread(&self.host, &mut self.chain, &bytes, &mut self.rng);
             }
             Done::Amnesia => self.storage.amnesia_marked(),
+            Done::Forked(fork) => self.on_fork(fork),
+            Done::ForkKept => {}
             Done::Backup(step) => {
                 let now = self.host.clock.elapsed();
                 let work = self.storage.back_up_further(step, &self.chain, now, &mut self.rng);

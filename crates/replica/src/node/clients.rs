@@ -35,6 +35,7 @@ impl Node {
                 self.service.want_turn(&self.host, client, (key, weight, abroad), asked_ms);
             }
             ToReplica::EndTurn(key) => self.service.end_turn(client, key),
+            ToReplica::Witness(certified) => self.on_witness(client, certified),
             ToReplica::Lookup(mut keys) => {
                 keys.truncate(MAX_ITEMS);
                 self.with_service(|it, cx| it.look_up(cx, client, keys, Bodies::Wanted));

@@ -51,6 +51,8 @@ impl Node {
         let (peer, now) = (sender.index, self.host.clock.elapsed());
         let Self { host, post, chain, mempool, pacemaker, sync, storage, rng, .. } = self;
         match message {
+            // The engine stays in its view, so that its open questions do not pile up.
+            Engine(..) if self.halt.fork.is_some() => {}
             Engine(channel, bytes) => {
                 let unheard =
                     self.with_consensus(|it, cx| it.on_engine_message(cx, peer, channel, bytes));

@@ -13,12 +13,13 @@ impl Node {
             streams: Vec::from_iter(self.chain.ledger().stream_heads().filter(|_| tip.is_some())),
             tip,
             view: self.consensus.progress().view,
-            voting: self.consensus.is_voting(),
+            voting: self.takes_part(),
             clock_ms: clock.unix_ms(),
             equivocations: self.consensus.caught(),
             work: self.inspection.work().clone(),
             held_back: self.admission.held_back(asker, clock.elapsed()),
             resumes: self.host.network.resumes_digest(),
+            fork: self.halt.fork.clone(),
         })
     }
 
@@ -31,7 +32,9 @@ impl Node {
             clock_ms: self.host.clock.unix_ms(),
             pulse_age: self.service.pulse_age(now),
             view: self.consensus.progress().view,
-            voting: self.consensus.is_voting(),
+            voting: self.takes_part(),
+            is_forked: self.halt.fork.is_some(),
+            lacks_shown_block: self.halt.lacks_block,
             amnesia: self.storage.has_amnesia(),
             caught: self.consensus.caught().iter().map(|proof| proof.replica).collect(),
             work: self.inspection.work().clone(),

@@ -12,6 +12,7 @@
 //! | `download`, `exports` | Snapshots, to fetch and to serve |
 //! | `refill` | Gaps in the history |
 //! | `rejoin`, `witnesses`, `leads` | When a replica that has started may vote |
+//! | `shown` | The final blocks that clients know of |
 
 mod blocks;
 mod download;
@@ -19,6 +20,7 @@ mod exports;
 mod leads;
 mod refill;
 mod rejoin;
+mod shown;
 mod witnesses;
 
 use std::time::Duration;
@@ -32,12 +34,14 @@ use tallyport_protocol::{
 
 use self::{
     blocks::Fetcher, download::Downloads, exports::Exports, refill::Refill, rejoin::Rejoin,
+    shown::Shown,
 };
 
 pub(crate) use self::{
     blocks::blocks_for,
     download::Sequel,
     refill::{ask_for_history, next_want},
+    shown::{Showing, is_current},
 };
 use crate::{chain::Chain, host::Host};
 
@@ -48,18 +52,20 @@ pub(crate) struct Synchronizer {
     downloads: Downloads,
     exports: Exports,
     refill: Refill,
+    shown: Shown,
 }
 
 impl Synchronizer {
     /// `logged_view` is the latest view that the log knows of.
     pub fn new(logged_view: u64, host: &Host, rng: &mut impl Rng) -> Self {
-        let (fetcher, downloads, exports, refill) = Default::default();
+        let (fetcher, downloads, exports, refill, shown) = Default::default();
         Self {
             rejoin: Some(Rejoin::new(logged_view, host, rng)),
             fetcher,
             downloads,
             exports,
             refill,
+            shown,
         }
     }
 

@@ -11,7 +11,7 @@
 //! **It trusts its log.** A shard that needs this replica cannot finalize the nonce, and liars can
 //! make any shard need it. So the wait has an end that no liar can put off: four peers have each
 //! named their latest final block twice, with time for a nonce in between, and it has those blocks.
-//! Nor may [its store or another shard](super::witnesses) know of a later one, and it must have any
+//! Nor may [its store, another shard or a client](super::witnesses) know of a later one, and it must have any
 //! [notarized block](super::leads) for which a peer shows it a vote that the log has lost.
 //! The engine starts above them. If the log was in fact rolled back, and no block has
 //! become final beyond the votes that it lost, the replica is one of the shard's f faults until
@@ -159,7 +159,7 @@ impl Rejoin {
                 "not voting without a block that others know to be final"
             );
         }
-        !is_lost && (self.witnesses.have_answered(chain) || self.witnesses.is_overdue(now))
+        !is_lost && (self.witnesses.have_answered(chain, now) || self.witnesses.is_overdue(now))
     }
 }
 
@@ -170,6 +170,11 @@ impl Synchronizer {
         let mut questions = vec![Envelope::Shard(PeerMessage::Rejoin(rejoin.nonce))];
         questions.extend(rejoin.witnesses.ask(chain));
         questions
+    }
+
+    /// The witnesses, until this replica votes.
+    pub(super) fn witnesses(&mut self) -> Option<&mut Witnesses> {
+        self.rejoin.as_mut().map(|rejoin| &mut rejoin.witnesses)
     }
 
     /// The looks at the store that the caller must begin now.

@@ -6,17 +6,23 @@
 //! |---|---|---|
 //! | Its own store | [The last certificates](crate::storage::backup::Look) that it has | It has those blocks |
 //! | Each other shard | How many of this shard's batches and acknowledgements it has taken, and the view of their latest proof, which is in its state and its log | It has a notarized block that [reaches](Reach) so far |
+//! | Each client | The latest [certified header](super::shown) that it has | It has that block. Its nonce does not let it vote before that either |
 //!
-//! Neither can keep an intact replica out. A certificate cannot be forged, and a count is believed only
+//! None can keep an intact replica out. A certificate cannot be forged, and a count is believed only
 //! from three replicas of one shard. So each speaks of a block that is final, which three correct
 //! replicas of this shard have logged. With a certificate that block can be fetched from them. A count comes with none, and
 //! a restart may have taken the certificate from all seven, so it is enough to have the block with a [notarization](super::leads),
 //! which each of the three has logged before its vote to finalize.
 //! Each witness is heard once, and one that is silent is waited for only for [`PATIENCE`].
+//!
+//! A replica cannot know which gateways there are, so it waits for none by name. It gives them all
+//! [`GATEWAY_TIME`], in which any that is up has dialled it again. A client may show ever later headers
+//! until the silent have had their time, and after that each cooperative is heard once more.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use tallyport_protocol::{Digest, FAULTS, Network, REPLICAS, ReplicaId, ShardId};
+use tallyport_net::Rights;
+use tallyport_protocol::{CooperativeId, Digest, FAULTS, Network, REPLICAS, ReplicaId, ShardId};
 
 use crate::{
     chain::{Chain, Reach},
@@ -25,8 +31,13 @@ use crate::{
 };
 
 /// How long the witnesses have from when this replica is level with four peers, besides the round trips of a dial.
-const PATIENCE: Duration = Duration::from_millis(1_500);
+pub(super) const PATIENCE: Duration = Duration::from_millis(1_500);
 const DIAL_ROUND_TRIPS: u32 = 4;
+
+/// How long gateways have from then, besides two round trips. A gateway's dials are at most 400 ms and a
+/// round trip apart, and take no longer than this replica took to hear its peers. With the usual timing
+/// a nonce is given just as long, so this delays no start.
+const GATEWAY_TIME: Duration = Duration::from_millis(500);
 
 /// The pause before a store that has failed is looked at again.
 const LOOK_PAUSE: Duration = Duration::from_millis(500);
@@ -40,16 +51,21 @@ pub(super) struct Witnesses {
     me: ShardId,
     signing_id: Digest,
     patience: Duration,
-    /// When silence stops counting.
-    deadline: Option<Duration>,
+    gateway_time: Duration,
+    /// Since when silence counts.
+    began: Option<Duration>,
     /// The looks at the store that have neither answered nor failed.
     looking: Vec<Look>,
-    /// When each look is to begin, once there is a deadline.
+    /// When each look is to begin, once the wait has.
     due: Vec<(Look, Duration)>,
     /// By shard, what each of its replicas first said that it has seen of ours.
     seen: Vec<[Option<Reach>; REPLICAS]>,
     /// The shard to ask next.
     next: usize,
+    /// The view of the latest block that a client has shown in time.
+    shown_view: u64,
+    /// Those who have shown one late. The auditor and the operators count as one.
+    latecomers: BTreeSet<Option<CooperativeId>>,
 }
 
 impl Witnesses {
@@ -60,22 +76,25 @@ impl Witnesses {
             me,
             signing_id: network.signing_id(me, u64::MAX),
             patience: PATIENCE + round_trip * DIAL_ROUND_TRIPS,
-            deadline: None,
+            gateway_time: GATEWAY_TIME + round_trip * 2,
+            began: None,
             looking: Look::ALL.into(),
             due: Look::ALL.map(|look| (look, Duration::ZERO)).into(),
             seen: vec![Default::default(); shards],
             next: me.index(),
+            shown_view: 0,
+            latecomers: BTreeSet::new(),
         }
     }
 
     /// Notes that the peers have no more to give. So the network works, and a witness that is up can be heard.
     pub fn start_waiting(&mut self, now: Duration) {
-        self.deadline.get_or_insert(now + self.patience);
+        self.began.get_or_insert(now);
     }
 
-    /// This tick's questions, once there is a deadline.
+    /// This tick's questions, once the wait has begun.
     pub fn ask(&mut self, chain: &Chain) -> Vec<Envelope> {
-        if self.deadline.is_none() {
+        if self.began.is_none() {
             return Vec::new();
         }
         let (shards, is_heard) = (self.seen.len(), self.have_heard(chain));
@@ -93,7 +112,7 @@ impl Witnesses {
 
     /// The looks at the store that are to begin now.
     pub fn due_looks(&mut self, now: Duration) -> Vec<Look> {
-        let due = self.due.extract_if(.., |(_, due)| self.deadline.is_some() && *due <= now);
+        let due = self.due.extract_if(.., |(_, due)| self.began.is_some() && *due <= now);
         due.map(|(look, _)| look).collect()
     }
 
@@ -107,13 +126,27 @@ impl Witnesses {
         self.seen[shard.index()][usize::from(index)].get_or_insert(seen);
     }
 
-    pub fn have_answered(&self, chain: &Chain) -> bool {
-        self.looking.is_empty() && self.have_heard(chain).into_iter().all(|is_heard| is_heard)
+    /// Takes the view of a verified header, which is the latest that any client has shown.
+    pub fn heard_client(&mut self, client: &Rights, view: u64, now: Duration) {
+        if !self.is_overdue(now) || self.latecomers.insert(client.cooperatives.first().copied()) {
+            self.shown_view = view;
+        }
+    }
+
+    /// Whether a client has shown a block that this replica must have before it votes, and lacks.
+    pub fn is_behind_a_client(&self, chain: &Chain) -> bool {
+        chain.tip().view < self.shown_view
+    }
+
+    pub fn have_answered(&self, chain: &Chain, now: Duration) -> bool {
+        self.began.is_some_and(|began| began + self.gateway_time <= now)
+            && self.looking.is_empty()
+            && self.have_heard(chain).into_iter().all(|is_heard| is_heard)
     }
 
     /// Whether the silent have had their time.
     pub fn is_overdue(&self, now: Duration) -> bool {
-        self.deadline.is_some_and(|deadline| deadline <= now)
+        self.began.is_some_and(|began| began + self.patience <= now)
     }
 
     /// The shards that have seen more than this replica's notarized blocks account for.

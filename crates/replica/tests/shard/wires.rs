@@ -51,6 +51,8 @@ pub struct State {
     pub padding: Inputs,
     /// What each leg of a block costs. A replica's monotonic clock leaps by that, so its loop runs late.
     pub leg_time: Duration,
+    /// The same, for each signature that a replica says that it has checked.
+    pub signature_time: Duration,
     worked: [Duration; REPLICAS],
     /// About how long a replica waits for a core, whenever it has something to do.
     pub core_wait: Duration,
@@ -220,9 +222,9 @@ impl Clock for End {
         self.wires.clock.sleep_until(elapsed.saturating_sub(worked))
     }
 
-    fn worked(&self, legs: u32, _: usize) {
-        let State { leg_time, worked, .. } = &mut *self.wires.state();
-        worked[usize::from(self.index)] += *leg_time * legs;
+    fn worked(&self, legs: u32, signatures: usize) {
+        let State { leg_time, signature_time, worked, .. } = &mut *self.wires.state();
+        worked[usize::from(self.index)] += *leg_time * legs + *signature_time * signatures as u32;
     }
 }
 

@@ -5,23 +5,32 @@ use std::{fs, path::Path};
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use tallyport::durable;
+use tallyport_client::health::ShardHealth;
 use tallyport_protocol::{Equivocation, VoteKind};
 
-use crate::answer::{Answer, Verdict, keyword};
+use crate::{
+    answer::{Answer, Verdict, keyword},
+    fork,
+};
 
-/// Adds to an answer who was caught, and saves each proof in `folder` if there is one.
-pub fn report(answer: Answer, proofs: &[&Equivocation], folder: Option<&Path>) -> Result<Answer> {
+/// Adds to an answer which shards have forked and who was caught, and saves each proof in `folder` if there is one.
+pub fn report(answer: Answer, shards: &[ShardHealth], folder: Option<&Path>) -> Result<Answer> {
+    let forks = (shards.iter().filter_map(ShardHealth::fork))
+        .map(|it| (fork::describe(it), format!("{}.fork", it.shard()), it.to_file()));
+    let caught = (shards.iter().flat_map(ShardHealth::equivocations))
+        .map(|it| (describe(it), format!("{}.equivocation", it.replica), it.to_file()));
+    let proofs = Vec::from_iter(forks.chain(caught));
     if proofs.is_empty() {
         return Ok(answer);
     }
-    let lines = Vec::from_iter(proofs.iter().map(|proof| describe(proof)));
+    let lines = Vec::from_iter(proofs.iter().map(|(line, ..)| line.as_str()));
     let answer = answer.paragraph(lines.join("\n"));
     let Some(folder) = folder else {
         return Ok(answer.paragraph("To save the proofs, add --proofs FOLDER."));
     };
-    for proof in proofs {
-        let file = folder.join(format!("{}.equivocation", proof.replica));
-        (fs::create_dir_all(folder).and_then(|()| durable::replace(&file, &proof.to_file())))
+    for (_, name, bytes) in proofs {
+        let file = folder.join(name);
+        (fs::create_dir_all(folder).and_then(|()| durable::replace(&file, &bytes)))
             .with_context(|| format!("cannot write {}", file.display()))?;
     }
     Ok(answer.paragraph(format!("The proofs are in {}.", folder.display())))

@@ -10,6 +10,7 @@ mod deploy;
 mod dev;
 mod ending;
 mod equivocation;
+mod fork;
 mod gateway;
 mod interrupt;
 mod key;

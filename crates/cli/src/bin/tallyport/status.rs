@@ -18,7 +18,7 @@ use tallyport_protocol::{FAULTS, Network, QUORUM, ReplicaId, wire::Status};
 
 use crate::{
     answer::{Answer, Verdict, keyword},
-    equivocation,
+    equivocation, fork,
     layout::{count, table},
     session::{self, Session},
 };
@@ -27,7 +27,8 @@ use crate::{
 pub struct Args {
     #[command(flatten)]
     session: session::Args,
-    /// Write the proof against each replica that equivocated to FOLDER/SHARD-INDEX.equivocation
+    /// Write the proof against each replica that equivocated to FOLDER/SHARD-INDEX.equivocation,
+    /// and that of each fork to FOLDER/SHARD.fork
     #[arg(long, value_name = "FOLDER")]
     proofs: Option<PathBuf>,
 }
@@ -71,7 +72,8 @@ pub async fn run(args: Args) -> Result<Answer> {
 
     let serving = pulses.iter().flatten().count();
     let is_misdated = pulses.iter().flatten().any(|pulse| is_date_wrong(network, pulse.ahead_ms));
-    let is_up = serving == shards.len() && !is_misdated;
+    let is_forked = shards.iter().any(|shard| shard.fork().is_some());
+    let is_up = serving == shards.len() && !is_misdated && !is_forked;
     let verdict = if is_up { Verdict::Success } else { Verdict::Negative };
     let json = json!({
         "network": network.id(),
@@ -99,13 +101,13 @@ pub async fn run(args: Args) -> Result<Answer> {
         .paragraph(table("rrll", &rows))
         .paragraph(format!("  {voting} voting   {behind} catching up   {silent} not answering"))
         .paragraph(wrong_clocks(network, &shards, &pulses));
-    let caught = Vec::from_iter(shards.iter().flat_map(ShardHealth::equivocations));
-    equivocation::report(answer, &caught, args.proofs.as_deref())
+    equivocation::report(answer, &shards, args.proofs.as_deref())
 }
 
 fn row((shard, pulse): (&ShardHealth, &Option<Pulse>)) -> [String; 4] {
     let marks = shard.replicas.iter().map(|(_, status)| State::of(status.as_ref()).mark());
     let remark = match shard.voting().checked_sub(QUORUM) {
+        _ if shard.fork().is_some() => style("forked".to_owned()).red(),
         None if pulse.is_none() => style(format!("stalled until {QUORUM} vote")).red(),
         Some(_) if pulse.is_none() => {
             style("stalled, though they say that they vote".to_owned()).red()
@@ -156,6 +158,7 @@ fn to_json((shard, pulse): (&ShardHealth, &Option<Pulse>)) -> Value {
         "height": shard.height(),
         "voting": shard.voting(),
         "equivocations": Value::from_iter(shard.equivocations().map(equivocation::to_json)),
+        "fork": shard.fork().map(fork::to_json),
         "replicas": Value::from_iter(shard.replicas.iter().map(replica)),
     })
 }

@@ -1,4 +1,4 @@
-//! `tallyport verify`: what a receipt or a proof of equivocation proves, by the manifest alone.
+//! `tallyport verify`: what a receipt, or a proof of equivocation or of a fork, proves, by the manifest alone.
 
 use std::{
     fmt::Display,
@@ -11,12 +11,13 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use tallyport::folder::read_manifest;
 use tallyport_protocol::{
-    Absence, Equivocation, EquivocationError, Network, Outcome, Receipt, ReceiptError,
+    Absence, Equivocation, EquivocationError, Fork, ForkError, Network, Outcome, Receipt,
+    ReceiptError,
 };
 
 use crate::{
     answer::{Answer, Verdict, keyword},
-    equivocation, outcome,
+    equivocation, fork, outcome,
 };
 
 /// Far more than a receipt of 1,000 legs on as many shards. A longer file is cut, and so invalid.
@@ -36,7 +37,10 @@ pub fn run(args: &Args) -> Result<Answer> {
     let file = args.file.display();
     let bytes = read(&args.file).with_context(|| format!("cannot read {file}"))?;
     let proved = match Equivocation::from_file(&bytes) {
-        Err(EquivocationError::NotAProof) => receipt(&network, &bytes, &file),
+        Err(EquivocationError::NotAProof) => match Fork::from_file(&bytes) {
+            Err(ForkError::NotAProof) => receipt(&network, &bytes, &file),
+            proof => fork(&network, proof, &file),
+        },
         proof => equivocation(&network, proof, &file),
     };
     Ok(match proved {
@@ -81,6 +85,14 @@ fn equivocation(
     // Only a commit is a success, or this file could pass for a payment with a careless script.
     let answer = Answer::new(Verdict::Negative, equivocation::describe(&proof), json);
     Ok(answer.preface(format!("{file} is a valid proof of equivocation, and no receipt:")))
+}
+
+fn fork(network: &Network, parsed: Result<Fork, ForkError>, file: &impl Display) -> Result<Answer> {
+    let proof = parsed?;
+    proof.verify(network, &mut rand::rng())?;
+    let json = json!({ "fork": fork::to_json(&proof) });
+    let answer = Answer::new(Verdict::Negative, fork::describe(&proof), json);
+    Ok(answer.preface(format!("{file} is a valid proof of a fork, and no receipt:")))
 }
 
 fn read(path: &Path) -> io::Result<Vec<u8>> {

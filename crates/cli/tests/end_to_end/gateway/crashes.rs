@@ -349,6 +349,8 @@ fn after_a_restart_no_balance_is_older_than_a_transfer_that_was_shown() {
     fs::rename(scratch.path("new-replicas"), replicas).unwrap();
     // A store that has a later block would keep them from voting.
     scratch.shell("rm -rf tallyport-dev/archive").exits(0);
+    // So would the gateway's header. A file of the first release has only the height.
+    scratch.shell("truncate -s 16 tallyport-dev/gateways/1/data/height").exits(0);
     gateway.restart();
     let _dev = scratch.dev("--no-gateways");
     let reply = caller.get("/v1/accounts/1:1");

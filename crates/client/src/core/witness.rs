@@ -1,0 +1,105 @@
+//! Showing replicas the latest block that this client knows to be final.
+//!
+//! A shard whose disks have been put back may have forgotten a commit that only its client knows of.
+//! So the first frame on every link is the latest certified header of that replica's shard.
+//!
+//! A client that [stands witness](crate::Config::stands_witness) does not wait until it has a use for
+//! a link. It *owes* the header to each replica of its home, at its own start and whenever their link
+//! closes, and sends it every [`PERIOD`] until that replica votes and says so. With it goes the header
+//! that it had when the debt arose, since a later one may be of a chain that has forked meanwhile.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use tallyport_protocol::{Certified, ReplicaId, ShardId, encode, wire::ToReplica};
+
+use super::outbox::Output;
+use crate::clock::Moment;
+
+/// Each frame dials if need be, so this is also how often a replica that is down is dialled. The
+/// replica's wait for gateways rests on it.
+const PERIOD: Duration = Duration::from_millis(150);
+
+#[derive(Default)]
+pub struct Witness {
+    /// The shard for which it stands witness.
+    home: Option<ShardId>,
+    latest: BTreeMap<ShardId, Certified>,
+    /// The links that the rest of the client has used since they last closed.
+    used: BTreeSet<ReplicaId>,
+    /// The header that was the latest when each debt arose, and when to send again.
+    owed: BTreeMap<ReplicaId, (Certified, Moment)>,
+}
+
+impl Witness {
+    pub fn new(home: Option<ShardId>) -> Self {
+        Self { home, ..Self::default() }
+    }
+
+    pub fn latest(&self, shard: ShardId) -> Option<&Certified> {
+        self.latest.get(&shard)
+    }
+
+    /// Takes a verified header.
+    pub fn saw(&mut self, certified: &Certified) {
+        let shard = certified.header.shard;
+        if self.latest(shard).is_none_or(|it| it.header.height < certified.header.height)
+            && self.latest.insert(shard, certified.clone()).is_none()
+        {
+            shard.replicas().for_each(|replica| self.owe(replica));
+        }
+    }
+
+    /// Notes that a link has closed. Returns whether the rest of the client must hear of that, which
+    /// it need not for each dial that was made only to show the header.
+    pub fn left(&mut self, replica: ReplicaId) -> bool {
+        let is_news = self.used.remove(&replica) || !self.owed.contains_key(&replica);
+        self.owe(replica);
+        is_news
+    }
+
+    pub fn answered(&mut self, replica: ReplicaId) {
+        self.owed.remove(&replica);
+    }
+
+    pub fn next_due(&self) -> Option<Moment> {
+        self.owed.values().map(|&(_, due)| due).min()
+    }
+
+    /// Puts the headers that are due ahead of a turn's other frames.
+    pub fn precede(&mut self, now: Moment, mut outputs: Vec<Output>) -> Vec<Output> {
+        let mut due =
+            BTreeSet::from_iter(self.owed.iter().filter(|it| it.1.1 <= now).map(|it| *it.0));
+        for output in &outputs {
+            if let Output::Send(replica, _) | Output::Connect(replica) = *output
+                && self.used.insert(replica)
+            {
+                due.insert(replica);
+            }
+        }
+        let mut shown = Vec::new();
+        for replica in due {
+            let Some(latest) = self.latest.get(&replica.shard) else { continue };
+            let earlier = self.owed.get_mut(&replica).map(|(earlier, due)| {
+                *due = now + PERIOD;
+                &*earlier
+            });
+            for certified in earlier.filter(|&it| it != latest).into_iter().chain([latest]) {
+                let frame = encode(&ToReplica::Witness(certified.clone().into()));
+                shown.push(Output::Send(replica, frame.into()));
+            }
+        }
+        outputs.splice(..0, shown);
+        outputs
+    }
+
+    fn owe(&mut self, replica: ReplicaId) {
+        if let Some(latest) = self.latest.get(&replica.shard)
+            && self.home == Some(replica.shard)
+        {
+            self.owed.entry(replica).or_insert_with(|| (latest.clone(), Moment::ZERO));
+        }
+    }
+}

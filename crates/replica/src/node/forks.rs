@@ -1,0 +1,111 @@
+//! What stops a replica from voting: a final block that it [cannot get](crate::sync), and a fork.
+//!
+//! A block that it lacks stops it until it has that block. A fork stops it for good, since more than f
+//! replicas have then failed, and whatever the shard decided next could spend money twice. The replica
+//! keeps the proof in its `fork` file, and gives it to whoever asks for its status.
+
+use std::{mem, sync::Arc, time::Duration};
+
+use futures::{FutureExt, TryFutureExt};
+use rand::CryptoRng;
+use tallyport_net::ClientId;
+use tallyport_protocol::{Certified, Digest, Fork, wire::ToClient};
+use tallyport_store::Disk;
+
+use super::{Done, Node};
+use crate::{
+    host::Host,
+    sync::{Showing, is_current},
+};
+
+const FORK: &str = "fork";
+
+/// What a client's links are charged for a header that does not count, in units of waste.
+const VOID_HEADER: usize = 10;
+
+pub(super) struct Halt {
+    disk: Arc<dyn Disk>,
+    pub fork: Option<Box<Fork>>,
+    /// Whether the log is being read for a proof.
+    is_proving: bool,
+    /// Whether a block that a client has shown is overdue.
+    pub lacks_block: bool,
+}
+
+impl Halt {
+    /// Reads the proof that an earlier process has kept, unless the shard has resumed since.
+    pub async fn open(host: &Host, disk: Arc<dyn Disk>, rng: &mut impl CryptoRng) -> Self {
+        let kept = disk.read(FORK).await.ok().flatten();
+        let fork = kept.and_then(|bytes| Fork::from_file(&bytes).ok()).filter(|fork| {
+            is_current(host, &fork.0[1].certified.header) && fork.verify(&host.network, rng).is_ok()
+        });
+        fork.iter().for_each(raise_alarm);
+        Self { disk, fork: fork.map(Box::new), is_proving: false, lacks_block: false }
+    }
+
+    /// Whether the replica must not vote for any block.
+    pub fn is_on(&self) -> bool {
+        self.fork.is_some() || self.is_proving || self.lacks_block
+    }
+}
+
+fn raise_alarm(fork: &Fork) {
+    let heights = fork.headers().map(|header| header.height);
+    tracing::error!(?heights, "the shard has forked: two final blocks conflict; not voting");
+}
+
+impl Node {
+    /// Whether it votes, as it says to others.
+    pub(super) fn takes_part(&self) -> bool {
+        self.consensus.is_voting() && !self.halt.is_on()
+    }
+
+    pub(super) fn on_witness(&mut self, client: ClientId, certified: Box<Certified>) {
+        let Self { host, post, chain, service, sync, rng, .. } = self;
+        let Some(rights) = service.rights(client).filter(|_| self.halt.fork.is_none()) else {
+            return;
+        };
+        match sync.on_shown(host, chain, rights, certified, rng) {
+            Showing::Known => {}
+            Showing::Void => {
+                host.setbacks.refused("void_header", 1);
+                service.charge_for_waste(post, client, VOID_HEADER);
+            }
+            Showing::Ahead(lost_vote) => self.on_lost_vote(lost_vote),
+            Showing::Rival(rival) => self.prove_fork(*rival),
+        }
+        if self.takes_part() {
+            self.post.to_client(client, &ToClient::Witnessed);
+        }
+    }
+
+    /// Goes after the blocks that clients have shown.
+    pub(super) fn seek_shown(&mut self, missing: &mut Vec<Digest>, now: Duration) {
+        if let Some(rival) = self.sync.seek_shown(&mut self.chain, missing, now) {
+            self.prove_fork(rival);
+        }
+        let height = self.sync.lacked_height(now);
+        if !mem::replace(&mut self.halt.lacks_block, height.is_some()) && height.is_some() {
+            tracing::warn!(height, "not voting without a block that a client knows to be final");
+        }
+    }
+
+    fn prove_fork(&mut self, rival: Certified) {
+        if !mem::replace(&mut self.halt.is_proving, true) {
+            let proof = self.chain.prove_fork(rival, self.storage.log());
+            self.chores.start(proof.map_ok(|fork| Done::Forked(fork.map(Box::new))));
+        }
+    }
+
+    /// Takes the proof of a fork, if one could be made.
+    pub(super) fn on_fork(&mut self, fork: Option<Box<Fork>>) {
+        self.halt.is_proving = false;
+        if let Some(fork) = fork.filter(|_| self.halt.fork.is_none()) {
+            raise_alarm(&fork);
+            let (disk, bytes) = (self.halt.disk.clone(), fork.to_file().into());
+            let keep = async move { disk.replace(FORK, bytes).await };
+            self.chores.start(keep.map(|kept| Ok(kept.map(|()| Done::ForkKept)?)));
+            self.halt.fork = Some(fork);
+        }
+    }
+}
