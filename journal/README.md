@@ -268,6 +268,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H22. A power cut during a long write kept a gateway from ever starting again](bug-h22-torn-journal.md) | Fixed |
 | [H23. A replica died of a disk that had room again](bug-h23-room-again.md) | Fixed |
 | [H24. Slow clocks can hold a shard's date back after an outage](bug-h24-slow-clocks.md) | Open |
+| [H27. Alerts did not fire when they should](bug-h27-silent-alerts.md) | Fixed |
 | [S1. Whoever coordinated a deployment could take six of a shard's keys](bug-s1-coordinator-takes-a-shard.md) | Fixed |
 | [S2. `join` skipped the plan if the manifest was already in the folder](bug-s2-join-skips-the-plan.md) | Fixed |
 | [S3. Every user of the machine could read the ledger from `DIR/archive`](bug-s3-readable-archive.md) | Fixed |
@@ -309,6 +310,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T24. Keys of a wrong date waited for that date](bug-t24-keys-of-a-wrong-date.md) | Fixed |
 | [T25. At 50,000 a second among colluders and restarts, some transfers took over 10 s](bug-t25-colluders-and-restarts.md) | Fixed |
 | [T26. Links that take seconds break the 10 s, and liars can make that minutes](bug-t26-slow-links.md) | Open |
+| [U4. The console, tried in a browser](bug-u4-the-console-in-a-browser.md) | Fixed |
 
 ### Other systems
 

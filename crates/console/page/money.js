@@ -103,8 +103,8 @@ async function send(transfer) {
     fill(byId("outcome"));
   } else {
     unsettled.forget(transfer);
-    const took = html("span.quiet", ` after ${number(performance.now() - began)} ms`);
-    fill(byId("outcome"), html("p", outcome(verdict), took), html("p.note", "Transfer ", html("code", transfer.id)));
+    const took = html("span.quiet", ` after ${number(performance.now() - began)}\u00a0ms`);
+    fill(byId("outcome"), html("p", outcome(verdict), took), html("p.note", "Transfer ", html("code", transfer.id), ", ", describe(transfer.form)));
     if (verdict.outcome !== "never_decided") follow(transfer);
   }
   return verdict.outcome;

@@ -125,7 +125,7 @@ function details({ shard, condition, block, rates, replicas }) {
     return [name, word, number(height), number(lag), number(view), html("span.quiet", `${site} ${address}`), remark];
   };
   const facts = block ? `Its latest block is ${number(block.height)}, ${duration(block.age_ms)} old.` : "No block of it has been seen.";
-  const speed = rates?.p99_ms && ` It starts ${number(rates.per_s)} transfers a second, with p99 ${duration(rates.p99_ms)}.`;
+  const speed = rates?.p99_ms && ` It starts ${count(Math.round(rates.per_s), "transfer")} a second, with p99 ${duration(rates.p99_ms)}.`;
   const room = block && ` It has ${block.spare_percent}% spare.`;
   const slowed = block?.behind.length > 0 && ` It holds back transfers to ${block.behind.length === 1 ? "shard" : "shards"} ${list(block.behind)}.`;
   return [
