@@ -61,6 +61,22 @@ measurements or bugs, and decides nothing.
 | [A shard with nothing to send acknowledges messages unasked](acknowledging-unasked.md) | In force |
 | [The second half of a stream is reserved for cooperatives that use little of it](sharing-a-stream.md) | In force |
 
+### Format 2
+
+*Specified* means designed, and not yet built.
+
+| Entry | Status |
+|---|---|
+| [Format 2: one change for lapses, epochs, sparse accounts and richer payments](format-2.md) | Specified |
+| [A network is its genesis and a directory for each epoch](a-directory-for-each-epoch.md) | In force |
+| [What verifiers read does not change](a-receipt-keeps-its-layout.md) | Specified |
+| [An attempt lapses by the ledger's clock, and a quorum signs that it has](a-quorum-signs-a-lapse.md) | Specified |
+| [Each reader gets only the proof that it needs](proofs-for-one-reader.md) | Specified |
+| [Accounts lie in pages by range, so they cost by their count](sparse-accounts.md) | Specified |
+| [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | Specified |
+| [A council gives a proposal up by fencing every shard](giving-up-a-proposal.md) | Specified |
+| [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | Specified |
+
 ### The ledger
 
 | Entry | Status |
