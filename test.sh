@@ -1,7 +1,13 @@
 #!/usr/bin/env bash
-# Checks format and lints, then runs every test. Installs what it needs.
+# Checks format and lints, and runs the tests. Installs what it needs.
+#
+#   ./test.sh           everything but the longest model checks
+#   ./test.sh --long    only those
+#
+# .config/nextest.toml says which Rust tests run together.
 set -euo pipefail
 cd "$(dirname "$0")"
+[[ $# == 0 || $* == --long ]] || { echo "usage: ./test.sh [--long]" >&2 && exit 2; }
 
 cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
 cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
@@ -10,6 +16,8 @@ missing=()
 command -v curl >/dev/null || missing+=(curl)
 # It gives a gateway or a command a wrong clock.
 command -v faketime >/dev/null || missing+=(faketime)
+# The feed is tested behind a real proxy.
+command -v nginx >/dev/null || [[ -x /usr/sbin/nginx ]] || missing+=(nginx-light)
 # Debian ships Python without the part that puts pip in a virtual environment.
 python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3-venv)
 # The console is tested in a real browser. CHROMIUM may name one that is not on the path.
@@ -27,86 +35,99 @@ if ((${#missing[@]})); then
   apt-get install -y --no-install-recommends "${missing[@]}"
 fi
 
-# The archive is tested against a real S3 server. Its build takes six minutes of CPU, so it
-# is kept outside the checkout, and goes on beside the steps below.
-garage_version=2.5.0
-garage="${XDG_CACHE_HOME:-$HOME/.cache}/tallyport/garage-$garage_version"
-if [[ ! -x $garage/bin/garage ]]; then
-  mkdir -p "$garage"
-  CARGO_PROFILE_DEV_DEBUG=false CARGO_PROFILE_DEV_STRIP=true \
-    cargo install garage --version "$garage_version" --locked --debug --root "$garage" \
-    --no-default-features --features bundled-libs,sqlite >"$garage/build.log" 2>&1 &
-  garage_build=$!
-  trap 'kill "$garage_build" 2>/dev/null || true' EXIT
-fi
-
-python3 -m venv target/venv
-export PATH="$PWD/target/venv/bin:$PATH"
-pip install --quiet --disable-pip-version-check --requirement test-requirements.txt ./clients/python
-clients/generated/install
-
-cargo fmt --all --check
-(cd clients/python && ruff format --check && ruff check && mypy)
-(cd outside-check && ruff format --check && ruff check)
-ruff format --check --line-length 100 crates/console/tests clients/generated
-cargo clippy --workspace --all-targets --locked -- -D warnings
-cargo check --manifest-path fuzz/Cargo.toml --target-dir target --all-targets --no-default-features --locked
-RUSTDOCFLAGS="-D warnings" cargo doc --workspace --locked --no-deps --document-private-items
-cargo test --workspace --locked --no-run
-if [[ -v garage_build ]]; then
-  wait "$garage_build" || { cat "$garage/build.log" >&2; exit 1; }
-  trap - EXIT
-fi
-ln -sf "$garage/bin/garage" target/venv/bin/garage
-# The lab's tests and the Python ones start the `tallyport` binary.
-cargo build --workspace --bins --locked
-
+mkdir -p target/logs target/tools
+export PATH="$PWD/target/venv/bin:$PWD/target/tools:$PATH:/usr/sbin"
 # What failed is told again at the end, which may be all that is kept of a long log.
-export failures=$PWD/target/failures
+failures=target/logs/failures
 : >"$failures"
 
-# Runs one suite, and prints its output whole.
-suite() {
-  local output status=0 for_root=() began=$SECONDS
+# Runs one step, and prints its output whole.
+step() {
+  local name=$1 log=target/logs/$1 began=$SECONDS verdict=passed
+  shift
+  # A step that is a function must stop at its first error too, which it would not under `||`.
+  set +e
+  (set -e && "$@") &>"$log"
+  (($? == 0)) || verdict=FAILED
+  set -e
+  flock "$failures" cat "$log" - <<<"== $name $verdict in $((SECONDS - began)) s"
+  [[ $verdict == passed ]] || { tail -n 60 "$log" | cut -c 1-300 && echo "== $name FAILED"; } >>"$failures"
+}
+
+stop_if_failed() { [[ ! -s $failures ]] || { cat "$failures" && exit 1; }; }
+
+# Builds a program from its crate. That takes minutes of CPU, so it is kept outside the checkout.
+install_crate() {
+  local root="${XDG_CACHE_HOME:-$HOME/.cache}/tallyport/$1-$2"
+  [[ -x $root/bin/$1 ]] || CARGO_PROFILE_DEV_DEBUG=false CARGO_PROFILE_DEV_STRIP=true \
+    cargo install "$1" --version "$2" --locked --debug --root "$root" --no-default-features --features "$3"
+  ln -sf "$root/bin/$1" target/tools
+}
+
+install_clients() {
+  python3 -m venv target/venv
+  pip install --quiet --disable-pip-version-check --requirement test-requirements.txt ./clients/python
+  clients/generated/install
+}
+
+lint_python() {
+  (cd clients/python && ruff format --check && ruff check && mypy src)
+  (cd outside-check && ruff format --check && ruff check)
+  ruff format --check --line-length 100 crates clients/generated
+  ruff check --line-length 100 crates clients/generated
+}
+
+# It has a build folder of its own, so that it need not wait for the tests' build.
+lint_rust() {
+  export CARGO_TARGET_DIR=target/lint
+  cargo fmt --all --check
+  cargo clippy --workspace --all-targets --locked -- -D warnings
+  cargo check --manifest-path fuzz/Cargo.toml --all-targets --no-default-features --locked
+  RUSTDOCFLAGS="-D warnings" cargo doc --workspace --locked --no-deps --document-private-items
+}
+
+nextest() {
+  local for_root=()
   # Some kernels let only root make a socket's packets vanish.
   ((EUID == 0)) || for_root=(--skip silence::)
-  case $1 in
-    clients/*) output=$(cd "$1" && pytest --quiet 2>&1) ;;
-    outside-check) output=$(TALLYPORT_BIN=target/debug "$1/run" --quick 2>&1) ;;
-    crates/*) output=$(pytest --quiet "$1" 2>&1) ;;
-    --*) output=$(cargo test --workspace --locked --no-fail-fast "$1" -- "${for_root[@]}" 2>&1) ;;
-  esac || status=1
-  printf '%s\n== %s %s in %s s\n' "$output" "$1" "$( ((status)) && echo FAILED || echo passed)" $((SECONDS - began))
-  ((status == 0)) || printf '%s\n== %s FAILED\n' "$(tail -n 60 <<<"$output" | cut -c 1-300)" "$1" >>"$failures"
-  return $status
-}
-export -f suite
-
-# Runs the suites that its input names, several at once on a large machine. The longest go first.
-side_by_side() {
-  xargs -P $((($(nproc) + 7) / 8)) -I{} bash -c 'suite "$1"' _ {}
+  cargo nextest run --workspace --locked --profile "$1" -- "${for_root[@]}"
+  grep -o 'KNOWN ISSUE.*' "target/nextest/$1/junit.xml" | cut -d '<' -f 1 || true
 }
 
-# These run real networks, and mostly wait. A replica that gets no core makes its clients refuse
-# transfers, so they never run beside the other suites, whose simulations take every core.
-networks=(--test={end_to_end,attacks,runs} outside-check clients/python clients/generated
-  --test={shares,tcp,file_limit})
-# These flood or starve real processes, so they have the machine to themselves.
-alone=(crates/console/tests --test=denial --test=ten_seconds)
-status=0
+pytest_in() { cd "$1" && pytest --quiet; }
 
-{
-  printf -- '%s\n' --test={ledger,simulator,shard} --lib --bins --doc
-  cargo metadata --locked --no-deps --format-version 1 | python3 -c '
-import json, sys
-for package in json.load(sys.stdin)["packages"]:
-    for target in package["targets"]:
-        if target["kind"] == ["test"]:
-            print("--test=" + target["name"])'
-} | awk '!seen[$0]++' | grep -vxF -e "$(printf -- '%s\n' "${networks[@]}" "${alone[@]}")" |
-  side_by_side || status=1
-printf -- '%s\n' "${networks[@]}" | side_by_side || status=1
-for name in "${alone[@]}"; do suite "$name" || status=1; done
+# On a small machine, what is meant to run side by side takes turns.
+beside() { if (($(nproc) >= 16)); then "$@" & else "$@"; fi; }
+
+step nextest install_crate cargo-nextest 0.9.132 default-no-update &
+step build cargo test --workspace --locked --no-run &
+if [[ $* == --long ]]; then
+  wait && stop_if_failed
+  step long nextest long
+  stop_if_failed
+  exit
+fi
+built=$(jobs -p)
+# The archive is tested against a real S3 server.
+beside step garage install_crate garage 2.5.0 bundled-libs,sqlite
+step clients install_clients
+step python-lints lint_python
+beside step rust-lints lint_rust
+wait $built && stop_if_failed
+
+step doc-tests cargo test --workspace --locked --doc
+step simulated nextest simulated
+wait
+
+# A replica that gets no core makes its clients refuse transfers, so real networks start only now.
+beside step outside-check env TALLYPORT_BIN=target/debug outside-check/run --quick
+beside step python-client pytest_in clients/python
+beside step generated-clients pytest_in clients/generated
+step networks nextest networks
+wait
+
+step console pytest --quiet crates/console/tests
+step alone nextest alone
+
 ((EUID == 0)) || echo "NOT RUN: the tests in crates/net/tests/tcp/silence.rs, which need root." >&2
-cat "$failures"
-exit $status
+stop_if_failed

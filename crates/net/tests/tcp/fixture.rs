@@ -1,11 +1,10 @@
 //! A network on loopback, and ways to wait for its events.
 
 use std::{
-    net::TcpListener,
-    sync::{
-        Arc,
-        atomic::{AtomicU16, Ordering},
-    },
+    mem,
+    net::{TcpListener, UdpSocket},
+    ops::Range,
+    sync::Arc,
     time::Duration,
 };
 
@@ -89,15 +88,15 @@ fn place(id: ReplicaId) -> usize {
     id.shard.index() * REPLICAS + usize::from(id.index)
 }
 
-/// A port below the ephemeral range, which no other test of this process is given.
+/// A port below those of local networks, which no other test is given while this process lives.
+/// The claim is a UDP socket on that port.
 pub fn free_address() -> String {
-    static TAKEN: AtomicU16 = AtomicU16::new(0);
-    let first = 10_000 + (std::process::id() % 16) as u16 * 300;
-    std::iter::repeat_with(|| {
-        format!("127.0.0.1:{}", first + TAKEN.fetch_add(1, Ordering::Relaxed))
-    })
-    .find(|address| TcpListener::bind(address).is_ok())
-    .unwrap()
+    const PORTS: Range<u16> = 6_200..10_200;
+    let ports = PORTS.cycle().skip(std::process::id() as usize * 61 % PORTS.len());
+    let claim = |address: &String| {
+        UdpSocket::bind(address).map(mem::forget).is_ok() && TcpListener::bind(address).is_ok()
+    };
+    ports.take(PORTS.len()).map(|port| format!("127.0.0.1:{port}")).find(claim).unwrap()
 }
 
 /// A frame that says which it is.
