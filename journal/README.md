@@ -260,6 +260,8 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W20. A payroll that stopped called lines unpaid that had paid, or still might](bug-w20-lines-called-unpaid.md) | Fixed |
 | [W21. After 4,096 steps back of the date, a payroll could pay twice](bug-w21-eras-wrap.md) | Fixed |
 | [W22. A lease was renewed past a freeze that home had not been told of](bug-w22-lease-past-a-freeze.md) | Fixed |
+| [W23 and W24. Two payments had one id, and a payee was told that its credit had no decision](bug-w23-one-id-two-payments.md) | Fixed |
+| [W34 to W36, S15 and H28. Five faults where a gateway meets other programs](bug-w34-what-callers-wrote.md) | Fixed |
 | [H1. Two liars stopped their shard by choosing who saw their blocks](bug-h1-late-parents.md) | Fixed |
 | [H2. A restarted replica waited for ever for a block that its peers no longer called final](bug-h2-lost-tips.md) | Fixed |
 | [H3. One cooperative stopped any shard with forged grants](bug-h3-forged-grants.md) | Fixed |

@@ -64,6 +64,11 @@ LOOKUPS = (
 STATUS_AFTER = {"open": "open", "freeze": "frozen", "unfreeze": "open", "close": "closed"}
 
 
+def name_in(entry, submitter, id):
+    """What an entry must call a transfer: a bare id is one of its own cooperative's."""
+    return id if entry["account"].startswith(f"{submitter}:") else f"{submitter}.{id}"
+
+
 def legs_of(body):
     return Counter(
         (leg["account"], side[:-1], leg["amount"])
@@ -217,7 +222,7 @@ class Judge:
             elif won and any(
                 (entry["transfer"], entry["submitter"], entry["height"])
                 != (
-                    key.outcome["id"],
+                    name_in(entry, key.cooperative, key.outcome["id"]),
                     key.cooperative,
                     key.outcome["heights"].get(str(self.shard(entry["account"]))),
                 )
@@ -325,7 +330,8 @@ class Judge:
             calls = [call for calls in keys.values() for call in calls]
             legs = defaultdict(Counter)
             for entry in self.of_reference.get(reference, ()):
-                legs[entry["transfer"]][entry["account"], entry["side"], entry["amount"]] += 1
+                id = entry["transfer"].removeprefix(f"{entry['submitter']}.")
+                legs[id][entry["account"], entry["side"], entry["amount"]] += 1
             if any(applied != legs_of(calls[0]) for applied in legs.values()):
                 self.broken(2, f"a payment of {reference} has other legs than were sent", calls)
             told = Counter(it["id"] for it in calls if it["returned"] in ("Committed", "Aborted"))

@@ -9,6 +9,9 @@
 //! | A UUIDv7, with its hyphens | That UUID |
 //! | `TIME/NAME`, where `TIME` is RFC 3339, or 13 digits of Unix milliseconds | A UUIDv7 of that time, whose other bits are a hash of the time and the name |
 //!
+//! A key may be in double quotes, as a string of RFC 8941, which is how the IETF's draft of the
+//! `Idempotency-Key` header writes it. The quotes are no part of it.
+//!
 //! A request expires [`IdempotencyKey::LIFETIME_MS`] after its key's time. Changing any of this would
 //! let a key that has paid pay again.
 
@@ -38,6 +41,12 @@ pub enum KeyError {
     /// It could not be sent in a header.
     #[error("an idempotency key is 1 to {MAX_BYTES} visible ASCII characters")]
     Unprintable,
+    /// The key within may have been used.
+    #[error(
+        "an idempotency key that begins with a quote must end with one, and have a backslash before \
+         each quote or backslash within it, and nowhere else"
+    )]
+    Misquoted,
     /// Nothing could tell a repeat of it from a new request.
     #[error(
         "an idempotency key must say when it was made: use a new UUIDv7, with its hyphens, or put \
@@ -72,18 +81,32 @@ impl FromStr for IdempotencyKey {
     type Err = KeyError;
 
     fn from_str(text: &str) -> Result<Self, KeyError> {
+        let text = unquoted(text).ok_or(KeyError::Misquoted)?;
         let is_visible = text.bytes().all(|byte| byte.is_ascii_graphic());
         if !is_visible || !(1..=MAX_BYTES).contains(&text.len()) {
             return Err(KeyError::Unprintable);
         }
-        let uuid = uuid_v7(text).or_else(|| dated_name(text)).ok_or(KeyError::Undated)?;
-        Ok(Self { text: text.to_owned(), id: RequestId(uuid.into_bytes()) })
+        let uuid = uuid_v7(&text).or_else(|| dated_name(&text)).ok_or(KeyError::Undated)?;
+        Ok(Self { text, id: RequestId(uuid.into_bytes()) })
     }
 }
 
 impl fmt::Display for IdempotencyKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&self.text)
+    }
+}
+
+/// No key begins with a quote, since no time does.
+fn unquoted(text: &str) -> Option<String> {
+    let Some(rest) = text.strip_prefix('"') else { return Some(text.to_owned()) };
+    let (mut characters, mut key) = (rest.chars(), String::new());
+    loop {
+        match characters.next()? {
+            '"' => return characters.next().is_none().then_some(key),
+            '\\' => key.push(characters.next().filter(|it| ['"', '\\'].contains(it))?),
+            character => key.push(character),
+        }
     }
 }
 

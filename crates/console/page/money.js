@@ -24,7 +24,7 @@ export function startForms(network) {
     byId(button).addEventListener("click", () => addLeg(side, word).querySelector("input").focus());
   }
   connect("send", "outcome", signAndSend);
-  connect("follow", "path", ({ submitter, request }) => followAnother({ submitter: submitter.value.trim(), id: request.value.trim() }));
+  connect("follow", "path", ({ submitter, request }) => followAnother(named(submitter.value, request.value)));
   connect("read", "balance", readBalance);
   addEventListener("storage", drawUnsettled);
   drawUnsettled();
@@ -97,7 +97,8 @@ async function whileSending(work) {
 async function send(transfer) {
   const began = performance.now();
   pointAt(transfer);
-  const verdict = await call("send", transfer).catch((error) => ({ outcome: "unknown", why: error.message }));
+  const { submitter, id, request } = transfer;
+  const verdict = await call("send", { submitter, id, request }).catch((error) => ({ outcome: "unknown", why: error.message }));
   if (["unknown", "in_flight"].includes(verdict.outcome)) {
     news.set(transfer.id, { why: "no certificate arrived in time", ...verdict });
     fill(byId("outcome"));
@@ -144,6 +145,12 @@ function pointAt({ submitter, id }) {
   [fields.submitter.value, fields.request.value] = [submitter, id];
   followed.set({ submitter, id });
   fill(byId("path"));
+}
+
+/** A name, COOP.ID, says itself whose transfer it is. */
+function named(cooperative, text) {
+  const [submitter, id] = [cooperative, ...text.split(".")].slice(-2).map((part) => part.trim());
+  return { submitter, id };
 }
 
 function followAnother(transfer) {

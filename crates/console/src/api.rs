@@ -44,14 +44,17 @@ impl Console {
 }
 
 fn router(console: Shared) -> Router {
-    page::router()
+    Router::new()
         .route("/metrics", get(metrics::scrape))
         .route("/api/network", get(network))
         .route("/api/audit", post(audit))
         .route("/api/accounts/{account}", get(money::balance))
+        .route("/api/transfers/{submitter}/{id}", get(money::follow))
+        .route_layer(middleware::map_request(guard::refuse_body))
         .route("/api/sign", post(money::sign))
         .route("/api/send", post(money::send))
-        .route("/api/transfers/{submitter}/{id}", get(money::follow))
+        .route_layer(middleware::map_request(guard::refuse_parameters))
+        .merge(page::router())
         .layer(DefaultBodyLimit::max(BODY_BYTES))
         .layer(middleware::from_fn_with_state(console.clone(), guard::screen))
         .with_state(console)

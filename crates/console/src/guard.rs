@@ -12,7 +12,8 @@ use std::{net::IpAddr, time::Duration};
 
 use axum::{
     Json,
-    extract::{FromRequest, FromRequestParts, Request, State},
+    body::HttpBody,
+    extract::{FromRequest, FromRequestParts, Request, State, rejection::JsonRejection},
     http::{HeaderValue, StatusCode, header, request::Parts, uri::Authority},
     middleware::Next,
     response::{IntoResponse, Response},
@@ -77,6 +78,22 @@ pub async fn screen(State(console): State<Shared>, request: Request, next: Next)
     response
 }
 
+/// Wraps the routes of the API. None takes a parameter, and passing one over would answer another question.
+pub async fn refuse_parameters(request: Request) -> Result<Request, Refusal> {
+    match request.uri().query() {
+        None | Some("") => Ok(request),
+        Some(query) => Err(Refusal::bad_input(format!("this route takes no parameters: {query}"))),
+    }
+}
+
+/// Wraps those that take no body. It lets `{}` pass, and reads nothing.
+pub async fn refuse_body(request: Request) -> Result<Request, Refusal> {
+    match request.body().size_hint().upper() {
+        Some(0..=2) => Ok(request),
+        _ => Err(Refusal::bad_input("this route takes no body")),
+    }
+}
+
 fn is_ours(host: &str, names: &[String]) -> bool {
     let mut names = names.iter().map(String::as_str).chain(["localhost"]);
     host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
@@ -119,6 +136,7 @@ impl<T: DeserializeOwned> FromRequest<Shared> for Spending<T> {
         let reading = Json::from_request(Request::from_parts(parts, body), console);
         match timeout(BODY_TIMEOUT, reading).await {
             Ok(Ok(Json(body))) => Ok(Self(body)),
+            Ok(Err(JsonRejection::JsonDataError(why))) => Err(Refusal::bad_input(why.body_text())),
             Ok(Err(rejection)) => Err(Refusal(rejection.status(), rejection.body_text())),
             Err(_) => Err(Refusal(StatusCode::REQUEST_TIMEOUT, "the body came too late".into())),
         }

@@ -27,6 +27,7 @@ type Answer<T> = Result<Json<T>, Refusal>;
 
 /// The form, as it was typed.
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Form {
     /// Accounts and amounts.
     debits: Vec<(String, String)>,
@@ -35,6 +36,7 @@ pub struct Form {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Signed {
     submitter: CooperativeId,
     id: RequestId,

@@ -30,6 +30,7 @@ mod manifest;
 pub mod merkle;
 mod message;
 mod money;
+mod name;
 mod network;
 mod opening;
 mod receipt;
@@ -68,6 +69,7 @@ pub use keys::{PublicKey, SecretKey, Signature, SignatureBatch, signatures_check
 pub use manifest::{Cooperative, Keyring, Manifest, Replica, Rules, Timing, Voting};
 pub use message::{Message, Posting, Refusal, Side, Ticket};
 pub use money::{Amount, MAX_EXACT};
+pub use name::RequestName;
 pub use network::{ManifestError, Network};
 pub use opening::{Opening, OpeningBalances, OpeningError};
 pub use receipt::{Receipt, ReceiptError, ShardProof};

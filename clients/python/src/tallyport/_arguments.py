@@ -75,6 +75,13 @@ def address(name: str, value: object) -> httpx.URL:
     raise ValueError(f"`{name}` must be {wanted}, such as 'http://127.0.0.1:8401'")
 
 
+def request_name(name: str, value: object) -> str:
+    """`SUBMITTER.ID` or a bare id, as a gateway spells it."""
+    if isinstance(value, str) and (parts := re.fullmatch(r"([0-9]+)\.(.*)", value)):
+        return f"{int(parts[1])}.{uuid(name, parts[2])}"
+    return str(uuid(name, value))
+
+
 def uuid(name: str, value: object) -> UUID:
     if isinstance(value, UUID):
         return value

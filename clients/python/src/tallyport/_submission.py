@@ -113,7 +113,8 @@ class Submission:
             proposal = Proposal(request.id, request.expires_ms, self.action)
             return AwaitingSignatures(request.id, request.missing_signatures, proposal)
         if request.reason == "too_late":
-            file = call(self.http, self.patience, "GET", f"/v1/receipts/{request.id}").content
+            path = f"/v1/receipts/{_submitter(self.action)}.{request.id}"
+            file = call(self.http, self.patience, "GET", path).content
             absence = verify_absence(file, self.network)
             if (absence.submitter, absence.id) != (_submitter(self.action), request.id):
                 return Unknown(request.id, "the gateway gave the certificate of another request")
@@ -126,9 +127,11 @@ class Submission:
         return _outcome(receipt)
 
 
-def fetch_receipt(http: httpx.Client, network: Network, patience: Patience, id: UUID) -> Receipt:
+def fetch_receipt(
+    http: httpx.Client, network: Network, patience: Patience, id: UUID | str
+) -> Receipt:
     receipt = verify_receipt(call(http, patience, "GET", f"/v1/receipts/{id}").content, network)
-    if receipt.id != id:
+    if str(id) not in (str(receipt.id), f"{receipt.submitter}.{receipt.id}"):
         raise InvalidReceipt("request", f"it is of request {receipt.id}, and not of {id}")
     return receipt
 

@@ -1,8 +1,10 @@
 """Accounts and their entries. The gateway has verified their proofs; this client takes its word."""
 
 from dataclasses import dataclass
-from typing import Literal
+from typing import Annotated, Literal
 from uuid import UUID
+
+from pydantic import Field
 
 
 @dataclass(frozen=True)
@@ -30,7 +32,8 @@ class Entry:
     amount: int
     balance: int
     """The account's, after this."""
-    transfer: UUID
+    transfer: Annotated[UUID | str, Field(union_mode="left_to_right")]
+    """The id of an own transfer, or the name of another cooperative's, which is `SUBMITTER.ID`."""
     submitter: int
     reference: str
     height: int

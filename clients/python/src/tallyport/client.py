@@ -17,7 +17,7 @@ from ._http import Patience, Seen, call
 from ._submission import Submission, fetch_receipt
 from .books import Account, Entry, Progress
 from .errors import Refused, Unavailable
-from .keys import may_be_dated, request_id
+from .keys import may_be_dated, request_id, unquoted
 from .network import Network, checked_network
 from .outcomes import AwaitingSignatures, Consent, Outcome, Proposal
 from .receipt import Receipt
@@ -136,8 +136,9 @@ class Client:
         """Downloads and verifies the receipt of a request that has been decided.
 
         For one that came too late this raises `InvalidReceipt`. Its `Aborted` has an `absence`.
+        For the name of another cooperative's transfer it raises `Refused`, as `foreign_request`.
         """
-        id = _arguments.uuid("id", id)
+        id = _arguments.request_name("id", id)
         return fetch_receipt(self._http, self.network, Patience(self.timeout), id)
 
     def account(self, account: str) -> Account:
@@ -194,9 +195,10 @@ class Client:
         return self._ask(_PROGRESS, "GET", "/v1/entries/progress")
 
     def _submission(self, action: Action, key: str | UUID) -> Submission:
-        key = _arguments.visible("idempotency_key", str(key) if isinstance(key, UUID) else key)
-        headers = {"Idempotency-Key": key}
-        if (id := request_id(key)) is None and not may_be_dated(key):
+        key = str(key) if isinstance(key, UUID) else key
+        bare = unquoted(_arguments.of_type("idempotency_key", key, str, "text"))
+        headers = {"Idempotency-Key": _arguments.visible("idempotency_key", bare)}
+        if (id := request_id(key)) is None and not may_be_dated(bare):
             detail = "a key is a UUIDv7, or TIME/NAME with a TIME in RFC 3339 or Unix milliseconds"
             advice = "Make keys with new_key() or dated_key()."
             raise Refused(400, "idempotency_key_undated", detail, advice, None)

@@ -42,8 +42,18 @@ def dated_key(name: str | int | UUID, created: datetime | str) -> str:
     return f"{_arguments.moment('created', created).astimezone(UTC):%Y-%m-%dT%H:%M:%S.%f}Z/{name}"
 
 
+def unquoted(key: str) -> str:
+    """A key without the double quotes that the IETF's draft puts around it."""
+    if not key.startswith('"'):
+        return key
+    if re.fullmatch(r'"([^"\\]|\\["\\])*"', key) is None:
+        raise ValueError("the quotes of `idempotency_key` are not those of RFC 8941")
+    return re.sub(r"\\(.)", r"\1", key[1:-1])
+
+
 def request_id(key: str) -> UUID | None:
     """The id that a gateway gives to a key's request, or `None` if the key has no time."""
+    key = unquoted(key)
     if _UUID_7.fullmatch(key):
         return UUID(key)
     made, _, name = key.partition("/")

@@ -156,9 +156,12 @@ impl NetworkFolder {
 
     /// The auditor's key, and those of the cooperatives that have theirs here.
     pub fn credentials_at_hand(&self) -> Result<Credentials> {
-        self.with_auditor(
-            self.cooperatives().filter(|&id| cooperative_key(&self.path, id).exists()),
-        )
+        self.with_auditor(self.cooperatives_at_hand())
+    }
+
+    /// The cooperatives that have their keys here.
+    pub fn cooperatives_at_hand(&self) -> impl Iterator<Item = CooperativeId> {
+        self.cooperatives().filter(|&id| cooperative_key(&self.path, id).exists())
     }
 
     /// Whether the auditor's key is here, and this cooperative's is not.

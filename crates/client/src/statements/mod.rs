@@ -8,6 +8,7 @@
 //! |---|---|---|
 //! | The entries of some dates | Each entry's time and [era](Entry::era) | [`dates`] |
 //! | The entries of one account | The account's latest entry, and each one's [link](Entry::previous) | [`account`] |
+//! | The entries of another cooperative's transfer | The time in its id | [`search`] |
 //!
 //! A [`Page`] has every selected entry up to its cursor. What cannot be read ends the page before
 //! it, or is an error. It is never passed over.
@@ -17,12 +18,14 @@
 
 mod account;
 mod dates;
+mod search;
 mod shelf;
 mod sources;
 
 use std::{ops::Range, time::Duration};
 
 use tallyport_protocol::{AccountId, CooperativeId, Entry};
+use tokio::sync::Mutex;
 
 use self::sources::Sources;
 pub use self::{shelf::Shelf, sources::Copies};
@@ -73,6 +76,8 @@ pub struct Statements<C> {
     client: Client,
     cooperative: CooperativeId,
     sources: Sources<C>,
+    /// Searches take turns, so that many of them cannot crowd out the cooperative's payments.
+    searching: Mutex<()>,
 }
 
 /// A page that is being filled.
@@ -90,7 +95,7 @@ impl Client {
         copies: C,
     ) -> Result<Statements<C>, Error> {
         let sources = Sources::new(self.clone(), cooperative, copies)?;
-        Ok(Statements { client: self.clone(), cooperative, sources })
+        Ok(Statements { client: self.clone(), cooperative, sources, searching: Mutex::default() })
     }
 }
 

@@ -44,3 +44,15 @@ fn a_key_that_does_not_say_when_it_was_made_is_refused() {
         assert_eq!(key.parse::<IdempotencyKey>(), Err(KeyError::Unprintable), "{key}");
     }
 }
+
+#[test]
+fn quotes_are_no_part_of_a_key() {
+    let longest = format!("1811754000000/{}", "a".repeat(241));
+    for key in ["01a5c8f0-6e80-7abc-8def-0123456789ab", r#"1811754000000/"a\b""#, &longest] {
+        assert_eq!(format!("{key:?}").parse(), Ok(key.parse::<IdempotencyKey>().unwrap()));
+    }
+    for end in ["", r#"\""#, r#"\b""#, r#""b""#, r#"";b=1"#] {
+        let key = format!("\"1811754000000/a{end}");
+        assert_eq!(key.parse::<IdempotencyKey>(), Err(KeyError::Misquoted), "{key}");
+    }
+}

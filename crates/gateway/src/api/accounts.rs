@@ -3,7 +3,7 @@
 use axum::Json;
 use serde::Serialize;
 use tallyport_client::Balance;
-use tallyport_protocol::{self as protocol, AccountStatus};
+use tallyport_protocol::{self as protocol, AccountId, AccountStatus};
 use utoipa::ToSchema;
 
 use super::{
@@ -14,7 +14,7 @@ use super::{
     problem::{Answer, Kind},
     shapes::AccountNumber,
 };
-use crate::dispatcher::Refusal;
+use crate::{Gateway, dispatcher::Refusal};
 
 /// An account, as of a certified block.
 #[derive(Serialize, ToSchema)]
@@ -45,11 +45,16 @@ pub async fn get_account(
     _: Fresh,
 ) -> Answer<Json<Account>> {
     check_own(&gateway, account.0)?;
-    let balance = gateway.dispatcher.client.balance(account.0).await.map_err(Refusal::from)?;
-    let Balance { account: state, shard, height, .. } = balance;
+    let Balance { account: state, shard, height, .. } = read(&gateway, account.0).await?;
     let protocol::Account { balance, held, status, .. } = state;
-    if status == AccountStatus::Unknown {
-        return Err(Kind::NotFound.because(format!("there is no account {}", account.0)));
-    }
     Ok(Json(Account { account, status, balance: balance.0, held: held.0, shard: shard.0, height }))
+}
+
+/// An account, which must exist.
+pub async fn read(gateway: &Gateway, account: AccountId) -> Answer<Balance> {
+    let balance = gateway.dispatcher.client.balance(account).await.map_err(Refusal::from)?;
+    if balance.account.status == AccountStatus::Unknown {
+        return Err(Kind::NotFound.because(format!("there is no account {account}")));
+    }
+    Ok(balance)
 }

@@ -1,8 +1,10 @@
 //! An entry, as JSON or a line of CSV.
 
 use serde::Serialize;
-use tallyport_protocol::{self as protocol, AccountId, RequestId};
+use tallyport_protocol::{self as protocol, AccountId};
 use utoipa::ToSchema;
+
+use super::names::Name;
 
 /// The header of a CSV file of entries.
 pub const COLUMNS: &str =
@@ -20,9 +22,7 @@ pub struct Entry {
     pub amount: u64,
     /// The account's balance after it.
     pub balance: u64,
-    /// The transfer's id.
-    #[schema(value_type = String, format = "uuid")]
-    pub transfer: RequestId,
+    pub transfer: Name,
     /// The cooperative that made the transfer.
     pub submitter: u32,
     pub reference: String,
@@ -49,7 +49,7 @@ impl From<protocol::Entry> for Entry {
             },
             amount: entry.amount.0,
             balance: entry.balance.0,
-            transfer: entry.key.id,
+            transfer: Name(entry.key.name_at(entry.account.cooperative)),
             submitter: entry.key.submitter.0,
             reference: entry.reference,
             height: entry.height,

@@ -37,7 +37,6 @@ const FETCH_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
 pub struct Beginning {
     /// The cursor to begin after.
     #[param(nullable = false)]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use axum::{
-    body::to_bytes,
+    body::{self, Bytes, to_bytes},
     extract::{self, FromRequest, FromRequestParts, Request},
     http::request::Parts,
 };
@@ -29,19 +29,22 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Body<T> {
     type Rejection = Problem;
 
     async fn from_request(request: Request, _: &S) -> Answer<Self> {
-        let bytes = timeout(BODY_TIMEOUT, to_bytes(request.into_body(), MAX_BODY_BYTES)).await;
-        let bytes = bytes.map_err(|_| {
-            Kind::Unavailable.because(format!("the body did not arrive within {BODY_TIMEOUT:?}"))
-        })?;
-        let bytes = bytes.map_err(|_| {
-            Kind::InvalidRequest
-                .because(format!("the body is cut short, or over {MAX_BODY_BYTES} bytes"))
-        })?;
+        let bytes = read_body(request.into_body()).await?;
         // Axum's reader names the field at fault, and pays for that on every field of every body.
         let explain = |_| axum::Json::from_bytes(&bytes).map(|axum::Json(body)| body);
         let body = serde_json::from_slice(&bytes).or_else(explain);
         body.map(Self).map_err(|rejection| Kind::InvalidRequest.because(rejection.body_text()))
     }
+}
+
+pub async fn read_body(body: body::Body) -> Answer<Bytes> {
+    let bytes = timeout(BODY_TIMEOUT, to_bytes(body, MAX_BODY_BYTES)).await.map_err(|_| {
+        Kind::Unavailable.because(format!("the body did not arrive within {BODY_TIMEOUT:?}"))
+    })?;
+    bytes.map_err(|_| {
+        Kind::InvalidRequest
+            .because(format!("the body is cut short, or over {MAX_BODY_BYTES} bytes"))
+    })
 }
 
 pub struct Path<T>(pub T);
@@ -71,10 +74,10 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
 #[derive(IntoParams)]
 #[into_params(names("Idempotency-Key"), parameter_in = Header)]
 pub struct IdempotencyKey(
-    /// Your name for this request, which says when it was made: a new UUIDv7, or `TIME/NAME`. Send it
+    /// Your name for this request, which says when it was made: a new UUIDv7, or `TIME/NAME` of at most 255 characters. Send it
     /// within a minute of that time. A repeat with the same key and body has the same outcome, at
-    /// any of your gateways and at any later time.
-    #[param(value_type = String, pattern = "^[!-~]+$", min_length = 1, max_length = 255)]
+    /// any of your gateways and at any later time. It may be in double quotes, which are no part of it.
+    #[param(value_type = String, pattern = "^[!-~]+$", min_length = 1)]
     #[param(example = "2027-05-31T09:00:00Z/payroll-05")]
     pub client::IdempotencyKey,
 );
@@ -87,7 +90,7 @@ impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
             return Err(Kind::IdempotencyKeyMissing.because("the request has no Idempotency-Key"));
         };
         value.to_str().unwrap_or_default().parse().map(Self).map_err(|error| match error {
-            KeyError::Unprintable => Kind::InvalidRequest.because(error),
+            KeyError::Unprintable | KeyError::Misquoted => Kind::InvalidRequest.because(error),
             KeyError::Undated => Kind::IdempotencyKeyUndated.because(error),
         })
     }
@@ -95,7 +98,6 @@ impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
 pub struct Wait {
     /// Seconds to wait while the request is `pending`. A `POST` waits 15 by default, a `GET` 0.
     #[param(minimum = 0, maximum = 60, nullable = false)]

@@ -1,25 +1,31 @@
 //! The routes. Each is declared once, beside its handler, for the router and the OpenAPI document.
 
 mod accounts;
+mod documented;
 mod entry;
 mod feed;
 mod fresh;
 mod guard;
 mod input;
+mod names;
 mod operations;
 mod problem;
 mod requests;
 mod shapes;
 mod signatures;
+mod spreadsheet;
 mod statements;
 
 use std::{sync::Arc, time::Instant};
 
 use axum::{
     Router,
-    body::Bytes,
+    body::{Bytes, HttpBody},
     extract::{MatchedPath, Request, State},
-    http::header::CONTENT_TYPE,
+    http::{
+        HeaderValue,
+        header::{CONTENT_LENGTH, CONTENT_TYPE},
+    },
     middleware::{Next, from_fn_with_state},
     response::{IntoResponse, Response},
     routing::get,
@@ -33,7 +39,7 @@ use utoipa::{
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use self::problem::Document;
+use self::{documented::Documented, problem::Document};
 pub use self::{
     operations::Readiness,
     problem::{Kind, Problem},
@@ -42,6 +48,14 @@ use crate::{Gateway, Scope};
 
 type Shared = State<Arc<Gateway>>;
 
+const DOCUMENT_ROUTE: &str = "/openapi.json";
+
+/// What attends to every call, before its handler.
+struct Front {
+    gateway: Arc<Gateway>,
+    documented: Documented,
+}
+
 #[derive(OpenApi)]
 #[openapi(
     info(
@@ -49,7 +63,8 @@ type Shared = State<Arc<Gateway>>;
         description = "A cooperative's door to the ledger. Amounts are whole minor units, and \
             times are milliseconds since 1970. Every integer is below 2^53, so JavaScript reads it \
             exactly. If a request that has an `Idempotency-Key` gets no \
-            answer, or a 202, a 429 or a 5xx, repeat it with the same key: it never applies twice."
+            answer, or a 202, a 429 or a 5xx, repeat it with the same key: it never applies twice. \
+            A parameter or a field that is not described here is a 400."
     ),
     servers((url = "/", description = "The gateway that served this document.")),
     security(()),
@@ -82,17 +97,19 @@ pub fn router(gateway: &Arc<Gateway>) -> Router {
         .routes(routes!(operations::get_metrics))
         .split_for_parts();
     document.merge(guarded_document);
+    let documented = Documented::new(&document, DOCUMENT_ROUTE);
+    let front = Arc::new(Front { gateway: gateway.clone(), documented });
     let document = Bytes::from(document.to_pretty_json().expect("it has only what JSON can carry"));
     let wrong_method =
         async || Kind::MethodNotAllowed.because("this route does not take this method");
     // Each route has one layer, since every layer is copied for every call.
     let guarded = guarded
         .method_not_allowed_fallback(wrong_method)
-        .route_layer(from_fn_with_state(gateway.clone(), attend_guarded));
-    open.route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], document)))
+        .route_layer(from_fn_with_state(front.clone(), attend_guarded));
+    open.route(DOCUMENT_ROUTE, get(([(CONTENT_TYPE, "application/json")], document)))
         .method_not_allowed_fallback(wrong_method)
         .fallback(async || Kind::NotFound.because("there is no such route"))
-        .layer(from_fn_with_state(gateway.clone(), attend_open))
+        .layer(from_fn_with_state(front, attend_open))
         .merge(guarded)
         .with_state(gateway.clone())
 }
@@ -115,24 +132,40 @@ fn describe_guard(document: &mut openapi::OpenApi) {
     }
 }
 
-async fn attend_guarded(gateway: Shared, request: Request, next: Next) -> Response {
-    let call = Call::begin(&request);
-    let answer = match guard::let_in(&gateway, request.method(), request.headers()) {
-        Ok(Scope::Spend) => Ok(next.run(request).await),
+async fn attend_guarded(front: State<Arc<Front>>, request: Request, next: Next) -> Response {
+    let (gateway, call) = (&front.gateway, Call::begin(&request));
+    let answer = match guard::let_in(gateway, request.method(), request.headers()) {
+        Ok(Scope::Spend) => Ok(front.serve(request, next).await),
         Ok(Scope::Read) => {
-            gateway.dispatcher.serve_reader(next.run(request)).await.map_err(Problem::from)
+            gateway.dispatcher.serve_reader(front.serve(request, next)).await.map_err(Problem::from)
         }
         Err(problem) => Err(problem),
     };
     let response = match answer {
-        Ok(response) => fresh::stamp(&gateway, response),
+        Ok(response) => fresh::stamp(gateway, response),
         Err(problem) => problem.into_response(),
     };
-    call.end(&gateway, response)
+    call.end(gateway, response)
 }
 
-async fn attend_open(gateway: Shared, request: Request, next: Next) -> Response {
-    Call::begin(&request).end(&gateway, next.run(request).await)
+async fn attend_open(front: State<Arc<Front>>, request: Request, next: Next) -> Response {
+    Call::begin(&request).end(&front.gateway, front.serve(request, next).await)
+}
+
+impl Front {
+    async fn serve(&self, request: Request, next: Next) -> Response {
+        let mut response = match self.documented.check(request).await {
+            Ok(request) => next.run(request).await,
+            Err(problem) => problem.into_response(),
+        };
+        // An answer of no known length comes as things happen, and nginx would hold it until its buffer is full.
+        if response.body().size_hint().exact().is_none()
+            && !response.headers().contains_key(CONTENT_LENGTH)
+        {
+            response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
+        }
+        response
+    }
 }
 
 /// A call that is being timed.

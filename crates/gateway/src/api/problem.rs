@@ -20,7 +20,10 @@ use tallyport_protocol::{Malformed, Reason};
 use utoipa::ToSchema;
 
 use super::shapes::{AbortReason, Request};
-use crate::{Error, dispatcher::Refusal};
+use crate::{
+    Error,
+    dispatcher::{KEY_LEAD_MS, Refusal},
+};
 
 pub const MEDIA_TYPE: &str = "application/problem+json";
 
@@ -51,6 +54,9 @@ pub struct Document {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     resume_after: Option<u64>,
+    /// For `Retry-After`, if a repeat can help.
+    #[serde(skip)]
+    pause_seconds: u64,
 }
 
 /// `same_key`: repeat the very same call. `when_corrected`: put the call right, and keep its key.
@@ -75,6 +81,7 @@ pub enum Kind {
     Unauthorized,
     ReadOnlyToken,
     ForeignAccount,
+    ForeignRequest,
     NotFound,
     MethodNotAllowed,
     IdempotencyKeyReused,
@@ -103,6 +110,7 @@ impl Kind {
             retry,
             request: None,
             resume_after: None,
+            pause_seconds: 1,
         }))
     }
 
@@ -119,6 +127,7 @@ impl Kind {
             | Self::Unauthorized
             | Self::ReadOnlyToken
             | Self::ForeignAccount
+            | Self::ForeignRequest
             | Self::NotFound
             | Self::MethodNotAllowed => Retry::WhenCorrected,
             Self::Aborted(AbortReason::Unsigned | AbortReason::TooLate) => Retry::NewKey,
@@ -151,6 +160,9 @@ impl Kind {
                 "Use the token in the gateway's spend.token."),
             Self::ForeignAccount => (403, "The account is another cooperative's",
                 "Ask that cooperative's gateway. A transfer's first debit must be of an own account."),
+            Self::ForeignRequest => (404, "The request is another cooperative's",
+                "Ask that cooperative for it, or for its receipt. An entry of it in your statement shows \
+                that it has committed. This is not the outcome of any request of your own."),
             Self::NotFound => (404, "There is no such thing here",
                 "Check the address. This is not an outcome: for that, repeat the request with its key."),
             Self::MethodNotAllowed => (405, "The method is not allowed",
@@ -174,8 +186,8 @@ impl Kind {
 }
 
 fn advice(reason: AbortReason) -> &'static str {
-    const LATE: &str = "Make a new key, and send it within 60 s of its time. If you did, check the \
-        clock of the machine that made it.";
+    const LATE: &str = "It came over 60 s after its key's time, or was withdrawn for being dated ahead. \
+        Check the clock that made the key. Then make a new one, and send it at once.";
     let reason = match reason {
         AbortReason::Certified(reason) => reason,
         AbortReason::TooLate => return LATE,
@@ -184,13 +196,21 @@ fn advice(reason: AbortReason) -> &'static str {
         }
     };
     match reason {
-        Reason::InsufficientFunds => "Fund the account or pay less, then use a new key.",
+        Reason::InsufficientFunds => {
+            "This key will never pay. Fund the account or pay less, and only then use a new key."
+        }
         Reason::FundsHeld => "The money is held for other transfers. Try soon, with a new key.",
-        Reason::UnknownAccount => "Check the account's number, then use a new key.",
-        Reason::AccountFrozen => "Have its cooperative unfreeze the account, then use a new key.",
+        Reason::UnknownAccount => {
+            "This key will never apply. Check the account's number, and only then use a new key."
+        }
+        Reason::AccountFrozen => {
+            "This key will never apply. Have the account unfrozen, and only then use a new key."
+        }
         Reason::AccountClosed => "The account is closed for good. Use another, and a new key.",
         Reason::AccountExists => "No member number is used twice. Use another, and a new key.",
-        Reason::AccountInUse => "Empty the account and let its transfers end, then use a new key.",
+        Reason::AccountInUse => {
+            "This key will never apply. Empty the account and let its transfers end, and only then use a new key."
+        }
         Reason::Expired => LATE,
         Reason::ShardUnavailable => "A shard is not answering. Try later, with a new key.",
     }
@@ -219,7 +239,11 @@ impl From<Refusal> for Problem {
             | Refusal::Client(_)
             | Refusal::Store(_) => Kind::Unavailable,
         };
-        kind.because(refusal)
+        let mut problem = kind.because(&refusal);
+        if let Refusal::KeyPremature { ahead_ms } = refusal {
+            problem.0.pause_seconds = ahead_ms.saturating_sub(KEY_LEAD_MS).div_ceil(1_000);
+        }
+        problem
     }
 }
 
@@ -254,7 +278,7 @@ impl IntoResponse for Problem {
             response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
         if matches!(self.0.retry, Retry::SameKey) {
-            response.headers_mut().insert(RETRY_AFTER, HeaderValue::from(1));
+            response.headers_mut().insert(RETRY_AFTER, self.0.pause_seconds.into());
         }
         response
     }

@@ -1,6 +1,6 @@
 //! Making transfers and account changes, and asking after them.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json,
@@ -10,14 +10,15 @@ use axum::{
     },
     response::{IntoResponse, Response},
 };
-use tallyport_protocol::{Action, RequestId, Transfer};
+use tallyport_protocol::{Action, Transfer};
 
 use super::{
     Shared,
     fresh::Seen,
     guard::check_own,
     input::{Body, IdempotencyKey, Path, Query, Wait},
-    problem::{Answer, Kind, Problem},
+    names::Name,
+    problem::{Answer, Kind},
     shapes::{AccountNumber, Change, File, Id, NewTransfer, Request, Status},
 };
 use crate::{
@@ -27,6 +28,12 @@ use crate::{
 
 /// How long a download waits for a receipt that is on its way.
 const RECEIPT_WAIT: Duration = Duration::from_secs(5);
+
+enum Found {
+    Record(Arc<Record>),
+    /// The id was never decided, and never will be.
+    Never,
+}
 
 /// Make a transfer
 ///
@@ -67,36 +74,42 @@ pub async fn change_account(
     key: IdempotencyKey,
     Query(wait): Query<Wait>,
 ) -> Answer<Response> {
+    let limit = gateway.dispatcher.network().rules().member_limit;
+    if matches!(change, Change::Open) && account.member >= limit {
+        return Err(Kind::InvalidRequest.because(format!("member numbers are below {limit}")));
+    }
     check_own(&gateway, account)?;
     submit(&gateway, key, Action::Account(account, change.into()), wait, None).await
 }
 
 /// Look up a transfer
+///
+/// Another cooperative's is a 404 whose `code` is `foreign_request`. Only its submitter can show it.
 #[utoipa::path(
-    get, path = "/v1/transfers/{id}", tag = "transfers", params(("id" = Id, Path), Wait, Seen),
+    get, path = "/v1/transfers/{id}", tag = "transfers", params(("id" = Name, Path), Wait, Seen),
     responses((status = 200, body = Request, description = "The transfer, whatever its status.")),
 )]
 pub async fn get_transfer(
     gateway: Shared,
-    Path(Id(id)): Path<Id>,
+    Path(name): Path<Name>,
     Query(wait): Query<Wait>,
     seen: Seen,
 ) -> Answer<Json<Request>> {
-    look_up(&gateway, id, wait, seen, |action| matches!(action, Action::Transfer(_))).await
+    look_up(&gateway, name, wait, seen, |action| matches!(action, Action::Transfer(_))).await
 }
 
 /// Look up an account change
 #[utoipa::path(
-    get, path = "/v1/account-changes/{id}", tag = "accounts", params(("id" = Id, Path), Wait, Seen),
+    get, path = "/v1/account-changes/{id}", tag = "accounts", params(("id" = Name, Path), Wait, Seen),
     responses((status = 200, body = Request, description = "The change, whatever its status.")),
 )]
 pub async fn get_account_change(
     gateway: Shared,
-    Path(Id(id)): Path<Id>,
+    Path(name): Path<Name>,
     Query(wait): Query<Wait>,
     seen: Seen,
 ) -> Answer<Json<Request>> {
-    look_up(&gateway, id, wait, seen, |action| matches!(action, Action::Account(..))).await
+    look_up(&gateway, name, wait, seen, |action| matches!(action, Action::Account(..))).await
 }
 
 /// Download a receipt
@@ -104,20 +117,17 @@ pub async fn get_account_change(
 /// Anyone who has the network's manifest can check it offline. If the request is pending, this waits for it.
 /// For an id that came too late, it is a certificate that the cooperative has no such request, and never will.
 #[utoipa::path(
-    get, path = "/v1/receipts/{id}", tag = "transfers", params(("id" = Id, Path), Seen),
+    get, path = "/v1/receipts/{id}", tag = "transfers", params(("id" = Name, Path), Seen),
     responses((
         status = 200, body = inline(File), content_type = "application/octet-stream",
         description = "Its file.",
     )),
 )]
-pub async fn get_receipt(
-    gateway: Shared,
-    Path(Id(id)): Path<Id>,
-    Seen(seen): Seen,
-) -> Answer<Response> {
-    let stage = match gateway.dispatcher.find(id, RECEIPT_WAIT, seen).await {
-        Err(Refusal::NeverDecided(_)) => Stage::TooLate,
-        found => found?.ok_or_else(|| not_here(id))?.stage.clone(),
+pub async fn get_receipt(gateway: Shared, Path(name): Path<Name>, seen: Seen) -> Answer<Response> {
+    let id = name.0.id;
+    let stage = match find(&gateway, name, RECEIPT_WAIT, seen).await? {
+        Found::Record(record) => record.stage.clone(),
+        Found::Never => Stage::TooLate,
     };
     let file = match stage {
         Stage::Decided(decided) => decided.receipt().to_file(),
@@ -126,7 +136,8 @@ pub async fn get_receipt(
             return Err(Kind::Unavailable.because(format!("no outcome of request {id} is known")));
         }
     };
-    let name = format!("attachment; filename=\"{id}.receipt\"");
+    let name = name.0.key(gateway.dispatcher.cooperative).name();
+    let name = format!("attachment; filename=\"{name}.receipt\"");
     let headers = [(CONTENT_TYPE, "application/octet-stream"), (CONTENT_DISPOSITION, &name)];
     Ok((headers, file).into_response())
 }
@@ -149,22 +160,31 @@ async fn submit(
 
 async fn look_up(
     gateway: &Gateway,
-    id: RequestId,
+    name: Name,
     wait: Wait,
-    Seen(seen): Seen,
+    seen: Seen,
     is_wanted: fn(&Action) -> bool,
 ) -> Answer<Json<Request>> {
-    let record = gateway.dispatcher.find(id, wait.or(Duration::ZERO)?, seen).await?;
-    let record = record.ok_or_else(|| not_here(id))?;
+    let id = name.0.id;
+    let Found::Record(record) = find(gateway, name, wait.or(Duration::ZERO)?, seen).await? else {
+        return Err(Refusal::NeverDecided(id).into());
+    };
     if !is_wanted(&record.request.action) {
         return Err(Kind::NotFound.because(format!("request {id} is of another kind")));
     }
     Ok(Json(shown(gateway, &record)))
 }
 
-pub fn not_here(id: RequestId) -> Problem {
-    Kind::NotFound
-        .because(format!("request {id} is not open here, and the network shows no decision on it"))
+/// An own request, or else the problem that says whose it is.
+async fn find(gateway: &Gateway, name: Name, wait: Duration, Seen(seen): Seen) -> Answer<Found> {
+    match gateway.dispatcher.find(name.own_id(gateway)?, wait, seen).await {
+        Ok(Some(record)) => Ok(Found::Record(record)),
+        Ok(None) => Err(name.not_here(gateway).await),
+        Err(Refusal::NeverDecided(_)) => {
+            name.check_not_foreign(gateway).await.map(|()| Found::Never)
+        }
+        Err(refusal) => Err(refusal.into()),
+    }
 }
 
 fn shown(gateway: &Gateway, record: &Record) -> Request {
@@ -182,7 +202,7 @@ pub fn report(gateway: &Gateway, record: &Record) -> Response {
         let Id(id) = request.id;
         let detail = match request.account_at_fault {
             Some(AccountNumber(account)) => format!("request {id} was aborted over {account}"),
-            None => format!("request {id} came too late: it never applied, and never will"),
+            None => format!("request {id} never applied, and never will"),
         };
         return (location, Kind::Aborted(reason).because(detail).about(request)).into_response();
     }

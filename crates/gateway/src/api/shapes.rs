@@ -6,11 +6,13 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tallyport_client::IdempotencyKey;
 use tallyport_protocol::{
     self as protocol, AccountChange, AccountId, Action, Amount, Network, Outcome, Reason, RequestId,
 };
 use utoipa::ToSchema;
 
+use super::names::Name;
 use crate::dispatcher::{Record, Stage};
 
 /// `COOP:MEMBER`.
@@ -18,9 +20,10 @@ use crate::dispatcher::{Record, Stage};
 #[schema(value_type = String, pattern = "^[0-9]{1,10}:[0-9]{1,10}$", examples("1:7"))]
 pub struct AccountNumber(pub AccountId);
 
-/// A request's id: a UUID that begins with its time.
+/// A request's id: a UUID that begins with its time. Another cooperative's request may have the same.
+// It has no `format`, so that generated clients can pass it where a name is wanted.
 #[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
-#[schema(value_type = String, format = "uuid")]
+#[schema(value_type = String, pattern = "^[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}$")]
 pub struct Id(pub RequestId);
 
 /// The bytes of a file.
@@ -55,9 +58,8 @@ pub struct NewTransfer {
     #[schema(min_items = 1, max_items = 999)]
     pub credits: Vec<Leg>,
     /// What the payment is for, in at most 140 bytes.
-    #[serde(default)]
     #[schema(max_length = 140)]
-    pub reference: String,
+    pub reference: Option<String>,
     /// Whether to ask every shard before committing. That is slower. Without it, a transfer that is
     /// sent in the first 1.5 s of the outage of a payee's shard stays in flight until that ends.
     #[serde(default)]
@@ -115,11 +117,14 @@ pub enum AbortReason {
 #[derive(Serialize, ToSchema)]
 pub struct Request {
     pub id: Id,
+    /// What every other cooperative calls it, as in a payee's entry: `SUBMITTER.ID`.
+    #[schema(value_type = String)]
+    name: Name,
     pub status: Status,
     /// As it was sent. A gateway that knows only the id gives that, which is a key for it too.
     idempotency_key: String,
     created_ms: u64,
-    /// After this the network will not start on it. It is 0 if it was withdrawn, as `unsigned` or for being late.
+    /// After this the network will not start on it.
     expires_ms: u64,
     /// A transfer's payers.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -183,7 +188,6 @@ impl Request {
     pub fn new(network: &Network, record: &Record) -> Self {
         let Record { request, stage, .. } = record;
         let pending = Self::pending(record);
-        let receipt = || Some(format!("/v1/receipts/{}", record.id()));
         match stage {
             Stage::Collecting => Self {
                 status: Status::AwaitingSignatures,
@@ -203,17 +207,15 @@ impl Request {
             Stage::TooLate => Self {
                 status: Status::Aborted,
                 reason: Some(AbortReason::TooLate),
-                receipt: receipt(),
+                // The bare id could be taken for that of a payment to this cooperative.
+                receipt: Some(format!("/v1/receipts/{}", request.key.name())),
                 ..pending
             },
             Stage::Decided(decided) => {
                 let blocks = decided.heights().into_iter();
                 let heights = Some(blocks.map(|(shard, height)| (shard.0, height)).collect());
-                Self { heights, receipt: receipt(), ..pending }.end(
-                    network,
-                    record,
-                    decided.outcome(),
-                )
+                let receipt = Some(format!("/v1/receipts/{}", record.id()));
+                Self { heights, receipt, ..pending }.end(network, record, decided.outcome())
             }
         }
     }
@@ -232,10 +234,15 @@ impl Request {
         };
         Self {
             id: Id(record.id()),
+            name: Name(record.request.key.name()),
             status: Status::Pending,
             idempotency_key: record.key.to_string(),
             created_ms: record.id().time_ms(),
-            expires_ms: record.request.expires_ms,
+            // A withdrawal has no expiry of its own, so it shows that of what it withdraws.
+            expires_ms: match record.request.is_withdrawal() {
+                true => record.id().time_ms() + IdempotencyKey::LIFETIME_MS,
+                false => record.request.expires_ms,
+            },
             debits: transfer.map(|transfer| shown(&transfer.debits)),
             credits: transfer.map(|transfer| shown(&transfer.credits)),
             reference: transfer.map(|transfer| transfer.reference.clone()),
@@ -303,6 +310,7 @@ impl TryFrom<NewTransfer> for protocol::Transfer {
     ) -> Result<Self, Self::Error> {
         let take = |leg: Leg| protocol::Leg { account: leg.account.0, amount: Amount(leg.amount) };
         let [debits, credits] = [debits, credits].map(|legs| legs.into_iter().map(take).collect());
+        let reference = reference.unwrap_or_default();
         let transfer = Self { debits, credits, reference, full_vote };
         transfer.check().map(|()| transfer)
     }

@@ -13,8 +13,9 @@ use super::{
     Shared,
     fresh::Seen,
     input::{Body, Path, Query, Wait},
+    names::Name,
     problem::{Answer, Kind},
-    requests::{not_here, report},
+    requests::report,
     shapes::{self, Id, NewTransfer, Proposal},
 };
 use crate::dispatcher::USUAL_WAIT;
@@ -45,6 +46,7 @@ pub async fn sign_proposal(
     Body(proposal): Body<Proposal>,
 ) -> Answer<Json<Consent>> {
     let Proposal { id: Id(id), expires_ms, debits, credits, reference, full_vote } = proposal;
+    let reference = Some(reference);
     let transfer = Transfer::try_from(NewTransfer { debits, credits, reference, full_vote })?;
     let (dispatcher, submitter) = (&gateway.dispatcher, transfer.debits[0].account.cooperative);
     let request = Request::new(submitter, id, 0, Action::Transfer(transfer));
@@ -73,7 +75,7 @@ pub async fn sign_proposal(
 /// signatures go to one gateway. To move to another, post the transfer there first, with its key.
 #[utoipa::path(
     post, path = "/v1/transfers/{id}/signatures", tag = "co-payers",
-    params(("id" = Id, Path), Wait), request_body = Consent,
+    params(("id" = Name, Path), Wait), request_body = Consent,
     responses(
         (status = 200, body = shapes::Request, description = "It is committed."),
         (status = 202, body = shapes::Request, description = "It has no outcome yet."),
@@ -81,12 +83,16 @@ pub async fn sign_proposal(
 )]
 pub async fn add_signature(
     gateway: Shared,
-    Path(Id(id)): Path<Id>,
+    Path(name): Path<Name>,
     Query(wait): Query<Wait>,
     Seen(seen): Seen,
     Body(consent): Body<Consent>,
 ) -> Answer<Response> {
+    let id = name.own_id(&gateway)?;
     let consent = (CooperativeId(consent.cooperative), Signature(consent.signature));
     let record = gateway.dispatcher.add_signature(id, consent, wait.or(USUAL_WAIT)?, seen).await?;
-    Ok(report(&gateway, &*record.ok_or_else(|| not_here(id))?))
+    match record {
+        Some(record) => Ok(report(&gateway, &record)),
+        None => Err(name.not_here(&gateway).await),
+    }
 }

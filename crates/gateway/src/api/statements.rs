@@ -23,7 +23,7 @@ use tokio::time::{sleep, timeout};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
-    Shared,
+    Shared, accounts,
     entry::{COLUMNS, Entry},
     feed::{check_cursor, present_cursor},
     fresh::{Fresh, Seen, await_present},
@@ -31,6 +31,7 @@ use super::{
     input::{Path, Query},
     problem::{Answer, Kind},
     shapes::AccountNumber,
+    spreadsheet,
 };
 use crate::Gateway;
 
@@ -51,7 +52,6 @@ const FAREWELL: Duration = Duration::from_secs(1);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
 pub struct Period {
     /// The cursor to begin after. Without one, it begins with the first entry.
     #[param(nullable = false)]
@@ -66,7 +66,6 @@ pub struct Period {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
 pub struct Paging {
     /// The `next` of the page before. Without it, this is the first page.
     #[param(nullable = false)]
@@ -95,7 +94,8 @@ pub struct Statement {
 
 /// Page through an account's statement
 ///
-/// The last page has every transfer that this gateway has shown as committed.
+/// The last page has every transfer that this gateway has shown as committed. An account that
+/// does not exist is a 404.
 #[utoipa::path(
     get, path = "/v1/accounts/{account}/statement", tag = "entries",
     params(("account" = AccountNumber, Path), Paging, Seen),
@@ -127,7 +127,8 @@ pub async fn get_cooperative_statement(
 
 /// Export an account's statement
 ///
-/// A reference that a spreadsheet would take for a formula has `'` put before it. If the file cannot
+/// Wherever a spreadsheet could take part of a reference for a formula, `'` is put before the sign. To undo
+/// that, replace each match of `'(['=+@＝＋－＠-])` with its group. If the file cannot
 /// be finished, the connection is broken before its `Content-Length` has come.
 #[utoipa::path(
     get, path = "/v1/accounts/{account}/statement.csv", tag = "entries",
@@ -172,6 +173,9 @@ async fn show(
         await_present(gateway).await?;
         page = read(gateway, &selection, limit).await?;
     }
+    if let Some(account) = account.filter(|_| page.entries.is_empty()) {
+        accounts::read(gateway, account).await?;
+    }
     let (has_more, Page { entries, next, height, .. }) = (page.has_more(), page);
     let data = entries.into_iter().map(Entry::from).collect();
     Ok(Json(Statement { data, has_more, next, height }))
@@ -184,6 +188,9 @@ async fn export(
 ) -> Answer<Response> {
     let selection = select(&gateway, account, period).await?;
     let end = present_cursor(&gateway).await?;
+    if let Some(account) = account {
+        accounts::read(&gateway, account).await?;
+    }
     let measure = async |length, lines: Vec<u8>| Ok(length + lines.len());
     let length = lines(gateway.clone(), selection.clone(), end).try_fold(0, measure).await?;
     let file = lines(gateway, selection, end).flat_map(|lines| match lines {
@@ -245,10 +252,7 @@ async fn read(gateway: &Gateway, selection: &Selection, limit: usize) -> Answer<
 fn to_csv(entries: Vec<protocol::Entry>) -> io::Result<Vec<u8>> {
     let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
     for mut entry in entries.into_iter().map(Entry::from) {
-        // Any cooperative can write a reference, and must not run code in another's spreadsheet.
-        if entry.reference.trim_start().starts_with(['=', '+', '-', '@']) {
-            entry.reference.insert(0, '\'');
-        }
+        entry.reference = spreadsheet::as_text(&entry.reference);
         writer.serialize(entry)?;
     }
     writer.into_inner().map_err(csv::IntoInnerError::into_error)

@@ -88,7 +88,7 @@ tokio::task_local! {
 }
 
 /// A key may be dated this far ahead of the shard. Its request is held until home would take it.
-const KEY_LEAD_MS: u64 = 60_000;
+pub(crate) const KEY_LEAD_MS: u64 = 60_000;
 
 /// How long a caller may wait to learn that another gateway has completed its request.
 const COMPLETION_PATIENCE: Duration = Duration::from_secs(3);

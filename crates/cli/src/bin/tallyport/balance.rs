@@ -23,12 +23,15 @@ pub struct Args {
 pub async fn run(Args { account: id, session }: Args) -> Result<Answer> {
     let session = Session::open(&session)?;
     let client = session.connect_to_read(id)?;
-    let Balance { account, shard, height, .. } = match client.balance(id).await {
+    let balance = match client.balance(id).await {
         Ok(balance) => balance,
         Err(error) => return session.unanswered(error),
     };
     session.remember(&client);
+    Ok(answer(id, balance))
+}
 
+pub fn answer(id: AccountId, Balance { account, shard, height, .. }: Balance) -> Answer {
     let Account { balance, held, status, .. } = account;
     let json = json!({ "account": id, "status": status, "shard": shard, "height": height });
     let answer = if status == AccountStatus::Unknown {
@@ -37,7 +40,7 @@ pub async fn run(Args { account: id, session }: Args) -> Result<Answer> {
         let text = format!("Account {id} {}.", describe(account));
         Answer::new(Verdict::Success, text, json).field("balance", balance.0).field("held", held.0)
     };
-    Ok(answer.paragraph(certified_by(&[(shard, height)].into())))
+    answer.paragraph(certified_by(&[(shard, height)].into()))
 }
 
 fn describe(Account { balance, held, status, .. }: Account) -> String {

@@ -10,10 +10,10 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use tallyport::durable;
 use tallyport_client::{Client, Error};
-use tallyport_protocol::{Receipt, RequestKey, ShardId};
+use tallyport_protocol::{Receipt, ShardId};
 
 use crate::{
-    answer::{Answer, Verdict, keyword, warn},
+    answer::{Answer, Verdict, warn},
     layout::quoted,
     outcome,
     question::Question,
@@ -152,16 +152,13 @@ impl Ending {
         }
         let (name, why) = doubt.describe(self.session.timeout);
         let (lookup, retry) = (self.again("lookup", question), self.again("retry", question));
-        let RequestKey { submitter, id } = question.key;
-        let json = json!({
-            "outcome": "unknown", "id": id, "submitter": submitter, "doubt": name, "lookup": lookup
-        });
         let (word, fate) = match doubt {
             Doubt::InFlight(_) => ("In flight", "It will apply everywhere"),
             _ => ("Unknown", "It may or may not apply"),
         };
-        let headline = format!("{}  {id}", keyword(Verdict::Unknown, word));
-        let mut answer = Answer::new(Verdict::Unknown, headline, json)
+        let mut answer = outcome::about(question.key, Verdict::Unknown, word, "unknown")
+            .field("doubt", name)
+            .field("lookup", lookup.as_str())
             .paragraph(format!("  {why}\n  {fate}, so do not make a new request."))
             .paragraph(format!("To ask again:\n  {lookup}"));
         if let Doubt::InFlight(shards) = doubt {

@@ -1,33 +1,66 @@
 //! `tallyport lookup`: the outcome of an id, and its receipt, found without sending any request.
+//!
+//! Only its submitter and the auditor may look a request up. Any other cooperative is told so at once, and is
+//! shown its own entries of that transfer.
 
 use anyhow::{Context, Result};
-use tallyport_client::Error;
-use tallyport_protocol::RequestKey;
+use futures::FutureExt;
+use tallyport_client::{Client, Error};
+use tallyport_protocol::{AccountId, CooperativeId, Entry, RequestKey, RequestName};
+use tokio::time::{Instant, timeout_at};
 
 use crate::{
-    answer::{Answer, warn},
+    answer::{Answer, Verdict, warn},
     ending::Ending,
+    outcome,
     question::{Body, Question},
     request::{AgainArgs, choice, on_file},
+    session::Session,
+    statement,
 };
 
-pub async fn run(AgainArgs { id, body, ending }: AgainArgs) -> Result<Answer> {
+pub async fn run(AgainArgs { name, body, ending }: AgainArgs) -> Result<Answer> {
     let ending = Ending::prepare(ending)?;
     let session = &ending.session;
-    let filed = on_file(session, id, body)?;
+    let filed = on_file(session, name, body)?;
     let filed = Vec::from_iter(filed.iter().map(|signed| Question::from(&signed.request)));
-    let submitter = filed.first().map(|it| it.key.submitter).or(session.only);
-    let submitter = submitter.with_context(|| {
-        format!("request {id} is not on file, so name the cooperative that made it with --as")
-    })?;
-    let key = RequestKey { submitter, id };
+    let submitter = name.submitter.or(filed.first().map(|it| it.key.submitter)).or(session.only);
+    let key = name.key(submitter.with_context(|| {
+        format!("request {name} is not on file, so name the cooperative that made it with --as")
+    })?);
     if filed.iter().any(|it| it.key != key) {
         let what = "several cooperatives have requests with this id on file";
         return Err(choice(&ending, what, "lookup", filed.into_iter()));
     }
 
-    let client = session.connect_as(submitter)?;
-    let found = client.lookup(key).await;
+    let deadline = Instant::now() + session.timeout;
+    if let Some(own) = outsider(session, key.submitter)? {
+        let client = session.connect_as(own)?;
+        return Ok(foreign(key, &entries(&client, own, name, deadline).await));
+    }
+    let client = session.connect_to_read(AccountId { cooperative: key.submitter, member: 0 })?;
+    // A payer may have passed on a bare id. An own request with that id comes first.
+    let may_be_foreign = name.submitter.is_none() && filed.is_empty() && body.is_none();
+    let credited = async {
+        let is_unused = may_be_foreign
+            && matches!(client.find(key).await, Ok(None) | Err(Error::NeverDecided(_)));
+        if !is_unused {
+            return None;
+        }
+        let entries = entries(&client, key.submitter, name, deadline).await;
+        Some((entries.first()?.key, entries))
+    }
+    .shared();
+    let found = tokio::select! {
+        biased;
+        found = client.lookup(key) => found,
+        Some((theirs, entries)) = credited.clone() => return Ok(foreign(theirs, &entries)),
+    };
+    if let Err(Error::NeverDecided(_)) = found
+        && let Ok(Some((theirs, entries))) = timeout_at(deadline, credited).await
+    {
+        return Ok(foreign(theirs, &entries));
+    }
     session.remember(&client);
     let decided = match &found {
         Ok(found) => Some(Body::of(&found.request().action)),
@@ -51,5 +84,45 @@ pub async fn run(AgainArgs { id, body, ending }: AgainArgs) -> Result<Answer> {
         (Ok(found), _) => Ok(ending.decided(&found.receipt())),
         (Err(error), &[only]) => ending.undecided(&client, only, error, true).await,
         (Err(error), _) => ending.undecided(&client, Question { key, body }, error, false).await,
+    }
+}
+
+/// The cooperative that asks, if the session has no key with which to look up `submitter`'s requests.
+fn outsider(session: &Session, submitter: CooperativeId) -> Result<Option<CooperativeId>> {
+    session.network().cooperative(submitter).ok_or(Error::NoSuchCooperative(submitter))?;
+    if let Some(only) = session.only {
+        return Ok((only != submitter).then_some(only));
+    }
+    if session.folder.only_auditor_reads(submitter) {
+        return Ok(None);
+    }
+    let at_hand = Vec::from_iter(session.folder.cooperatives_at_hand());
+    Ok(at_hand.first().copied().filter(|_| !at_hand.contains(&submitter)))
+}
+
+/// The entries that `own` has of another cooperative's transfer, as far as they are found in time.
+async fn entries(
+    client: &Client,
+    own: CooperativeId,
+    name: RequestName,
+    deadline: Instant,
+) -> Vec<Entry> {
+    let Ok(statements) = client.statements(own, ()) else { return Vec::new() };
+    timeout_at(deadline, statements.of_foreign(name)).await.unwrap_or_default()
+}
+
+/// It is no success, since the caller may have meant a request of its own that has the same id.
+fn foreign(key: RequestKey, entries: &[Entry]) -> Answer {
+    let submitter = key.submitter;
+    let answer = outcome::about(key, Verdict::Unknown, "Another's", "foreign")
+        .field("entries", statement::to_json(entries))
+        .paragraph(format!(
+            "  It is cooperative {submitter}'s request. Ask that cooperative for its receipt."
+        ));
+    match entries {
+        [] => answer.paragraph("  If it has moved any of your money, it is in your statement."),
+        _ => answer
+            .paragraph("  It has committed, as these certified entries of yours show:")
+            .paragraph(statement::to_table(entries)),
     }
 }

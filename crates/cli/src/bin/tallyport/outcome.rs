@@ -24,6 +24,13 @@ struct Decided<'a> {
     heights: BTreeMap<ShardId, u64>,
 }
 
+/// The beginning of an answer about one request: a word for people, its name, and its `outcome` for programs.
+pub fn about(key: RequestKey, verdict: Verdict, word: &str, outcome: &str) -> Answer {
+    let (name, RequestKey { submitter, id }) = (key.name(), key);
+    let json = json!({ "outcome": outcome, "name": name, "id": id, "submitter": submitter });
+    Answer::new(verdict, format!("{}  {name}", keyword(verdict, word)), json)
+}
+
 /// What a verified receipt proves.
 pub fn of_receipt(network: &Network, receipt: &Receipt) -> Answer {
     let outcome = receipt.claimed_outcome().expect("a verified receipt has a proof");
@@ -38,10 +45,8 @@ impl Decided<'_> {
             Outcome::Committed => (Verdict::Success, "Committed", "committed"),
             Outcome::Aborted { .. } => (Verdict::Negative, "Aborted", "aborted"),
         };
-        let RequestKey { submitter, id } = self.request.key;
-        let json =
-            json!({ "outcome": name, "id": id, "submitter": submitter, "heights": self.heights });
-        let mut answer = Answer::new(verdict, format!("{}  {id}", keyword(verdict, word)), json);
+        let mut answer =
+            about(self.request.key, verdict, word, name).field("heights", json!(self.heights));
         if let Outcome::Aborted { reason, leg } = self.outcome {
             let account = self.request.account_of(leg);
             let explanation = explain(network, self.request, reason, leg);
@@ -142,11 +147,9 @@ fn explain(network: &Network, request: &Request, reason: Reason, leg: u16) -> St
 }
 
 /// Describes an id that was never decided, and never will be.
-pub fn too_late(RequestKey { submitter, id }: RequestKey) -> Answer {
-    let json =
-        json!({ "outcome": "aborted", "reason": "too_late", "id": id, "submitter": submitter });
-    let headline = format!("{}  {id}", keyword(Verdict::Negative, "Aborted"));
-    Answer::new(Verdict::Negative, headline, json).paragraph(format!(
+pub fn too_late(key: RequestKey) -> Answer {
+    let submitter = key.submitter;
+    about(key, Verdict::Negative, "Aborted", "aborted").field("reason", "too_late").paragraph(format!(
         "  too_late: cooperative {submitter}'s request never applied, and never will. Make a new one."
     ))
 }

@@ -7,9 +7,9 @@ use clap::{
     ValueEnum,
     error::{ContextKind, ErrorKind},
 };
-use tallyport_client::{Client, Error, IdempotencyKey, Patience, unix_ms};
+use tallyport_client::{Client, Error, IdempotencyKey, KeyError, Patience, unix_ms};
 use tallyport_protocol::{
-    AccountChange, AccountId, Action, Leg, RequestId, SignedRequest, Transfer,
+    AccountChange, AccountId, Action, Leg, RequestName, SignedRequest, Transfer,
 };
 use tokio::time::timeout;
 
@@ -77,8 +77,8 @@ enum Change {
 
 #[derive(clap::Args)]
 pub struct AgainArgs {
-    /// The id that `transfer` or `account` printed
-    pub id: RequestId,
+    /// The request's name, COOP.ID, as a command or an entry gave it. A bare id will do if it leaves no choice
+    pub name: RequestName,
     /// Which request is meant, as they printed it, in case its key was used with another body too
     #[arg(long, value_name = "FINGERPRINT")]
     pub body: Option<Body>,
@@ -107,8 +107,8 @@ pub fn is_named(command: &clap::Command, arguments: &[String], error: &clap::Err
         let split = it.split_once('=').filter(|(flag, _)| flag.starts_with('-'));
         let (flag, value) = split.unwrap_or((it, it));
         ((flag == "--csv" || value.ends_with(".csv")) && !has_legs)
-            || value.parse::<IdempotencyKey>().is_ok()
-            || value.parse::<RequestId>().is_ok()
+            || matches!(value.parse::<IdempotencyKey>(), Ok(_) | Err(KeyError::Misquoted))
+            || value.parse::<RequestName>().is_ok()
     };
     let at_fault = error.get(ContextKind::InvalidArg).map(ToString::to_string).unwrap_or_default();
     // A flag that lacks its value takes the next word, and one that cannot go with the legs is blamed on them.
@@ -146,10 +146,13 @@ pub async fn account(AccountArgs { change, account, key, ending }: AccountArgs) 
     send_new(ending, key, Action::Account(account, change), &[account]).await
 }
 
-pub async fn retry(AgainArgs { id, body, ending }: AgainArgs) -> Result<Answer> {
+pub async fn retry(AgainArgs { name, body, ending }: AgainArgs) -> Result<Answer> {
     let ending = Ending::prepare(ending)?;
-    let signed = match &on_file(&ending.session, id, body)?[..] {
-        [] => bail!("request {id} is not on file, so it can only be looked up"),
+    if let (Some(submitter), Some(only)) = (name.submitter, ending.session.only) {
+        ensure!(submitter == only, "request {name} is cooperative {submitter}'s, and not {only}'s");
+    }
+    let signed = match &on_file(&ending.session, name, body)?[..] {
+        [] => bail!("request {name} is not on file, so it can only be looked up"),
         [signed] => signed.clone(),
         several => {
             let what = "several requests with this id are on file, so none was sent";
@@ -165,11 +168,15 @@ pub async fn retry(AgainArgs { id, body, ending }: AgainArgs) -> Result<Answer> 
     send(&ending, &client, signed, None, Interrupt::catch()?).await
 }
 
-/// The requests on file that have this id and any given body, and that the session may act on.
-pub fn on_file(session: &Session, id: RequestId, body: Option<Body>) -> Result<Vec<SignedRequest>> {
-    let mut filed = session.memory.requests(id)?;
+/// The requests on file that have this name and any given body, and that the session may act on.
+pub fn on_file(
+    session: &Session,
+    name: RequestName,
+    body: Option<Body>,
+) -> Result<Vec<SignedRequest>> {
+    let mut filed = session.memory.requests(name.id)?;
     filed.retain(|SignedRequest { request, .. }| {
-        session.only.is_none_or(|only| only == request.key.submitter)
+        [session.only, name.submitter].iter().flatten().all(|&it| it == request.key.submitter)
             && body.is_none_or(|body| body == Body::of(&request.action))
     });
     Ok(filed)

@@ -9,11 +9,12 @@ use anyhow::{Result, ensure};
 use jiff::Timestamp;
 use serde_json::{Value, json};
 use tallyport_client::{Client, Error, Page, Selection};
-use tallyport_protocol::{AccountId, CooperativeId, Entry, Side};
+use tallyport_protocol::{AccountId, AccountStatus, CooperativeId, Entry, Side};
 use tokio::time::{sleep, timeout};
 
 use crate::{
     answer::{Answer, Verdict},
+    balance,
     layout::table,
     session::{self, Session},
 };
@@ -102,15 +103,23 @@ pub async fn run(Args { whose, after, from, before, limit, session }: Args) -> R
         }
         Err(error) => return session.unanswered(error),
     };
+    // Without a pulse, the account may have been opened in a later block.
+    if whose.member.is_some() && entries.is_empty() && is_fresh {
+        match client.balance(account).await {
+            Ok(read) if read.account.status == AccountStatus::Unknown => {
+                session.remember(&client);
+                return Ok(balance::answer(account, read));
+            }
+            Ok(_) => {}
+            Err(error) => return session.unanswered(error),
+        }
+    }
     session.remember(&client);
 
-    let listed = Vec::from_iter(entries.iter().map(to_json));
-    let json = json!({ "entries": listed, "through": through, "latest": latest });
-    let heading = ["entry", "time", "account", "amount", "balance", "transfer", "for"];
-    let rows = [heading.map(str::to_owned)].into_iter().chain(entries.iter().map(row));
+    let json = json!({ "entries": to_json(&entries), "through": through, "latest": latest });
     let text = match entries[..] {
         [] => "There are no such entries.".to_owned(),
-        _ => table("rllrrll", &Vec::from_iter(rows)),
+        _ => to_table(&entries),
     };
     if !is_fresh {
         let doubt = format!(
@@ -157,6 +166,12 @@ async fn read(
     }
 }
 
+pub fn to_table(entries: &[Entry]) -> String {
+    let heading = ["entry", "time", "account", "amount", "balance", "transfer", "for"];
+    let rows = [heading.map(str::to_owned)].into_iter().chain(entries.iter().map(row));
+    table("rllrrll", &Vec::from_iter(rows))
+}
+
 fn row(entry: &Entry) -> [String; 7] {
     let time =
         i64::try_from(entry.time_ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
@@ -167,15 +182,20 @@ fn row(entry: &Entry) -> [String; 7] {
         entry.account.to_string(),
         format!("{sign}{}", entry.amount),
         entry.balance.to_string(),
-        entry.key.id.to_string(),
+        entry.key.name().to_string(),
         // The payer chose it, so it must not reach the terminal as it is.
         entry.reference.escape_debug().to_string(),
     ]
 }
 
-fn to_json(entry: &Entry) -> Value {
+pub fn to_json(entries: &[Entry]) -> Value {
+    entries.iter().map(object).collect()
+}
+
+fn object(entry: &Entry) -> Value {
     json!({
         "number": entry.number,
+        "transfer": entry.key.name(),
         "submitter": entry.key.submitter,
         "id": entry.key.id,
         "digest": entry.request,

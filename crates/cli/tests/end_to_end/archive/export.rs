@@ -64,6 +64,9 @@ fn a_period_has_exactly_its_entries_outcomes_and_legs() {
     ];
     expected.sort_by_key(|row| row[0].to_string());
     assert_eq!(query(&scratch, "march", outcomes), json!(expected));
+    let names =
+        "select distinct name from entries join outcomes using (name) join legs using (name)";
+    assert_eq!(query(&scratch, "march", names), json!([[format!("1.{}", ids[0])]]));
     let signature = hex::encode(encode(&sent[0].signatures[0]));
     let signed = "select signatures, typeof(time) from outcomes where submitter = 1";
     assert_eq!(query(&scratch, "march", signed), json!([[signature, "TIMESTAMP WITH TIME ZONE"]]));

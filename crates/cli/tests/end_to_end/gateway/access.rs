@@ -28,6 +28,7 @@ fn a_missing_wrong_or_read_only_token_and_another_cooperatives_account_are_refus
     let routes = routes(&spender, id.as_str().unwrap());
     let body = payment("1:1", "2:1", 100);
     let call = |caller: &Caller, (method, path): &(String, String)| match method.as_str() {
+        "post" if path.starts_with("/v1/accounts/") => caller.post(path, "second", &json!(null)),
         "post" => caller.post(path, "second", &body),
         _ => caller.get(path),
     };
@@ -47,7 +48,9 @@ fn a_missing_wrong_or_read_only_token_and_another_cooperatives_account_are_refus
     }
     spender.pay("third", "2:1", "1:1", 100).is_problem(403, "foreign_account");
     let neighbour = Caller::spending(&scratch, 2);
-    neighbour.get(&format!("/v1/receipts/{}", id.as_str().unwrap())).is_problem(404, "not_found");
+    neighbour
+        .get(&format!("/v1/receipts/{}", id.as_str().unwrap()))
+        .is_problem(404, "foreign_request");
 
     assert_eq!(reader.balance("1:1"), OPENING - 100);
     assert_eq!(neighbour.get("/v1/accounts/2:1").is(200)["status"], "open");

@@ -102,7 +102,7 @@ fn a_new_gateway_serves_new_payments_while_the_past_is_out_of_reach_and_says_wha
     let mut feed = Feed::from_now(&payee);
     let paid = payer.pay("new", "1:0", "2:1", 5).is(200);
     let entry = feed.next().unwrap();
-    assert_eq!((&entry["transfer"], &entry["cursor"]), (&paid["id"], &json!(20 * 999 + 1)));
+    assert_eq!((&entry["transfer"], &entry["cursor"]), (&paid["name"], &json!(20 * 999 + 1)));
     let recent = format!("/v1/accounts/2:1/statement?from_ms={}", entry["time_ms"]);
     assert_eq!(whole(&payee, &recent), [entry]);
 

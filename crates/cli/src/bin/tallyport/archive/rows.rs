@@ -1,4 +1,4 @@
-//! The three tables of an export. They join on `submitter` and `id`; `docs/archive.md` has the columns.
+//! The three tables of an export. They join on `name`, or on `submitter` and `id`; `docs/archive.md` has the columns.
 
 use std::path::Path;
 
@@ -14,7 +14,7 @@ use super::table::{
     Table,
 };
 
-const ENTRIES: [(&str, Kind); 14] = [
+const ENTRIES: [(&str, Kind); 15] = [
     ("cooperative", Number),
     ("number", Number),
     ("time", Time),
@@ -29,9 +29,10 @@ const ENTRIES: [(&str, Kind); 14] = [
     ("leg", Number),
     ("shard", Number),
     ("height", Number),
+    ("name", Text),
 ];
 
-const OUTCOMES: [(&str, Kind); 14] = [
+const OUTCOMES: [(&str, Kind); 15] = [
     ("submitter", Number),
     ("id", Text),
     ("time", Time),
@@ -46,15 +47,17 @@ const OUTCOMES: [(&str, Kind); 14] = [
     ("signatures", Text),
     ("shard", Number),
     ("height", Number),
+    ("name", Text),
 ];
 
-const LEGS: [(&str, Kind); 6] = [
+const LEGS: [(&str, Kind); 7] = [
     ("submitter", Number),
     ("id", Text),
     ("leg", Number),
     ("side", Text),
     ("account", Text),
     ("amount", Number),
+    ("name", Text),
 ];
 
 pub struct Tables {
@@ -105,6 +108,7 @@ impl Tables {
                     Cell::number(movement.leg),
                     Cell::number(header.shard.0),
                     Cell::number(header.height),
+                    Cell::text(RequestKey { submitter, id }.name()),
                 ])?;
             }
         }
@@ -146,6 +150,7 @@ impl Tables {
             Cell::Text(signatures.iter().map(|signature| hex::encode(encode(signature))).collect()),
             Cell::number(header.shard.0),
             Cell::number(header.height),
+            Cell::text(decision.key.name()),
         ])?;
         let Some(transfer) = request.transfer() else { return Ok(()) };
         transfer.legs().enumerate().try_for_each(|(number, leg)| {
@@ -156,6 +161,7 @@ impl Tables {
                 Cell::text(if number < transfer.debits.len() { "debit" } else { "credit" }),
                 Cell::text(leg.account),
                 Cell::number(leg.amount.0),
+                Cell::text(decision.key.name()),
             ])
         })
     }

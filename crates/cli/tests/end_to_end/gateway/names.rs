@@ -1,0 +1,122 @@
+//! Two cooperatives can have one id, and neither is ever shown one payment for the other.
+
+use std::{
+    fs, thread,
+    time::{Duration, Instant},
+};
+
+use serde_json::{Value, json};
+use tallyport_client::unix_ms;
+
+use super::caller::{Caller, payment};
+use crate::harness::{Scratch, TWO_SHARDS, eventually};
+
+/// An account's entries, once it has this many.
+fn entries(caller: &Caller, account: &str, count: usize) -> Vec<Value> {
+    let read = || caller.get(&format!("/v1/accounts/{account}/statement")).is(200)["data"].take();
+    eventually("the entries are there", || read().as_array().unwrap().len() == count);
+    serde_json::from_value(read()).unwrap()
+}
+
+fn text(value: &Value) -> &str {
+    value.as_str().unwrap()
+}
+
+#[test]
+fn a_credit_never_leads_to_the_payees_own_transfer_of_the_same_id() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(TWO_SHARDS);
+    let [payer, payee] = [1, 2].map(|cooperative| Caller::spending(&scratch, cooperative));
+    let theirs = payer.pay("sweep", "1:7", "2:9", 700).is(200);
+    let own = payee.pay("sweep", "2:9", "3:4", 3).is(200);
+    assert_eq!(theirs["id"], own["id"]);
+
+    let entries = entries(&payee, "2:9", 2);
+    let [credit, debit] = [0, 1].map(|index| text(&entries[index]["transfer"]));
+    assert_ne!(credit, debit);
+    assert_eq!((credit, debit), (text(&theirs["name"]), text(&own["id"])));
+    let csv = payee.get("/v1/statement.csv").text();
+    assert!(csv.contains(&format!(",{credit},1,")) && csv.contains(&format!(",{debit},2,")));
+
+    for route in ["transfers", "receipts", "account-changes"] {
+        payee.get(&format!("/v1/{route}/{credit}")).is_problem(404, "foreign_request");
+    }
+    let consent = json!({ "cooperative": 3, "signature": "0".repeat(128) });
+    let path = format!("/v1/transfers/{credit}/signatures");
+    payee.post(&path, "", &consent).is_problem(404, "foreign_request");
+    let amount = |caller: &Caller, name: &str| {
+        caller.get(&format!("/v1/transfers/{name}")).is(200)["credits"][0]["amount"].take()
+    };
+    let amounts = [(&payer, credit), (&payee, debit), (&payee, text(&own["name"]))];
+    assert_eq!(amounts.map(|(caller, name)| amount(caller, name)), [700, 3, 3]);
+
+    // The commands print the same names, and take them.
+    let listed = scratch.json("statement 2:9", 0)["entries"].take();
+    assert_eq!([&listed[0]["transfer"], &listed[1]["transfer"]], [&theirs["name"], &own["name"]]);
+    scratch.run("statement 2:9").exits(0).says(credit);
+    let found = scratch.json(&format!("lookup {credit} --receipt theirs"), 0);
+    assert_eq!((&found["name"], &found["credits"]), (&theirs["name"], &json!([["2:9", 700]])));
+    scratch.run("verify theirs").exits(0).says(credit);
+    assert_eq!(scratch.json(&format!("lookup {debit} --as 2"), 0)["name"], own["name"]);
+
+    let key = format!("--key {}/rent", unix_ms());
+    let sent = ["1:1", "2:1"]
+        .map(|from| scratch.json(&format!("transfer --from {from}=1 --to 3:1=1 {key}"), 0));
+    for sent in sent {
+        let again = scratch.json(&format!("retry {}", text(&sent["name"])), 0);
+        assert_eq!(again["debits"], sent["debits"]);
+    }
+    scratch.run(&format!("retry {credit} --as 2")).exits(3).says("cooperative 1's");
+}
+
+#[test]
+fn a_payee_is_told_at_once_whose_transfer_its_credit_is() {
+    let scratch = Scratch::new();
+    scratch.create_with_rules(|rules| {
+        (rules.remembered_ids, rules.id_limit, rules.outage_grace_ms) = (4, 128, 0);
+    });
+    let _dev = scratch.dev("");
+    let [payer, payee] = [1, 2].map(|cooperative| Caller::spending(&scratch, cooperative));
+    // Such a key is late enough to be forgotten soon, and the payee's own of that id then comes too late.
+    let made_ms = unix_ms() - 40_000;
+    let key = format!("{made_ms}/rent");
+    let id = payer.post("/v1/transfers", &key, &payment("1:7", "2:9", 700)).is(200)["id"].take();
+    let (id, name) = (text(&id), format!("1.{}", text(&id)));
+    fs::create_dir_all(scratch.path("payee/cooperatives")).unwrap();
+    for file in ["network.toml", "cooperatives/2.key"] {
+        fs::copy(scratch.path("tallyport-dev").join(file), scratch.path("payee").join(file))
+            .unwrap();
+    }
+
+    let ask = || {
+        for route in ["transfers", "receipts"] {
+            let problem =
+                payee.get(&format!("/v1/{route}/{id}")).is_problem(404, "foreign_request");
+            assert!(text(&problem["detail"]).contains(&name), "{problem}");
+        }
+        for asked in
+            [format!("{id} --as 2"), format!("{name} --as 2"), format!("{name} --dir payee")]
+        {
+            let began = Instant::now();
+            let told = scratch.json(&format!("lookup {asked} --timeout 60"), 3);
+            assert!(began.elapsed() < Duration::from_secs(10), "it waited");
+            assert_eq!((&told["outcome"], &told["name"]), (&json!("foreign"), &json!(name)));
+            assert_eq!(told["entries"][0]["amount"], 700);
+        }
+    };
+    ask();
+    for near_ms in [made_ms - 1, made_ms + 1] {
+        payee.pay(&format!("{near_ms}/near"), "2:1", "2:2", 1);
+    }
+    let mut count = 0;
+    eventually("the payee's own id of that time would come too late", || {
+        count += 1;
+        payee.pay(&count.to_string(), "2:1", "2:2", 1).is(200);
+        thread::sleep(Duration::from_millis(500));
+        payee.get(&format!("/v1/receipts/2.{id}")).status == 200
+    });
+    ask();
+    let late = payee.post("/v1/transfers", &key, &payment("2:1", "2:2", 1));
+    let late = late.is_problem(402, "too_late");
+    assert_eq!(payee.get(text(&late["request"]["receipt"])).status, 200);
+}

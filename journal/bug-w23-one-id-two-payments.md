@@ -1,0 +1,40 @@
+# W23 and W24. Two payments had one id, and a payee was told that its credit had no decision
+
+**Decision.** A request's name is `SUBMITTER.ID`. At a gateway a bare id means the cooperative's own request, so an entry has the name of any other's.
+
+**Status.** Fixed. The tests are in `gateway/names.rs`, among the end-to-end tests.
+
+## The problem
+
+The ledger decides a submitter and an id together. The gateway showed only the id, and looked every id up as its own cooperative's. A `TIME/NAME` key, or a
+`payroll.csv` that is run in the same minute, gives two cooperatives one id. A payee that followed a credit of 700 was shown its own payment of 3, as committed.
+Without such a clash it was told that "the network shows no decision", and `lookup` waited 15 s. Once the payee's own ids of that time had been forgotten it was
+worse: `lookup` said "Aborted", and the gateway served a certificate of absence.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Hash the submitter into derived ids | A key that had paid would get a new id, and pay again. A UUIDv7 key can be copied anyway. |
+| Keep the entry as it was, and refuse a bare id that has two meanings | It needs an index of every entry by id, and a bank that deduplicates on `transfer` still drops a payment. |
+| Give another's transfer a second UUID, a hash of both parts | It keeps the field's type. But nothing leads back from it to the request without that same index, and the payer does not know it. |
+| The name in every entry | One spelling everywhere. But every program that matches its own debits with the `id` of its answers would silently match nothing, though that was never wrong. |
+| **The name in entries of others' transfers** | It changes only the values that were wrong. The price is that the payer's entry and the payee's differ by a prefix. |
+
+The commands and the export serve no one cooperative, so they always show the name.
+
+A dot joins the parts. A colon reads as an account, and cannot be in a file's name on Windows. A slash would change the routes, and `@` makes a spreadsheet draw a link. The submitter comes first, so that a
+column that is too narrow does not cut the name back to the bare id.
+
+The OpenAPI document no longer calls ids `format: uuid`. Generated clients would otherwise have one type for `id` and another for the routes that take it.
+
+## What a payee is told
+
+Replicas answer a lookup only for its submitter and the auditor, and showing a payee the other legs would leak a payroll. So a name is refused at once, as `foreign_request`. It stays a 404, which is what a payee got before.
+
+A payer may still pass on a bare id. If no own request has it, the entries from 10 s before the id's time to 70 s after are searched, with the index of dates that statements use. An index in memory would have
+been empty after each restart, and of no use to the command. The search is bounded, and searches take turns, since anyone with a token can ask for ids that do not exist. When it finds nothing the answer
+speaks only of the cooperative's own requests.
+
+`lookup` exits 3 for another's transfer, even when it shows the credit. With 0, a script that asked about its own undecided request could take a stranger's payment with the same id for its own. For the same reason the
+receipt of an own request that came too late is linked by its name.
