@@ -3,6 +3,7 @@
 use std::{num::NonZero, path::Path};
 
 use anyhow::{Context, Result};
+use icu_normalizer::ComposingNormalizerBorrowed;
 
 use super::placement::is_canonical;
 use crate::spreadsheet::{self, Checked, Fault, Flags, Layout, Reading};
@@ -60,12 +61,9 @@ impl Machine {
                 row.refuse(Fault::of(cores, "is not a number of cores", way_on));
             }
             let region = Some(row.text("region").to_owned()).filter(|it| !it.is_empty());
-            machines.push(Self {
-                host: host.to_owned(),
-                site: site.to_owned(),
-                region,
-                cores: number,
-            });
+            // A Mac may save a letter and its accent as two characters.
+            let site = ComposingNormalizerBorrowed::new_nfc().normalize(site).into_owned();
+            machines.push(Self { host: host.to_owned(), site, region, cores: number });
         })?;
         Ok((machines, reading.finish()?))
     }

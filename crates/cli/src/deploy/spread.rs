@@ -19,6 +19,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use icu_normalizer::ComposingNormalizerBorrowed;
 use tallyport_protocol::{FAULTS, REPLICAS};
 
 use super::Machine;
@@ -29,7 +30,8 @@ const STRIDE: usize = 3;
 
 /// What all the spellings of a site's or a region's name have in common.
 pub fn folded(name: &str) -> String {
-    String::from_iter(name.split_whitespace()).to_uppercase().to_lowercase()
+    let name = ComposingNormalizerBorrowed::new_nfkc().normalize(name);
+    String::from_iter(name.split_whitespace()).trim_end_matches('.').to_uppercase().to_lowercase()
 }
 
 /// The machines, as a tree of regions and sites. Each is numbered as it is first listed.

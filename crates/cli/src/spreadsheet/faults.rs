@@ -3,7 +3,7 @@
 use std::{fmt, ops::RangeInclusive};
 
 /// This many lines with one way on are spelt out, and the rest are only numbered.
-const SPELT_OUT: usize = 20;
+pub const SPELT_OUT: usize = 20;
 
 /// A longer cell is shown by its beginning.
 const SHOWN_LETTERS: usize = 60;

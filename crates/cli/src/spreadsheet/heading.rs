@@ -1,11 +1,13 @@
 //! Finding the heading, which also shows the separator, and telling what each column is for.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, bail};
 
 use super::{
     Checked, Fault, Layout, SAVE_AS_CSV,
     cells::{self, Broken, Cell, Line},
-    faults::{Faults, shown},
+    faults::{Faults, SPELT_OUT, shown},
 };
 
 /// The heading is among this many first lines.
@@ -21,7 +23,6 @@ pub enum Role {
     Checked(&'static Checked),
     /// It can be ignored while every line has the same in it.
     Kind,
-    Ignored,
 }
 
 pub struct Heading {
@@ -29,7 +30,8 @@ pub struct Heading {
     pub lines: (u64, u64),
     pub separator: char,
     pub names: Vec<String>,
-    pub roles: Vec<Role>,
+    /// The columns that are not ignored, by their places.
+    pub roles: BTreeMap<usize, Role>,
 }
 
 impl Heading {
@@ -82,14 +84,15 @@ impl Heading {
         };
         let cells = cells::split(&text, separator).ok()?;
         let names = Vec::from_iter(cells.iter().map(|cell| cell.text.to_string()));
-        let roles = Vec::from_iter(names.iter().map(|name| role(name, layout)));
+        let roles =
+            (0..).zip(&names).filter_map(|(at, name)| Some((at, role(name, layout)?))).collect();
         let lines = (line.number, last.number);
         Some(Self { lines, separator, names, roles })
     }
 
     /// Which cell of a row has a column that is read.
     pub fn place(&self, name: &str) -> Option<usize> {
-        self.roles.iter().position(|role| matches!(role, Role::Read(it) if *it == name))
+        self.roles.iter().find(|it| matches!(it.1, Role::Read(own) if *own == name)).map(|it| *it.0)
     }
 
     /// The text of a row in that column, which is empty if it has none.
@@ -104,9 +107,9 @@ impl Heading {
 
     /// Finds the columns that compete with one that is read.
     pub fn check(&self, layout: &Layout, faults: &mut Faults) {
-        for (place, (name, role)) in self.names.iter().zip(&self.roles).enumerate() {
-            let rival = match *role {
-                Role::Read(own) => (self.place(own) != Some(place)).then_some(own),
+        for (place, name) in self.names.iter().enumerate() {
+            let rival = match self.roles.get(&place) {
+                Some(&Role::Read(own)) => (self.place(own) != Some(place)).then_some(own),
                 _ => layout.amount.filter(|own| words(name).split(' ').any(|it| it == *own)),
             };
             if let Some(own) = rival {
@@ -118,28 +121,30 @@ impl Heading {
         }
     }
 
-    /// The names of the columns that play no part.
+    /// The names of the first columns that play no part.
     pub fn ignored(&self) -> Vec<String> {
-        let columns = self.names.iter().zip(&self.roles);
-        let ignored =
-            columns.filter(|(name, role)| matches!(role, Role::Ignored) && !name.is_empty());
-        ignored.map(|(name, _)| shown(name)).collect()
+        let ignored = (0..).zip(&self.names).filter(|(place, _)| !self.roles.contains_key(place));
+        let names = ignored.filter(|(_, name)| !name.is_empty()).map(|(_, name)| shown(name));
+        names
+            .enumerate()
+            .map(|(at, name)| if at < SPELT_OUT { name } else { "...".into() })
+            .take(SPELT_OUT + 1)
+            .collect()
     }
 }
 
-fn role(name: &str, layout: &Layout) -> Role {
+fn role(name: &str, layout: &Layout) -> Option<Role> {
     let mut read = layout.required.iter().chain(layout.optional);
     if let Some(own) = read.find(|own| name.eq_ignore_ascii_case(own)) {
-        return Role::Read(own);
+        return Some(Role::Read(own));
     }
     let name = words(name);
     let has = |word: &str| name.split(' ').any(|it| it == word);
     if let Some(checked) = layout.checked.iter().find(|checked| checked.names.contains(&&*name)) {
-        Role::Checked(checked)
-    } else if layout.amount.is_some() && (KINDS.contains(&&*name) || has("currency")) {
-        Role::Kind
+        Some(Role::Checked(checked))
     } else {
-        Role::Ignored
+        (layout.amount.is_some() && (KINDS.contains(&&*name) || has("currency")))
+            .then_some(Role::Kind)
     }
 }
 

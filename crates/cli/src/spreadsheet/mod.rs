@@ -74,7 +74,7 @@ impl Checked {
 #[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args)]
 #[group(id = "spreadsheet")]
 pub struct Flags {
-    /// What the file's amounts are in [default: minor]
+    /// Whether the file writes 12.50 as 1250 (minor, the default), or as 12.50 or 12,50 (major)
     #[arg(long, value_enum)]
     pub units: Option<Units>,
     /// Refuse the file unless its amounts add up to this, such as 2230.50, whatever its units

@@ -70,7 +70,7 @@ impl<'a> Row<'a, '_> {
         let is_only_money =
             layout.amount.is_some_and(|it| self.text(it).contains(char::is_numeric))
                 && layout.keys.iter().all(|key| self.text(key).is_empty());
-        let width = self.heading.roles.len();
+        let width = self.heading.names.len();
         if self.heading.is_repeated_in(self.cells, layout) {
             Some(Fault::new(
                 "it repeats the heading",
@@ -101,7 +101,7 @@ impl<'a> Row<'a, '_> {
     /// `kinds` has what the first row said in each column that must not vary.
     fn check_columns(&mut self, kinds: &mut BTreeMap<usize, String>) {
         let heading = self.heading;
-        for (place, (name, role)) in heading.names.iter().zip(&heading.roles).enumerate() {
+        for (&place, role) in &heading.roles {
             let text = self.cells.get(place).map_or("", |cell| &cell.text);
             match role {
                 Role::Read(own)
@@ -111,7 +111,7 @@ impl<'a> Row<'a, '_> {
                     self.refuse(Fault::new(format_args!("it has nothing under `{own}`"), way_on));
                 }
                 Role::Checked(checked) if !checked.allows(text) => {
-                    let cause = format!("under {} cannot be ignored", shown(name));
+                    let cause = format!("under {} cannot be ignored", shown(&heading.names[place]));
                     self.refuse(Fault::of(text, &cause, checked.way_on));
                 }
                 Role::Kind => self.check_kind(place, text, kinds),
@@ -148,7 +148,7 @@ impl<'a> Row<'a, '_> {
             Err(fault) => self.refuse(fault),
         }
         // In a column that is checked, the rest of an amount would be refused.
-        let is_checked = matches!(self.heading.roles.get(place + 1), Some(Role::Checked(_)));
+        let is_checked = matches!(self.heading.roles.get(&(place + 1)), Some(Role::Checked(_)));
         if let Some(next) = self.cells.get(place + 1)
             && self.heading.separator == ','
             && !(cell.is_quoted || is_checked)
@@ -167,11 +167,11 @@ impl<'a> Row<'a, '_> {
     fn check_end(&mut self) {
         let (roles, layout) = (&self.heading.roles, self.reading.layout);
         let (place, last) = (self.cells.len() - 1, &self.cells[self.cells.len() - 1]);
-        if last.is_quoted && self.cells.len() >= roles.len() {
+        if last.is_quoted && self.cells.len() >= self.heading.names.len() {
             return;
         }
-        let lacks_more = roles.iter().skip(place + 1).any(|it| !matches!(it, Role::Ignored));
-        let is_beyond_total = match roles.get(place) {
+        let lacks_more = roles.keys().any(|&later| later > place);
+        let is_beyond_total = match roles.get(&place) {
             Some(Role::Read(own)) if layout.optional.contains(own) => {
                 self.reading.stops_in_text = true;
                 false
@@ -243,10 +243,10 @@ pub fn read(
         let mut row = Row { number, amount: None, cells: &cells, heading, reading };
         if let Some(fault) = row.as_stranger() {
             row.refuse(fault);
-            continue;
+        } else {
+            row.check_columns(&mut kinds);
+            take(&mut row);
         }
-        row.check_columns(&mut kinds);
-        take(&mut row);
         if !line.is_ended {
             row.check_end();
         }

@@ -171,6 +171,7 @@ fn a_list_of_machines_is_read_in_the_same_way() {
     let (clean, _) = read("host,site,cores\na1,cork,16\nb1,delft,\n").unwrap();
     let saved = read("Machines;;\nSite;Host;Cores;Owner\ncork;a1;16.0;Ann\n;;;\ndelft;b1\n");
     assert_eq!(saved, Ok((clean, vec!["these columns are not read: \"Owner\"".to_owned()])));
+    assert_eq!(read("host,site\na1,Malmo\u{308}\n"), read("host,site\na1,Malmö\n"));
     for (text, words) in [
         ("host,site\na1,cork\nb1,del", "line 3: it has no line end"),
         ("host,site,cores\na1,cork,2\nTotal,,2\n", "line 3: it looks like a total row"),

@@ -6,11 +6,10 @@ use super::Fault;
 
 /// What the numbers in a file count. The values never decide that.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+#[expect(missing_docs, reason = "clap would lay out the whole of its help anew to show them")]
 pub enum Units {
-    /// Whole minor units: 1250 is 12.50
     #[default]
     Minor,
-    /// As people write money: 12.50 or 12,50
     Major,
 }
 

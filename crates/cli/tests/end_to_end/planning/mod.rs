@@ -40,7 +40,13 @@ fn seven_sites_of_two_machines_survive_any_two_sites() {
 #[test]
 fn names_that_differ_by_case_or_spaces_are_one_site_or_region() {
     let scratch = Scratch::new();
-    for spellings in [["bergen", "Bergen"], ["Århus C", "ÅRHUS  c"], ["site 1", "site1"]] {
+    for spellings in [
+        ["bergen", "Bergen"],
+        ["Århus C", "ÅRHUS  c"],
+        ["site 1", "site1"],
+        ["Malmö", "Malmo\u{308}."],
+        ["dc1", "ｄｃ１"],
+    ] {
         let sites = [&spellings[..], &spellings, &["cork", "cork", "delft"]].concat();
         plan(&scratch, "site", &sites, "").exits(2).says("7 machines in 3 sites");
     }

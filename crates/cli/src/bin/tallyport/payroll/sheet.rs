@@ -41,12 +41,12 @@ const LAYOUT: Layout = Layout {
 
 /// The flags about the file itself.
 #[derive(clap::Args)]
-#[command(mut_group("spreadsheet", |it| it.conflicts_with_all(["from", "to"])))]
+#[command(mut_group("spreadsheet", |it| it.requires("csv").conflicts_with_all(["from", "to"])))]
 pub struct FileArgs {
     #[command(flatten)]
     pub flags: Flags,
     /// Show the file's payments as they are read, and send nothing
-    #[arg(long, conflicts_with_all = ["from", "to"])]
+    #[arg(long, requires = "csv", conflicts_with_all = ["from", "to"])]
     pub dry_run: bool,
 }
 
