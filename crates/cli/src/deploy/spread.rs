@@ -8,7 +8,7 @@
 //! 3. Every shard is spread as evenly over regions as it can be.
 //! 4. Machines hold replicas in proportion to their cores.
 //!
-//! All shards want the same. So it is enough to decide how many replicas each machine [gets](loads),
+//! All shards want the same. So it is enough to decide how many replicas each machine [gets](Map::loads),
 //! and then to deal those out like cards, which gives each shard an equal part of any site's or region's.
 
 use std::{
