@@ -226,3 +226,43 @@ fn lopsided_traffic_mostly_crosses_shards_and_a_few_cooperatives_pay_most_of_it(
     let payers = ranked(transfers.iter().map(|it| it.submitter()));
     assert_near(payers[..8].iter().map(|(_, count)| count).sum(), 30_000.0, 0.05);
 }
+
+#[test]
+fn national_traffic_has_a_giant_a_long_tail_and_a_hot_account_that_moves() {
+    let size = size(40, 5_000, 1_000);
+    let trace = Workload::National.generate(size, 50_000.0, 12.0, 7).unwrap();
+    let all = transfers(&trace);
+    let count = all.len() as f64;
+    let senders = ranked(all.iter().map(|transfer| transfer.debits[0].0.cooperative));
+    let (giant, sent) = senders[0];
+    assert_near(sent / count, 1.0 / 3.0, 0.02);
+    assert_near(share(&all, |transfer| transfer.credits[0].0.cooperative == giant), 0.4, 0.02);
+    assert_near(senders[1_000..].iter().map(|(_, sent)| sent).sum::<f64>() / count, 0.02, 0.1);
+    assert_near(share(&all, |transfer| transfer.shards(&size).len() > 1), 0.85, 0.02);
+    assert_near(share(&declined(&trace), |&is_declined| is_declined), 0.01, 0.1);
+
+    let in_second = |second: u64| {
+        let operations = trace.operations().iter().filter(|it| it.at_us / 1_000_000 == second);
+        let payees = operations.filter_map(|operation| match &operation.action {
+            Action::Transfer(transfer) => Some(transfer.credits[0].0),
+            _ => None,
+        });
+        let payees = ranked(payees);
+        (payees.iter().map(|(_, times)| times).sum::<f64>(), payees[0])
+    };
+    let [night, peak, later] = [3, 5, 11].map(in_second);
+    assert_near(night.0, 2_500.0, 0.1);
+    for (count, (_, times)) in [peak, later] {
+        assert_near(count, 50_000.0, 0.02);
+        assert_near(times / count, 0.1, 0.1);
+    }
+    assert_ne!(peak.1.0, later.1.0);
+}
+
+#[test]
+fn national_traffic_fits_any_size() {
+    for size in [size(1, 1, 2), size(2, 2, 1), size(1, 3, 40), size(4, 40, 1_000)] {
+        let trace = Workload::National.generate(size, 20_000.0, 1.0, 1).unwrap();
+        assert!(transfers(&trace).len() > 5_000);
+    }
+}

@@ -50,6 +50,9 @@ pub enum Faults {
     ColludersAndRestarts,
     /// The same, but the colluders aim at the pacemaker, and keep each strategy up for a minute.
     Campaign,
+    /// One replica of every shard goes silent a third of the way in, with its connections open, as
+    /// when a site is lost. Another lies throughout.
+    SiteAndOne,
     /// A random mix of all these, with one-way and two-way partitions. At most two replicas of a
     /// shard lie or have a damaged disk, but more may be down or cut off for a while.
     Mayhem,
@@ -105,6 +108,7 @@ impl Faults {
                 let liars = self.liars(shards, seed);
                 (0..shards).for_each(|shard| draw.restarts(shard, duration_us, &liars));
             }
+            Self::SiteAndOne => draw.site(third_us, duration_us, &self.liars(shards, seed)),
             Self::ShardOutage => draw.outage(third_us, OUTAGE_US),
             Self::Blackout => draw.blackout(third_us),
             Self::Amnesia => (0..shards).for_each(|shard| draw.amnesia(shard, duration_us)),
@@ -183,15 +187,38 @@ impl Draw {
         }
     }
 
-    /// With two liars, each restart takes the last correct replica that a quorum needs.
-    fn restarts(&mut self, shard: u16, duration_us: u64, liars: &Cast) {
+    fn correct(&mut self, shard: u16, liars: &Cast) -> Target {
         let correct = Vec::from_iter((0..REPLICAS).filter(|&i| !liars.contains_key(&(shard, i))));
-        let first_us = self.rng.random_range(0..RESTART_PERIOD_US);
-        for at_us in (first_us..duration_us).step_by(RESTART_PERIOD_US as usize) {
+        Target::Replica(*correct.choose(&mut self.rng).expect("five are correct"))
+    }
+
+    /// Pauses a correct replica of every shard until the load has ended.
+    fn site(&mut self, at_us: u64, duration_us: u64, liars: &Cast) {
+        for shard in 0..self.shards {
+            let (target, harm) = (self.correct(shard, liars), Harm::Pause);
+            let (back_after_us, most_out) = (Some(duration_us - at_us), TOLERATED);
+            let reboots = false;
             self.strikes.push(Strike {
                 at_us,
                 shard,
-                target: Target::Replica(*correct.choose(&mut self.rng).expect("five are correct")),
+                target,
+                harm,
+                back_after_us,
+                most_out,
+                reboots,
+            });
+        }
+    }
+
+    /// With two liars, each restart takes the last correct replica that a quorum needs.
+    fn restarts(&mut self, shard: u16, duration_us: u64, liars: &Cast) {
+        let first_us = self.rng.random_range(0..RESTART_PERIOD_US);
+        for at_us in (first_us..duration_us).step_by(RESTART_PERIOD_US as usize) {
+            let target = self.correct(shard, liars);
+            self.strikes.push(Strike {
+                at_us,
+                shard,
+                target,
                 harm: Harm::Restart,
                 back_after_us: Some(0),
                 most_out: TOLERATED + 1,

@@ -27,6 +27,7 @@ impl Faults {
                 Self::Liars | Self::Colluders | Self::ColludersAndRestarts | Self::Campaign => {
                     TOLERATED
                 }
+                Self::SiteAndOne => 1,
                 Self::Mayhem => rng.random_range(0..=TOLERATED),
                 _ => 0,
             };

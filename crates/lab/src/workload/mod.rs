@@ -3,6 +3,7 @@
 //! Arrivals are Poisson. Usually 70% of transfers are on one shard, and 10% each on two, three and four.
 //! A network with fewer shards, or too few accounts for a payroll, gets as many as it has.
 
+mod nation;
 mod population;
 mod purses;
 
@@ -15,6 +16,7 @@ use rand_distr::Exp1;
 use serde::{Deserialize, Serialize};
 
 use self::{
+    nation::Nation,
     population::{Population, Rank},
     purses::Purses,
 };
@@ -69,6 +71,9 @@ pub enum Workload {
     Lopsided,
     /// Every transfer pays one account.
     OneMerchant,
+    /// A country's: one cooperative sends a third and receives 40%, a moving account receives 10%,
+    /// and about 85% crosses shards. The rate is a twentieth until a third of the way in.
+    National,
 }
 
 impl Workload {
@@ -112,7 +117,7 @@ impl Workload {
         Ok(iter::from_fn(move || {
             let is_surging = (0.25..0.75).contains(&(now_s / seconds));
             let rate = if is_surging { rate * surge } else { rate };
-            let rate = rate * generator.move_to(now_s);
+            let rate = rate * generator.move_to(now_s, seconds);
             now_s += generator.rng.sample::<f64, _>(Exp1) / (rate * (1.0 + reads));
             if now_s >= seconds {
                 return None;
@@ -161,6 +166,8 @@ struct Generator {
     /// It is on the shard of rank 0.
     hot: Account,
     few: Few,
+    /// It chooses the accounts of `national`, which go by cooperative and not by shard.
+    nation: Option<Nation>,
 }
 
 impl Generator {
@@ -168,9 +175,11 @@ impl Generator {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let population = Population::new(&size, workload != Workload::Uniform, &mut rng);
         let hot = population.quiet_member_of_busiest();
+        let nation = (workload == Workload::National).then(|| Nation::new(size, &mut rng));
         Self {
             workload,
             size,
+            nation,
             rng,
             population,
             purses: Purses::new(size),
@@ -180,7 +189,10 @@ impl Generator {
     }
 
     /// Returns how many times the usual load there is at this time.
-    fn move_to(&mut self, now_s: f64) -> f64 {
+    fn move_to(&mut self, now_s: f64, seconds: f64) -> f64 {
+        if let Some(nation) = &mut self.nation {
+            return nation.move_to(now_s, seconds, &self.population, &mut self.rng);
+        }
         let phase_s = now_s % SALE_PERIOD_S;
         let (share, load) = match self.workload {
             Workload::Lopsided => (LOPSIDED, 1.0),
@@ -208,24 +220,37 @@ impl Generator {
     }
 
     fn read(&mut self) -> Action {
-        let shard = self.population.shard(&[], &mut self.rng);
-        let account = self.population.account(shard, &[], &mut self.rng).expect("none is taken");
+        let Self { population, rng, .. } = self;
+        let account = match &self.nation {
+            Some(nation) => nation.payer(population, rng),
+            None => {
+                population.account(population.shard(&[], rng), &[], rng).expect("none is taken")
+            }
+        };
         Action::Read { account, by: account.cooperative }
     }
 
     fn transfer(&mut self) -> Action {
+        let (accounts, payers) = match &self.nation {
+            Some(nation) => nation.parties(&self.population, &mut self.rng),
+            None => self.parties(),
+        };
+        let (payers, payees) = accounts.split_at(payers);
+        let mut transfer = self.price(payers, payees);
+        self.spoil(&mut transfer);
+        self.purses.apply(&transfer);
+        Action::Transfer(transfer)
+    }
+
+    /// A transfer's accounts, and how many of the first are its payers.
+    fn parties(&mut self) -> (Vec<Account>, usize) {
         let (role, (shard, account)) = match self.payer_of_the_few() {
             Some(payer) => (Role::Payer, payer),
             None => (self.role(), (0, self.hot)),
         };
         let shards = self.shards(role, shard);
         let shape = self.shape(shards);
-        let accounts = self.accounts(&shape, role, account);
-        let (payers, payees) = accounts.split_at(shape.payers);
-        let mut transfer = self.price(payers, payees);
-        self.spoil(&mut transfer);
-        self.purses.apply(&transfer);
-        Action::Transfer(transfer)
+        (self.accounts(&shape, role, account), shape.payers)
     }
 
     fn role(&mut self) -> Role {

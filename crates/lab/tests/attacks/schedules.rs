@@ -76,6 +76,16 @@ async fn colluders_keep_no_restarted_replica_out() {
 }
 
 #[tokio::test]
+async fn transfers_commit_while_a_site_is_silent_and_another_replica_of_every_shard_lies() {
+    let (report, evidence) = fresh_run("--seconds 9 --faults site-and-one").await;
+    assert_eq!((evidence.absences.len(), most_out(&evidence.absences)), (4, TOLERATED));
+    let silent = Vec::from_iter(evidence.absences.iter().filter(|it| it.harm == Harm::Pause));
+    assert_eq!(Vec::from_iter(silent.iter().map(|it| it.shard)), [0, 1]);
+    assert!(silent.iter().all(|it| it.from_us >= 3_000_000 && it.until_us >= Some(9_000_000)));
+    assert!(!report["faults"]["lies"].as_object().unwrap().is_empty(), "{report}");
+}
+
+#[tokio::test]
 async fn a_shard_outage_ends_in_certified_outcomes() {
     let (report, evidence) = fresh_run("--seconds 9 --faults shard-outage").await;
     assert_eq!((evidence.absences.len(), most_out(&evidence.absences)), (3, 3));
