@@ -37,7 +37,8 @@ Safety needs no limit of one seat at a time. So a resume, which changes all seve
 | The first block of format 2 is a child of any block of format 1 | Safe, but a state is converted for each candidate, and the chain must hold both kinds |
 | **Repeat the parent, in the same run of Simplex** | A small loop that runs only the engine |
 
-A repeat needs no execution, so a replica that lags can vote for it. Three correct replicas voted for the block itself, so they can replay it from their own disks, and vouch for the converted state. No message of format 1 is needed.
+A repeat needs no execution, so a replica that lags can vote for it. Three correct replicas voted for the block itself, so they can replay it from their own disks, and vouch for the converted state. We thought that no
+block of format 1 need then travel, but a replica that has restarted must be level with four peers before it votes at all.
 **Format 1's state machine must be kept**, frozen, since a log has only inputs.
 
 ## What the model showed

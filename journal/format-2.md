@@ -34,18 +34,24 @@ Header = shard: u16, zero: u32, height: u64, view: u64,
          books: Digest, decisions: Digest,                  streams: Digest
 
 books  = H("tallyport books 2", entries: Digest, rest: Digest)
-rest   = H("tallyport rest", clock_ms: u64, elapsed_ms: u64, amendment: Digest, fence: Option<Fence>, catalog: Digest, working: Digest)
+rest   = H("tallyport rest", clock_ms: u64, elapsed_ms: u64, amendment: Digest, fence: Option<Fence>, frames: Digest, catalog: Digest, working: Digest)
 ```
 
 - `format` is 128 plus the format's number. Format 1 has a percentage there, so a value below 128 means format 1 and epoch 0.
 - `zero` was format 1's epoch. It stays 0, in votes too. `Vote`, `Certificate`, `Decision` and the receipt's file are unchanged. Reasons are only appended.
-- `epoch` counts the amendments of **earlier** blocks. That epoch's directory has the keys that sign the header. `amendment` is the digest of the latest of them, or the network id.
-- `clock_ms` is the ledger's witnessed time, and `elapsed_ms` the sum of the date's forward steps, both as in format 1's timers.
+  So a vote's keys go by its view's [term](#terms), and a certificate's by its header's epoch. Today's code reads the epoch from `zero`, and must stop.
+- `epoch` counts the amendments of **earlier** blocks, which are numbered from 1. That epoch's directory has the keys that sign the header. `amendment` is the digest of the latest of them, or the network id.
+- `clock_ms` is the ledger's witnessed time, and `elapsed_ms` the sum of the date's forward steps, both as in format 1's timers. A replica's answer to a ping has its latest certified header with what is under `books`, which shows them.
 - Each summary in the catalog gains `blocks`, a hash chain over the height, time, `decisions` and `entries` of its segment's blocks. So a recent header commits to every
-  earlier decision of format 2, and refutes a receipt that retired keys have forged. For format 1's blocks only the archive's copy can.
+  earlier decision of format 2. A receipt that retired keys have forged is refuted by that header, the catalog's indexes down to the segment with the receipt's `decided`, and that segment's chain.
+  Format 1's summaries have no such chain, so a `seal` amendment records one over each shard's whole archive of format 1. Until then only the archive's copy speaks against a forgery in that format.
 
-**Verifying a receipt** changes in three steps. Along each chain of headers the epoch never falls. Each certificate goes by its own header's epoch. The request
-and its shards go by the least epoch among the proofs, which is home's, since no shard takes a delivery from a later epoch than its own.
+**Verifying a receipt** changes in four steps, of which the first three hold for every proof.
+
+1. Along each chain of headers the epoch never falls.
+2. A certificate goes by the epoch of the header that it signs.
+3. That header is void if its shard was resumed by a later amendment, from an earlier view than the header's.
+4. The request and its shards go by the least epoch among the proofs' **blocks**. That is home's, since no shard takes a delivery from a later epoch than its own.
 
 ## Requests
 
@@ -57,7 +63,6 @@ Request  = 2: u8, submitter: u32, id: [16], expires_ms: u64, action: Action
 Account  = cooperative: u32, member: u64
 Action   = 0 transfer: debits: List<Leg>, credits: List<Leg>, reference: Text, full_vote: Bool, end_to_end: Text, purpose: Purpose
          | 1 account:  account: Account, change: Change
-         | 2 rekey:    number: u32, key: Key
 Purpose  = 0 payment
          | 1 return:  of: Name, entry: u64, reason: [4]
          | 2 reserve: seconds: u32
@@ -80,20 +85,24 @@ Item    = 0 whole: request: Request, cosignatures: List<[64]>, evidence: Option<
         | 1 left_out: Digest
 item    = the request's digest, or H("tallyport item", that digest, cosignatures, evidence) if it has either
 frame   = H("tallyport frame", network_id, submitter, home, key_number, start_by_ms, List<item>)
-Inputs  = amendment: Option<Step>, deliveries: List<Delivery>, frames: List<Frame>, previews, nonces, ahead_ms, stale_view, salt
+Inputs  = amendment: Option<Step>, deliveries: List<Delivery>, rekeys: List<Rekey>, frames: List<Frame>, previews, nonces, ahead_ms, stale_view, salt
 ```
 
 A frame has at most 256 items and 2,000 legs. The submitter signs and tags `frame`, and nothing else. Co-payers sign the request's digest, as before. A leader may leave any item out, and
-the signature still holds, so it can serve cooperatives in turn by the request. History keeps a block's frames as they came, less their tags.
+the signature still holds, so it can serve cooperatives in turn by the request. An item that is left out weighs one leg.
+History keeps the frames that started something, less their tags, and `frames` in the header is the salted digest of those. A decision of a later block keeps its request again, without signatures.
 
 - **A block is invalid** if a frame is malformed, names another home, or is not signed by the submitter's present key.
 - **An item starts** only if `clock_ms ≤ start_by_ms ≤ elapsed_ms + 10,000` in that block, its id is fresh, and its streams have room. Otherwise it has no effect, and may come again.
-  Votes on it are late 2 s after `start_by_ms`. The request's own expiry still goes by the date.
+  Votes on it are late 2 s after `start_by_ms`, or after that block's `elapsed_ms` if that is later, as it is after a stall. The request's own expiry still goes by the date.
 - **Each shard checks only its own cooperatives' signatures,** since only it knows their latest keys. A false one aborts as `not_signed`. No leader can cause that, because the frame covers it.
-- A client sets `start_by_ms` to the latest `elapsed_ms` that it has seen, plus the time since, plus 3 s. It does not go by `clock_ms`, which is two heartbeats old on an idle shard.
+  A draw's mark is kept for **each** of its payers on the shard, and must be fresh for all, so that one who moves cannot be drawn on again.
+- A client sets `start_by_ms` to the shard's present date, plus the latest `elapsed_ms − time_ms` that it has seen, plus 3 s. That difference changes only when the date steps back, so a liar's old header does no harm.
+  It does not go by `clock_ms`, which is two heartbeats old on an idle shard.
   A new attempt needs no proof that the last has lapsed, since an id starts once.
 
-A replica whose **final** block has `clock_ms > until_ms` says which of up to 256 ids are unused there. It asks history about those that the ledger has forgotten.
+A replica whose **final** block has `clock_ms > until_ms` says which of up to 256 ids are unused there. It asks history about those that the ledger has forgotten, and answers only for a cooperative that is resident in that block.
+A question that waits for the clock counts as work, so that a quiet shard makes blocks for it.
 
 ```text
 Lapse   = "tallyport lapse 1\n", submitter: u32, home: u16, epoch: u32, until_ms: u64, ids: List<[16]>, signers: u8, 5 × (unused: [32], [64])
@@ -101,7 +110,8 @@ message = 09, "tallyport", H("tallyport lapse", network_id, submitter, home, unt
 ```
 
 `unused` has a bit for each id. An id **has lapsed** if all five have set its bit: no attempt on it with `start_by_ms ≤ until_ms` has started, or ever will. `epoch` only says whose keys to use.
-A later resume of home voids the file. **A lapse ends attempts and not the key**, so it is a 429 with `same_key`, exit 3 or `Unknown`. Only a withdrawal or a certificate of absence ends a key.
+A later resume of home voids the file. From the first amendment on, a certificate of absence is such a file with `until_ms` of 2⁶⁴ − 1, which a replica signs only for ids that can never start.
+One of format 1 goes by the keys of genesis. **A lapse ends attempts and not the key**, so it is a 429 with `same_key`, exit 3 or `Unknown`. Only a withdrawal or a certificate of absence ends a key.
 Replicas queue withdrawals and these questions apart from a cooperative's other frames.
 
 `Grant` and `fullness_percent` go. A giver's windows add up to about a second of the legs that it has lately applied. Deliveries may take the whole of a block's weight before any frame.
@@ -119,11 +129,12 @@ head = H("tallyport head", network_id, source: u16, receiver: u16, epoch: u32, v
 Five true tags are five votes to finalize that view's block, and three of them say truly what its head is. So **a follower gets only** the chain's `link` before the slice, the digests of any later
 batches, and its own five to seven tags. It asks the leader for the header, path and certificate if those tags fail, and the leader then sends them unasked for that source for an hour.
 
-`Prepare` and `Credit` gain `payer: Option<Account>`, `end_to_end` and `purpose`, and `Draw` has the request with its co-signatures. New messages are `Lapsed: Name`, for a reservation's end, and `Rekeyed`, which is below.
+`Prepare` and `Credit` gain `payer: Option<Account>`, `end_to_end` and `purpose`, and `Draw` has the request with its co-signatures. New messages are `Ended`, which has a lapsed reservation's name, accounts and amount, and `Rekeyed: Rekey`.
 
 ## Groups
 
 `decisions` and `entries` are each a blinded tree over **groups**. A group is up to 256 consecutive decisions of one submitter, or entries or notices of one cooperative, in the order of the block.
+Groups are ordered by kind, cooperative and number.
 It is a tree in which each leaf's sibling is `H("tallyport blind 2", seed, place: u32, private)`, where `seed = H("tallyport seed", salt, kind: u8, cooperative: u32, group: u32)`.
 `private` is empty for a decision. For an entry it is the balance after it and the link to the previous entry.
 
@@ -134,7 +145,7 @@ So a gateway gets one seed and one path for all of a block's decisions, and buil
 `residents` is a blinded tree with one leaf for each cooperative of the shard. The leaf names its cooperative, so no proof depends on a slot.
 
 ```text
-Resident = cooperative: u32, accounts: Digest, account_count: u64, account_limit: u64, total: u64, issued: i64,
+Resident = cooperative: u32, accounts: Digest, account_count: u64, total: u64, issued: i64,
            entries: u64, notices: u64, era, holds, backdated, key_number: u32, key: Key,
            returns: Digest, returnable_after: u64, reservations: Digest
 Page     = cooperative: u32, from: u64, last: u64, accounts: List<member: u64, balance: u64, held: u64, status: u8, last_entry: [7]>
@@ -146,7 +157,8 @@ and no page ever moves. An import fills them in order. An account that opens in 
 1. If it is above all of the page's, goes to the page of the next range if that has room, and otherwise starts a page. Either now begins at its number.
 2. Otherwise moves the page's upper four to a new page, which begins at the lowest of them.
 
-An open is aborted as `limit_reached` at `account_limit`. A shard's limits add up to at most 2²⁶, which keeps a snapshot under 4 GiB. `member_limit` goes.
+An open is aborted as `limit_reached` at the cooperative's limit. `member_limit` goes. A cooperative has limits of its own for accounts, and for returns and reservations together.
+At 64 bytes for each, a shard's limits add up to at most 3.5 GiB, so that a snapshot always fits. That sum counts the highest limit that each cooperative has had, so the directory can judge it alone.
 Standing votes keep their runs, with wider numbers. [What that costs scattered numbers](sparse-accounts.md#what-is-left-open) is open.
 
 ## Entries and notices
@@ -154,22 +166,26 @@ Standing votes keep their runs, with wider numbers. [What that costs scattered n
 ```text
 Line        = cooperative: u32, number: u64, transfer: Name, request: Digest, leg: u16, side: Side, member: u64, amount: u64,
               other: Option<Account>, reference: Text, end_to_end: Text, purpose: Purpose
+Notice      = cooperative: u32, number: u64, of: Name, kind: 0 reserved | 1 rejected | 2 lapsed | 3 changed: Change,
+              member: u64, other: Option<Account>, amount: u64, seconds: u32, reference: Text, end_to_end: Text
 CreditProof = "tallyport credit 1\n", ancestors, certified, signers, signatures, line: Line, position: u32, path: List<Digest>, rest: Digest
 ```
 
-`other` is a credit's payer or a debit's payee, if there is only one. A credit's proof shows neither the balance nor any other line. Entries of format 1 keep their extracts, and have no `other`.
+A leaf is `H("tallyport line", Line)` or `H("tallyport notice", Notice)`. `other` is a credit's payer or a debit's payee, if there is only one. A credit's proof shows neither the balance nor any other line. Entries of format 1 keep their extracts, and have no `other`.
 
 **Notices** are a second numbered series of each cooperative, for what moves no money: a reservation that is made, rejected or lapsed, and a change to an account. So whoever adds up the feed's entries is still right.
 
 **Positions** need nothing of the ledger. Each leg of another cooperative counts against the transfer's submitter: a credit as received from it, and a debit as paid to it. The matrix then sums to zero.
+The submitter reads those legs from its own requests, which history keeps beside its entries.
 
 ## Returns
 
 The payee's cooperative submits a return, with the credit's proof as the item's `evidence`. Home checks that the line is that cooperative's credit `entry`, of transfer `of`, to the account that is now debited, from the one
 that is now credited. It keeps `(entry, amount returned)` only for credits that have a return, and counts one from its start until any abort. It aborts as `not_returnable` a return that would pass the credit's amount, or
 whose entry is not after `returnable_after`. That number never falls. It follows the count of entries by 30 days of `clock_ms`, in daily steps, and the records below it are dropped.
+A credit with no `other`, which had several payers or is of format 1, cannot be returned. It is paid back by an ordinary transfer.
 
-`returns` and `reservations` are trees over slots, eight to a leaf, in which a new record takes the lowest free slot. Each has at most `account_limit` records, or 65,536 if that is more.
+`returns` and `reservations` are trees over slots, eight to a leaf, in which a new record takes the lowest free slot.
 
 ## Reservations
 
@@ -177,37 +193,42 @@ A reservation is a transfer whose commit holds the debit, and gives both coopera
 
 An acceptance or a rejection has the payee's shard as its home, and always takes the full vote. The record stands in for the payer's signature. The payer's shard votes yes only on an open reservation with those accounts and
 at least that amount, and the reservation is then **promised**: it neither lapses nor takes another vote. A commit pays the amount, or nothing for a rejection, and releases the rest. An abort makes it open again.
-An open reservation lapses in the first block past its deadline that has room, and `Lapsed` tells the payee's shard.
+An open reservation lapses in the first block past its deadline that has room, and `Ended` tells the payee's shard.
+A reservation is a yes, so no later freeze or suspension of the payer stops its acceptance. One of the payee does.
 
 ## Issuing and redeeming
 
 The account's own cooperative submits it, and the directory's settlement agent co-signs it. It changes the balance and the resident's `issued` in one block of one shard, so the audit proves
-balances and money in flight equal to genesis plus the sum of `issued`, at any heights. `issued` stays within the cooperative's limit, and the limits keep all money below 2⁵³.
+balances and money in flight equal to genesis plus the sum of `issued`, at any heights. `issued` stays within the cooperative's limit, and the highest limits that cooperatives have had keep all money below 2⁵³.
 
 ## Amendments
 
 ```text
-Step       = 0 amendment: Amendment, signatures, executed_by: Option<a shard's certified header> | 1 fence: Fence, signatures
+Step       = 0 amendment: Amendment, signatures, executed_by: Option<a certified header, with what is under its books> | 1 fence: Fence, signatures
 Amendment  = network_id, number: u32, round: u32, previous: Digest, changes: List<Change>
 Fence      = network_id, number: u32, round: u32, without: List<u16>
 Change     = 0 council: keys, threshold | 1 auditor | 2 agent | 3 currency | 4 rules | 5 timing | 6 address
            | 7 admit: shard, key, recovery key, limits | 8 suspend | 9 reinstate | 10 cooperative's keys | 11 cooperative's limits
            | 12 nominate: seat, key, address, site | 13 seat | 14 halt: shard | 15 resume: shard, height, view, block, 7 keys
-           | 16 format | 17 add_shard: 7 replicas | 18 move: cooperative, to | 19 settle_move: cooperative, on
+           | 16 format | 17 add_shard: 7 replicas | 18 move: cooperative, to | 19 settle_move: cooperative, on | 20 seal: shard, digest
+Rekey      = cooperative: u32, number: u32, key: Key, the recovery key's signature on H("tallyport rekey", network_id, those three)
 ```
 
 - The previous epoch's council signs, with a threshold of over two thirds. Any leader may put the next amendment in a block, one in each. It takes effect when that block ends.
 - The next directory is a function of the last one and the amendment alone. An amendment that would make it invalid changes nothing, and uses up its number. It may give a shard at most one new seat, unless it resumes it.
 - **A member signs one amendment for each number and round.** To give a round up, the council signs its fence. A shard that has executed a fence shows it in its headers, and joins any later one to it.
-  It takes an amendment of that round or an earlier one only with the header of a shard that has executed it, and that the fence is not `without`.
+  It takes an amendment of that round or an earlier one only with the header of a shard that has executed it, and that the fence is not `without`. That shard must be one of the previous directory, and one that the amendment does not resume.
+  A fence also halts the shards that it is `without`.
   A member signs for the next round only when every shard has shown the fence, but for those that it is `without`. The new amendment must resume those, from a block before that number.
 - The manifest carries the amendments after genesis. A new network's council, recovery keys and limits are in a `[charter]`, whose digest is its `plan`. So the network id is hashed as in format 1.
-- **A network of format 1 has no council.** Its first amendment names one, and is signed by five replicas of every shard, each on its operator's command. Any five of one shard can already make money, so nobody new is trusted.
-- **A cooperative replaces its own key** with a `rekey` in a frame that its recovery key signs. It needs the next `number`, and takes effect when the block ends. `Rekeyed` tells the other shards, which use it only to refuse the old key's links.
+- **A network of format 1 has no council.** Its first amendment names one, states every cooperative's limits, and is signed by five replicas of every shard, each on its operator's command. Any five of one shard can already make money, so nobody new is trusted.
+- **A cooperative replaces its own key** with a `Rekey`, which has no deadline, so that it can be signed offline. Anyone may hand it to a leader, and it waits behind no frame. It needs a higher `number` than the resident's
+  and takes effect when the block ends. The council's change of a cooperative's keys replaces the recovery key too, and sets the number to 0. `Rekeyed` tells the other shards, which use it only to refuse the old key's links.
 - A nominee follows its shard and has no vote. It gets its seat once it is level. Its folder begins with a whole, empty log, since it could not get a nonce into a block while two peers lie.
 - `halt` makes every shard refuse the halted one's slices. The council signs `resume` once their headers show that the backup's block accounts for all that they took.
 - While a move is open, a verifier lets either shard speak for the cooperative. The source's stream messages switch the routing, or end the move. `settle_move` records which it was.
   The cooperative's whole `Resident` moves, with its ids and marks, and a reservation's deadline moves as the time that is left.
+  A new shard's genesis has no residents, the epoch of its amendment, and that amendment's digest as its parent. **The move's messages are not specified yet.** They only append to `Message`, and no verifier reads them.
 
 ## Terms
 
@@ -216,9 +237,11 @@ A block whose amendment changes its own shard's keys or the format is the **last
 1. The only proposal that may follow a last block, or a repeat of it, is that block's digest again.
 2. The term is over when a quorum finalizes that digest, in any view.
 3. The next term is a new run of Simplex whose genesis is that block. Its first view is `(n + 1) × 2³⁶`, where `n` is the amendment's number, and no term uses another's views.
+   The engine counts from 0, so our scheme adds that offset, to the journal's names too, and signs the engine's view 0 as the last block's own.
 
 So exactly one key counts for a seat in any view. A repeat's certificate never leaves the shard: the next term's first final block proves the last one and its ancestors.
-A retired replica goes on voting for repeats, and serving, until it has seen that block. A resume begins a term in the same way, at the block that the council names, and its first block sets `clock_ms` to `elapsed_ms`.
+A retired replica goes on voting for repeats, and serving, until it has seen that block. A resume begins a term in the same way, at the block that the council names. Its first block is the one exception to the rule of epochs: it first executes
+every amendment up to the resume, ends no term for them, and has that epoch. It also sets `clock_ms` to `elapsed_ms`.
 
 When the format changes, each shard converts its state after the last block. It encodes its unacknowledged batches anew, under the same numbers, and starts their chain again. So no shard reads another format's wire.
 
@@ -226,10 +249,27 @@ When the format changes, each shard converts its state after the last block. It 
 
 `tallyport upgrade` converts one stopped folder, and keeps its votes and blocks. The shard then ends its format 1 as a term ends, with one difference: every block of format 1 counts as a last block.
 
-1. An upgraded replica goes on in the same run of Simplex, with the same journal. It votes only for a repeat of its parent, which needs no execution.
+1. An upgraded replica goes on in the same run of Simplex, with the same journal. It rejoins by the rule of four peers, so until format 1 is over replicas pass each other its stored blocks and snapshots.
+   It votes only for a repeat of its parent, which needs no execution, and takes any notarized block as certified, since three correct replicas have it on disk.
 2. Format 1 is over when a quorum finalizes a **repeat**. That block extends every final one, even one whose certificate is on no disk.
 3. At least three correct replicas have that block and its ancestors on their own disks. They replay them with format 1's state machine, which is kept frozen for this alone, and convert the state.
    The others download the converted state whose digest three replicas name, and refill their history as usual.
 4. Format 2 begins at view 2³⁶, in epoch 0.
 
-Each cooperative's `account_limit` is then what it has, plus an equal part of the room that its shard has left. What was in flight arrives with no `payer`. History and receipts stay as they are.
+Until the first amendment states limits, a cooperative may have what it had, plus an equal part of the room that its shard had left. What was in flight arrives with no `payer`. History and receipts stay as they are.
+
+## What a second reading found
+
+The first text passed its models, and an independent review, by a language model, then found 16 faults in it, by reasoning. All are mended above, and only the first below is in a model. They show where the models are blind.
+
+| Fault of the first text | Why no model saw it |
+|---|---|
+| A shard that a hidden amendment adds could open every other shard's fence | The set of shards was fixed |
+| Receipts that a resume had undone still verified, since the vouchers had gone from the signing id | No model has a verifier |
+| A resumed shard's first block needed the lost keys. A stuck round needed a `halt` under its own number | No model begins a term by a resume |
+| A co-payer that moves could be drawn on twice, and a certificate of absence named no home | No model has a move |
+| An upgraded replica could not rejoin without fetching format 1's blocks | The model lets everyone vote |
+| After a stall, attempts started with their votes already late | The model has no deadline for votes |
+| An offline key had to sign a frame that lasts 10 s. Limits were in the state, where no directory could check them. A snapshot could reach 6.5 GiB | These are not races |
+
+**Resumes and moves need models of their own before they are built.**

@@ -1,7 +1,7 @@
 # A council gives a proposal up by fencing every shard
 
 **Decision.** A member signs one amendment for each number and round. The next round opens when every shard has certified that it will not take the last one's.
-A cooperative's own change of key, and issuing money, are requests and not amendments. [Format 2](format-2.md#amendments) has the rules.
+A cooperative's own change of key, and issuing money, are not amendments. [Format 2](format-2.md#amendments) has the rules.
 
 **Status.** Specified and [modelled](../crates/protocol/tests/models/council.rs), and not built.
 
@@ -29,6 +29,7 @@ Our first rule was that a fenced shard never takes the round's amendment. The mo
 and the fenced shard can never follow. So a fence yields to another shard's header. That is safe, because such a shard has not fenced, and so the next round has not opened.
 
 The mend had a hole of its own. A shard that seems dead is left out and resumed, and its lost header could still open a fence. So a fence names the shards that it leaves out, and their word no longer counts.
+A review found a third: a shard that the hidden amendment itself adds has never fenced either. So only the previous directory's shards count.
 
 ## What is not an amendment
 
@@ -36,6 +37,6 @@ One sequence of numbers has room for one author. So what others must do at once 
 
 | Change | As an amendment | Instead |
 |---|---|---|
-| A cooperative replaces a stolen key | Races the council for a number | A request to its own shard. So only that shard checks its signatures |
+| A cooperative replaces a stolen key | Races the council for a number | Its recovery key tells its own shard. So only that shard checks its signatures |
 | The agent issues money | An epoch for each deposit | A request that the agent co-signs, within a limit that the council sets |
 | A move succeeds or fails | A dead source would hold up every later number | Either shard may speak for the cooperative until the council records the outcome |

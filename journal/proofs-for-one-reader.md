@@ -29,11 +29,11 @@ Two liars of the source can give true tags to the leader alone, and so force the
 
 | | Format 1 | Format 2, with 8 in a frame | With 64 |
 |---|--:|--:|--:|
-| Signature and tags, bytes a request, in each of about 8 copies | 125 | 21 | 5 |
+| Signature and tags, bytes a request, in each of about 8 copies | 125 | 24 | 8 |
 | The gateway's signing, µs | 10–20 | 2.0 | 0.3 |
 | Path to the client, bytes a decision | 256–320 | 24 | 3 |
 
-The signing is from a microbenchmark. The first row saves about 830 bytes a transfer, and the last about 270. The client still needs each block's certificate.
+The signing is from a microbenchmark. The first row saves about 810 bytes a transfer, and the last about 270. The client still needs each block's certificate.
 
 A group's blinds come from one seed, which only its submitter gets, so a receipt still shows nothing of its neighbours. Entries use the same groups. That gives a payee a proof of one credit, where an extract showed 512 lines.
 

@@ -23,6 +23,8 @@ enum Flaw {
     FenceIsFinal,
     /// A fence yields even to the header of a shard that it leaves out.
     HeedsTheLeftOut,
+    /// It yields to the header of a shard that the first round's amendment adds.
+    HeedsANewShard,
     /// The council's signatures on a fence open the next round.
     CouncilsWordAlone,
     /// So does one shard's header.
@@ -163,7 +165,9 @@ impl Model for Council {
             }
             Action::Execute(shard, amendment) => {
                 next.shards[shard].executed.replace(amendment).is_none()
-                    && (amendment.round() == 1 || state.shards[shard].fence.is_none())
+                    && (amendment.round() == 1
+                        || state.shards[shard].fence.is_none()
+                        || self.0 == Some(Flaw::HeedsANewShard))
                     && state.is_complete(|it| it.signed[amendment.round()] == Some(amendment))
             }
             Action::ExecuteFence(shard, fence) => {
@@ -222,8 +226,8 @@ fn so_can_a_shard_whose_fence_lost_a_race_with_the_amendment() {
 
 #[test]
 fn any_weaker_rule_lets_shards_disagree() {
-    use Flaw::{BareMajority, CouncilsWordAlone, HeedsTheLeftOut, OneShardsFence};
-    for flaw in [HeedsTheLeftOut, CouncilsWordAlone, OneShardsFence, BareMajority] {
+    use Flaw::{BareMajority, CouncilsWordAlone, HeedsANewShard, HeedsTheLeftOut, OneShardsFence};
+    for flaw in [HeedsTheLeftOut, HeedsANewShard, CouncilsWordAlone, OneShardsFence, BareMajority] {
         assert_breaks(Council(Some(flaw)), AGREE);
     }
 }
