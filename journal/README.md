@@ -136,6 +136,7 @@ measurements or bugs, and decides nothing.
 | [A long lookup keeps a bookmark, so that it ends](lookup-bookmarks.md) | In force |
 | [A shard restarts from its backup only if nothing shows a later block](the-way-back.md) | In force |
 | [History is pruned by an age that wrong clocks cannot inflate](pruning-without-a-clock.md) | In force |
+| [Stored data names its format, and a test holds each version to its bytes](naming-the-formats.md) | In force |
 
 ### Connections
 
@@ -238,6 +239,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [L16. A disk without its `identity` was taken for the replica's own](bug-l16-nameless-disk.md) | Fixed |
 | [L17. After one failed sync, a power cut took what later syncs had confirmed](bug-l17-failed-syncs.md) | Fixed |
 | [L18. Replicas that share a store deleted each other's snapshot](bug-l18-deleted-snapshot.md) | Fixed |
+| [L19. An object that the store would not send was called spoiled](bug-l19-refused-reads.md) | Fixed |
 | [W1. A payroll that was run again after an outage paid twice](bug-w1-payroll-after-an-outage.md) | Fixed |
 | [W2. A payroll whose lines were sorted was paid again](bug-w2-sorted-lines.md) | Fixed |
 | [W3. A file that was edited while a run was in doubt paid a payee twice](bug-w3-edited-while-in-doubt.md) | Fixed |
@@ -262,6 +264,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W22. A lease was renewed past a freeze that home had not been told of](bug-w22-lease-past-a-freeze.md) | Fixed |
 | [W23 and W24. Two payments had one id, and a payee was told that its credit had no decision](bug-w23-one-id-two-payments.md) | Fixed |
 | [W34 to W36, S15 and H28. Five faults where a gateway meets other programs](bug-w34-what-callers-wrote.md) | Fixed |
+| [W29 to W31. An export claimed more than it had](bug-w29-exports.md) | Fixed |
 | [H1. Two liars stopped their shard by choosing who saw their blocks](bug-h1-late-parents.md) | Fixed |
 | [H2. A restarted replica waited for ever for a block that its peers no longer called final](bug-h2-lost-tips.md) | Fixed |
 | [H3. One cooperative stopped any shard with forged grants](bug-h3-forged-grants.md) | Fixed |

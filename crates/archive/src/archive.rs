@@ -47,6 +47,13 @@ pub enum ArchiveError {
     Spoiled(u64, Flaw),
 }
 
+impl ArchiveError {
+    /// Whether a proved copy should be written in the segment's place.
+    pub(crate) fn needs_repair(&self) -> bool {
+        !matches!(self, Self::Store(StoreFailure::Failed(_) | StoreFailure::Later(..)))
+    }
+}
+
 /// One shard's part of a store.
 #[derive(Clone)]
 pub struct Archive {
@@ -119,7 +126,9 @@ impl Archive {
             let number = number.filter(|&it| it < u64::MAX && self.segment_name(it) == name);
             numbers.extend(number.map(|number| number..number + 1));
             if numbers.len() > MAX_RUNS {
-                return Err(StoreFailure(format!("its segments have over {MAX_RUNS} gaps")));
+                return Err(StoreFailure::Failed(format!(
+                    "its segments have over {MAX_RUNS} gaps"
+                )));
             }
         }
         Ok(numbers)
@@ -145,7 +154,15 @@ impl Archive {
         let bytes = self.store.get(&self.segment_name(number), most_bytes).await?;
         let bytes = bytes.ok_or(ArchiveError::Missing(number))?;
         Segment::parse(&self.network, self.shard, number, bytes)
-            .map_err(|flaw| ArchiveError::Spoiled(number, flaw))
+            .map_err(|flaw| self.error_of(number, flaw))
+    }
+
+    /// What a flaw in the store's copy of a segment comes to.
+    pub(crate) fn error_of(&self, number: u64, flaw: Flaw) -> ArchiveError {
+        match flaw {
+            Flaw::Later(format) => StoreFailure::Later(self.segment_name(number), format).into(),
+            flaw => ArchiveError::Spoiled(number, flaw),
+        }
     }
 
     /// Writes a segment, over whatever was there.
@@ -176,10 +193,14 @@ impl Archive {
     /// Sees to it that the store has a copy of a true segment's indexes.
     pub async fn copy_indexes(&self, segment: &Segment) -> Result<(), StoreFailure> {
         let Some(name) = self.indexes_name(segment.head().number) else { return Ok(()) };
-        if !self.has_indexes(segment).await? {
+        let has_them = match self.has_indexes(segment).await {
+            Err(StoreFailure::BrokenOff(_)) => false,
+            has_them => has_them?,
+        };
+        if !has_them {
             self.store.put(&name, Vec::from_iter(segment.indexes()).concat().into()).await?;
             if !self.has_indexes(segment).await? {
-                return Err(StoreFailure(
+                return Err(StoreFailure::Failed(
                     "indexes did not read back as they were written".to_owned(),
                 ));
             }

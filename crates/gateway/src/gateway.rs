@@ -13,7 +13,7 @@ use std::{
 use axum::http::HeaderMap;
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
-use tallyport_client::{Client, Config, Credentials, IdempotencyKey, TokioClock};
+use tallyport_client::{Client, Config, Credentials, IdempotencyKey, TokioClock, format_mark};
 use tallyport_protocol::{CooperativeId, Network, SecretKey, ShardId};
 use tokio::{net::TcpListener, time::sleep};
 
@@ -83,6 +83,8 @@ impl Gateway {
         let shard = shard.ok_or(tallyport_client::Error::NoSuchCooperative(cooperative))?;
         let created = DirBuilder::new().recursive(true).mode(0o700).create(&folder);
         created.map_err(|cause| Error::file(&folder, cause))?;
+        let data = folder.join("data");
+        format_mark::check(&data).map_err(|cause| Error::file(&data, cause))?;
 
         let metrics = Arc::new(Metrics::default());
         let (path, owner) = (folder.join("data/requests"), (network.id(), cooperative.0));
@@ -96,6 +98,7 @@ impl Gateway {
             unsettled => unsettled?,
         };
         let (floor, header) = Floor::open(&folder.join("data/height"))?;
+        format_mark::put(&data);
         let tokens = Tokens::open(&folder)?;
 
         let heights = [(shard, floor.height())].into_iter().collect();

@@ -20,6 +20,7 @@ mod entry;
 mod equivocation;
 mod few;
 mod fork;
+pub mod format;
 mod genesis;
 mod hash;
 mod header;
@@ -84,7 +85,7 @@ pub use stream::{Batch, Delivery, Slice, SliceProof, StreamHead};
 pub use tags::{TagKeys, Tagger, Tags};
 pub use work::Work;
 
-/// The version of every format in this crate.
+/// The version of manifests and requests. That of stored data is [`format::FORMAT`].
 pub const VERSION: u8 = 1;
 
 /// The version of all that is said on links. Programs that differ in it refuse each other, and

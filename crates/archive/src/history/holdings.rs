@@ -107,6 +107,7 @@ pub struct Holdings {
     pub horizon: u64,
     repairs: u64,
     pub failures: u64,
+    pub last_failure: Option<crate::StoreFailure>,
     /// The writer's work: segments whose files are to go, and callers who wait for a sync.
     pub removals: BTreeSet<u64>,
     pub syncs: Vec<oneshot::Sender<()>>,

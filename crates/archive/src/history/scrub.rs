@@ -13,7 +13,7 @@ use super::{
     History, Reach,
     walk::{Step, Walk},
 };
-use crate::{ArchiveError, Segment};
+use crate::{ArchiveError, Segment, StoreFailure};
 
 /// No segment counts as less, since each costs a request.
 const LEAST_BYTES: u64 = 64 << 10;
@@ -75,13 +75,16 @@ impl History {
         if let Err(ArchiveError::Missing(_)) = read {
             self.learn_horizon().await;
         }
-        if let Ok(segment) = &read
-            && let Ok(false) = self.archive().has_indexes(segment).await
-        {
-            self.mend_indexes(segment).await;
+        if let Ok(segment) = &read {
+            let has_indexes = self.archive().has_indexes(segment).await;
+            if let Ok(false) | Err(StoreFailure::BrokenOff(_)) =
+                has_indexes.inspect_err(|failure| self.failed(failure))
+            {
+                self.mend_indexes(segment).await;
+            }
         }
         match read.inspect_err(|error| self.lose(number, error)) {
-            Err(ArchiveError::Store(_)) => None,
+            Err(error) if !error.needs_repair() => None,
             read => Some(read.map_or(0, |it| it.bytes().len() as u64)),
         }
     }

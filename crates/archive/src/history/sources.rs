@@ -25,7 +25,7 @@ use super::{
     writer::file_name,
 };
 use crate::{
-    ArchiveError, Flaw, Segment,
+    ArchiveError, Flaw, Segment, StoreFailure,
     segment::{Head, Part},
 };
 
@@ -173,7 +173,10 @@ impl History {
         // A carrier that is not known to be anywhere may be lost for good.
         if held.is_none() && reach == Reach::Store && !self.holdings().is_kept(carrier) {
             let copied = self.archive().copied_index(carrier, digest).await;
-            held = copied.inspect_err(|failure| self.failed(failure)).ok()?;
+            held = match copied.inspect_err(|failure| self.failed(failure)) {
+                Err(StoreFailure::BrokenOff(_)) => None,
+                copied => copied.ok()?,
+            };
         }
         let parse = |[bytes]: [Bytes; 1], _| {
             Some(decode::<Index>(&bytes)?)
@@ -325,7 +328,10 @@ impl History {
         parts: [Part; N],
         source: Reach,
     ) -> Result<[Bytes; N], ArchiveError> {
-        let spoiled = |flaw| ArchiveError::Spoiled(number, flaw);
+        let spoiled = |flaw| match source {
+            Reach::Store => self.archive().error_of(number, flaw),
+            _ => ArchiveError::Spoiled(number, flaw),
+        };
         let mut start = self.read_range(number, 0..Head::USUAL_BYTES, source).await?;
         let needed_bytes = Head::needed_bytes(&start).map_err(spoiled)?;
         if needed_bytes > start.len() as u64 {
@@ -352,7 +358,7 @@ impl History {
     ) -> Result<Bytes, ArchiveError> {
         if source == Reach::Disk {
             let read = self.read_disk(number, range).await;
-            return read.map_err(|error| crate::StoreFailure(error.to_string()).into());
+            return read.map_err(|error| StoreFailure::Failed(error.to_string()).into());
         }
         if range.end > self.archive().most_segment_bytes() {
             return Err(ArchiveError::Spoiled(number, Flaw::Malformed));

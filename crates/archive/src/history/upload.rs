@@ -83,19 +83,26 @@ impl History {
     }
 
     /// Counts a failure of the store, and logs the first and then ever fewer.
-    pub(super) fn failed(&self, failure: &StoreFailure) {
+    pub fn failed(&self, failure: &StoreFailure) {
         let mut holdings = self.holdings();
+        holdings.last_failure = Some(failure.clone());
         holdings.failures += 1;
         if holdings.failures.is_power_of_two() {
             tracing::warn!(count = holdings.failures, "{failure}");
         }
     }
 
-    /// Has a segment that is missing or spoiled in the store repaired.
+    /// The latest that was counted.
+    pub fn last_failure(&self) -> Option<StoreFailure> {
+        self.holdings().last_failure.clone()
+    }
+
+    /// Has a segment repaired that is missing or spoiled in the store, or that the store keeps breaking off.
     pub(super) fn lose(&self, number: u64, error: &ArchiveError) {
         if let ArchiveError::Store(failure) = error {
             self.failed(failure);
-        } else if self.holdings().lose(number) {
+        }
+        if error.needs_repair() && self.holdings().lose(number) {
             tracing::warn!("in the archive, {error}");
             self.0.uploading.notify_one();
         }
@@ -160,7 +167,7 @@ impl History {
                 archive.store().put(&archive.name(&name), found.bytes().clone()).await?;
             }
             Err(ArchiveError::Missing(_)) if !self.holdings().is_archived(number) => {}
-            Err(error @ ArchiveError::Store(_)) => return Err(error),
+            Err(error) if !error.needs_repair() => return Err(error),
             Err(error) => self.lose(number, &error),
         }
         archive.put(own).await?;

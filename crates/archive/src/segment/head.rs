@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{CooperativeId, Digest, Network, ShardId, catalog::Span, decode, encode};
+use tallyport_protocol::{
+    CooperativeId, Digest, Network, ShardId, catalog::Span, decode, encode, format,
+};
 
 use super::Flaw;
 
@@ -109,7 +111,22 @@ impl Head {
 }
 
 fn prelude(start: &[u8]) -> Result<(u32, u32), Flaw> {
+    if !has_flipped_digit(start) {
+        format::check_first_line("segment", start).map_err(Flaw::Later)?;
+    }
     let numbers = start.get(..PRELUDE_BYTES).and_then(|bytes| bytes.strip_prefix(MAGIC));
     let (length, checksum) = decode(numbers.ok_or(Flaw::NotASegment)?)?;
     if length <= MAX_BYTES { Ok((length, checksum)) } else { Err(Flaw::Malformed) }
+}
+
+/// Whether this is a head of our format but for one bit of the format's number, as an accident leaves it.
+/// So the checksum of a later format's head must cover that number.
+fn has_flipped_digit(start: &[u8]) -> bool {
+    let (digit, head) = (MAGIC.len() - 2, start.get(PRELUDE_BYTES..).unwrap_or_default());
+    let numbers =
+        start.get(MAGIC.len()..PRELUDE_BYTES).and_then(|it| decode::<(u32, u32)>(it).ok());
+    numbers.is_some_and(|(length, checksum)| {
+        (start[digit] ^ MAGIC[digit]).is_power_of_two()
+            && head.get(..length as usize).is_some_and(|it| crc32fast::hash(it) == checksum)
+    })
 }

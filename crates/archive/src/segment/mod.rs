@@ -35,6 +35,7 @@ use tallyport_protocol::{
     ExtractProof, Finality, Network, ProofError, Salt, ShardId, SignatureBatch,
     catalog::{Index, LEAST_BLOCK_BYTES, Span, Summary, estimated_bytes},
     decode, encode,
+    format::LaterFormat,
 };
 
 pub use self::head::{Head, Part, Place};
@@ -64,6 +65,8 @@ pub enum Flaw {
     Malformed,
     #[error("it lacks some of its blocks or indexes, or has others")]
     Incomplete,
+    #[error(transparent)]
+    Later(LaterFormat),
     #[error(transparent)]
     Proof(#[from] ProofError),
 }

@@ -43,7 +43,7 @@ impl Impatient {
                     result
                 }
                 () = clock.sleep_until(clock.elapsed() + PATIENCE) => {
-                    Err(StoreFailure(format!("it did not answer in {PATIENCE:?}")))
+                    Err(StoreFailure::Failed(format!("it did not answer in {PATIENCE:?}")))
                 }
             }
         };

@@ -14,19 +14,29 @@ pub(crate) use impatient::Impatient;
 pub use location::Location;
 pub use memory::MemoryStore;
 pub use real::open_store;
+use tallyport_protocol::format::LaterFormat;
 
-/// The store did not do what it was asked, or did not say so. Asking again may work.
+/// The store did not do what it was asked, or did not say so. That says nothing against what it has.
 #[derive(Clone, Debug, thiserror::Error)]
-#[error("the object store failed: {0}")]
-pub struct StoreFailure(pub String);
+pub enum StoreFailure {
+    /// It refused, or did not answer. Asking again may work.
+    #[error("the object store failed: {0}")]
+    Failed(String),
+    /// Again and again it began to send an object, and broke off. A server does that when it finds its own
+    /// copy damaged. So a replica that has a proved copy writes that again, which can lose nothing.
+    #[error("the object store failed: it keeps breaking off {0}")]
+    BrokenOff(String),
+    /// This object, or the folder that it marks, is not for this program to read or to replace.
+    #[error("{0} in the object store: {1}")]
+    Later(String, LaterFormat),
+}
 
 /// An operation on a [`Store`]. It starts when first polled, and may still finish if dropped.
 pub type Reply<T> = BoxFuture<'static, Result<T, StoreFailure>>;
 
 /// An object store. Names are paths with `/` between their parts. It may be slow, down or wrong.
 pub trait Store: Send + Sync + 'static {
-    /// A whole object, if it exists. One that is longer than `most_bytes`, or that the store has and
-    /// cannot read, is empty. So it is taken for spoiled, and is repaired.
+    /// A whole object, if it exists. One that is longer than `most_bytes` is empty, and so is taken for spoiled.
     fn get(&self, name: &str, most_bytes: u64) -> Reply<Option<Bytes>> {
         let unless_longer =
             move |bytes: Bytes| if bytes.len() as u64 > most_bytes { Bytes::new() } else { bytes };

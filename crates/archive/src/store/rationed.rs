@@ -38,7 +38,7 @@ impl Rationed {
         let rationed = async move {
             let place = places.acquire_owned().await;
             let ended = tokio::spawn(reply.inspect(|_| drop(place))).await;
-            ended.unwrap_or_else(|stopped| Err(StoreFailure(stopped.to_string())))
+            ended.unwrap_or_else(|stopped| Err(StoreFailure::Failed(stopped.to_string())))
         };
         rationed.boxed()
     }

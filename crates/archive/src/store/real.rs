@@ -12,13 +12,10 @@ use object_store::{
 
 use super::{Location, Reply, Store, StoreFailure, rationed::Rationed};
 
-/// How many reads must fail before an object is called damaged.
-const READS: usize = 2;
-
 /// Opens the store at a [`Location`], which need not be up. Its operations need a tokio runtime.
 pub fn open_store(location: &str) -> Result<Arc<dyn Store>, StoreFailure> {
     let place = Location::of(location);
-    let store = place.open().map_err(|why| StoreFailure(format!("{location}: {why}")))?;
+    let store = place.open().map_err(|why| StoreFailure::Failed(format!("{location}: {why}")))?;
     let store = Arc::new(RealStore(store));
     Ok(if let Location::Folder(_) = place { Arc::new(Rationed::new(store)) } else { store })
 }
@@ -34,27 +31,22 @@ impl RealStore {
 impl Store for RealStore {
     fn get(&self, name: &str, most_bytes: u64) -> Reply<Option<Bytes>> {
         let (store, path) = self.object(name);
-        async move { if_found(read_whole(&store, &path, most_bytes).await) }.boxed()
+        async move { read(&store, &path, None, most_bytes).await }.boxed()
     }
 
     fn get_range(&self, name: &str, range: Range<u64>) -> Reply<Option<Bytes>> {
         let (store, path) = self.object(name);
+        let most_bytes = range.end.saturating_sub(range.start);
         let read = async move {
-            let options = GetOptions::new().with_range(Some(range.clone()));
-            let most_bytes = range.end.saturating_sub(range.start);
-            let read = async { read_body(store.get_opts(&path, options).await?, most_bytes).await };
-            match read.await {
-                // Stores refuse a range with none of the object in it, and a caller must be able to
-                // tell an object that was cut short from a store that is down.
-                Err(refusal) if !matches!(refusal, Error::NotFound { .. }) => {
-                    let is_beyond =
-                        range.is_empty() || store.head(&path).await?.size <= range.start;
-                    if is_beyond { Ok(Bytes::new()) } else { Err(refusal) }
-                }
-                result => result,
-            }
+            let read = read(&store, &path, Some(range.clone()), most_bytes).await;
+            // Stores refuse a range with none of the object in it, and a caller must be able to
+            // tell an object that was cut short from a store that is down.
+            let is_beyond = async || {
+                range.is_empty() || store.head(&path).await.is_ok_and(|it| it.size <= range.start)
+            };
+            if read.is_err() && is_beyond().await { Ok(Some(Bytes::new())) } else { read }
         };
-        read.map(if_found).boxed()
+        read.boxed()
     }
 
     fn put(&self, name: &str, bytes: Bytes) -> Reply<()> {
@@ -73,23 +65,28 @@ impl Store for RealStore {
     }
 }
 
-/// A server that finds one of its own objects damaged fails every read of it, much as if it were
-/// down. It is told from one that is down by answering, in between, that it has the object.
-async fn read_whole(
+/// An object is [broken off](StoreFailure::BrokenOff) if that happens twice, and the store then still answers.
+async fn read(
     store: &Arc<dyn ObjectStore>,
     path: &Path,
+    range: Option<Range<u64>>,
     most_bytes: u64,
-) -> Result<Bytes, Error> {
-    let read = async || read_body(store.get(path).await?, most_bytes).await;
-    for _ in 0..READS {
-        match read().await {
-            Err(error) if !matches!(error, Error::NotFound { .. }) && !is_timeout(&error) => {
-                store.head(path).await?;
+) -> Result<Option<Bytes>, StoreFailure> {
+    let mut is_second = false;
+    loop {
+        let answer = store.get_opts(path, GetOptions::new().with_range(range.clone())).await;
+        let Some(answer) = if_found(answer)? else { return Ok(None) };
+        match read_body(answer, most_bytes).await {
+            Ok(body) => return Ok(Some(body)),
+            Err(error) if is_timeout(&error) || store.head(path).await.is_err() => {
+                return Err(failure(format!("{path}: {error}")));
             }
-            result => return result,
+            Err(error) if is_second => {
+                return Err(StoreFailure::BrokenOff(format!("{path}: {error}")));
+            }
+            Err(_) => is_second = true,
         }
     }
-    Ok(Bytes::new())
 }
 
 /// It is empty if the store says that it has more than `most_bytes`, or sends more than it said.
@@ -122,5 +119,5 @@ fn if_found<T>(result: Result<T, Error>) -> Result<Option<T>, StoreFailure> {
 }
 
 fn failure(cause: impl Display) -> StoreFailure {
-    StoreFailure(cause.to_string())
+    StoreFailure::Failed(cause.to_string())
 }

@@ -283,3 +283,19 @@ async fn a_peer_is_offered_the_first_blocks_that_it_wants_and_only_so_many_bytes
     assert!(blocks[3..].starts_with(&most));
     assert!(bytes(most.len() - 1) < ANSWER_BYTES && ANSWER_BYTES <= bytes(most.len()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_of_a_later_format_is_left_alone_and_a_flipped_bit_does_not_pass_for_one() {
+    for (digit, is_later) in [(b'2', true), (b'1' ^ 2, false)] {
+        let rig = Rig::new(20).run(0..REPLICAS).await;
+        let mut bytes = rig.books.segment(0).bytes().to_vec();
+        bytes["tallyport segment ".len()] = digit;
+        harm(&rig, 0, Some(bytes.clone())).await;
+        rig.look_up(0, rig.key_in(0)).await;
+        pass(60).await;
+        let (archive, health) = (rig.archive(0), rig.history(0).health());
+        let found = archive.store().get(&archive.segment_name(0), u64::MAX).await.unwrap();
+        assert_eq!((found.unwrap() == bytes, health.failures > 0), (is_later, is_later));
+        assert_eq!(health.repairs, u64::from(!is_later));
+    }
+}

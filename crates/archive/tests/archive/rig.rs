@@ -71,7 +71,7 @@ impl Watched {
 
     fn unless_down<T: Send + 'static>(&self, reply: Reply<T>) -> Reply<T> {
         if self.is_down.load(Relaxed) {
-            ready(Err(StoreFailure("down".into()))).boxed()
+            ready(Err(StoreFailure::Failed("down".into()))).boxed()
         } else {
             reply
         }
@@ -95,7 +95,7 @@ impl Store for Watched {
     fn put(&self, name: &str, bytes: Bytes) -> Reply<()> {
         self.segments_put.fetch_add(name.contains("/segments/").into(), Relaxed);
         if self.refused.lock().is_some_and(|part| name.contains(part)) {
-            return ready(Err(StoreFailure("refused".into()))).boxed();
+            return ready(Err(StoreFailure::Failed("refused".into()))).boxed();
         }
         let is_forgetful = self.is_forgetful.load(Relaxed);
         self.unless_down(if is_forgetful {

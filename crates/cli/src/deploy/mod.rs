@@ -28,6 +28,7 @@ use std::{fs, path::Path};
 
 use anyhow::{Context, Result, anyhow};
 use serde::de::DeserializeOwned;
+use tallyport_protocol::format;
 
 pub use self::{
     comparing::{Change, fingerprint},
@@ -43,5 +44,9 @@ pub use self::{
 fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let text =
         fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    // A later format may have other fields, and a complaint about those would mislead.
+    let version = text.parse::<toml::Table>().ok().and_then(|it| it.get("version")?.as_integer());
+    format::check(version.and_then(|it| it.try_into().ok()).unwrap_or(1))
+        .with_context(|| path.display().to_string())?;
     toml::from_str(&text).map_err(|error| anyhow!("{}: {error}", path.display()))
 }

@@ -36,6 +36,7 @@ const PERIOD: Duration = Duration::from_secs(1);
 /// Refuses a replica's data if it is a copy, or has had a successor. Data that has no mark gets one.
 pub fn vouch(replica: &Path) -> Result<()> {
     let (data, path) = (replica.join("data"), replica.join(MARK));
+    tallyport_client::format_mark::check(&data).with_context(|| data.display().to_string())?;
     let mut mark = fs::create_dir_all(&data)
         .and_then(|()| File::options().create(true).read(true).append(true).open(&path))
         .with_context(|| format!("cannot write {}", path.display()))?;

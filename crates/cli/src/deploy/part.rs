@@ -11,7 +11,7 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use tallyport_protocol::{
     Cooperative, CooperativeId, Digest, Domain, Manifest, Network, PublicKey, Replica, ReplicaId,
-    SecretKey, Signature, Timing,
+    SecretKey, Signature, Timing, VERSION,
 };
 
 use super::{Plan, Seat, read_toml};
@@ -69,6 +69,8 @@ impl fmt::Display for Holder {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Part {
+    /// Its format. A part that names none is of the first.
+    version: Option<u8>,
     pub(super) plan: Digest,
     keys: Vec<Claim>,
 }
@@ -89,7 +91,7 @@ impl Part {
             let key = secret.public();
             Claim { holder, key, proof: secret.sign(&holder.statement(plan, key)).0 }
         };
-        Self { plan, keys: keys.iter().map(claim).collect() }
+        Self { version: Some(VERSION), plan, keys: keys.iter().map(claim).collect() }
     }
 
     /// Reads a part, and checks its proofs.

@@ -237,6 +237,10 @@ pub enum Error {
         "the data folder is that of another replica or network, or the manifest has other resumes of its shard"
     )]
     ForeignData,
+    #[error("the data folder was left as it is, since {0}")]
+    LaterFormat(#[from] tallyport_protocol::format::LaterFormat),
+    #[error(transparent)]
+    Archive(tallyport_archive::StoreFailure),
     #[error("replica {0} has data, which may be newer than any backup; if it is not, move it away")]
     NotEmpty(ReplicaId),
     #[error(
@@ -261,10 +265,10 @@ impl Error {
     pub fn is_bad_input(&self) -> bool {
         match self {
             Self::File { .. } | Self::Genesis(_) | Self::Listen(_) | Self::ForeignData => true,
-            Self::NotEmpty(_) => true,
+            Self::NotEmpty(_) | Self::LaterFormat(_) => true,
             Self::Store(error) => matches!(error, StoreError::Locked { .. }),
             Self::WouldLoseHistory(_) | Self::System(_) | Self::Stopped(_) | Self::Broken => false,
-            Self::HasRoomAgain(_) => false,
+            Self::HasRoomAgain(_) | Self::Archive(_) => false,
         }
     }
 }

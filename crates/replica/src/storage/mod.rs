@@ -11,6 +11,8 @@
 
 pub mod backup;
 mod checkpoint;
+#[cfg(test)]
+mod formats;
 pub(crate) mod marker;
 pub(crate) mod recovery;
 
@@ -83,6 +85,7 @@ impl Storage {
         let began = clock.elapsed();
         let mark = marker.as_deref().and_then(|marker| Mark::read(marker, &**clock));
         let identity = Identity::of(network, *me);
+        let is_marked = recovery::check_format(&disk).await?;
         let is_named = identity.check(&disk, &**clock).await?;
         let archive = Archive::new(store, network.clone(), me.shard);
         let (history, wants) =
@@ -93,6 +96,9 @@ impl Storage {
         let mark = mark.filter(|_| replayed.has_found());
         if !is_named {
             identity.claim(&disk, &history).await?;
+        }
+        if !is_marked {
+            recovery::mark_format(&disk).await?;
         }
         let Recovered { chain, log, writer, sections, checkpoint, amnesia, is_snapshot_unread } =
             recovery::recover(replayed, network, limits, &disk, &history).await?;
@@ -220,6 +226,7 @@ impl Storage {
         now: Duration,
         rng: &mut impl CryptoRng,
     ) -> Option<BoxFuture<'static, Step>> {
+        step.failures().iter().for_each(|failure| self.history.failed(failure));
         self.shipper.step(step, chain, &self.log, now, rng)
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! | File | Holds | If it is lost |
 //! |---|---|---|
+//! | `format-1` | Nothing. It is the [mark](format::MARK) of the other files' format | Written again |
 //! | `identity` | The shard's [signing id](Network::signing_id) and the replica's id | Written again, unless the log or the history is another's |
 //! | `log*` | [`Record`]s: blocks, certificates, and the engine's journal | Amnesia |
 //! | `snapshot` | A certified header, and the state after it | Fetched from peers, or read again if it could not be |
@@ -21,7 +22,7 @@ use tallyport_ledger::Ledger;
 use tallyport_net::Clock;
 use tallyport_protocol::{
     Block, Certificate, Certified, Digest, Domain, Network, OpeningBalances, ReplicaId, ShardId,
-    decode, decode_first, decode_within, encode, with_encoding,
+    decode, decode_first, decode_within, encode, format, with_encoding,
 };
 use tallyport_store::{Disk, Fingerprint, Log, LogConfig, Position, Replay, StoreError, Writer};
 
@@ -87,6 +88,17 @@ pub async fn format(disk: Arc<dyn Disk>, limits: &Limits) -> Result<(), StoreErr
 
 fn log_config(limits: &Limits) -> LogConfig {
     LogConfig { segment_bytes: limits.log_segment_bytes, ..LogConfig::default() }
+}
+
+/// Refuses a disk of a later format, before any file is read. Returns whether it has this format's mark.
+pub(crate) async fn check_format(disk: &Arc<dyn Disk>) -> Result<bool, Error> {
+    let files = disk.list().await?;
+    files.iter().try_for_each(|(name, _)| format::check_name(name))?;
+    Ok(files.iter().any(|(name, _)| name == format::MARK))
+}
+
+pub(crate) async fn mark_format(disk: &Arc<dyn Disk>) -> Result<(), StoreError> {
+    disk.replace(format::MARK, Bytes::new()).await
 }
 
 /// Whose a disk is: a shard's latest signing id, and one of its replicas.

@@ -40,8 +40,12 @@ struct Watched {
     spoils_writes: Arc<AtomicBool>,
     /// Whether a write of the head is lost, for now.
     loses_heads: Arc<AtomicBool>,
-    /// Reads of this object fail.
+    /// Reads of this object break off.
     unreadable: Arc<OnceLock<String>>,
+    /// Reads of this object are refused.
+    refused: Arc<OnceLock<String>>,
+    /// This object is listed, and gone when it is read.
+    vanished: Arc<OnceLock<String>>,
     /// Whether every read fails, for now.
     is_down: Arc<AtomicBool>,
 }
@@ -79,8 +83,13 @@ impl Watched {
 
 impl Store for Watched {
     fn get_range(&self, name: &str, range: Range<u64>) -> Reply<Option<Bytes>> {
-        if self.is_down.load(Relaxed) || self.unreadable.get().is_some_and(|it| it == name) {
-            return ready(Err(StoreFailure("it is damaged".to_owned()))).boxed();
+        let is = |object: &OnceLock<String>| object.get().is_some_and(|it| it == name);
+        if self.is_down.load(Relaxed) || is(&self.refused) {
+            return ready(Err(StoreFailure::Failed("403".to_owned()))).boxed();
+        } else if is(&self.unreadable) {
+            return ready(Err(StoreFailure::BrokenOff(name.to_owned()))).boxed();
+        } else if is(&self.vanished) {
+            return ready(Ok(None)).boxed();
         }
         let is_garbled = self.garbles
             && name.contains("snapshot")
@@ -207,6 +216,36 @@ async fn a_snapshot_is_left_alone_until_it_cannot_be_read() {
     store.unreadable.set(before[0].clone()).unwrap();
     sleep(Duration::from_secs(100)).await;
     assert!(snapshots().len() == 1 && snapshots() != before, "{:?}", snapshots());
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_that_is_refused_is_counted_and_neither_that_nor_one_that_has_just_gone_is_replaced() {
+    for is_refused in [true, false] {
+        let store = Watched::default();
+        let (shard, ..) = store.stalled_shard().await;
+        let before = store.inner.objects().clone();
+        let snapshot = before.keys().find(|it| it.contains("snapshot")).unwrap().clone();
+        if is_refused { &store.refused } else { &store.vanished }.set(snapshot).unwrap();
+        sleep(Duration::from_secs(200)).await;
+        assert_eq!(*store.inner.objects(), before);
+        assert_eq!(shard.gauges(0).await.failures > 0, is_refused);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_names_its_format_and_one_of_a_later_format_is_left_alone() {
+    let store = Watched::default();
+    let (shard, archive, _) = store.stalled_shard().await;
+    assert!(store.has("backup/format-1"));
+    store.inner.objects().insert(archive.name("backup/format-2"), Bytes::new());
+    store.inner.objects().values_mut().for_each(|bytes| *bytes = "tallyport segment 2\n".into());
+    let is_its_own = |name: &String, _: &mut Bytes| !name.contains("verified");
+    store.inner.objects().retain(is_its_own);
+    let before = store.inner.objects().clone();
+    sleep(Duration::from_secs(200)).await;
+    store.inner.objects().retain(is_its_own);
+    assert_eq!(*store.inner.objects(), before);
+    assert!(shard.gauges(0).await.failures > 0);
 }
 
 /// A garbled head has each replica plan another turn in between.

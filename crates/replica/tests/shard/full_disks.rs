@@ -33,7 +33,7 @@ impl Remote {
         let is_away = self.is_away.load(Relaxed);
         let answer = async move {
             sleep(Duration::from_millis(20)).await;
-            if is_away { Err(StoreFailure("it is away".to_owned())) } else { reply.await }
+            if is_away { Err(StoreFailure::Failed("it is away".to_owned())) } else { reply.await }
         };
         answer.boxed()
     }

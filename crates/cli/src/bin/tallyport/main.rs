@@ -30,6 +30,7 @@ mod statement;
 mod status;
 mod supervise;
 mod verify;
+mod version;
 mod web;
 
 use std::{env, process::ExitCode};
@@ -51,7 +52,7 @@ After a 3, run the command again with the same key. A new key could pay twice.";
 
 /// A sharded ledger whose transfers apply on all of their shards or on none
 #[derive(Parser)]
-#[command(name = "tallyport", version, after_help = EPILOGUE)]
+#[command(name = "tallyport", version = version::text(), after_help = EPILOGUE)]
 struct Cli {
     /// Print JSON, with amounts in minor units
     #[arg(long, global = true, display_order = 100)]

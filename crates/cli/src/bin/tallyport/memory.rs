@@ -17,7 +17,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use tallyport::durable;
-use tallyport_client::Heights;
+use tallyport_client::{Heights, format_mark};
 use tallyport_protocol::{RequestId, SignedRequest, decode, encode};
 
 /// How many of the latest requests stay on file.
@@ -88,6 +88,7 @@ impl Memory {
         fs::create_dir_all(&self.path)?;
         let folder = File::open(&self.path)?;
         folder.lock()?;
+        format_mark::put(&self.path);
         Ok(folder)
     }
 

@@ -6,9 +6,9 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use tallyport::folder::NetworkFolder;
-use tallyport_client::{Client, Config, Credentials, Error, Heights};
+use tallyport_client::{Client, Config, Credentials, Error, Heights, format_mark};
 use tallyport_protocol::{AccountId, CooperativeId, Network};
 use tokio::time::timeout;
 
@@ -55,7 +55,9 @@ pub struct Session {
 impl Session {
     pub fn open(args: &Args) -> Result<Self> {
         let folder = NetworkFolder::open(&args.dir)?;
-        let memory = Memory::new(folder.client_path());
+        let path = folder.client_path();
+        format_mark::check(&path).with_context(|| format!("cannot use {}", path.display()))?;
+        let memory = Memory::new(path);
         Ok(Self { folder, memory, only: args.only.map(CooperativeId), timeout: args.timeout })
     }
 

@@ -12,7 +12,7 @@ use serde_json::json;
 use tallyport::folder::read_manifest;
 use tallyport_protocol::{
     Absence, Equivocation, EquivocationError, Fork, ForkError, Network, Outcome, Receipt,
-    ReceiptError,
+    ReceiptError, format,
 };
 
 use crate::{
@@ -36,6 +36,9 @@ pub fn run(args: &Args) -> Result<Answer> {
     let network = read_manifest(&args.network)?;
     let file = args.file.display();
     let bytes = read(&args.file).with_context(|| format!("cannot read {file}"))?;
+    for kind in ["receipt", "absence", "equivocation", "fork"] {
+        format::check_first_line(kind, &bytes).with_context(|| file.to_string())?;
+    }
     let proved = match Equivocation::from_file(&bytes) {
         Err(EquivocationError::NotAProof) => match Fork::from_file(&bytes) {
             Err(ForkError::NotAProof) => receipt(&network, &bytes, &file),

@@ -115,6 +115,7 @@ fn a_store_cannot_hide_history_by_calling_it_pruned() {
     let scratch = Scratch::new();
     let mut past = Past::new(&scratch);
     past.pay_at([4_000, 3_999, 3, 2, 1].map(days_ago));
+    past.block(days_ago(0), []);
     past.snapshot();
     let export = |pruned: u64| {
         fs::write(past.path("pruned"), pruned.to_string()).unwrap();

@@ -15,13 +15,11 @@ use crate::harness::Scratch;
 
 pub const DAY_MS: u64 = 86_400_000;
 
-const SHARD: ShardId = ShardId(0);
-
 pub fn days_ago(days: u64) -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - days * DAY_MS
 }
 
-/// The history of a network of one shard, which never runs.
+/// The history of one shard of a network that never runs.
 pub struct Past {
     folder: NetworkFolder,
     /// Only for its names.
@@ -36,13 +34,16 @@ pub struct Past {
 
 impl Past {
     pub fn new(scratch: &Scratch) -> Self {
-        let folder = scratch.create();
-        let network = folder.network().clone();
+        Self::of(scratch.create(), 0)
+    }
+
+    pub fn of(folder: NetworkFolder, shard: u16) -> Self {
+        let (network, shard) = (folder.network().clone(), ShardId(shard));
         Self {
-            archive: Archive::new(Arc::new(MemoryStore::default()), network.clone(), SHARD),
+            archive: Archive::new(Arc::new(MemoryStore::default()), network.clone(), shard),
             credentials: folder.credentials().unwrap(),
-            voters: std::array::from_fn(|it| folder.replica_key(SHARD.replica(it as u8)).unwrap()),
-            ledger: Ledger::genesis(network, SHARD, None).unwrap(),
+            voters: std::array::from_fn(|it| folder.replica_key(shard.replica(it as u8)).unwrap()),
+            ledger: Ledger::genesis(network, shard, None).unwrap(),
             certified: None,
             blocks: vec![Vec::new()],
             folder,
@@ -51,9 +52,19 @@ impl Past {
 
     /// Adds a segment at each of these times, with two blocks of one payment each.
     pub fn pay_at(&mut self, times_ms: impl IntoIterator<Item = u64>) {
+        self.repeat_at(times_ms, &transfer("1:1", &["2:1"], 1, ""));
+    }
+
+    /// The same, within the cooperative that has this shard's number.
+    pub fn pay_within(&mut self, times_ms: impl IntoIterator<Item = u64>) {
+        let [payer, payee] = [1, 2].map(|member| format!("{}:{member}", self.archive.shard()));
+        self.repeat_at(times_ms, &transfer(&payer, &[&payee], 1, ""));
+    }
+
+    fn repeat_at(&mut self, times_ms: impl IntoIterator<Item = u64>, action: &Action) {
         for time_ms in times_ms {
             for time_ms in [time_ms, time_ms + SEGMENT_AGE_MS] {
-                self.block(time_ms, [transfer("1:1", &["2:1"], 1, "")]);
+                self.block(time_ms, [action.clone()]);
             }
         }
     }
@@ -64,6 +75,22 @@ impl Past {
         time_ms: u64,
         actions: impl IntoIterator<Item = Action>,
     ) -> Vec<SignedRequest> {
+        let (requests, decided) = self.execute(time_ms, actions);
+        assert_eq!(decided, requests.len());
+        requests
+    }
+
+    /// Adds a block with a transfer that waits for another shard.
+    pub fn send(&mut self, time_ms: u64, action: Action) {
+        assert_eq!(self.execute(time_ms, [action]).1, 0);
+    }
+
+    /// Returns the block's requests, and how many decisions it has.
+    fn execute(
+        &mut self,
+        time_ms: u64,
+        actions: impl IntoIterator<Item = Action>,
+    ) -> (Vec<SignedRequest>, usize) {
         let requests = Vec::from_iter(actions.into_iter().map(|it| self.sign(time_ms, it)));
         let inputs = Inputs { requests, ..Inputs::default() };
         let view = self.ledger.header().view + 1;
@@ -77,7 +104,7 @@ impl Past {
         let certified = self.certified.insert(Certified { header, certificate }).clone();
 
         let decisions = self.ledger.finalize(draft);
-        assert_eq!(decisions.list.len(), inputs.requests.len());
+        let decided = decisions.list.len();
         let (filing, open) = (decisions.filing.clone(), self.blocks.last_mut().unwrap());
         let block = decisions.with_finality(Finality { ancestors: Vec::new(), certified });
         open.extend((!block.decisions.is_empty()).then_some(block));
@@ -87,7 +114,7 @@ impl Past {
             write(self.segment_path(filing.segment), segment.bytes());
             self.blocks.push(Vec::new());
         }
-        inputs.requests
+        (inputs.requests, decided)
     }
 
     /// Archives the state, and returns the snapshot's file.

@@ -26,6 +26,7 @@ fn only_what_is_older_than_the_retention_goes_and_the_rest_is_still_whole() {
     let (mut past, days) = (Past::new(&scratch), RETENTION_DAYS + 365);
     let first_ms = days_ago(days);
     past.pay_at((0..days).map(|day| first_ms + day * DAY_MS));
+    past.block(days_ago(0), []);
     past.snapshot();
     let kept = || Vec::from_iter((0..days).filter(|&number| past.segment_path(number).exists()));
     let planned = scratch.json("archive prune", 0)["shards"][0]["segments"].as_u64().unwrap();

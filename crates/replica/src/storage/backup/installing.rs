@@ -12,7 +12,7 @@ use bytes::Bytes;
 use rand::CryptoRng;
 use tallyport_archive::Archive;
 use tallyport_net::Clock;
-use tallyport_protocol::{Certified, OpeningBalances, ReplicaId};
+use tallyport_protocol::{Certified, OpeningBalances, ReplicaId, format};
 use tallyport_store::Disk;
 
 use super::Backup;
@@ -57,7 +57,10 @@ impl Installer {
 
     /// Only a disk with nothing but its marks can resume. Any other may know of later blocks or votes.
     pub(crate) async fn if_fit(self) -> Result<Self, Error> {
-        let is_used = |(name, _): &(String, u64)| name != IDENTITY && !name.starts_with("original");
+        recovery::check_format(&self.disk).await?;
+        let is_used = |(name, _): &(String, u64)| {
+            name != IDENTITY && name != format::MARK && !name.starts_with("original")
+        };
         if self.purpose == Purpose::Resume && self.disk.list().await?.iter().any(is_used) {
             return Err(Error::NotEmpty(self.me));
         }
@@ -80,6 +83,7 @@ impl Installer {
         if !is_named {
             identity.claim(disk, &history).await?;
         }
+        recovery::mark_format(disk).await?;
         let (logged_view, mut own) = (replayed.logged_view(), replayed.into_chain());
         let Certified { header: base, certificate } =
             backup.base(network, rng).ok_or(Error::ForeignData)?;
@@ -93,7 +97,7 @@ impl Installer {
         history.follow(chain.ledger().catalog());
         let at_risk = own.tip().decided..own.logged_decisions().min(base.decided);
         if !at_risk.is_empty() && !history.take_custody(chain.ledger().catalog(), at_risk).await {
-            return Err(Error::WouldLoseHistory(me));
+            return Err(history.last_failure().map_or(Error::WouldLoseHistory(me), Error::Archive));
         }
         history.flush().await?;
 

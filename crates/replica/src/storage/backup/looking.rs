@@ -58,7 +58,8 @@ async fn head(archive: &Archive, rng: &mut impl CryptoRng) -> Found {
 
 async fn beyond_head(archive: &Archive, height: u64, rng: &mut impl CryptoRng) -> Found {
     let objects = Object::list(archive).await?;
-    let known = head(archive, rng).await?.map_or(height, |it| it.header.height.max(height));
+    let head = head(archive, rng).await.unwrap_or_default();
+    let known = head.map_or(height, |it| it.header.height.max(height));
     let later = objects.into_iter().filter(|object| object.last_height() > Some(known));
     Ok(match later.max_by_key(|object| object.last_height()) {
         Some(object @ Object::Snapshot { .. }) => {

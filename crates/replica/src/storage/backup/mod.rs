@@ -5,6 +5,7 @@
 //! | `snapshot-MARK-HEIGHT` | A certified header and the state after it, like the `snapshot` file |
 //! | `blocks-FIRST-MARK-LAST` | A *shipment*: consecutive blocks, of which the last has a certificate |
 //! | `head` | How far the shipments reach, so that replicas which share a store keep one copy |
+//! | `format-1` | Nothing. It is the [mark](format::MARK) of their format |
 //!
 //! [`shipping`] writes them, a few seconds behind the shard. [`rebuilding`] reads them, believes
 //! only what a certificate proves, and executes the blocks again. [`looking`] finds only how far they go.
@@ -27,7 +28,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use rand::CryptoRng;
 use tallyport_archive::{Archive, StoreFailure};
-use tallyport_protocol::{Certificate, Certified, decode, wire::MAX_SNAPSHOT_BYTES};
+use tallyport_protocol::{Certificate, Certified, decode, format, wire::MAX_SNAPSHOT_BYTES};
 
 pub use self::{
     installing::{Installer, Purpose},
@@ -121,13 +122,17 @@ impl Object {
         }
     }
 
-    /// The snapshots and then the shipments, each oldest first.
+    /// The snapshots and then the shipments, each oldest first. It refuses a backup of a later format.
     async fn list(archive: &Archive) -> Result<BTreeSet<Self>, StoreFailure> {
         let names = archive.store().list(&archive.name(FOLDER));
-        let objects = names.try_filter_map(|(name, _)| ready(Ok(Self::named(&name))));
+        let objects = names.try_filter_map(|(name, _)| {
+            let checked = format::check_name(name.rsplit('/').next().unwrap_or_default());
+            let object = Self::named(&name);
+            ready(checked.map(|()| object).map_err(|later| StoreFailure::Later(name, later)))
+        });
         let objects: BTreeSet<_> = objects.take(MAX_OBJECTS + 1).try_collect().await?;
         if objects.len() > MAX_OBJECTS {
-            return Err(StoreFailure(format!("its backup has over {MAX_OBJECTS} objects")));
+            return Err(StoreFailure::Failed(format!("its backup has over {MAX_OBJECTS} objects")));
         }
         Ok(objects)
     }
@@ -140,6 +145,10 @@ impl Object {
     async fn put(self, archive: &Archive, bytes: Bytes) -> Result<(), StoreFailure> {
         archive.store().put(&self.name(archive), bytes).await
     }
+}
+
+async fn mark_format(archive: &Archive) -> Result<(), StoreFailure> {
+    archive.store().put(&archive.name(&format!("{FOLDER}/{}", format::MARK)), Bytes::new()).await
 }
 
 /// A block of a shipment. It stays as the log has it, so that shipping decodes nothing.

@@ -2,11 +2,14 @@
 //!
 //! A pass reads the head's snapshot and the shipments after it, and holds each to the checksum in its
 //! name. That catches accidents, and proves nothing. A false alarm costs only a new snapshot.
+//!
+//! An object that the store refuses to send is not spoiled, and neither is one that is gone: another
+//! replica's turn may have deleted it. If it is missed, the next list finds the gap.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use futures::future::join_all;
-use tallyport_archive::Archive;
+use tallyport_archive::{Archive, StoreFailure};
 use tallyport_protocol::Domain;
 
 use super::{Head, Mark, Object};
@@ -15,7 +18,7 @@ use super::{Head, Mark, Object};
 const OBJECTS_PER_TURN: usize = 8;
 const WINDOW_BYTES: usize = 512 << 10;
 
-/// A server may fail every read of an object that it finds damaged. So many failures in a row count as that.
+/// After so many failures in a row, a pass goes on without the object.
 const MAX_FAILURES: u8 = 3;
 
 const CHECKSUM: Domain = Domain::new("tallyport backup checksum");
@@ -58,22 +61,42 @@ impl Scrub {
         *self = Self { snapshot: Some(head.base.snapshot()), unread: unread.collect() };
     }
 
-    /// Does a turn's part of the pass, and returns whether it found anything spoiled.
-    pub(super) async fn advance(&mut self, archive: &Archive, head: &Head) -> bool {
+    /// Does a turn's part of the pass, and returns whether the backup needs a new snapshot.
+    pub(super) async fn advance(
+        &mut self,
+        archive: &Archive,
+        head: &Head,
+        failures: &mut Vec<StoreFailure>,
+    ) -> bool {
         if self.snapshot != Some(head.base.snapshot()) {
             self.unread.clear();
         }
         let due = self.unread.drain(..OBJECTS_PER_TURN.min(self.unread.len()));
         let reads = Vec::from_iter(due.map(|reading| reading.next_window(archive)));
         for read in join_all(reads).await {
-            match read {
-                Read::Partly(reading) => self.unread.push_front(reading),
-                Read::Sound => {}
+            let is_lost = match read {
+                Read::Partly(reading) => {
+                    self.unread.push_front(reading);
+                    false
+                }
+                Read::Done => false,
+                Read::Failed(reading, failure) => {
+                    let is_given_up = reading.failures == MAX_FAILURES;
+                    if !is_given_up {
+                        self.unread.push_front(reading);
+                    }
+                    let is_broken_off = matches!(failure, StoreFailure::BrokenOff(_));
+                    failures.push(failure);
+                    is_given_up && is_broken_off
+                }
                 Read::Spoiled(object) => {
                     tracing::warn!("in the backup, {} is spoiled", object.name(archive));
-                    self.unread.clear();
-                    return true;
+                    true
                 }
+            };
+            if is_lost {
+                self.unread.clear();
+                return true;
             }
         }
         false
@@ -82,7 +105,9 @@ impl Scrub {
 
 enum Read {
     Partly(Reading),
-    Sound,
+    Failed(Reading, StoreFailure),
+    /// It is sound, or gone.
+    Done,
     Spoiled(Object),
 }
 
@@ -91,15 +116,15 @@ impl Reading {
         let Self { object, offset, checksum, failures } = self;
         let end = offset + WINDOW_BYTES as u64;
         let window = match archive.store().get_range(&object.name(archive), offset..end).await {
-            Ok(window) => window.unwrap_or_default(),
-            Err(_) if failures + 1 == MAX_FAILURES => return Read::Spoiled(object),
-            Err(_) => return Read::Partly(Self { failures: failures + 1, ..self }),
+            Ok(Some(window)) => window,
+            Ok(None) => return Read::Done,
+            Err(failure) => return Read::Failed(Self { failures: failures + 1, ..self }, failure),
         };
         let checksum = if window.is_empty() { checksum } else { extend(checksum, &window) };
         if window.len() == WINDOW_BYTES {
             return Read::Partly(Self { object, offset: end, checksum, failures: 0 });
         }
         let is_sound = object.mark().is_some_and(|mark: Mark| mark.checksum == checksum);
-        if is_sound { Read::Sound } else { Read::Spoiled(object) }
+        if is_sound { Read::Done } else { Read::Spoiled(object) }
     }
 }

@@ -28,7 +28,7 @@ use tallyport_protocol::{Certified, REPLICAS, decode, encode, encode_large};
 use tallyport_store::Log;
 
 use super::{
-    Base, Head, Mark, Object, Shipped,
+    Base, Head, Mark, Object, Shipped, mark_format,
     scrubbing::{Scrub, checksum},
 };
 use crate::{
@@ -73,10 +73,25 @@ pub(crate) enum Step {
         head: Option<Bytes>,
         has_gap: bool,
         scrub: Scrub,
+        /// Those that did not end the turn.
+        failures: Vec<StoreFailure>,
     },
     /// The store now reaches this height.
     Reached(u64),
+    /// Another replica has saved a later snapshot meanwhile, and deleted this turn's.
+    Overtaken,
     Failed(StoreFailure),
+}
+
+impl Step {
+    /// What the store failed to do in it.
+    pub fn failures(&self) -> &[StoreFailure] {
+        match self {
+            Self::Looked { failures, .. } => failures,
+            Self::Failed(failure) => std::slice::from_ref(failure),
+            Self::Reached(_) | Self::Overtaken => &[],
+        }
+    }
 }
 
 type Work = BoxFuture<'static, Step>;
@@ -126,7 +141,7 @@ impl Shipper {
         rng: &mut impl CryptoRng,
     ) -> Option<Work> {
         match step {
-            Step::Looked { head, has_gap, scrub } => {
+            Step::Looked { head, has_gap, scrub, .. } => {
                 self.scrub = scrub;
                 let head = head.and_then(|bytes| Head::load(&bytes, &self.archive, rng));
                 self.reached = head.as_ref().map_or(0, |head| head.latest.header.height);
@@ -151,6 +166,7 @@ impl Shipper {
             Step::Reached(height) => {
                 (self.reached, self.is_failing, self.unsound) = (height, false, None);
             }
+            Step::Overtaken => {}
             Step::Failed(_) if self.is_failing => {}
             Step::Failed(failure) => {
                 tracing::warn!(%failure, "the backup is falling behind");
@@ -164,15 +180,27 @@ impl Shipper {
 
 /// Reads the head, lists the backup if asked to, and scrubs. A list that fails holds no shipment up.
 async fn look(archive: Archive, lists: bool, mut scrub: Scrub) -> Result<Step, StoreFailure> {
-    let (head, mut has_gap) = (Object::Head.get(&archive).await?, false);
-    if let Some(head) = head.as_ref().and_then(|it| decode::<Head>(it).ok()) {
-        if lists && let Ok(listed) = Object::list(&archive).await {
-            has_gap = !head.is_reached_by(&listed);
-            scrub.begin(&head, &listed);
+    let (mut has_gap, mut failures) = (false, Vec::new());
+    let head = match Object::Head.get(&archive).await {
+        Err(failure @ StoreFailure::BrokenOff(_)) => {
+            failures.push(failure);
+            None
         }
-        has_gap = has_gap || scrub.advance(&archive, &head).await;
+        head => head?,
+    };
+    if let Some(head) = head.as_ref().and_then(|it| decode::<Head>(it).ok()) {
+        if lists {
+            match Object::list(&archive).await {
+                Ok(listed) => {
+                    has_gap = !head.is_reached_by(&listed);
+                    scrub.begin(&head, &listed);
+                }
+                Err(failure) => failures.push(failure),
+            }
+        }
+        has_gap = has_gap || scrub.advance(&archive, &head, &mut failures).await;
     }
-    Ok(Step::Looked { head, has_gap, scrub })
+    Ok(Step::Looked { head, has_gap, scrub, failures })
 }
 
 /// How a turn keeps from writing over anything.
@@ -220,9 +248,16 @@ impl Turn {
         let (archive, last) = (&self.archive, self.latest.header.height);
         let shipped_bytes = self.ship_blocks().await?;
         let base = match (&self.snapshot, self.base, shipped_bytes) {
-            (Some(snapshot), ..) => self.save(snapshot).await?,
+            (Some(snapshot), ..) => match self.save(snapshot).await? {
+                Some(base) => base,
+                None => return Ok(Step::Overtaken),
+            },
             (None, Some(base), Some(bytes)) => base.after_shipping(bytes),
-            _ => return Err(StoreFailure("the log was pruned before it was shipped".to_owned())),
+            _ => {
+                return Err(StoreFailure::Failed(
+                    "the log was pruned before it was shipped".to_owned(),
+                ));
+            }
         };
         Object::Head.put(archive, encode(&Head { latest: self.latest, base }).into()).await?;
         Ok(Step::Reached(last))
@@ -251,14 +286,14 @@ impl Turn {
         Ok(Some(bytes.len() as u64))
     }
 
-    /// Writes a snapshot beside any others of its block, and reads it back.
-    async fn save(&self, snapshot: &Bytes) -> Result<Base, StoreFailure> {
+    /// Writes a snapshot beside any others of its block, and reads it back, unless it is [overtaken](Step::Overtaken).
+    async fn save(&self, snapshot: &Bytes) -> Result<Option<Base>, StoreFailure> {
         let (archive, height) = (&self.archive, self.latest.header.height);
         let snapshot_bytes = snapshot.len() as u64;
         let base = |mark| Base { height, mark, snapshot_bytes, shipped_bytes: 0, shipments: 0 };
         let is_there = async |mark| {
             let read = archive.store().get(&base(mark).snapshot().name(archive), snapshot_bytes);
-            read.await.map(|read| read.as_ref() == Some(snapshot))
+            read.await.map(|read| read.map(|bytes| bytes == snapshot))
         };
         let others = Object::list(archive).await?.into_iter().filter_map(|it| match it {
             Object::Snapshot { height: its, mark } if its == height => mark,
@@ -270,18 +305,23 @@ impl Turn {
         // An earlier turn's copy will do, or turns that fail later on would fill the store.
         let own = others.into_iter().rfind(|it| it.writer == mark.writer);
         match own.filter(|&own| Some(base(own).snapshot()) != self.naming.unsound) {
-            Some(own) if is_there(own).await? => mark = own,
+            Some(own) if is_there(own).await? == Some(true) => mark = own,
             _ => {
+                mark_format(archive).await?;
                 base(mark).snapshot().put(archive, snapshot.clone()).await?;
-                if !is_there(mark).await? {
+                let read_back = is_there(mark).await?;
+                if read_back.is_none() && has_later_snapshot(archive, base(mark)).await? {
+                    return Ok(None);
+                }
+                if read_back != Some(true) {
                     archive.store().delete(&base(mark).snapshot().name(archive)).await?;
                     let why = "a snapshot did not read back as it was written";
-                    return Err(StoreFailure(why.to_owned()));
+                    return Err(StoreFailure::Failed(why.to_owned()));
                 }
             }
         }
         delete_older(archive, base(mark)).await?;
-        Ok(base(mark))
+        Ok(Some(base(mark)))
     }
 
     fn mark(&self, serial: u32, bytes: &[u8]) -> Mark {
@@ -313,6 +353,11 @@ impl Base {
         let shipped_bytes = self.shipped_bytes.saturating_add(bytes);
         Self { shipped_bytes, shipments: self.shipments + 1, ..self }
     }
+}
+
+async fn has_later_snapshot(archive: &Archive, base: Base) -> Result<bool, StoreFailure> {
+    let is_later = |it: &Object| matches!(it, Object::Snapshot { .. }) && *it > base.snapshot();
+    Ok(Object::list(archive).await?.iter().any(is_later))
 }
 
 /// Deletes what a rebuild would not read if it began at the last snapshot of a block before `newest`.

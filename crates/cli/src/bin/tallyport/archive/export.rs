@@ -1,8 +1,17 @@
 //! `tallyport archive export`: a period of history as Parquet files.
 //!
 //! Every row is proved, and the catalog proves that none is left out. If it cannot, no file is written.
+//!
+//! Every shard's state is read before any row, since the period ends where the slowest shard's
+//! history does. Those states also give the [closing balances](super::closing).
 
-use std::{fs, future::ready, ops::Range, path::PathBuf, pin::pin};
+use std::{
+    fs,
+    future::ready,
+    io::ErrorKind,
+    path::{Path, PathBuf},
+    pin::pin,
+};
 
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
@@ -11,34 +20,47 @@ use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use serde_json::json;
 use tallyport_archive::{Archive, ArchiveError};
 use tallyport_ledger::Ledger;
-use tallyport_protocol::{CooperativeId, ShardId, catalog::Summary};
+use tallyport_protocol::{
+    CooperativeId, ShardId,
+    catalog::{Catalog, Summary},
+    format::FORMAT,
+};
 
 use super::{
+    closing::{self, Closing},
     date,
+    extent::{self, Extent},
     rows::Tables,
     source::{self, Source},
     walk::{self, Pruned},
 };
 use crate::{
     answer::{Answer, Verdict, keyword},
-    layout::table,
+    layout::{quoted, table},
 };
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The folder for entries.parquet, outcomes.parquet and legs.parquet
+    /// The folder for entries.parquet, outcomes.parquet, legs.parquet and the closing balances
     #[arg(long, value_name = "FOLDER")]
     out: PathBuf,
     /// The start of the period: 2027-01-31 in UTC, or 2027-01-31T09:00:00+01:00 [default: the
     /// oldest history that is kept]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     from: Option<u64>,
-    /// The first moment after the period [default: the end of the last segment]
+    /// Begin where the export in this folder ended, so that no row is in both or in neither
+    #[arg(long, value_name = "FOLDER", conflicts_with = "from")]
+    after: Option<PathBuf>,
+    /// The first moment after the period. With it, no balances are written [default: as far as
+    /// every shard's history has been archived]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<u64>,
     /// Only this cooperative's entries, and the requests that it submitted
     #[arg(long, value_name = "COOP", conflicts_with = "shard")]
     cooperative: Option<u32>,
+    /// Write only the closing balances. With --live that takes no store, and has every shard
+    #[arg(long, conflicts_with_all = ["from", "after", "until"])]
+    balances_only: bool,
     #[command(flatten)]
     source: source::Args,
 }
@@ -53,8 +75,12 @@ fn parse_time(text: &str) -> Result<u64, &'static str> {
 }
 
 pub async fn run(args: Args) -> Result<Answer> {
-    let mut source = Source::open(&args.source)?;
-    ensure!(!args.period().is_empty(), "--from must be before --until");
+    let open = if args.balances_only { Source::open_for_states } else { Source::open };
+    let mut source = open(&args.source)?;
+    ensure!(
+        args.from.unwrap_or(0) < args.until.unwrap_or(u64::MAX),
+        "--from must be before --until"
+    );
     let only = args.cooperative.map(CooperativeId);
     if let Some(id) = only {
         let home = source.session.network().shard_of(id);
@@ -62,50 +88,145 @@ pub async fn run(args: Args) -> Result<Answer> {
         source.archives.retain(|archive| archive.shard() == home);
         ensure!(!source.archives.is_empty(), "DIR has no replica of shard {home}: give --archive");
     }
-    let out = args.out.display();
-    fs::create_dir_all(&args.out).with_context(|| format!("cannot create {out}"))?;
-    let mut tables = Tables::create(&args.out, only)?;
-    let template = ProgressStyle::with_template("{spinner} {human_pos} segments")?;
-    let bar = ProgressBar::new_spinner().with_style(template);
-    let Range { start: mut whole_from_ms, end: mut whole_until_ms } = args.period();
+    fs::create_dir_all(&args.out)
+        .with_context(|| format!("cannot create {}", args.out.display()))?;
+    let answer = if args.balances_only {
+        balances(&source, &args.out, only).await?
+    } else {
+        period(&source, &args, only).await?
+    };
+    Ok(answer
+        .map_or_else(|refusal| refusal, |it| if only.is_some() { it } else { source.qualify(it) }))
+}
+
+/// What was exported, or else why no file was written.
+type Exported = Result<Answer, Answer>;
+
+async fn balances(source: &Source, out: &Path, only: Option<CooperativeId>) -> Result<Exported> {
+    ensure!(
+        !out.join("entries.parquet").exists(),
+        "{} has an export of entries: give --balances-only a folder of its own",
+        out.display()
+    );
+    let mut closing = Closing::create(out, only)?;
+    for archive in &source.archives {
+        let Some(ledger) = source.state(archive).await?.0 else {
+            return Ok(unknown(source.without_anchor(archive.shard())));
+        };
+        closing.add(&ledger)?;
+    }
+    remove_earlier(out)?;
+    let headline = format!("{}  to {}.", keyword(Verdict::Success, "Exported"), out.display());
+    let shards = Vec::from_iter(source.archives.iter().map(Archive::shard));
+    let answer = Answer::new(Verdict::Success, headline, json!({ "shards": shards }));
+    closing.finish(out, source.session.network(), answer).map(Ok)
+}
+
+async fn period(source: &Source, args: &Args, only: Option<CooperativeId>) -> Result<Exported> {
+    let (network, out) = (source.session.network(), &args.out);
+    let earlier = args.after.as_deref().map(Extent::read).transpose()?;
+    let mut extent = Extent {
+        format: FORMAT,
+        network: network.id(),
+        cooperative: only,
+        from_ms: args.from.or(earlier.as_ref().map(|it| it.from_ms)).unwrap_or(0),
+        until_ms: args.until.unwrap_or(u64::MAX),
+        open_segments: source.archives.iter().map(|archive| (archive.shard(), 0)).collect(),
+    };
+    if let Some((folder, earlier)) = args.after.as_ref().zip(earlier.as_ref()) {
+        ensure!(
+            folder.canonicalize()? != out.canonicalize()?,
+            "--out would replace the export of --after"
+        );
+        ensure!(earlier.until_ms <= extent.until_ms, "--after ends later than --until");
+        extent.check_same(earlier)?;
+    }
+    let start_ms = args.from.or(earlier.as_ref().map(|it| it.until_ms));
+    let mut closing = args.until.is_none().then(|| Closing::create(out, only)).transpose()?;
+    let (mut whole_from_ms, mut catalogs) = (start_ms.unwrap_or(0), Vec::new());
     for archive in &source.archives {
         let shard = archive.shard();
         let Some(ledger) = source.anchor(archive).await?.0 else {
-            return Ok(Answer::error(Verdict::Unknown, source.without_anchor(shard)));
+            return Ok(unknown(source.without_anchor(shard)));
         };
-        whole_until_ms = whole_until_ms.min(sealed_until_ms(&ledger));
-        if args.until.is_some_and(|until_ms| until_ms > whole_until_ms) {
-            let until = date(whole_until_ms);
-            let why = format!("shard {shard}'s archive is whole only until {until}, so far");
-            return Ok(Answer::error(Verdict::Unknown, why));
+        extent.until_ms = extent.until_ms.min(sealed_until_ms(&ledger));
+        if args.until.or(start_ms).is_some_and(|needed_ms| needed_ms > extent.until_ms) {
+            let until = date(extent.until_ms);
+            return Ok(unknown(format!(
+                "shard {shard}'s archive is whole only until {until}, so far"
+            )));
         }
         let mut oldest = 0;
-        if args.from.is_none() {
+        if start_ms.is_none() {
             match Pruned::of(archive, &ledger).await {
                 Ok(Pruned { below, is_early: true, .. }) => {
                     let why = format!("segments below {below} were pruned within the retention");
-                    return Ok(Answer::error(Verdict::Negative, format!("shard {shard}: {why}")));
+                    return Ok(Err(Answer::error(
+                        Verdict::Negative,
+                        format!("shard {shard}: {why}"),
+                    )));
                 }
                 Ok(it) => (oldest, whole_from_ms) = (it.below, whole_from_ms.max(it.until_ms)),
-                Err(error) => return flawed(shard, error),
+                Err(error) => return flawed(shard, error).map(Err),
             }
         }
-        if let Err(error) = args.copy(archive, &ledger, oldest, &mut tables, &bar).await {
-            return flawed(shard, error.downcast()?);
+        extent.open_segments.insert(shard, ledger.catalog().open_segment());
+        catalogs.push((archive, ledger.catalog().clone(), oldest));
+        closing.iter_mut().try_for_each(|closing| closing.add(&ledger))?;
+    }
+    if earlier.as_ref().is_some_and(|earlier| !extent.reaches(earlier)) {
+        return Ok(unknown("the archive does not reach as far as the export of --after, so far"));
+    }
+
+    let mut tables = Tables::create(out, only)?;
+    let template = ProgressStyle::with_template("{spinner} {human_pos} segments")?;
+    let bar = ProgressBar::new_spinner().with_style(template);
+    for (archive, catalog, oldest) in &catalogs {
+        let wanted = Wanted { extent: &extent, earlier: earlier.as_ref(), oldest: *oldest };
+        if let Err(error) = wanted.copy(archive, catalog, &mut tables, &bar).await {
+            return flawed(archive.shard(), error.downcast()?).map(Err);
         }
     }
     bar.finish_and_clear();
-
+    remove_earlier(out)?;
     let files = tables.finish()?;
-    let (word, until) = (keyword(Verdict::Success, "Exported"), date(whole_until_ms));
+    extent.write(out)?;
+
     let shards = Vec::from_iter(source.archives.iter().map(Archive::shard));
-    let json = json!({ "shards": shards, "whole_from_ms": whole_from_ms, "whole_until_ms": whole_until_ms });
+    let json = json!({ "shards": shards, "whole_from_ms": whole_from_ms, "whole_until_ms": extent.until_ms });
     let is_cut = args.from.is_none() && whole_from_ms > 0;
     let from = if is_cut { format!(" from {}", date(whole_from_ms)) } else { String::new() };
-    let headline = format!("{word}  to {out}, with nothing left out{from} until {until}.");
+    let whose = only.map_or_else(|| source.of_which(), |id| format!(" of cooperative {id}"));
+    let headline = format!(
+        "{}  to {}, with nothing left out{whose}{from} until {}.",
+        keyword(Verdict::Success, "Exported"),
+        out.display(),
+        date(extent.until_ms)
+    );
     let rows = files.map(|(name, rows)| [format!("{name}.parquet"), HumanCount(rows).to_string()]);
-    let answer = Answer::new(Verdict::Success, headline, json).paragraph(table("lr", &rows));
-    Ok(files.into_iter().fold(answer, |answer, (name, rows)| answer.field(name, rows)))
+    let answer = Answer::new(Verdict::Success, headline, json)
+        .paragraph(table("lr", &rows))
+        .paragraph(format!("To go on from there, give the next export --after {}.", quoted(out)));
+    let answer = files.into_iter().fold(answer, |answer, (name, rows)| answer.field(name, rows));
+    Ok(Ok(match closing {
+        Some(closing) => closing.finish(out, network, answer)?,
+        None => answer,
+    }))
+}
+
+/// Removes what an earlier export left in the folder and this one may not replace.
+fn remove_earlier(out: &Path) -> Result<()> {
+    for path in closing::FILES.into_iter().chain([extent::FILE]).map(|name| out.join(name)) {
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            removed => removed.with_context(|| format!("cannot remove {}", path.display()))?,
+        }
+    }
+    Ok(())
+}
+
+fn unknown(why: impl std::fmt::Display) -> Exported {
+    Err(Answer::error(Verdict::Unknown, why))
 }
 
 fn flawed(shard: ShardId, error: ArchiveError) -> Result<Answer> {
@@ -121,27 +242,32 @@ fn sealed_until_ms(ledger: &Ledger) -> u64 {
     open.map_or(u64::MAX, |open| open.dates.earliest_ms).min(ledger.header().time_ms)
 }
 
-impl Args {
-    fn period(&self) -> Range<u64> {
-        self.from.unwrap_or(0)..self.until.unwrap_or(u64::MAX)
-    }
+/// The blocks that are in one extent and not in an earlier one, from the `oldest` segment on.
+struct Wanted<'a> {
+    extent: &'a Extent,
+    earlier: Option<&'a Extent>,
+    oldest: u64,
+}
 
+impl Wanted<'_> {
     /// Block time can step back, so a period's blocks may be anywhere that the catalog says.
     async fn copy(
         &self,
         archive: &Archive,
-        ledger: &Ledger,
-        oldest: u64,
+        catalog: &Catalog,
         tables: &mut Tables,
         bar: &ProgressBar,
     ) -> Result<()> {
-        let period = self.period();
+        let period = self.extent.from_ms..self.extent.until_ms;
+        let is_new =
+            |end, time_ms| !self.earlier.is_some_and(|it| it.has(archive.shard(), end, time_ms));
         let is_wanted = |Summary { segments, dates, .. }: &Summary| {
-            segments.end > oldest
+            segments.end > self.oldest
                 && period.start <= dates.latest_ms
                 && dates.earliest_ms < period.end
+                && is_new(segments.end, dates.latest_ms)
         };
-        let segments = walk::stretches(archive, ledger.catalog(), &is_wanted)
+        let segments = walk::stretches(archive, catalog, &is_wanted)
             .filter(|found| ready(found.as_ref().map_or(true, |it| is_wanted(&it.summary))))
             .map(|found| async {
                 let stretch = found.map_err(|unindexed| unindexed.cause)?;
@@ -149,9 +275,12 @@ impl Args {
             });
         let mut segments = pin!(segments.buffered(walk::width()));
         while let Some(proved) = segments.next().await {
-            let blocks = proved?.0.blocks;
-            for block in blocks.iter().filter(|it| period.contains(&it.finality.header().time_ms)) {
-                tables.add(archive.network(), block)?;
+            let (proved, _) = proved?;
+            for block in &proved.blocks {
+                let time_ms = block.finality.header().time_ms;
+                if period.contains(&time_ms) && is_new(proved.summary.segments.end, time_ms) {
+                    tables.add(archive.network(), block)?;
+                }
             }
             bar.inc(1);
         }

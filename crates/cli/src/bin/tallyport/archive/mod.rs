@@ -1,6 +1,8 @@
 //! `tallyport archive`: what an operator or an auditor does with an object store.
 
+mod closing;
 mod export;
+mod extent;
 mod prune;
 mod rebuild;
 mod resume;
@@ -24,7 +26,7 @@ use crate::{
 pub enum Command {
     /// Check every proof in an archive against the manifest, and that nothing is left out
     Verify(verify::Args),
-    /// Write a period's entries, outcomes and requests to Parquet files
+    /// Write a period's entries, outcomes and requests, and the closing balances, to Parquet files
     Export(export::Args),
     /// Delete the history that is older than the network's retention
     Prune(prune::Args),
@@ -49,14 +51,17 @@ pub fn run(command: Command) -> Result<Answer> {
         Command::Resume(args) => block_on(resume::run(args)),
     };
     // A store that does not answer proves nothing, for or against.
-    answer.or_else(|error| match error.downcast::<StoreFailure>() {
-        Ok(failure) => Ok(Answer::error(Verdict::Unknown, failure)),
-        Err(error) => Err(error),
+    answer.or_else(|error| match (error.downcast_ref(), error.downcast_ref()) {
+        (Some(StoreFailure::Later(..)), _) => Err(error),
+        (Some(failure), _) | (_, Some(tallyport_replica::Error::Archive(failure))) => {
+            Ok(Answer::error(Verdict::Unknown, failure))
+        }
+        _ => Err(error),
     })
 }
 
-/// A block's time, as people read it.
+/// A block's time, as people read it. It is exact, so that it can be given back as a flag.
 fn date(time_ms: u64) -> String {
     let time = i64::try_from(time_ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
-    time.map_or_else(|| format!("{time_ms} ms"), |time| format!("{time:.0}"))
+    time.map_or_else(|| format!("{time_ms} ms"), |time| time.to_string())
 }

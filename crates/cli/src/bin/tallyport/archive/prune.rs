@@ -77,7 +77,7 @@ pub async fn run(Args { yes, source }: Args) -> Result<Answer> {
             cut.make(archive).await?;
         }
     }
-    Ok(answer(&cuts, yes, source.session.network().rules().retention_days))
+    Ok(source.qualify(answer(&cuts, yes, source.session.network().rules().retention_days)))
 }
 
 impl Cut {

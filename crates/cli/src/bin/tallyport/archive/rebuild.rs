@@ -120,7 +120,8 @@ pub async fn run(args: Args) -> Result<Answer> {
         traces.extend(spoiled.iter().map(|name| {
             format!(
                 "Shard {shard} is rebuilt to block {height}, but {name} is spoiled, and may have had \
-                 a later one. Put a sound copy in its place, or delete it to accept that loss."
+                 a later one. Put a sound copy in its place, or move it out of the store, and keep it, \
+                 to accept that loss."
             )
         }));
         traces.extend(witnesses.into_iter().filter_map(|(witness, later)| {

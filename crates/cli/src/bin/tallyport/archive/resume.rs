@@ -15,7 +15,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tallyport::folder::NetworkFolder;
 use tallyport_archive::Archive;
-use tallyport_protocol::{Digest, Header, ReplicaId, decode_first};
+use tallyport_protocol::{Digest, Header, ReplicaId, decode_first, format};
 use tallyport_replica::{
     Folder,
     backup::{Backup, Findings, Purpose},
@@ -78,7 +78,9 @@ pub async fn run(Args { file, dir, accept_loss_after }: Args) -> Result<Answer> 
     let (folder, name) = (NetworkFolder::open(&dir)?, file.display());
     let bytes = fs::read(&file).with_context(|| format!("cannot read {name}"))?;
     let mut rest = &bytes[..];
-    let (signing_id, backup) = (decode_first::<Digest>(&mut rest).ok(), Backup::from_file(rest));
+    let signing_id = decode_first::<Digest>(&mut rest).ok();
+    format::check_first_line("backup", rest).with_context(|| name.to_string())?;
+    let backup = Backup::from_file(rest);
     let (signing_id, backup) =
         signing_id.zip(backup).with_context(|| format!("{name} is not a backup"))?;
     let ledger = backup.state(folder.network(), &mut rand::rng());

@@ -3,14 +3,18 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, anyhow, ensure};
+use serde_json::json;
 use tallyport::archive::location_of;
-use tallyport_archive::{Archive, ArchiveError, Location, Store, StoreFailure};
+use tallyport_archive::{Archive, ArchiveError, Location, MemoryStore, Store, StoreFailure};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::ShardId;
 use tallyport_replica::backup::Findings;
 use tokio::time::{Instant, sleep};
 
-use crate::session::{self, Session};
+use crate::{
+    answer::Answer,
+    session::{self, Session},
+};
 
 const POLL: Duration = Duration::from_millis(250);
 
@@ -43,8 +47,20 @@ impl Source {
     pub fn open(args: &Args) -> Result<Self> {
         let session = Session::open(&args.session)?;
         let store = open_store(&session, args.archive.as_deref())?;
+        Self::of(args, session, store, args.archive.is_none())
+    }
+
+    /// The same for [states](Self::state) alone. Running shards give theirs without any store.
+    pub fn open_for_states(args: &Args) -> Result<Self> {
+        if !args.live {
+            return Self::open(args);
+        }
+        Self::of(args, Session::open(&args.session)?, Arc::new(MemoryStore::default()), false)
+    }
+
+    fn of(args: &Args, session: Session, store: Arc<dyn Store>, is_own: bool) -> Result<Self> {
         let mut shards = existing_shards(&session, &args.shard)?;
-        if shards.is_empty() && args.archive.is_none() {
+        if shards.is_empty() && is_own {
             shards.extend(session.folder.held().iter().map(|replica| replica.shard));
             shards.dedup();
         }
@@ -56,15 +72,21 @@ impl Source {
         Ok(Self { session, archives, is_live: args.live })
     }
 
-    /// The state whose catalog says which segments there must be, and what the backup holds. The
-    /// state may be ahead of the segments by a moment, so this waits for the last of them.
-    pub async fn anchor(&self, archive: &Archive) -> Result<(Option<Ledger>, Findings)> {
+    /// The shard's latest state, and what the backup holds.
+    pub async fn state(&self, archive: &Archive) -> Result<(Option<Ledger>, Findings)> {
         let findings = Findings::of(std::slice::from_ref(archive), &mut rand::rng()).await?;
         let ledger = if self.is_live {
             latest_state(&self.session, archive.shard()).await?
         } else {
             findings.rebuilt.as_ref().map(|rebuilt| rebuilt.ledger.clone())
         };
+        Ok((ledger, findings))
+    }
+
+    /// The same, as the state whose catalog says which segments there must be. It may be ahead of
+    /// the segments by a moment, so this waits for the last of them.
+    pub async fn anchor(&self, archive: &Archive) -> Result<(Option<Ledger>, Findings)> {
+        let (ledger, findings) = self.state(archive).await?;
         let deadline = Instant::now() + self.session.timeout;
         if let Some(last) =
             ledger.as_ref().and_then(|it| it.catalog().open_segment().checked_sub(1))
@@ -79,6 +101,32 @@ impl Source {
         Ok((ledger, findings))
     }
 
+    /// The network's shards that are not read.
+    pub fn lacking(&self) -> Vec<ShardId> {
+        let is_read = |shard| self.archives.iter().any(|archive| archive.shard() == shard);
+        self.session.network().shards().filter(|&shard| !is_read(shard)).collect()
+    }
+
+    /// ` of shards 0, 2`, unless all are read.
+    pub fn of_which(&self) -> String {
+        let read = Vec::from_iter(self.archives.iter().map(Archive::shard));
+        if self.lacking().is_empty() { String::new() } else { format!(" of {}", named(&read)) }
+    }
+
+    /// Adds to an answer which shards it says nothing of.
+    pub fn qualify(&self, answer: Answer) -> Answer {
+        let lacking = self.lacking();
+        let answer = answer.field("lacking_shards", json!(lacking));
+        if lacking.is_empty() {
+            return answer;
+        }
+        answer.paragraph(format!(
+            "This is not the whole network: it lacks {}. Choose shards with --shard, and a store \
+             that has them with --archive.",
+            named(&lacking)
+        ))
+    }
+
     /// Why there is no anchor.
     pub fn without_anchor(&self, shard: ShardId) -> String {
         if self.is_live {
@@ -87,6 +135,11 @@ impl Source {
             format!("the archive has no sound snapshot of shard {shard}")
         }
     }
+}
+
+fn named(shards: &[ShardId]) -> String {
+    let numbers = Vec::from_iter(shards.iter().map(ShardId::to_string)).join(", ");
+    format!("{} {numbers}", if shards.len() == 1 { "shard" } else { "shards" })
 }
 
 /// A shard's state as of a block that it makes after this call, unless it makes none.
@@ -110,7 +163,10 @@ pub fn open_store(session: &Session, location: Option<&str>) -> Result<Arc<dyn S
 pub fn open_location(location: &str) -> Result<Arc<dyn Store>> {
     let exists = !matches!(Location::of(location), Location::Folder(path) if !path.exists());
     ensure!(exists, "there is no archive at {location}");
-    tallyport_archive::open_store(location).map_err(|StoreFailure(why)| anyhow!(why))
+    tallyport_archive::open_store(location).map_err(|failure| match failure {
+        StoreFailure::Failed(why) => anyhow!(why),
+        other => other.into(),
+    })
 }
 
 /// The shards with these numbers, ascending.

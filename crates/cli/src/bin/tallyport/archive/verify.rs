@@ -74,7 +74,7 @@ pub async fn run(args: Args) -> Result<Answer> {
         reports.push(report);
     }
     bar.finish_and_clear();
-    Ok(answer(&source, &reports))
+    Ok(source.qualify(answer(&source, &reports)))
 }
 
 impl Report {
@@ -196,7 +196,8 @@ fn answer(source: &Source, reports: &[Report]) -> Answer {
             (Verdict::Unknown, "Unknown", format!("Nothing proves the archive whole: {why}"))
         }
         None => {
-            (Verdict::Success, "Whole", "Every proof holds, and nothing is left out".to_owned())
+            let text = format!("Every proof holds, and nothing is left out{}", source.of_which());
+            (Verdict::Success, "Whole", text)
         }
     };
     let heading = ["shard", "segments", "decisions", "entries", "size", "whole up to block"];

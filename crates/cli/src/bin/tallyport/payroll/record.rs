@@ -19,6 +19,7 @@ use std::{
 use anyhow::{Context, Result, bail};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport::durable;
+use tallyport_client::format_mark;
 use tallyport_protocol::{
     Digest, Domain, Outcome, Receipt, RequestId, SignedRequest, Transfer, decode, encode,
 };
@@ -105,6 +106,7 @@ impl Record {
     /// other transfers or, unless it may repeat them, if its payments were begun under another name.
     pub fn is_new(payrolls: &Path, plan: &Plan) -> Result<bool, Stop> {
         let folder = payrolls.join(&plan.name);
+        format_mark::check(&folder).with_context(|| format!("cannot use {}", folder.display()))?;
         if has(&folder.join("plan"), plan.digest)? {
             return Ok(false);
         }
@@ -126,6 +128,7 @@ impl Record {
         if Self::is_new(payrolls, plan)? {
             begin(&folder, plan).with_context(failure)?;
         }
+        format_mark::put(&folder);
         durable::create_folder(&folder.join("waves")).with_context(failure)?;
         let mut payments = Vec::with_capacity(transfers.len());
         for (number, wave) in transfers.chunks(WAVE).enumerate() {

@@ -1,0 +1,173 @@
+//! An export's closing balances: every account of each shard's latest state.
+//!
+//! Each shard's state is of a block of its own. Together they are one moment's only if each shard has
+//! taken just what each other has sent it. Otherwise a transfer may have applied on some of its shards,
+//! even where the sum happens to be right. So only then is there a file that opens a new network.
+//!
+//! A balance includes what is held. In such a moment, what a hold is for has applied nowhere.
+
+use std::{
+    collections::BTreeMap,
+    io::{BufWriter, Write},
+    path::Path,
+};
+
+use anyhow::Result;
+use serde_json::json;
+use tallyport_ledger::{
+    Ledger,
+    audit::{Position, money, reconcile},
+};
+use tallyport_protocol::{AccountStatus, CooperativeId, Network, ShardId, StreamHead};
+use tempfile::NamedTempFile;
+
+use super::{
+    date,
+    table::{
+        Cell,
+        Kind::{self, Number, Text, Time},
+        Table,
+    },
+};
+use crate::{answer::Answer, layout::count};
+
+/// The file that `--opening-csv` takes.
+const CSV: &str = "closing.csv";
+
+/// All that is written here.
+pub const FILES: [&str; 2] = ["balances.parquet", CSV];
+
+const BALANCES: [(&str, Kind); 10] = [
+    ("account", Text),
+    ("cooperative", Number),
+    ("member", Number),
+    ("balance", Number),
+    ("held", Number),
+    ("status", Text),
+    ("last_entry", Number),
+    ("shard", Number),
+    ("height", Number),
+    ("time", Time),
+];
+
+pub struct Closing {
+    only: Option<CooperativeId>,
+    table: Table<{ BALANCES.len() }>,
+    csv: BufWriter<NamedTempFile>,
+    states: BTreeMap<ShardId, State>,
+    /// The sum of the balances that are written.
+    total: i128,
+    not_open: usize,
+}
+
+/// What is kept of a shard's state.
+struct State {
+    time_ms: u64,
+    position: Position,
+    heads: Vec<StreamHead>,
+}
+
+impl Closing {
+    pub fn create(folder: &Path, only: Option<CooperativeId>) -> Result<Self> {
+        let table = Table::create(folder, "balances", BALANCES)?;
+        let mut csv = BufWriter::new(NamedTempFile::new_in(folder)?);
+        writeln!(csv, "account,balance,status")?;
+        Ok(Self { only, table, csv, states: BTreeMap::new(), total: 0, not_open: 0 })
+    }
+
+    pub fn add(&mut self, ledger: &Ledger) -> Result<()> {
+        let (header, only) = (ledger.header(), self.only);
+        let accounts = ledger.accounts();
+        for (id, account) in accounts.filter(|(id, _)| only.is_none_or(|it| it == id.cooperative)) {
+            let (balance, status) = (account.balance.0, name(account.status));
+            self.table.push([
+                Cell::text(id),
+                Cell::number(id.cooperative.0),
+                Cell::number(id.member),
+                Cell::number(balance),
+                Cell::number(account.held.0),
+                Cell::text(status),
+                Cell::number(account.last_entry.number()),
+                Cell::number(header.shard.0),
+                Cell::number(header.height),
+                Cell::number(header.time_ms),
+            ])?;
+            writeln!(self.csv, "{id},{balance},{status}")?;
+            self.total += i128::from(balance);
+            self.not_open += usize::from(account.status != AccountStatus::Open);
+        }
+        let (position, heads) = (ledger.position()?, ledger.stream_heads().collect());
+        self.states.insert(header.shard, State { time_ms: header.time_ms, position, heads });
+        Ok(())
+    }
+
+    /// Gives the files their names, and adds to an answer what they are good for.
+    pub fn finish(self, folder: &Path, network: &Network, answer: Answer) -> Result<Answer> {
+        let is_one_moment = self.is_one_moment();
+        let Self { only, table, csv, states, total, not_open } = self;
+        let positions = Vec::from_iter(states.values().map(|it| it.position.clone()));
+        let is_all = only.is_none() && positions.len() == network.shards().len();
+        let totals = is_all.then(|| reconcile(network, &positions)).transpose()?;
+        let (_, rows) = table.finish()?;
+        let times = || states.values().map(|it| it.time_ms);
+        let (first, last) = (times().min().unwrap_or(0), times().max().unwrap_or(0));
+        let when =
+            if first == last { date(last) } else { format!("{} to {}", date(first), date(last)) };
+        let mut text = format!(
+            "balances.parquet has {} with {}, as of each shard's latest block: {when}.\n",
+            count(rows as usize, "account"),
+            money(total)
+        );
+        if !is_one_moment {
+            text += "These figures are not one moment's: shards had messages on their way, so a \
+                     transfer may have applied on only some of its shards.\n";
+        }
+        let is_written = is_all && is_one_moment;
+        text += &match &totals {
+            None => format!("There is no {CSV}, since that needs every account of the network."),
+            Some(totals) if !is_written => format!(
+                "The network has {}, with {} in flight. There is no {CSV}: for that, stop all \
+                 payments, wait 30 s, and export again.",
+                money(totals.total.0.into()),
+                money(totals.in_flight)
+            ),
+            Some(totals) => {
+                let file = csv.into_inner()?;
+                file.as_file().sync_all()?;
+                file.persist(folder.join(CSV))?;
+                format!(
+                    "{CSV} has them for --opening-csv: all of the network's money, with nothing in \
+                     flight. Of that, {} is held for undecided transfers. Frozen or closed: {}.",
+                    money(totals.held),
+                    count(not_open, "account")
+                )
+            }
+        };
+        let states = states.iter().map(|(shard, State { time_ms, position, .. })| {
+            json!({ "shard": shard, "height": position.height, "time_ms": time_ms })
+        });
+        let json = json!({
+            "accounts": rows, "not_open": not_open, "total": total, "one_moment": is_one_moment,
+            "in_flight": totals.map(|it| it.in_flight), "states": Vec::from_iter(states),
+            "file": is_written.then(|| folder.join(CSV).to_string_lossy().into_owned()),
+        });
+        Ok(answer.paragraph(text).field("closing", json))
+    }
+
+    fn is_one_moment(&self) -> bool {
+        self.states.iter().all(|(sender, sent)| {
+            self.states.iter().all(|(receiver, taken)| {
+                sent.heads[receiver.index()].sent == taken.heads[sender.index()].received
+            })
+        })
+    }
+}
+
+fn name(status: AccountStatus) -> &'static str {
+    match status {
+        AccountStatus::Unknown => "unknown",
+        AccountStatus::Open => "open",
+        AccountStatus::Frozen => "frozen",
+        AccountStatus::Closed => "closed",
+    }
+}

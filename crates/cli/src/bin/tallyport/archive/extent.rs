@@ -1,0 +1,64 @@
+//! Which blocks an export has, so that the next one can have exactly the others.
+//!
+//! Block time can step back. So a block that comes after an export may be dated within its period,
+//! and a time alone cannot say where the next one begins. A time and each shard's open segment can.
+
+use std::{collections::BTreeMap, fs, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tallyport::durable;
+use tallyport_protocol::{CooperativeId, Digest, ShardId, format};
+
+pub const FILE: &str = "export.json";
+
+/// An export, with those that it follows, has each block that is dated in its period, and is in a segment that had ended.
+#[derive(Serialize, Deserialize)]
+pub struct Extent {
+    pub format: u32,
+    pub network: Digest,
+    pub cooperative: Option<CooperativeId>,
+    /// The start of the first export's period.
+    pub from_ms: u64,
+    pub until_ms: u64,
+    /// Each shard's first segment that had not ended.
+    pub open_segments: BTreeMap<ShardId, u64>,
+}
+
+impl Extent {
+    pub fn read(folder: &Path) -> Result<Self> {
+        let path = folder.join(FILE);
+        let read = || {
+            let json: serde_json::Value = serde_json::from_slice(&fs::read(&path)?)?;
+            format::check(json["format"].as_u64().and_then(|it| it.try_into().ok()).unwrap_or(1))?;
+            anyhow::Ok(serde_json::from_value(json)?)
+        };
+        read().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    pub fn write(&self, folder: &Path) -> Result<()> {
+        Ok(durable::replace(&folder.join(FILE), &serde_json::to_vec(self)?)?)
+    }
+
+    /// Whether it has a block with this time, of a segment below `end`.
+    pub fn has(&self, shard: ShardId, end: u64, time_ms: u64) -> bool {
+        end <= self.open_segments[&shard] && time_ms < self.until_ms
+    }
+
+    /// Refuses to follow an export of other things.
+    pub fn check_same(&self, earlier: &Self) -> Result<()> {
+        ensure!(self.network == earlier.network, "--after names an export of another network");
+        ensure!(
+            self.cooperative == earlier.cooperative
+                && self.open_segments.keys().eq(earlier.open_segments.keys()),
+            "--after names an export of other shards or cooperatives: give the same flags"
+        );
+        Ok(())
+    }
+
+    /// Whether it reaches as far as another, in time and in every shard.
+    pub fn reaches(&self, earlier: &Self) -> bool {
+        let mut segments = self.open_segments.values().zip(earlier.open_segments.values());
+        self.until_ms >= earlier.until_ms && segments.all(|(own, other)| own >= other)
+    }
+}

@@ -1,0 +1,64 @@
+//! An export's closing balances have every account, and open a new network.
+
+use std::fs;
+
+use serde_json::json;
+use tallyport_protocol::{AccountChange, Action};
+
+use super::{
+    export::query,
+    past::{Past, days_ago, transfer},
+};
+use crate::harness::{OPENING, Scratch, TWO_SHARDS, eventually};
+
+#[test]
+fn every_account_is_there_with_its_status_and_only_one_moments_figures_can_open_a_network() {
+    let scratch = Scratch::new();
+    let folder = scratch.create_shards(2, |_| {});
+    let total = folder.network().genesis().total.0;
+    let [mut even, mut odd] = [0, 1].map(|shard| Past::of(folder.clone(), shard));
+    let freeze = Action::Account("3:5".parse().unwrap(), AccountChange::Freeze);
+    even.block(days_ago(2), [transfer("2:7", &["4:9"], 5, "")]);
+    odd.block(days_ago(2), [freeze]);
+    _ = [&even, &odd].map(Past::snapshot);
+    let closing = &scratch.json("archive export --out out", 0)["closing"];
+    assert_eq!([&closing["total"], &closing["not_open"]], [total, 1]);
+    let sql = "select account, balance, status from 'balances.parquet' \
+        where balance != 1000000 or status != 'open' order by account";
+    let changed = json!([
+        ["2:7", OPENING - 5, "open"],
+        ["3:5", OPENING, "frozen"],
+        ["4:9", OPENING + 5, "open"]
+    ]);
+    assert_eq!(query(&scratch, "out", sql), changed);
+    let csv = fs::read_to_string(scratch.path("out/closing.csv")).unwrap();
+    assert_eq!(csv.lines().count() as u64, 1 + total / OPENING);
+    assert!(csv.starts_with("account,balance,status\n") && csv.contains("\n3:5,1000000,frozen\n"));
+
+    let has = |name: &str| scratch.path(&format!("out/{name}")).exists();
+    scratch.run("archive export --out out --shard 0").exits(0).says("There is no closing.csv");
+    assert!(has("balances.parquet") && !has("closing.csv"));
+    scratch.run("archive export --out out --until 2020-01-01").exits(0);
+    assert!(!has("balances.parquet"));
+
+    even.send(days_ago(1), transfer("2:7", &["1:9"], 5, ""));
+    even.snapshot();
+    scratch.run("archive export --out out").exits(0).says("not one moment's");
+    assert!(has("balances.parquet") && !has("closing.csv"));
+}
+
+#[test]
+fn a_network_that_has_come_to_rest_is_carried_into_a_new_one() {
+    let (old, new) = (Scratch::new(), Scratch::new());
+    let dev = old.dev(&format!("{TWO_SHARDS} --no-gateways"));
+    old.json("transfer --from 1:7=12.50 --to 2:9=12.50", 0);
+    let closing = old.path("out/closing.csv");
+    eventually("the shards are at rest", || {
+        old.json("archive export --balances-only --live --out out", 0);
+        closing.exists()
+    });
+    drop(dev);
+    let _dev = new.dev(&format!("--shards 1 --no-gateways --opening-csv {}", closing.display()));
+    let balances = ["1:7", "2:9", "3:19"].map(|account| new.balance(account).0);
+    assert_eq!(balances, [OPENING - 1_250, OPENING + 1_250, OPENING]);
+}

@@ -1,0 +1,41 @@
+//! Which format stored data is in.
+//!
+//! | What | Names its format by |
+//! |---|---|
+//! | A replica's `data/`, a gateway's `data/`, `client/`, a payroll's record, a store's `backup/` | An empty file, [`MARK`] |
+//! | A segment, a receipt, a file from `archive rebuild` | Its first line, such as `tallyport segment 1` |
+//! | A manifest, a plan, a part | Its `version` |
+//!
+//! Whatever names none is of format 1. A mark is a name and not contents, so no damage to a file can change it.
+//! Whoever converts a folder adds the later mark first. Nothing of a later format is read, repaired or replaced.
+
+/// The format of all that is stored. A test holds each format to its bytes.
+pub const FORMAT: u32 = 1;
+
+/// The name of the empty file which says that a folder is of [`FORMAT`].
+pub const MARK: &str = "format-1";
+
+/// Something was written by a later version of this program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("it is of format {0}, and this program reads only format {FORMAT}: use a later tallyport")]
+pub struct LaterFormat(pub u32);
+
+/// Refuses a format that is later than this program's.
+pub fn check(format: u32) -> Result<(), LaterFormat> {
+    if format > FORMAT { Err(LaterFormat(format)) } else { Ok(()) }
+}
+
+/// Refuses a file's name if it is the mark of a later format.
+pub fn check_name(name: &str) -> Result<(), LaterFormat> {
+    name.strip_prefix("format-").and_then(|number| number.parse().ok()).map_or(Ok(()), check)
+}
+
+/// Refuses bytes that begin with the line `tallyport KIND N`, if `N` is a later format.
+pub fn check_first_line(kind: &str, bytes: &[u8]) -> Result<(), LaterFormat> {
+    let named = || {
+        let rest = bytes.strip_prefix(format!("tallyport {kind} ").as_bytes())?;
+        let end = rest.iter().take(8).position(|&byte| byte == b'\n')?;
+        str::from_utf8(&rest[..end]).ok()?.parse().ok()
+    };
+    named().map_or(Ok(()), check)
+}

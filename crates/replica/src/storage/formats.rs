@@ -1,0 +1,226 @@
+//! Holds [`FORMAT`] and [`WIRE_VERSION`] to the bytes that they stand for.
+//!
+//! A test here fails when such bytes change. Then raise the version, and add a line for it. Change a
+//! line only if nothing but a name in the code has changed, or if its version was never released.
+
+use std::{fmt::Debug, sync::Arc};
+
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tallyport_archive::Segment;
+use tallyport_ledger::Ledger;
+use tallyport_protocol::{
+    AccountChange, AccountId, Action, Amount, Block, BlockDecisions, Certificate, Certified,
+    Domain, Finality, Header, Inputs, Keyring, Leg, Manifest, Network, Opening, Request, RequestId,
+    Rules, ShardId, Transfer, Verified, WIRE_VERSION, decode_first,
+    format::FORMAT,
+    wire::{ToClient, ToReplica},
+};
+
+use super::recovery::{Identity, Record, save_snapshot};
+use crate::host::messages::PeerMessage;
+
+/// For each format: the digests of headers, snapshots, the log's records, and segments.
+const STORED: &[(u32, [&str; 4])] =
+    &[(1, ["5fe2c3af1838f60e", "3fdbc82233dc4772", "5184e5e5a4e69301", "fe2f56ac6a47825e"])];
+
+/// For each wire version: those of what replicas must agree on, and of the three kinds of message.
+const SAID: &[(u8, [&str; 4])] = &[
+    (5, ["05c0907023ad07a9", "07c4fc794355dd17", "0cf3c73daf25a1b5", "5d940a277040a0cc"]),
+    (6, ["05c0907023ad07a9", "07c4fc794355dd17", "35afe6205adb11ff", "abe2942d8deba836"]),
+];
+
+#[test]
+fn what_is_stored_changes_only_with_its_format() {
+    let Script { headers, snapshots, records, segments, .. } = Script::run();
+    let records = (records, layout(|_: Record| String::new()));
+    let found = [digest(&headers), digest(&snapshots), digest(&records), digest(&segments)];
+    assert_eq!(STORED.last(), Some(&(FORMAT, found.each_ref().map(String::as_str))));
+}
+
+#[test]
+fn what_is_said_changes_only_with_the_wire_version() {
+    fn show(message: impl Debug) -> String {
+        format!("{message:?}")
+    }
+    let Script { headers, snapshots, .. } = Script::run();
+    let found = [
+        digest(&(headers, snapshots)),
+        digest(&layout::<PeerMessage>(show)),
+        digest(&layout::<ToReplica>(show)),
+        digest(&layout::<ToClient>(show)),
+    ];
+    assert_eq!(SAID.last(), Some(&(WIRE_VERSION, found.each_ref().map(String::as_str))));
+}
+
+fn digest(value: &impl BorshSerialize) -> String {
+    format!("{:.16}", Domain::new("tallyport formats").hash(value).to_string())
+}
+
+/// What an enum's decoder makes of zeros, with each byte changed in turn. So no list of messages has
+/// to be kept. A change that makes the value longer stays, which leads into lists and options.
+fn layout<T: BorshDeserializeBounded>(show: impl Fn(T) -> String) -> Vec<Option<(usize, String)>> {
+    let read = |bytes: &[u8]| {
+        let mut rest = bytes;
+        let value = decode_first(&mut rest).ok()?;
+        Some((bytes.len() - rest.len(), digest(&show(value))))
+    };
+    let mut seen = Vec::new();
+    for variant in 0..=u8::MAX {
+        let mut bytes = vec![0; 16 << 10];
+        bytes[0] = variant;
+        let Some((mut length, _)) = *seen.push_mut(read(&bytes)) else { continue };
+        let mut at = 1;
+        while at < length {
+            let mut with = |byte| {
+                bytes[at] = byte;
+                read(&bytes)
+            };
+            let is_tag = with(u8::MAX).is_none();
+            let tried = Vec::from_iter((1..=if is_tag { 32 } else { 1 }).map(with));
+            // The upper bytes of a list's length add a multiple of 256.
+            let longer = tried[0]
+                .as_ref()
+                .map(|it| it.0)
+                .filter(|&it| it > length && (it - length) % 256 != 0);
+            (bytes[at], length) = longer.map_or((0, length), |longer| (1, longer));
+            seen.extend(tried);
+            at += 1;
+        }
+    }
+    seen
+}
+
+/// Three shards that go through every kind of request, and all that they write.
+struct Script {
+    network: Arc<Network>,
+    keys: Keyring,
+    rng: ChaCha8Rng,
+    now_ms: u64,
+    ledgers: Vec<Ledger>,
+    /// Each shard's blocks of its open segment.
+    open: [Vec<BlockDecisions>; 3],
+    headers: Vec<Header>,
+    snapshots: Vec<Vec<u8>>,
+    records: Vec<Record>,
+    segments: Vec<Vec<u8>>,
+}
+
+impl Script {
+    fn run() -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(0);
+        let opening = Opening::Generated { accounts_per_cooperative: 10, balance: Amount(1_000) };
+        // Every rule is spelled out, since a new network's defaults are no part of the format.
+        let rules = Rules {
+            member_limit: 1 << 16,
+            block_weight: 32_768,
+            stream_weight: 100_000,
+            remembered_ids: 16,
+            id_limit: 1 << 23,
+            outage_grace_ms: 60_000,
+            vote_deadline_ms: 5_000,
+            silence_limit_ms: 3_000,
+            id_lead_ms: 10_000,
+            segment_bytes: 2_048,
+            retention_days: 3_653,
+            standing_vote_ms: 1_500,
+        };
+        let (manifest, keys) = Manifest::generate(3, 6, opening, rules, 1, &mut rng);
+        let network = Arc::new(Network::new(manifest).unwrap());
+        let genesis = |shard| Ledger::genesis(network.clone(), shard, None).unwrap();
+        let ledgers = network.shards().map(genesis).collect();
+        let (open, headers, snapshots, records, segments) = Default::default();
+        let now_ms = 1_800_000_000_000;
+        let mut script = Self {
+            network,
+            keys,
+            rng,
+            now_ms,
+            ledgers,
+            open,
+            headers,
+            snapshots,
+            records,
+            segments,
+        };
+        for round in 0..200 {
+            // Shard 2 has an outage, and at the end there is time to forget ids.
+            script.now_ms += if round < 150 { 200 } else { 5_000 };
+            let is_up = |shard: &u32| *shard < 2 || !(60..100).contains(&round);
+            (0..3).filter(is_up).for_each(|shard| script.block(shard, round));
+        }
+        assert!(script.ledgers[0].catalog().open_segment() > 16, "a segment must carry an index");
+        script
+    }
+
+    fn block(&mut self, own: u32, round: u32) {
+        let (shard, place) = (ShardId(own as u16), own as usize);
+        let request = Request::new(
+            AccountId::new(own, 0).cooperative,
+            RequestId::new(self.now_ms, &mut self.rng),
+            30_000,
+            action(own, round),
+        );
+        let signed = request.sign(&self.network, |it| self.keys.cooperatives.get(it.0 as usize));
+        let others = self.ledgers.iter().filter(|it| it.header().shard != shard);
+        let slices = others.map(|it| it.slice(shard, u32::MAX, &self.certify(it.header())));
+        let deliveries = slices.map(|slice| slice.delivery).collect();
+        let inputs = Inputs { deliveries, requests: vec![signed.unwrap()], ..Inputs::default() };
+        let (ledger, verified) = (&self.ledgers[place], Verified::vouched_by_quorum(&inputs));
+        let draft = ledger.settled().execute(ledger.header().view + 1, self.now_ms, verified);
+        let (header, certificate) = (draft.header().clone(), self.certify(draft.header()));
+        let certified = Certified { header: header.clone(), certificate: certificate.clone() };
+        let decisions = self.ledgers[place].finalize(draft);
+        self.snapshots.push(save_snapshot(&certified, &self.ledgers[place]).into());
+
+        let (filing, open) = (decisions.filing.clone(), &mut self.open[place]);
+        let block = decisions.with_finality(Finality { ancestors: Vec::new(), certified });
+        open.extend((!block.decisions.is_empty()).then_some(block));
+        if let Some(closing) = filing.closing {
+            let segment = Segment::build(&self.network, filing.segment, open, &closing.indexes);
+            self.segments.push(segment.bytes().to_vec());
+            open.clear();
+        }
+        let block = Arc::new(Block { header: header.clone(), inputs });
+        self.records.extend([
+            Record::Block(block.clone()),
+            Record::Landmark(block, certificate.clone()),
+            Record::Final { view: header.view, block: header.digest(), certificate },
+            Record::Owner(Identity::of(&self.network, shard.replica(3))),
+        ]);
+        self.headers.push(header);
+    }
+
+    fn certify(&self, header: &Header) -> Certificate {
+        let vote = header.finalize_vote().digest(&self.network);
+        let key = |index: usize| &self.keys.replicas[header.shard.index() * 7 + index];
+        Certificate { signers: 0b1_1111, signatures: std::array::from_fn(|it| key(it).sign(&vote)) }
+    }
+}
+
+fn action(own: u32, round: u32) -> Action {
+    let leg = |ahead: u32, member, amount| Leg {
+        account: AccountId::new((own + ahead) % 6, member),
+        amount: Amount(amount),
+    };
+    let pay = |debits: Vec<Leg>, credits: Vec<Leg>, full_vote| {
+        let (debits, credits) = (debits.into(), credits.into());
+        Action::Transfer(Transfer { debits, credits, reference: format!("Nº {round}"), full_vote })
+    };
+    let change = |member, change| Action::Account(AccountId::new(own, member), change);
+    match round % 12 {
+        0 => pay(vec![leg(0, 1, 5)], vec![leg(3, 2, 5)], false),
+        1 => pay(vec![leg(0, 1, 7)], vec![leg(1, 2, 3), leg(2, 5, 4)], false),
+        2 => change(5, AccountChange::Freeze),
+        3 => pay(vec![leg(0, 2, 9)], vec![leg(1, 1, 9)], true),
+        4 => pay(vec![leg(0, 3, 2), leg(1, 3, 1)], vec![leg(2, 4, 3)], false),
+        5 => pay(vec![leg(0, 4, 1)], vec![leg(1, 5, 1)], false),
+        6 => pay(vec![leg(0, 4, 1 << 20)], vec![leg(1, 4, 1 << 20)], false),
+        7 => change(5, AccountChange::Unfreeze),
+        8 => change(100 + round, AccountChange::Open),
+        9 => pay(vec![leg(0, 6, 1)], vec![leg(2, 99, 1)], false),
+        10 => change(98 + round, AccountChange::Close),
+        _ => pay(vec![leg(0, 7, 2)], vec![leg(2, 7, 2)], false),
+    }
+}
