@@ -187,6 +187,10 @@ measurements or bugs, and decides nothing.
 | [A payroll's ids are valid only until block time next steps back](ids-bound-to-an-era.md) | In force |
 | [One reader takes files as spreadsheets save them, and refuses what has two readings (W25, W26, U1)](files-that-people-bring.md) | In force |
 | [A network is deployed with no trusted dealer of keys](deploying-without-a-dealer.md) | In force |
+| [A shard is spread over regions and sites first, and load comes second (H26, W37)](the-widest-spread.md) | In force |
+| [An output replaces only its own kind, and a run first clears its receipt files (L20, W33)](outputs-and-earlier-files.md) | In force |
+| [`--timeout` bounds the whole command (T29)](one-deadline.md) | In force |
+| [Restoring, retiming and choosing a store keep what a party has (L21, L22, H29)](what-a-party-keeps.md) | In force |
 | [A shard is up if three leaders make new final blocks](a-shards-pulse.md) | In force |
 | [The console believes no replica](the-console.md) | In force |
 

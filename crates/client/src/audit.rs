@@ -114,7 +114,7 @@ impl Client {
                 let ledger = self.state(shard).await?;
                 Ok::<_, Error>(self.compute(move || ledger.position()).await?)
             })
-            .buffered(SHARDS_AT_ONCE);
+            .buffer_unordered(SHARDS_AT_ONCE);
         let (mut positions, mut outage) = (Vec::new(), None);
         while let Some(checked) = checks.next().await {
             match checked {
@@ -129,6 +129,7 @@ impl Client {
                 Err(error) => return Err(error),
             }
         }
+        positions.sort_by_key(|position| position.shard);
         outage.map_or_else(|| Ok(audit::reconcile(&self.network, &positions)?), Err)
     }
 

@@ -64,6 +64,29 @@ impl<'a> Location<'a> {
         }
     }
 
+    /// Those of a shell's variables that go with a URL, to be saved for a process that has none. They must
+    /// have lasting keys: without any, a shell that has merely lost them would send this machine's role to Amazon.
+    pub fn lasting_variables(
+        shell: impl IntoIterator<Item = (String, String)>,
+    ) -> Result<BTreeMap<String, String>, &'static str> {
+        use AmazonS3ConfigKey::{AccessKeyId, SecretAccessKey, SkipSignature, Token};
+        let key_of = |name: &str| name.to_ascii_lowercase().parse::<AmazonS3ConfigKey>().ok();
+        let mut variables = BTreeMap::from_iter(shell);
+        variables.retain(|name, it| {
+            name.starts_with("AWS_") && key_of(name).is_some() && !it.is_empty()
+        });
+        let value =
+            |key| variables.iter().find(|(name, _)| key_of(name) == Some(key)).map(|it| it.1);
+        if value(Token).is_some() {
+            return Err("the keys in the environment are a session's, and would expire");
+        }
+        let has_keys = value(AccessKeyId).and(value(SecretAccessKey)).is_some();
+        if !has_keys && value(SkipSignature).is_none_or(|it| it != "true") {
+            return Err("the environment lacks AWS_ACCESS_KEY_ID or AWS_SECRET_ACCESS_KEY");
+        }
+        Ok(variables)
+    }
+
     /// An error never quotes the file, which has secrets.
     pub(super) fn open(self) -> Result<Arc<dyn ObjectStore>, String> {
         match self {

@@ -29,7 +29,7 @@ pub struct Change {
 
 impl Change {
     /// All that differs between two manifests that have one id.
-    pub(super) fn all(old: &Network, new: &Network) -> Vec<Self> {
+    pub fn all(old: &Network, new: &Network) -> Vec<Self> {
         let pairs = old.manifest().replicas.iter().zip(&new.manifest().replicas);
         let moves = pairs.flat_map(|(old, new)| {
             [("address", &old.address, &new.address), ("site", &old.site, &new.site)]

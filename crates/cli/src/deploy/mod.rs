@@ -18,6 +18,7 @@ mod part;
 pub mod party;
 mod placement;
 mod plan;
+mod restoring;
 mod rules;
 mod spread;
 mod supervisor;
@@ -36,6 +37,7 @@ pub use self::{
     part::{Holder, Part, assemble},
     placement::Seat,
     plan::Plan,
+    restoring::{Restored, restore},
     supervisor::{Setback, Supervisor},
     survival::Survival,
     timing::MAX_ROUND_TRIP_MS,

@@ -1,4 +1,4 @@
-//! One party's folder: making its keys, joining the network, and coming back from a lost disk.
+//! One party's folder: making its keys, and joining the network.
 //!
 //! A replica with a new, empty log may vote at once, since it has never voted. One that lost its
 //! log may not, since it could contradict itself. So a log is made only together with a key that is
@@ -7,12 +7,11 @@
 //! | | Keys | Log |
 //! |---|---|---|
 //! | [`make_keys`] | New, so in no existing manifest | New |
-//! | [`restore`] | From a backup | None, even if the backup has one |
+//! | [`restore`](super::restore) | From a backup | None, even if the backup has one |
 //! | Copying a backup by hand | From the backup | Refused, as not the [original] |
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs,
     path::{Path, PathBuf},
 };
 
@@ -27,14 +26,11 @@ use super::{
 use crate::{
     durable,
     folder::{
-        AUDITOR_KEY, BUCKET, JOINED, MANIFEST, NetworkFolder, OPENING, PART, cooperative_key,
-        creation::{self, sync_folder, write_file, write_key},
+        AUDITOR_KEY, JOINED, MANIFEST, NetworkFolder, OPENING, PART, cooperative_key,
+        creation::{self, write_file, write_key},
         read_joined, read_opening, replica_folder,
     },
 };
-
-/// The files of a replica's folder that are not its data.
-const REPLICA_FILES: [&str; 2] = ["key", "replica.toml"];
 
 /// Creates a party's folder with a new key for each of `holders`. Returns the path of its part.
 pub fn make_keys(dir: &Path, plan: &Plan, holders: &BTreeSet<Holder>) -> Result<PathBuf> {
@@ -138,6 +134,14 @@ pub fn join(
         ensure!(followed.digest() == part.plan, "the manifest departs from the plan");
     }
     network.shards().try_for_each(|shard| consent.check(last.as_ref(), network, shard))?;
+    // A true move back to the plan's places can come by itself.
+    let has_moved = |it: &Network| Plan::of(it.manifest()).digest() != part.plan;
+    ensure!(
+        has_moved(network)
+            || last.iter().all(|it| !has_moved(it) || it.timing() == network.timing()),
+        "the manifest changes the timing, and also undoes every move since the plan. Have it \
+         assembled again where the manifest in force lies, or with a copy of that as --out"
+    );
     followed.check().context("the manifest")?;
     timing::check(network)?;
     check_own_machines(dir, &followed.replicas)?;
@@ -170,7 +174,7 @@ pub fn join(
 }
 
 /// The places whose keys a party's folder has. Its part does not show which replicas have moved since.
-fn holders_in(dir: &Path, part: &Part, network: &Network) -> Vec<Holder> {
+pub(super) fn holders_in(dir: &Path, part: &Part, network: &Network) -> Vec<Holder> {
     let replicas = network.manifest().replicas.iter().map(|replica| replica.id);
     let here = replicas.filter(|&id| replica_folder(dir, id).exists()).map(Holder::Replica);
     part.holders().filter(|holder| !matches!(holder, Holder::Replica(_))).chain(here).collect()
@@ -203,38 +207,4 @@ pub fn admit_replica(replica: &Path) -> Result<Option<Renewal>> {
     NetworkFolder::open(&dir.canonicalize()?)?;
     original::vouch(replica)?;
     Ok(Some(Renewal::start(vec![replica.to_owned()])))
-}
-
-/// Creates a party's folder from a copy of it, with its keys and settings and none of its data.
-pub fn restore(dir: &Path, backup: &Path) -> Result<NetworkFolder> {
-    let part = Part::read(&backup.join(PART))?;
-    let network = read_joined(backup)?
-        .with_context(|| format!("{} has not joined a network", backup.display()))?;
-    let holders = holders_in(backup, &part, &network);
-    ensure!(!holders.is_empty(), "{} has no keys", backup.display());
-    let copy = |from: &Path, to: &Path| {
-        let bytes = fs::read(from).with_context(|| format!("cannot read {}", from.display()))?;
-        anyhow::Ok(write_file(to, &bytes, 0o600)?)
-    };
-    let copy_named = |name: &str| copy(&backup.join(name), &dir.join(name));
-    creation::create(dir, "copy of the keys", || {
-        for holder in holders {
-            match holder {
-                Holder::Auditor => copy_named(AUDITOR_KEY)?,
-                Holder::Cooperative(id) => {
-                    copy(&cooperative_key(backup, id), &cooperative_key(dir, id))?;
-                }
-                Holder::Replica(id) => {
-                    let (from, to) = (replica_folder(backup, id), replica_folder(dir, id));
-                    fs::create_dir(&to)?;
-                    REPLICA_FILES.iter().try_for_each(|it| copy(&from.join(it), &to.join(it)))?;
-                    sync_folder(&to)?;
-                }
-            }
-        }
-        let optional = [OPENING, BUCKET].into_iter().filter(|name| backup.join(name).exists());
-        copy(&backup.join(JOINED), &dir.join(MANIFEST))?;
-        [PART, JOINED].into_iter().chain(optional).try_for_each(copy_named)
-    })?;
-    NetworkFolder::open(dir)
 }

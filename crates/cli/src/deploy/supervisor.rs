@@ -1,8 +1,8 @@
 //! Keeping one machine's replicas running.
 
-use std::{collections::BTreeMap, path::Path, time::Duration};
+use std::{collections::BTreeMap, fs, io, path::Path, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use tallyport_protocol::ReplicaId;
 use tokio::{
     signal::unix::{Signal, SignalKind, signal},
@@ -19,6 +19,9 @@ use crate::{
 /// the longest pause.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+
+/// A file in a replica's folder, which says that its next end is wanted.
+const PLANNED: &str = "restarting";
 
 /// The replicas whose folders are on this machine. They stop when it is dropped.
 pub struct Supervisor {
@@ -62,11 +65,25 @@ impl Supervisor {
         lock(folder).is_err()
     }
 
+    /// Tells the folder's supervisor that a replica is about to be ended on purpose.
+    pub fn announce_restart(folder: &NetworkFolder, replica: ReplicaId) -> io::Result<()> {
+        fs::write(folder.replica_path(replica).join(PLANNED), "")
+    }
+
     /// Supervises until the next setback. It may be cancelled.
     pub async fn next_setback(&mut self) -> Setback {
         loop {
             if let Some(exit) = self.local.next_exit() {
-                return self.schedule(exit.replica, exit.into());
+                let (replica, folder) = (exit.replica, self.local.folder());
+                let is_planned =
+                    fs::remove_file(folder.replica_path(replica).join(PLANNED)).is_ok();
+                // One that was killed has no last words.
+                let cause = if is_planned && exit.last_words.is_empty() {
+                    anyhow!("replica {replica} was stopped for a planned restart")
+                } else {
+                    exit.into()
+                };
+                return self.schedule(replica, cause);
             }
             let next = self.due.iter().map(|(&replica, &due)| (due, replica)).min();
             let is_due = async {

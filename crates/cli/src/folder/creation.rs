@@ -14,8 +14,8 @@ use anyhow::{Context, Result, ensure};
 use tallyport_protocol::SecretKey;
 
 use super::{
-    AUDITOR_KEY, BUCKET, COOPERATIVES, FolderLock, JOINED, LOGS, MANIFEST, OPENING, PART,
-    REPLICA_FOLDERS, UNFINISHED,
+    AUDITOR_KEY, BUCKET, CLIENT, CONSOLE, COOPERATIVES, FolderLock, GATEWAYS, JOINED, LOGS,
+    MANIFEST, OPENING, PART, REPLICA_FOLDERS, UNFINISHED,
 };
 use crate::durable::PARTIAL;
 
@@ -80,7 +80,7 @@ fn fill_marked(path: &Path, fill: impl FnOnce() -> Result<()>) -> Result<()> {
 
 /// Removes only what creation writes, and the mark last.
 fn discard_unfinished(path: &Path) {
-    for name in [COOPERATIVES, REPLICA_FOLDERS, LOGS] {
+    for name in [COOPERATIVES, REPLICA_FOLDERS, LOGS, GATEWAYS, CONSOLE, CLIENT] {
         let _ = fs::remove_dir_all(path.join(name));
     }
     let entries = fs::read_dir(path).into_iter().flatten().flatten();

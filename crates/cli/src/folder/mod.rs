@@ -46,6 +46,9 @@ pub(crate) const PART: &str = "part.toml";
 pub(crate) const JOINED: &str = "joined.toml";
 const COOPERATIVES: &str = "cooperatives";
 pub(crate) const REPLICA_FOLDERS: &str = "replicas";
+pub(crate) const CLIENT: &str = "client";
+pub(crate) const CONSOLE: &str = "console";
+pub(crate) const GATEWAYS: &str = "gateways";
 const LOGS: &str = "logs";
 const UNFINISHED: &str = "unfinished";
 
@@ -65,6 +68,12 @@ impl NetworkFolder {
     /// Whether a network was created at `path`.
     pub fn exists(path: &Path) -> bool {
         path.join(MANIFEST).exists() && !path.join(UNFINISHED).exists()
+    }
+
+    /// Whether this file is a manifest that a network's folder runs on.
+    pub fn is_own(file: &Path) -> bool {
+        [MANIFEST, JOINED].iter().any(|name| file.ends_with(name))
+            && [REPLICA_FOLDERS, COOPERATIVES].iter().all(|it| file.with_file_name(it).is_dir())
     }
 
     /// Opens a folder and checks its manifest. In a party's folder that must be the one that it joined.
@@ -140,23 +149,28 @@ impl NetworkFolder {
 
     /// The folder in which the command remembers things between calls.
     pub fn client_path(&self) -> PathBuf {
-        self.path.join("client")
+        self.path.join(CLIENT)
     }
 
     /// The folder of a cooperative's gateway.
     pub fn gateway_path(&self, id: CooperativeId) -> PathBuf {
-        self.path.join("gateways").join(id.to_string())
+        self.path.join(GATEWAYS).join(id.to_string())
     }
 
     /// The folder of the console that acts for one cooperative, or else for all who have keys here.
     pub fn console_path(&self, only: Option<CooperativeId>) -> PathBuf {
-        let all = self.path.join("console");
+        let all = self.path.join(CONSOLE);
         only.map_or(all.clone(), |id| all.join(id.to_string()))
     }
 
     /// The auditor's key, and those of the cooperatives that have theirs here.
     pub fn credentials_at_hand(&self) -> Result<Credentials> {
         self.with_auditor(self.cooperatives_at_hand())
+    }
+
+    /// A cooperative whose key is here, if the auditor's is not.
+    pub fn stand_in_for_auditor(&self) -> Option<CooperativeId> {
+        self.cooperatives_at_hand().next().filter(|_| !self.path.join(AUDITOR_KEY).exists())
     }
 
     /// The cooperatives that have their keys here.

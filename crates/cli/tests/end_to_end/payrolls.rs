@@ -200,7 +200,7 @@ fn a_line_is_not_called_aborted_without_its_fence() {
     write(&scratch, "0:1,1:1,100\n0:1,1:99,20\n");
     assert_eq!(scratch.json(BY_LINE, 1)["aborted"], 1);
     let _stall = Stall::begin(&scratch);
-    let answer = scratch.json(&format!("{BY_LINE} --timeout 3"), 3);
+    let answer = scratch.json(&format!("{BY_LINE} --timeout 15"), 3);
     assert_ne!(answer["lines"][1]["outcome"], "aborted");
 }
 
@@ -224,7 +224,7 @@ fn nor_does_an_earlier_runs_receipt_of_that_abort_stay() {
     assert_eq!(kept(), [true; 3]);
 
     let stall = Stall::begin(&scratch);
-    run_both("--retry-declined --timeout 3", 3);
+    run_both("--retry-declined --timeout 15", 3);
     assert_eq!(kept(), [true, false, false]);
 
     drop(stall);
@@ -301,7 +301,7 @@ fn a_request_that_expired_while_nobody_ran_it_is_replaced() {
     write(&scratch, "0:1,1:1,100\n");
     // The replicas that are given the request lose it when they stop.
     let stall = Stall::begin(&scratch);
-    let unknown = scratch.json(&format!("{AS_ONE} {NAMED} --timeout 3"), 3);
+    let unknown = scratch.json(&format!("{AS_ONE} {NAMED} --timeout 15"), 3);
     let replicas = scratch.replicas();
     replicas.folder().replicas().for_each(|id| replicas.kill(id).unwrap());
     std::mem::forget(stall);
@@ -323,7 +323,7 @@ fn an_edit_a_copy_and_a_damaged_record_are_noticed() {
     let mut dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
     write(&scratch, "0:1,1:1,100\n0:1,1:2,20\n");
     let stall = Stall::begin(&scratch);
-    scratch.json(&format!("{BY_LINE} {NAMED} --timeout 3"), 3);
+    scratch.json(&format!("{BY_LINE} {NAMED} --timeout 15"), 3);
     drop(stall);
     dev.end(Signal::TERM);
     fs::rename(scratch.path("pay.csv"), scratch.path("copy.csv")).unwrap();
@@ -556,7 +556,7 @@ fn leave_an_attempt_in_doubt(scratch: &Scratch, error: &str) -> RequestId {
     let mut dev = scratch.dev_with_clock(&format!("{ONE_SHARD} --no-gateways"), error);
     write(scratch, "0:1,1:1,100\n");
     let stall = Stall::begin(scratch);
-    let first = scratch.command_with_clock(&format!("{AS_ONE} {NAMED} --timeout 3 --json"), error);
+    let first = scratch.command_with_clock(&format!("{AS_ONE} {NAMED} --timeout 15 --json"), error);
     let id = Ran::of(first).exits(3).json()["id"].as_str().unwrap().parse().unwrap();
     let replicas = scratch.replicas();
     replicas.folder().replicas().for_each(|id| replicas.kill(id).unwrap());

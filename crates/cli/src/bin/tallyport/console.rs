@@ -75,10 +75,15 @@ pub struct Running {
 }
 
 impl Running {
-    /// Several networks may share a machine, so any free port does if the usual one is taken.
-    pub fn for_dev(folder: &NetworkFolder) -> Result<Self> {
-        let listener =
-            listen(USUAL_ADDRESS).or_else(|_| listen((Ipv4Addr::LOCALHOST, 0).into()))?;
+    /// Several networks may share a machine. So unless a port is given, only the network on the usual ports
+    /// tries the console's usual one, and else any free port does.
+    pub fn for_dev(folder: &NetworkFolder, port: Option<u16>, is_usual: bool) -> Result<Self> {
+        let at = |port| listen((Ipv4Addr::LOCALHOST, port).into());
+        let listener = match port {
+            Some(port) => at(port)?,
+            None if is_usual => listen(USUAL_ADDRESS).or_else(|_| at(0))?,
+            None => at(0)?,
+        };
         Self::start(settings(folder, None)?, listener, None)
     }
 

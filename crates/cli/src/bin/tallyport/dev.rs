@@ -54,6 +54,9 @@ pub struct Args {
     /// describes a bucket [default: DIR/archive]
     #[arg(long, value_name = "LOCATION")]
     archive: Option<String>,
+    /// The console's port [default: 8300 if --port is 7400, or else any that is free]
+    #[arg(long, value_name = "PORT")]
+    console_port: Option<u16>,
     #[command(flatten)]
     gateways: gateway::DevArgs,
 }
@@ -72,10 +75,11 @@ pub async fn run(args: Args, matches: &ArgMatches, format: Format) -> Result<Ans
     let local = LocalNetwork::start(&env::current_exe()?, &folder)?;
     let is_usual = first_port(folder.network()) == Some(USUAL_PORT);
     let gateways = Gateways::start(&folder, &args.gateways, is_usual).await?;
+    let console = Running::for_dev(&folder, args.console_port, is_usual)?;
     let json = json!({ "event": event, "network": folder.network().id() });
     say(format, format!("{word} a network of {}.", describe(&folder)), json);
 
-    let failure = interrupt.unless_raised(serve(&local, &gateways, began, format)).await;
+    let failure = interrupt.unless_raised(serve(&local, &gateways, &console, began, format)).await;
     local.stop();
     Ok(match failure {
         Some(Err(error)) => Answer::error(Verdict::Negative, error),
@@ -166,11 +170,11 @@ fn reopen(args: &Args, matches: &ArgMatches) -> Result<NetworkFolder> {
 async fn serve(
     local: &LocalNetwork,
     gateways: &Gateways,
+    console: &Running,
     began: Instant,
     format: Format,
 ) -> Result<Infallible> {
     let mut child_ended = signal(SignalKind::child())?;
-    let console = Running::for_dev(local.folder())?;
     wait_ready(local, format).await?;
     let ready = announcement(local.folder(), began.elapsed());
     console.describe(gateways.describe(ready)).print(format);

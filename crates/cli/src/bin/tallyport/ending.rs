@@ -8,14 +8,15 @@ use std::{fmt::Display, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use tallyport::durable;
 use tallyport_client::{Client, Error};
 use tallyport_protocol::{Receipt, ShardId};
 
 use crate::{
     answer::{Answer, Verdict, warn},
+    clearing::Clearing,
     layout::quoted,
     outcome,
+    output::Kind,
     question::Question,
     session::{self, Session},
 };
@@ -24,11 +25,19 @@ use crate::{
 #[derive(clap::Args)]
 #[group(id = "ending")]
 pub struct Args {
-    /// Write the certified outcome to this file, which `tallyport verify` checks offline
+    /// Write the certified outcome to this file, which `tallyport verify` checks offline. Any
+    /// earlier receipt there becomes FILE.ID.earlier
     #[arg(long, value_name = "FILE", display_order = 80)]
     receipt: Option<PathBuf>,
     #[command(flatten)]
     session: session::Args,
+}
+
+impl Args {
+    /// Clears the receipt's file, which comes before anything that can fail.
+    pub fn clear(&self, clearing: &mut Clearing, is_own: impl Fn(&Receipt) -> bool) -> Result<()> {
+        self.receipt.iter().try_for_each(|file| clearing.file(file, &is_own))
+    }
 }
 
 /// A session that waits for one outcome, and has somewhere to put the receipt if one is wanted.
@@ -94,11 +103,15 @@ pub fn left_open(error: impl Display) -> Answer {
 impl Ending {
     pub fn prepare(Args { receipt, session }: Args) -> Result<Self> {
         let session = Session::open(&session)?;
-        if let Some(path) = &receipt {
-            durable::check_replaceable(path)
-                .with_context(|| format!("cannot write a receipt to {}", path.display()))?;
-        }
+        receipt.iter().try_for_each(|file| Kind::Receipt.check(file))?;
         Ok(Self { session, receipt })
+    }
+
+    /// The same for a single request, which has a deadline even if none was given.
+    pub fn for_request(args: Args) -> Result<Self> {
+        let mut ending = Self::prepare(args)?;
+        ending.session.deadline = ending.session.deadline.or_in(ending.session.timeout);
+        Ok(ending)
     }
 
     /// Reports a verified receipt.
@@ -121,8 +134,9 @@ impl Ending {
         if self.receipt.is_none() {
             return Ok(outcome::too_late(key));
         }
-        let absence = client.absence(key).await;
-        Ok(self.save(outcome::too_late(key), question, || Ok(absence?.to_file())))
+        let absence = self.session.deadline.unless_passed(client.absence(key)).await;
+        let absence = absence.context("its certificate did not come in time");
+        Ok(self.save(outcome::too_late(key), question, || Ok(absence??.to_file())))
     }
 
     /// Writes the receipt, if that was asked for. If it cannot be written after all, the exit code still
@@ -135,12 +149,13 @@ impl Ending {
     ) -> Answer {
         let Some(path) = &self.receipt else { return answer };
         let file = path.display().to_string();
-        match bytes().and_then(|bytes| Ok(durable::replace(path, &bytes)?)) {
+        let bytes = bytes().with_context(|| format!("cannot write {file}"));
+        match bytes.and_then(|bytes| Kind::Receipt.write(path, &bytes)) {
             Ok(()) => answer.paragraph(format!("The receipt is in {file}.")).field("receipt", file),
             Err(error) => {
                 let again = self.again("lookup", question);
-                warn(format!("cannot write {file}: {error}. To try again:\n  {again}"));
-                answer.field("receipt_error", error.to_string())
+                warn(format!("{error:#}. To try again:\n  {again}"));
+                answer.field("receipt_error", format!("{error:#}"))
             }
         }
     }

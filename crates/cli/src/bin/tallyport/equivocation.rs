@@ -4,13 +4,13 @@ use std::{fs, path::Path};
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
-use tallyport::durable;
 use tallyport_client::health::ShardHealth;
 use tallyport_protocol::{Equivocation, VoteKind};
 
 use crate::{
     answer::{Answer, Verdict, keyword},
     fork,
+    output::Kind,
 };
 
 /// Adds to an answer which shards have forked and who was caught, and saves each proof in `folder` if there is one.
@@ -28,11 +28,8 @@ pub fn report(answer: Answer, shards: &[ShardHealth], folder: Option<&Path>) -> 
     let Some(folder) = folder else {
         return Ok(answer.paragraph("To save the proofs, add --proofs FOLDER."));
     };
-    for (_, name, bytes) in proofs {
-        let file = folder.join(name);
-        (fs::create_dir_all(folder).and_then(|()| durable::replace(&file, &bytes)))
-            .with_context(|| format!("cannot write {}", file.display()))?;
-    }
+    fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
+    proofs.iter().try_for_each(|(_, name, bytes)| Kind::Proof.write(&folder.join(name), bytes))?;
     Ok(answer.paragraph(format!("The proofs are in {}.", folder.display())))
 }
 

@@ -20,7 +20,7 @@ use crate::{
 };
 
 pub async fn run(AgainArgs { name, body, ending }: AgainArgs) -> Result<Answer> {
-    let ending = Ending::prepare(ending)?;
+    let ending = Ending::for_request(ending)?;
     let session = &ending.session;
     let filed = on_file(session, name, body)?;
     let filed = Vec::from_iter(filed.iter().map(|signed| Question::from(&signed.request)));
@@ -33,7 +33,8 @@ pub async fn run(AgainArgs { name, body, ending }: AgainArgs) -> Result<Answer> 
         return Err(choice(&ending, what, "lookup", filed.into_iter()));
     }
 
-    let deadline = Instant::now() + session.timeout;
+    let patience = session.deadline.left().unwrap_or(session.timeout);
+    let deadline = Instant::now() + patience;
     if let Some(own) = outsider(session, key.submitter)? {
         let client = session.connect_as(own)?;
         return Ok(foreign(key, &entries(&client, own, name, deadline).await));
@@ -53,7 +54,7 @@ pub async fn run(AgainArgs { name, body, ending }: AgainArgs) -> Result<Answer> 
     .shared();
     let found = tokio::select! {
         biased;
-        found = client.lookup(key) => found,
+        found = client.lookup_within(key, patience) => found,
         Some((theirs, entries)) = credited.clone() => return Ok(foreign(theirs, &entries)),
     };
     if let Err(Error::NeverDecided(_)) = found

@@ -4,8 +4,10 @@ mod answer;
 mod archive;
 mod audit;
 mod balance;
+mod clearing;
 mod completions;
 mod console;
+mod deadline;
 mod deploy;
 mod dev;
 mod ending;
@@ -21,6 +23,7 @@ mod memory;
 mod new_network;
 mod opening_file;
 mod outcome;
+mod output;
 mod payroll;
 mod question;
 mod replica;
@@ -39,7 +42,7 @@ use anyhow::Result;
 use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 use tallyport::private::keep_new_files_private;
 
-use crate::answer::{Answer, Format, Verdict};
+use crate::answer::{Answer, Format, Verdict, warn};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -115,23 +118,23 @@ fn main() -> ExitCode {
         keep_new_files_private();
     }
     // A command fails only before it has changed anything. After that it has an answer.
-    let answer = run(cli.command, innermost(&matches), format);
-    answer.unwrap_or_else(|error| Answer::error(Verdict::BadInput, error)).print(format)
+    let matches = innermost(&matches);
+    let refuse = |error| Answer::error(Verdict::BadInput, error);
+    let answer = || run(cli.command, matches, format).unwrap_or_else(refuse);
+    deadline::watch(matches, format, answer).print(format)
 }
 
 fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer> {
     match command {
         Command::Dev(args) => block_on(dev::run(args, matches, format)),
         Command::Status(args) => block_on(status::run(args)),
-        Command::Transfer(args) => block_on(request::transfer(args)).map(Answer::of_sending),
+        Command::Transfer(args) => await_outcome(request::transfer(args)).map(Answer::of_sending),
         Command::Key => Ok(key::run()),
         Command::Balance(args) => block_on(balance::run(args)),
         Command::Statement(args) => block_on(statement::run(args)),
-        Command::Account(args) => block_on(request::account(args)).map(Answer::of_sending),
-        Command::Lookup(args) => block_on(lookup::run(args)).or_else(ending::leave_open),
-        Command::Retry(args) => {
-            block_on(request::retry(args)).or_else(ending::leave_open).map(Answer::of_sending)
-        }
+        Command::Account(args) => await_outcome(request::account(args)).map(Answer::of_sending),
+        Command::Lookup(args) => await_outcome(args.ask(lookup::run)),
+        Command::Retry(args) => await_outcome(args.ask(request::retry)).map(Answer::of_sending),
         Command::Verify(args) => verify::run(&args),
         Command::Audit(args) => block_on(audit::run(args)),
         Command::Archive(command) => archive::run(command),
@@ -150,6 +153,11 @@ fn innermost(matches: &ArgMatches) -> &ArgMatches {
 }
 
 fn block_on(command: impl Future<Output = Result<Answer>>) -> Result<Answer> {
+    await_outcome(deadline::cut_short(command))
+}
+
+/// The same for a command about a request, which meets its deadline itself, and says how to ask again.
+fn await_outcome(command: impl Future<Output = Result<Answer>>) -> Result<Answer> {
     let runtime = match tokio::runtime::Builder::new_current_thread().enable_all().build() {
         Ok(runtime) => runtime,
         // The input is not at fault, and an earlier call may have sent its request.
@@ -170,6 +178,7 @@ fn refuse_arguments(error: &clap::Error) -> ExitCode {
     let text = error.to_string();
     let message = text.split("\n\n").next().unwrap_or(&text).trim_start_matches("error: ");
     if error.use_stderr() && request::is_named(&Cli::command(), &arguments, error) {
+        clearing::clear_named(&arguments).unwrap_or_else(warn);
         return ending::left_open(message).print(format);
     }
     if error.use_stderr() && format == Format::Json {

@@ -9,12 +9,13 @@ use clap::{
 };
 use tallyport_client::{Client, Error, IdempotencyKey, KeyError, Patience, unix_ms};
 use tallyport_protocol::{
-    AccountChange, AccountId, Action, Leg, RequestName, SignedRequest, Transfer,
+    AccountChange, AccountId, Action, Leg, Receipt, RequestName, SignedRequest, Transfer,
 };
 use tokio::time::timeout;
 
 use crate::{
     answer::{Answer, note, warn},
+    clearing::Clearing,
     ending::{self, Doubt, Ending},
     interrupt::Interrupt,
     payroll,
@@ -86,6 +87,23 @@ pub struct AgainArgs {
     pub ending: ending::Args,
 }
 
+impl AgainArgs {
+    /// Runs a `lookup` or a `retry`. Its request may have been sent, so no failure is its outcome.
+    pub async fn ask(self, run: impl AsyncFnOnce(Self) -> Result<Answer>) -> Result<Answer> {
+        let mut clearing = Clearing::default();
+        // An id alone may be another request's too.
+        let is_own = |Receipt { request, .. }: &Receipt| {
+            request.key == self.name.key(request.key.submitter)
+                && self.body == Some(Body::of(&request.action))
+        };
+        let answer = match self.ending.clear(&mut clearing, is_own) {
+            Ok(()) => run(self).await,
+            Err(error) => Err(error),
+        };
+        clearing.end(answer.or_else(ending::leave_open))
+    }
+}
+
 fn parse_leg(text: &str) -> Result<Leg> {
     let (account, amount) = text.split_once('=').context("expected a leg such as 1:7=12.50")?;
     Ok(Leg { account: account.parse()?, amount: amount.parse()? })
@@ -147,7 +165,7 @@ pub async fn account(AccountArgs { change, account, key, ending }: AccountArgs) 
 }
 
 pub async fn retry(AgainArgs { name, body, ending }: AgainArgs) -> Result<Answer> {
-    let ending = Ending::prepare(ending)?;
+    let ending = Ending::for_request(ending)?;
     if let (Some(submitter), Some(only)) = (name.submitter, ending.session.only) {
         ensure!(submitter == only, "request {name} is cooperative {submitter}'s, and not {only}'s");
     }
@@ -200,8 +218,13 @@ async fn send_new(
     action: Action,
     accounts: &[AccountId],
 ) -> Result<Answer> {
-    let answer = sign_and_send(ending, key.as_ref(), action, accounts).await;
-    if key.is_some() { answer.or_else(ending::leave_open) } else { answer }
+    let (mut clearing, id) = (Clearing::default(), key.as_ref().map(IdempotencyKey::id));
+    let is_own = |it: &Receipt| Some(it.request.key.id) == id && it.request.action == action;
+    let answer = match ending.clear(&mut clearing, is_own) {
+        Ok(()) => sign_and_send(ending, key.as_ref(), action, accounts).await,
+        Err(error) => Err(error),
+    };
+    clearing.end(if key.is_some() { answer.or_else(ending::leave_open) } else { answer })
 }
 
 /// Signs for the cooperatives of `accounts`, puts the request on file, and only then sends it.
@@ -211,7 +234,7 @@ async fn sign_and_send(
     action: Action,
     accounts: &[AccountId],
 ) -> Result<Answer> {
-    let ending = Ending::prepare(ending)?;
+    let ending = Ending::for_request(ending)?;
     let (session, submitter) = (&ending.session, accounts[0].cooperative);
     if let Action::Account(account, _) = action {
         let limit = session.network().rules().member_limit;
@@ -234,7 +257,8 @@ async fn sign_and_send(
     });
     if let Err(refusal) = checked {
         // A key that has been used has its outcome, whatever the clocks say now.
-        if key.is_none() || !matches!(client.find(request.key).await, Ok(Some(_))) {
+        let found = session.deadline.unless_passed(client.find(request.key));
+        if key.is_none() || !matches!(found.await, Some(Ok(Some(_)))) {
             return Err(refusal);
         }
     }
@@ -261,14 +285,14 @@ async fn send(
     mut interrupt: Interrupt,
 ) -> Result<Answer> {
     let question = Question::from(&signed.request);
-    let is_late = timeout(ending.session.timeout, client.has_expired(&signed.request));
+    let is_late = timeout(ending.session.patience(), client.has_expired(&signed.request));
     let Some(is_late) = interrupt.unless_raised(is_late).await else {
         return Ok(ending.unknown(question, Doubt::Interrupted, true));
     };
     if is_late.unwrap_or_else(|_| signed.request.has_expired(unix_ms())) {
         signed = client.sign_request(signed.request.withdrawal(), &BTreeMap::new())?;
     }
-    let (action, withdrawal) = (signed.request.action.clone(), signed.request.clone().withdrawal());
+    let (request, withdrawal) = (signed.request.clone(), signed.request.clone().withdrawal());
     let withdrawn = async {
         client.until_misdated(withdrawal.key, taken_ms).await;
         client.settle(client.sign_request(withdrawal, &BTreeMap::new())?, Patience::default()).await
@@ -280,12 +304,14 @@ async fn send(
             settled = client.settle(signed, Patience::default()) => settled,
         }
     };
-    let decided = interrupt.unless_raised(settled).await;
+    let decided = interrupt.unless_raised(ending.session.deadline.unless_passed(settled)).await;
     ending.session.remember(client);
-    match decided {
-        Some(Ok(receipt)) if receipt.request.action == action => Ok(ending.decided(&receipt)),
-        Some(Ok(_)) => Err(Error::IdReused(question.key).into()),
-        Some(Err(error)) => ending.undecided(client, question, error, true).await,
-        None => Ok(ending.unknown(question, Doubt::Interrupted, true)),
-    }
+    let doubt = match decided {
+        Some(Some(Ok(it))) if it.request.action == request.action => return Ok(ending.decided(&it)),
+        Some(Some(Ok(_))) => return Err(Error::IdReused(question.key).into()),
+        Some(Some(Err(error))) => return ending.undecided(client, question, error, true).await,
+        Some(None) => client.in_flight_to(&request).map_or(Doubt::Timeout, Doubt::InFlight),
+        None => Doubt::Interrupted,
+    };
+    Ok(ending.unknown(question, doubt, true))
 }

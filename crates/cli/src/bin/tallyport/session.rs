@@ -14,13 +14,12 @@ use tokio::time::timeout;
 
 use crate::{
     answer::{Answer, Verdict, warn},
+    deadline::{Deadline, parse_timeout},
     layout::{program, quoted},
     memory::Memory,
 };
 
 pub const DEFAULT_DIR: &str = "./tallyport-dev";
-
-const MAX_TIMEOUT_SECONDS: f64 = 86_400.0;
 
 #[derive(clap::Args)]
 #[group(id = "session")]
@@ -31,16 +30,11 @@ pub struct Args {
     /// Use this cooperative's key and no other [default: whichever keys in DIR are needed]
     #[arg(long = "as", value_name = "COOP", display_order = 91)]
     only: Option<u32>,
-    /// How long to wait for a certified answer
+    /// End the whole command within this time. Without it, a payroll, a statement, an audit or work
+    /// on the archive takes as long as it needs, and the default is for each of its waits
     #[arg(long, value_name = "SECONDS", default_value = "15", display_order = 92)]
     #[arg(value_parser = parse_timeout)]
     timeout: Duration,
-}
-
-pub fn parse_timeout(text: &str) -> Result<Duration, String> {
-    let seconds = text.parse().ok().filter(|s| 0.0 < *s && *s <= MAX_TIMEOUT_SECONDS);
-    let expected = || format!("expected seconds, more than 0 and at most {MAX_TIMEOUT_SECONDS}");
-    seconds.map(Duration::from_secs_f64).ok_or_else(expected)
 }
 
 /// One call's use of a network.
@@ -49,7 +43,9 @@ pub struct Session {
     pub memory: Memory,
     /// The one cooperative whose key may be used, if there is such a limit.
     pub only: Option<CooperativeId>,
+    /// The longest that it waits for any one answer.
     pub timeout: Duration,
+    pub deadline: Deadline,
 }
 
 impl Session {
@@ -58,7 +54,13 @@ impl Session {
         let path = folder.client_path();
         format_mark::check(&path).with_context(|| format!("cannot use {}", path.display()))?;
         let memory = Memory::new(path);
-        Ok(Self { folder, memory, only: args.only.map(CooperativeId), timeout: args.timeout })
+        let (only, deadline) = (args.only.map(CooperativeId), Deadline::given());
+        Ok(Self { folder, memory, only, timeout: args.timeout, deadline })
+    }
+
+    /// How long to wait for something that the command can go on without, so that the rest has time too.
+    pub fn patience(&self) -> Duration {
+        self.deadline.left().map_or(self.timeout, |left| left / 2)
     }
 
     pub fn network(&self) -> &Network {
@@ -113,7 +115,7 @@ impl Session {
 
     /// Fails if this machine's clock is wrong, since ids made by it could never run.
     pub async fn check_clock(&self, client: &Client, cooperative: CooperativeId) -> Result<()> {
-        let checked = timeout(self.timeout, client.check_clock(cooperative)).await;
+        let checked = timeout(self.patience(), client.check_clock(cooperative)).await;
         checked
             .unwrap_or(Ok(()))
             .map_err(|wrong| anyhow!("this machine's {wrong}. This call sent nothing"))

@@ -92,7 +92,7 @@ pub async fn run(Args { whose, after, from, before, limit, session }: Args) -> R
             sleep(PULSE_PAUSE).await;
         }
     };
-    let is_fresh = timeout(session.timeout, pulse).await.is_ok();
+    let is_fresh = timeout(session.patience(), pulse).await.is_ok();
     let read = read(&client, whose.cooperative, selection, limit.get()).await;
     let Page { entries, next: through, latest, height } = match read {
         Ok(page) => page,

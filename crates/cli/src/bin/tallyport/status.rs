@@ -61,12 +61,13 @@ impl State {
 
 pub async fn run(args: Args) -> Result<Answer> {
     let session = Session::open(&args.session)?;
-    let client = match session.only {
+    let client = match session.only.or_else(|| session.folder.stand_in_for_auditor()) {
         Some(cooperative) => session.connect_as(cooperative)?,
         None => session.connect_as_auditor()?,
     };
     let network = session.network();
-    let pulses = network.shards().map(async |shard| client.pulse(shard).await.ok());
+    let pulse = async |shard| session.deadline.unless_passed(client.pulse(shard)).await?.ok();
+    let pulses = network.shards().map(pulse);
     let (shards, pulses) = join(survey(&client), join_all(pulses)).await;
     session.remember(&client);
 

@@ -1,6 +1,6 @@
 //! `tallyport supervise`: this machine's replicas, in the foreground.
 
-use std::{env, path::PathBuf};
+use std::{collections::BTreeSet, env, net::IpAddr, path::PathBuf};
 
 use anyhow::Result;
 use serde_json::json;
@@ -8,9 +8,10 @@ use tallyport::{
     deploy::{Setback, Supervisor},
     folder::NetworkFolder,
 };
+use tokio::net::lookup_host;
 
 use crate::{
-    answer::{Answer, Format, Verdict},
+    answer::{Answer, Format, Verdict, warn},
     interrupt::Interrupt,
     layout::count,
 };
@@ -35,6 +36,17 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
     let json = json!({ "event": "started", "network": network, "replicas": held });
     Answer::new(Verdict::Success, text, json).print(format);
 
+    let hosts =
+        held.iter().filter_map(|&id| folder.network().replica(id)?.address.rsplit_once(':'));
+    for host in BTreeSet::from_iter(hosts.map(|(host, _)| host)) {
+        if is_secretly_loopback(host).await {
+            warn(format!(
+                "{host} is the loopback on this machine, so no other can reach its replicas. Give the \
+                 name its true address in /etc/hosts"
+            ));
+        }
+    }
+
     while let Some(setback) = interrupt.unless_raised(supervisor.next_setback()).await {
         let Setback { replica, cause, pause } = setback;
         let text = format!("{cause:#}\n  Starting replica {replica} again in {pause:?}.");
@@ -44,4 +56,11 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
         Answer::new(Verdict::Success, text, json).print(format);
     }
     Ok(Answer::stopped())
+}
+
+/// Debian's installer gives a machine's own name the address 127.0.1.1.
+async fn is_secretly_loopback(host: &str) -> bool {
+    let is_plain = host == "localhost" || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
+    let first = async || lookup_host((host, 0)).await.ok()?.next();
+    !is_plain && first().await.is_some_and(|it| it.ip().is_loopback())
 }

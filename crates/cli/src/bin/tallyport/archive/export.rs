@@ -86,7 +86,11 @@ pub async fn run(args: Args) -> Result<Answer> {
         let home = source.session.network().shard_of(id);
         let home = home.with_context(|| format!("there is no cooperative {id}"))?;
         source.archives.retain(|archive| archive.shard() == home);
-        ensure!(!source.archives.is_empty(), "DIR has no replica of shard {home}: give --archive");
+        let dir = source.session.folder.path().display();
+        ensure!(
+            !source.archives.is_empty(),
+            "{dir} has no replica of shard {home}: give --archive"
+        );
     }
     fs::create_dir_all(&args.out)
         .with_context(|| format!("cannot create {}", args.out.display()))?;

@@ -43,6 +43,7 @@ use super::{
 use crate::{
     answer::{Answer, Verdict, keyword, warn},
     layout::{count, program, quoted, table},
+    output::Kind,
     session::{self, Session},
 };
 
@@ -268,6 +269,9 @@ fn new_resume(folder: &NetworkFolder, header: &Header, given: &[Voucher]) -> Res
 
 fn publish(folder: &NetworkFolder, lost: &[Lost], args: &Args) -> Result<Answer> {
     let (network, Args { out, confirm, voucher, .. }) = (folder.network(), args);
+    if out.is_dir() {
+        Kind::Manifest.check(&out.join("network.toml"))?;
+    }
     let headers = lost.iter().filter(|_| !confirm).map(|it| it.rebuilt.ledger.header());
     let resumes = headers.map(|it| new_resume(folder, it, voucher)).collect::<Result<Vec<_>>>()?;
     durable::create_folder(out).with_context(|| format!("cannot create {}", out.display()))?;
@@ -277,7 +281,7 @@ fn publish(folder: &NetworkFolder, lost: &[Lost], args: &Args) -> Result<Answer>
     let (manifest, is_settled) =
         (out.join("network.toml"), *confirm || lost.len() == network.shards().len());
     let resumed = network.resumed(resumes)?;
-    write(&manifest, resumed.to_toml().as_bytes())?;
+    Kind::Manifest.write(&manifest, resumed.to_toml().as_bytes())?;
     let install = format!(
         "every party installs this manifest, and restarts its gateways and the other shards' replicas:\n  \
          {} deploy join --dir DIR --network {} --accept-resumes {}",

@@ -87,7 +87,7 @@ impl Source {
     /// the segments by a moment, so this waits for the last of them.
     pub async fn anchor(&self, archive: &Archive) -> Result<(Option<Ledger>, Findings)> {
         let (ledger, findings) = self.state(archive).await?;
-        let deadline = Instant::now() + self.session.timeout;
+        let deadline = Instant::now() + self.session.patience();
         if let Some(last) =
             ledger.as_ref().and_then(|it| it.catalog().open_segment().checked_sub(1))
         {
@@ -144,7 +144,7 @@ fn named(shards: &[ShardId]) -> String {
 
 /// A shard's state as of a block that it makes after this call, unless it makes none.
 pub async fn latest_state(session: &Session, shard: ShardId) -> Result<Option<Ledger>> {
-    let (client, deadline) = (session.connect_as_auditor()?, Instant::now() + session.timeout);
+    let (client, deadline) = (session.connect_as_auditor()?, Instant::now() + session.patience());
     while client.pulse(shard).await.is_err() {
         if Instant::now() >= deadline {
             return Ok(None);

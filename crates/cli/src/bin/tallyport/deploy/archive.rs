@@ -1,10 +1,20 @@
 //! `tallyport deploy archive`: the object store for this machine's replicas.
+//!
+//! They are started by a service, which has nothing from this shell. So the trial is made by the
+//! folder's owner, in a process that has no variable but those which are saved for them.
 
-use std::path::PathBuf;
+use std::{
+    env,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
-use anyhow::{Result, ensure};
-use serde_json::json;
+use anyhow::{Result, anyhow, ensure};
+use rustix::process::geteuid;
+use serde_json::{Value, json};
 use tallyport::{archive, folder::NetworkFolder};
+use tallyport_archive::Location;
 
 use crate::{
     answer::{Answer, Verdict, keyword},
@@ -16,19 +26,59 @@ pub struct Args {
     /// This machine's folder
     #[arg(long)]
     dir: PathBuf,
-    /// A folder, s3://BUCKET/PREFIX, or a .toml file that describes a bucket
+    /// A folder, a .toml file that describes a bucket, or s3://BUCKET/PREFIX, for which the AWS_*
+    /// variables are saved
     location: String,
+    /// Only try the store, in this process
+    #[arg(long, hide = true)]
+    trial: bool,
 }
 
-pub async fn run(Args { dir, location }: Args) -> Result<Answer> {
+pub async fn run(Args { dir, location, trial }: Args) -> Result<Answer> {
+    if trial {
+        archive::try_out(&location).await?;
+        return Ok(Answer::new(Verdict::Success, "The store works.", json!({})));
+    }
     let folder = NetworkFolder::open(&dir)?;
     let held = folder.held();
     ensure!(!held.is_empty(), "{} has no replica", dir.display());
-    archive::try_out(&location).await?;
+    ensure!(
+        folder.replica_path(held[0]).metadata()?.uid() == geteuid().as_raw(),
+        "run this as the user that owns {}, or the replicas could not read their settings",
+        dir.display()
+    );
+    try_as_the_service(&dir, &location)?;
     archive::choose(&folder, &location)?;
     let (word, replicas) = (keyword(Verdict::Success, "Chosen"), count(held.len(), "replica"));
     let headline =
         format!("{word}  The store works, and {replicas} will use it from the next start.");
     Ok(Answer::new(Verdict::Success, headline, json!({ "replicas": held }))
+        .paragraph(advice(&dir.canonicalize()?, &location))
         .paragraph("Keep any earlier store until `tallyport archive verify` finds this one whole."))
+}
+
+fn try_as_the_service(dir: &Path, location: &str) -> Result<()> {
+    let mut trial = Command::new(env::current_exe()?);
+    trial.args(["deploy", "archive", "--json", "--trial", "--dir"]).arg(dir).args(["--", location]);
+    let ran = trial.env_clear().envs(archive::variables(location)?).output()?;
+    if ran.status.success() {
+        return Ok(());
+    }
+    let answer: Value = serde_json::from_slice(&ran.stdout).unwrap_or_default();
+    let ending = format!("the trial ended with {}", ran.status);
+    Err(anyhow!("{}", answer["error"].as_str().unwrap_or(&ending)))
+}
+
+fn advice(dir: &Path, location: &str) -> String {
+    let store = Location::of(location).resolved(".".as_ref());
+    match Location::of(location) {
+        Location::Url(_) => "The AWS_* variables of this shell, with the keys, are saved in \
+                             archive.toml. The service needs no environment."
+            .to_owned(),
+        Location::Folder(_) if !Path::new(&store).starts_with(dir) => format!(
+            "The unit lets replicas write only in their own folder, and hides /home and /tmp. For \
+             this store it needs the line ReadWritePaths={store}"
+        ),
+        Location::Folder(_) | Location::Bucket(_) => String::new(),
+    }
 }

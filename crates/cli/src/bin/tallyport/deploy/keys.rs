@@ -1,12 +1,12 @@
 //! `tallyport deploy keygen`, `join` and `restore`: what a party does in its own folder.
 
-use std::{collections::BTreeSet, ops::RangeInclusive, path::PathBuf};
+use std::{collections::BTreeSet, fmt::Display, ops::RangeInclusive, path::PathBuf};
 
 use anyhow::{Result, ensure};
 use serde_json::json;
 use tallyport::{
     deploy::{
-        Change, Holder, Plan, Survival, fingerprint,
+        self, Change, Holder, Plan, Restored, Survival, fingerprint,
         party::{self, Joined},
     },
     folder::read_manifest,
@@ -157,23 +157,31 @@ pub fn join(args: &JoinArgs) -> Result<Answer> {
         .paragraph(format!("Each must have this same fingerprint: {fingerprint}")))
 }
 
-fn listed(heading: &str, changes: &[Change]) -> String {
-    let lines = String::from_iter(changes.iter().map(|change| format!("\n  {change}")));
+pub fn listed(heading: &str, items: &[impl Display]) -> String {
+    let lines = String::from_iter(items.iter().map(|item| format!("\n  {item}")));
     if lines.is_empty() { lines } else { format!("{heading}{lines}") }
 }
 
 pub fn restore(args: &RestoreArgs) -> Result<Answer> {
-    let folder = party::restore(&args.dir, &args.from)?;
+    let Restored { folder, tokens, left } = deploy::restore(&args.dir, &args.from)?;
+    let [tokens, left] =
+        [tokens, left].map(|paths| Vec::from_iter(paths.iter().map(|it| it.display().to_string())));
     let (word, held) = (keyword(Verdict::Success, "Restored"), folder.held());
     let headline = format!("{word}  the keys in {}, without any data.", args.dir.display());
-    let json = json!({ "network": folder.network().id(), "replicas": held });
-    let advice = format!(
-        "The replicas here are {}. Each will catch up before it votes. The old machine must stay off.",
-        Vec::from_iter(held.iter().map(ToString::to_string)).join(", ")
-    );
-    Ok(Answer::new(Verdict::Success, headline, json).paragraph(if held.is_empty() {
-        ""
+    let json = json!({ "network": folder.network().id(), "replicas": held, "tokens": tokens, "left": left });
+    let advice = if !held.is_empty() {
+        format!(
+            "The replicas here are {}. Each will catch up before it votes. The old machine must stay off.",
+            Vec::from_iter(held.iter().map(ToString::to_string)).join(", ")
+        )
+    } else if tokens.is_empty() {
+        "The backup has no token, so a gateway or a console will make new ones.".to_owned()
     } else {
-        &advice
-    }))
+        String::new()
+    };
+    let revived = "These are as in the backup, so remove again any token that was withdrawn since:";
+    Ok(Answer::new(Verdict::Success, headline, json)
+        .paragraph(advice)
+        .paragraph(listed(revived, &tokens))
+        .paragraph(listed("These are only in the backup:", &left)))
 }

@@ -1,21 +1,22 @@
 //! `tallyport deploy plan` and `assemble`: the two steps that anyone can do, since they see no secret.
 
-use std::{
-    collections::BTreeMap,
-    fs,
-    path::{Path, PathBuf},
-};
+use std::{collections::BTreeMap, path::PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::ArgMatches;
 use serde_json::json;
-use tallyport::deploy::{self, MAX_ROUND_TRIP_MS, Machine, Plan, Survival};
-use tallyport_protocol::{Amount, Opening, Timing};
+use tallyport::{
+    deploy::{self, Change, MAX_ROUND_TRIP_MS, Machine, Plan, Survival},
+    folder::read_manifest,
+};
+use tallyport_protocol::{Amount, Manifest, Network, Opening, Timing};
 
+use super::keys::listed;
 use crate::{
     answer::{Answer, Verdict, keyword, warn},
     layout::{count, table},
     new_network::NewNetwork,
+    output::Kind,
 };
 
 #[derive(clap::Args)]
@@ -42,7 +43,7 @@ pub struct AssembleArgs {
     /// The longest usual round trip between two machines, which sets the pace and the timeouts
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u16).range(..=i64::from(MAX_ROUND_TRIP_MS)))]
     round_trip_ms: u16,
-    /// Where to write the manifest
+    /// Where to write the manifest. If this network's is there already, only its timing changes
     #[arg(long, value_name = "FILE", default_value = "network.toml")]
     out: PathBuf,
     /// Every party's part.toml
@@ -61,7 +62,8 @@ pub fn plan(args: &PlanArgs, matches: &ArgMatches) -> Result<Answer> {
     let (word, place) = if network.dry_run {
         ("Dry run", "but nothing was written".to_owned())
     } else {
-        write(out, &plan.to_toml())?;
+        Kind::Plan.check(out)?;
+        Kind::Plan.write(out, plan.to_toml().as_bytes())?;
         ("Planned", format!("in {}", out.display()))
     };
 
@@ -108,14 +110,20 @@ pub fn seating(plan: &Plan) -> Vec<[String; 3]> {
 pub fn assemble(args: &AssembleArgs) -> Result<Answer> {
     let plan = Plan::read(&args.plan)?;
     let timing = Timing::for_round_trip(plan.shards(), args.round_trip_ms);
-    let network = deploy::assemble(&plan, &args.parts, timing)?;
-    write(&args.out, &network.to_toml())?;
+    let assembled = deploy::assemble(&plan, &args.parts, timing.clone())?;
+    Kind::Manifest.check(&args.out)?;
+    // Only the manifest in force has the moves and the resumes since the plan.
+    let in_force = read_manifest(&args.out).ok().filter(|it| it.id() == assembled.id());
+    let network = match &in_force {
+        Some(it) => Network::new(Manifest { timing, ..it.manifest().clone() })?,
+        None => assembled,
+    };
+    Kind::Manifest.write(&args.out, network.to_toml().as_bytes())?;
     let word = keyword(Verdict::Success, "Assembled");
     let headline = format!("{word}  network {}, in {}.", network.id(), args.out.display());
-    let json = json!({ "network": network.id(), "timing": network.timing() });
-    Ok(Answer::new(Verdict::Success, headline, json))
-}
-
-fn write(path: &Path, text: &str) -> Result<()> {
-    fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
+    let changes = in_force.map(|it| Change::all(&it, &network)).unwrap_or_default();
+    let json = json!({ "network": network.id(), "timing": network.timing(), "changes": changes });
+    let heading =
+        "It keeps the addresses, sites and resumes of the one that was there, and changes:";
+    Ok(Answer::new(Verdict::Success, headline, json).paragraph(listed(heading, &changes)))
 }

@@ -26,7 +26,7 @@ pub enum Command {
     Join(keys::JoinArgs),
     /// Try an object store, and make it the archive of this machine's replicas
     Archive(archive::Args),
-    /// Bring keys back from a backup after a lost disk; replicas then catch up before they vote
+    /// Bring keys and tokens back from a backup after a lost disk; replicas then catch up before they vote
     Restore(keys::RestoreArgs),
     /// Measure the round trip to every replica, and find any of another version
     Probe(probe::Args),

@@ -20,8 +20,8 @@ use tallyport_protocol::{QUORUM, REPLICAS, ReplicaId};
 
 use crate::{
     answer::{Answer, Format, Verdict, keyword},
+    deadline::{Deadline, parse_timeout},
     layout::count,
-    session::parse_timeout,
 };
 
 const ASKING_PAUSE: Duration = Duration::from_millis(100);
@@ -34,7 +34,8 @@ pub struct Args {
     /// Go on even if one other replica of a shard is out, which leaves it none to spare
     #[arg(long)]
     degraded: bool,
-    /// How long to wait for each shard to be whole, and then for its replica to lead a block
+    /// End the whole command within this time. Without it, the default is how long to wait for each
+    /// shard to be whole, and then for its replica to lead a block
     #[arg(long, value_name = "SECONDS", default_value = "120", value_parser = parse_timeout)]
     timeout: Duration,
 }
@@ -74,6 +75,8 @@ async fn restart(local: &LocalNetwork, me: ReplicaId, args: &Args) -> Result<Dur
     let began = Instant::now();
     // A replica has nothing to save, and one that has ended by itself needs no help.
     if local.pid(me).is_some() {
+        // That only words the supervisor's log, so a full disk need not stop the restart.
+        _ = Supervisor::announce_restart(folder, me);
         local.kill(me)?;
     }
     if until_leading(&client, &[me], 1, args.timeout).await.is_err() {
@@ -83,7 +86,7 @@ async fn restart(local: &LocalNetwork, me: ReplicaId, args: &Args) -> Result<Dur
 }
 
 /// Waits until `needed` of these replicas have each led a final block within one round of asking, or
-/// else names those that did not in the last.
+/// else names those that did not in the last round for which there is time.
 async fn until_leading(
     client: &Client,
     replicas: &[ReplicaId],
@@ -101,7 +104,7 @@ async fn until_leading(
                 return Ok(());
             }
         }
-        if began.elapsed() >= timeout {
+        if Deadline::given().left().map_or(began.elapsed() >= timeout, |it| it < PULSE_PATIENCE) {
             return Err(Vec::from_iter(out.iter().map(ReplicaId::to_string)).join(" and "));
         }
         tokio::time::sleep(ASKING_PAUSE).await;

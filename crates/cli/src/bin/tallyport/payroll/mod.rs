@@ -22,9 +22,9 @@ mod stop;
 mod tests;
 mod trail;
 
-use std::{ffi::OsString, fs, io, path::PathBuf};
+use std::{ffi::OsString, path::PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::ValueHint;
 use indicatif::{ProgressBar, ProgressStyle};
 use tallyport_client::{self as client, IdempotencyKey, unix_ms};
@@ -38,6 +38,7 @@ use self::{
 };
 use crate::{
     answer::{Answer, Verdict},
+    clearing::Clearing,
     ending::{self, Doubt, Ending},
     interrupt::Interrupt,
     session::Session,
@@ -96,12 +97,14 @@ pub async fn run(
     // Whoever took a failure for a final no would pay again under a new name.
     let advice = "This is not an outcome: another run of this payroll may have paid, or may yet.\n\
                   Put it right, and run the same command again. Do not give it a new name or key.";
-    match pay(&args, &plan, made_ms, ending).await {
+    let mut clearing = Clearing::default();
+    let answer = match pay(&args, &plan, made_ms, ending, &mut clearing).await {
         Ok(answer) => Ok(answer),
-        Err(Stop::Refusal(refusal)) => bail!("{refusal}"),
+        Err(Stop::Refusal(refusal)) => Err(anyhow!("{refusal}")),
         Err(Stop::Failure(error)) => Ok(Answer::error(Verdict::Unknown, error).paragraph(advice)),
         Err(Stop::Obstacle(_) | Stop::Doubt(_)) => unreachable!("a report tells of those"),
-    }
+    };
+    clearing.end(answer)
 }
 
 /// `made_ms` is the time of the payroll's key.
@@ -110,28 +113,23 @@ async fn pay(
     plan: &Plan,
     made_ms: Option<u64>,
     ending: ending::Args,
+    clearing: &mut Clearing,
 ) -> Result<Answer, Stop> {
+    receipts::prepare(clearing, plan, &ending, args.receipts.as_deref())?;
     let ending = Ending::prepare(ending)?;
     let session = &ending.session;
     let payers = Vec::from_iter(plan.payers.values().copied());
     session.check_owners(&payers).map_err(|it| Stop::Refusal(Refusal::Other(it.to_string())))?;
     let client = session.connect_for(&payers)?;
-    if let Some(folder) = &args.receipts {
-        let failure = || format!("cannot write receipts in {}", folder.display());
-        fs::create_dir_all(folder).with_context(failure)?;
-        tempfile::tempfile_in(folder).with_context(failure)?;
-    }
+    args.receipts.iter().try_for_each(|folder| receipts::create(folder))?;
 
     let payrolls = session.memory.payrolls()?;
     let since_ms = made_ms.map(|made_ms| made_ms.saturating_sub(KEY_MARGIN_MS));
-    let begun = Payer::begin(&client, plan, &payrolls, since_ms, session.timeout).await;
-    // A file that is refused leaves the original's receipts alone.
-    if !matches!(begun, Err(Stop::Refusal(_))) {
-        let in_folder = args.receipts.iter().map(|it| receipts::clear_aborts_in(it, plan));
-        let in_file = ending.receipt.iter().map(|it| receipts::clear_abort(it, plan));
-        let cleared: io::Result<()> = in_folder.chain(in_file).collect();
-        cleared.context("cannot clear away an earlier receipt")?;
-    }
+    let begun = Payer::begin(&client, plan, &payrolls, since_ms, session.timeout);
+    let Some(begun) = session.deadline.unless_passed(begun).await else {
+        let late = anyhow!("the ledger did not show within {:?} what is paid", session.timeout);
+        return Err(Stop::Failure(late));
+    };
     let mut payer = match begun {
         Ok(payer) => payer,
         Err(Stop::Failure(error)) => return Ok(unbegun(session, error)?),
@@ -148,7 +146,9 @@ async fn pay(
 
     let style = ProgressStyle::with_template("{bar:28.green} {pos}/{len} transfers")?;
     let bar = ProgressBar::new(plan.transfers.len() as u64).with_style(style);
-    let paid = Interrupt::catch()?.unless_raised(payer.pay(args.retry_declined, &bar)).await;
+    let paying = session.deadline.unless_passed(payer.pay(args.retry_declined, &bar));
+    let paying = async { paying.await.unwrap_or(Err(Stop::Doubt(Doubt::Timeout))) };
+    let paid = Interrupt::catch()?.unless_raised(paying).await;
     bar.finish_and_clear();
     session.remember(&client);
     let stop = match paid.unwrap_or(Err(Stop::Doubt(Doubt::Interrupted))) {

@@ -1,91 +1,50 @@
-//! Clearing away the receipts that earlier runs left in a run's files, where they could pass for its outcomes.
+//! Which receipts in a run's files are its own, and [stay](crate::clearing) there.
 //!
-//! Only the payroll's own aborts are removed, since the run takes their place. Any other receipt may be the
-//! only copy, and is renamed to `FILE.ID.earlier`.
+//! Only the commit of that very transfer is. An abort is not, since this run or another may pay after all. A run
+//! that finishes writes again those that still stand.
 
-use std::{
-    collections::BTreeSet,
-    fs,
-    io::{self, ErrorKind},
-    path::{Path, PathBuf},
-};
+use std::{fs, path::Path};
 
-use tallyport::durable;
+use anyhow::{Context, Result};
 use tallyport_protocol::{Outcome, Receipt};
 
 use super::{
     attempts::{Attempt, Name, Place},
     plan::Plan,
-    record::Record,
-    sheet::Line,
+};
+use crate::{
+    clearing::{Clearing, line_path},
+    ending,
+    output::Kind,
 };
 
-pub fn path_of(folder: &Path, line: &Line) -> PathBuf {
-    folder.join(format!("{}.receipt", line.number))
+/// Clears the file and the folder that a run was given, and refuses a folder that cannot take its receipts.
+pub fn prepare(
+    clearing: &mut Clearing,
+    plan: &Plan,
+    ending: &ending::Args,
+    folder: Option<&Path>,
+) -> Result<()> {
+    ending.clear(clearing, |receipt| is_commit_of(plan, 0, receipt))?;
+    let Some(folder) = folder else { return Ok(()) };
+    let lines = &plan.sheet.lines;
+    clearing.folder(folder, |line, receipt| {
+        let number = lines.binary_search_by_key(&line, |it| it.number);
+        number.is_ok_and(|number| is_commit_of(plan, number, receipt))
+    })?;
+    let files = lines.iter().map(|line| line_path(folder, line.number));
+    files.filter(|it| it.symlink_metadata().is_ok()).try_for_each(|it| Kind::Receipt.check(&it))
 }
 
-/// Clears the receipts of aborts from the files of a plan's lines, and this payroll's from those of lines that
-/// have since moved. That comes before anything is sent, since this run or another may pay after all.
-/// A run that finishes writes again those that still stand.
-pub fn clear_aborts_in(folder: &Path, plan: &Plan) -> io::Result<()> {
-    let own = BTreeSet::from_iter(plan.sheet.lines.iter().map(|line| path_of(folder, line)));
-    let name = Name::of(&plan.name);
-    for file in &own {
-        clear_if(file, name, is_abort)?;
-    }
-    for entry in fs::read_dir(folder)? {
-        let file = entry?.path();
-        let number = file.file_name().and_then(|it| it.to_str()?.strip_suffix(".receipt"));
-        if number.is_some_and(|it| it.parse::<u64>().is_ok()) && !own.contains(&file) {
-            clear_if(&file, name, |it| is_abort_of(name, it))?;
-        }
-    }
-    own.first().map_or(Ok(()), |file| sync_beside(file))
+/// Makes the folder, once the run is known to be no bad input.
+pub fn create(folder: &Path) -> Result<()> {
+    let created = fs::create_dir_all(folder).and_then(|()| tempfile::tempfile_in(folder));
+    created.map(drop).with_context(|| format!("cannot write receipts in {}", folder.display()))
 }
 
-pub fn clear_abort(file: &Path, plan: &Plan) -> io::Result<()> {
-    clear_if(file, Name::of(&plan.name), is_abort)?;
-    sync_beside(file)
-}
-
-/// Keeps a power cut from bringing back the abort of a line that has paid. An earlier run may have
-/// been killed before this step, or have failed at it, so every run takes it.
-fn sync_beside(file: &Path) -> io::Result<()> {
-    match durable::sync_folder_of(file) {
-        // Some file systems sync no folder.
-        Err(it) if matches!(it.kind(), ErrorKind::InvalidInput | ErrorKind::Unsupported) => Ok(()),
-        synced => synced,
-    }
-}
-
-/// Clears the file of a transfer that has no outcome, unless it has that very transfer's commit.
-pub fn clear(file: &Path, record: &Record, number: usize) -> io::Result<()> {
-    let name = Name::of(&record.name);
-    clear_if(file, name, |receipt| {
-        let attempt = Attempt::of(receipt.request.key.id);
-        let place = Place { name, transfer: number as u16, attempt };
-        is_abort(receipt) || receipt.request != place.request(&record.payments[number].transfer)
-    })
-}
-
-/// Clears a file of the payroll with this name, if it has such a receipt.
-fn clear_if(file: &Path, name: Name, is_such: impl FnOnce(&Receipt) -> bool) -> io::Result<()> {
-    let bytes = file.is_file().then(|| fs::read(file).ok()).flatten();
-    match bytes.and_then(|bytes| Receipt::from_file(&bytes).ok()).filter(is_such) {
-        Some(receipt) if is_abort_of(name, &receipt) => fs::remove_file(file),
-        Some(receipt) => {
-            let mut aside = file.as_os_str().to_owned();
-            aside.push(format!(".{}.earlier", receipt.request.key.id));
-            fs::rename(file, aside)
-        }
-        None => Ok(()),
-    }
-}
-
-fn is_abort(receipt: &Receipt) -> bool {
-    matches!(receipt.claimed_outcome(), Some(Outcome::Aborted { .. }))
-}
-
-fn is_abort_of(name: Name, receipt: &Receipt) -> bool {
-    is_abort(receipt) && Place::of(receipt.request.key.id).is_some_and(|it| it.name == name)
+fn is_commit_of(plan: &Plan, number: usize, receipt: &Receipt) -> bool {
+    let attempt = Attempt::of(receipt.request.key.id);
+    let place = Place { name: Name::of(&plan.name), transfer: number as u16, attempt };
+    receipt.claimed_outcome() == Some(Outcome::Committed)
+        && receipt.request == place.request(&plan.transfers[number])
 }

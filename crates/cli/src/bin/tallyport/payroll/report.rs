@@ -1,21 +1,22 @@
 //! What a run of a payroll has to say. It speaks of the whole payroll, earlier runs included.
 
-use std::{fs, path::Path};
+use std::path::Path;
 
 use indicatif::HumanCount;
 use serde_json::{Value, json};
 use tallyport_protocol::{Amount, Outcome};
 
 use super::{
-    receipts,
     record::{Payment, Progress, Record},
     sheet::{Line, Sheet},
     stop::Stop,
 };
 use crate::{
     answer::{Answer, Verdict, keyword, warn},
+    clearing::line_path,
     ending::Ending,
     layout::{count, table},
+    output::Kind,
 };
 
 pub struct Run<'a> {
@@ -35,11 +36,6 @@ impl Run<'_> {
         let answer = match progress {
             Progress::Decided(receipt) if !self.is_cut_short() => self.ending.decided(receipt),
             _ => {
-                if let Some(file) = &self.ending.receipt
-                    && let Err(error) = receipts::clear(file, self.record, 0)
-                {
-                    warn(format!("cannot set aside the earlier {}: {error}", file.display()));
-                }
                 let headline = keyword(Verdict::Unknown, "Unknown");
                 let headline = format!("{headline}  Either everyone is paid, or nobody.");
                 let json = json!({ "outcome": "unknown", "id": progress.id() });
@@ -86,7 +82,7 @@ impl Run<'_> {
             answer = self.unfinished(answer);
         }
         if let Some(folder) = receipts {
-            answer = with_receipts(answer, folder, self.record, lines());
+            answer = with_receipts(answer, folder, lines());
         }
         self.with_advice(answer)
     }
@@ -171,15 +167,13 @@ fn line_json((line, progress, result): Row) -> Value {
 fn with_receipts<'a>(
     answer: Answer,
     folder: &Path,
-    record: &Record,
-    lines: impl Iterator<Item = Row<'a>>,
+    mut lines: impl Iterator<Item = Row<'a>>,
 ) -> Answer {
-    let written = lines.enumerate().try_for_each(|(number, (line, progress, result))| {
-        let file = receipts::path_of(folder, line);
-        let (Progress::Decided(receipt), "committed" | "aborted") = (progress, result) else {
-            return receipts::clear(&file, record, number);
-        };
-        fs::write(file, receipt.to_file())
+    let written = lines.try_for_each(|(line, progress, result)| match (progress, result) {
+        (Progress::Decided(receipt), "committed" | "aborted") => {
+            Kind::Receipt.write_copy(&line_path(folder, line.number), &receipt.to_file())
+        }
+        _ => Ok(()),
     });
     let folder = folder.display().to_string();
     match written {
@@ -187,8 +181,8 @@ fn with_receipts<'a>(
             answer.paragraph(format!("The receipts are in {folder}.")).field("receipts", folder)
         }
         Err(error) => {
-            warn(format!("cannot write in {folder}: {error}. Running again writes the receipts"));
-            answer.field("receipt_error", error.to_string())
+            warn(format!("{error:#}. Running again writes the receipts"));
+            answer.field("receipt_error", format!("{error:#}"))
         }
     }
 }

@@ -1,0 +1,199 @@
+//! The files that a user has a command write, which may name anything by mistake.
+//!
+//! An output takes the place only of an empty file, or of one of its own [kind](Kind). That is told by what
+//! the file holds, so no spelling or link can pass an input or a key for one. The earlier file may be
+//! the only copy, so unless the output says the same it is kept as `FILE.ID.earlier`.
+
+use std::{
+    fs::{self, File, Permissions},
+    io::{self, ErrorKind, Read, Write},
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use tallyport::{
+    deploy::{Plan, fingerprint},
+    durable,
+    folder::NetworkFolder,
+};
+use tallyport_protocol::{
+    Absence, Equivocation, EquivocationError, Fork, ForkError, Network, Receipt, ReceiptError,
+};
+use tempfile::{Builder, TempPath};
+
+/// No output is larger.
+const MAX_BYTES: u64 = 64 << 20;
+
+/// What a file holds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    /// A receipt, or a certificate of absence.
+    Receipt,
+    /// A proof of equivocation, or of a fork.
+    Proof,
+    Plan,
+    Manifest,
+}
+
+impl Kind {
+    fn noun(self) -> &'static str {
+        match self {
+            Self::Receipt => "a receipt",
+            Self::Proof => "a proof",
+            Self::Plan => "a plan",
+            Self::Manifest => "a manifest",
+        }
+    }
+
+    /// What tells this file from others of its kind, if it is of this kind.
+    fn id_of(self, bytes: &[u8]) -> Option<String> {
+        let (text, damaged) = (|| str::from_utf8(bytes).ok(), || "damaged".to_owned());
+        match self {
+            Self::Receipt => {
+                let key = match Receipt::from_file(bytes) {
+                    Err(ReceiptError::NotAReceipt) => Absence::from_file(bytes).map(|it| it.key),
+                    receipt => receipt.map(|it| it.request.key),
+                };
+                let is_such = !matches!(key, Err(ReceiptError::NotAReceipt));
+                is_such.then(|| key.map_or_else(|_| damaged(), |key| key.id.to_string()))
+            }
+            Self::Proof => match (Equivocation::from_file(bytes), Fork::from_file(bytes)) {
+                (Ok(proof), _) => Some(proof.view().to_string()),
+                (_, Ok(fork)) => Some(fork.headers()[0].height.to_string()),
+                (Err(EquivocationError::NotAProof), Err(ForkError::NotAProof)) => None,
+                _ => Some(damaged()),
+            },
+            Self::Plan => {
+                Some(format!("{:.16}", toml::from_str::<Plan>(text()?).ok()?.digest().to_string()))
+            }
+            Self::Manifest => {
+                Some(format!("{:.16}", fingerprint(&Network::from_toml(text()?).ok()?).to_string()))
+            }
+        }
+    }
+
+    /// Refuses a path that [`Self::write`] would, and changes nothing.
+    pub fn check(self, path: &Path) -> Result<()> {
+        let checked = || {
+            durable::check_replaceable(path)?;
+            self.admit(path).map(drop)
+        };
+        checked().with_context(|| self.failure(path))
+    }
+
+    /// What is in the way of an output, if it may give way.
+    fn admit(self, path: &Path) -> Result<Option<Vec<u8>>> {
+        match path.symlink_metadata() {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            found => ensure!(found?.is_file(), "it is not a plain file"),
+        }
+        let earlier = read(path)?;
+        ensure!(
+            is_blank(&earlier) || self.id_of(&earlier).is_some(),
+            "it holds something else, which would be lost"
+        );
+        ensure!(
+            self != Self::Manifest || !NetworkFolder::is_own(path),
+            "its folder runs on the one that is there"
+        );
+        Ok(Some(earlier))
+    }
+
+    /// Writes a file that survives a power cut. No reader ever sees a part of it.
+    pub fn write(self, path: &Path, bytes: &[u8]) -> Result<()> {
+        let written = || {
+            self.put(path, bytes, File::sync_all)?;
+            anyhow::Ok(durable::sync_folder_of(path)?)
+        };
+        written().with_context(|| self.failure(path))
+    }
+
+    /// The same for a copy of what is safe elsewhere, which a power cut may leave empty.
+    pub fn write_copy(self, path: &Path, bytes: &[u8]) -> Result<()> {
+        self.put(path, bytes, |_| Ok(())).with_context(|| self.failure(path))
+    }
+
+    fn put(self, path: &Path, bytes: &[u8], sync: fn(&File) -> io::Result<()>) -> Result<()> {
+        // The process's mask decides who may read it.
+        let mode = Permissions::from_mode(0o666);
+        let mut file = Builder::new().permissions(mode).tempfile_in(durable::folder_of(path))?;
+        file.write_all(bytes)?;
+        sync(file.as_file())?;
+        // Another call may be writing the same path.
+        loop {
+            match self.admit(path)? {
+                Some(earlier) if is_blank(&earlier) || says_the_same(&earlier, bytes) => {
+                    break drop(file.persist(path)?);
+                }
+                Some(earlier) => drop(self.set_aside(path, &earlier)?),
+                None => {}
+            }
+            match file.persist_noclobber(path) {
+                Err(failure) if failure.error.kind() == ErrorKind::AlreadyExists => {
+                    file = failure.file;
+                }
+                persisted => break drop(persisted?),
+            }
+        }
+        let twin = self.id_of(bytes).map(|id| aside_path(path, &id, 1));
+        if let Some(twin) = twin.filter(|it| read(it).is_ok_and(|it| says_the_same(&it, bytes))) {
+            _ = fs::remove_file(twin);
+        }
+        Ok(())
+    }
+
+    /// Renames a file that holds `bytes`, if those are of this kind. Returns its new path.
+    pub fn set_aside(self, path: &Path, bytes: &[u8]) -> io::Result<Option<PathBuf>> {
+        let Some(id) = self.id_of(bytes) else { return Ok(None) };
+        let mut number = 1;
+        loop {
+            let aside = aside_path(path, &id, number);
+            match rename_to_new(path, &aside) {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => number += 1,
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+                renamed => return renamed.map(|()| Some(aside)),
+            }
+        }
+    }
+
+    fn failure(self, path: &Path) -> String {
+        format!("cannot write {} to {}", self.noun(), path.display())
+    }
+}
+
+/// As much of a plain file as any output has.
+pub fn read(path: &Path) -> io::Result<Vec<u8>> {
+    if !path.metadata()?.is_file() {
+        return Err(ErrorKind::InvalidInput.into());
+    }
+    let mut bytes = Vec::new();
+    File::open(path)?.take(MAX_BYTES).read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
+/// Renames a file, unless the new name is taken.
+pub fn rename_to_new(from: &Path, to: &Path) -> io::Result<()> {
+    let mut file = TempPath::try_from_path(from)?;
+    file.disable_cleanup(true);
+    Ok(file.persist_noclobber(to)?)
+}
+
+/// Whether it is empty, or has only the zeros that a power cut may leave of a copy.
+fn is_blank(bytes: &[u8]) -> bool {
+    (bytes.len() as u64) < MAX_BYTES && bytes.iter().all(|&byte| byte == 0)
+}
+
+/// Two receipts of one outcome may have different replicas' signatures.
+fn says_the_same(first: &[u8], second: &[u8]) -> bool {
+    let gist = |bytes| {
+        let Receipt { request, proofs } = Receipt::from_file(bytes).ok()?;
+        Some((request, Vec::from_iter(proofs.iter().map(|it| it.finality.header().clone()))))
+    };
+    first == second || gist(first).is_some_and(|it| Some(it) == gist(second))
+}
+
+fn aside_path(path: &Path, id: &str, number: u32) -> PathBuf {
+    let id = if number == 1 { id.to_owned() } else { format!("{id}.{number}") };
+    path.with_added_extension(id).with_added_extension("earlier")
+}

@@ -1,0 +1,67 @@
+//! `--timeout` bounds the whole of every command that has it.
+
+use std::{
+    fs, thread,
+    time::{Duration, Instant},
+};
+
+use crate::harness::{Scratch, TWO_SHARDS, replica};
+
+const TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Enough for a busy machine to start and end a process, and less than any wait that could come on top.
+const SLACK: Duration = Duration::from_millis(1_900);
+
+#[test]
+fn no_command_outlasts_its_timeout_on_a_stalled_shard() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --no-gateways"));
+    scratch.json("transfer --from 0:1=1.00 --to 1:1=1.00", 0);
+    let replicas = scratch.replicas();
+    ["0-0", "0-3", "0-4"].into_iter().for_each(|id| replicas.kill(replica(id)).unwrap());
+    fs::write(scratch.path("pay.csv"), "from,to,amount\n0:1,1:1,100\n").unwrap();
+    let key = scratch.run("key").stdout;
+
+    let timed = |command: &str, code| {
+        let began = Instant::now();
+        let answer = scratch.json(&format!("{command} --timeout {}", TIMEOUT.as_secs()), code);
+        assert!(began.elapsed() < TIMEOUT + SLACK, "{command} took {:?}", began.elapsed());
+        answer
+    };
+    // By the time that this ends, the shard's last block is too old to vouch for the clock.
+    let unknown = timed(&format!("transfer --from 0:1=1.00 --to 1:1=1.00 --key {key}"), 3);
+    assert_eq!(unknown["id"], key.trim());
+    let commands = [
+        ("transfer --from 0:2=1.00 --to 1:1=1.00", 3),
+        ("account freeze 0:3", 3),
+        (&format!("retry {key}"), 3),
+        (&format!("lookup {key}"), 3),
+        ("transfer --csv pay.csv", 3),
+        ("transfer --csv pay.csv --line-by-line --name june", 3),
+        ("statement 0", 3),
+        ("status", 1),
+        ("archive verify --live", 3),
+        ("archive export --live --out tables", 3),
+    ];
+    for some in commands.chunks(5) {
+        thread::scope(|scope| {
+            for &(command, code) in some {
+                scope.spawn(move || timed(command, code));
+            }
+        });
+    }
+
+    let silent = ["0-1", "0-2", "0-5", "0-6"].map(replica);
+    silent.iter().for_each(|&id| replicas.pause(id).unwrap());
+    timed("balance 0:1", 3);
+    assert!(timed("audit", 3)["error"].as_str().unwrap().contains("shard 0"));
+    silent.iter().for_each(|&id| replicas.resume(id).unwrap());
+}
+
+#[test]
+fn nor_does_one_that_is_stuck_on_a_file() {
+    let scratch = Scratch::new();
+    scratch.create();
+    let stuck = "mkfifo pay.csv && timeout 60 tallyport transfer --csv pay.csv --timeout 0.1";
+    scratch.shell(stuck).exits(3).says("did not finish").says("do not make a new request");
+}

@@ -1,0 +1,97 @@
+//! What the parties of a running deployment do now and then, and what that must not undo.
+
+use std::fs;
+
+use tallyport::folder::read_manifest;
+use tallyport_protocol::{Digest, Network, Resume, ShardId};
+
+use crate::{
+    deployment::Deployment,
+    harness::{ONE_SHARD, Scratch, eventually},
+};
+
+#[test]
+fn a_cooperative_is_restored_with_its_tokens_and_its_records_and_without_its_caches() {
+    let deployment = Deployment::before("## 4. Choose");
+    let scratch = &deployment.scratch;
+    let restore = |dir| scratch.run(&format!("deploy restore --dir {dir} --from cooperatives"));
+    restore("early").exits(0).says("has no token");
+
+    let pay = "transfer --dir cooperatives --from 1:1=1 --to 2:1=1 --timeout 0.1";
+    let sent = format!("client/sent/{}", scratch.json(pay, 3)["id"].as_str().unwrap());
+    for (server, folder) in [("gateway", "gateways"), ("console", "console")] {
+        let serve = format!("{server} --dir cooperatives --as 1 --listen 127.0.0.1:0");
+        let log = fs::File::create(scratch.path("server.log")).unwrap();
+        let mut server = scratch.command(&serve).stdout(log).spawn().unwrap();
+        eventually(folder, || scratch.path("server.log").metadata().unwrap().len() > 0);
+        server.kill().unwrap();
+        server.wait().unwrap();
+    }
+    fs::write(scratch.path("cooperatives/tls.pem"), "the party's own").unwrap();
+    restore("late").exits(0).says("gateways/1/spend.token").says("cooperatives/tls.pem");
+    let tokens = "gateways/1/spend.token gateways/1/read.token console/1/spend.token";
+    for file in tokens.split(' ').chain([&*sent]) {
+        scratch.shell(&format!("cmp cooperatives/{file} late/{file}")).exits(0);
+    }
+    assert!(scratch.path("cooperatives/gateways/1/data").exists());
+    assert_eq!(scratch.shell("find late -name data -o -perm /077").stdout, "");
+}
+
+#[test]
+fn a_new_timing_keeps_moves_and_resumes_and_one_that_undoes_the_moves_is_not_joined() {
+    let deployment = Deployment::before("## 4. Choose");
+    let scratch = &deployment.scratch;
+    let read = || read_manifest(&scratch.path("network.toml")).unwrap();
+    let resume =
+        Resume { shard: ShardId(0), height: 7, view: 9, block: Digest::ZERO, vouchers: vec![] };
+    let mut moved = read().manifest().clone();
+    (moved.replicas[3].address, moved.replicas[3].site) = ("e1:7400".into(), "essen".into());
+    let moved = Network::new(moved).unwrap();
+    fs::write(scratch.path("moved.toml"), moved.to_toml()).unwrap();
+    scratch.run("deploy join --dir cooperatives --network moved.toml").exits(0);
+    let in_force = moved.resumed([resume]).unwrap();
+    fs::write(scratch.path("network.toml"), in_force.to_toml()).unwrap();
+    scratch.run("deploy join --dir auditor --accept-resumes 0").exits(0);
+
+    let assemble = "tallyport deploy assemble *.part cooperatives/part.toml auditor/part.toml";
+    scratch.shell(&format!("{assemble} --round-trip-ms 40")).exits(0);
+    let mut retimed = read().manifest().clone();
+    assert_eq!(retimed.timing.round_trip_ms, 40);
+    retimed.timing = in_force.timing().clone();
+    assert_eq!(&retimed, in_force.manifest());
+    scratch.run("deploy join --dir auditor").exits(0);
+
+    let join = "deploy join --dir cooperatives --network elsewhere.toml";
+    scratch.shell(&format!("{assemble} --round-trip-ms 40 --out elsewhere.toml")).exits(0);
+    scratch.run(join).exits(2).says("undoes every move");
+    scratch.shell(&format!("{assemble} --round-trip-ms 20 --out elsewhere.toml")).exits(0);
+    scratch.run(join).exits(0).says("from e1:7400");
+}
+
+#[test]
+fn a_cooperative_sees_the_status_and_a_planned_restart_is_logged_as_one() {
+    let deployment = Deployment::before("## Upgrading");
+    let host = &deployment.hosts[0];
+    deployment.scratch.run("status --dir cooperatives").exits(0).says("2 of 2 shards serving");
+    deployment.on(host, "tallyport deploy restart --dir $HOST").exits(0);
+    let said = deployment.said(host);
+    assert!(said.contains("planned restart") && !said.contains("signal"), "{said}");
+
+    let replicas = deployment.replicas(host);
+    replicas.kill(replicas.folder().held()[0]).unwrap();
+    eventually("a kill is logged as one", || deployment.said(host).contains("signal: 9"));
+}
+
+#[test]
+fn dev_leaves_the_consoles_usual_port_to_the_network_on_the_usual_ports() {
+    let scratch = Scratch::new();
+    let console_port = |flags: &str| {
+        let dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways {flags}"));
+        let said = dev.output();
+        let port = said.split_once("console is at http://127.0.0.1:").unwrap().1;
+        port.split_once('/').unwrap().0.parse::<u16>().unwrap()
+    };
+    assert_ne!(console_port(""), 8300);
+    let chosen = scratch.port() + 20;
+    assert_eq!(console_port(&format!("--console-port {chosen}")), chosen);
+}

@@ -1,0 +1,34 @@
+# Restoring, retiming and choosing a store keep what a party has
+
+**Finding.** Three commands worked from less than the party had. **Status:** in force.
+
+## `restore` dropped the tokens (L21)
+
+It copied a list of keys and settings, made before gateways had folders. The gateway then made new tokens, and the banking system got 401. It now copies `gateways/`, `console/` and `client/` whole, but for
+a gateway's data and address, and names whatever else is at the top of the backup.
+
+Copying everything but a list of data was the other option. For a replica that errs the dangerous way, since a forgotten file could let it vote on an old log, and a store in the folder may be terabytes.
+An old `client/` is safe: it is what another machine would know. An old token may have been withdrawn since, so the answer says that.
+
+## A new timing undid the moves (L22)
+
+The plan has the first addresses for good, since its digest is in the network id. `assemble` now starts from the manifest at `--out`, if that has the same id, and changes only its timing. That also keeps the resumes.
+
+Whoever assembles in an empty folder cannot know of a move, so `join` guards too. It refuses a manifest that changes the timing and is back at exactly the plan's seats, if the last one was not.
+A true move back needs no flag, since it can come without a new timing.
+
+## The trial used the shell (H29)
+
+`s3://` took its endpoint and keys from `AWS_*`, and only the URL was saved. The service then had neither, and would have asked Amazon, with the machine's role.
+
+| Option | Finding |
+|---|---|
+| An `EnvironmentFile` in the unit | A second place for the secrets, which `archive verify` and `restore` would not know. |
+| Refuse URLs | It breaks a documented command that can be made to work. |
+| **Save the variables in `archive.toml`** | Chosen. A session's keys are refused, as they expire. So is a shell without keys, since `sudo` drops them silently. |
+
+Our first plan ended there. But the HTTP library reads `HTTPS_PROXY` and `SSL_CERT_FILE` by itself, so the trial runs in a child with an empty environment. And run as root, the command left settings that
+the service's user could not read, so it now runs only as their owner.
+
+It cannot reproduce the unit's sandbox. For a folder elsewhere it prints the `ReadWritePaths` line that is needed. A `replica.toml` that already has a URL works as before, since its operator may have given the unit
+the variables, or may mean the machine's role.
