@@ -41,6 +41,9 @@ use crate::{
 /// How many certificates are kept for peers that may lack them.
 const HELD_CERTIFICATES: usize = 4;
 
+/// How many of our votes are. No view has more.
+const HELD_VOTES: usize = 3;
+
 /// A view, and which of its votes.
 type Stage = (u64, Phase);
 
@@ -48,6 +51,8 @@ type Stage = (u64, Phase);
 pub(super) struct Ballots {
     /// Votes that only their view's leader has been sent.
     entrusted: Vec<Entrusted>,
+    /// Our latest votes, oldest first.
+    cast: VecDeque<(Stage, PeerMessage)>,
     /// The latest certificates, oldest first.
     held: VecDeque<(Stage, PeerMessage)>,
     /// How many of them have come since we last told everyone.
@@ -89,6 +94,17 @@ impl Ballots {
         self.untold = self.held.len().min(self.untold + 1);
     }
 
+    fn keep_vote(&mut self, stage: Stage, vote: &PeerMessage) {
+        self.cast.retain(|(kept, _)| *kept != stage);
+        self.cast.push_back((stage, vote.clone()));
+        self.cast.drain(..self.cast.len().saturating_sub(HELD_VOTES));
+    }
+
+    /// Those of our latest votes that are beyond this final view.
+    pub fn open_votes(&self, final_view: u64) -> impl Iterator<Item = &PeerMessage> {
+        self.cast.iter().filter(move |((view, _), _)| *view > final_view).map(|(_, vote)| vote)
+    }
+
     /// Whether a certificate of this view is kept for peers.
     pub fn holds_end_of(&self, view: u64) -> bool {
         self.held.iter().any(|&((its_view, _), _)| its_view == view)
@@ -121,6 +137,7 @@ impl Consensus {
     pub(super) fn send_vote(&mut self, cx: &mut Context<'_>, vote: Vote, bytes: Vec<u8>) {
         let message = PeerMessage::Engine(Channel::Votes, bytes);
         let leader = leaders::leader(cx.host.me.shard, vote.view);
+        self.ballots.keep_vote((vote.view, Phase::of(&vote)), &message);
         let phase = match vote.kind {
             VoteKind::Nullify => {
                 if mem::replace(&mut self.ballots.nullified, vote.view) == vote.view {
@@ -260,7 +277,7 @@ impl Consensus {
     }
 
     /// Sends a peer the certificates from this stage on, if we have left its view.
-    fn send_held(&self, cx: &mut Context<'_>, peer: u8, from @ (view, _): Stage) {
+    pub(super) fn send_held(&self, cx: &mut Context<'_>, peer: u8, from @ (view, _): Stage) {
         let wanted =
             self.ballots.held.iter().filter(|(stage, _)| *stage >= from && view < self.view);
         wanted.for_each(|(_, certificate)| cx.post.to_peers([peer], certificate));

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `proposing`, `trust` | Leading a view |
 //! | `following` | Taking another leader's plan and header |
-//! | `resending` | A block that was lost on its way |
+//! | `resending` | Blocks and votes that were lost on their way |
 //! | `ballots` | Where our votes and certificates go |
 //! | `gate`, `equivocation` | Our peers' votes |
 //! | `engine/` | commonware's Simplex |

@@ -1,5 +1,9 @@
-//! A block that was lost on its way is sent again, or its view would last all of [overtime](crate::pacemaker).
+//! What was lost on its way is sent again.
 //!
+//! A peer that has restarted has missed how the present view began, and the shard may be waiting for it. So as soon as
+//! it says that it is back, it is sent the latest certificates, our block if we lead, and our votes.
+//!
+//! A block can also be lost on an open link, and its view would then last all of [overtime](crate::pacemaker).
 //! A leader repeats its vote for as long as its view lasts. A link keeps the order of its frames, so a replica that
 //! hears that vote and lacks the block has lost it, and asks. A link that is only slow gets no second copy.
 
@@ -7,15 +11,21 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_protocol::{Header, REPLICAS, Vote, VoteKind, leaders};
 
-use super::{Consensus, Context};
-use crate::{Plan, messages::PeerMessage};
+use super::{
+    Consensus, Context,
+    engine::{Phase, write_finalization},
+};
+use crate::{
+    Plan,
+    messages::{Channel, PeerMessage},
+};
 
 /// No peer is sent a copy more often.
 const PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Resending {
-    /// Our latest block, if we made it in plain mode.
+    /// Our latest block, unless that would have taken a copy which nobody seemed to need.
     proposal: Option<(Arc<Plan>, Header)>,
     /// When each peer may next have a copy.
     due: [Duration; REPLICAS],
@@ -28,6 +38,16 @@ impl Resending {
 }
 
 impl Consensus {
+    pub fn on_back(&mut self, cx: &mut Context<'_>, peer: u8) {
+        if let Some(certificate) = cx.chain.certificate() {
+            let bytes = write_finalization(cx.chain.tip(), certificate);
+            cx.post.to_peers([peer], &PeerMessage::Engine(Channel::Certificates, bytes));
+        }
+        self.send_held(cx, peer, (cx.chain.tip().view + 1, Phase::Notarize));
+        self.on_want_proposal(cx, peer, self.view);
+        self.ballots.open_votes(cx.chain.tip().view).for_each(|it| cx.post.to_peers([peer], it));
+    }
+
     /// Takes a peer's vote, which may show that we have lost its block.
     pub(super) fn ask_for_lost_block(&self, cx: &Context<'_>, peer: u8, vote: &Vote) {
         let names_proposal = matches!(vote.kind, VoteKind::Notarize { .. })
@@ -39,7 +59,9 @@ impl Consensus {
     }
 
     pub fn on_want_proposal(&mut self, cx: &Context<'_>, peer: u8, view: u64) {
-        let Resending { proposal: Some((plan, header)), due } = &mut self.resending else { return };
+        let Resending { proposal: Some((plan, header)), due } = &mut self.resending else {
+            return;
+        };
         let (due, now) = (&mut due[usize::from(peer)], cx.host.clock.elapsed());
         if (header.view, self.view) == (view, view) && *due <= now {
             *due = now + PAUSE;

@@ -134,6 +134,8 @@ pub enum PeerMessage {
     Seen(Reach),
     /// The latest notarization that the sender has beyond its tip, for a peer that has started.
     Notarized(Box<Notarization>),
+    /// The sender has started, and votes already. It has missed how the present view began.
+    Back,
 }
 
 /// Which of a shard's proofs a relay wants.

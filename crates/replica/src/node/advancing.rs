@@ -7,7 +7,7 @@ use tallyport_ledger::Branch;
 use tallyport_protocol::{Digest, ShardId};
 
 use super::{Done, Node};
-use crate::{Error, chain::Finalized, storage::marker::Mark};
+use crate::{Error, chain::Finalized, messages::PeerMessage, storage::marker::Mark};
 
 /// How often the slow timers are looked at.
 const TICK: Duration = Duration::from_millis(100);
@@ -116,6 +116,7 @@ impl Node {
         self.sync.carry_on(&self.chain);
         self.with_consensus(|_, cx| cx.inherit(mark.notes));
         self.start_engine(iter::empty());
+        self.post.to_shard(&PeerMessage::Back);
     }
 
     fn start_engine(&mut self, overheard: impl Iterator<Item = (u8, Vec<u8>)>) {

@@ -62,6 +62,7 @@ impl Node {
             Proposal(header) => self.with_consensus(|it, cx| it.on_proposal(cx, peer, *header)),
             Hearsay(signer, vote) => self.consensus.on_hearsay(host, signer, vote),
             Waiting(waiting) => self.with_consensus(|it, cx| it.on_waiting(cx, peer, waiting)),
+            Back => self.with_consensus(|it, cx| it.on_back(cx, peer)),
             WantProposal(view) => self.with_consensus(|it, cx| it.on_want_proposal(cx, peer, view)),
 
             Pressure(wish_ms) => pacemaker.heard_pressure(peer, wish_ms),

@@ -193,6 +193,11 @@ impl Pacemaker {
         self.clocks.hung_up(peer);
     }
 
+    /// Whether some peer may come back in the middle of a view.
+    pub fn has_any_hung_up(&self) -> bool {
+        self.timeouts.hung_up.contains(&true)
+    }
+
     /// Whether it was time, at `now`, to give up on the present view.
     pub fn watch_view(
         &mut self,

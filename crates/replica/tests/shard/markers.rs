@@ -138,3 +138,19 @@ async fn a_marker_ends_with_a_reboot_or_half_a_minute_after_its_process() {
     sleep(Duration::from_secs(31)).await;
     assert!(!votes_unaided(&mut shard).await);
 }
+
+/// Two replicas are down, so the others have long said all that they have to say. They repeat it only every 250 ms.
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_waits_for_a_process_goes_on_within_two_round_trips_of_its_start() {
+    let mut shard = Shard::new(20).await;
+    [0, 3].into_iter().for_each(|index| shard.kill(index));
+    for down_ms in (700..1_000).step_by(30) {
+        sleep(Duration::from_secs(3)).await;
+        shard.kill_process(VICTIM);
+        sleep(Duration::from_millis(down_ms)).await;
+        let view = shard.status(1).await.view;
+        shard.start(VICTIM);
+        sleep(Duration::from_millis(45)).await;
+        assert!(shard.status(VICTIM).await.view > view, "after {down_ms} ms");
+    }
+}
