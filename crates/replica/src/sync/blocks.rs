@@ -5,7 +5,9 @@ use std::{iter, sync::Arc, time::Duration};
 use futures::future::try_join_all;
 use rand::{CryptoRng, Rng, seq::IndexedRandom};
 use tallyport_archive::history::History;
-use tallyport_protocol::{Block, Certificate, Digest, REPLICAS, SignatureBatch, decode};
+use tallyport_protocol::{
+    Block, Certificate, Digest, FAULTS, REPLICAS, ReplicaId, SignatureBatch, decode,
+};
 
 use super::{Synchronizer, next_peer};
 use crate::{
@@ -83,6 +85,13 @@ impl Synchronizer {
             return questions.map(|question| Envelope::to_peer(fetcher.peer, question)).collect();
         }
         Vec::new()
+    }
+
+    /// What a replica that goes on at once asks of f + 1 peers, since it has probably missed blocks. One of them is correct.
+    pub fn ask_for_missed(&self, me: ReplicaId, chain: &Chain) -> Vec<Envelope> {
+        let peers = iter::successors(Some(me.index), |&peer| Some(next_peer(peer, me))).skip(1);
+        let ask = |peer| Envelope::to_peer(peer, PeerMessage::WantChain(chain.tip().height));
+        peers.take(FAULTS + 1).map(ask).collect()
     }
 
     /// When to ask again.

@@ -154,3 +154,19 @@ async fn a_shard_that_waits_for_a_process_goes_on_within_two_round_trips_of_its_
         assert!(shard.status(VICTIM).await.view > view, "after {down_ms} ms");
     }
 }
+
+/// The shard has gone on without it, and is idle. Any one peer may be down.
+#[tokio::test(start_paused = true)]
+async fn a_process_has_the_blocks_that_it_missed_within_two_round_trips_of_its_start() {
+    for dead in [0, 1, 3, 6] {
+        let mut shard = Shard::new(20).await;
+        shard.kill(dead);
+        shard.kill_process(VICTIM);
+        assert_eq!(shard.pay().await, Some(Committed));
+        sleep(Duration::from_secs(2)).await;
+        let height = shard.status(2).await.tip.unwrap().header.height;
+        shard.start(VICTIM);
+        sleep(Duration::from_millis(40)).await;
+        assert!(shard.status(VICTIM).await.tip.unwrap().header.height >= height, "without {dead}");
+    }
+}
