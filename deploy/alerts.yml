@@ -150,6 +150,19 @@ groups:
         annotations:
           summary: The store of replica {{ $labels.replica }} lost or spoiled segments.
           runbook: docs/runbook.md#a-damaged-archive
+      - alert: ShardForked
+        expr: max by (shard) (tallyport_replica_forked) > 0
+        labels: { severity: page }
+        annotations:
+          summary: Shard {{ $labels.shard }} has made two conflicting blocks final, and has stopped.
+          runbook: docs/runbook.md#a-fork
+      - alert: FinalBlockMissing
+        expr: tallyport_replica_lacks_shown_block == 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: Replica {{ $labels.replica }} cannot get a block that a client knows to be final.
+          runbook: docs/runbook.md#a-stalled-shard
       - alert: PeerCaughtLying
         expr: max by (liar) (tallyport_replica_caught) > 0
         labels: { severity: page }

@@ -235,6 +235,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [L8. A block with very many entries could not be refilled](bug-l8-long-blocks.md) | Fixed |
 | [L9. A file of history that could not be read was never repaired or reported](bug-l9-unreadable-file.md) | Fixed |
 | [L10. Three old disks undid a confirmed commit](bug-l10-witnesses.md) | Open |
+| [L10 and L12. The client is a witness](bug-l10-the-client-is-a-witness.md) | Open where every witness is silent |
 | [L11. `supervise` took old data that was copied over the folder](bug-l11-copied-back.md) | Fixed |
 | [L12. After `resume`, a slice kept from the lost blocks made money](bug-l12-void-after-a-resume.md) | Open |
 | [L13. `rebuild` and `resume` went on past two traces of a later block](bug-l13-traces-of-a-later-block.md) | Fixed |

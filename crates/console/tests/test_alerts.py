@@ -149,6 +149,11 @@ CASES: dict[str, tuple[list[Metrics], list[Metrics]]] = {
         [{"replica_archive_repairs_total": once(600)}],
         [{"replica_archive_repairs_total": 3}],
     ),
+    "ShardForked": ([{"replica_forked": 1}], [{"replica_forked": 0}]),
+    "FinalBlockMissing": (
+        [{"replica_lacks_shown_block": 1}],
+        [{"replica_lacks_shown_block": briefly(1, 0, 90)}],
+    ),
     "PeerCaughtLying": ([{'replica_caught{liar="0-3"}': 1}], [{'replica_caught{liar="0-3"}': 0}]),
     "DecisionsSlow": ([waits(0.02)], [waits(0.005)]),
     "GatewayShortOfCpu": (

@@ -77,6 +77,10 @@ async fn a_client_keeps_three_old_disks_from_undoing_its_commit() {
     let (mut shard, lost) = lose_a_commit(Duration::ZERO).await;
     sleep(MS * 450).await;
     show(&shard, &lost);
+    sleep(SECOND).await;
+    for index in ROLLED_BACK.chain(BEHIND) {
+        assert!(!shard.status(index).await.voting, "replica {index} votes without the block");
+    }
     assert_eq!(shard.pay().await, None, "the shard has forked");
     INTACT.for_each(|index| shard.start(index));
     sleep(SECOND * 3).await;
