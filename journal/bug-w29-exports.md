@@ -25,3 +25,5 @@ so a later block may be dated before an end that was already named. No choice of
 
 The file is `closing.csv` and not `opening.csv`, so that an export into a network's folder replaces nothing. No operator's store has every shard of
 a large network, so `--balances-only --live` reads none.
+
+**Cost.** `--balances-only --live` took 0.4 s for 20,000 accounts and 3.4 s for two million, in a debug build on four shared cores. Those two million took 52 MB of files.

@@ -46,6 +46,8 @@ struct Watched {
     refused: Arc<OnceLock<String>>,
     /// This object is listed, and gone when it is read.
     vanished: Arc<OnceLock<String>>,
+    /// Whether the next snapshot is gone at once, and another of its block with a greater serial is there.
+    overtakes: Arc<AtomicBool>,
     /// Whether every read fails, for now.
     is_down: Arc<AtomicBool>,
 }
@@ -106,6 +108,9 @@ impl Store for Watched {
     fn put(&self, name: &str, bytes: Bytes) -> Reply<()> {
         if self.loses_heads.load(Relaxed) && name.ends_with("head") {
             return ready(Ok(())).boxed();
+        }
+        if name.contains("snapshot") && self.overtakes.swap(false, Relaxed) {
+            return self.inner.put(&name.replace("snapshot-0", "snapshot-1"), bytes);
         }
         let is_spoiled = self.spoils_writes.load(Relaxed);
         self.inner.put(name, if is_spoiled { vec![0; bytes.len()].into() } else { bytes })
@@ -246,6 +251,20 @@ async fn a_backup_names_its_format_and_one_of_a_later_format_is_left_alone() {
     store.inner.objects().retain(is_its_own);
     assert_eq!(*store.inner.objects(), before);
     assert!(shard.gauges(0).await.failures > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_turn_whose_snapshot_another_replica_has_made_needless_raises_no_alarm() {
+    let store = Watched::default();
+    let (shard, archive, height) = store.stalled_shard().await;
+    store.inner.objects().clear();
+    store.overtakes.store(true, Relaxed);
+    sleep(Duration::from_secs(15)).await;
+    assert!(store.has("head") && !store.overtakes.load(Relaxed));
+    assert_eq!(store.rebuilt(&archive).await, Some(height));
+    for index in ALL {
+        assert_eq!(shard.gauges(index).await.failures, 0);
+    }
 }
 
 /// A garbled head has each replica plan another turn in between.
