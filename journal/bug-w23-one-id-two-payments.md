@@ -36,5 +36,12 @@ A payer may still pass on a bare id. If no own request has it, the entries from 
 been empty after each restart, and of no use to the command. The search is bounded, and searches take turns, since anyone with a token can ask for ids that do not exist. When it finds nothing the answer
 speaks only of the cooperative's own requests.
 
+On a debug build with two shards on four busy cores, one run each:
+
+| The payee has | Its gateway, by name | By bare id | `lookup`, by either |
+|---|---|---|---|
+| One entry | 1 ms | 9 ms | 14 to 35 ms |
+| 90,000 entries, made just before the one that is wanted | 1 ms | 294 ms | 0.5 s |
+
 `lookup` exits 3 for another's transfer, even when it shows the credit. With 0, a script that asked about its own undecided request could take a stranger's payment with the same id for its own. For the same reason the
 receipt of an own request that came too late is linked by its name.
