@@ -18,8 +18,8 @@ An abort replaced another transfer's commit. And a run that ended without an out
 | **Go by the contents** | Chosen. Links and spellings do not matter, and nothing is listed. |
 
 Empty files pass, since `mktemp` makes them. So does a file of zeros, which a power cut can leave of a payroll's unsynced copy. The one input of an output's own kind is the manifest
-that a folder runs on, which is refused by its place. Every rename refuses to replace, so two calls with one path lose nothing. An export's tables and `rebuild`'s backups have fixed names,
-are renamed into place, and still replace earlier ones.
+that a folder runs on, which is refused by its place. Every rename refuses to replace, so two calls with one path lose nothing. An export's tables and `rebuild`'s backups are large and can be made again,
+so they still replace earlier ones. `closing.csv` is kept, since every party to a network that opened from it needs that very file.
 
 ## When to clear
 

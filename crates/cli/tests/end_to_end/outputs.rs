@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, fs, process::Stdio};
 use rustix::process::Signal;
 
 use crate::{
+    archive::past::{Past, days_ago, transfer},
     bad_input::assert_refused,
     deployment::Deployment,
     harness::{ONE_SHARD, OPENING, Scratch, eventually},
@@ -134,4 +135,29 @@ fn an_earlier_receipt_is_never_lost_nor_left_in_the_file_of_a_run_without_one() 
     june.kill().unwrap();
     june.wait().unwrap();
     assert_eq!(kept(&scratch, "lines", ""), both);
+}
+
+#[test]
+fn an_export_replaces_only_an_earlier_export_and_keeps_the_balances_that_may_have_opened_a_network()
+{
+    let scratch = Scratch::new();
+    let mut past = Past::of(scratch.create(), 0);
+    let mut pay = |days| {
+        past.block(days_ago(days), [transfer("2:7", &["4:9"], 5, "")]);
+        _ = past.snapshot();
+    };
+    pay(2);
+    let export = "archive export --out out";
+    for name in ["closing.csv", "export.json", "legs.parquet", "balances.parquet"] {
+        let own = format!("rm -rf out; mkdir out; ln tallyport-dev/auditor.key out/{name}");
+        scratch.shell(&own).exits(0);
+        assert_refused(&scratch, &[(export, "holds something else")]);
+    }
+    scratch.shell("rm -r out").exits(0);
+    scratch.json(export, 0);
+    let first = kept(&scratch, "out", "closing.csv");
+    pay(1);
+    scratch.json(export, 0);
+    let both = kept(&scratch, "out", "closing.csv");
+    assert!(both.len() == 2 && both.is_superset(&first));
 }

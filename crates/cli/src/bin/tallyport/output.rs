@@ -22,7 +22,7 @@ use tallyport_protocol::{
 };
 use tempfile::{Builder, TempPath};
 
-/// No output is larger.
+/// No more of a file is read. Only an export's are larger, and those are told by their start.
 const MAX_BYTES: u64 = 64 << 20;
 
 /// What a file holds.
@@ -34,6 +34,10 @@ pub enum Kind {
     Proof,
     Plan,
     Manifest,
+    /// An export's closing balances, from which a network may have opened.
+    Balances,
+    /// Any other file of an export. Those are large, and can be made again, so an export only [checks](Self::check) them.
+    Export,
 }
 
 impl Kind {
@@ -43,6 +47,8 @@ impl Kind {
             Self::Proof => "a proof",
             Self::Plan => "a plan",
             Self::Manifest => "a manifest",
+            Self::Balances => "closing balances",
+            Self::Export => "an export",
         }
     }
 
@@ -66,6 +72,13 @@ impl Kind {
             },
             Self::Plan => {
                 Some(format!("{:.16}", toml::from_str::<Plan>(text()?).ok()?.digest().to_string()))
+            }
+            Self::Balances => {
+                bytes.starts_with(b"account,balance,status\n").then(|| "closing".into())
+            }
+            Self::Export => {
+                let is_such = bytes.starts_with(b"PAR1") || bytes.starts_with(b"{\"format\":");
+                is_such.then(|| "export".into())
             }
             Self::Manifest => {
                 Some(format!("{:.16}", fingerprint(&Network::from_toml(text()?).ok()?).to_string()))
@@ -162,7 +175,7 @@ impl Kind {
     }
 }
 
-/// As much of a plain file as any output has.
+/// A plain file, up to [`MAX_BYTES`].
 pub fn read(path: &Path) -> io::Result<Vec<u8>> {
     if !path.metadata()?.is_file() {
         return Err(ErrorKind::InvalidInput.into());

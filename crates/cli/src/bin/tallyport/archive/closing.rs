@@ -32,7 +32,7 @@ use super::{
 use crate::{answer::Answer, layout::count};
 
 /// The file that `--opening-csv` takes.
-const CSV: &str = "closing.csv";
+pub const CSV: &str = "closing.csv";
 
 /// All that is written here.
 pub const FILES: [&str; 2] = ["balances.parquet", CSV];

@@ -37,6 +37,7 @@ use super::{
 use crate::{
     answer::{Answer, Verdict, keyword},
     layout::{quoted, table},
+    output::{self, Kind},
 };
 
 #[derive(clap::Args)]
@@ -94,6 +95,13 @@ pub async fn run(args: Args) -> Result<Answer> {
     }
     fs::create_dir_all(&args.out)
         .with_context(|| format!("cannot create {}", args.out.display()))?;
+    for name in ["entries.parquet", "outcomes.parquet", "legs.parquet", extent::FILE]
+        .into_iter()
+        .chain(closing::FILES)
+    {
+        let kind = if name == closing::CSV { Kind::Balances } else { Kind::Export };
+        kind.check(&args.out.join(name))?;
+    }
     let answer = if args.balances_only {
         balances(&source, &args.out, only).await?
     } else {
@@ -220,6 +228,10 @@ async fn period(source: &Source, args: &Args, only: Option<CooperativeId>) -> Re
 
 /// Removes what an earlier export left in the folder and this one may not replace.
 fn remove_earlier(out: &Path) -> Result<()> {
+    let csv = out.join(closing::CSV);
+    if let Ok(earlier) = output::read(&csv) {
+        Kind::Balances.set_aside(&csv, &earlier)?;
+    }
     for path in closing::FILES.into_iter().chain([extent::FILE]).map(|name| out.join(name)) {
         match fs::remove_file(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
