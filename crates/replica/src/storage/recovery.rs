@@ -21,8 +21,8 @@ use tallyport_archive::{
 use tallyport_ledger::Ledger;
 use tallyport_net::Clock;
 use tallyport_protocol::{
-    Block, Certificate, Certified, Digest, Domain, Network, OpeningBalances, ReplicaId, ShardId,
-    decode, decode_first, decode_within, encode, format, with_encoding,
+    Block, Certificate, Certified, Digest, Domain, Header, Network, OpeningBalances, ReplicaId,
+    ShardId, decode, decode_first, decode_within, encode, format, with_encoding,
 };
 use tallyport_store::{Disk, Fingerprint, Log, LogConfig, Position, Replay, StoreError, Writer};
 
@@ -63,6 +63,12 @@ pub(crate) enum Record {
 impl Record {
     pub fn append_to(&self, log: &Log) -> Position {
         with_encoding(self, |bytes| log.append(bytes))
+    }
+
+    /// The height of an encoded [`Self::Block`], without decoding its inputs.
+    fn block_height(bytes: &[u8]) -> Option<u64> {
+        let header: Header = decode_first(&mut bytes.strip_prefix(&[0])?).ok()?;
+        Some(header.height)
     }
 }
 
@@ -249,8 +255,11 @@ pub(crate) async fn replay(
         sought.into_iter().for_each(|it| replay.look_for(it));
         let saved_height = chain.tip().height;
         while let Some((position, bytes)) = replay.next().await? {
+            // Most of the log is blocks that the snapshot covers, and that are kept only for peers.
+            if Record::block_height(&bytes).is_some_and(|height| height <= saved_height) {
+                continue;
+            }
             match decode_within(&bytes, OWN_ROOM_BYTES).map_err(|_| Error::ForeignData)? {
-                Record::Block(block) if block.header.height <= saved_height => {}
                 Record::Block(block) => {
                     checkpoint.get_or_insert(position);
                     chain.add_bare(block, Some(position), Duration::ZERO);

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use futures::future::{FutureExt, poll_immediate, ready};
 use tracing::warn;
 
 use super::{
@@ -10,9 +11,9 @@ use super::{
     layout::{self, LAYOUT_FILE, Layout},
     sector::{self, Stamp},
 };
-use crate::{Disk, SECTOR_BYTES, StoreError, checksum};
+use crate::{Disk, Io, SECTOR_BYTES, StoreError, checksum};
 
-/// A log being read from its oldest record. It holds one segment and one record in memory.
+/// A log being read from its oldest record. It holds two segments and one record in memory.
 pub struct Replay {
     disk: Box<dyn Disk>,
     config: LogConfig,
@@ -22,6 +23,8 @@ pub struct Replay {
     sector: u64,
     /// The rest of the current segment, from that sector on.
     unread: Bytes,
+    /// The read of the next segment, which goes on while the caller works on this one.
+    ahead: Option<Io<Bytes>>,
     /// The sectors of the last write, as far as it has been read.
     last_write: Vec<Bytes>,
     /// A record whose last fragment is still to come.
@@ -53,6 +56,7 @@ impl Replay {
             layout,
             layout_is_lost,
             unread: Bytes::new(),
+            ahead: None,
             last_write: Vec::new(),
             partial: None,
             ready: VecDeque::new(),
@@ -77,7 +81,9 @@ impl Replay {
         while self.ready.is_empty() {
             if self.unread.is_empty() {
                 let Some(extent) = self.layout.extent(self.sector..u64::MAX) else { break };
-                self.unread = self.disk.read_sectors(&extent.file, extent.bytes).await?;
+                let read = || self.disk.read_sectors(&extent.file, extent.bytes);
+                self.unread = self.ahead.take().unwrap_or_else(read).await?;
+                self.read_ahead(extent.sectors.end).await;
             }
             let stamp = self.unread.get(..SECTOR_BYTES).and_then(Stamp::read);
             let Some(stamp) = stamp.filter(|stamp| stamp.number == self.sector) else { break };
@@ -98,7 +104,7 @@ impl Replay {
     /// append to, or `None` if it is damaged, in which case the disk is left as it was.
     pub async fn finish(mut self) -> Result<Option<(Log, Writer)>, StoreError> {
         while self.next().await?.is_some() {}
-        self.unread = Bytes::new();
+        (self.unread, self.ahead) = (Bytes::new(), None);
         if let Some(file) = self.find_damage().await? {
             warn!(file, "the log is damaged");
             return Ok(None);
@@ -107,6 +113,14 @@ impl Replay {
         self.layout.remove_litter(&*self.disk).await?;
         self.settle_last_write().await?;
         Ok(Some(Log::resume(self.disk, self.config, self.layout, self.sector, self.fingerprint)))
+    }
+
+    async fn read_ahead(&mut self, first: u64) {
+        if let Some(extent) = self.layout.extent(first..u64::MAX) {
+            let mut read = self.disk.read_sectors(&extent.file, extent.bytes);
+            let done = poll_immediate(&mut read).await;
+            self.ahead = Some(done.map_or(read, |done| ready(done).boxed()));
+        }
     }
 
     /// A record that lost its start to pruning, or its end to a crash, is passed over.
@@ -128,7 +142,7 @@ impl Replay {
 
     /// The damaged file, if a segment is missing or short, or if the sector at which replay
     /// stopped was once durable.
-    async fn find_damage(&self) -> Result<Option<String>, StoreError> {
+    async fn find_damage(&mut self) -> Result<Option<String>, StoreError> {
         if self.layout_is_lost {
             return Ok(Some(LAYOUT_FILE.to_owned()));
         }
@@ -152,7 +166,7 @@ impl Replay {
     /// for that the replay fails. The write is never made again in place: it may be durable, and a tear could damage it.
     ///
     /// Whatever lies beyond a tear is erased, or it would come back once new sectors closed the gap.
-    async fn settle_last_write(&self) -> Result<(), StoreError> {
+    async fn settle_last_write(&mut self) -> Result<(), StoreError> {
         let good = self.sector - self.last_write.len() as u64..self.sector;
         if let Some(good) = self.layout.extent(good).filter(|good| !good.sectors.is_empty()) {
             if self.disk.is_direct(&good.file).await? {
