@@ -285,7 +285,7 @@ fn the_receipt_of_an_abort_outlasts_a_refused_run_and_another_payroll() {
     scratch.json(&pay, 1);
     let abort = fs::read(scratch.path("proofs/3.receipt")).unwrap();
 
-    write(&scratch, "0:1,1:1,100\n0:1,1:2,20\n");
+    write(&scratch, "0:1,1:1,101\n0:1,1:2,20\n");
     scratch.run(&pay).exits(2);
     assert_eq!(fs::read(scratch.path("proofs/3.receipt")).ok().as_ref(), Some(&abort));
 

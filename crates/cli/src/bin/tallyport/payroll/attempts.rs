@@ -21,7 +21,7 @@ use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_client::IdempotencyKey;
 use tallyport_protocol::{
-    Action, Digest, Domain, Era, Reason, Request, RequestId, Rules, Transfer,
+    Action, Digest, Domain, Entry, Era, Network, Reason, Request, RequestId, Rules, Transfer,
 };
 
 const NAME: Domain = Domain::new("tallyport payroll name");
@@ -43,6 +43,12 @@ pub struct Name(u64);
 impl Name {
     pub fn of(name: &OsStr) -> Self {
         Self::from(NAME.hash(name.as_bytes()))
+    }
+
+    /// The id of one of its [notes](super::declines). It is a UUIDv7, and so of no era.
+    pub fn note(self, time_ms: u64, number: u16) -> RequestId {
+        let [time_ms, name, number] = [time_ms, self.0, number.into()].map(u128::from);
+        RequestId(((time_ms << 80) | (7 << 76) | VARIANT | (name << 16) | number).to_be_bytes())
     }
 }
 
@@ -83,6 +89,11 @@ impl Attempt {
     /// The same if another body has used this link. A withdrawal expires at any date, and so ends no minute.
     pub fn after_abort(self, body: &Request, reason: Reason) -> Self {
         self.next(reason == Reason::Expired && !body.is_withdrawal())
+    }
+
+    /// The same if another employer's payroll of this name has paid by this link.
+    pub fn after_another(self) -> Self {
+        self.next(false)
     }
 
     fn next(self, ends_minute: bool) -> Self {
@@ -134,6 +145,11 @@ impl Place {
         // All of a minute's attempts expire together.
         let lifetime_ms = MINUTE_MS - u64::from(self.attempt.number);
         Request::new(submitter, self.id(), lifetime_ms, Action::Transfer(transfer.clone()))
+    }
+
+    /// Whether the debit that has this id is of that transfer.
+    pub fn explains(self, network: &Network, debit: &Entry, transfer: &Transfer) -> bool {
+        self.request(transfer).digest(network) == debit.request
     }
 
     fn id(self) -> RequestId {

@@ -6,7 +6,7 @@
 //!
 //! | Claimed | For | It keeps out |
 //! |---|---|---|
-//! | The name | The digest of the whole plan | A file that was edited or sorted, or is run with other flags |
+//! | The name | The digest of the whole plan | A file that was edited or sorted, is run with other flags, or is another employer's |
 //! | The payments, until the name has paid | The name | A copy of the file |
 //!
 //! **The rule.** A run sends an attempt only if it has, at every payer's cooperative, the claims of
@@ -15,10 +15,7 @@
 //!
 //! Take two runs that disagree, and a cooperative that pays in both. No minute there is claimed by
 //! both, so all of one's minutes were over when the other read its trail. That trail has all that the
-//! first one paid, and the second refuses. If it paid nothing, the name is free again.
-//!
-//! A claim outlasts its minute in one way: whoever sees a debit of the name asks for the claim under
-//! which it was paid. So a name that has paid anything stands for that whole plan for good.
+//! first one paid. The second pays [the rest](super::paid), or refuses if it lacks any of that.
 //!
 //! An attempt that debits another shard than its home also needs a *permit* there, which binds it to
 //! that shard's era as its id does to home's. A permit is one more withdrawal, and follows the claims.
@@ -33,10 +30,9 @@ use super::{
     attempts::{Attempt, Name, Place},
     plan::{Plan, submitter},
     shards::Shards,
-    stop::{Obstacle, Refusal, Stop},
+    stop::{Obstacle, Stop},
     trail::Trail,
 };
-use crate::ending::Doubt;
 
 const CLAIMANT: Domain = Domain::new("tallyport payroll claimant");
 
@@ -75,21 +71,8 @@ impl Claims {
         let Some(last) = attempts.iter().map(|(attempt, _)| attempt.minute).max() else {
             return Ok(Step::Send);
         };
-        let (plan, paid) = (trail.plan, trail.first_paid());
+        let (plan, has_paid) = (trail.plan, trail.has_paid());
         trail.refuse_copy()?;
-        if let Some(Place { transfer, attempt, .. }) = paid {
-            let transfer = &plan.transfers[usize::from(transfer)];
-            let claim = of_name(trail, submitter(transfer), attempt.minute);
-            match self.0.get(&claim.key) {
-                None => return Ok(Step::Claim(vec![claim])),
-                Some(Verdict::Lost) => {
-                    let id = paid.expect("it has paid").request(transfer).key.id;
-                    return Err(Stop::Refusal(Refusal::Edited(id)));
-                }
-                Some(Verdict::TooLate) => return Err(Stop::Doubt(Doubt::TooOld)),
-                Some(Verdict::Won) => {}
-            }
-        }
         if let Some((_, transfer)) =
             attempts.iter().find(|(attempt, it)| attempt.era != trail.first_open(it).era)
         {
@@ -110,7 +93,7 @@ impl Claims {
                 let name = (of_name(trail, payer, minute), Some(Obstacle::OtherPlan));
                 // Payments that may repeat wait for no other name, but keep out a copy all the same.
                 let if_lost = (!plan.may_repeat).then_some(Obstacle::OtherName);
-                let payments = paid.is_none().then(|| (of_payments(trail, payer, minute), if_lost));
+                let payments = (!has_paid).then(|| (of_payments(trail, payer, minute), if_lost));
                 for (claim, if_lost) in [name].into_iter().chain(payments) {
                     match (self.0.get(&claim.key), if_lost) {
                         (None, _) => unclaimed.push(claim),
@@ -168,7 +151,7 @@ fn of_payments<S>(trail: &Trail<S>, payer: CooperativeId, minute: u64) -> Reques
 }
 
 /// Plans of one transfer and one submitter share a claim, since they share a chain of attempts and only
-/// one link of a chain pays. So a file that was declined can be put right without a wait.
+/// one link of a chain debits any one account. So a file that was declined can be put right without a wait.
 fn claimant(plan: &Plan) -> Digest {
     match &plan.transfers[..] {
         [only] => CLAIMANT.hash(&("one transfer", submitter(only))),

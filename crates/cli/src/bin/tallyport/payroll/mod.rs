@@ -4,12 +4,15 @@
 //! The [file](sheet) becomes a [plan]: one transfer, or one for each line. The payroll's name decides
 //! the ids of all [attempts] at each transfer, and the ledger's [trail] shows which have paid and which
 //! are over. For the rest, [claims] have the ledger decide which plan the name stands for. The [record]
-//! on this machine keeps receipts and declines, and spares a finished payroll the search.
+//! on this machine keeps receipts, and spares a finished payroll the search. The ledger has the [declines] too.
 
 mod attempts;
 mod claims;
 mod copies;
+mod dating;
+mod declines;
 mod dry_run;
+mod paid;
 mod paying;
 mod plan;
 mod receipts;
@@ -63,7 +66,7 @@ pub struct Args {
     /// What this payroll is remembered by. A new name pays anew [default: the file's name]
     #[arg(long, value_name = "NAME", conflicts_with = "key")]
     name: Option<OsString>,
-    /// Try again what an earlier run saw declined, as for want of funds
+    /// Try again what an earlier run on any machine saw declined, as for want of funds
     #[arg(long)]
     retry_declined: bool,
 }
@@ -81,8 +84,9 @@ pub async fn run(
     let made_ms = key.as_ref().map(|key| key.id().time_ms());
     let chosen = key.map(|key| key.id().to_string().into()).or(args.name.clone());
     ensure!(
-        chosen.is_some() || args.csv.as_os_str() != "-" || reading.dry_run,
-        "a payroll on standard input has no name to be remembered by: give --name or --key"
+        chosen.is_some() || dating::saved_ms(&args.csv).is_some() || reading.dry_run,
+        "a payroll on standard input or from a pipe has no name to be remembered by: give --name or \
+         --key, and the same whenever it is run again"
     );
     let name = chosen.as_deref().or(args.csv.file_name()).unwrap_or_default();
     ensure!(PathBuf::from(name).file_name() == Some(name), "a payroll's name is like a file's");
@@ -120,6 +124,9 @@ async fn pay(
     let session = &ending.session;
     let payers = Vec::from_iter(plan.payers.values().copied());
     session.check_owners(&payers).map_err(|it| Stop::Refusal(Refusal::Other(it.to_string())))?;
+    if let Some(answer) = dating::before_opening(session.network(), made_ms, &args.csv) {
+        return Ok(answer);
+    }
     let client = session.connect_for(&payers)?;
     args.receipts.iter().try_for_each(|folder| receipts::create(folder))?;
 
@@ -138,7 +145,7 @@ async fn pay(
     let may_have_paid =
         |payer: &Payer<_>| payer.record.payments.iter().any(|it| it.progress.may_have_paid());
     let paid_before = payer.paid();
-    if paid_before < plan.transfers.len() {
+    if paid_before.contains(&false) {
         session.check_clock(&client, plan.sheet.lines[0].from.cooperative).await?;
         let is_due = made_ms < Some(unix_ms() + KEY_MARGIN_MS / 2);
         is_due.then_some(()).context("by this machine's clock the key's time has yet to come")?;

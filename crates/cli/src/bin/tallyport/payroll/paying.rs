@@ -1,8 +1,9 @@
 //! Paying a payroll, wave by wave: read the trail, sign, put on record, make the claims, send, and put
-//! the outcomes on record. Last, fence off what was aborted.
+//! the outcomes on record. Last, fence off what was aborted, and note what was declined.
 
 use std::{collections::BTreeMap, mem, ops::Range, path::Path, time::Duration};
 
+use anyhow::Context;
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use indicatif::ProgressBar;
 use tallyport_client::Error;
@@ -12,7 +13,8 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{
     attempts::{Attempt, MINUTE_MS, Place},
     claims::{self, Claims, Step},
-    plan::Plan,
+    declines::{self, is_passing},
+    plan::{Plan, submitter},
     record::{Payment, Progress, Record},
     shards::Shards,
     stop::{Obstacle, Refusal, Stop},
@@ -36,6 +38,8 @@ pub struct Payer<'a, S> {
     patience: Duration,
     trail: Trail<'a, S>,
     claims: Claims,
+    /// Whether it must read the notes of declines before it sends an attempt.
+    awaits_notes: bool,
     pub record: Record,
 }
 
@@ -50,40 +54,47 @@ impl<'a, S: Shards> Payer<'a, S> {
         patience: Duration,
     ) -> Result<Self, Stop> {
         let mut trail = Trail::new(shards, plan, since_ms);
+        let refuse_copy = |trail: &Trail<S>| {
+            let mut verdict = trail.refuse_copy();
+            if let Err(Stop::Refusal(Refusal::Copy { of, text, .. })) = &mut verdict {
+                *text = Record::text_of(payrolls, *of);
+            }
+            verdict
+        };
         if Record::is_new(payrolls, plan)? {
             // A record that is begun for a copy would stand in the way of the original.
             if !plan.may_repeat {
                 trail.await_present(patience).await?;
             }
             trail.catch_up().await?;
-            trail.refuse_copy()?;
+            refuse_copy(&trail)?;
         }
         let record = Record::open(payrolls, plan)?;
         // Another machine may since have tried again what this one saw aborted.
         if record.payments.iter().any(Payment::is_aborted) {
             trail.catch_up().await?;
-            trail.refuse_copy()?;
+            refuse_copy(&trail)?;
         }
-        Ok(Self { shards, patience, trail, claims: Claims::default(), record })
+        Ok(Self { shards, patience, trail, claims: Claims::default(), awaits_notes: false, record })
     }
 
-    /// How many transfers are known to be paid.
-    pub fn paid(&self) -> usize {
-        let is_paid =
-            |(number, it): &(u16, &Payment)| it.is_paid() || self.trail.paid(*number).is_some();
-        (0..).zip(&self.record.payments).filter(is_paid).count()
+    /// For each transfer, whether it is known to be paid.
+    pub fn paid(&self) -> Vec<bool> {
+        let payments = self.record.payments.iter().enumerate();
+        payments.map(|(number, it)| it.is_paid() || self.trail.paid(number).is_some()).collect()
     }
 
     /// For each transfer, whether this run has read the trail, and found no payment of it there.
     pub fn seem_unpaid(&self) -> Vec<bool> {
         let is_read = self.trail.open.len() == self.trail.plan.payers.len();
-        let numbers = (0..).take(self.record.payments.len());
+        let numbers = 0..self.record.payments.len();
         numbers.map(|number| is_read && self.trail.paid(number).is_none()).collect()
     }
 
     /// Pays what is still owed. It begins no wave while the network owes an answer to the last.
     /// The future may be dropped at any time, which is the same as a kill.
     pub async fn pay(&mut self, retry_declined: bool, bar: &ProgressBar) -> Result<(), Stop> {
+        self.awaits_notes = !retry_declined;
         // From here on, no abort is reported of a transfer that the trail shows to have been paid.
         for number in 0..self.record.payments.len() {
             if self.record.payments[number].is_aborted() {
@@ -123,6 +134,29 @@ impl<'a, S: Shards> Payer<'a, S> {
                 self.send_wave(&wave, bar).await?;
             }
         }
+        self.note_declines().await
+    }
+
+    /// Sees to it that every other machine will find the declines that this run reports.
+    async fn note_declines(&self) -> Result<(), Stop> {
+        let own =
+            Vec::from_iter(self.record.payments.iter().filter_map(|it| it.progress.decline()));
+        if own.is_empty() {
+            return Ok(());
+        }
+        // Each cooperative's notes are counted without gaps.
+        let mut counts = BTreeMap::new();
+        for body in declines::missing(&self.trail, &own).await? {
+            for count in counts.entry(submitter(&body)).or_insert(0..=u16::MAX) {
+                let note = self.shards.sign(declines::note(&self.trail, count, &body))?;
+                let first = settle(self.shards, &note, self.patience).await?;
+                if first.context("the ledger takes no note of its declines")?.request
+                    == note.request
+                {
+                    break;
+                }
+            }
+        }
         Ok(())
     }
 
@@ -130,8 +164,9 @@ impl<'a, S: Shards> Payer<'a, S> {
     /// So this follows each such chain, and withdraws the first link that nobody has used. Then no attempt
     /// that was sent before can pay. One that has paid is put in doubt.
     async fn fence(&mut self, wave: &Range<usize>) -> Result<(), Stop> {
-        let next =
-            |number: usize| Some((number, self.record.payments[number].progress.next_attempt()?));
+        let next = |number: usize| {
+            Some((number, self.record.payments[number].progress.next_attempt(number)?))
+        };
         // Each link is with whether this run has withdrawn it.
         let mut links =
             BTreeMap::from_iter(wave.clone().filter_map(next).map(|(n, it)| (n, (it, false))));
@@ -140,7 +175,7 @@ impl<'a, S: Shards> Payer<'a, S> {
             self.trail.catch_up().await?;
             for (number, (link, is_withdrawn)) in mem::take(&mut links) {
                 let open = self.trail.first_open(&self.record.payments[number].transfer);
-                if self.trail.paid(number as u16).is_some() {
+                if self.trail.paid(number).is_some() {
                     self.sign(number, false)?;
                 } else if !is_withdrawn || link.era != open.era {
                     links.insert(number, (link.at_least(open), false));
@@ -157,7 +192,8 @@ impl<'a, S: Shards> Payer<'a, S> {
                     try_join_all(links.iter_mut().map(async |(&number, link)| {
                         let place = Place { name, transfer: number as u16, attempt: link.0 };
                         let fence = shards.sign(claims::fence(place, transfer(number)))?;
-                        *link = beyond(&fence.request, settle(shards, &fence, patience).await?);
+                        let receipt = settle(shards, &fence, patience).await?;
+                        *link = beyond(&fence.request, transfer(number), receipt);
                         Ok::<_, Stop>(())
                     }))
                     .await?;
@@ -177,13 +213,21 @@ impl<'a, S: Shards> Payer<'a, S> {
                 let earlier = self.sign(number, owed.binary_search(&number).is_ok())?;
                 replaced.extend(earlier.map(|progress| (number, progress)));
             }
-            let payments = (wave.start as u16..).zip(&self.record.payments[wave.clone()]);
+            let payments = wave.clone().zip(&self.record.payments[wave.clone()]);
             let unpaid = payments.filter(|(number, _)| self.trail.paid(*number).is_none());
             let mut attempts = Vec::from_iter(unpaid.filter_map(|(_, it)| in_doubt(it)));
             attempts.retain(|(attempt, transfer)| !self.trail.is_over(*attempt, transfer));
             let step = self.claims.step(&self.trail, &attempts);
             match &step {
-                Ok(Step::Send) => return Ok(self.record.save(wave)?),
+                Ok(Step::Send) => {
+                    let is_paying = !attempts.is_empty();
+                    self.record.save(wave)?;
+                    // The claims show that the shard is deciding, so no answer here is an old one.
+                    if is_paying && mem::take(&mut self.awaits_notes) {
+                        self.record.adopt(declines::read(&self.trail).await?.iter())?;
+                    }
+                    return Ok(());
+                }
                 // If the claims go unanswered the attempts stay in doubt, as any other run of this
                 // plan may be sending the same.
                 Ok(Step::Claim(claims)) => self.claim(wave, claims).await?,
@@ -207,18 +251,18 @@ impl<'a, S: Shards> Payer<'a, S> {
         let (Payment { transfer, progress }, trail) =
             (&mut self.record.payments[number], &self.trail);
         let has_outlived = |attempt| trail.has_outlived(attempt, transfer);
-        let attempt = match (trail.paid(number as u16), progress.next_attempt()) {
+        let own = |attempt| Place { name: trail.name, transfer: number as u16, attempt };
+        let place = match (trail.paid(number), progress.next_attempt(number)) {
             _ if progress.outcome() == Some(Outcome::Committed) => return Ok(None),
             (Some(paid), _) => paid,
-            (None, Some(next)) if is_owed => next.at_least(trail.first_open(transfer)),
+            (None, Some(next)) if is_owed => own(next.at_least(trail.first_open(transfer))),
             // Home would not even abort an attempt that a wrong clock dated, until its date came.
             (None, None) if progress.id().map(Attempt::of).is_some_and(has_outlived) => {
-                trail.first_open(transfer)
+                own(trail.first_open(transfer))
             }
             (None, _) => return Ok(None),
         };
-        let request =
-            Place { name: trail.name, transfer: number as u16, attempt }.request(transfer);
+        let request = place.request(transfer);
         Ok(Some(mem::replace(progress, Progress::InDoubt(self.shards.sign(request)?.into()))))
     }
 
@@ -334,7 +378,7 @@ async fn await_new_era<S: Shards>(trail: &mut Trail<'_, S>, attempts: &[(Attempt
 }
 
 /// Where a chain goes on from a fence, given the receipt of its id, and whether it ends there.
-fn beyond(fence: &Request, receipt: Option<Receipt>) -> (Attempt, bool) {
+fn beyond(fence: &Request, transfer: &Transfer, receipt: Option<Receipt>) -> (Attempt, bool) {
     let link = Attempt::of(fence.key.id);
     let Some(receipt) = receipt else { return (link.after(Reason::Expired), false) };
     let is_late = |proof: &ShardProof| proof.finality.header().time_ms / MINUTE_MS > link.minute;
@@ -347,6 +391,7 @@ fn beyond(fence: &Request, receipt: Option<Receipt>) -> (Attempt, bool) {
         Some(Outcome::Aborted { reason, .. }) => {
             (link.after_abort(&receipt.request, reason), false)
         }
+        _ if is_anothers(&receipt, transfer) => (link.after_another(), false),
         // The trail will show it.
         _ => (link, false),
     }
@@ -361,11 +406,17 @@ fn progress_of(sent: &SignedRequest, receipt: Option<Receipt>) -> Result<Progres
         Some(Outcome::Aborted { reason, .. }) => {
             Ok(Progress::Unsent(link.after_abort(&receipt.request, reason)))
         }
+        _ if sent.request.transfer().is_some_and(|own| is_anothers(&receipt, own)) => {
+            Ok(Progress::Unsent(link.after_another()))
+        }
         _ => Err(Stop::Refusal(Refusal::Edited(id))),
     }
 }
 
-/// Whether an abort says nothing against the payment itself.
-fn is_passing(reason: Reason) -> bool {
-    matches!(reason, Reason::Expired | Reason::ShardUnavailable | Reason::FundsHeld)
+/// Whether a commit is of another employer's payroll with the same name.
+fn is_anothers(commit: &Receipt, own: &Transfer) -> bool {
+    let is_own = |account| own.debits.iter().any(|leg| leg.account == account);
+    commit.request.transfer().is_some_and(|it| {
+        it.credits != own.credits && !it.debits.iter().any(|leg| is_own(leg.account))
+    })
 }

@@ -1,9 +1,12 @@
 //! What a run has been asked to pay, and under which name.
 
-use std::{collections::BTreeMap, ffi::OsString};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ffi::OsString,
+};
 
 use anyhow::Result;
-use tallyport_protocol::{AccountId, CooperativeId, Digest, Domain, Transfer};
+use tallyport_protocol::{AccountId, Amount, CooperativeId, Digest, Domain, Entry, Transfer};
 
 use super::sheet::{Line, Sheet};
 
@@ -24,6 +27,10 @@ pub struct Plan {
     pub payments: Digest,
     /// An account of each cooperative that pays.
     pub payers: BTreeMap<CooperativeId, AccountId>,
+    /// Every account that pays. A name belongs to these.
+    pub accounts: BTreeSet<AccountId>,
+    /// The places of the lines in the sheet, by all that a debit shows of them.
+    alike: BTreeMap<(AccountId, Amount, String), Vec<usize>>,
 }
 
 impl Plan {
@@ -41,7 +48,18 @@ impl Plan {
         }
         let (digest, payments) = (PLAN.hash(&transfers), PAYMENTS.hash(&Vec::from_iter(totals)));
         let payers = sheet.lines.iter().map(|line| (line.from.cooperative, line.from)).collect();
-        Ok(Self { name, may_repeat, sheet, transfers, digest, payments, payers })
+        let accounts = sheet.lines.iter().map(|line| line.from).collect();
+        let mut alike = BTreeMap::<_, Vec<_>>::new();
+        for (place, line) in sheet.lines.iter().enumerate() {
+            alike.entry((line.from, line.amount, line.reference.clone())).or_default().push(place);
+        }
+        Ok(Self { name, may_repeat, sheet, transfers, digest, payments, payers, accounts, alike })
+    }
+
+    /// The places of the lines that could have made a debit, which does not name its payee.
+    pub fn lines_like(&self, debit: &Entry) -> &[usize] {
+        let shown = (debit.account, debit.amount, debit.reference.clone());
+        self.alike.get(&shown).map_or(&[], Vec::as_slice)
     }
 }
 

@@ -5,11 +5,14 @@
 //! - `original.csv` is the file as it was, for whoever has edited theirs.
 //! - `waves/N` has the [`Progress`] of [`WAVE`] consecutive transfers.
 //!
-//! Each is replaced whole, and a wave is checksummed: damage stops the command, and is never taken
-//! for "not yet sent". A record that is lost is rebuilt from the ledger, but for its declines.
+//! A payroll of that name whose payers are others has a folder within it, named for its first payer.
+//!
+//! Each file is replaced whole, and a wave is checksummed: damage stops the command, and is never taken
+//! for "not yet sent". A record that is lost is rebuilt from the ledger.
 //! One call at a time may use a record.
 
 use std::{
+    collections::HashMap,
     ffi::{OsStr, OsString},
     fs::{self, File, TryLockError},
     ops::Range,
@@ -21,18 +24,19 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport::durable;
 use tallyport_client::format_mark;
 use tallyport_protocol::{
-    Digest, Domain, Outcome, Receipt, RequestId, SignedRequest, Transfer, decode, encode,
+    Digest, Domain, Outcome, Receipt, Request, RequestId, SignedRequest, Transfer, decode, encode,
 };
 
 use super::{
-    attempts::Attempt,
+    attempts::{Attempt, Name, Place},
+    declines::is_decline,
     plan::Plan,
-    stop::{Refusal, Stop},
+    stop::{DUE_AGAIN, Refusal, Stop},
 };
 use crate::{layout::quoted, memory::read_if_there};
 
 /// How many transfers are put on record together, and then under way together.
-const WAVE: usize = 256;
+pub const WAVE: usize = 256;
 
 const CHECKSUM: Domain = Domain::new("tallyport payroll wave");
 
@@ -60,19 +64,30 @@ impl Progress {
     }
 
     pub fn id(&self) -> Option<RequestId> {
+        self.request().map(|request| request.key.id)
+    }
+
+    fn request(&self) -> Option<&Request> {
         match self {
             Self::Unsent(_) => None,
-            Self::InDoubt(signed) => Some(signed.request.key.id),
-            Self::Decided(receipt) => Some(receipt.request.key.id),
+            Self::InDoubt(signed) => Some(&signed.request),
+            Self::Decided(receipt) => Some(&receipt.request),
         }
     }
 
-    /// The attempt to make next, unless one has paid or may yet.
-    pub fn next_attempt(&self) -> Option<Attempt> {
+    pub fn decline(&self) -> Option<&Receipt> {
+        let Self::Decided(receipt) = self else { return None };
+        is_decline(receipt).then_some(receipt)
+    }
+
+    /// The attempt to make next at the transfer with this number, unless one has paid or may yet.
+    pub fn next_attempt(&self, number: usize) -> Option<Attempt> {
         match (self, self.outcome()) {
             (Self::Unsent(next), _) => Some(*next),
             (_, Some(Outcome::Aborted { reason, .. })) => {
-                Some(Attempt::of(self.id()?).after(reason))
+                // The decline of an equal line, or of this one before it moved, is of another chain.
+                let own = Place::of(self.id()?).filter(|it| usize::from(it.transfer) == number);
+                Some(own.map_or(Attempt::default(), |it| it.attempt.after(reason)))
             }
             _ => None,
         }
@@ -86,6 +101,13 @@ impl Progress {
 impl Payment {
     pub fn is_paid(&self) -> bool {
         self.progress.outcome() == Some(Outcome::Committed)
+    }
+
+    /// The date of the latest block that applied its commit.
+    pub fn paid_ms(&self) -> Option<u64> {
+        let Progress::Decided(receipt) = &self.progress else { return None };
+        let dates = receipt.proofs.iter().map(|proof| proof.finality.header().time_ms);
+        dates.max().filter(|_| self.is_paid())
     }
 
     pub fn is_aborted(&self) -> bool {
@@ -102,11 +124,10 @@ pub struct Record {
 }
 
 impl Record {
-    /// Whether this machine has yet to begin a payroll. It is refused if its name may have paid for
-    /// other transfers or, unless it may repeat them, if its payments were begun under another name.
+    /// Whether this machine has yet to begin a plan. It is refused if another plan of its name is in
+    /// doubt here or, unless it may repeat them, if its payments were begun under another name.
     pub fn is_new(payrolls: &Path, plan: &Plan) -> Result<bool, Stop> {
-        let folder = payrolls.join(&plan.name);
-        format_mark::check(&folder).with_context(|| format!("cannot use {}", folder.display()))?;
+        let folder = folder_of(payrolls, plan)?;
         if has(&folder.join("plan"), plan.digest)? {
             return Ok(false);
         }
@@ -122,10 +143,12 @@ impl Record {
         // Two names for one plan must not be begun at once.
         let beginning = File::open(payrolls)?;
         beginning.lock()?;
-        let folder = payrolls.join(name);
+        let folder = folder_of(payrolls, plan)?;
         let lock = lock(&folder)?;
         let failure = || format!("cannot write in {}", folder.display());
+        let mut earlier = Vec::new();
         if Self::is_new(payrolls, plan)? {
+            earlier = read_waves(&folder)?;
             begin(&folder, plan).with_context(failure)?;
         }
         format_mark::put(&folder);
@@ -138,7 +161,31 @@ impl Record {
                 progress: saved.next().unwrap_or(Progress::Unsent(Attempt::default())),
             }));
         }
-        Ok(Self { name: name.to_owned(), payments, folder, _lock: lock })
+        let mut record = Self { name: name.to_owned(), payments, folder, _lock: lock };
+        record.adopt(earlier.iter().filter_map(Progress::decline))?;
+        Ok(record)
+    }
+
+    /// The text of a name, if this machine has its record.
+    pub fn text_of(payrolls: &Path, name: Name) -> Option<OsString> {
+        let mut texts = fs::read_dir(payrolls).ok()?.flatten().map(|it| it.file_name());
+        texts.find(|text| Name::of(text) == name)
+    }
+
+    /// Lets the declines of other runs stand for the same transfers here, unless those are paid.
+    pub fn adopt<'a>(&mut self, declines: impl Iterator<Item = &'a Receipt>) -> Result<()> {
+        let declines: HashMap<_, _> = declines.map(|it| (it.request.transfer(), it)).collect();
+        let mut last = None;
+        for (number, payment) in self.payments.iter_mut().enumerate() {
+            if let Some(&decline) = declines.get(&Some(&payment.transfer))
+                && !payment.is_paid()
+                && payment.progress.decline().is_none()
+            {
+                (payment.progress, last) =
+                    (Progress::Decided(decline.clone().into()), Some(number));
+            }
+        }
+        self.waves().take_while(|wave| Some(wave.start) <= last).try_for_each(|it| self.save(&it))
     }
 
     /// The payments of each wave.
@@ -154,6 +201,23 @@ impl Record {
         durable::replace(&path, &encode(&(CHECKSUM.hash(&progress), progress)))
             .with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+fn folder_of(payrolls: &Path, plan: &Plan) -> Result<PathBuf> {
+    let named = payrolls.join(&plan.name);
+    let within = named.join(plan.accounts.first().expect("a plan has a payer").to_string());
+    for folder in [&named, &within] {
+        format_mark::check(folder).with_context(|| format!("cannot use {}", folder.display()))?;
+    }
+    if has(&named.join("plan"), plan.digest)? {
+        return Ok(named);
+    }
+    let earlier = read_waves(&named)?;
+    let transfers = earlier.iter().filter_map(|progress| progress.request()?.transfer());
+    let mut debits = transfers.flat_map(|transfer| &transfer.debits).peekable();
+    let is_anothers =
+        debits.peek().is_some() && debits.all(|it| !plan.accounts.contains(&it.account));
+    Ok(if is_anothers || within.exists() { within } else { named })
 }
 
 fn lock(folder: &Path) -> Result<File> {
@@ -179,14 +243,13 @@ fn begin(folder: &Path, plan: &Plan) -> Result<()> {
 }
 
 fn refuse_edit(folder: &Path, name: &OsStr) -> Result<(), Stop> {
-    if !may_have_paid(folder)? {
+    if !read_waves(folder)?.iter().any(|progress| matches!(progress, Progress::InDoubt(_))) {
         return Ok(());
     }
     Err(Stop::Refusal(Refusal::Other(format!(
-        "the file was edited, or the flags changed, since payroll {name} was begun, so nothing was \
-         sent. To finish it or see what it paid, use the same flags with --csv {} --name {name}. \
-         To pay something else, give it a --name of its own. If this file is the one that has paid, \
-         on another machine, remove {}",
+        "the file was edited, or the flags changed, while payroll {name} has payments in doubt, so \
+         nothing was sent. First finish it: use its flags with --csv {} --name {name}. Or remove {}, \
+         and the ledger will show what it has paid. Then run this again",
         quoted(&folder.join("original.csv")),
         quoted(folder),
         name = quoted(name.as_ref()),
@@ -202,7 +265,7 @@ fn refuse_copy(payrolls: &Path, plan: &Plan) -> Result<(), Stop> {
         }
         return Err(Stop::Refusal(Refusal::Other(format!(
             "the same payments were begun as payroll {name}, so nothing was sent. To finish it or \
-             see what it paid, add --name {name}. To pay them once more, give a new --name",
+             see what it paid, add --name {name}.\n{DUE_AGAIN}",
             name = quoted(name.as_ref()),
         ))));
     }
@@ -214,14 +277,10 @@ fn has(path: &Path, digest: Digest) -> Result<bool> {
 }
 
 /// Waves are begun in order, so the first that is missing ends them.
-fn may_have_paid(folder: &Path) -> Result<bool> {
+fn read_waves(folder: &Path) -> Result<Vec<Progress>> {
     let waves = (0..).map(|number| read_wave(&wave_path(folder, number)));
-    for wave in waves.take_while(|wave| !wave.as_ref().is_ok_and(Vec::is_empty)) {
-        if wave?.iter().any(Progress::may_have_paid) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+    let begun = waves.take_while(|wave| !wave.as_ref().is_ok_and(Vec::is_empty));
+    Ok(begun.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
 }
 
 fn wave_path(folder: &Path, number: usize) -> PathBuf {

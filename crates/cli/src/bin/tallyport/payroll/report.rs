@@ -9,21 +9,21 @@ use tallyport_protocol::{Amount, Outcome};
 use super::{
     record::{Payment, Progress, Record},
     sheet::{Line, Sheet},
-    stop::Stop,
+    stop::{DUE_AGAIN, Stop},
 };
 use crate::{
     answer::{Answer, Verdict, keyword, warn},
     clearing::line_path,
     ending::Ending,
-    layout::{count, table},
+    layout::{count, date, table},
     output::Kind,
 };
 
 pub struct Run<'a> {
     pub record: &'a Record,
     pub ending: &'a Ending,
-    /// How many transfers were known to be paid when it began.
-    pub paid_before: usize,
+    /// For each transfer, whether it was known to be paid when the run began.
+    pub paid_before: Vec<bool>,
     /// For each transfer, whether it has read the entries, and found no payment of it.
     pub seem_unpaid: Vec<bool>,
     pub stop: Option<Stop>,
@@ -120,15 +120,42 @@ impl Run<'_> {
 
     fn with_advice(&self, mut answer: Answer) -> Answer {
         let name = self.record.name.to_string_lossy();
-        if self.paid_before > 0 {
-            let paid = count(self.paid_before, "transfer");
-            answer =
-                answer.paragraph(format!("Paid by an earlier run of {name}, not again: {paid}."));
+        let payments = || self.record.payments.iter().zip(&self.paid_before);
+        let paid_now = payments().filter(|(it, before)| it.is_paid() && !**before).count();
+        let earlier = Vec::from_iter(payments().filter(|(_, before)| **before).map(|(it, _)| it));
+        let paid_ms = earlier.iter().filter_map(|it| it.paid_ms()).max();
+        let is_repeat = earlier.len() == self.paid_before.len();
+        if !earlier.is_empty() {
+            let now = match paid_now {
+                0 if is_repeat || self.stop.is_none() => "Nothing was paid now. ".to_owned(),
+                0 => String::new(),
+                _ => format!("This run paid {}. ", count(paid_now, "transfer")),
+            };
+            let when = paid_ms.map(|it| format!(" at {}", date(it))).unwrap_or_default();
+            let paid = count(earlier.len(), "transfer");
+            let news = format!("{now}An earlier run of {name} paid {paid}{when}.");
+            // A long table would push the first line off the screen.
+            answer = answer.preface(&news).paragraph(if self.paid_before.len() > 1 {
+                &news
+            } else {
+                ""
+            });
         }
-        if self.record.payments.iter().any(Payment::is_aborted) {
-            answer = answer.paragraph("To try again what was aborted, add --retry-declined.");
+        if is_repeat {
+            answer = answer.paragraph(DUE_AGAIN);
         }
-        answer.field("name", name).field("paid_before", self.paid_before)
+        if self.record.payments.iter().any(Payment::is_aborted) && self.stop.is_none() {
+            answer = answer.paragraph(
+                "To try again what was aborted, add --retry-declined, or correct those lines and \
+                 keep the others.\nFirst take out any line that you have paid in another way.",
+            );
+        }
+        answer
+            .field("already_paid", is_repeat)
+            .field("name", name)
+            .field("paid_before", earlier.len())
+            .field("paid_before_ms", paid_ms)
+            .field("paid_now", paid_now)
     }
 }
 

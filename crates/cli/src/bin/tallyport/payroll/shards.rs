@@ -5,10 +5,15 @@ use std::time::Duration;
 use tallyport_client::{
     Client, Error, Page, Patience, Selection, Statement, health::survey_shard, unix_ms,
 };
-use tallyport_protocol::{CooperativeId, Network, Receipt, Request, ShardId, SignedRequest};
+use tallyport_protocol::{
+    Action, CooperativeId, Network, Receipt, Request, RequestKey, ShardId, SignedRequest, Transfer,
+};
 use tokio::time::sleep;
 
 const PAGE_ENTRIES: usize = 16_384;
+
+/// How many ids are looked up at once.
+pub const LOOKUPS: usize = 256;
 
 /// How long a request waits when the client has no room for it.
 const BACK_OFF: Duration = Duration::from_millis(50);
@@ -42,6 +47,19 @@ pub trait Shards {
         selection: Selection,
         reader: impl FnMut(&Page) -> bool,
     ) -> Result<(), Error>;
+
+    /// The receipt of an id, unless none has been decided or it is no longer kept. Sends no request.
+    async fn find(&self, key: RequestKey) -> Result<Option<Receipt>, Error>;
+
+    /// The transfer that has made a debit, even if it is still in flight.
+    async fn transfer(&self, key: RequestKey) -> Result<Option<Transfer>, Error> {
+        let action = match self.find(key).await {
+            Err(Error::InFlight { action, .. }) => Some(*action),
+            found => found?.map(|receipt| receipt.request.action),
+        };
+        let Some(Action::Transfer(transfer)) = action else { return Ok(None) };
+        Ok(Some(transfer))
+    }
 
     /// Sends a request, and returns the receipt of its id. That is another body's, if one was first.
     async fn settle(&self, signed: &SignedRequest) -> Result<Receipt, Error>;
@@ -90,6 +108,18 @@ impl Shards for Client {
             page = statements.page(&selection, PAGE_ENTRIES).await?;
         }
         Ok(())
+    }
+
+    async fn find(&self, key: RequestKey) -> Result<Option<Receipt>, Error> {
+        loop {
+            match Self::find(self, key).await {
+                Err(Error::Refused) => sleep(BACK_OFF).await,
+                Err(Error::NeverDecided(_) | Error::Unknown { too_old: true, .. }) => {
+                    return Ok(None);
+                }
+                found => return Ok(found?.map(|it| it.receipt())),
+            }
+        }
     }
 
     async fn settle(&self, signed: &SignedRequest) -> Result<Receipt, Error> {

@@ -4,7 +4,15 @@ use std::{ffi::OsString, fmt};
 
 use tallyport_protocol::{CooperativeId, RequestId};
 
-use crate::{ending::Doubt, layout::quoted};
+use super::attempts::Name;
+use crate::{
+    ending::Doubt,
+    layout::{date, quoted},
+};
+
+/// The only advice that names a way to pay again.
+pub const DUE_AGAIN: &str = "A new --name pays every line, those that were paid before too. It is \
+    only for another occasion, such as next month.";
 
 pub enum Stop {
     Refusal(Refusal),
@@ -22,10 +30,10 @@ impl<E: Into<anyhow::Error>> From<E> for Stop {
 
 /// Why the same command can never go on.
 pub enum Refusal {
-    /// The payroll's name has paid for another plan, by the request with this id.
+    /// The payroll's name has paid a transfer that its plan lacks, by the request with this id.
     Edited(RequestId),
-    /// Its payments have been made under another name than this one.
-    Copy(OsString),
+    /// Some of its payments have been made under another name, whose text this machine may know.
+    Copy { of: Name, paid_ms: u64, text: Option<OsString> },
     /// This machine's records show one of those, or the command cannot act for a payer. The text says which.
     Other(String),
 }
@@ -48,15 +56,22 @@ impl fmt::Display for Refusal {
         match self {
             Self::Edited(id) => write!(
                 f,
-                "the file was edited, or the flags changed, since this payroll paid request {id}. To \
-                 finish it, use the first file and flags. To pay something else, give it a --name of \
-                 its own"
+                "the file was edited, or the flags changed, since this payroll paid request {id} \
+                 around {}, and it no longer has that payment.\nTo correct the payroll, keep the \
+                 first flags and every line that was paid as it was, and change only the others. \
+                 Then only what is unpaid is paid.\n{DUE_AGAIN}",
+                date(id.time_ms()),
             ),
-            Self::Copy(name) => write!(
+            Self::Copy { paid_ms, text, .. } => write!(
                 f,
-                "the ledger shows that these payments were begun under another name. To finish that \
-                 payroll, give its --name or --key. To pay them once more, add --name {}",
-                quoted(name.as_ref())
+                "the ledger shows that payments of this file were made under another name, at \
+                 {}.\nTo finish or correct that payroll, add {}. Then only what is unpaid is \
+                 paid.\n{DUE_AGAIN}",
+                date(*paid_ms),
+                text.as_ref().map_or(
+                    "its --key, or else its --name, which is its file's by default".to_owned(),
+                    |name| format!("--name {}", quoted(name.as_ref()))
+                ),
             ),
             Self::Other(text) => f.write_str(text),
         }
@@ -68,7 +83,7 @@ impl fmt::Display for Obstacle {
         match self {
             Self::OtherPlan => write!(
                 f,
-                "this payroll was just run with another file or other flags, and that run may still pay"
+                "this payroll was just run with another file or other flags, or another employer has its name, and that run may still pay"
             ),
             Self::OtherName => write!(
                 f,

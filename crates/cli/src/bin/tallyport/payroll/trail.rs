@@ -15,14 +15,15 @@ use std::{
 
 use futures::future::{join_all, try_join_all};
 use tallyport_client::{Error, Page, Selection};
-use tallyport_protocol::{CooperativeId, Entry, Receipt, RequestId, ShardId, Side, Transfer};
+use tallyport_protocol::{CooperativeId, Entry, Receipt, ShardId, Side, Transfer};
 use tokio::time::{sleep, timeout};
 
 use super::{
     attempts::{Attempt, MINUTE_MS, Name, Place},
     copies::Copies,
+    paid::Paid,
     plan::{Plan, submitter},
-    shards::Shards,
+    shards::{LOOKUPS, Shards},
     stop::{Refusal, Stop},
 };
 
@@ -37,15 +38,12 @@ pub struct Trail<'a, S> {
     pub plan: &'a Plan,
     pub name: Name,
     /// No run of the payroll was earlier.
-    since_ms: Option<u64>,
+    pub since_ms: Option<u64>,
     /// How far each payer's feed has been read.
     cursors: BTreeMap<CooperativeId, u64>,
     /// What is open at each, as of a block that its cursor has reached.
     pub open: BTreeMap<CooperativeId, Open>,
-    /// The attempt that paid each transfer, by the transfer's number.
-    paid: BTreeMap<u16, Attempt>,
-    /// A request of this name that paid something else.
-    stranger: Option<RequestId>,
+    paid: Paid<'a>,
     copies: Copies<'a>,
     /// The shards that are known to have been read as of a block from after this run began.
     present: BTreeSet<ShardId>,
@@ -66,21 +64,10 @@ pub struct Open {
 
 impl<'a, S: Shards> Trail<'a, S> {
     pub fn new(shards: &'a S, plan: &'a Plan, since_ms: Option<u64>) -> Self {
-        let (name, copies) = (Name::of(&plan.name), Copies::new(shards.network(), &plan.sheet));
-        let (cursors, open, paid, stranger, present, first_heights) = Default::default();
-        Self {
-            shards,
-            plan,
-            name,
-            since_ms,
-            cursors,
-            open,
-            paid,
-            stranger,
-            copies,
-            present,
-            first_heights,
-        }
+        let (name, paid) = (Name::of(&plan.name), Paid::new(shards.network(), plan));
+        let copies = Copies::new(shards.network(), plan, shards.now_ms());
+        let (cursors, open, present, first_heights) = Default::default();
+        Self { shards, plan, name, since_ms, cursors, open, paid, copies, present, first_heights }
     }
 
     /// Waits for a pulse of each payer's shard, after which no read can miss what was paid before this call.
@@ -112,30 +99,29 @@ impl<'a, S: Shards> Trail<'a, S> {
         self.present.extend(join_all(found).await.into_iter().flatten());
     }
 
-    /// Reads on to the present. Refuses if the payroll's name has paid for other transfers.
+    /// Reads on to the present. Refuses if the payroll's name has paid a transfer that the plan lacks.
     pub async fn catch_up(&mut self) -> Result<(), Stop> {
         if self.open.is_empty() && self.present.is_empty() {
             self.find_present().await;
         }
         for &payer in self.plan.payers.keys() {
             let open = self.read(payer).await?;
-            if let Some(id) = self.stranger {
-                return Err(Stop::Refusal(Refusal::Edited(id)));
-            }
+            self.paid.catch_up(self.shards).await?;
             self.open.insert(payer, open);
+        }
+        if self.may_be_copy() {
+            self.compare_payees().await?;
         }
         Ok(())
     }
 
-    /// The attempt that is known to have paid a transfer.
-    pub fn paid(&self, transfer: u16) -> Option<Attempt> {
-        self.paid.get(&transfer).copied()
+    /// The attempt that is known to have paid the transfer at this place in the plan.
+    pub fn paid(&self, transfer: usize) -> Option<Place> {
+        self.paid.places.get(&transfer).copied()
     }
 
-    /// One of those, if there is any.
-    pub fn first_paid(&self) -> Option<Place> {
-        let (&transfer, &attempt) = self.paid.first_key_value()?;
-        Some(Place { name: self.name, transfer, attempt })
+    pub fn has_paid(&self) -> bool {
+        !self.paid.places.is_empty()
     }
 
     /// No earlier attempt at this transfer can pay, unless it [has](Self::paid).
@@ -166,8 +152,23 @@ impl<'a, S: Shards> Trail<'a, S> {
 
     /// Refuses payments that have been begun under another name and not under this one, unless they may repeat.
     pub fn refuse_copy(&self) -> Result<(), Stop> {
-        if !self.plan.may_repeat && self.paid.is_empty() && self.copies.is_found() {
-            return Err(Stop::Refusal(Refusal::Copy(self.plan.name.clone())));
+        let original = self.may_be_copy().then(|| self.copies.original()).flatten();
+        original.map_or(Ok(()), |(of, paid_ms)| {
+            Err(Stop::Refusal(Refusal::Copy { of, paid_ms, text: None }))
+        })
+    }
+
+    fn may_be_copy(&self) -> bool {
+        !self.plan.may_repeat && !self.has_paid()
+    }
+
+    async fn compare_payees(&mut self) -> Result<(), Error> {
+        for batch in self.copies.unread().chunks(LOOKUPS) {
+            let found =
+                try_join_all(batch.iter().map(|&(_, key)| self.shards.transfer(key))).await?;
+            for (&(name, _), transfer) in batch.iter().zip(found) {
+                self.copies.compare(name, transfer.as_ref());
+            }
         }
         Ok(())
     }
@@ -213,14 +214,14 @@ impl<'a, S: Shards> Trail<'a, S> {
         since_ms: u64,
     ) -> Result<(), Error> {
         let (shards, after) = (self.shards, self.cursors.get(&payer).copied().unwrap_or(0));
-        if after >= until || self.stranger.is_some() {
+        if after >= until {
             return Ok(());
         }
         let selection = Selection { member: None, after, dates_ms: since_ms..u64::MAX };
         let reader = |page: &Page| {
             page.entries.iter().filter(|it| it.number <= until).for_each(|it| self.note(it));
             self.cursors.insert(payer, page.next.min(until));
-            page.next < until && self.stranger.is_none()
+            page.next < until
         };
         shards.read(payer, selection, reader).await
     }
@@ -231,14 +232,9 @@ impl<'a, S: Shards> Trail<'a, S> {
             return;
         };
         if place.name != self.name {
-            return self.copies.note(place, entry);
-        }
-        let transfer = self.plan.transfers.get(usize::from(place.transfer));
-        if transfer.map(|it| place.request(it).digest(self.shards.network())) == Some(entry.request)
-        {
-            self.paid.insert(place.transfer, place.attempt);
+            self.copies.note(place, entry);
         } else {
-            self.stranger = Some(entry.key.id);
+            self.paid.note(place, entry);
         }
     }
 }

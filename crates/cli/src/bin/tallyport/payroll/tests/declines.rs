@@ -1,5 +1,5 @@
 //! Whoever is told of a decline pays in some other way. So none is reported while the try of another
-//! machine may still pay, and a machine without a record tries again unasked.
+//! machine may still pay, and none is tried again unasked, on any machine.
 
 use std::time::Duration;
 
@@ -31,7 +31,7 @@ async fn assert_a_retry_is_not_hidden(fault: impl AsyncFn(&World)) {
         tokio::select! {
             biased;
             () = fault(&world) => {}
-            _ = office.run_with(&plan, 1, 0, false) => panic!("the fault never struck"),
+            _ = office.run(&plan, 1) => panic!("the fault never struck"),
         }
         let is_declined = office.reports_a_decline(&plan, 0).await;
         world.end_faults();
@@ -112,4 +112,45 @@ async fn a_try_that_the_fence_finds_paid_is_waited_for_even_if_the_date_steps_ba
         assert!(payer.record.payments[0].is_paid(), "it ended, with no outcome and no reason");
     };
     world.during(story).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn more_declines_than_one_note_has_stand_on_another_machine_a_year_later() {
+    let (world, payee) = (World::calm(), "2:1".parse().unwrap());
+    let wages = Vec::from_iter((1..=300).map(|it| ("0:1".parse().unwrap(), payee, Amount(it))));
+    let (office, plan) = (Office::new(&world), plan("may", true, &wages, true));
+    let story = async {
+        world.change(payee, AccountChange::Freeze);
+        assert!(office.reports_a_decline(&plan, 0).await);
+        world.change(payee, AccountChange::Unfreeze);
+        world.set_clocks(366 * 86_400_000);
+        assert!(office.reports_a_decline(&plan, 1).await);
+    };
+    world.during(story).await;
+    assert_eq!(world.credits(payee), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_decline_that_has_no_note_is_found_beside_a_line_that_was_paid() {
+    let world = World::calm();
+    let wages = ["2:1", "2:2"].map(|to| ("0:1".parse().unwrap(), to.parse().unwrap(), Amount(1)));
+    let (office, plan) = (Office::new(&world), plan("may", true, &wages, true));
+    let story = async {
+        sleep(Duration::from_millis(130_000 - world.now_ms() % 60_000)).await;
+        world.change(wages[0].1, AccountChange::Freeze);
+        let payment = async {
+            while world.credits(wages[1].1).is_empty() {
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        tokio::select! {
+            () = payment => {}
+            _ = office.run(&plan, 0) => panic!("it was not killed"),
+        }
+        world.change(wages[0].1, AccountChange::Unfreeze);
+        sleep(HOUR).await;
+        assert!(office.reports_a_decline(&plan, 1).await);
+    };
+    world.during(story).await;
+    assert_eq!(world.credits(wages[0].1), []);
 }

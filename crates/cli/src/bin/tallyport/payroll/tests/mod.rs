@@ -1,15 +1,16 @@
 //! Payrolls against real ledgers in simulated time, where minutes cost nothing and a shard can be
 //! stopped at any block. `tests/end_to_end` has the command itself.
 
+mod corrections;
 mod declines;
 mod outages;
 mod random;
 mod world;
 
-use std::{cell::RefCell, fs, time::Duration};
+use std::{cell::RefCell, ffi::OsString, fs, time::Duration};
 
 use indicatif::ProgressBar;
-use tallyport_protocol::{AccountId, Amount};
+use tallyport_protocol::{AccountId, Amount, Transfer};
 use tempfile::TempDir;
 use tokio::time::Instant;
 
@@ -40,13 +41,21 @@ struct Office<'a> {
     since_ms: Option<u64>,
     /// Each payee that a run which exited 1 called unpaid, with when that run began.
     declines: RefCell<Vec<(AccountId, Instant)>>,
+    /// Each transfer that such a run reported as declined, with its payroll's name.
+    standing: RefCell<Vec<(OsString, Transfer)>>,
 }
 
 impl<'a> Office<'a> {
     fn new(world: &'a World) -> Self {
         // Records are synced at every step, which takes long on a disk.
         let folder = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
-        Self { world, folder, since_ms: None, declines: RefCell::default() }
+        Self {
+            world,
+            folder,
+            since_ms: None,
+            declines: RefCell::default(),
+            standing: RefCell::default(),
+        }
     }
 
     /// Returns whether the run says that everyone is paid.
@@ -69,7 +78,11 @@ impl<'a> Office<'a> {
         skew_ms: i64,
         retry_declined: bool,
     ) -> bool {
-        let (link, began) = (Link::new(self.world, skew_ms), Instant::now());
+        let (mut link, began) = (Link::new(self.world, skew_ms), Instant::now());
+        if !retry_declined {
+            let standing = self.standing.borrow().clone().into_iter();
+            link.barred = standing.filter(|it| it.0 == plan.name).map(|it| it.1).collect();
+        }
         let records = self.folder.path().join(machine.to_string());
         fs::create_dir_all(&records).unwrap();
         let Ok(mut payer) = Payer::begin(&link, plan, &records, self.since_ms, PATIENCE).await
@@ -80,6 +93,11 @@ impl<'a> Office<'a> {
             let aborted = payer.record.payments.iter().filter(|payment| payment.is_aborted());
             let payees = aborted.flat_map(|payment| &payment.transfer.credits);
             self.declines.borrow_mut().extend(payees.map(|leg| (leg.account, began)));
+            let declined =
+                payer.record.payments.iter().filter(|it| it.progress.decline().is_some());
+            self.standing
+                .borrow_mut()
+                .extend(declined.map(|it| (plan.name.clone(), it.transfer.clone())));
         }
         payer.record.payments.iter().all(|payment| payment.is_paid())
     }

@@ -127,20 +127,6 @@ async fn nor_is_it_if_the_co_payers_date_alone_steps_back_to_an_attempt_that_it_
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_name_that_has_paid_a_line_stands_for_its_whole_plan() {
-    let (world, wages) = (World::calm(), [payment("0:1", "2:1"), payment("0:1", "2:99")]);
-    let corrected = [wages[0], payment("0:1", "2:2")];
-    let office = Office::new(&world);
-    let story = async {
-        assert!(!office.run(&plan("may", true, &wages, true), 0).await);
-        sleep(HOUR).await;
-        assert!(!office.run(&plan("may", true, &corrected, true), 1).await);
-    };
-    world.during(story).await;
-    assert_eq!(corrected.map(|(_, payee, _)| world.credits(payee).len()), [1, 0]);
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_name_that_has_paid_nothing_is_free_for_another_plan_once_its_minute_is_over() {
     let (world, wages) = (World::calm(), [payment("0:1", "2:1"), payment("0:1", "2:99")]);
     let office = Office::new(&world);

@@ -1,9 +1,10 @@
 //! Payrolls at random: files that are edited, sorted, copied and run in both modes, on several machines
 //! at once, with lost records, kills, wrong clocks and [faults](super::world). No payee is paid twice, no
-//! decline hides an earlier request, and once the faults are over some file can be finished.
+//! decline hides an earlier request or is tried again unasked, and once the faults are over some file can be finished.
 //!
 //! Each payee has one line, which is the same in every file that has it. A seed's files have either
 //! one name or the same lines, since a file with another name and other lines is another payroll.
+//! A second test has a bad line that is corrected, a line that is due twice, and two employers with one name.
 //!
 //! `PAYROLL_SEEDS=1000..6000 cargo test --workspace --bin tallyport payroll` runs other seeds.
 
@@ -31,12 +32,31 @@ const RUNS: usize = 8;
 
 #[test]
 fn no_payee_is_paid_twice_whatever_is_done_to_the_file() {
+    assert_every_seed_holds(|rng| {
+        let payments = payments(rng);
+        Files { plans: plans(rng, &payments), payments, complete: 0 }
+    });
+}
+
+#[test]
+fn a_corrected_file_and_another_employers_are_each_paid_in_full_and_once() {
+    assert_every_seed_holds(corrections);
+}
+
+struct Files {
+    payments: Vec<Payment>,
+    plans: Vec<Plan>,
+    /// So many of the first plans lack nothing that another can pay, and so can always be finished.
+    complete: usize,
+}
+
+fn assert_every_seed_holds(draw: fn(&mut ChaCha8Rng) -> Files) {
     let seeds = env::var("PAYROLL_SEEDS").map_or(SEEDS, |text| {
         let (first, end) = text.split_once("..").expect("a range such as 0..100");
         first.parse().unwrap()..end.parse().unwrap()
     });
     let failures = Vec::from_iter(seeds.filter_map(|seed| {
-        simulate(play(seed)).err().map(|failure| format!("seed {seed}: {failure}"))
+        simulate(play(seed, draw)).err().map(|failure| format!("seed {seed}: {failure}"))
     }));
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
 }
@@ -47,10 +67,9 @@ fn simulate<T>(future: impl Future<Output = T>) -> T {
     runtime.enable_time().start_paused(true).build().unwrap().block_on(future)
 }
 
-async fn play(seed: u64) -> Result<(), String> {
+async fn play(seed: u64, draw: fn(&mut ChaCha8Rng) -> Files) -> Result<(), String> {
     let (world, mut rng) = (World::new(seed), ChaCha8Rng::seed_from_u64(!seed));
-    let payments = payments(&mut rng);
-    let plans = plans(&mut rng, &payments);
+    let Files { payments, plans, complete } = draw(&mut rng);
     let has_key = plans[0].may_repeat && rng.random();
     let since_ms = has_key.then(|| world.now_ms() - KEY_MARGIN_MS);
     let office = Office { since_ms, ..Office::new(&world) };
@@ -87,23 +106,32 @@ async fn play(seed: u64) -> Result<(), String> {
         for (number, plan) in plans.iter().enumerate() {
             if office.run(plan, 100 + number).await {
                 finished.push(plan);
+            } else if number < complete {
+                return Err(format!("file {number} could not be finished"));
             }
         }
-        finished
+        Ok(finished)
     };
-    let finished = world.during(story).await;
+    let finished = world.during(story).await?;
 
     for &(_, payee, _) in &payments {
         let credits = world.credits(payee);
-        let is_due = finished.iter().flat_map(|it| &it.sheet.lines).any(|line| line.to == payee);
-        if credits.len() > 1 || (is_due && credits.is_empty()) {
+        let times = |plan: &Plan| plan.sheet.lines.iter().filter(|line| line.to == payee).count();
+        let least = finished.iter().copied().map(times).max().unwrap_or(0);
+        let most = payments.iter().filter(|it| it.1 == payee).count();
+        if !(least..=most).contains(&credits.len()) {
             return Err(format!("{payee} was paid {} times: {credits:?}", credits.len()));
         }
     }
     for &(payee, began) in office.declines.borrow().iter() {
-        if world.was_on_its_way(payee, began) {
+        // Of a line that is due twice, one may be paid and the other declined.
+        let is_single = payments.iter().filter(|it| it.1 == payee).count() == 1;
+        if is_single && world.was_on_its_way(payee, began) {
             return Err(format!("{payee} was called unpaid, and an earlier request paid it"));
         }
+    }
+    if world.has_paid_a_barred_transfer() {
+        return Err("a decline was reported, and a later run paid it unasked".to_owned());
     }
     if finished.is_empty() { Err("no file could be finished".to_owned()) } else { Ok(()) }
 }
@@ -151,6 +179,31 @@ fn plans(rng: &mut ChaCha8Rng, payments: &[Payment]) -> Vec<Plan> {
         plan(&format!("pay-{}.csv", if are_copies { number } else { 0 }), is_named, &lines, by_line)
     };
     (0..3).map(next).collect()
+}
+
+/// A whole file, another employer's of that name, and two drafts of the first, in other orders.
+fn corrections(rng: &mut ChaCha8Rng) -> Files {
+    let mut own = payments(rng);
+    let (is_named, by_line) = (rng.random(), rng.random_bool(0.7));
+    // One transfer would make one credit of the two.
+    own.extend(own.choose(rng).copied().filter(|_| by_line));
+    let other = |&(from, to, amount): &Payment| {
+        (AccountId { member: 15, ..from }, AccountId { member: to.member + LINES, ..to }, amount)
+    };
+    let others = Vec::from_iter(own[..2].iter().map(other));
+    let mut plans = vec![
+        plan("pay.csv", is_named, &own, by_line),
+        plan("pay.csv", is_named, &others, rng.random()),
+    ];
+    for _ in 0..2 {
+        let mut draft = own.clone();
+        draft.shuffle(rng);
+        draft.truncate(rng.random_range(2..=draft.len()));
+        let bad = rng.random_range(0..draft.len());
+        draft[bad].1.member = 63;
+        plans.push(plan("pay.csv", is_named, &draft, by_line));
+    }
+    Files { payments: [own, others].concat(), plans, complete: 2 }
 }
 
 /// For a while each, it may freeze a payee so that its line is declined, set every clock wrong, and

@@ -4,7 +4,13 @@
 //! or makes a single block and halts again. A stream between shards is held up. A request is kept back
 //! and put in a block at any later time. A read is of any block that the client has not seen past.
 
-use std::{cell::RefCell, collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -14,7 +20,7 @@ use tallyport_protocol::{
     AccountChange, AccountId, Action, Amount, Certificate, Certified, CooperativeId, CountProof,
     DecisionProof, Digest, Entry, Finality, Inputs, Keyring, Manifest, Network, Opening, Outcome,
     Receipt, Request, RequestId, RequestKey, Rules, ShardId, ShardProof, Side, SignedRequest,
-    Verified,
+    Transfer, Verified,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -45,6 +51,8 @@ struct State {
     waiting: Vec<(Instant, SignedRequest)>,
     /// When each request was first sent, by its digest.
     sent: BTreeMap<Digest, Instant>,
+    /// The requests that were first sent by a run to which they were [barred](Link::barred).
+    barred: BTreeSet<Digest>,
     receipts: BTreeMap<RequestKey, Receipt>,
     entries: BTreeMap<CooperativeId, Vec<Entry>>,
 }
@@ -90,9 +98,19 @@ impl World {
         let signatures = [keys.replicas[0].sign(&Digest::ZERO); _];
         let certificate = Certificate { signers: 0, signatures };
         let date_ms = START_MS + rng.random_range(0..60_000);
-        let (waiting, sent, receipts, entries) = Default::default();
-        let state =
-            State { rng, is_calm: false, date_ms, shards, waiting, sent, receipts, entries }.into();
+        let (waiting, sent, barred, receipts, entries) = Default::default();
+        let state = State {
+            rng,
+            is_calm: false,
+            date_ms,
+            shards,
+            waiting,
+            sent,
+            barred,
+            receipts,
+            entries,
+        }
+        .into();
         let world = Self { network, keys, certificate, began, state };
         world.network.shards().for_each(|shard| world.block(shard));
         world
@@ -203,6 +221,12 @@ impl World {
         credits.any(|entry| state.sent[&entry.request] < time)
     }
 
+    /// Whether a request that was [barred](Link::barred) has paid.
+    pub fn has_paid_a_barred_transfer(&self) -> bool {
+        let state = self.state.borrow();
+        state.entries.values().flatten().any(|entry| state.barred.contains(&entry.request))
+    }
+
     fn sign(&self, request: Request) -> SignedRequest {
         request.sign(&self.network, |payer| self.keys.cooperatives.get(payer.0 as usize)).unwrap()
     }
@@ -255,7 +279,7 @@ impl World {
         let (tip, now_ms) = (ledger.settled(), now_ms - *lag_ms);
         let is_taken = |(due, SignedRequest { request, .. }): &mut (Instant, _)| {
             *due <= now
-                && tip.admission(request.key, now_ms).is_some_and(|it| it != Admission::Premature)
+                && tip.admission_of(request, now_ms).is_some_and(|it| it != Admission::Premature)
                 && !tip.defers(request, now_ms)
         };
         let inputs = Inputs {
@@ -309,11 +333,13 @@ pub struct Link<'a> {
     skew_ms: i64,
     /// How many of each shard's blocks it knows to exist.
     seen: RefCell<[usize; 2]>,
+    /// The transfers that this run must not pay.
+    pub barred: Vec<Transfer>,
 }
 
 impl<'a> Link<'a> {
     pub fn new(world: &'a World, skew_ms: i64) -> Self {
-        Self { world, skew_ms, seen: [1; 2].into() }
+        Self { world, skew_ms, seen: [1; 2].into(), barred: Vec::new() }
     }
 
     fn see(&self, shard: ShardId, blocks: usize) {
@@ -406,10 +432,26 @@ impl Shards for Link<'_> {
         Ok(())
     }
 
+    /// It knows only of the blocks that it has seen.
+    async fn find(&self, key: RequestKey) -> Result<Option<Receipt>, Error> {
+        sleep(Duration::from_millis(20)).await;
+        let (state, home) = (self.world.state.borrow(), self.world.home(key));
+        let seen = self.seen.borrow()[home.index()] as u64;
+        let is_seen = |it: &&Receipt| it.proofs[0].finality.header().height <= seen;
+        Ok(state.receipts.get(&key).filter(is_seen).cloned())
+    }
+
     async fn settle(&self, signed: &SignedRequest) -> Result<Receipt, Error> {
         {
-            let State { rng, waiting, sent, is_calm, .. } = &mut *self.world.state.borrow_mut();
-            sent.entry(signed.request.digest(&self.world.network)).or_insert_with(Instant::now);
+            let State { rng, waiting, sent, barred, is_calm, .. } =
+                &mut *self.world.state.borrow_mut();
+            let digest = signed.request.digest(&self.world.network);
+            if !sent.contains_key(&digest)
+                && self.barred.iter().any(|it| Some(it) == signed.request.transfer())
+            {
+                barred.insert(digest);
+            }
+            sent.entry(digest).or_insert_with(Instant::now);
             let delay =
                 if !*is_calm && rng.random_bool(0.15) { spell(rng) } else { Duration::ZERO };
             waiting.push((Instant::now() + delay, signed.clone()));

@@ -1,0 +1,43 @@
+# W28 and U2. The advice for a corrected payroll paid its good lines again
+
+**Finding.** A name stood for one plan for good. After one bad line the corrected file was refused, with the advice to give it a new name, which paid everyone again.
+A corrected copy was paid unasked. The same rule made two employers' `wages.csv` clash. Now a debit is matched to a line by what it paid.
+
+**Status.** Fixed. A corrected copy that is run before the original has paid anything is not recognized.
+
+**Key numbers.** One run each, in a debug build on 4 busy cores. 10,000 lines of one amount took 4.0 s to pay, and 2.6 s and 2.9 s to recognize when reversed and shuffled.
+500 took 1.6 s, and 0.9 s.
+
+## Which lines are paid
+
+The first design kept each paid line at its old number, and gave the other lines the free numbers. That needs the numbering in the claim and in the record, and a restart when
+it changes under a run. It was not needed. Claims already keep two plans out of one minute, and an id has its minute, so two plans can use one number for different lines.
+The numbers stay the places in the file, as they always were, and the rule that a name stands for its plan for good was deleted.
+
+A debit does not name its payee.
+
+| How to find its line | Result |
+|---|---|
+| Hash every line of that payer, amount and reference | Quadratic. With a bound of 8 million hashes, 10,000 reversed lines were refused after 3.7 s, with a false reason. |
+| **Try its own number, and otherwise look the request up** | Linear, and less code. |
+
+A file that lacks a paid payment is refused. It may have changed that line's amount, and paying the new line would pay that person twice.
+
+The price: last month's file with one new line, under last month's name, pays only that line. The answer's first line says so, with the date.
+
+## A corrected copy, or next month's payroll
+
+Both share most lines with the last payroll, and nothing in the files tells them apart.
+
+| Rule | Verdict |
+|---|---|
+| Refuse any shared line, for ever | Every monthly payroll would need a `--name`, and clerks would learn to give one without thinking. |
+| Similar file names | The ledger has only a hash of the name, and `july-fixed.csv` is as likely as `july (1).csv`. |
+| Pay only the lines that are not shared | A weekly payroll would silently pay almost nobody. |
+| **Refuse a shared line that was paid in the last 20 days** | Monthly payrolls pass. A weekly one needs a `--name`, as an unchanged one already did. |
+
+## Two employers
+
+Scoping the ids by payer would have changed the ids of payrolls that were begun. Instead a debit of an account that pays nothing in the file is ignored, and a chain steps over
+another employer's commit. If that debit paid the very same line, the file is refused, since only its payer was edited. Two employers who pay line by line under one name still
+take turns by the minute.
