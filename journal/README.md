@@ -121,6 +121,7 @@ measurements or bugs, and decides nothing.
 | [Snapshots are closer together and clients resend at once, to recover sooner from a power cut](after-a-power-cut.md) | In force |
 | [A restarted replica votes again once a fresh nonce of its own is in a final block](rejoining-by-nonce.md) | Partly superseded |
 | [A restarted replica waits a fixed time for its nonce, whatever the shard is doing](rejoining-among-liars.md) | In force |
+| [A process that has lost no vote votes at once, by a marker in its machine's memory](a-cheap-restart.md) | In force |
 | [A replica skips a logged block only if three peers hold its history](custody-before-a-jump.md) | In force |
 
 ### The archive

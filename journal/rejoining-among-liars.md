@@ -7,6 +7,7 @@ fetches, and never trusts a log that lacks such a vote.
 
 **Status.** In force. Waits have since been given [a fixed bound](waits-that-liars-cannot-grow.md).
 A replica now also asks [its store and the other shards](bug-l10-witnesses.md) before it trusts its log.
+One whose [marker](a-cheap-restart.md) shows that it has lost no vote does not wait at all.
 
 **Key numbers.** Before, two liars kept a shard from deciding anything for 600 s. The first fix still left 271 and 251 transfers
 later than 10 s in two full-size runs. Three more changes took the longest wait on ten shards from 10.4 s to 6.6 s.

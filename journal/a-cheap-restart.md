@@ -1,0 +1,99 @@
+# A process that has lost no vote votes at once
+
+**Decision.** A replica keeps a *marker* in its machine's memory, which names the contents of its log and has the times at which recent views ended. A process that finds
+those contents in its own log goes on as if it had been paused. Any other start [rejoins as before](rejoining-among-liars.md).
+
+**Status.** In force.
+
+**Key numbers.** A stalled shard of 500,000 accounts went on 0.8 to 1.3 s after the exec of the replica that it needed, and now does after 0.11 to 0.27 s. All but 7 ms of that is the replay.
+In the simulator, p99 under `colluders-and-restarts` fell from 2.2-2.4 s to 0.3-0.6 s. A renewal of the marker takes 2 to 5 µs.
+
+## The problem
+
+A disk cannot show that it has not been rolled back, so every start waited for a nonce or for witnesses. Colluders withhold their votes meanwhile, so the shard stood still for a second.
+The replica then refused every older lease, and transfers took the full vote. That was [T25](bug-t25-colluders-and-restarts.md), and what was left of it after its fix.
+Two unsafe switches, which trusted every log and timed no lease, showed that this was the largest part of the tail.
+
+## What each step gains
+
+    tallyport-lab latency --shards 4 --cooperatives 40 --accounts-per-cooperative 1000 --rate 1000 --seconds 16 \
+        --block-interval-ms 60 --round-trip-ms 20 --faults colluders-and-restarts --seed N
+
+Each row adds to the one above. Cells are p99 and the longest wait, in ms. No transfer failed. Computing takes no time there, and a restart next to none.
+
+| | Seed 1 | Seed 2 | Seed 3 | Seed 4 |
+|---|---|---|---|---|
+| `02298fda` | 2,222, 3,444 | 2,271, 3,102 | 2,441, 2,910 | Not run |
+| The marker, `5c7444ae` | 535, 1,111 | 1,347, 2,629 | 1,895, 2,606 | 1,751, 3,564 |
+| The views' ages, `9ebaa62e` | 364, 606 | 882, 1,175 | 323, 936 | 406, 1,806 |
+| Peers repeat the view, `fbfc5d0b` | 364, 606 | 601, 1,040 | 323, 936 | 422, 1,806 |
+| Three peers are asked for blocks, `6db71e45` | 364, 606 | 601, 1,040 | 323, 936 | 418, 1,824 |
+
+With the marker alone a replica still asked once to rejoin, so that leaders would leave its forgotten leases unused. The last step shows nothing here, since a replica that is back at once has missed no block.
+
+**On real processes** one shard had 10 cooperatives of 50,000 accounts and 55,000 transfers behind it. Two replicas were down, and a third was killed and started 0.6 to 0.7 s later.
+The figures are ms from its exec, in six restarts each, taken in turn. They are of test builds, on four cores of a busy machine, which moved the replay by more than any change did.
+
+| | Until the log is replayed | From then until a peer is in a new view |
+|---|---|---|
+| Before the marker | 96-124 | 710, 1,109, 1,110, 1,111, 1,111, 1,216 |
+| With the views' ages | 82-209 | 4, 43, 44, 67, 117, 138 |
+| With the next two steps | 100-260 | 5, 6, 6, 7, 7, 7 |
+
+## The marker
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| What names the log? | For each of the newest 64 segments, a sum of its sectors' checksums. The writer and the replay have those anyway, and pruning leaves the other sums alone | A length: a log that was rolled back and has grown again is as long. The last vote's record: two such logs can end in the same vote. A random number in the log: that changes format 1 |
+| Must the log end there? | No. What follows has only votes that never left, so a kill between the sync and the marker, or a torn tail, is still quick | An exact match, which would make a kill inside any sync slow |
+| When is it renewed? | In the journal's sync, before the engine hears that it has ended. Also before the engine starts, since that repeats the journal's votes without a sync. Also on each tick | Where a vote is sent, since a vote can also leave inside a certificate |
+| A process votes and writes no marker, and the disk then goes back to what the marker names | Every version rewrites the folder's `pid` file before it votes, so the marker is sealed with that file's inode and change time. That covers `02298fda`, another user, and a missing `/dev/shm` | Looking in the log for a later start, which a rollback removes |
+| A write fails | The file is removed. If that fails too, the replica stops before the vote leaves | |
+| Two folders with one key | They share the file, which names the log of whichever voted last | A lock, without which the second would vote unseen |
+| The key moves to another machine and back | The marker expires 30 s after its process. The slow path would have found its own signature in a later certificate, and the quick one does not look | Waiting to be level with four peers, as the switch did. That lets liars choose the delay, and proves nothing |
+| Leftovers | Each start removes the expired markers that no process has locked | |
+| A snapshot is lost, or was borrowed and never saved | The marker has the view above which voting began, and the replay must reach that and every block that the log calls final | |
+| A seed or a resume | Nothing special. A later snapshot only raises the view above which it votes, and a resume has a new log | |
+
+What is left is in [SECURITY.md](../SECURITY.md): memory that is put back, and two cases that need a return within 30 s.
+
+## The views' ages
+
+The marker has the notes of the last lease and a quarter, at most 192, and is renewed after a view is noted and before its vote to finalize leaves. The next process moves them to its own clock by the machine's uptime.
+A kill after the vote's sync and before the marker loses one note, while the vote is still repeated. So the next process notes its log's latest notarization as it starts, which is again before that vote leaves.
+Views that ended while it was down have no note, as after a pause. It was in no quorum for those, so [W17's](bug-w17-lapsed-vote.md) argument does not need it.
+
+## Where the rest goes
+
+One start of `02298fda`'s release build, under `strace`, with 21 MB of log of which 6 MB was after the snapshot:
+
+| Part | ms | Done |
+|---|---|---|
+| Two execs, the manifest and the port | 24. Without `strace` 16, at 40 shards | Nothing |
+| Opening the history | 10 | Nothing |
+| Decoding and hashing 500,000 accounts | 26 | Nothing |
+| Reading and decoding log that the snapshot covers | 25 | Read ahead, and not decoded |
+| Executing the rest | 63, or 10 for each MB | Nothing. Snapshots are up to 16 MiB apart, so this is up to 170 ms |
+| Looking for damage, and erasing beyond the end | 12 | Nothing |
+| Hearing the peers' votes for the present view | Up to 250, their pause between repeats, or until the view timed out | They repeat them when it says that it is back |
+| Fetching missed blocks | 15, and 60 for each peer that is down or lies | It asks three at once |
+| Dialling, the peers' back-off, tag keys and the engine's start | Within the 7 ms above, on one machine | Nothing. Its own dial ends a peer's back-off. Over a distance this was not measured |
+| Being skipped as absent | No turn, in the one trace that was read | Nothing |
+
+Skipping the covered blocks took the median of 15 replays from 174 to 165 ms, and reading ahead to 155. The best were 137, 129 and 117. That is in a test build, and close to the noise.
+What remains is mostly hashing and execution. More frequent snapshots would shorten it, and cost every replica CPU all the time. They were not tried.
+
+In simulated time, with round trips of 20 ms and two replicas down, the view that waited for a restarted replica ended 30 to 360 ms after its start. After an absence of 300 ms or more it now ends within 40.
+
+## Wrong guesses
+
+- **That the marker was most of the gain.** Alone it left p99 at 1.3 to 1.9 s on three seeds of four. The leases were as much.
+- **That peers could tell by themselves who is back**, by the first frame after a link had closed. A last frame of the old process that is handled after that news uses the signal up, as it did in four of ten restarts in a test,
+  and a machine that loses its link says nothing at all. So the replica says that it is back.
+- **That a long wait after a restart is the restart's.** In a real run among colluders, one restart was followed by two liars' views of 0.64 s each, and the run's longest wait was 1.4 s. That is the pacemaker giving liars their turns back.
+
+## Tests
+
+`shard`'s `markers` start a replica where no peer can help it, so that it votes only by its marker. `streams` has W17's attack with every process restarted, and `end_to_end`'s `markers` the real file. Six planted bugs guard the checks.
+The simulator keeps the marker over everything but a power cut, and its watch allows a vote without a wait only if the disk still has the last vote that left.
+The older tests in `shard` lose the marker at each kill, and so do the blackouts of the lab and of the outside check, so they test the slow path as before.
