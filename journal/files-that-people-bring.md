@@ -74,3 +74,25 @@ Whole wages in major units, without the flag or a total.
 ## Tests
 
 `spreadsheets::` end to end, and `spreadsheet::tests` in the command's library, which cuts three files at every byte.
+
+## An independent review
+
+A language model that had not written the reader had LibreOffice 7.4 save one payroll in 72 ways: the number and currency formats of 34 locales, and four other encodings or dialects.
+47 were read, and now 66 are. Of the rest, four name currencies that the euro replaced, and two were rounded to `1.251`. Excel's accounting formats were typed by hand.
+
+| Found | Now |
+|---|---|
+| **Misread.** `5 K€` and `5 MIO` paid 5.00, since any three capitals, or any before a sign, counted as a currency | Only a listed code or sign is taken off |
+| **Misread.** An unquoted `12,50 kr` paid 12.00, with the reference "50 kr" | Ambiguous, like `12,50 €` |
+| **Misread.** A `Dr/Cr` column that marks only the debts counted them as credits. `Cr/Dr` and `Canceled` were ignored | A blank is a value, and those names are known |
+| **Bad advice.** A total row's `125000`, given as `--expect-total`, was answered with `--units major`, which would pay a hundredfold | The message gives the flags for both readings, the smaller first |
+| **Refused.** `zł`, `kr`, `Kč`, `R` and others, an accountant's `$-`, and `0,00 €` under `held` | Read |
+| **Refused.** A Windows encoding, for one accent in a title or an ignored name | Refused only for a cell that matters, with every such line. Decoding is still one call, and guesses nothing |
+| Accounts listed twice were reported in the accounts' order, so their lines formed no ranges | In the lines' order |
+| **Cost.** 16,000 columns named `currency` took 9.3 s for 224 kB, and a quarter of that file 0.5 s | At most 64 columns are checked |
+
+**What held.** New samples of all three kinds, in 161 variants: none was misread, and the only ordinary one refused had no last line end. Four times the file took three to
+four times as long, with every account twice, every other line bad, open quotes, line breaks, or cells of megabytes.
+Two million accounts took 1.4 to 1.8 s in a test build, and 0.6 to 1.0 s in 02298fda's release build, in three alternating runs on a busy machine.
+
+**Left.** A host with capitals is refused, with its line. A bare `-` may be zero or missing, and is refused.

@@ -33,7 +33,7 @@ const LAYOUT: Layout = Layout {
         Checked { names: &["frozen", "closed"], harmless: &["no", "false", "0"], way_on: ALL_OPEN },
         Checked {
             names: &["held"],
-            harmless: &["0", "0.00", "0,00"],
+            harmless: &["0"],
             way_on: "Held money belongs to a transfer that is not decided, and a new network has \
                      none. Put it in the balance of whoever is to have it, and remove the column.",
         },
@@ -62,11 +62,14 @@ pub(crate) fn parse(
         rows.extend(row.account("account").map(|account| (account, line, balance)));
     })?;
     rows.sort_unstable();
+    let mut repeats = Vec::new();
     for same in rows.chunk_by(|one, other| one.0 == other.0) {
-        for (account, line, _) in &same[1..] {
-            let cause = format!("account {account} is listed twice, first on line {}", same[0].1);
-            reading.refuse(*line, Fault::new(cause, "Give each account one line."));
-        }
+        repeats.extend(same[1..].iter().map(|&(account, line, _)| (line, account, same[0].1)));
+    }
+    repeats.sort_unstable();
+    for (line, account, first) in repeats {
+        let cause = format!("account {account} is listed twice, first on line {first}");
+        reading.refuse(line, Fault::new(cause, "Give each account one line."));
     }
     let balances = OpeningBalances::new(rows.into_iter().map(|row| (row.0, row.2)).collect());
     if known.is_some_and(|known| balances.as_ref().is_ok_and(|it| it.opening() == *known)) {

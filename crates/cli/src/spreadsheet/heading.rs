@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 
 use super::{
     Checked, Fault, Layout, SAVE_AS_CSV,
@@ -13,8 +13,12 @@ use super::{
 /// The heading is among this many first lines.
 const MAX_TITLE_LINES: usize = 100;
 
+/// Each column that is not ignored costs time on every row, however short.
+const MAX_ROLES: usize = 64;
+
 /// The names of columns that say what kind of money a line is.
-const KINDS: [&str; 7] = ["currency", "ccy", "sign", "direction", "debit credit", "dr cr", "d c"];
+const KINDS: [&str; 9] =
+    ["ccy", "sign", "direction", "debit credit", "credit debit", "dr cr", "cr dr", "d c", "c d"];
 
 /// What a column is for.
 #[derive(Clone, Copy)]
@@ -50,6 +54,12 @@ impl Heading {
                 let lacks = layout.required.iter().filter(|name| heading.place(name).is_none());
                 let lacks = Vec::from_iter(lacks.copied());
                 if lacks.is_empty() {
+                    ensure!(
+                        heading.roles.len() <= MAX_ROLES,
+                        "line {}: more than {MAX_ROLES} of its columns would have to be checked. \
+                         Remove those that are not needed",
+                        line.number
+                    );
                     return Ok(heading);
                 }
                 if lacks.len() < nearest.as_ref().map_or(layout.required.len(), |it| it.1.len()) {
@@ -67,7 +77,7 @@ impl Heading {
             None => bail!(
                 "it has no heading: none of its first {MAX_TITLE_LINES} lines names the columns \
                  `{columns}`, between commas, semicolons or tabs. Put that line above the rows. If \
-                 it is there, {SAVE_AS_CSV}"
+                 it is there, the file may be no CSV. {SAVE_AS_CSV}"
             ),
         }
     }

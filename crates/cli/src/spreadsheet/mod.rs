@@ -9,6 +9,7 @@
 //! last line that may be cut. The expected total of the [`Flags`] settles those.
 
 mod cells;
+mod currency;
 mod faults;
 mod heading;
 mod rows;
@@ -22,7 +23,7 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use tallyport_protocol::Amount;
 
 pub use self::{
@@ -32,7 +33,7 @@ pub use self::{
 };
 use self::{faults::Faults, heading::Heading};
 
-const SAVE_AS_CSV: &str = "save it from the spreadsheet as \"CSV UTF-8\"";
+const SAVE_AS_CSV: &str = "Save it from the spreadsheet as \"CSV UTF-8\".";
 
 /// What one kind of file has. Names are in lower case.
 pub struct Layout {
@@ -58,7 +59,7 @@ pub struct Layout {
 pub struct Checked {
     /// What it may be called.
     pub names: &'static [&'static str],
-    /// What it may say, in any case.
+    /// What it may say, in any case. `0` stands for zero in any format.
     pub harmless: &'static [&'static str],
     /// What to do if it says anything else.
     pub way_on: &'static str,
@@ -66,7 +67,9 @@ pub struct Checked {
 
 impl Checked {
     fn allows(&self, text: &str) -> bool {
-        text.is_empty() || self.harmless.iter().any(|it| text.eq_ignore_ascii_case(it))
+        let is_zero = || values::amount(text, Units::Major).is_ok_and(|it| it.0 == Amount(0));
+        let is = |it: &&str| text.eq_ignore_ascii_case(it) || (*it == "0" && is_zero());
+        text.is_empty() || self.harmless.iter().any(is)
     }
 }
 
@@ -100,6 +103,8 @@ pub fn load(path: &Path, max_bytes: u64) -> Result<Vec<u8>> {
 pub struct Reading<'a> {
     layout: &'a Layout,
     flags: &'a Flags,
+    /// Whether some bytes were no text, and have become replacement characters.
+    is_malformed: bool,
     faults: Faults,
     /// Faults that the expected total settles.
     doubts: Faults,
@@ -122,18 +127,16 @@ impl<'a> Reading<'a> {
         take: impl FnMut(&mut Row),
     ) -> Result<Self> {
         let (text, _, is_malformed) = encoding_rs::UTF_8.decode(bytes);
-        if is_malformed {
-            let line = cells::lines(&text).find(|it| it.text.contains(char::REPLACEMENT_CHARACTER));
-            bail!(
-                "line {} is not text in UTF-8 or UTF-16. A workbook (.xlsx, .ods) is not, nor is CSV \
-                 in a Windows or Mac encoding: {SAVE_AS_CSV}",
-                line.map_or(1, |line| line.number)
-            );
-        }
-        let heading = Heading::find(&text, layout)?;
+        let heading = Heading::find(&text, layout).map_err(|why| match is_malformed {
+            true => {
+                anyhow!("it is not text in UTF-8 or UTF-16, but perhaps a workbook. {SAVE_AS_CSV}")
+            }
+            false => why,
+        })?;
         let mut reading = Self {
             layout,
             flags,
+            is_malformed,
             faults: Faults::default(),
             doubts: Faults::default(),
             suspicions: Faults::default(),
@@ -197,9 +200,17 @@ impl Flags {
         if let Some(expected) = expected {
             text += &format!("\n  its total is {total}, but --expect-total is {expected}");
         }
-        if expected.is_some_and(|it| it.0 == total.0 * 100 || it.0 == total.0 / 100) {
-            text += "\n    One is a hundred times the other. --expect-total is always such as 12.50, \
-                     and the file is in minor units unless you give --units major.";
+        // Whoever copies the figure from a total row in minor units must not be led to pay it in major.
+        let (minor, major) = match self.units.unwrap_or_default() {
+            Units::Minor => (total, Amount(total.0 * 100)),
+            Units::Major => (Amount(total.0 / 100), total),
+        };
+        if expected.is_some_and(|it| it == minor || it == major) {
+            text += &format!(
+                "\n    One is a hundred times the other. If 1250 in the file means 12.50, give \
+                 --expect-total {minor} and no --units. Only if it means 1250.00, give \
+                 --expect-total {major} and --units major."
+            );
         } else if !text.is_empty() {
             text += "\n    Compare the file with your books: it may be cut short, or another one.";
         }

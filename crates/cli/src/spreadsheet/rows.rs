@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use tallyport_protocol::{AccountId, Amount};
 
 use super::{
-    Fault, Layout, Reading,
+    Fault, Layout, Reading, SAVE_AS_CSV,
     cells::{self, Broken, Cell, MAX_COLUMNS},
     faults::shown,
     heading::{Heading, Role},
@@ -104,6 +104,11 @@ impl<'a> Row<'a, '_> {
         for (&place, role) in &heading.roles {
             let text = self.cells.get(place).map_or("", |cell| &cell.text);
             match role {
+                _ if self.reading.is_malformed && text.contains(char::REPLACEMENT_CHARACTER) => {
+                    let name = shown(&heading.names[place]);
+                    let cause = format!("its cell under {name} is not text in UTF-8 or UTF-16");
+                    self.refuse(Fault::new(cause, SAVE_AS_CSV));
+                }
                 Role::Read(own)
                     if text.is_empty() && self.reading.layout.required.contains(own) =>
                 {
@@ -123,16 +128,14 @@ impl<'a> Row<'a, '_> {
         }
     }
 
+    /// An empty cell is a kind too: some books mark only their debts.
     fn check_kind(&mut self, place: usize, text: &str, kinds: &mut BTreeMap<usize, String>) {
-        if text.is_empty() {
-            return;
-        }
         let first = kinds.entry(place).or_insert_with(|| text.to_owned());
         if !first.eq_ignore_ascii_case(text) {
             let name = shown(&self.heading.names[place]);
             let cause = format!("under {name} differs from the {} above it", shown(first));
             let way_on = "A network has one currency, and every amount counts the same way. Keep \
-                          only the lines that are meant for it.";
+                          only the lines that are meant for it, and mark them all alike.";
             self.refuse(Fault::of(text, &cause, way_on));
         }
     }
@@ -141,7 +144,9 @@ impl<'a> Row<'a, '_> {
         let cell = &self.cells[place];
         match values::amount(&cell.text, self.reading.flags.units.unwrap_or_default()) {
             Ok((amount, currency)) => {
-                self.check_kind(place, currency, kinds);
+                if !currency.is_empty() {
+                    self.check_kind(place, currency, kinds);
+                }
                 self.reading.total += u128::from(amount.0);
                 self.amount = Some(amount);
             }

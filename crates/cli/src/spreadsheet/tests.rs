@@ -34,6 +34,7 @@ fn how_a_file_was_saved_makes_no_difference() {
         ",Name,balance,account\n0,\"Bo; \"\"B\"\", Ltd\",125000,0:3\n1,Total Oil,50,1:17\n",
         "account,balance,\"Postal\naddress\"\n0:3,125000,\"1 High St,\r\nLeeds\"\n1:17,50,\n",
         "account,balance,held,status,Currency\n0:3,125000,0,open,EUR\n1:17,50,0,Open,eur\n",
+        "account,balance,held\n0:3,125000,0.0\n1:17,50,\"0,00 €\"\n",
         "account,balance,branch\n0:3,\"125000\",12\n1:17,50,\"250\"",
     ];
     for bytes in texts.map(str::as_bytes).into_iter().chain([&little[..], &big[..]]) {
@@ -74,6 +75,43 @@ fn an_amount_has_one_reading_or_is_refused() {
 }
 
 #[test]
+fn a_currency_is_read_as_each_locale_writes_it() {
+    let read = |text| values::amount(text, Units::Major).ok().map(|it| it.0.0);
+    let cells = "1\u{a0}250,50 zł|1 250,50 Kč|kr. 1.250,50|1 250,50 kr|R 1 250,50|R$ 1.250,50|\
+                 S/1,250.50|1250,50 лв.|\u{200e}₪ 1,250.50|฿1,250.50|￥1,250.50|TSh1,250.50|\
+                 Php1,250.50|Rs.1250.50|Fr. 1’250.50|US$1,250.50|1250.50 eur";
+    for text in cells.split('|') {
+        assert_eq!(read(text), Some(125_050), "{text}");
+    }
+    assert_eq!(["$.50", "$-", "-   €", "-"].map(read), [Some(50), Some(0), Some(0), None]);
+}
+
+#[test]
+fn a_scale_is_not_taken_for_a_currency() {
+    for text in "5 K€|5 M$|T€ 5|5 £K|5 $MM|5 MIO|5 TSD|5 HRS|5¢|5 CR|$5 €".split('|') {
+        assert!(values::amount(text, Units::Major).is_err(), "{text}");
+    }
+}
+
+#[test]
+fn a_total_in_the_wrong_unit_is_not_answered_with_the_other_unit_alone() {
+    let message = open(CLEAN, &expecting(12_505_000)).unwrap_err();
+    assert!(message.contains("means 12.50, give --expect-total 1250.50"), "{message}");
+}
+
+#[test]
+fn another_encoding_matters_only_in_a_cell_that_is_read() {
+    let saved = b"M\xe4rz\naccount;balance;name\n0:3;125000;Zo\xeb\n1:17;50;\"\xc5\"\n";
+    assert_eq!(open(saved, &Flags::default()), Ok(clean()));
+    let message = open(b"account,balance,currency\n0:1,5,\x80\n0:2,5,\xa3\n", &Flags::default());
+    let message = message.unwrap_err();
+    for words in ["line 2: its cell under \"currency\" is not", "line 3: its", "as \"CSV UTF-8\""] {
+        assert!(message.contains(words), "{message}");
+    }
+    assert!(Machine::parse_all(b"host,site\na1,Malm\xf6\n").is_err());
+}
+
+#[test]
 fn every_bad_line_is_named_with_its_cause_and_the_way_on() {
     let cases = [
         ("0:1,12.50", "\"12.50\" has decimals", "--units major"),
@@ -83,6 +121,10 @@ fn every_bad_line_is_named_with_its_cause_and_the_way_on() {
         ("02:10,5", "\"02:10\" looks like a time", "Format the column as text"),
         ("1:07:00 AM,5", "\"1:07:00 AM\" looks like a time", "Format the column as text"),
         ("0.0465,5", "\"0.0465\" is not an account", "formatted as text"),
+        ("0:10,-$5.00", "\"-$5.00\" is negative", "No balance"),
+        ("0:11,(5)", "\"(5)\" is negative", "No balance"),
+        ("0:12,-", "\"-\" is ambiguous", "Write 0"),
+        ("0:13,12,50 kr", "\"12,50 kr\" is ambiguous", "--expect-total"),
         ("0:5,", "it has nothing under `balance`", "Fill in the cell"),
         ("0:1,5", "account 0:1 is listed twice, first on line 3", "one line"),
         ("0:6,5,Bo,frozen", "\"frozen\" under \"Status\" cannot be ignored", "account freeze"),
@@ -113,6 +155,9 @@ fn many_bad_lines_are_all_numbered() {
         message.contains("line 21: ") && message.contains("lines 22-499, 501-9000"),
         "{message}"
     );
+    let rows = String::from_iter((0..100).map(|at| format!("{}:{at},5\n", at % 4)));
+    let message = open(format!("account,balance\n{rows}{rows}"), &Flags::default()).unwrap_err();
+    assert!(message.contains("likewise lines 122-201\n"), "{message}");
 }
 
 #[test]
@@ -123,6 +168,8 @@ fn a_column_that_changes_the_meaning_is_not_ignored() {
         ("account,balance,held\n0:1,5,1\n", "\"1\" under \"held\""),
         ("account,balance,currency\n0:1,5,EUR\n0:2,5,USD\n", "line 3: \"USD\" under"),
         ("account,balance,Dr/Cr\n0:1,5,Cr\n0:2,5,Dr\n", "line 3: \"Dr\" under"),
+        ("account,balance,Dr/Cr\n0:1,5,\n0:2,5,Dr\n", "line 3: \"Dr\" under"),
+        ("account,balance,Cr/Dr\n0:1,5,Dr\n0:2,5\n", "line 3: \"\" under"),
         ("account,balance\n0:1,€5\n0:2,$5\n", "line 3: \"$\" under"),
     ] {
         let message = open(text, &Flags { units: Some(Units::Major), ..Flags::default() });
@@ -131,13 +178,19 @@ fn a_column_that_changes_the_meaning_is_not_ignored() {
 }
 
 #[test]
+fn a_heading_cannot_make_every_row_costly() {
+    let text = format!("account,balance{}\n0:1,5\n", ",currency".repeat(63));
+    assert!(open(text, &Flags::default()).unwrap_err().contains("more than 64 of its columns"));
+}
+
+#[test]
 fn what_is_not_csv_is_refused_with_the_way_on() {
     let unmarked = Vec::from_iter(CLEAN.encode_utf16().flat_map(u16::to_le_bytes));
-    let latin = b"account,balance,name\n0:1,5,Zo\xeb\n";
+    let latin = b"account,balance\n0:1,5\xa0000\n";
     for bytes in [&b"PK\x03\x04\x14\0\x06\0\x08\0\0\0!\0\xb5U0#\xf4"[..], latin, &unmarked] {
         assert!(open(bytes, &Flags::default()).unwrap_err().contains("as \"CSV UTF-8\""));
     }
-    assert!(open(latin, &Flags::default()).unwrap_err().starts_with("line 2 is not text"));
+    assert!(open(latin, &Flags::default()).unwrap_err().contains("line 2: its cell under"));
 }
 
 #[test]

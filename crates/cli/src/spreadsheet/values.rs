@@ -2,7 +2,7 @@
 
 use tallyport_protocol::{AccountId, Amount};
 
-use super::Fault;
+use super::{Fault, currency};
 
 /// What the numbers in a file count. The values never decide that.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
@@ -12,8 +12,6 @@ pub enum Units {
     Minor,
     Major,
 }
-
-const SIGNS: [char; 12] = ['$', '€', '£', '¥', '₹', '₩', '₦', '₱', '₪', '₺', '₴', '₽'];
 
 /// What may stand between thousands, besides a point or a comma.
 const GAPS: [char; 6] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '’'];
@@ -25,10 +23,16 @@ const PLAIN: &str = "Write the amount in digits, with no separator between thous
 
 /// A cell's amount, and the currency's sign or code if it has one.
 pub fn amount(text: &str, units: Units) -> Result<(Amount, &str), Fault> {
-    let (figures, currency) = without_currency(text);
+    let (figures, currency) = currency::split(text);
     let fault = |cause, way_on| Err(Fault::of(text, cause, way_on));
-    if figures.strip_prefix('-').is_some_and(|it| Number::parse(it).is_some()) {
-        return fault("is negative", PLAIN);
+    // An accountant's format shows zero as a dash, and a debt in brackets.
+    if figures == "-" && !currency.is_empty() {
+        return Ok((Amount(0), currency));
+    } else if figures == "-" {
+        return fault("is ambiguous: it could be zero, or missing", "Write 0, or the amount.");
+    } else if figures.starts_with(['-', '−', '(']) && figures.contains(char::is_numeric) {
+        let way_on = "No balance or payment can be below zero. Put the line right, or remove it.";
+        return fault("is negative", way_on);
     }
     if let Some((digits, power)) = with_exponent(text) {
         // A spreadsheet saves only the digits that it shows.
@@ -70,7 +74,7 @@ pub fn amount(text: &str, units: Units) -> Result<(Amount, &str), Fault> {
 /// Whether two cells are one amount if the comma between them is no separator.
 pub fn is_one_amount(first: &str, second: &str) -> bool {
     second.starts_with(|letter: char| letter.is_ascii_digit())
-        && Number::parse(without_currency(&format!("{first},{second}")).0)
+        && Number::parse(currency::split(&format!("{first},{second}")).0)
             .is_some_and(|number| number.may_be_thousands || number.decimals.len() <= 2)
 }
 
@@ -80,17 +84,6 @@ fn with_exponent(text: &str) -> Option<(String, i64)> {
     let (whole, decimals) = mantissa.split_once(['.', ',']).unwrap_or((mantissa, ""));
     let power = i64::from(exponent.parse::<i16>().ok()?) - decimals.len() as i64;
     Some((format!("{whole}{decimals}"), power)).filter(|it| whole.len() == 1 && is_digits(&it.0))
-}
-
-fn without_currency(text: &str) -> (&str, &str) {
-    let is_mark = |letter: char| letter.is_ascii_uppercase() || SIGNS.contains(&letter);
-    let (after, before) = (text.trim_start_matches(is_mark), text.trim_end_matches(is_mark));
-    let (figures, mark) = if after.len() < text.len() {
-        (after, &text[..text.len() - after.len()])
-    } else {
-        (before, &text[before.len()..])
-    };
-    if mark.ends_with(SIGNS) || mark.len() == 3 { (figures.trim(), mark) } else { (text, "") }
 }
 
 struct Number<'a> {

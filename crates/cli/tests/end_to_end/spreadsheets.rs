@@ -69,6 +69,15 @@ fn a_comma_that_may_have_split_an_amount_refuses_the_payroll() {
 }
 
 #[test]
+fn a_line_that_may_not_be_due_or_cannot_be_decoded_refuses_the_payroll() {
+    let scratch = Scratch::new();
+    scratch.create();
+    write(&scratch, b"from,to,amount,reference,Canceled\n1:7,2:9,5,a,yes\n1:7,2:8,5,M\xe4rz,\n");
+    let undecoded = "line 3: its cell under \"reference\" is not text";
+    assert_refused(&scratch, &[(BY_LINE, "line 2: \"yes\" under"), (BY_LINE, undecoded)]);
+}
+
+#[test]
 fn a_last_line_that_could_be_cut_needs_to_be_borne_out() {
     let scratch = Scratch::new();
     scratch.create();

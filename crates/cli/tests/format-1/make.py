@@ -56,9 +56,7 @@ def start(flags: str) -> subprocess.Popen[str]:
 
 def edit(path: Path, **settings: int) -> None:
     for name, value in settings.items():
-        path.write_text(
-            re.sub(f"(?m)^{name} = .*", f"{name} = {value}", path.read_text())
-        )
+        path.write_text(re.sub(f"(?m)^{name} = .*", f"{name} = {value}", path.read_text()))
 
 
 def move(payer: str, payee: str, amount: int) -> None:
@@ -68,9 +66,7 @@ def move(payer: str, payee: str, amount: int) -> None:
 
 def call(cooperative: int, path: str, body: Any = None, key: str = "") -> Any:
     folder = NETWORK / f"gateways/{cooperative}"
-    url, token = (
-        (folder / name).read_text().strip() for name in ("url", "spend.token")
-    )
+    url, token = ((folder / name).read_text().strip() for name in ("url", "spend.token"))
     headers = {"Authorization": f"Bearer {token}", "Idempotency-Key": key}
     data = json.dumps(body).encode() if body else None
     try:
@@ -81,9 +77,7 @@ def call(cooperative: int, path: str, body: Any = None, key: str = "") -> Any:
         return {}
 
 
-def pay(
-    payer: str, payee: str, amount: int, wait: int = 15, full_vote: bool = False
-) -> str:
+def pay(payer: str, payee: str, amount: int, wait: int = 15, full_vote: bool = False) -> str:
     """Notes the call and what it was told. One that is in flight has committed at its home."""
     key = f"{int((time.time() - BACK_S) * 1000)}/{payer}-{amount}"
     body = {
@@ -94,9 +88,7 @@ def pay(
     }
     cooperative = int(payer.split(":")[0])
     answer = call(cooperative, f"/v1/transfers?wait={wait}", body, key)
-    told = (
-        "in_flight" if answer.get("in_flight_to") else answer.get("status", "pending")
-    )
+    told = "in_flight" if answer.get("in_flight_to") else answer.get("status", "pending")
     noted = {"cooperative": cooperative, "key": key, "body": body, "told": told}
     calls.append(noted | {"id": answer.get("id"), "reason": answer.get("reason")})
     return str(told)
@@ -140,9 +132,7 @@ def live_and_die() -> dict[str, Any]:
             move(*line)
     assert pay("1:3", "2:3", 2 * OPENING) == "aborted"
     for amount in range(1, 11):
-        assert (
-            pay("1:3", "2:3", amount) == pay("2:4", "1:4", amount + 50) == "committed"
-        )
+        assert pay("1:3", "2:3", amount) == pay("2:4", "1:4", amount + 50) == "committed"
         time.sleep(1)
     statement = call(2, "/v1/statement?limit=1000")["data"]
 
@@ -179,9 +169,7 @@ def live_and_die() -> dict[str, Any]:
 
 with tempfile.TemporaryDirectory() as scratch:
     os.chdir(scratch)
-    size = (
-        f"--shards 2 --cooperatives {COOPERATIVES} --accounts-per-cooperative {MEMBERS}"
-    )
+    size = f"--shards 2 --cooperatives {COOPERATIVES} --accounts-per-cooperative {MEMBERS}"
     first = start(f"{size} --retention-days 36500 --no-gateways")
     first.terminate()
     first.wait()
@@ -195,9 +183,7 @@ with tempfile.TemporaryDirectory() as scratch:
         leader_timeout_ms=800,
     )
     expected = live_and_die()
-    (HERE / "expected.json").write_text(
-        json.dumps(expected, separators=(",", ":")) + "\n"
-    )
+    (HERE / "expected.json").write_text(json.dumps(expected, separators=(",", ":")) + "\n")
     left_out = ["--exclude=pid", "--exclude=logs", "--exclude=url"]
     tar = [
         "tar",

@@ -32,7 +32,7 @@ const LAYOUT: Layout = Layout {
             way_on: ALL_PAID,
         },
         Checked {
-            names: &["paid", "cancelled"],
+            names: &["paid", "cancelled", "canceled"],
             harmless: &["no", "false", "0"],
             way_on: ALL_PAID,
         },
