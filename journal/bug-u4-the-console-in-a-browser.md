@@ -12,7 +12,17 @@
 **Found on the way.** Once tabs share the unsettled transfers, one tab can settle another's, whose form would then open with the payment still typed in it. So a form is
 emptied as soon as its outcome is unknown. And a control that is disabled drops the keyboard's focus, so sending moves the focus to the answer.
 
-**Cost.** The accounts and amounts of an unsettled transfer stay in the browser's profile, even after "Forget token".
+**Cost.** The accounts and amounts of an unsettled transfer stay in the browser's profile until it is settled, or the token is forgotten.
 
 **Tests.** [`test_page.py`](../crates/console/tests/test_page.py) runs at 420 px on one network. All 11 of its cases failed before the fix, as did the checks of an
 abort's account and of three replicas down in `test_console.py`.
+
+## An independent review
+
+A language model that had not written the page tried it again. "Forget token" left an unsettled transfer's accounts, amounts and signed request in the browser.
+It now strips every record to its cooperative and id. Such a transfer cannot be sent again, and a lookup may find nothing, so it can be dismissed once it is put off.
+
+Deleting the records would lose the id, which is the fault that they mend. Encrypting them under the token would keep "Send it again", and cover a closed tab too.
+But a new token would make them unreadable, and every reading of a record would have to wait for the browser's cryptography.
+
+At 420 px these held: the Tab key through every control across refreshes, Enter twice, a reference of 140 letters, and `1,250`, `12,50` and `1.250`, which are refused.

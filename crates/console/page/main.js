@@ -4,6 +4,7 @@ import { call, takeTokenFromLink, token } from "./api.js";
 import { byId, count, html, redraw } from "./dom.js";
 import { drawAudit, drawRates } from "./figures.js";
 import { startForms } from "./money.js";
+import { unsettled } from "./records.js";
 import { drawBacklogs, drawHeldBack, drawShards, drawVerdict } from "./shards.js";
 
 const PAUSE_MS = 900;
@@ -63,6 +64,9 @@ byId("unlock").addEventListener("submit", (event) => {
 });
 byId("forget").addEventListener("click", () => {
   token.forget();
+  unsettled.strip();
+  // Some browsers keep what was typed over a reload.
+  for (const form of document.forms) form.reset();
   location.reload();
 });
 byId("run-audit").addEventListener("click", () => call("audit", {}).then(refresh, refresh));

@@ -123,19 +123,28 @@ function notice(transfer) {
   const [headline, cause, fate] = shards
     ? ["In flight", `no certificate has come from shard ${shards.join(" or ")}`, "is decided at home, and will apply everywhere"]
     : ["Outcome unknown", why, "may have applied, or may yet"];
-  const putOff = () => {
-    unsettled.keep({ ...transfer, isPutOff: true });
+  const action = (label, act) => (spec) => {
+    // The button is about to be drawn anew, or removed.
+    const onclick = () => (byId("sent").focus(), act());
+    return html(spec, { onclick }, label);
+  };
+  const setAside = (record) => () => {
+    record();
     pointAt(transfer);
     drawUnsettled();
-    byId("sent").focus();
   };
+  const sendAgain = action("Send it again", () => whileSending(() => send(transfer)));
+  const lookUp = action("Look it up", () => followAnother(transfer));
+  const putOff = action("Follow it later", setAside(() => unsettled.keep({ ...transfer, isPutOff: true })));
+  const dismiss = action("Dismiss", setAside(() => unsettled.forget(transfer)));
+  const [first, second, advice] = form
+    ? [sendAgain, lookUp, "Sending it again cannot pay twice, but a new transfer can."]
+    : [lookUp, dismiss, "Its accounts and amounts were forgotten with the token. Look it up, or check the payer's statement, before you pay anew."];
   return html(
     "div",
-    html("p", html("b.warn", headline), `: ${cause}. Transfer `, html("code", id), ` of cooperative ${submitter}, `, describe(form),
-      `, ${fate}. Sending it again cannot pay twice, but a new transfer can.`),
-    html("div.row",
-      html("button.primary", { onclick: () => whileSending(() => send(transfer)) }, "Send it again"),
-      isPutOff ? html("button", { onclick: () => followAnother(transfer) }, "Look it up") : html("button", { onclick: putOff }, "Follow it later")),
+    html("p", html("b.warn", headline), `: ${cause}. Transfer `, html("code", id), ` of cooperative ${submitter}`, form && [", ", describe(form), ","],
+      ` ${fate}. ${advice}`),
+    html("div.row", first("button.primary"), (isPutOff ? second : putOff)("button")),
   );
 }
 

@@ -123,6 +123,31 @@ def test_a_transfer_that_is_put_off_keeps_its_id_until_it_is_settled(
     assert network.balance(payee) == OPENING + 500
 
 
+@pytest.mark.parametrize(("payee", "way"), [("1:41", "Look it up"), ("1:42", "Dismiss")])
+def test_forgetting_the_token_leaves_only_an_unsettled_transfers_id(
+    network: Network, page: Page, payee: str, way: str
+) -> None:
+    page.route("**/api/send", lose_the_answer, times=1)
+    send(page, "0:40", payee, "73.19", "rent")
+    expect(page.locator("#sent")).to_contain_text("Outcome unknown")
+    id = id_in(page.locator("#sent"))
+    button(page, "Forget token").press("Enter")
+    expect(page.locator("#locked")).to_be_visible()
+    stored = page.evaluate("[localStorage, sessionStorage].flatMap(Object.values)")
+    assert list(map(json.loads, stored)) == [{"submitter": 0, "id": id}]
+
+    visit(network, page)
+    expect(page.locator("#sent")).to_contain_text(re.compile(f"unknown.*{id}"))
+    expect(button(page, "Send")).to_be_disabled()
+    button(page, "Follow it later").press("Enter")
+    button(page, way).press("Enter")
+    expect(page.locator("#unsettled")).to_be_empty()
+    expect(page.locator("#sent")).to_be_focused()
+    expect(page.get_by_label("Transfer id")).to_have_value(id)
+    assert page.evaluate("localStorage.length") == 0
+    assert network.balance(payee) == OPENING + 7_319
+
+
 def test_a_second_tab_is_shut_while_a_transfer_is_unsettled(network: Network, page: Page) -> None:
     other = page.context.new_page()
     visit(network, other)
