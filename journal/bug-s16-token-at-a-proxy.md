@@ -26,3 +26,10 @@ Trying each method found worse than bad messages:
 
 A whole number is not taken for a date, since `20270101`, seconds and milliseconds cannot be told apart. A `Decimal` is not taken for an amount, since its unit
 cannot be known. [`test_arguments.py`](../clients/python/tests/test_arguments.py) has the cases.
+
+## An independent review
+
+A language model that had not written the fix tried 44 more calls, with every proxy variable set. The proxy saw only a `CONNECT`, and never the token.
+One call was a fault: the resolver takes a port modulo 65,536, so a mistyped `:84010` would send the token to port 18474. Such an address is now refused.
+
+**Left.** The `NaT` of pandas raises its own `ValueError`, which does not name the argument.

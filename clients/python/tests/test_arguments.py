@@ -33,6 +33,7 @@ WRONG: list[tuple[str, Callable[[Any], object]]] = [
     ("url", lambda _: api.Client("127.0.0.1:8401", "token", NETWORK)),
     ("url", lambda _: api.Client("http://", "token", NETWORK)),
     ("url", lambda _: api.Client("http://127.0.0.1:port", "token", NETWORK)),
+    ("url", lambda _: api.Client("http://127.0.0.1:84010", "token", NETWORK)),
     ("url", lambda _: api.Client("http://me:secret@127.0.0.1", "token", NETWORK)),
     ("token", lambda _: api.Client(URL, None, NETWORK)),
     ("token", lambda _: api.Client(URL, b"secret", NETWORK)),

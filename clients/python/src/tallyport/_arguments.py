@@ -67,10 +67,11 @@ def visible(name: str, value: object) -> str:
 
 
 def address(name: str, value: object) -> httpx.URL:
-    wanted = "an address that begins with http:// or https://"
+    wanted = "an address that begins with http:// or https://, with any port below 65536"
     with suppress(httpx.InvalidURL):
         url = httpx.URL(of_type(name, value, str, wanted).strip())
-        if url.scheme in ("http", "https") and url.host:
+        # The resolver would wrap a larger port around, and the token go to another server.
+        if url.scheme in ("http", "https") and url.host and 0 <= (url.port or 0) < 2**16:
             return url
     raise ValueError(f"`{name}` must be {wanted}, such as 'http://127.0.0.1:8401'")
 
