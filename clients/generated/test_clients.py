@@ -14,9 +14,8 @@ from pathlib import Path
 
 import pytest
 from harness import BINARY, OPENING, Dev, fresh
-from tools import GENERATOR, HERE, NODE_MODULES, run
-
 from tallyport import new_key
+from tools import GENERATOR, HERE, NODE_MODULES, run
 
 Command = list[object]
 

@@ -8,9 +8,8 @@ from pathlib import Path
 import httpx
 import pytest
 from harness import PATIENCE_S, Dev, fresh
-from tools import NODE_MODULES, PROMTOOL, run
-
 from tallyport import new_key
+from tools import NODE_MODULES, PROMTOOL, run
 
 
 def test_redocly_finds_no_error(document: Path) -> None:

@@ -19,7 +19,7 @@ def run(folder: Path, *command: object, given: str = "", exits: int = 0) -> str:
     """What a command prints. It must exit as expected."""
     words, variables = [str(word) for word in command], os.environ | _OFFLINE
     ran = subprocess.run(
-        words, cwd=folder, env=variables, input=given, text=True, capture_output=True
+        words, cwd=folder, env=variables, input=given, text=True, capture_output=True, check=False
     )
     assert ran.returncode == exits, f"{words[0]} failed:\n{ran.stdout}{ran.stderr}"
     return ran.stdout

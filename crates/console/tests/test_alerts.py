@@ -169,7 +169,9 @@ CASES: dict[str, tuple[list[Metrics], list[Metrics]]] = {
 
 def promtool(*arguments: object) -> None:
     assert shutil.which("promtool"), "install promtool, which comes with Prometheus"
-    ran = subprocess.run(["promtool", *map(str, arguments)], capture_output=True, text=True)
+    ran = subprocess.run(
+        ["promtool", *map(str, arguments)], capture_output=True, text=True, check=False
+    )
     assert ran.returncode == 0, ran.stdout + ran.stderr
 
 

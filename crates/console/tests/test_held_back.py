@@ -37,7 +37,7 @@ def test_a_flooder_is_shown_held_back_but_not_to_strangers(
     page.goto(f"{network.url}/#token={network.token('read')}")
     expect(page.locator("#verdict")).to_contain_text("The shard is serving")
     expect(page.locator("#held")).to_be_hidden()
-    load = "--workload uniform --rate 5 --seconds 40 --flood 60000".split()
+    load = ["--workload", "uniform", "--rate", "5", "--seconds", "40", "--flood", "60000"]
     lab = BINARY.with_name("tallyport-lab")
     with running("run", "--dir", network.folder, "--out", tmp_path, *load, binary=lab):
         row = page.locator("#held-back tbody tr").filter(has_text="more than its allowance")
