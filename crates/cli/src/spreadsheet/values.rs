@@ -31,7 +31,8 @@ pub fn amount(text: &str, units: Units) -> Result<(Amount, &str), Fault> {
     } else if figures == "-" {
         return fault("is ambiguous: it could be zero, or missing", "Write 0, or the amount.");
     } else if figures.starts_with(['-', '−', '(']) && figures.contains(char::is_numeric) {
-        let way_on = "No balance or payment can be below zero. Put the line right, or remove it.";
+        let way_on = "No balance or payment can be below zero. Remove the line, or write what it \
+                      should have: whole minor units, or with --units major such as 12.50.";
         return fault("is negative", way_on);
     }
     if let Some((digits, power)) = with_exponent(text) {
