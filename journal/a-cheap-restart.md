@@ -29,7 +29,7 @@ Each row adds to the one above. Cells are p99 and the longest wait, in ms. No tr
 | Peers repeat the view, `fbfc5d0b` | 364, 606 | 601, 1,040 | 323, 936 | 422, 1,806 |
 | Three peers are asked for blocks, `6db71e45` | 364, 606 | 601, 1,040 | 323, 936 | 418, 1,824 |
 
-With the marker alone a replica still asked once to rejoin, so that leaders would leave its forgotten leases unused. The last step shows nothing here, since a replica that is back at once has missed no block.
+The first row is a release build, and other changes landed between the rows. With the marker alone a replica still asked once to rejoin, so that leaders would leave its forgotten leases unused. The last step shows nothing here, since a replica that is back at once has missed no block.
 
 **On real processes** one shard had 10 cooperatives of 50,000 accounts and 55,000 transfers behind it. Two replicas were down, and a third was killed and started 0.6 to 0.7 s later.
 The figures are ms from its exec, in six restarts each, taken in turn. They are of test builds, on four cores of a busy machine, which moved the replay by more than any change did.
@@ -56,6 +56,10 @@ The figures are ms from its exec, in six restarts each, taken in turn. They are 
 | A seed or a resume | Nothing special. A later snapshot only raises the view above which it votes, and a resume has a new log | |
 
 What is left is in [SECURITY.md](../SECURITY.md): memory that is put back, and two cases that need a return within 30 s.
+
+**It costs one witness beyond two faults.** A replica that goes on by its marker asks no store, as one that was paused asks none. So when three others come back with old disks, only their own witnesses stop them.
+That showed when 119 of `shard`'s older tests were run once with the marker kept at every kill. One forked, `one_slow_store_among_five_is_enough`, in which the only store that works is that of an intact replica.
+One never ended, since it waits for a restarted replica's questions, and the rest ended as they do without it.
 
 ## The views' ages
 
