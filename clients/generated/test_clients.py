@@ -2,7 +2,9 @@
 
 Each language's program in `programs/` takes the gateway's address, a token, a payer, a payee and
 some keys. It makes a transfer that commits and one that aborts, and saves the receipt of each. It
-then freezes the payer's account, and reads its statement.
+then freezes the payer's account, and reads its statement, which begins with another's transfer.
+
+So do the clients that were made from the document of 0.1.0, with that release's programs.
 """
 
 import json
@@ -11,49 +13,71 @@ import sys
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
+from uuid import UUID
 
+import httpx
 import pytest
-from harness import BINARY, OPENING, Dev, fresh
+from harness import BINARY, OPENING, Dev, first_release, fresh
 from tallyport import new_key
 from tools import GENERATOR, HERE, NODE_MODULES, run
 
 Command = list[object]
 
-
-def build_python(folder: Path) -> Command:
-    return [sys.executable, shutil.copy(HERE / "programs/pay.py", folder)]
+FIRST_DOCUMENT = HERE / "openapi-0.1.0.json"
 
 
-def build_java(folder: Path) -> Command:
+def credited(dev: Dev) -> str:
+    """An account of cooperative 2 that cooperative 1 has paid."""
+    account = fresh(2)
+    run(dev.folder, BINARY, "transfer", "--from", f"{fresh(1)}=0.05", "--to", f"{account}=0.05")
+    return account
+
+
+def build_python(folder: Path, programs: Path) -> Command:
+    return [sys.executable, shutil.copy(programs / "pay.py", folder)]
+
+
+def build_java(folder: Path, programs: Path) -> Command:
     libraries = ["dependency:build-classpath", "-Dmdep.outputFile=libraries"]
     run(folder, "mvn", "--batch-mode", "--quiet", "compile", *libraries)
     path = f"target/classes:{(folder / 'libraries').read_text()}"
-    return ["java", "-cp", path, HERE / "programs/Pay.java"]
+    return ["java", "-cp", path, programs / "Pay.java"]
 
 
-def build_typescript(folder: Path) -> Command:
-    shutil.copy(HERE / "programs/pay.ts", folder)
+def build_typescript(folder: Path, programs: Path) -> Command:
+    shutil.copy(programs / "pay.ts", folder)
     options = ["--strict", "--skipLibCheck", "--target", "es2022", "--module", "commonjs"]
     types = ["--typeRoots", NODE_MODULES / "@types"]
     run(folder, NODE_MODULES / ".bin/tsc", *options, *types, "pay.ts")
     return ["node", "pay.js"]
 
 
-BUILDS: dict[str, Callable[[Path], Command]] = {
+BUILDS: dict[str, Callable[[Path, Path], Command]] = {
     "python": build_python,
     "typescript-fetch": build_typescript,
     "java": build_java,
 }
 
 
+@pytest.fixture(scope="module", params=["today", "0.1.0"])
+def release(request: pytest.FixtureRequest, dev: Dev) -> Path:
+    """A folder for one release's clients."""
+    folder = dev.folder / str(request.param)
+    folder.mkdir()
+    return folder
+
+
 @pytest.fixture(scope="module")
-def programs(dev: Dev, document: Path) -> Iterator[dict[str, Future[Command]]]:
+def programs(release: Path, document: Path) -> Iterator[dict[str, Future[Command]]]:
     """How to run each language's program. All are generated and built at once."""
+    sources = HERE
+    if release.name == "0.1.0":
+        document, sources = FIRST_DOCUMENT, first_release(release) / "generated"
 
     def make(language: str) -> Command:
         generate = ["generate", "-i", document, "-g", language, "-o", language]
-        run(dev.folder, "java", "-jar", GENERATOR, *generate)
-        return BUILDS[language](dev.folder / language)
+        run(release, "java", "-jar", GENERATOR, *generate)
+        return BUILDS[language](release / language, sources / "programs")
 
     with ThreadPoolExecutor(len(BUILDS)) as pool:
         yield {language: pool.submit(make, language) for language in BUILDS}
@@ -61,17 +85,36 @@ def programs(dev: Dev, document: Path) -> Iterator[dict[str, Future[Command]]]:
 
 @pytest.mark.parametrize("language", BUILDS)
 def test_a_generated_client_makes_a_transfer_an_abort_and_their_receipts(
-    dev: Dev, programs: dict[str, Future[Command]], language: str
+    dev: Dev, release: Path, programs: dict[str, Future[Command]], language: str
 ) -> None:
-    program, folder = programs[language].result(), dev.folder / language
+    program, folder = programs[language].result(), release / language
     gateway = [dev.gateway_file(2, name) for name in ("url", "spend.token")]
     keys = [new_key() for _ in range(4)]
-    said = run(folder, *program, *gateway, fresh(2), fresh(1), *keys)
+    payer = credited(dev)
+    said = run(folder, *program, *gateway, payer, fresh(1), *keys)
 
     expected = ["committed 1250", f"insufficient_funds {2**53 - 1}", "committed freeze"]
     rounded = ["invalid_request"] if language == "typescript-fetch" else []
-    assert said.splitlines() == [*expected, str(OPENING - 1250), *rounded]
+    assert said.splitlines() == [*expected, str(OPENING + 5), *rounded]
     for outcome, code in [("committed", 0), ("aborted", 1)]:
         verify = ["verify", "--json", "--network", dev.dir / "network.toml", f"{outcome}.receipt"]
         verdict = json.loads(run(folder, BINARY, *verify, exits=code))
         assert (verdict["valid"], verdict["outcome"]) == (True, outcome)
+
+
+def test_answers_have_only_the_first_documents_fields_and_may_have_more_by_todays(
+    dev: Dev, document: Path
+) -> None:
+    first, today = (
+        json.loads(it.read_text())["components"]["schemas"] for it in (FIRST_DOCUMENT, document)
+    )
+    headers = {"Authorization": f"Bearer {dev.gateway_file(2, 'spend.token')}"}
+    with httpx.Client(base_url=dev.gateway_file(2, "url"), headers=headers, timeout=120) as gateway:
+        leg = {"account": credited(dev), "amount": 1}
+        body = {"debits": [leg], "credits": [leg | {"account": fresh(1)}]}
+        paid = gateway.post("/v1/transfers", json=body, headers={"Idempotency-Key": new_key()})
+        credit = gateway.get(f"/v1/accounts/{leg['account']}/statement").json()["data"][0]
+    assert UUID(credit["transfer"]).version == 5
+    for name, answer in [("Request", paid.json()), ("Entry", credit)]:
+        assert set(first[name]["required"]) <= answer.keys() <= first[name]["properties"].keys()
+        assert today[name]["additionalProperties"] is True

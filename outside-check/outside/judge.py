@@ -1,6 +1,7 @@
 """Holds a record against each promise. The numbers are those of promise-list.md."""
 
 import tomllib
+import uuid
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from itertools import accumulate, pairwise
@@ -64,9 +65,16 @@ LOOKUPS = (
 STATUS_AFTER = {"open": "open", "freeze": "frozen", "unfreeze": "open", "close": "closed"}
 
 
+def alias(submitter, id):
+    """Written from docs/gateway.md."""
+    id = uuid.UUID(id).bytes
+    digest = receipt.digest("request alias", submitter.to_bytes(4, "little"), id)
+    return str(uuid.UUID(bytes=id[:6] + digest[:10], version=5))
+
+
 def name_in(entry, submitter, id):
-    """What an entry must call a transfer: a bare id is one of its own cooperative's."""
-    return id if entry["account"].startswith(f"{submitter}:") else f"{submitter}.{id}"
+    """What an entry must call a transfer: an id is one of its own cooperative's."""
+    return id if owner(entry["account"]) == submitter else alias(submitter, id)
 
 
 def legs_of(body):
@@ -329,8 +337,10 @@ class Judge:
         for reference, keys in orders.items() if whole else ():
             calls = [call for calls in keys.values() for call in calls]
             legs = defaultdict(Counter)
-            for entry in self.of_reference.get(reference, ()):
-                id = entry["transfer"].removeprefix(f"{entry['submitter']}.")
+            entries = self.of_reference.get(reference, ())
+            ids = {alias(it["submitter"], it["transfer"]): it["transfer"] for it in entries}
+            for entry in entries:
+                id = ids.get(entry["transfer"], entry["transfer"])
                 legs[id][entry["account"], entry["side"], entry["amount"]] += 1
             if any(applied != legs_of(calls[0]) for applied in legs.values()):
                 self.broken(2, f"a payment of {reference} has other legs than were sent", calls)

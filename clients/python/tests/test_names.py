@@ -17,11 +17,14 @@ def test_a_credit_is_not_taken_for_an_own_transfer_of_its_id(client: Client, oth
     assert isinstance(own, Committed)
 
     credit, debit = other.statement(payee)
-    assert (credit.transfer, debit.transfer) == (f"1.{theirs.id}", own.id)
-    with pytest.raises(Refused) as refusal:
-        other.receipt(credit.transfer)
-    assert refusal.value.code == "foreign_request"
-    assert client.receipt(credit.transfer).action == theirs.receipt.action
+    assert credit.transfer != debit.transfer == own.id
+    assert (credit.name, debit.name) == (f"1.{own.id}", f"2.{own.id}")
+    assert next(other.feed(after=credit.cursor - 1)) == credit
+    for followed in (credit.transfer, credit.name):
+        with pytest.raises(Refused) as refusal:
+            other.receipt(followed)
+        assert refusal.value.code == "foreign_request"
+        assert client.receipt(followed).action == theirs.receipt.action
     assert other.receipt(debit.transfer).action == own.receipt.action
 
 

@@ -176,7 +176,7 @@ function follow(transfer) {
       drawUnsettled();
       if (byId("balance").hasChildNodes()) readBalance();
     }
-    return showPath(path, submitter, id);
+    return showPath(path);
   });
   answerIn("path", "Reading the blocks…", drawn);
 }

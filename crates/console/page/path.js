@@ -13,8 +13,8 @@ export function outcome({ outcome, reason, account }) {
   return html("b.bad", `Aborted: ${reason.replaceAll("_", " ")}`, account && ` (${account})`);
 }
 
-export function showPath(path, submitter, id) {
-  const { body, steps, is_whole } = path;
+export function showPath(path) {
+  const { submitter, id, body, steps, is_whole } = path;
   const row = (step, index) => [
     html(`span.step.${step.signers ? "decided" : ""}`, index + 1),
     `+${duration(Math.max(0, step.time_ms - path.made_ms))}`,

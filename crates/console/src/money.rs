@@ -8,6 +8,7 @@ use std::{fmt::Display, str::FromStr};
 use axum::{
     Json,
     extract::{Path, State},
+    http::StatusCode,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -94,7 +95,15 @@ pub async fn follow(
     Path((submitter, id)): Path<(String, String)>,
 ) -> Answer<path::Path> {
     caller.needs(Scope::Read)?;
-    let key = RequestKey { submitter: CooperativeId(parse(&submitter)?), id: parse(&id)? };
+    let mut key = RequestKey { submitter: CooperativeId(parse(&submitter)?), id: parse(&id)? };
+    if key.name().is_alias() {
+        let entries = console.client.statements(key.submitter, ())?.search(key.name()).await;
+        key = entries.first().map(|entry| entry.key).ok_or_else(|| {
+            let why =
+                "this is an entry's alias for another cooperative's transfer: follow its name";
+            Refusal(StatusCode::NOT_FOUND, why.into())
+        })?;
+    }
     Ok(Json(path::trace(&console.client, key).await?))
 }
 

@@ -14,8 +14,9 @@ use futures::future::join_all;
 use serde::Serialize;
 use tallyport_client::{Client, Error};
 use tallyport_protocol::{
-    AccountId, Block, Decision, Digest, Header, Leg, Message, Network, Outcome, Reason, Receipt,
-    Refusal, Request, RequestKey, ShardId, ShardProof, SignedRequest, Ticket, leaders,
+    AccountId, Block, CooperativeId, Decision, Digest, Header, Leg, Message, Network, Outcome,
+    Reason, Receipt, Refusal, Request, RequestId, RequestKey, ShardId, ShardProof, SignedRequest,
+    Ticket, leaders,
 };
 
 /// How far back a walk goes. It covers the vote deadline at the quickest beat.
@@ -25,6 +26,8 @@ const MAX_BLOCKS: usize = 512;
 pub struct Path {
     #[serde(flatten)]
     verdict: Verdict,
+    submitter: CooperativeId,
+    id: RequestId,
     home: ShardId,
     /// The time in its id.
     made_ms: u64,
@@ -127,7 +130,8 @@ pub async fn trace(client: &Client, key: RequestKey) -> Result<Path, Error> {
     let receipt = found.receipt();
     let verdict = Verdict::new(found.decision().outcome, &receipt.request);
     let body = Body::new(&receipt);
-    Ok(Path { verdict, home, made_ms: key.id.time_ms(), body, steps, is_whole })
+    let RequestKey { submitter, id } = key;
+    Ok(Path { verdict, submitter, id, home, made_ms: id.time_ms(), body, steps, is_whole })
 }
 
 impl<'a> Walk<'a> {

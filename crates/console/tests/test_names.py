@@ -27,9 +27,12 @@ def test_a_name_leads_to_its_own_submitters_transfer(network: Network, page: Pag
     transfer = ("transfer", "--dir", network.folder, "--key", network.run("key")["key"])
     theirs = network.run(*transfer, "--from", "1:7=7.00", "--to", "2:9=7.00")
     network.run(*transfer, "--from", "2:9=0.03", "--to", "0:4=0.03")
-    page.goto(f"{network.url}/#token={network.token('read')}")
-    page.locator("#follow [name=submitter]").fill("2")
-    page.locator("#follow [name=request]").fill(theirs["name"])
-    page.get_by_role("button", name="Follow").click()
-    expect(page.locator("#path")).to_contain_text("of cooperative 1")
-    expect(page.locator("#path")).to_contain_text("7.00")
+    credit = network.run("statement", "--dir", network.folder, "2:9")["entries"][0]
+    for followed in (theirs["name"], credit["transfer"]):
+        page.goto("about:blank")
+        page.goto(f"{network.url}/#token={network.token('read')}")
+        page.locator("#follow [name=submitter]").fill("2")
+        page.locator("#follow [name=request]").fill(followed)
+        page.get_by_role("button", name="Follow").click()
+        expect(page.locator("#path")).to_contain_text(f"{theirs['id']} of cooperative 1")
+        expect(page.locator("#path")).to_contain_text("7.00")

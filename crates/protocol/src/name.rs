@@ -3,12 +3,18 @@
 //! An id is unique only with its submitter: two cooperatives that use one key get one id. So a request's
 //! **name** is `SUBMITTER.ID`, which needs no escape in an address, a file's name, a shell or a CSV cell.
 //! A bare id is short for the name of a cooperative's own request, and never stands for another's.
+//!
+//! Where another cooperative needs a UUID for it, as in an entry, a request has an **alias**. That has the id's
+//! time, and its other bits are a hash of the submitter and the id. It is of version 5, as no id is: those are 7 or 8.
 
 use std::{fmt, str::FromStr};
 
 use serde_with::{DeserializeFromStr, SerializeDisplay};
+use uuid::{Builder, Uuid, Version};
 
-use crate::{CooperativeId, ParseError, RequestId, RequestKey};
+use crate::{CooperativeId, Domain, ParseError, RequestId, RequestKey};
+
+const ALIAS: Domain = Domain::new("tallyport request alias");
 
 /// A request's name, or a bare id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, SerializeDisplay, DeserializeFromStr)]
@@ -24,6 +30,11 @@ impl RequestName {
     pub fn key(self, own: CooperativeId) -> RequestKey {
         RequestKey { submitter: self.submitter.unwrap_or(own), id: self.id }
     }
+
+    /// Whether it has an alias in place of an id. Only an entry of the request leads back from that.
+    pub fn is_alias(self) -> bool {
+        Uuid::from_bytes(self.id.0).get_version() == Some(Version::Sha1)
+    }
 }
 
 impl RequestKey {
@@ -32,9 +43,15 @@ impl RequestKey {
         RequestName { submitter: Some(self.submitter), id: self.id }
     }
 
-    /// What the cooperative `own` calls it.
-    pub fn name_at(self, own: CooperativeId) -> RequestName {
-        RequestName { submitter: Some(self.submitter).filter(|&it| it != own), id: self.id }
+    /// A UUID that is unique in the network, and is no request's id.
+    pub fn alias(self) -> RequestId {
+        let bytes = self.id.with_tail(&ALIAS.hash(&(self.submitter, self.id))).0;
+        RequestId(Builder::from_sha1_bytes(bytes).into_uuid().into_bytes())
+    }
+
+    /// What the entries of the cooperative `own` call it: the id of an own request, and the alias of any other.
+    pub fn id_at(self, own: CooperativeId) -> RequestId {
+        if self.submitter == own { self.id } else { self.alias() }
     }
 }
 

@@ -22,7 +22,7 @@ def follow(http: httpx.Client, after: int | None, timeout: float) -> Generator[E
     while True:
         trouble, was_served = "the gateway ended the feed", False
         try:
-            query = _wire.start(after)
+            query = _wire.entries(after)
             with connect_sse(http, "GET", "/v1/feed", params=query, timeout=_SILENCE_S) as source:
                 was_served = "text/event-stream" in source.response.headers.get("content-type", "")
                 if not was_served:

@@ -19,6 +19,7 @@ from . import _wire
 from ._http import Patience, call
 from .absence import verify_absence
 from .errors import InvalidReceipt, Refused, Unavailable
+from .keys import alias
 from .network import Network
 from .outcomes import Aborted, AwaitingSignatures, Committed, Outcome, Proposal, Unknown
 from .receipt import Receipt, verify_receipt
@@ -131,7 +132,8 @@ def fetch_receipt(
     http: httpx.Client, network: Network, patience: Patience, id: UUID | str
 ) -> Receipt:
     receipt = verify_receipt(call(http, patience, "GET", f"/v1/receipts/{id}").content, network)
-    if str(id) not in (str(receipt.id), f"{receipt.submitter}.{receipt.id}"):
+    ids = receipt.id, alias(receipt.submitter, receipt.id)
+    if str(id).removeprefix(f"{receipt.submitter}.") not in map(str, ids):
         raise InvalidReceipt("request", f"it is of request {receipt.id}, and not of {id}")
     return receipt
 

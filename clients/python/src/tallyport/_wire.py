@@ -36,8 +36,9 @@ class Page(BaseModel):
     next: int
 
 
-def start(after: int | None) -> dict[str, int]:
-    return {} if after is None else {"after": after}
+def entries(after: int | None) -> dict[str, int | str]:
+    """The query for the entries after a cursor, with their transfers' names."""
+    return {"names": "true"} if after is None else {"names": "true", "after": after}
 
 
 def first_ms(moment: datetime) -> int:

@@ -1,10 +1,8 @@
 """Accounts and their entries. The gateway has verified their proofs; this client takes its word."""
 
 from dataclasses import dataclass
-from typing import Annotated, Literal
+from typing import Literal
 from uuid import UUID
-
-from pydantic import Field
 
 
 @dataclass(frozen=True)
@@ -32,12 +30,14 @@ class Entry:
     amount: int
     balance: int
     """The account's, after this."""
-    transfer: Annotated[UUID | str, Field(union_mode="left_to_right")]
-    """The id of an own transfer, or the name of another cooperative's, which is `SUBMITTER.ID`."""
+    transfer: UUID
+    """The id of an own transfer, or the alias of another cooperative's, which is no id."""
     submitter: int
     reference: str
     height: int
     time_ms: int
+    name: str = ""
+    """`SUBMITTER.ID`, with the id that the submitter knows. A gateway always gives it."""
 
 
 @dataclass(frozen=True)

@@ -136,7 +136,7 @@ class Client:
         """Downloads and verifies the receipt of a request that has been decided.
 
         For one that came too late this raises `InvalidReceipt`. Its `Aborted` has an `absence`.
-        For the name of another cooperative's transfer it raises `Refused`, as `foreign_request`.
+        For another cooperative's transfer it raises `Refused`, as `foreign_request`.
         """
         id = _arguments.request_name("id", id)
         return fetch_receipt(self._http, self.network, Patience(self.timeout), id)
@@ -169,7 +169,7 @@ class Client:
 
     def _pages(self, path: str, query: dict[str, int], after: int | None) -> Iterator[Entry]:
         while True:
-            page = self._ask(_PAGE, "GET", path, params=_wire.start(after) | query)
+            page = self._ask(_PAGE, "GET", path, params=_wire.entries(after) | query)
             yield from page.data
             if not page.has_more:
                 return

@@ -64,6 +64,12 @@ def request_id(key: str) -> UUID | None:
     return UUID(int=time_ns // 1_000_000 << 80 | _VERSION_7 | _RFC_VARIANT | bits)
 
 
+def alias(submitter: int, id: UUID) -> UUID:
+    """What the entries of other cooperatives call a transfer."""
+    digest = keyed_hash("tallyport request alias", submitter.to_bytes(4, "little"), id.bytes)
+    return UUID(bytes=id.bytes[:6] + digest[:10], version=5)
+
+
 def may_be_dated(key: str) -> bool:
     """Whether a gateway, which takes much of ISO 8601, might read a time in this key."""
     return _OTHER_SPELLING.fullmatch(key) is not None

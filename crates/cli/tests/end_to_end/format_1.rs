@@ -10,12 +10,12 @@ use std::{
     process::Stdio,
 };
 
-use serde_json::{Value, json};
+use serde_json::Value;
 use tallyport::folder::read_manifest;
 use tallyport_protocol::Network;
 
 use crate::{
-    gateway::caller::Caller,
+    gateway::caller::{Caller, alias},
     harness::{Scratch, eventually},
 };
 
@@ -108,7 +108,7 @@ fn repeat(gateway: &Caller, call: &Value) -> Value {
     found["status"].clone()
 }
 
-/// Later versions may add fields to an entry, and name another cooperative's transfer with its submitter.
+/// Later versions may add fields to an entry, and call another cooperative's transfer by its alias.
 fn statement_and_feed_go_on(gateway: &Caller, old: &[Value]) {
     let statement = gateway.get("/v1/statement?limit=1000").is(200);
     let entries = statement["data"].as_array().unwrap();
@@ -116,8 +116,7 @@ fn statement_and_feed_go_on(gateway: &Caller, old: &[Value]) {
     for (entry, old) in entries.iter().zip(old) {
         let mut old = old.clone();
         if old["submitter"] != 2 {
-            old["transfer"] =
-                json!(format!("{}.{}", old["submitter"], old["transfer"].as_str().unwrap()));
+            old["transfer"] = alias(old["submitter"].as_u64().unwrap() as u32, &old["transfer"]);
         }
         old.as_object().unwrap().iter().for_each(|(name, value)| assert_eq!(&entry[name], value));
     }

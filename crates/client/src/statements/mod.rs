@@ -8,7 +8,7 @@
 //! |---|---|---|
 //! | The entries of some dates | Each entry's time and [era](Entry::era) | [`dates`] |
 //! | The entries of one account | The account's latest entry, and each one's [link](Entry::previous) | [`account`] |
-//! | The entries of another cooperative's transfer | The time in its id | [`search`] |
+//! | The entries of one transfer | The time in its id or its alias | [`search`] |
 //!
 //! A [`Page`] has every selected entry up to its cursor. What cannot be read ends the page before
 //! it, or is an error. It is never passed over.

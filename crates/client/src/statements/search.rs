@@ -1,6 +1,6 @@
-//! The entries that another cooperative's transfer has made, found by its id.
+//! The entries that a transfer has made, found by its id or its alias.
 //!
-//! Only its submitter may look a request up, and nothing indexes entries by transfer. But an id has a time, and
+//! Only its submitter may look a request up, and nothing indexes entries by transfer. But both have a time, and
 //! a transfer nearly always applies soon after that. So a search reads the entries from then on, within bounds.
 //! What it finds is certified. That it finds nothing proves nothing.
 
@@ -19,8 +19,9 @@ const SEARCH_TIME: Duration = Duration::from_secs(2);
 const PAGE_ENTRIES: usize = 1_000;
 
 impl<C: Copies> Statements<C> {
-    /// The entries of the first transfer with this name, or bare id, that another cooperative submitted.
-    pub async fn of_foreign(&self, name: RequestName) -> Vec<Entry> {
+    /// The entries of the transfer with this alias, or of the first with this name or bare id that another
+    /// cooperative submitted.
+    pub async fn search(&self, name: RequestName) -> Vec<Entry> {
         let (made_ms, rules) = (name.id.time_ms(), self.client.network().rules());
         let dates_ms = made_ms.saturating_sub(rules.id_lead_ms.into())
             ..made_ms + MAX_LIFETIME_MS + PROMISE.as_millis() as u64;
@@ -36,6 +37,9 @@ impl<C: Copies> Statements<C> {
                         // One block applies all of a cooperative's legs.
                         Some(first) if first.height != entry.height => return,
                         Some(first) => first.key == entry.key,
+                        None if name.is_alias() => {
+                            entry.key.id.time_ms() == made_ms && entry.key.alias() == name.id
+                        }
                         None => {
                             entry.key.submitter != self.cooperative
                                 && name.key(entry.key.submitter) == entry.key

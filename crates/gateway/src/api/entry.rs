@@ -1,14 +1,18 @@
 //! An entry, as JSON or a line of CSV.
 
-use serde::Serialize;
-use tallyport_protocol::{self as protocol, AccountId};
-use utoipa::ToSchema;
+use serde::{Deserialize, Serialize};
+use tallyport_protocol::{self as protocol, AccountId, RequestId, RequestName};
+use utoipa::{IntoParams, ToSchema};
 
-use super::names::Name;
-
-/// The header of a CSV file of entries.
-pub const COLUMNS: &str =
-    "cursor,account,side,amount,balance,transfer,submitter,reference,height,time_ms\n";
+/// Which fields an entry is shown with.
+#[derive(Clone, Copy, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Fields {
+    /// Whether each entry has its transfer's `name`.
+    #[serde(default)]
+    #[param(required = false)]
+    names: bool,
+}
 
 /// A certified debit or credit of one of the cooperative's accounts.
 #[derive(Clone, Serialize, ToSchema)]
@@ -22,13 +26,19 @@ pub struct Entry {
     pub amount: u64,
     /// The account's balance after it.
     pub balance: u64,
-    pub transfer: Name,
+    /// The id of an own transfer, or the alias of another cooperative's. No other transfer has it here.
+    #[schema(value_type = String, format = "uuid")]
+    pub transfer: RequestId,
     /// The cooperative that made the transfer.
     pub submitter: u32,
     pub reference: String,
     /// The block that applied it.
     pub height: u64,
     pub time_ms: u64,
+    /// With `names=true`: `SUBMITTER.ID`, where `ID` is the id that the submitter knows.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, nullable = false)]
+    pub name: Option<RequestName>,
 }
 
 #[derive(Clone, Copy, Serialize, ToSchema)]
@@ -38,9 +48,17 @@ pub enum Side {
     Credit,
 }
 
-impl From<protocol::Entry> for Entry {
-    fn from(entry: protocol::Entry) -> Self {
-        Self {
+impl Fields {
+    /// The first line of a CSV file of entries.
+    pub fn heading(self) -> String {
+        let name = if self.names { ",name" } else { "" };
+        format!(
+            "cursor,account,side,amount,balance,transfer,submitter,reference,height,time_ms{name}\n"
+        )
+    }
+
+    pub fn show(self, entry: protocol::Entry) -> Entry {
+        Entry {
             cursor: entry.number,
             account: entry.account,
             side: match entry.side {
@@ -49,11 +67,12 @@ impl From<protocol::Entry> for Entry {
             },
             amount: entry.amount.0,
             balance: entry.balance.0,
-            transfer: Name(entry.key.name_at(entry.account.cooperative)),
+            transfer: entry.key.id_at(entry.account.cooperative),
             submitter: entry.key.submitter.0,
             reference: entry.reference,
             height: entry.height,
             time_ms: entry.time_ms,
+            name: self.names.then(|| entry.key.name()),
         }
     }
 }

@@ -19,7 +19,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Shared,
-    entry::Entry,
+    entry::Fields,
     fresh::await_present,
     input::Query,
     problem::{Answer, Kind},
@@ -63,6 +63,7 @@ enum Start {
     params(
         Beginning,
         ("Last-Event-ID" = Option<u64>, Header, nullable = false, description = "Overrides `after`."),
+        Fields,
     ),
     responses((status = 200, content_type = "text/event-stream", description = "It never ends.")),
 )]
@@ -70,6 +71,7 @@ pub async fn follow_feed(
     gateway: Shared,
     headers: HeaderMap,
     Query(Beginning { after, start }): Query<Beginning>,
+    Query(fields): Query<Fields>,
 ) -> Answer<Response> {
     let given = last_event_id(&headers)?.or(after);
     let latest = latest(&gateway).await?;
@@ -81,9 +83,9 @@ pub async fn follow_feed(
     // A reader that loses its connection before any entry must still resume from the right place.
     let place = from_now.then(|| Ok(Event::default().id(after.to_string())));
     let rest = stream::unfold((gateway.0, after + first.len() as u64), go_on);
-    let entries = stream::iter([first]).chain(rest).flat_map(stream::iter).map(|entry| {
+    let entries = stream::iter([first]).chain(rest).flat_map(stream::iter).map(move |entry| {
         let event = Event::default().event("entry").id(entry.number.to_string());
-        event.json_data(Entry::from(entry))
+        event.json_data(fields.show(entry))
     });
     let events = stream::iter(place).chain(entries);
     Ok(Sse::new(events).keep_alive(KeepAlive::default()).into_response())

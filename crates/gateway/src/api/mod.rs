@@ -33,7 +33,8 @@ use axum::{
 use utoipa::{
     OpenApi,
     openapi::{
-        self, ContentBuilder, Ref, ResponseBuilder,
+        self, ContentBuilder, Ref, RefOr, ResponseBuilder, Schema,
+        schema::AdditionalProperties,
         security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme},
     },
 };
@@ -97,6 +98,7 @@ pub fn router(gateway: &Arc<Gateway>) -> Router {
         .routes(routes!(operations::get_metrics))
         .split_for_parts();
     document.merge(guarded_document);
+    allow_further_fields(&mut document);
     let documented = Documented::new(&document, DOCUMENT_ROUTE);
     let front = Arc::new(Front { gateway: gateway.clone(), documented });
     let document = Bytes::from(document.to_pretty_json().expect("it has only what JSON can carry"));
@@ -128,6 +130,17 @@ fn describe_guard(document: &mut openapi::OpenApi) {
         operation.security = Some(vec![SecurityRequirement::new("token", [""; 0])]);
         for statuses in ["4XX", "503"] {
             operation.responses.responses.insert(statuses.to_owned(), problem.clone().into());
+        }
+    }
+}
+
+/// Says that an answer may have further fields. A generated Java client would otherwise throw at a new one.
+fn allow_further_fields(document: &mut openapi::OpenApi) {
+    for schema in document.components.iter_mut().flat_map(|it| it.schemas.values_mut()) {
+        if let RefOr::T(Schema::Object(object)) = schema
+            && !object.properties.is_empty()
+        {
+            object.additional_properties.get_or_insert(AdditionalProperties::FreeForm(true).into());
         }
     }
 }

@@ -1,26 +1,47 @@
 //! Which request an address names.
 //!
 //! A gateway can show only its own cooperative's requests, and a bare id means one of those. Another's
-//! is never looked up under its id, which an own request may have too.
+//! is never looked up under its id, which an own request may have too. An alias is looked for in the entries,
+//! so a payee may hand its entry's `transfer` to the payer.
 
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use tallyport_protocol::{RequestId, RequestKey, RequestName};
-use utoipa::ToSchema;
+use utoipa::IntoParams;
 
-use super::problem::{Answer, Kind, Problem};
+use super::{
+    problem::{Answer, Kind, Problem},
+    shapes::Id,
+};
 use crate::Gateway;
 
-/// `SUBMITTER.ID`, which is unique in the network, or the bare id of one of the cooperative's own requests.
-#[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
-#[schema(value_type = String, pattern = "^([0-9]{1,10}\\.)?[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}$")]
-#[schema(examples("1.01a5d4f4-1e80-7573-b150-9af8308de812"))]
-pub struct Name(pub RequestName);
+#[derive(Clone, Copy, Deserialize, IntoParams)]
+#[into_params(names("id"), parameter_in = Path)]
+pub struct Name(
+    /// The id of an own request, or an entry's `transfer`. A name, `SUBMITTER.ID`, is taken too.
+    #[param(value_type = Id)]
+    pub RequestName,
+);
 
 impl Name {
     /// Its id, provided that it is an own request's.
-    pub fn own_id(self, gateway: &Gateway) -> Answer<RequestId> {
-        let key = self.0.key(gateway.dispatcher.cooperative);
+    pub async fn own_id(self, gateway: &Gateway) -> Answer<RequestId> {
+        let key = match self.0.is_alias() {
+            true => self.resolve(gateway).await?,
+            false => self.0.key(gateway.dispatcher.cooperative),
+        };
         if key.submitter == gateway.dispatcher.cooperative { Ok(key.id) } else { Err(foreign(key)) }
+    }
+
+    /// The transfer that an alias stands for.
+    async fn resolve(self, gateway: &Gateway) -> Answer<RequestKey> {
+        let entries = gateway.entries.statements.search(self.0).await;
+        entries.first().map(|entry| entry.key).ok_or_else(|| {
+            Kind::ForeignRequest.because(format!(
+                "{} is an alias, which is what an entry calls another cooperative's transfer. That \
+                 entry has the transfer's `name`, if it is read with `names=true`",
+                self.0.id
+            ))
+        })
     }
 
     /// For an id that no own request has. It fails if the caller may mean another cooperative's transfer, whose
@@ -29,7 +50,7 @@ impl Name {
         if self.0.submitter.is_some() {
             return Ok(());
         }
-        let entries = gateway.entries.statements.of_foreign(self.0).await;
+        let entries = gateway.entries.statements.search(self.0).await;
         entries.first().map_or(Ok(()), |entry| Err(foreign(entry.key)))
     }
 

@@ -10,7 +10,7 @@ use axum::{
     },
     response::{IntoResponse, Response},
 };
-use tallyport_protocol::{Action, Transfer};
+use tallyport_protocol::{Action, RequestId, RequestKey, Transfer};
 
 use super::{
     Shared,
@@ -32,7 +32,7 @@ const RECEIPT_WAIT: Duration = Duration::from_secs(5);
 enum Found {
     Record(Arc<Record>),
     /// The id was never decided, and never will be.
-    Never,
+    Never(RequestId),
 }
 
 /// Make a transfer
@@ -86,7 +86,7 @@ pub async fn change_account(
 ///
 /// Another cooperative's is a 404 whose `code` is `foreign_request`. Only its submitter can show it.
 #[utoipa::path(
-    get, path = "/v1/transfers/{id}", tag = "transfers", params(("id" = Name, Path), Wait, Seen),
+    get, path = "/v1/transfers/{id}", tag = "transfers", params(Name, Wait, Seen),
     responses((status = 200, body = Request, description = "The transfer, whatever its status.")),
 )]
 pub async fn get_transfer(
@@ -100,7 +100,7 @@ pub async fn get_transfer(
 
 /// Look up an account change
 #[utoipa::path(
-    get, path = "/v1/account-changes/{id}", tag = "accounts", params(("id" = Name, Path), Wait, Seen),
+    get, path = "/v1/account-changes/{id}", tag = "accounts", params(Name, Wait, Seen),
     responses((status = 200, body = Request, description = "The change, whatever its status.")),
 )]
 pub async fn get_account_change(
@@ -117,17 +117,16 @@ pub async fn get_account_change(
 /// Anyone who has the network's manifest can check it offline. If the request is pending, this waits for it.
 /// For an id that came too late, it is a certificate that the cooperative has no such request, and never will.
 #[utoipa::path(
-    get, path = "/v1/receipts/{id}", tag = "transfers", params(("id" = Name, Path), Seen),
+    get, path = "/v1/receipts/{id}", tag = "transfers", params(Name, Seen),
     responses((
         status = 200, body = inline(File), content_type = "application/octet-stream",
         description = "Its file.",
     )),
 )]
 pub async fn get_receipt(gateway: Shared, Path(name): Path<Name>, seen: Seen) -> Answer<Response> {
-    let id = name.0.id;
-    let stage = match find(&gateway, name, RECEIPT_WAIT, seen).await? {
-        Found::Record(record) => record.stage.clone(),
-        Found::Never => Stage::TooLate,
+    let (id, stage) = match find(&gateway, name, RECEIPT_WAIT, seen).await? {
+        Found::Record(record) => (record.id(), record.stage.clone()),
+        Found::Never(id) => (id, Stage::TooLate),
     };
     let file = match stage {
         Stage::Decided(decided) => decided.receipt().to_file(),
@@ -136,7 +135,7 @@ pub async fn get_receipt(gateway: Shared, Path(name): Path<Name>, seen: Seen) ->
             return Err(Kind::Unavailable.because(format!("no outcome of request {id} is known")));
         }
     };
-    let name = name.0.key(gateway.dispatcher.cooperative).name();
+    let name = RequestKey { submitter: gateway.dispatcher.cooperative, id }.name();
     let name = format!("attachment; filename=\"{name}.receipt\"");
     let headers = [(CONTENT_TYPE, "application/octet-stream"), (CONTENT_DISPOSITION, &name)];
     Ok((headers, file).into_response())
@@ -165,23 +164,24 @@ async fn look_up(
     seen: Seen,
     is_wanted: fn(&Action) -> bool,
 ) -> Answer<Json<Request>> {
-    let id = name.0.id;
-    let Found::Record(record) = find(gateway, name, wait.or(Duration::ZERO)?, seen).await? else {
-        return Err(Refusal::NeverDecided(id).into());
+    let record = match find(gateway, name, wait.or(Duration::ZERO)?, seen).await? {
+        Found::Record(record) => record,
+        Found::Never(id) => return Err(Refusal::NeverDecided(id).into()),
     };
     if !is_wanted(&record.request.action) {
-        return Err(Kind::NotFound.because(format!("request {id} is of another kind")));
+        return Err(Kind::NotFound.because(format!("request {} is of another kind", record.id())));
     }
     Ok(Json(shown(gateway, &record)))
 }
 
 /// An own request, or else the problem that says whose it is.
 async fn find(gateway: &Gateway, name: Name, wait: Duration, Seen(seen): Seen) -> Answer<Found> {
-    match gateway.dispatcher.find(name.own_id(gateway)?, wait, seen).await {
+    let id = name.own_id(gateway).await?;
+    match gateway.dispatcher.find(id, wait, seen).await {
         Ok(Some(record)) => Ok(Found::Record(record)),
         Ok(None) => Err(name.not_here(gateway).await),
         Err(Refusal::NeverDecided(_)) => {
-            name.check_not_foreign(gateway).await.map(|()| Found::Never)
+            name.check_not_foreign(gateway).await.map(|()| Found::Never(id))
         }
         Err(refusal) => Err(refusal.into()),
     }

@@ -12,7 +12,6 @@ use tallyport_protocol::{
 };
 use utoipa::ToSchema;
 
-use super::names::Name;
 use crate::dispatcher::{Record, Stage};
 
 /// `COOP:MEMBER`.
@@ -21,9 +20,8 @@ use crate::dispatcher::{Record, Stage};
 pub struct AccountNumber(pub AccountId);
 
 /// A request's id: a UUID that begins with its time. Another cooperative's request may have the same.
-// It has no `format`, so that generated clients can pass it where a name is wanted.
 #[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
-#[schema(value_type = String, pattern = "^[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}$")]
+#[schema(value_type = String, format = "uuid")]
 pub struct Id(pub RequestId);
 
 /// The bytes of a file.
@@ -117,9 +115,6 @@ pub enum AbortReason {
 #[derive(Serialize, ToSchema)]
 pub struct Request {
     pub id: Id,
-    /// What every other cooperative calls it, as in a payee's entry: `SUBMITTER.ID`.
-    #[schema(value_type = String)]
-    name: Name,
     pub status: Status,
     /// As it was sent. A gateway that knows only the id gives that, which is a key for it too.
     idempotency_key: String,
@@ -234,7 +229,6 @@ impl Request {
         };
         Self {
             id: Id(record.id()),
-            name: Name(record.request.key.name()),
             status: Status::Pending,
             idempotency_key: record.key.to_string(),
             created_ms: record.id().time_ms(),

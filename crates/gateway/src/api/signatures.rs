@@ -75,7 +75,7 @@ pub async fn sign_proposal(
 /// signatures go to one gateway. To move to another, post the transfer there first, with its key.
 #[utoipa::path(
     post, path = "/v1/transfers/{id}/signatures", tag = "co-payers",
-    params(("id" = Name, Path), Wait), request_body = Consent,
+    params(Name, Wait), request_body = Consent,
     responses(
         (status = 200, body = shapes::Request, description = "It is committed."),
         (status = 202, body = shapes::Request, description = "It has no outcome yet."),
@@ -88,7 +88,7 @@ pub async fn add_signature(
     Seen(seen): Seen,
     Body(consent): Body<Consent>,
 ) -> Answer<Response> {
-    let id = name.own_id(&gateway)?;
+    let id = name.own_id(&gateway).await?;
     let consent = (CooperativeId(consent.cooperative), Signature(consent.signature));
     let record = gateway.dispatcher.add_signature(id, consent, wait.or(USUAL_WAIT)?, seen).await?;
     match record {

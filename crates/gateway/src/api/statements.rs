@@ -24,7 +24,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Shared, accounts,
-    entry::{COLUMNS, Entry},
+    entry::{Entry, Fields},
     feed::{check_cursor, present_cursor},
     fresh::{Fresh, Seen, await_present},
     guard::check_own,
@@ -98,31 +98,33 @@ pub struct Statement {
 /// does not exist is a 404.
 #[utoipa::path(
     get, path = "/v1/accounts/{account}/statement", tag = "entries",
-    params(("account" = AccountNumber, Path), Paging, Seen),
+    params(("account" = AccountNumber, Path), Paging, Seen, Fields),
     responses((status = 200, body = Statement, description = "A page.")),
 )]
 pub async fn get_statement(
     gateway: Shared,
     Path(AccountNumber(account)): Path<AccountNumber>,
     Query(paging): Query<Paging>,
+    Query(fields): Query<Fields>,
     _: Fresh,
 ) -> Answer<Json<Statement>> {
-    show(&gateway, Some(account), paging).await
+    show(&gateway, Some(account), paging, fields).await
 }
 
 /// Page through the cooperative's statement
 ///
 /// It has the entries of all of the cooperative's accounts.
 #[utoipa::path(
-    get, path = "/v1/statement", tag = "entries", params(Paging, Seen),
+    get, path = "/v1/statement", tag = "entries", params(Paging, Seen, Fields),
     responses((status = 200, body = Statement, description = "A page.")),
 )]
 pub async fn get_cooperative_statement(
     gateway: Shared,
     Query(paging): Query<Paging>,
+    Query(fields): Query<Fields>,
     _: Fresh,
 ) -> Answer<Json<Statement>> {
-    show(&gateway, None, paging).await
+    show(&gateway, None, paging, fields).await
 }
 
 /// Export an account's statement
@@ -132,37 +134,40 @@ pub async fn get_cooperative_statement(
 /// be finished, the connection is broken before its `Content-Length` has come.
 #[utoipa::path(
     get, path = "/v1/accounts/{account}/statement.csv", tag = "entries",
-    params(("account" = AccountNumber, Path), Period, Seen),
+    params(("account" = AccountNumber, Path), Period, Seen, Fields),
     responses((status = 200, body = String, content_type = "text/csv", description = "An entry a line.")),
 )]
 pub async fn export_statement(
     gateway: Shared,
     Path(AccountNumber(account)): Path<AccountNumber>,
     Query(period): Query<Period>,
+    Query(fields): Query<Fields>,
     _: Fresh,
 ) -> Answer<Response> {
-    export(gateway.0, Some(account), period).await
+    export(gateway.0, Some(account), period, fields).await
 }
 
 /// Export the cooperative's statement
 ///
 /// It is written like an account's.
 #[utoipa::path(
-    get, path = "/v1/statement.csv", tag = "entries", params(Period, Seen),
+    get, path = "/v1/statement.csv", tag = "entries", params(Period, Seen, Fields),
     responses((status = 200, body = String, content_type = "text/csv", description = "An entry a line.")),
 )]
 pub async fn export_cooperative_statement(
     gateway: Shared,
     Query(period): Query<Period>,
+    Query(fields): Query<Fields>,
     _: Fresh,
 ) -> Answer<Response> {
-    export(gateway.0, None, period).await
+    export(gateway.0, None, period, fields).await
 }
 
 async fn show(
     gateway: &Gateway,
     account: Option<AccountId>,
     Paging { after, limit, from_ms, before_ms }: Paging,
+    fields: Fields,
 ) -> Answer<Json<Statement>> {
     let limit @ 1..=MAX_LIMIT = limit.unwrap_or(USUAL_LIMIT) else {
         return Err(Kind::InvalidRequest.because(format!("limit is 1 to {MAX_LIMIT}")));
@@ -177,7 +182,7 @@ async fn show(
         accounts::read(gateway, account).await?;
     }
     let (has_more, Page { entries, next, height, .. }) = (page.has_more(), page);
-    let data = entries.into_iter().map(Entry::from).collect();
+    let data = entries.into_iter().map(|entry| fields.show(entry)).collect();
     Ok(Json(Statement { data, has_more, next, height }))
 }
 
@@ -185,6 +190,7 @@ async fn export(
     gateway: Arc<Gateway>,
     account: Option<AccountId>,
     period: Period,
+    fields: Fields,
 ) -> Answer<Response> {
     let selection = select(&gateway, account, period).await?;
     let end = present_cursor(&gateway).await?;
@@ -192,8 +198,9 @@ async fn export(
         accounts::read(&gateway, account).await?;
     }
     let measure = async |length, lines: Vec<u8>| Ok(length + lines.len());
-    let length = lines(gateway.clone(), selection.clone(), end).try_fold(0, measure).await?;
-    let file = lines(gateway, selection, end).flat_map(|lines| match lines {
+    let length =
+        lines(gateway.clone(), selection.clone(), end, fields).try_fold(0, measure).await?;
+    let file = lines(gateway, selection, end, fields).flat_map(|lines| match lines {
         Ok(lines) => stream::iter([Ok(lines)]).left_stream(),
         Err(_) => {
             let breaking =
@@ -210,6 +217,7 @@ fn lines(
     gateway: Arc<Gateway>,
     selection: Selection,
     end: u64,
+    fields: Fields,
 ) -> impl Stream<Item = Answer<Vec<u8>>> {
     let pages = stream::try_unfold(selection.after, move |after| {
         let (gateway, selection) = (gateway.clone(), Selection { after, ..selection.clone() });
@@ -219,11 +227,12 @@ fn lines(
             }
             let Page { mut entries, next, .. } = read(&gateway, &selection, MAX_LIMIT).await?;
             entries.retain(|entry| entry.number <= end);
-            let lines = to_csv(entries).map_err(|error| Kind::Unavailable.because(error))?;
+            let lines =
+                to_csv(entries, fields).map_err(|error| Kind::Unavailable.because(error))?;
             Ok(Some((lines, next)))
         }
     });
-    stream::iter([Ok(COLUMNS.into())]).chain(pages)
+    stream::iter([Ok(fields.heading().into())]).chain(pages)
 }
 
 async fn select(
@@ -249,9 +258,9 @@ async fn read(gateway: &Gateway, selection: &Selection, limit: usize) -> Answer<
     Ok(page.map_err(|_| Kind::Unavailable.because("the entries are still being fetched"))??)
 }
 
-fn to_csv(entries: Vec<protocol::Entry>) -> io::Result<Vec<u8>> {
+fn to_csv(entries: Vec<protocol::Entry>, fields: Fields) -> io::Result<Vec<u8>> {
     let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
-    for mut entry in entries.into_iter().map(Entry::from) {
+    for mut entry in entries.into_iter().map(|entry| fields.show(entry)) {
         entry.reference = spreadsheet::as_text(&entry.reference);
         writer.serialize(entry)?;
     }

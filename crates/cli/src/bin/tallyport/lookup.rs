@@ -19,22 +19,34 @@ use crate::{
     statement,
 };
 
-pub async fn run(AgainArgs { name, body, ending }: AgainArgs) -> Result<Answer> {
+pub async fn run(AgainArgs { mut name, body, ending }: AgainArgs) -> Result<Answer> {
     let ending = Ending::for_request(ending)?;
     let session = &ending.session;
+    let deadline = Instant::now() + session.deadline.left().unwrap_or(session.timeout);
+    if name.is_alias() {
+        let own = asker(session, name)?;
+        let client = session.connect_to_read(AccountId { cooperative: own, member: 0 })?;
+        let entries = entries(&client, own, name, deadline).await;
+        let key = entries.first().map(|entry| entry.key).with_context(|| {
+            format!(
+                "{name} is an alias, which is what an entry calls another cooperative's transfer. It \
+                 was not found in cooperative {own}'s entries, so look up that entry's `name`"
+            )
+        })?;
+        if key.submitter != own {
+            return Ok(foreign(key, &entries));
+        }
+        name = key.name();
+    }
     let filed = on_file(session, name, body)?;
     let filed = Vec::from_iter(filed.iter().map(|signed| Question::from(&signed.request)));
-    let submitter = name.submitter.or(filed.first().map(|it| it.key.submitter)).or(session.only);
-    let key = name.key(submitter.with_context(|| {
-        format!("request {name} is not on file, so name the cooperative that made it with --as")
-    })?);
+    let submitter = name.submitter.or(filed.first().map(|it| it.key.submitter));
+    let key = name.key(submitter.map_or_else(|| asker(session, name), Ok)?);
     if filed.iter().any(|it| it.key != key) {
         let what = "several cooperatives have requests with this id on file";
         return Err(choice(&ending, what, "lookup", filed.into_iter()));
     }
 
-    let patience = session.deadline.left().unwrap_or(session.timeout);
-    let deadline = Instant::now() + patience;
     if let Some(own) = outsider(session, key.submitter)? {
         let client = session.connect_as(own)?;
         return Ok(foreign(key, &entries(&client, own, name, deadline).await));
@@ -54,7 +66,7 @@ pub async fn run(AgainArgs { name, body, ending }: AgainArgs) -> Result<Answer> 
     .shared();
     let found = tokio::select! {
         biased;
-        found = client.lookup_within(key, patience) => found,
+        found = client.lookup_within(key, deadline.duration_since(Instant::now())) => found,
         Some((theirs, entries)) = credited.clone() => return Ok(foreign(theirs, &entries)),
     };
     if let Err(Error::NeverDecided(_)) = found
@@ -88,6 +100,17 @@ pub async fn run(AgainArgs { name, body, ending }: AgainArgs) -> Result<Answer> 
     }
 }
 
+/// The cooperative among whose requests and entries a bare id or an alias is looked for.
+fn asker(session: &Session, name: RequestName) -> Result<CooperativeId> {
+    let sole = match Vec::from_iter(session.folder.cooperatives_at_hand())[..] {
+        [sole] => Some(sole),
+        _ => None,
+    };
+    session.only.or(sole).or(name.submitter).with_context(|| {
+        format!("request {name} is not on file, so name the cooperative that made it with --as")
+    })
+}
+
 /// The cooperative that asks, if the session has no key with which to look up `submitter`'s requests.
 fn outsider(session: &Session, submitter: CooperativeId) -> Result<Option<CooperativeId>> {
     session.network().cooperative(submitter).ok_or(Error::NoSuchCooperative(submitter))?;
@@ -101,7 +124,7 @@ fn outsider(session: &Session, submitter: CooperativeId) -> Result<Option<Cooper
     Ok(at_hand.first().copied().filter(|_| !at_hand.contains(&submitter)))
 }
 
-/// The entries that `own` has of another cooperative's transfer, as far as they are found in time.
+/// The entries that `own` has of a transfer, as far as they are found in time.
 async fn entries(
     client: &Client,
     own: CooperativeId,
@@ -109,7 +132,7 @@ async fn entries(
     deadline: Instant,
 ) -> Vec<Entry> {
     let Ok(statements) = client.statements(own, ()) else { return Vec::new() };
-    timeout_at(deadline, statements.of_foreign(name)).await.unwrap_or_default()
+    timeout_at(deadline, statements.search(name)).await.unwrap_or_default()
 }
 
 /// It is no success, since the caller may have meant a request of its own that has the same id.

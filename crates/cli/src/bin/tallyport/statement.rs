@@ -195,7 +195,8 @@ pub fn to_json(entries: &[Entry]) -> Value {
 fn object(entry: &Entry) -> Value {
     json!({
         "number": entry.number,
-        "transfer": entry.key.name(),
+        "transfer": entry.key.id_at(entry.account.cooperative),
+        "name": entry.key.name(),
         "submitter": entry.key.submitter,
         "id": entry.key.id,
         "digest": entry.request,

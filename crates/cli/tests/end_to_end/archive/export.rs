@@ -67,6 +67,9 @@ fn a_period_has_exactly_its_entries_outcomes_and_legs() {
     let names =
         "select distinct name from entries join outcomes using (name) join legs using (name)";
     assert_eq!(query(&scratch, "march", names), json!([[format!("1.{}", ids[0])]]));
+    let called = "select distinct cooperative = submitter, transfer from entries order by 1";
+    let alias = sent[0].request.key.alias();
+    assert_eq!(query(&scratch, "march", called), json!([[false, alias], [true, ids[0]]]));
     let signature = hex::encode(encode(&sent[0].signatures[0]));
     let signed = "select signatures, typeof(time) from outcomes where submitter = 1";
     assert_eq!(query(&scratch, "march", signed), json!([[signature, "TIMESTAMP WITH TIME ZONE"]]));

@@ -13,6 +13,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tallyport::ports::Ports;
 use tallyport_client::{IdempotencyKey, unix_ms};
+use tallyport_protocol::{CooperativeId, RequestKey};
 
 use crate::harness::{BINARY, Scratch};
 
@@ -95,6 +96,12 @@ impl Caller {
         curl.arg(format!("{}{path}", self.url));
         curl
     }
+}
+
+/// What another cooperative's entries call the transfer that `submitter` knows by this id.
+pub fn alias(submitter: u32, id: &Value) -> Value {
+    let id = id.as_str().unwrap().parse().unwrap();
+    json!(RequestKey { submitter: CooperativeId(submitter), id }.alias())
 }
 
 pub fn payment(from: &str, to: &str, amount: u64) -> Value {

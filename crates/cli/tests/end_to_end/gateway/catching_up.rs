@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf};
 use serde_json::{Value, json};
 
 use super::{
-    caller::{Caller, Process},
+    caller::{Caller, Process, alias},
     entries::{Feed, create_with_short_history, pay_everyone},
 };
 use crate::harness::{ONE_SHARD, OPENING, Scratch, eventually};
@@ -102,7 +102,10 @@ fn a_new_gateway_serves_new_payments_while_the_past_is_out_of_reach_and_says_wha
     let mut feed = Feed::from_now(&payee);
     let paid = payer.pay("new", "1:0", "2:1", 5).is(200);
     let entry = feed.next().unwrap();
-    assert_eq!((&entry["transfer"], &entry["cursor"]), (&paid["name"], &json!(20 * 999 + 1)));
+    assert_eq!(
+        (&entry["transfer"], &entry["cursor"]),
+        (&alias(1, &paid["id"]), &json!(20 * 999 + 1))
+    );
     let recent = format!("/v1/accounts/2:1/statement?from_ms={}", entry["time_ms"]);
     assert_eq!(whole(&payee, &recent), [entry]);
 

@@ -9,7 +9,7 @@ use std::{
 use serde_json::{Value, json};
 use tallyport_client::unix_ms;
 
-use super::caller::{Caller, Process, leg};
+use super::caller::{Caller, Process, alias, leg};
 use crate::harness::{ONE_SHARD, OPENING, Scratch, TWO_SHARDS, eventually, replica};
 
 /// An open connection to the feed.
@@ -67,7 +67,7 @@ fn the_feed_resumes_across_restarts_with_no_gap_or_repeat() {
     let mut pay = |count| {
         for amount in (paid.len() as u64 + 1..).take(count) {
             let made = Caller::spending(&scratch, 1).pay(&amount.to_string(), "1:1", "2:1", amount);
-            paid.push((json!(amount), json!(amount), made.is(200)["name"].clone()));
+            paid.push((json!(amount), json!(amount), alias(1, &made.is(200)["id"])));
         }
     };
     for round in 0..3 {

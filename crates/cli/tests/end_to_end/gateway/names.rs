@@ -8,7 +8,7 @@ use std::{
 use serde_json::{Value, json};
 use tallyport_client::unix_ms;
 
-use super::caller::{Caller, payment};
+use super::caller::{Caller, alias, payment};
 use crate::harness::{Scratch, TWO_SHARDS, eventually};
 
 /// An account's entries, once it has this many.
@@ -25,7 +25,7 @@ fn text(value: &Value) -> &str {
 #[test]
 fn a_credit_never_leads_to_the_payees_own_transfer_of_the_same_id() {
     let scratch = Scratch::new();
-    let _dev = scratch.dev(TWO_SHARDS);
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --gateways 1,2,3"));
     let [payer, payee] = [1, 2].map(|cooperative| Caller::spending(&scratch, cooperative));
     let theirs = payer.pay("sweep", "1:7", "2:9", 700).is(200);
     let own = payee.pay("sweep", "2:9", "3:4", 3).is(200);
@@ -34,30 +34,51 @@ fn a_credit_never_leads_to_the_payees_own_transfer_of_the_same_id() {
     let entries = entries(&payee, "2:9", 2);
     let [credit, debit] = [0, 1].map(|index| text(&entries[index]["transfer"]));
     assert_ne!(credit, debit);
-    assert_eq!((credit, debit), (text(&theirs["name"]), text(&own["id"])));
+    assert_eq!(debit, own["id"]);
+    let names = [1, 2].map(|submitter| format!("{submitter}.{debit}"));
+    let named = payee.get("/v1/statement?names=true").is(200)["data"].take();
+    assert_eq!([&named[0]["name"], &named[1]["name"]], [&names[0], &names[1]]);
     let csv = payee.get("/v1/statement.csv").text();
     assert!(csv.contains(&format!(",{credit},1,")) && csv.contains(&format!(",{debit},2,")));
+    let longer = csv.lines().zip(["name", &names[0], &names[1]]);
+    let longer = String::from_iter(longer.map(|(line, name)| format!("{line},{name}\n")));
+    assert_eq!(payee.get("/v1/statement.csv?names=true").text(), longer);
 
-    for route in ["transfers", "receipts", "account-changes"] {
-        payee.get(&format!("/v1/{route}/{credit}")).is_problem(404, "foreign_request");
+    // An alias is a UUID with the id's time, and no key.
+    assert_eq!((credit.len(), &credit[..15]), (36, &*format!("{}5", &debit[..14])));
+    let mut curl = payee.curl("/v1/transfers");
+    curl.args(["-H", &format!("Idempotency-Key: {credit}"), "-d"]);
+    let said = curl.arg(payment("2:9", "3:4", 1).to_string()).output().unwrap().stdout;
+    assert!(String::from_utf8_lossy(&said).contains("idempotency_key_undated"));
+
+    let (consent, stranger) =
+        (json!({ "cooperative": 3, "signature": "0".repeat(128) }), Caller::spending(&scratch, 3));
+    for (caller, theirs) in [(&payee, credit), (&payee, &names[0]), (&stranger, credit)] {
+        for route in ["transfers", "receipts", "account-changes"] {
+            caller.get(&format!("/v1/{route}/{theirs}")).is_problem(404, "foreign_request");
+        }
+        let path = format!("/v1/transfers/{theirs}/signatures");
+        caller.post(&path, "", &consent).is_problem(404, "foreign_request");
     }
-    let consent = json!({ "cooperative": 3, "signature": "0".repeat(128) });
-    let path = format!("/v1/transfers/{credit}/signatures");
-    payee.post(&path, "", &consent).is_problem(404, "foreign_request");
     let amount = |caller: &Caller, name: &str| {
         caller.get(&format!("/v1/transfers/{name}")).is(200)["credits"][0]["amount"].take()
     };
-    let amounts = [(&payer, credit), (&payee, debit), (&payee, text(&own["name"]))];
-    assert_eq!(amounts.map(|(caller, name)| amount(caller, name)), [700, 3, 3]);
+    let amounts = [(&payer, credit), (&payer, &names[0]), (&payee, debit), (&payee, &names[1])];
+    assert_eq!(amounts.map(|(caller, name)| amount(caller, name)), [700, 700, 3, 3]);
 
     // The commands print the same names, and take them.
     let listed = scratch.json("statement 2:9", 0)["entries"].take();
-    assert_eq!([&listed[0]["transfer"], &listed[1]["transfer"]], [&theirs["name"], &own["name"]]);
-    scratch.run("statement 2:9").exits(0).says(credit);
-    let found = scratch.json(&format!("lookup {credit} --receipt theirs"), 0);
-    assert_eq!((&found["name"], &found["credits"]), (&theirs["name"], &json!([["2:9", 700]])));
-    scratch.run("verify theirs").exits(0).says(credit);
-    assert_eq!(scratch.json(&format!("lookup {debit} --as 2"), 0)["name"], own["name"]);
+    for (index, field) in [(0, "transfer"), (0, "name"), (1, "transfer"), (1, "name")] {
+        assert_eq!(listed[index][field], named[index][field]);
+    }
+    scratch.run("statement 2:9").exits(0).says(&names[0]);
+    for asked in [&names[0], &format!("{credit} --as 1")] {
+        let found = scratch.json(&format!("lookup {asked} --receipt theirs"), 0);
+        assert_eq!((text(&found["name"]), &found["credits"]), (&*names[0], &json!([["2:9", 700]])));
+        scratch.run("verify theirs").exits(0).says(&names[0]);
+    }
+    scratch.run(&format!("lookup {credit} --as 3")).exits(3).says("another cooperative's");
+    assert_eq!(scratch.json(&format!("lookup {debit} --as 2"), 0)["name"], names[1]);
 
     let key = format!("--key {}/rent", unix_ms());
     let sent = ["1:1", "2:1"]
@@ -66,7 +87,7 @@ fn a_credit_never_leads_to_the_payees_own_transfer_of_the_same_id() {
         let again = scratch.json(&format!("retry {}", text(&sent["name"])), 0);
         assert_eq!(again["debits"], sent["debits"]);
     }
-    scratch.run(&format!("retry {credit} --as 2")).exits(3).says("cooperative 1's");
+    scratch.run(&format!("retry {} --as 2", names[0])).exits(3).says("cooperative 1's");
 }
 
 #[test]
@@ -81,6 +102,8 @@ fn a_payee_is_told_at_once_whose_transfer_its_credit_is() {
     let made_ms = unix_ms() - 40_000;
     let key = format!("{made_ms}/rent");
     let id = payer.post("/v1/transfers", &key, &payment("1:7", "2:9", 700)).is(200)["id"].take();
+    let alias = alias(1, &id);
+    let alias = text(&alias);
     let (id, name) = (text(&id), format!("1.{}", text(&id)));
     fs::create_dir_all(scratch.path("payee/cooperatives")).unwrap();
     for file in ["network.toml", "cooperatives/2.key"] {
@@ -89,14 +112,14 @@ fn a_payee_is_told_at_once_whose_transfer_its_credit_is() {
     }
 
     let ask = || {
-        for route in ["transfers", "receipts"] {
+        for (route, id) in [("transfers", id), ("receipts", id), ("receipts", alias)] {
             let problem =
                 payee.get(&format!("/v1/{route}/{id}")).is_problem(404, "foreign_request");
             assert!(text(&problem["detail"]).contains(&name), "{problem}");
         }
-        for asked in
-            [format!("{id} --as 2"), format!("{name} --as 2"), format!("{name} --dir payee")]
-        {
+        let asked =
+            [id, &name, alias].map(|it| [format!("{it} --as 2"), format!("{it} --dir payee")]);
+        for asked in asked.as_flattened() {
             let began = Instant::now();
             let told = scratch.json(&format!("lookup {asked} --timeout 60"), 3);
             assert!(began.elapsed() < Duration::from_secs(10), "it waited");

@@ -14,7 +14,7 @@ use super::table::{
     Table,
 };
 
-const ENTRIES: [(&str, Kind); 15] = [
+const ENTRIES: [(&str, Kind); 16] = [
     ("cooperative", Number),
     ("number", Number),
     ("time", Time),
@@ -30,6 +30,7 @@ const ENTRIES: [(&str, Kind); 15] = [
     ("shard", Number),
     ("height", Number),
     ("name", Text),
+    ("transfer", Text),
 ];
 
 const OUTCOMES: [(&str, Kind); 15] = [
@@ -91,7 +92,7 @@ impl Tables {
         }
         for extract in block.entries.extracts.iter().filter(|it| is_wanted(it.cooperative)) {
             for (number, (position, movement)) in extract.numbers().zip(&extract.movements) {
-                let RequestKey { submitter, id } = block.decisions[*position as usize].key;
+                let key @ RequestKey { submitter, id } = block.decisions[*position as usize].key;
                 let reference = block.entries.references.get(position);
                 self.entries.push([
                     Cell::number(extract.cooperative.0),
@@ -108,7 +109,8 @@ impl Tables {
                     Cell::number(movement.leg),
                     Cell::number(header.shard.0),
                     Cell::number(header.height),
-                    Cell::text(RequestKey { submitter, id }.name()),
+                    Cell::text(key.name()),
+                    Cell::text(key.id_at(extract.cooperative)),
                 ])?;
             }
         }
