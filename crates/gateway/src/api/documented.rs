@@ -29,6 +29,7 @@ pub struct Documented(BTreeMap<String, [Option<Inputs>; 2]>);
 struct Inputs {
     parameters: Vec<String>,
     has_body: bool,
+    needs_token: bool,
 }
 
 impl Documented {
@@ -48,9 +49,9 @@ impl Documented {
         if inputs.has_body || request.body().is_end_stream() {
             return Ok(request);
         }
-        // Some callers cannot post nothing. A `GET` may be a stranger's, whose body is not waited for.
+        // Some callers cannot send nothing. A stranger's body is not waited for.
         let (parts, body) = request.into_parts();
-        if parts.method == Method::POST && says_nothing(&read_body(body).await?) {
+        if inputs.needs_token && says_nothing(&read_body(body).await?) {
             return Ok(Request::from_parts(parts, Default::default()));
         }
         Err(Kind::InvalidRequest.because("this route takes no body"))
@@ -73,7 +74,11 @@ impl Inputs {
             RefOr::T(it) if it.parameter_in == ParameterIn::Query => Some(it.name.clone()),
             _ => None,
         });
-        Self { parameters: parameters.collect(), has_body: operation.request_body.is_some() }
+        Self {
+            parameters: parameters.collect(),
+            has_body: operation.request_body.is_some(),
+            needs_token: operation.security.is_some(),
+        }
     }
 
     fn check_query(&self, request: &Request) -> Answer<()> {

@@ -86,9 +86,13 @@ impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Answer<Self> {
-        let Some(value) = parts.headers.get("idempotency-key") else {
+        let mut values = parts.headers.get_all("idempotency-key").iter();
+        let Some(value) = values.next() else {
             return Err(Kind::IdempotencyKeyMissing.because("the request has no Idempotency-Key"));
         };
+        if values.any(|other| other != value) {
+            return Err(Kind::InvalidRequest.because("the request has several Idempotency-Keys"));
+        }
         value.to_str().unwrap_or_default().parse().map(Self).map_err(|error| match error {
             KeyError::Unprintable | KeyError::Misquoted => Kind::InvalidRequest.because(error),
             KeyError::Undated => Kind::IdempotencyKeyUndated.because(error),

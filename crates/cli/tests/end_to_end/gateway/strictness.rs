@@ -76,6 +76,12 @@ fn every_route_refuses_a_parameter_or_a_field_that_it_does_not_know() {
     caller.get("/openapi.json?surprise").is_problem(400, "invalid_request");
     let account = caller.get("/v1/accounts/1:1?").is(200);
     assert_eq!((&account["status"], &account["balance"]), (&json!("open"), &json!(OPENING)));
+    // A body that says nothing is none, as when a library sends every call in chunks.
+    for body in ["", "{}"] {
+        let flags = ["--request", "GET", "-H", "Transfer-Encoding: chunked", "--data", body];
+        let caller = Caller { flags: flags.map(str::to_owned).into(), ..caller.clone() };
+        assert_eq!(caller.get("/v1/accounts/1:1").is(200)["balance"], OPENING);
+    }
     caller.post("/v1/accounts/1:1/freeze?w%61it=20", "key", &json!({})).is(200);
 }
 
@@ -90,6 +96,12 @@ fn a_key_in_quotes_is_the_same_key() {
     assert_eq!(post(&format!("\"{key}\"")).unwrap().is(200), paid);
     let command = format!("transfer --from 1:1=1.00 --to 2:1=1.00 --key '\"{key}\"'");
     assert_eq!(scratch.json(&command, 0)["id"], paid["id"]);
+
+    // Of two keys, the one that was passed over might be the one that has paid.
+    let flags = vec!["-H".to_owned(), format!("Idempotency-Key: {key}-again")];
+    let doubled = Caller { flags, ..caller.clone() };
+    let reply = doubled.post_verbatim("/v1/transfers", &key, &payment("1:1", "2:1", 100));
+    reply.unwrap().is_problem(400, "invalid_request");
 
     // Quotes that are wrong say nothing of the key within them.
     let problem = post(&format!("\"{key}")).unwrap().is_problem(400, "invalid_request");
