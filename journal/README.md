@@ -340,6 +340,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T24. Keys of a wrong date waited for that date](bug-t24-keys-of-a-wrong-date.md) | Fixed |
 | [T25. At 50,000 a second among colluders and restarts, some transfers took over 10 s](bug-t25-colluders-and-restarts.md) | Fixed |
 | [T26. Links that take seconds break the 10 s, and liars can make that minutes](bug-t26-slow-links.md) | Open |
+| [T27. With two replicas down, one slow disk breaks the 10 s](bug-t27-one-slow-disk.md) | Open |
 | [U4. The console, tried in a browser](bug-u4-the-console-in-a-browser.md) | Fixed |
 
 ### Other systems
