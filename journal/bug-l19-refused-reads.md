@@ -20,3 +20,9 @@ A server that reports its own damage by a status is no longer repaired by itself
 when it read history. A turn whose snapshot another replica had deleted as needless reported that it "did not read back".
 
 **Left.** Replicas that share a store can still each save a large snapshot, when their turns overlap.
+
+**An independent review, by a language model,** read every caller of a store, and found none that still turns a failure into a flaw. It closed one gap: a killed write to a folder
+left `NAME#1` for ever. A delete now sweeps its folder of those that are an hour old. A list would find more, but `verify` must delete nothing, and a backup's names are never written twice, so a put cannot do it.
+
+It left a bucket's prefix percent-encoded. To find an existing store, a replica would have to try both spellings, and a policy for one answers 403 for the other.
+It could then not tell "not there" from "refused", and a wrong guess would split a shard's history in two.

@@ -27,3 +27,12 @@ The file is `closing.csv` and not `opening.csv`, so that an export into a networ
 a large network, so `--balances-only --live` reads none.
 
 **Cost.** `--balances-only --live` took 0.4 s for 20,000 accounts and 3.4 s for two million, in a debug build on four shared cores. Those two million took 52 MB of files.
+
+## An independent review, by a language model
+
+**Found.** An export removed any Parquet file that was called `balances.parquet` in its folder, and replaced an export of a later format.
+Each table now names its format, which also tells it from someone else's. The other three tables need not name one, since those of 0.1.0 do not.
+
+**Held.** Three shards made by 0.1.0 were killed under load and opened by this version. Seven exports chained with `--after` under load, alternately with `--live`, had each of 8,062 entries once.
+None claimed one moment while transfers ran. At rest, every closing balance matched what the callers had been told, and the manual's steps gave a new network with the same money and its freeze.
+Killed under load again, the old network opened with 0.1.0, whose audit and `verify` passed.

@@ -21,7 +21,12 @@ A replica sees a backup's later mark only when it lists. It does that before it 
 
 [`formats.rs`](../crates/replica/src/storage/formats.rs) runs three ledgers through a script, and pins digests of their headers, snapshots, log records and segments.
 A list of sample messages would miss the next new one, and a derived schema needs a derive on every type. So the test probes each decoder with zeros, changes one byte at a time,
-and digests what comes out. It goes deep into only one variant of a nested enum. It does not see inside the engine's own bytes, nor a rule that the script never meets, such as pledges.
+and digests what comes out. It does not see inside the engine's own bytes, nor a rule that the script never meets.
+
+An independent review, by a language model, added pledges to the script, and had the probe follow up each change that shows a new name, which reaches the nested variants.
+Following up each new *pair* of names took half a million probes for one type, and longer lists made it endless. The digests were taken anew with no change to the product,
+whose ledger was still that of 0.1.0. Wire version 5 has no line, since its code is gone. The review also found that `rebuild --receipt` called a later format's receipt no receipt,
+and that an export of balances alone named no format.
 
 The digests cannot show that old data opens. For that there is a [network that 0.1.0 made](../crates/cli/tests/format-1/make.py), killed with transfers in flight.
 It was made with its clocks seven years back and a retention of a hundred, so the test is years late from its first day. It was 1.4 MB at first, nearly all certificates. With fewer blocks it is 484 KB.

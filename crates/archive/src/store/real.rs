@@ -1,6 +1,8 @@
 //! A folder or an S3 bucket, through the `object_store` crate.
 
-use std::{fmt::Display, iter::successors, ops::Range, sync::Arc};
+use std::{
+    fmt::Display, fs, iter::successors, ops::Range, path::PathBuf, sync::Arc, time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream::BoxStream};
@@ -12,19 +14,28 @@ use object_store::{
 
 use super::{Location, Reply, Store, StoreFailure, rationed::Rationed};
 
+/// A write to a folder that has not been touched for so long was killed.
+const ABANDONED_AFTER: Duration = Duration::from_secs(3_600);
+
 /// Opens the store at a [`Location`], which need not be up. Its operations need a tokio runtime.
 pub fn open_store(location: &str) -> Result<Arc<dyn Store>, StoreFailure> {
     let place = Location::of(location);
-    let store = place.open().map_err(|why| StoreFailure::Failed(format!("{location}: {why}")))?;
-    let store = Arc::new(RealStore(store));
-    Ok(if let Location::Folder(_) = place { Arc::new(Rationed::new(store)) } else { store })
+    let objects = place.open().map_err(|why| StoreFailure::Failed(format!("{location}: {why}")))?;
+    let Location::Folder(path) = place else {
+        return Ok(Arc::new(RealStore { objects, folder: None }));
+    };
+    let folder = std::path::absolute(path).ok();
+    Ok(Arc::new(Rationed::new(Arc::new(RealStore { objects, folder }))))
 }
 
-struct RealStore(Arc<dyn ObjectStore>);
+struct RealStore {
+    objects: Arc<dyn ObjectStore>,
+    folder: Option<PathBuf>,
+}
 
 impl RealStore {
     fn object(&self, name: &str) -> (Arc<dyn ObjectStore>, Path) {
-        (self.0.clone(), name.into())
+        (self.objects.clone(), name.into())
     }
 }
 
@@ -56,13 +67,37 @@ impl Store for RealStore {
 
     fn delete(&self, name: &str) -> Reply<()> {
         let (store, path) = self.object(name);
-        async move { if_found(store.delete(&path).await).map(drop) }.boxed()
+        let folder = self.folder.as_ref().and_then(|it| Some(it.join(name).parent()?.to_owned()));
+        let delete = async move {
+            if let Some(folder) = folder {
+                sweep(folder).await;
+            }
+            if_found(store.delete(&path).await).map(drop)
+        };
+        delete.boxed()
     }
 
     fn list(&self, folder: &str) -> BoxStream<'static, Result<(String, u64), StoreFailure>> {
-        let objects = self.0.list(Some(&folder.into()));
+        let objects = self.objects.list(Some(&folder.into()));
         objects.map(|it| it.map(|it| (it.location.into(), it.size)).map_err(failure)).boxed()
     }
+}
+
+/// Removes what killed writes have left in a folder, if it can. `object_store` writes `NAME#1` and then
+/// renames it, and neither lists nor deletes such a name.
+#[expect(clippy::disallowed_methods, reason = "only a real folder is swept")]
+async fn sweep(folder: PathBuf) {
+    let is_abandoned = |file: &fs::DirEntry| {
+        file.file_name().to_str()?.split_once('#')?.1.parse::<u32>().ok()?;
+        Some(file.metadata().ok()?.modified().ok()?.elapsed().ok()? > ABANDONED_AFTER)
+    };
+    let sweep = move || {
+        let files = fs::read_dir(folder).into_iter().flatten().flatten();
+        files
+            .filter(|it| is_abandoned(it) == Some(true))
+            .for_each(|it| _ = fs::remove_file(it.path()));
+    };
+    _ = tokio::task::spawn_blocking(sweep).await;
 }
 
 /// An object is [broken off](StoreFailure::BrokenOff) if that happens twice, and the store then still answers.

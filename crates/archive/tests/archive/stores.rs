@@ -1,6 +1,12 @@
 //! A folder and the store in memory behave alike.
 
-use std::{fs, os::unix::fs::symlink, process::Command, sync::Arc, time::Duration};
+use std::{
+    fs,
+    os::unix::fs::symlink,
+    process::Command,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use bytes::Bytes;
 use tallyport_archive::{Archive, ArchiveError, MemoryStore, Store, open_store};
@@ -78,4 +84,29 @@ fn a_folder_that_hangs_leaves_threads_for_the_replicas_own_disk() {
     });
     runtime.shutdown_background();
     assert!(has_a_thread);
+}
+
+#[tokio::test]
+async fn a_folder_loses_the_writes_that_were_killed_long_ago_and_no_other() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = open_store(folder.path().to_str().unwrap()).unwrap();
+    store.put("backup/old", Bytes::new()).await.unwrap();
+    let long_ago = SystemTime::UNIX_EPOCH + Duration::from_secs(1);
+    let files = [
+        ("killed#1", Some(long_ago), false),
+        ("killed#12", Some(long_ago), false),
+        ("under-way#1", None, true),
+        ("object", Some(long_ago), true),
+        ("note#a", Some(long_ago), true),
+        ("note#", Some(long_ago), true),
+    ];
+    let path = |name| folder.path().join("backup").join(name);
+    for (name, modified, _) in files {
+        let file = fs::File::create(path(name)).unwrap();
+        modified.into_iter().for_each(|time| file.set_modified(time).unwrap());
+    }
+    store.delete("backup/old").await.unwrap();
+    for (name, _, stays) in files {
+        assert_eq!(path(name).exists(), stays, "{name}");
+    }
 }

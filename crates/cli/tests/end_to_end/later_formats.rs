@@ -24,6 +24,7 @@ fn data_of_a_later_format_is_named_as_that_and_never_touched() {
         (later(&format!("{dev}/gateways/1/data"), "height"), "gateway --as 1 --listen 127.0.0.1:0"),
         (later(&format!("{dev}/client/payrolls/bonus.csv"), "plan"), "transfer --csv bonus.csv"),
         (renumber("commit.receipt"), "verify commit.receipt"),
+        ("true".to_owned(), "archive rebuild --shard 0 --out rebuilt --receipt commit.receipt"),
         (renumber(&format!("{shard}/segments/000000/000/000")), "archive verify"),
         ("true".to_owned(), "archive export --out ."),
         (later(&format!("{shard}/backup"), "head"), "archive rebuild --shard 0 --out rebuilt"),

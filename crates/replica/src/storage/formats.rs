@@ -3,7 +3,11 @@
 //! A test here fails when such bytes change. Then raise the version, and add a line for it. Change a
 //! line only if nothing but a name in the code has changed, or if its version was never released.
 
-use std::{fmt::Debug, sync::Arc};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    fmt::Debug,
+    sync::Arc,
+};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::SeedableRng;
@@ -13,7 +17,7 @@ use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Amount, Block, BlockDecisions, Certificate, Certified,
     Domain, Finality, Header, Inputs, Keyring, Leg, Manifest, Network, Opening, Request, RequestId,
-    Rules, ShardId, Transfer, Verified, WIRE_VERSION, decode_first,
+    Rules, ShardId, SignedRequest, Transfer, Verified, WIRE_VERSION, decode_first,
     format::FORMAT,
     wire::{ToClient, ToReplica},
 };
@@ -23,18 +27,19 @@ use crate::host::messages::PeerMessage;
 
 /// For each format: the digests of headers, snapshots, the log's records, and segments.
 const STORED: &[(u32, [&str; 4])] =
-    &[(1, ["5fe2c3af1838f60e", "3fdbc82233dc4772", "5184e5e5a4e69301", "fe2f56ac6a47825e"])];
+    &[(1, ["9d0bc99bb9396acc", "913992a16badc28b", "6a9cd2b857d82ffb", "06f35ad443073b8d"])];
 
 /// For each wire version: those of what replicas must agree on, and of the three kinds of message.
-const SAID: &[(u8, [&str; 4])] = &[
-    (5, ["05c0907023ad07a9", "07c4fc794355dd17", "0cf3c73daf25a1b5", "5d940a277040a0cc"]),
-    (6, ["05c0907023ad07a9", "07c4fc794355dd17", "35afe6205adb11ff", "abe2942d8deba836"]),
-];
+const SAID: &[(u8, [&str; 4])] =
+    &[(6, ["06f907b280426e54", "a28bf96ae5b974cc", "15b507eb95a2934e", "f2cbea58c6777196"])];
 
 #[test]
 fn what_is_stored_changes_only_with_its_format() {
     let Script { headers, snapshots, records, segments, .. } = Script::run();
-    let records = (records, layout(|_: Record| String::new()));
+    let show = |record| {
+        if let Record::Block(block) = record { format!("{block:?}") } else { String::new() }
+    };
+    let records = (records, layout(show));
     let found = [digest(&headers), digest(&snapshots), digest(&records), digest(&segments)];
     assert_eq!(STORED.last(), Some(&(FORMAT, found.each_ref().map(String::as_str))));
 }
@@ -59,38 +64,58 @@ fn digest(value: &impl BorshSerialize) -> String {
 }
 
 /// What an enum's decoder makes of zeros, with each byte changed in turn. So no list of messages has
-/// to be kept. A change that makes the value longer stays, which leads into lists and options.
+/// to be kept. A change that makes the value longer stays, which leads into lists and options. One that
+/// shows a new name is followed up by itself, which leads into every nested variant.
 fn layout<T: BorshDeserializeBounded>(show: impl Fn(T) -> String) -> Vec<Option<(usize, String)>> {
     let read = |bytes: &[u8]| {
         let mut rest = bytes;
         let value = decode_first(&mut rest).ok()?;
-        Some((bytes.len() - rest.len(), digest(&show(value))))
+        Some((bytes.len() - rest.len(), show(value)))
     };
-    let mut seen = Vec::new();
-    for variant in 0..=u8::MAX {
-        let mut bytes = vec![0; 16 << 10];
-        bytes[0] = variant;
+    let (mut seen, mut names) = (Vec::new(), BTreeSet::new());
+    let mut is_new = |variant: u8, shown: &str| {
+        let (words, known) = (shown.split(|it: char| !it.is_alphanumeric()), names.len());
+        let found = words.filter(|it| it.starts_with(char::is_uppercase));
+        names.extend(found.map(|name| (variant, name.to_owned())));
+        names.len() > known
+    };
+    let mut starts = VecDeque::from_iter((0..=u8::MAX).map(|variant| vec![variant]));
+    while let Some(mut bytes) = starts.pop_front() {
+        let mut at = bytes.len();
+        bytes.resize(16 << 10, 0);
         let Some((mut length, _)) = *seen.push_mut(read(&bytes)) else { continue };
-        let mut at = 1;
         while at < length {
             let mut with = |byte| {
                 bytes[at] = byte;
                 read(&bytes)
             };
             let is_tag = with(u8::MAX).is_none();
-            let tried = Vec::from_iter((1..=if is_tag { 32 } else { 1 }).map(with));
+            let tried = Vec::from_iter((1..=if is_tag { 32 } else { 1 }).map(&mut with));
+            let zero = with(0);
             // The upper bytes of a list's length add a multiple of 256.
-            let longer = tried[0]
-                .as_ref()
-                .map(|it| it.0)
-                .filter(|&it| it > length && (it - length) % 256 != 0);
+            let is_long_list = |it: usize| it > length && (it - length).is_multiple_of(256);
+            for (byte, found) in (0..).zip([zero].iter().chain(&tried)) {
+                if found
+                    .as_ref()
+                    .is_some_and(|(it, shown)| !is_long_list(*it) && is_new(bytes[0], shown))
+                {
+                    starts.push_back([&bytes[..at], &[byte]].concat());
+                }
+            }
+            let longer =
+                tried[0].as_ref().map(|it| it.0).filter(|&it| it > length && !is_long_list(it));
             (bytes[at], length) = longer.map_or((0, length), |longer| (1, longer));
-            seen.extend(tried);
+            seen.extend(
+                tried.into_iter().map(|it| it.map(|(length, shown)| (length, digest(&shown)))),
+            );
             at += 1;
         }
     }
     seen
 }
+
+/// The round from which shards are shown each other's requests.
+const PREVIEWS_FROM: u32 = 200;
 
 /// Three shards that go through every kind of request, and all that they write.
 struct Script {
@@ -101,6 +126,8 @@ struct Script {
     ledgers: Vec<Ledger>,
     /// Each shard's blocks of its open segment.
     open: [Vec<BlockDecisions>; 3],
+    /// The last block's requests, for the next block.
+    previews: Vec<SignedRequest>,
     headers: Vec<Header>,
     snapshots: Vec<Vec<u8>>,
     records: Vec<Record>,
@@ -139,18 +166,25 @@ impl Script {
             now_ms,
             ledgers,
             open,
+            previews: Vec::new(),
             headers,
             snapshots,
             records,
             segments,
         };
-        for round in 0..200 {
-            // Shard 2 has an outage, and at the end there is time to forget ids.
-            script.now_ms += if round < 150 { 200 } else { 5_000 };
+        for round in 0..PREVIEWS_FROM + 60 {
+            // Shard 2 has an outage, and later there is time to forget ids.
+            script.now_ms += if (150..PREVIEWS_FROM).contains(&round) { 5_000 } else { 200 };
             let is_up = |shard: &u32| *shard < 2 || !(60..100).contains(&round);
             (0..3).filter(is_up).for_each(|shard| script.block(shard, round));
         }
         assert!(script.ledgers[0].catalog().open_segment() > 16, "a segment must carry an index");
+        let blocks = script
+            .records
+            .iter()
+            .filter_map(|it| if let Record::Block(it) = it { Some(it) } else { None });
+        let delivered = String::from_iter(blocks.map(|it| format!("{:?}", it.inputs.deliveries)));
+        assert!(["Pledge(", "Release(", "Draw"].iter().all(|it| delivered.contains(it)));
         script
     }
 
@@ -166,7 +200,13 @@ impl Script {
         let others = self.ledgers.iter().filter(|it| it.header().shard != shard);
         let slices = others.map(|it| it.slice(shard, u32::MAX, &self.certify(it.header())));
         let deliveries = slices.map(|slice| slice.delivery).collect();
-        let inputs = Inputs { deliveries, requests: vec![signed.unwrap()], ..Inputs::default() };
+        let mut inputs =
+            Inputs { deliveries, requests: vec![signed.unwrap()], ..Inputs::default() };
+        if round >= PREVIEWS_FROM {
+            // The next shard pledges on a copy. Every other such request never reaches its home.
+            inputs.previews = std::mem::replace(&mut self.previews, inputs.requests.clone());
+            inputs.requests.retain(|_| (round / 12).is_multiple_of(2));
+        }
         let (ledger, verified) = (&self.ledgers[place], Verified::vouched_by_quorum(&inputs));
         let draft = ledger.settled().execute(ledger.header().view + 1, self.now_ms, verified);
         let (header, certificate) = (draft.header().clone(), self.certify(draft.header()));

@@ -48,6 +48,34 @@ fn every_account_is_there_with_its_status_and_only_one_moments_figures_can_open_
 }
 
 #[test]
+fn an_export_names_its_format_and_leaves_alone_a_later_one_and_other_peoples_balances() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    past.pay_at([days_ago(2)]);
+    past.snapshot();
+    let export = "tallyport archive export --out out";
+    let copy = |options| {
+        let sql = format!("copy (select 1) to 'out/balances.parquet' ({options})");
+        format!("python3 -c \"import duckdb; duckdb.sql(\\\"{sql}\\\")\"")
+    };
+    let cases = [
+        (copy("format parquet"), "holds something else"),
+        (copy("kv_metadata {tallyport_format: '2'}"), "is of format 2"),
+        (format!("{export}; sed -i 's/:1,/:2,/' out/export.json"), "is of format 2"),
+    ];
+    for (change, refusal) in cases {
+        scratch.shell(&format!("rm -rf out; mkdir out; {change}")).exits(0);
+        let files = || scratch.shell("cksum out/*").stdout;
+        let before = files();
+        scratch.shell(&format!("{export} --until 2020-01-01")).exits(2).says(refusal);
+        assert_eq!(files(), before, "{change}");
+    }
+    scratch.shell(&format!("rm -r out && {export} && {export}")).exits(0);
+    let sql = "select decode(value) from parquet_kv_metadata('*.parquet')";
+    assert_eq!(query(&scratch, "out", sql), json!([["1"], ["1"], ["1"], ["1"]]));
+}
+
+#[test]
 fn a_network_that_has_come_to_rest_is_carried_into_a_new_one() {
     let (old, new) = (Scratch::new(), Scratch::new());
     let dev = old.dev(&format!("{TWO_SHARDS} --no-gateways"));

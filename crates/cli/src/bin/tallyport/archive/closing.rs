@@ -34,8 +34,10 @@ use crate::{answer::Answer, layout::count};
 /// The file that `--opening-csv` takes.
 pub const CSV: &str = "closing.csv";
 
+pub const TABLE: &str = "balances.parquet";
+
 /// All that is written here.
-pub const FILES: [&str; 2] = ["balances.parquet", CSV];
+pub const FILES: [&str; 2] = [TABLE, CSV];
 
 const BALANCES: [(&str, Kind); 10] = [
     ("account", Text),

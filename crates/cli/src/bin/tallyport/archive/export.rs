@@ -23,7 +23,7 @@ use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     CooperativeId, ShardId,
     catalog::{Catalog, Summary},
-    format::FORMAT,
+    format::{self, FORMAT},
 };
 
 use super::{
@@ -32,6 +32,7 @@ use super::{
     extent::{self, Extent},
     rows::Tables,
     source::{self, Source},
+    table,
     walk::{self, Pruned},
 };
 use crate::{
@@ -102,6 +103,7 @@ pub async fn run(args: Args) -> Result<Answer> {
         let kind = if name == closing::CSV { Kind::Balances } else { Kind::Export };
         kind.check(&args.out.join(name))?;
     }
+    check_formats(&args.out)?;
     let answer = if args.balances_only {
         balances(&source, &args.out, only).await?
     } else {
@@ -224,6 +226,19 @@ async fn period(source: &Source, args: &Args, only: Option<CooperativeId>) -> Re
         Some(closing) => closing.finish(out, network, answer)?,
         None => answer,
     }))
+}
+
+/// Refuses a folder with an export of a later format, or with balances that no export wrote.
+fn check_formats(out: &Path) -> Result<()> {
+    if out.join(extent::FILE).exists() {
+        Extent::read(out)?;
+    }
+    let path = out.join(closing::TABLE);
+    let found = if path.exists() { table::format_of(&path) } else { Some(FORMAT) };
+    let check = || {
+        anyhow::Ok(format::check(found.context("it holds something else, which would be lost")?)?)
+    };
+    check().with_context(|| format!("cannot write an export to {}", path.display()))
 }
 
 /// Removes what an earlier export left in the folder and this one may not replace.

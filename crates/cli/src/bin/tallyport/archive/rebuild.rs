@@ -31,7 +31,7 @@ use tallyport::{durable, folder::NetworkFolder};
 use tallyport_archive::{Archive, ArchiveError, StoreFailure};
 use tallyport_client::health::survey_shard;
 use tallyport_ledger::Ledger;
-use tallyport_protocol::{Header, Network, QUORUM, Receipt, Resume, encode};
+use tallyport_protocol::{Header, Network, QUORUM, Receipt, Resume, encode, format};
 use tallyport_replica::backup::{Findings, Rebuilt};
 
 use super::{
@@ -176,7 +176,9 @@ pub async fn run(args: Args) -> Result<Answer> {
 
 fn read_receipt(network: &Network, path: &PathBuf) -> Result<Receipt> {
     let read = || {
-        let receipt = Receipt::from_file(&fs::read(path)?)?;
+        let bytes = fs::read(path)?;
+        format::check_first_line("receipt", &bytes)?;
+        let receipt = Receipt::from_file(&bytes)?;
         receipt.verify(network, &mut rand::rng())?;
         anyhow::Ok(receipt)
     };

@@ -11,13 +11,29 @@ use parquet::{
     basic::{Compression, ZstdLevel},
     column::writer::ColumnWriter,
     data_type::ByteArray,
-    file::{properties::WriterProperties, writer::SerializedFileWriter},
+    file::{
+        metadata::{KeyValue, ParquetMetaDataReader},
+        properties::WriterProperties,
+        writer::SerializedFileWriter,
+    },
     schema::parser::parse_message_type,
 };
+use tallyport_protocol::format::FORMAT;
 use tempfile::{NamedTempFile, TempPath};
 
 /// The rows that are held in memory, and then written as one row group.
 const GROUP_ROWS: usize = 65_536;
+
+/// The key of a file's format in its metadata.
+const FORMAT_KEY: &str = "tallyport_format";
+
+/// The format that a file names, if it is such a table.
+pub fn format_of(path: &Path) -> Option<u32> {
+    let metadata = ParquetMetaDataReader::new().parse_and_finish(&File::open(path).ok()?).ok()?;
+    let named =
+        metadata.file_metadata().key_value_metadata()?.iter().find(|it| it.key == FORMAT_KEY);
+    named?.value.as_ref()?.parse().ok()
+}
 
 /// What a column holds.
 #[derive(Clone, Copy)]
@@ -109,6 +125,7 @@ impl<const COLUMNS: usize> Table<COLUMNS> {
         if !self.rows.is_multiple_of(GROUP_ROWS) {
             self.write_group()?;
         }
+        self.writer.append_key_value_metadata(KeyValue::new(FORMAT_KEY.into(), FORMAT.to_string()));
         self.writer.into_inner()?.sync_all()?;
         self.partial.persist(&self.path)?;
         Ok((self.name, self.rows as u64))
